@@ -44,7 +44,7 @@ that honest proposals ride in.
 ## What we chose
 
 Spreading a proposal and carrying it for its author are courtesies, and a flooder loses both
-(`node/src/shares.rs`, `voter.rs`). What no member can lose is the room in its own events, so an honest
+(`node/src/pool/shares.rs`, `voter.rs`). What no member can lose is the room in its own events, so an honest
 author with a burst carries it itself, a round later than a candidate would have. That room is then the
 whole of what a flooder can count on, so we cut a high-ranked event from 32 kB to 8, and wrote
 `cargo-flood` to fill it.

@@ -14,7 +14,7 @@ use rand::Rng;
 use tidewatch_fleet::{Hash, MemberId};
 use tidewatch_order::Head;
 
-use crate::cargo::{self, Cargo, Marker};
+use crate::agreement::cargo::{self, Cargo, Marker};
 
 /// Under the promised 30 s, and over the five or so idle rounds that evidence takes to come back.
 const CURRENT_FOR: Duration = Duration::from_secs(25);

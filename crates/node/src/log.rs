@@ -12,7 +12,7 @@ use tidewatch_fleet::{Genesis, Hash, Member, MemberId, PublicKey};
 use tidewatch_ledger::{Certificate, CertificateError, Ledger, Proposal};
 use tidewatch_order::{Dag, Event, Hint, Unverified};
 
-use crate::clearance::Fence;
+use crate::voting::clearance::Fence;
 use crate::{Cargo, Effect, Ticket};
 
 /// A rewrite costs a ledger and a dozen rounds, so it waits until it frees several times that.

@@ -7,9 +7,9 @@ use tidewatch_fleet::{Epoch, Hash, Height, MemberId, MemberSet, Now, SignedClaim
 use tidewatch_ledger::{Certificate, Origin, Proposal, Succession};
 use tidewatch_mesh::{Budget, Class, SHARED_PACKET_OVERHEAD_BYTES};
 
-pub use crate::cargo::Marker;
+pub use crate::agreement::cargo::Marker;
 pub use crate::gossip::{Bundle, Parcel, Traveller};
-pub use crate::roll_call::{Answer, Call, Crowd, Word};
+pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 pub use crate::witness::Prints;
 use crate::{Effect, Lane};
 

@@ -8,7 +8,7 @@ use tidewatch_fleet::{Hash, Height, MemberId, Notary, Round};
 use tidewatch_order::{Admitted, Dag, Unfit, Unverified};
 
 use super::Traveller;
-use crate::cargo::{self, Cargo};
+use crate::agreement::cargo::{self, Cargo};
 use crate::pool::Pool;
 
 /// For each neighbour: several rounds of its feeds, or a window of catch-up.

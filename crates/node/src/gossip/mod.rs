@@ -7,6 +7,7 @@
 mod bundle;
 mod canvass;
 mod inbox;
+pub mod neighbours;
 mod offers;
 mod relay;
 mod repair;
@@ -26,14 +27,14 @@ use tidewatch_order::{Admitted, Dag, Event, Hint, Unverified, likely_heads};
 
 use self::canvass::Canvass;
 use self::inbox::{Arrival, Inbox};
+use self::neighbours::{Neighbours, leads};
 use self::offers::Offers;
 use self::relay::{Care, Relay};
 use self::repair::Repair;
 use self::replay::Replay;
 use self::serve::Server;
 use crate::agreement::Agreement;
-use crate::cargo::LIGHT_BYTES_MAX;
-use crate::neighbours::{Neighbours, leads};
+use crate::agreement::cargo::LIGHT_BYTES_MAX;
 use crate::pool::Pool;
 use crate::wire::{Message, Note, NoteId, Post, Want};
 use crate::{Cargo, Lane, Tuning};

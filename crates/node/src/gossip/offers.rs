@@ -8,8 +8,8 @@ use tidewatch_fleet::{MemberId, StartId};
 use tidewatch_ledger::Origin;
 use tidewatch_mesh::Class;
 
+use super::neighbours::Neighbours;
 use crate::Lane;
-use crate::neighbours::Neighbours;
 use crate::pool::{FRESH, Pool, Turn};
 use crate::wire::{Message, Note, NoteId, Post};
 

@@ -14,8 +14,8 @@ use tidewatch_order::Dag;
 
 use super::Surroundings;
 use super::inbox::{Inbox, Obstacle, Waiting};
+use super::neighbours::leads;
 use crate::Cargo;
-use crate::neighbours::leads;
 use crate::wire::Want;
 
 /// Spreads a round over several neighbours, and keeps each answer to a few packets.

@@ -8,9 +8,9 @@ use tidewatch_fleet::{Height, MemberId, MemberSet};
 use tidewatch_mesh::Class;
 use tidewatch_order::Event;
 
+use super::neighbours::leads;
 use super::{Bundle, Traveller};
 use crate::agreement::Agreement;
-use crate::neighbours::leads;
 use crate::wire::{Message, Post, Want};
 use crate::{Cargo, Lane};
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Height, Now, Round};
 
 use super::Node;
-use crate::neighbours::leads;
+use crate::gossip::neighbours::leads;
 
 /// A node this many rounds under most of its neighbours is catching up, not merely late.
 pub(super) const BEHIND_ROUNDS: u64 = 2;

@@ -8,7 +8,7 @@ use tidewatch_observed::{
 };
 
 use super::Node;
-use crate::neighbours::Neighbours;
+use crate::gossip::neighbours::Neighbours;
 use crate::wire::Message;
 use crate::{Effect, Lane};
 

@@ -9,8 +9,8 @@ use super::Node;
 use super::lag::BEHIND_ROUNDS;
 use crate::Effect;
 use crate::agreement::Agreement;
-use crate::neighbours::leads;
-use crate::shares::Usage;
+use crate::gossip::neighbours::leads;
+use crate::pool::shares::Usage;
 use crate::wire::{Message, Note, NoteId, Post, Summary};
 
 impl Node {

@@ -14,14 +14,14 @@ use super::lag::Progress;
 use super::proposing::Proposals;
 use super::{Config, Node};
 use crate::agreement::Agreement;
+use crate::agreement::checkpoints::{Certified, Match};
 use crate::archive::{Archive, Backfill};
 use crate::catch_up::CatchUp;
-use crate::checkpoints::{Certified, Match};
-use crate::clearance::{Clearance, Fence};
 use crate::freshness::Freshness;
 use crate::gossip::Gossip;
 use crate::log::Log;
-use crate::roll_call::RollCall;
+use crate::voting::clearance::{Clearance, Fence};
+use crate::voting::roll_call::RollCall;
 use crate::{Cargo, Effect, Record, Recovered, Shelf, StartError};
 
 impl Node {

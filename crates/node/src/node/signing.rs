@@ -8,8 +8,8 @@ use tidewatch_fleet::{Height, Now, Round};
 use tidewatch_order::{Admitted, Hint, Pace, Unverified, likely_heads};
 
 use super::Node;
-use crate::neighbours::leads;
-use crate::voter::Signed;
+use crate::gossip::neighbours::leads;
+use crate::voting::voter::Signed;
 use crate::wire::Note;
 use crate::{Cargo, Effect, Record, Ticket};
 

@@ -7,6 +7,8 @@
 //! the fleet has never heard of and nobody is standing by for. So it is never pushed, never assumed
 //! to be in another's pool, and is offered and carried only a little at a time.
 
+pub mod shares;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -15,8 +17,8 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, MemberSet, StartId, codec};
 use tidewatch_ledger::{Origin, Proposal};
 
-use crate::roll_call;
-use crate::shares::{Shares, Usage};
+use self::shares::{Shares, Usage};
+use crate::voting::roll_call;
 use crate::wire::{Note, NoteId};
 
 /// Also the most that a node will take from its own clients, in a cut however long.

@@ -5,6 +5,9 @@
 //! hash and fetched from several neighbours, so a dropped link loses little and a liar wastes only
 //! its own turn. A follower first tries to work the ledger out for itself: see `retrace`.
 
+pub mod following;
+mod retrace;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,13 +18,13 @@ use tidewatch_fleet::{Epoch, Hash, Height, MemberId, Notary, Roster, codec};
 use tidewatch_ledger::{Certificate, Entry, Ledger};
 use tidewatch_mesh::{Capacity, Class};
 
+use self::retrace::{Retrace, STRETCH_ENTRIES};
 use crate::Lane;
 use crate::agreement::Agreement;
+use crate::agreement::checkpoints::Certified;
 use crate::archive::{Archive, Packed};
-use crate::checkpoints::Certified;
 use crate::gossip::Surroundings;
-use crate::neighbours::{Neighbours, leads};
-use crate::retrace::{Retrace, STRETCH_ENTRIES};
+use crate::gossip::neighbours::{Neighbours, leads};
 use crate::wire::{CertificateOffer, Message, Post};
 
 const PIECES_IN_FLIGHT_MAX: usize = 16;

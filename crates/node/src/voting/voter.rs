@@ -14,7 +14,7 @@ use tidewatch_ledger::{Origin, Proposal};
 use tidewatch_order::{Dag, Hint, Pacer, REACH_ROUNDS, Unverified, likely_heads};
 
 use crate::Ticket;
-use crate::cargo::{self, Cargo, Item, Marker};
+use crate::agreement::cargo::{self, Cargo, Item, Marker};
 use crate::pool::Pool;
 
 /// A marker needs one honest carrier, and has all its node's neighbours.

@@ -4,14 +4,17 @@
 //! A head that changes the roster ends its epoch, and a new DAG starts. Certificates let old
 //! rounds be forgotten, and let a node that is far behind skip them.
 
+pub mod cargo;
+pub mod checkpoints;
+
 use std::sync::Arc;
 
 use tidewatch_fleet::{Epoch, Genesis, Height, Notary, Roster};
 use tidewatch_ledger::{Entry, Ledger};
 use tidewatch_order::{Dag, Event, Head, Heads, floor_below};
 
-use crate::cargo::{self, Cargo, Item};
-use crate::checkpoints::{self, Certified, Checkpoints};
+use self::cargo::{Cargo, Item};
+use self::checkpoints::{Certified, Checkpoints};
 
 pub(crate) struct Agreement {
     pub notary: Notary,

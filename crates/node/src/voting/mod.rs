@@ -1,0 +1,10 @@
+//! This node as a voter: whether it may sign, and what.
+//!
+//! After every start it signs nothing until it has `clearance`, which a stalled fleet gives by
+//! `roll_call`. A member that is just `returning` sits out the rounds that it could spoil. The
+//! `voter` then loads each event with cargo.
+
+pub mod clearance;
+pub mod returning;
+pub mod roll_call;
+pub mod voter;
