@@ -11,8 +11,8 @@ use std::time::Duration;
 use tidewatch_node::{DATAGRAM_BYTES_MAX, Lane};
 
 /// IP, UDP and QUIC headers, and the authentication tag.
-pub(crate) const PACKET_OVERHEAD_BYTES: usize = 60;
-pub(crate) const PAYLOAD_BYTES_MAX: usize = 1200;
+pub const PACKET_OVERHEAD_BYTES: usize = 60;
+pub const PAYLOAD_BYTES_MAX: usize = 1200;
 const FRAME_OVERHEAD_BYTES: usize = 4;
 const SEGMENT_BYTES_MAX: usize = PAYLOAD_BYTES_MAX - FRAME_OVERHEAD_BYTES;
 /// About what a geostationary link holds in flight.

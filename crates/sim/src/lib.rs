@@ -22,11 +22,12 @@ mod tally;
 mod trial;
 
 pub use audit::{Acknowledged, Audit, Violation};
+pub use connection::{PACKET_OVERHEAD_BYTES, PAYLOAD_BYTES_MAX};
 pub use crews::Crews;
 pub use disk::Backup;
 pub use fleet::{Fleet, Layout};
 pub use host::Host;
-pub use network::{Profile, Traffic};
+pub use network::{Pipe, Profile, Traffic};
 pub use plants::{Plants, Probe};
 pub use stewards::Stewards;
 pub use trial::Trial;

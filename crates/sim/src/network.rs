@@ -60,7 +60,7 @@ pub struct Traffic {
 
 /// One direction of one host's link.
 #[derive(Debug)]
-pub(crate) struct Pipe {
+pub struct Pipe {
     bits_s: u64,
     free_at: Duration,
     pub traffic: Traffic,

@@ -10,7 +10,8 @@ use std::sync::{Arc, Mutex};
 use parity_scale_codec::{Decode, Encode};
 use rand::prelude::*;
 
-const PROPOSALS_MINUTE: f64 = 200.0;
+use crate::PROPOSALS_MINUTE;
+
 const PROPOSAL_BYTES: usize = 120;
 pub const SAMPLE_MS: u32 = 10;
 
@@ -39,7 +40,7 @@ impl aleph_bft::DataProvider for Proposer {
 
     async fn get_data(&mut self) -> Option<Cargo> {
         let made_ms = std::mem::replace(&mut self.carried_until_ms, now_ms())..now_ms();
-        let chance = PROPOSALS_MINUTE / 60_000.0 / self.members as f64;
+        let chance = f64::from(PROPOSALS_MINUTE) / 60_000.0 / self.members as f64;
         let made = made_ms.clone().filter(|_| self.rng.random_bool(chance)).count();
         Some(Cargo { author: self.me, made_ms, proposals: vec![0; made * PROPOSAL_BYTES] })
     }

@@ -1,0 +1,144 @@
+//! An ideal transport over the simulator's links, since the library brings none.
+//!
+//! It is kinder than the one that Tidewatch gets. There are no handshakes, acknowledgements or
+//! windows, packets wait for the uplink without limit, and a lost one holds up only its own message.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use aleph_bft::Recipient;
+use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
+use futures_timer::{at, now};
+use parity_scale_codec::Encode;
+use rand::prelude::*;
+use tidewatch_sim::{PACKET_OVERHEAD_BYTES, PAYLOAD_BYTES_MAX, Pipe};
+
+use crate::LINKS;
+
+pub struct Sky<M> {
+    dishes: Vec<Dish<M>>,
+    rng: StdRng,
+}
+
+struct Dish<M> {
+    up: Pipe,
+    down: Pipe,
+    waiting: VecDeque<Packet<M>>,
+    sending: bool,
+    inbox: UnboundedSender<Arc<M>>,
+}
+
+struct Packet<M> {
+    from: usize,
+    to: usize,
+    bytes: usize,
+    /// Shared by the packets of one delivery, so the last to arrive holds it alone.
+    delivery: Arc<Arc<M>>,
+}
+
+type Shared<M> = Arc<Mutex<Sky<M>>>;
+
+/// One member's end.
+pub struct Link<M> {
+    me: usize,
+    sky: Shared<M>,
+    inbox: UnboundedReceiver<Arc<M>>,
+}
+
+pub fn connect<M>(members: usize, seed: u64) -> (Shared<M>, Vec<Link<M>>) {
+    let (inboxes, receivers): (Vec<_>, Vec<_>) = (0..members).map(|_| unbounded()).unzip();
+    let dish = |inbox| Dish {
+        up: Pipe::new(LINKS.platform.up_bits_s),
+        down: Pipe::new(LINKS.platform.down_bits_s),
+        waiting: VecDeque::new(),
+        sending: false,
+        inbox,
+    };
+    let dishes = inboxes.into_iter().map(dish).collect();
+    let sky = Arc::new(Mutex::new(Sky { dishes, rng: StdRng::seed_from_u64(seed) }));
+    let link = |(me, inbox)| Link { me, sky: sky.clone(), inbox };
+    let links = receivers.into_iter().enumerate().map(link).collect();
+    (sky, links)
+}
+
+impl<M> Sky<M> {
+    pub fn bytes_sent(&self) -> u64 {
+        self.dishes.iter().map(|dish| dish.up.traffic.bytes).sum()
+    }
+}
+
+/// Keeps a member's uplink busy for as long as it has packets waiting.
+fn go_up<M: 'static>(shared: &Shared<M>, from: usize) {
+    let Sky { dishes, rng } = &mut *shared.lock().unwrap();
+    let dish = &mut dishes[from];
+    let Some(packet) = dish.waiting.pop_front_if(|_| !dish.sending) else { return };
+    let sent_at = dish.up.pass(now(), packet.bytes).expect("the uplink is idle");
+    dish.sending = true;
+    let sky = shared.clone();
+    at(sent_at, move || {
+        sky.lock().unwrap().dishes[from].sending = false;
+        go_up(&sky, from);
+    });
+    let (sky, lost) = (shared.clone(), rng.random_bool(LINKS.loss));
+    at(sent_at + LINKS.round_trip / 2, move || come_down(sky, packet, lost));
+}
+
+fn come_down<M: 'static>(sky: Shared<M>, packet: Packet<M>, lost: bool) {
+    // QUIC finds a packet lost an eighth of a round trip after its acknowledgement was due.
+    let missed_after: Duration = LINKS.round_trip / 2 + LINKS.round_trip / 8;
+    let through_at = match lost {
+        true => None,
+        false => sky.lock().unwrap().dishes[packet.to].down.pass(now(), packet.bytes),
+    };
+    match through_at {
+        Some(through_at) => at(through_at, move || {
+            if let Some(message) = Arc::into_inner(packet.delivery) {
+                let inbox = &sky.lock().unwrap().dishes[packet.to].inbox;
+                inbox.unbounded_send(message).expect("members run to the end");
+            }
+        }),
+        None => at(now() + missed_after, move || {
+            let from = packet.from;
+            sky.lock().unwrap().dishes[from].waiting.push_front(packet);
+            go_up(&sky, from);
+        }),
+    }
+}
+
+impl<M: 'static> Link<M> {
+    fn transmit(&self, to: usize, message: Arc<M>, len: usize) {
+        let (from, delivery) = (self.me, Arc::new(message));
+        let packets = (0..len).step_by(PAYLOAD_BYTES_MAX).map(|done| Packet {
+            from,
+            to,
+            bytes: PACKET_OVERHEAD_BYTES + PAYLOAD_BYTES_MAX.min(len - done),
+            delivery: delivery.clone(),
+        });
+        self.sky.lock().unwrap().dishes[from].waiting.extend(packets);
+        go_up(&self.sky, from);
+    }
+}
+
+#[async_trait::async_trait]
+impl<M: Encode + Clone + Send + Sync + 'static> aleph_bft::Network<M> for Link<M> {
+    fn send(&self, message: M, recipient: Recipient) {
+        let recipients = match recipient {
+            Recipient::Node(member) => vec![member.0],
+            // Everyone starts with the member after itself, so that no queue down is swamped.
+            Recipient::Everyone => {
+                let members = self.sky.lock().unwrap().dishes.len();
+                (1..members).map(|step| (self.me + step) % members).collect()
+            }
+        };
+        let (len, message) = (message.encoded_size(), Arc::new(message));
+        for to in recipients {
+            self.transmit(to, message.clone(), len);
+        }
+    }
+
+    async fn next_event(&mut self) -> Option<M> {
+        self.inbox.next().await.map(Arc::unwrap_or_clone)
+    }
+}
