@@ -3,14 +3,14 @@
 use std::fs;
 use std::sync::LazyLock;
 
+use tidewatch::chain::Chain;
+use tidewatch::cli::membership::founding::{public_key, read_card};
+use tidewatch::cli::membership::motion::in_words;
 use tidewatch::files;
 use tidewatch::folder::Folder;
-use tidewatch::init::{Addresses, Manifest};
-use tidewatch::membership::founding::{public_key, read_card};
-use tidewatch::membership::join::Chain;
-use tidewatch::membership::motion::in_words;
+use tidewatch::folder::tokens::Tokens;
+use tidewatch::folder::trial::{Addresses, Manifest};
 use tidewatch::mqtt::outbound::Bookmark;
-use tidewatch::tokens::Tokens;
 use tidewatch_fleet::{Genesis, MemberId, Notary, StartId, Timestamp, trial};
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Ledger, Motion, Origin, Proposal, Refounding,

@@ -14,7 +14,7 @@ use ureq::{Agent, Body, RequestBuilder};
 use crate::api::{HEARTBEAT, Problem, Record};
 use crate::files;
 use crate::folder::Folder;
-use crate::init::Manifest;
+use crate::folder::trial::Manifest;
 
 /// A node that says nothing for this long is taken to be gone. It says something on a stream at
 /// each heartbeat, and this client never asks it to wait longer than one.

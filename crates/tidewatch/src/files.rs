@@ -10,8 +10,6 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::disk::flush_folder_of;
-
 pub fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))
 }
@@ -55,6 +53,12 @@ pub fn ensure_unused(dir: &Path) -> Result<()> {
         dir.display()
     );
     Ok(())
+}
+
+/// A new or renamed file survives a power cut only once its folder is flushed.
+pub fn flush_folder_of(path: &Path) -> io::Result<()> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
+    File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
 }
 
 fn fill(options: &OpenOptions, path: &Path, text: &str) -> io::Result<()> {

@@ -1,21 +1,29 @@
 //! All the I/O around a node: its links, its disk, its clocks and its clients.
+//!
+//! Each group below uses only those that follow it.
 
-pub mod api;
-pub mod backup;
+// The commands.
 pub mod cli;
-pub mod client;
-pub mod clock;
-mod console;
-pub mod cryptography;
 pub mod demo;
-pub mod disk;
-pub mod files;
-pub mod folder;
-pub mod init;
-pub mod membership;
-pub mod meters;
 pub mod mqtt;
 pub mod run;
+
+// A node's HTTP interface, from both sides.
+pub mod api;
+pub mod client;
+
+// What drives a node, and what finds a new key its place.
+pub mod chain;
 pub mod runtime;
-pub mod tokens;
+
+// Links and storage.
+pub mod disk;
+pub mod folder;
 pub mod transport;
+
+// The machine.
+pub mod clock;
+pub mod cryptography;
+pub mod files;
+mod logging;
+pub mod meters;

@@ -3,8 +3,8 @@
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-use tidewatch::membership::{founding, join, motion, proof, refound};
-use tidewatch::{backup, cli, demo, init, mqtt, run};
+use tidewatch::cli::membership::{founding, join, motion, proof, refound};
+use tidewatch::{cli, demo, mqtt, run};
 
 /// A tenth less CPU than the system's, for 5 MB. With huge pages it would take 17 MB more.
 #[global_allocator]
@@ -58,13 +58,13 @@ enum Command {
     /// Print a shell's completions for this program.
     Completions { shell: clap_complete::Shell },
     /// Copy a node's folder. It is safe while the node runs.
-    Backup(backup::Args),
+    Backup(cli::backup::Args),
 }
 
 #[derive(Subcommand)]
 enum FleetCommand {
     /// Write a trial fleet of equal weights and three stewards, of whom any two approve.
-    Init(init::Args),
+    Init(cli::init::Args),
     /// Write a real fleet's genesis file, from public keys alone.
     Found(founding::Found),
 }
@@ -72,7 +72,7 @@ enum FleetCommand {
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Run(args) => run::command(&args),
-        Command::Fleet(FleetCommand::Init(args)) => init::command(&args),
+        Command::Fleet(FleetCommand::Init(args)) => cli::init::command(&args),
         Command::Fleet(FleetCommand::Found(args)) => founding::found(&args),
         Command::New(command) => founding::new(&command),
         Command::Join(args) => join::command(&args),
@@ -87,7 +87,7 @@ fn main() -> ExitCode {
         Command::Mqtt(args) => mqtt::command(&args),
         Command::Doctor(args) => cli::doctor::command(&args),
         Command::Completions { shell } => cli::completions(shell, Cli::command()),
-        Command::Backup(args) => backup::command(&args),
+        Command::Backup(args) => cli::backup::command(&args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

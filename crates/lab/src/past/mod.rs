@@ -17,8 +17,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use tidewatch::folder::trial::Manifest;
 use tidewatch::folder::{self, Folder};
-use tidewatch::init::Manifest;
 use tidewatch_fleet::{Genesis, MemberId, Notary, SecretKey, Timestamp};
 
 /// A counter that every batch of the past adds one to.

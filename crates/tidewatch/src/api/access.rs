@@ -11,7 +11,7 @@ use axum::{Extension, RequestPartsExt};
 
 use super::body::{self, BODY_BYTES_MAX};
 use super::{Api, Problem};
-use crate::tokens::{Bearer, Role, Tokens};
+use crate::folder::tokens::{Bearer, Role, Tokens};
 
 pub async fn guard(
     State(api): State<Api>,

@@ -5,7 +5,7 @@ use tidewatch_fleet::{Hash, PublicKey, Standing};
 use utoipa::ToSchema;
 
 use super::Time;
-use crate::tokens::Role;
+use crate::folder::tokens::Role;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

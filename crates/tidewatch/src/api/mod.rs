@@ -6,6 +6,7 @@
 pub mod access;
 mod answers;
 mod body;
+mod console;
 pub mod currency;
 mod decisions;
 pub mod extract;
@@ -43,8 +44,8 @@ pub use self::record::Asked;
 pub use self::time::Time;
 pub use self::values::*;
 use crate::folder::Folder;
+use crate::folder::tokens::Tokens;
 use crate::runtime::Handle;
-use crate::tokens::Tokens;
 
 /// The longest that a stream stays silent, so that a client can tell a quiet fleet from a lost node.
 pub const HEARTBEAT: Duration = Duration::from_secs(5);
@@ -109,7 +110,7 @@ fn routes() -> OpenApiRouter<Api> {
 
 fn router(api: Api) -> Router {
     Router::from(routes())
-        .merge(crate::console::routes())
+        .merge(console::routes())
         .route("/metrics", get(metrics::metrics))
         .route("/openapi.json", get(async || Json(description())))
         .fallback(async |uri: Uri| {

@@ -11,7 +11,7 @@ use super::{
     Api, Behind, Dispatch, Identity, Lockout, Lockouts, Member, Members, NodeState, Problem,
     Status, Weights,
 };
-use crate::tokens::Bearer;
+use crate::folder::tokens::Bearer;
 
 impl From<Condition> for NodeState {
     fn from(state: Condition) -> NodeState {

@@ -15,8 +15,8 @@ use ureq::Agent;
 use ureq::tls::TlsConfig;
 
 use super::print;
+use crate::folder::tokens::Tokens;
 use crate::folder::{Config, Folder};
-use crate::tokens::Tokens;
 use crate::{api, clock, cryptography};
 
 /// The shipped alert rules have these four limits too.

@@ -1,7 +1,10 @@
 //! The commands that talk to a running node, and those that look after its folder.
 
+pub mod backup;
 pub mod decide;
 pub mod doctor;
+pub mod init;
+pub mod membership;
 pub mod observed;
 pub mod print;
 pub mod read;

@@ -7,7 +7,7 @@ use anyhow::Result;
 
 use super::print;
 use crate::folder::Folder;
-use crate::tokens::{Role, Tokens};
+use crate::folder::tokens::{Role, Tokens};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

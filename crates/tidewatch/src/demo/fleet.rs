@@ -14,8 +14,8 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use super::sky::Sky;
 use crate::api::{NodeState, Status};
 use crate::client::{self, Client};
+use crate::folder::trial::{self, Addresses, Listing, Rates};
 use crate::folder::{Config, Folder};
-use crate::init::{self, Addresses, Listing, Rates};
 
 /// The first node's port, for its API and its peers alike. The others follow it.
 const FIRST_PORT: u16 = 7401;
@@ -64,7 +64,7 @@ impl Fleet {
         let sky = Sky::open(own[0].ip(), own.clone(), round_trip)?;
         let listed = |(index, &api)| Ok(Addresses { peer: sky.dish(index)?, api });
         let addresses: Vec<_> = own.iter().enumerate().map(listed).collect::<Result<_>>()?;
-        let manifest = init::fleet(&dir, &addresses, own.len() / 6, Rates::GEO)?;
+        let manifest = trial::fleet(&dir, &addresses, own.len() / 6, Rates::GEO)?;
 
         let (nodes, processes, _claims) = (Vec::new(), Vec::new(), (lock, reservation));
         let mut fleet = Fleet { nodes, sky, dir, processes, keep_logs: false, _claims };

@@ -14,7 +14,8 @@ use tracing::{info, warn};
 
 use super::format::{HEADER_BYTES, Header, Salt};
 use super::identity::{self, Identity};
-use super::{DiskError, flush_folder_of, with_suffix};
+use super::{DiskError, with_suffix};
+use crate::files::flush_folder_of;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Contents {

@@ -2,18 +2,15 @@
 
 mod format;
 mod identity;
-mod lock;
 mod log;
 mod room;
 mod segments;
 mod shelf;
 mod writer;
 
-use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use lock::Lock;
 pub use log::{Contents, Log};
 pub use room::has_room;
 pub use segments::{Retention, Segments};
@@ -58,12 +55,6 @@ impl DiskError {
             "Nothing more will be acknowledged. Check the disk and restart the node"
         }
     }
-}
-
-/// A new or renamed file survives a power cut only once its folder is flushed.
-pub fn flush_folder_of(path: &Path) -> io::Result<()> {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
-    File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
 }
 
 fn with_suffix(path: &Path, suffix: &str) -> PathBuf {

@@ -15,7 +15,8 @@ use tidewatch_fleet::{MemberId, Timestamp};
 use tidewatch_observed::history::{self, Bookmark, Page, Query};
 use tidewatch_observed::record;
 
-use super::{DiskError, Log, OBSERVED_HISTORY, OBSERVED_LOG, flush_folder_of, with_suffix};
+use super::{DiskError, Log, OBSERVED_HISTORY, OBSERVED_LOG, with_suffix};
+use crate::files::flush_folder_of;
 
 const WHOLE: &str = "log";
 const THINNED: &str = "own";

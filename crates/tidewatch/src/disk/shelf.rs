@@ -15,7 +15,8 @@ use std::{fs, io, mem, thread};
 use rusqlite::{Connection, ErrorCode, OpenFlags, Row};
 use tracing::warn;
 
-use super::{DiskError, flush_folder_of, with_suffix};
+use super::{DiskError, with_suffix};
+use crate::files::flush_folder_of;
 
 /// Past this much in memory, a put starts a flush in the background.
 const UNFLUSHED_BYTES_SOFT: usize = 1 << 20;

@@ -22,7 +22,7 @@ use self::mapping::Mapping;
 use self::outbound::Bookmark;
 use crate::api::{Identity, Status};
 use crate::client::{Client, ClientError, Connection};
-use crate::tokens::Role;
+use crate::folder::tokens::Role;
 
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -47,7 +47,7 @@ pub struct Args {
 }
 
 pub fn command(args: &Args) -> Result<ExitCode> {
-    crate::run::start_logging()?;
+    crate::logging::start()?;
     let node = &args.connection.client()?;
     let served = wait_for(node)?;
     let Identity { role, .. } = node.get("/v1/whoami")?;

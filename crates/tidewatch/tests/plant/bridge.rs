@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tidewatch::tokens::{Role, Tokens};
+use tidewatch::folder::tokens::{Role, Tokens};
 
 use crate::support::{Fleet, Process, TIDEWATCH, decide, output_of, own_address, until};
 

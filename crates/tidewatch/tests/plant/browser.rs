@@ -8,7 +8,7 @@ use fantoccini::{ClientBuilder, Locator};
 use hyper_util::client::legacy::connect::HttpConnector;
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewatch::init::Listing;
+use tidewatch::folder::trial::Listing;
 use tokio::runtime::Runtime;
 
 use crate::support::{Process, eventually, until};

@@ -2,8 +2,8 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tidewatch::init::Listing;
-use tidewatch::tokens::{Role, Tokens};
+use tidewatch::folder::tokens::{Role, Tokens};
+use tidewatch::folder::trial::Listing;
 
 use crate::browser::{Browser, ENTER, ESCAPE, TAB};
 use crate::demo::Demo;

@@ -16,8 +16,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tidewatch::client::Client;
 use tidewatch::demo::sky::Sky;
+use tidewatch::folder::trial::{self, Addresses, Listing, Rates};
 use tidewatch::folder::{Config, Folder};
-use tidewatch::init::{self, Addresses, Listing, Rates};
 
 pub const TIDEWATCH: &str = env!("CARGO_BIN_EXE_tidewatch");
 
@@ -159,7 +159,7 @@ impl Fleet {
         let dir = TempDir::new().unwrap();
         let addresses: Vec<_> =
             peers.map(|peer| Addresses { peer, api: own_address(7401) }).collect();
-        let nodes = init::fleet(dir.path(), &addresses, vessels, Rates::GEO).unwrap().nodes;
+        let nodes = trial::fleet(dir.path(), &addresses, vessels, Rates::GEO).unwrap().nodes;
         Fleet { running: nodes.iter().map(|_| None).collect(), sky: None, nodes, dir }
     }
 

@@ -1,37 +1,19 @@
-//! `tidewatch fleet init`: a whole trial fleet in one folder, every secret key included.
+//! A whole trial fleet in one folder, every secret key included.
 
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Genesis, MEMBERS_MAX, Member, SecretKey, Stewards};
+use tidewatch_fleet::{Genesis, Member, SecretKey, Stewards};
 
-use crate::folder::{self, Config, Folder};
-use crate::tokens::{Role, Tokens};
+use super::tokens::{Role, Tokens};
+use super::{Config, Folder, write_key};
 use crate::{clock, files};
 
 const STEWARDS: usize = 3;
 const STEWARDS_NEEDED: u8 = 2;
-
-#[derive(Debug, Clone, clap::Args)]
-pub struct Args {
-    /// A new or empty folder.
-    pub dir: PathBuf,
-    /// How many members, vessels included.
-    #[arg(long)]
-    pub nodes: usize,
-    /// How many of them, counted from the last, are vessels, which only dial out.
-    #[arg(long, default_value_t = 0)]
-    pub vessels: usize,
-    /// A JSON list with one {"peer": "ip:port", "api": "ip:port"} for each node.
-    #[arg(long, value_name = "FILE")]
-    pub addresses: Option<PathBuf>,
-    #[command(flatten)]
-    pub rates: Rates,
-}
 
 #[derive(Debug, Clone, Copy, clap::Args)]
 pub struct Rates {
@@ -92,28 +74,6 @@ impl Manifest {
     }
 }
 
-pub fn command(args: &Args) -> Result<ExitCode> {
-    ensure!((1..=MEMBERS_MAX).contains(&args.nodes), "--nodes must be from 1 to {MEMBERS_MAX}");
-    let addresses: Vec<Addresses> = match &args.addresses {
-        None => (0..args.nodes).map(Addresses::loopback).collect(),
-        Some(path) => files::read_json(path, "a list of addresses")?,
-    };
-    ensure!(
-        addresses.len() == args.nodes,
-        "--addresses lists {} nodes, but --nodes is {}",
-        addresses.len(),
-        args.nodes
-    );
-    let manifest = fleet(&args.dir, &addresses, args.vessels, args.rates)?;
-    println!(
-        "Wrote a fleet of {} to {}. Start each node like this:",
-        args.nodes,
-        args.dir.display()
-    );
-    println!("  tidewatch run --dir {}", args.dir.join(&manifest.nodes[0].dir).display());
-    Ok(ExitCode::SUCCESS)
-}
-
 /// Writes one node for each of `addresses`, the last `vessels` of them as vessels.
 pub fn fleet(
     dir: &Path,
@@ -133,7 +93,7 @@ pub fn fleet(
     files::write_json(&dir.join(&manifest.genesis), &genesis)?;
     for (key, number) in steward_keys.iter().zip(1..) {
         let path = PathBuf::from(format!("stewards/steward{number}.key"));
-        folder::write_key(&dir.join(&path), key)?;
+        write_key(&dir.join(&path), key)?;
         manifest.stewards.push(path);
     }
     for ((member, key), &Addresses { peer, api }) in

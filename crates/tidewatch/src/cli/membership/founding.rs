@@ -12,8 +12,8 @@ use tidewatch_fleet::{Genesis, Member, PublicKey, Roster, SecretKey, Stewards};
 use crate::cli::print;
 use crate::clock;
 use crate::files;
+use crate::folder::trial::Rates;
 use crate::folder::{self, Config, Folder};
-use crate::init::Rates;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum NewCommand {

@@ -14,11 +14,11 @@ use tidewatch_fleet::PublicKey;
 use tidewatch_node::{Node, State};
 use tracing::{debug, info};
 
-use super::join::Chain;
+use super::start_afresh;
+use crate::chain::Chain;
 use crate::files;
 use crate::folder::{self, Folder};
 use crate::runtime::Handle;
-use crate::{disk, run};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Long enough for a handshake and a succession over a satellite, on a bad day.
@@ -60,9 +60,9 @@ fn doors(node: &Node, state: State, next: &PublicKey) -> Vec<SocketAddr> {
 pub fn start_again(folder: &Folder) -> Result<()> {
     let (next, current) = (folder.next_key_path(), folder.key_path());
     fs::rename(&next, &current)
-        .and_then(|()| disk::flush_folder_of(&current))
+        .and_then(|()| files::flush_folder_of(&current))
         .with_context(|| format!("can't move {} to {}", next.display(), current.display()))?;
     let _ = fs::remove_file(next.with_added_extension("pub"));
     info!("the fleet has taken this node's next key; starting again with it");
-    run::start_afresh().context("the key is switched, but the node must be started again by hand")
+    start_afresh().context("the key is switched, but the node must be started again by hand")
 }

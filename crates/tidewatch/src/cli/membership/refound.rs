@@ -16,9 +16,9 @@ use super::motion::Steward;
 use crate::api::Record;
 use crate::cli::print;
 use crate::client::Connection;
-use crate::disk::{self, Lock, Log, Shelf};
+use crate::disk::{self, Log, Shelf};
 use crate::files;
-use crate::folder::{self, Folder};
+use crate::folder::{self, Folder, Lock};
 use crate::{clock, runtime};
 
 const RISK: &str = "\
@@ -165,11 +165,11 @@ fn swap(folder: &Folder, new: &Genesis, draft: &Path, aside: &Path) -> Result<()
     for path in [folder.genesis_path(), folder.successions_path(), folder.data()] {
         if let Some(name) = path.file_name().filter(|_| path.exists()) {
             fs::rename(&path, aside.join(name))?;
-            disk::flush_folder_of(&aside.join(name))?;
-            disk::flush_folder_of(&path)?;
+            files::flush_folder_of(&aside.join(name))?;
+            files::flush_folder_of(&path)?;
         }
     }
     fs::rename(draft, folder.data())?;
-    disk::flush_folder_of(draft)?;
+    files::flush_folder_of(draft)?;
     files::write_json(&folder.genesis_path(), new)
 }

@@ -1,76 +1,24 @@
-//! `tidewatch join`: from a key and a genesis file to a node that knows its place.
+//! The chain of rosters from genesis, for a key that can't yet run a node.
 //!
-//! A founder finds itself in genesis. Anyone later asks one member for the chain of successions,
-//! and checks it from genesis, so that member needs no trust: it can withhold, but not mislead.
-//! The chain is kept outside `data/`, since a node that has lost its disk must still know who it
-//! is and whom to dial.
+//! One member is asked for it, and each succession is checked from the one before, so that member
+//! needs no trust: it can withhold, but not mislead. The chain is kept outside `data/`, since a
+//! node that has lost its disk must still know who it is and whom to dial.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
-use std::process::ExitCode;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use tidewatch_fleet::{Genesis, Notary, PublicKey, Roster, SecretKey, codec};
 use tidewatch_ledger::Succession;
 use tidewatch_node::wire::Message;
-use tidewatch_node::{GUIDE, Input, Lane, TICK, archive, first_record};
+use tidewatch_node::{GUIDE, Input, Lane, TICK, archive};
 
-use crate::cli::print;
-use crate::disk::{self, Lock, Log};
-use crate::files;
-use crate::folder::{self, Config, Folder};
+use crate::folder::{Config, Folder};
 use crate::transport::{Station, Transport};
 
 /// A member that has just been told of the admission may need a moment to certify it.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-
-#[derive(Debug, clap::Args)]
-pub struct Args {
-    /// The node's folder, from `tidewatch new node`.
-    #[arg(long, value_name = "NODE_DIR")]
-    dir: PathBuf,
-    /// The fleet's genesis file. Needed only the first time.
-    #[arg(long, value_name = "FILE")]
-    genesis: Option<PathBuf>,
-    /// The peer address of any running platform. A founder needs none.
-    #[arg(long, value_name = "IP:PORT")]
-    via: Option<SocketAddr>,
-    /// How long to keep trying when that member tells us nothing new.
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
-    wait: u32,
-}
-
-pub fn command(args: &Args) -> Result<ExitCode> {
-    let folder = Folder::new(&args.dir);
-    let (config, _lock) = (folder.config()?, Lock::take(&folder)?);
-    let genesis = folder::read_genesis(args.genesis.as_ref().unwrap_or(&folder.genesis_path()))?;
-    if folder.genesis_path().exists() {
-        let ours = folder.genesis()?.fleet();
-        ensure!(ours == genesis.fleet(), "this node is in fleet {ours}. Nothing was changed");
-    }
-    let key = folder.key()?;
-    let mut chain = Chain::kept_by(&folder, &genesis)?;
-    match args.via {
-        Some(via) => chain.fetch(&config, &key, via, Duration::from_secs(args.wait.into()))?,
-        None => ensure!(
-            chain.names(&key.public()),
-            "genesis does not name this node's key. Once a motion does, add --via IP:PORT"
-        ),
-    }
-    files::write_json(&folder.successions_path(), &chain.successions)?;
-    files::write_json(&folder.genesis_path(), &genesis)?;
-    // The mark goes first, so that no crash can leave it beside a log that has been used.
-    if fs::remove_file(folder.unused_key_path()).is_ok() {
-        disk::flush_folder_of(&folder.unused_key_path())?;
-        let log = folder.data().join(disk::DECISION_LOG);
-        Log::create(&log, &[first_record(&genesis, &key.public())])?;
-    }
-    print::line(format!("Joined fleet {}, at epoch {}.", genesis.fleet(), chain.roster.epoch));
-    print::line(format!("Start the node with: {}", folder.start_command()));
-    Ok(ExitCode::SUCCESS)
-}
 
 /// Successions that have been checked from genesis, and the roster that they lead to.
 pub struct Chain {
@@ -88,7 +36,7 @@ impl Chain {
         Ok(Chain { notary, successions, roster })
     }
 
-    fn names(&self, key: &PublicKey) -> bool {
+    pub fn names(&self, key: &PublicKey) -> bool {
         self.roster.by_key(key).is_some_and(|id| self.roster.active(id).is_some())
     }
 

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 
-use super::flush_folder_of;
-use crate::folder::Folder;
+use super::Folder;
+use crate::files::flush_folder_of;
 
 /// Held until dropped, or until the process ends, however it ends.
 pub struct Lock {

@@ -11,6 +11,10 @@
 //! data/             all that the running node writes
 //! ```
 
+mod lock;
+pub mod tokens;
+pub mod trial;
+
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -21,8 +25,9 @@ use tidewatch_fleet::{Genesis, PublicKey, SecretKey};
 use tidewatch_ledger::{Ledger, Succession};
 use tidewatch_mesh::Capacity;
 
-use crate::disk::{DECISION_LOG, Log, Retention, flush_folder_of};
-use crate::files;
+pub use self::lock::Lock;
+use crate::disk::{DECISION_LOG, Log, Retention};
+use crate::files::{self, flush_folder_of};
 
 /// The folder that the package's service runs.
 const PACKAGED: &str = "/var/lib/tidewatch";

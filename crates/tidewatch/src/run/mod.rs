@@ -1,11 +1,12 @@
 //! `tidewatch run`: one node in the foreground, until it is told to stop.
 
-use std::io::{self, IsTerminal};
+mod rotation;
+
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::time::Duration;
-use std::{env, thread};
+use std::{env, io, thread};
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
@@ -14,17 +15,12 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tracing::info;
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
 use crate::api::{self, Listener};
-use crate::disk::{self, Lock};
-use crate::folder::Folder;
-use crate::membership::rotation;
+use crate::folder::{Folder, Lock};
 use crate::runtime::{Handle, Runtime, Step};
+use crate::{disk, logging};
 
-/// QUIC warns of things that any stranger can cause.
-const LOG_FILTER: &str = "info,quinn_proto=error";
 /// Time for the last answers, such as that the disk is full, to reach their clients.
 const PARTING: Duration = Duration::from_millis(100);
 const ROOM_CHECK_EVERY: Duration = Duration::from_secs(5);
@@ -42,7 +38,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
 
 /// Runs the node on this thread, and its API on another.
 pub fn node(folder: &Folder, step: Step) -> Result<()> {
-    start_logging()?;
+    logging::start()?;
     let config = folder.config()?;
     let _lock = Lock::take(folder)?;
     let listener = Listener::open(folder, &config)?;
@@ -80,7 +76,7 @@ enum Ending {
 }
 
 /// Replaces this process with a new run of the same command, and so returns only if that fails.
-pub(crate) fn start_afresh() -> io::Result<()> {
+fn start_afresh() -> io::Result<()> {
     Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec())
 }
 
@@ -118,17 +114,4 @@ async fn serve(
     handle.stop();
     tokio::time::sleep(PARTING).await;
     Ok(ending)
-}
-
-pub(crate) fn start_logging() -> Result<()> {
-    let filter = env::var("TIDEWATCH_LOG").unwrap_or_else(|_| LOG_FILTER.into());
-    let filter: Targets =
-        filter.parse().context("TIDEWATCH_LOG must be like `info,tidewatch=debug`")?;
-    let lines = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .with_target(false)
-        // Its way to report a full disk under the log is to panic.
-        .log_internal_errors(false);
-    Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
 }

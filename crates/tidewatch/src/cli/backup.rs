@@ -13,6 +13,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 
 use crate::disk::{self, Shelf};
+use crate::files;
 use crate::folder::Folder;
 
 #[derive(Debug, clap::Args)]
@@ -50,9 +51,9 @@ fn copy(node: &Folder, backup: &Folder) -> Result<()> {
     if shelf.exists() {
         Shelf::copy(&shelf, &shelf_copy)?;
         File::open(&shelf_copy)?.sync_all()?;
-        disk::flush_folder_of(&shelf_copy)?;
+        files::flush_folder_of(&shelf_copy)?;
     }
-    Ok(disk::flush_folder_of(backup.path())?)
+    Ok(files::flush_folder_of(backup.path())?)
 }
 
 fn copy_all_but_the_shelf(from: &Path, to: &Path) -> io::Result<()> {

@@ -8,4 +8,3 @@ pub mod join;
 pub mod motion;
 pub mod proof;
 pub mod refound;
-pub mod rotation;

@@ -1,0 +1,64 @@
+//! `tidewatch join`: from a key and a genesis file to a node that knows its place.
+//!
+//! A founder finds itself in genesis. Anyone later asks one member for the [`Chain`] that leads to it.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tidewatch_node::first_record;
+
+use crate::chain::Chain;
+use crate::cli::print;
+use crate::disk::{self, Log};
+use crate::files;
+use crate::folder::{self, Folder, Lock};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The node's folder, from `tidewatch new node`.
+    #[arg(long, value_name = "NODE_DIR")]
+    dir: PathBuf,
+    /// The fleet's genesis file. Needed only the first time.
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// The peer address of any running platform. A founder needs none.
+    #[arg(long, value_name = "IP:PORT")]
+    via: Option<SocketAddr>,
+    /// How long to keep trying when that member tells us nothing new.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    wait: u32,
+}
+
+pub fn command(args: &Args) -> Result<ExitCode> {
+    let folder = Folder::new(&args.dir);
+    let (config, _lock) = (folder.config()?, Lock::take(&folder)?);
+    let genesis = folder::read_genesis(args.genesis.as_ref().unwrap_or(&folder.genesis_path()))?;
+    if folder.genesis_path().exists() {
+        let ours = folder.genesis()?.fleet();
+        ensure!(ours == genesis.fleet(), "this node is in fleet {ours}. Nothing was changed");
+    }
+    let key = folder.key()?;
+    let mut chain = Chain::kept_by(&folder, &genesis)?;
+    match args.via {
+        Some(via) => chain.fetch(&config, &key, via, Duration::from_secs(args.wait.into()))?,
+        None => ensure!(
+            chain.names(&key.public()),
+            "genesis does not name this node's key. Once a motion does, add --via IP:PORT"
+        ),
+    }
+    files::write_json(&folder.successions_path(), &chain.successions)?;
+    files::write_json(&folder.genesis_path(), &genesis)?;
+    // The mark goes first, so that no crash can leave it beside a log that has been used.
+    if fs::remove_file(folder.unused_key_path()).is_ok() {
+        files::flush_folder_of(&folder.unused_key_path())?;
+        let log = folder.data().join(disk::DECISION_LOG);
+        Log::create(&log, &[first_record(&genesis, &key.public())])?;
+    }
+    print::line(format!("Joined fleet {}, at epoch {}.", genesis.fleet(), chain.roster.epoch));
+    print::line(format!("Start the node with: {}", folder.start_command()));
+    Ok(ExitCode::SUCCESS)
+}
