@@ -21,7 +21,7 @@ pub enum Known {
     Outdated(Proposal),
 }
 
-/// In every case nothing was signed.
+/// In every case nothing new was signed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
     #[error(transparent)]
@@ -236,6 +236,8 @@ impl Node {
         }
         if own.is_none_or(|own| own.unflushed.is_none()) {
             out.push(Effect::Saved(id));
+        } else if let Some(failure) = &self.log.failure {
+            return Err(ProposeError::Disk(failure.clone()));
         }
         Ok(id)
     }

@@ -1,0 +1,47 @@
+//! What a client hears when the disk fails under its proposal.
+
+use tidewatch_fleet::{Notary, Now, trial};
+use tidewatch_ledger::{Decision, Request};
+use tidewatch_node::{Capacity, Config, Effect, Input, Node, ProposeError, Recovered, Shelf};
+
+struct Bare;
+
+impl Shelf for Bare {
+    fn get(&self, _: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
+    fn put(&mut self, _: &[u8], _: &[u8]) {}
+
+    fn scan(&self, _: &[u8], _: &[u8], _: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
+        Vec::new()
+    }
+}
+
+fn lone_node() -> Node {
+    let genesis = trial::genesis(&[1]);
+    let config = Config {
+        notary: Notary::new(genesis.fleet()),
+        genesis,
+        successions: Vec::new(),
+        key: trial::member_key(0),
+        capacity: Capacity { up_bits_s: 2_000_000, down_bits_s: 2_000_000 },
+        tuning: Default::default(),
+        seed: [0; 32],
+    };
+    Node::start(config, Recovered::default(), Box::new(Bare), Now::default()).unwrap()
+}
+
+#[test]
+fn a_repeat_is_told_of_the_failure_and_not_left_waiting_for_a_flush_that_will_never_come() {
+    let (mut node, now, out) = (lone_node(), Now::default(), &mut Vec::new());
+    let decision = Decision::Lockout { turbine: "T042".into() };
+    let request = Request { decision, operator: "ada".into(), reason: None, expires_in: None };
+    let key = Some("once".to_owned());
+
+    node.propose(now, request.clone(), key.clone(), out).unwrap();
+    node.step(now, Input::FlushFailed("full".into()), out);
+
+    assert_eq!(node.propose(now, request, key, out), Err(ProposeError::Disk("full".into())));
+    assert!(!out.iter().any(|effect| matches!(effect, Effect::Saved(_))));
+}
