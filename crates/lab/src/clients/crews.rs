@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc::{self, UnboundedSender};
 
 use super::{Arrivals, Clients, PATIENCE, sleep};
-use crate::record::{Answer, Decision, Entry, Outcome, Proposal};
+use crate::record::{Answer, Decision, Entry, Outcome, Proposal, Seconds};
 
 /// Few enough that crews meet on a turbine by chance, on both sides of a cut too.
 const TURBINES: u32 = 1_500;
@@ -22,6 +22,7 @@ const REPEATS: f64 = 0.05;
 const RECENT_LOCKOUTS_MAX: usize = 100;
 /// A job has one lockout and three steps after it.
 const FOLLOW_UPS: f64 = 0.8;
+const FOLLOWER_LOCKOUTS_PER_MINUTE: f64 = 4.0;
 const WAIT: Duration = Duration::from_secs(30);
 
 /// The next step of a job whose last step is final.
@@ -73,15 +74,22 @@ pub async fn work(mut arrivals: Arrivals) {
             if let Decision::Dispatch { crew, .. } = &mut decision {
                 *crew = format!("C{}-{}", random.random_range(0..CREWS), clients.label);
             }
-            let mut notes = clients.notes();
-            let index = notes.record.proposals.len();
-            let (decision, tag) = (decision.clone(), format!("{}-{index}", clients.label));
-            let proposal = Proposal { node, decision, tag, scheduled, answer: None, settled: None };
-            notes.record.proposals.push(proposal.clone());
-            notes.open[node] += 1;
-            let disks_lost = notes.situation.nodes[node].disks_lost;
-            let errand = Errand { clients: clients.clone(), index, proposal, disks_lost };
+            let errand = Errand::new(&clients, node, decision.clone(), scheduled);
             tokio::spawn(errand.run(lockout.clone(), ready.clone()));
+        }
+    }
+}
+
+/// Among hundreds of nodes, chance alone might never have a follower propose.
+pub async fn work_on_a_thin_link(mut arrivals: Arrivals, follower: usize) {
+    let clients = arrivals.clients.clone();
+    let (ready, _) = mpsc::unbounded_channel();
+    while arrivals.next(|_| FOLLOWER_LOCKOUTS_PER_MINUTE / 60.0).await.is_some() {
+        if clients.notes().situation.serves(follower) {
+            let turbine = format!("F{}-{}", arrivals.random.random::<u32>(), clients.label);
+            let errand =
+                Errand::new(&clients, follower, Decision::Lockout { turbine }, arrivals.at);
+            tokio::spawn(errand.run(None, ready.clone()));
         }
     }
 }
@@ -105,6 +113,17 @@ struct Problem {
 }
 
 impl Errand {
+    fn new(clients: &Arc<Clients>, node: usize, decision: Decision, scheduled: Seconds) -> Self {
+        let mut notes = clients.notes();
+        let index = notes.record.proposals.len();
+        let tag = format!("{}-{index}", clients.label);
+        let proposal = Proposal { node, decision, tag, scheduled, answer: None, settled: None };
+        notes.record.proposals.push(proposal.clone());
+        notes.open[node] += 1;
+        let disks_lost = notes.situation.nodes[node].disks_lost;
+        Self { clients: clients.clone(), index, proposal, disks_lost }
+    }
+
     async fn run(self, lockout: Option<String>, ready: UnboundedSender<FollowUp>) {
         let node = self.proposal.node;
         self.clients.note_sending(self.proposal.scheduled);

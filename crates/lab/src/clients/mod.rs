@@ -118,6 +118,9 @@ impl Clients {
         let arrivals = |stream| Arrivals::new(clients.clone(), plan, stream);
         tokio::spawn(crews::work(arrivals(1)));
         tokio::spawn(telemetry::report(arrivals(2)));
+        for (&follower, stream) in plan.followers.iter().zip(3..) {
+            tokio::spawn(crews::work_on_a_thin_link(arrivals(stream), follower));
+        }
         watchers::start(&clients);
         if let Some(past) = &plan.past {
             for node in 0..nodes {
