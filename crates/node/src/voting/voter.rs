@@ -25,8 +25,9 @@ const RESERVED_BYTES: usize = 256;
 const ORDERED_ROUNDS: Round = REACH_ROUNDS + 1;
 /// After this long, candidates have had their chance, and the author carries a proposal itself.
 const NEGLECTED: Duration = Duration::from_secs(3);
-/// About 13 kB, a quarter of what a round of 480 takes anyway.
-const BACKLOG_PER_ROUND: usize = 96;
+/// About 11 kB, a quarter of what a round of 480 takes anyway. Their entries are half of what a
+/// follower's link can bring in that time.
+const BACKLOG_PER_ROUND: usize = 80;
 const BACKLOG_OWN_MAX: usize = 12;
 /// A carrier's event must not be late, so it should still fit a datagram.
 const BACKLOG_OTHERS_MAX: usize = 4;
@@ -165,7 +166,10 @@ fn backlog_to_carry(
     pool: &Pool,
 ) -> impl Iterator<Item = Arc<Proposal>> {
     let authors = MemberSet::from_iter(pool.backlog().iter().map(|origin| origin.author));
-    let share = (BACKLOG_PER_ROUND / authors.len().max(1)).clamp(1, BACKLOG_OWN_MAX);
+    // A share is seldom a whole number, so authors take turns at what is left over.
+    let (sharers, turn) = (authors.len().max(1), round as usize + me.index());
+    let has_extra = turn % sharers * BACKLOG_PER_ROUND % sharers < BACKLOG_PER_ROUND % sharers;
+    let share = (BACKLOG_PER_ROUND / sharers + usize::from(has_extra)).min(BACKLOG_OWN_MAX);
     let (own, others) = waiting.into_iter().partition(|proposal| proposal.author() == me);
     // Drawn afresh in each round, so that liars' endless backlogs can't keep the front.
     let luck = move |author: MemberId| (author, Hash::of("backlog", &(me, round, author)));
