@@ -222,8 +222,9 @@ impl CatchUp {
                 .map(|(peer, summary)| (peer, summary.certified))
         };
         if let Some(download) = &mut self.download
-            && let Some(retrace) =
-                download.retrace.take_if(|it| it.is_done() || now > download.progressed_at + wait)
+            && let Some(retrace) = download
+                .retrace
+                .take_if(|it| it.is_done() || now > download.progressed_at + wait * 2)
         {
             let (guess, entries) = retrace.finish(&agreement.notary);
             let listed = guess.pieces().into_iter().filter(|it| download.hashes.contains(&it.0));
@@ -237,9 +238,9 @@ impl CatchUp {
         if let Some(download) = &mut self.download {
             let height = download.certificate.checkpoint.height;
             if let Some(retrace) = &mut download.retrace {
-                retrace.ask((now, now + wait * 2 / 3), self.window * 2, |after, count| {
-                    let holder = claims().filter(|it| it.1 >= height).choose(rng);
-                    let peer = holder.map_or(download.from, |(peer, _)| peer);
+                retrace.ask((now, now + wait * 2 / 3), self.window * 3, |after, count, owing| {
+                    let holders = claims().filter(|it| it.1 >= height && !owing.contains(it.0));
+                    let peer = holders.choose(rng).map_or(download.from, |(peer, _)| peer);
                     post.send(peer, Lane::Control, &Message::WantStretch(after, count));
                     peer
                 });

@@ -15,8 +15,8 @@ use crate::archive::Packed;
 
 /// In one answer: about half a piece.
 pub(crate) const STRETCH_ENTRIES: u64 = 32;
-/// About 200 kB. Further behind than this, the ledger is the smaller.
-const ENTRIES_MAX: u64 = 2048;
+/// Half a minute of a thin link. Further behind than this, the ledger should not wait for them.
+const ENTRIES_MAX: u64 = 4096;
 
 pub(crate) struct Retrace {
     goal: Checkpoint,
@@ -47,12 +47,13 @@ impl Retrace {
         })
     }
 
-    /// Calls `ask` with the start and length of each stretch that is due. It says whom it asked.
+    /// Calls `ask` with the start and length of each stretch that is due, and with those who owe it
+    /// already. It says whom it asked.
     pub fn ask(
         &mut self,
         (now, again): (Duration, Duration),
         window: usize,
-        mut ask: impl FnMut(u64, u8) -> MemberId,
+        mut ask: impl FnMut(u64, u8, &MemberSet) -> MemberId,
     ) {
         let lacking = self.stretches.iter_mut().filter_map(|(&after, stretch)| match stretch {
             Stretch::Lacking(asked, ask_at) => Some((after, asked, ask_at)),
@@ -60,7 +61,8 @@ impl Retrace {
         });
         for (after, asked, ask_at) in lacking.take(window) {
             if now >= *ask_at || asked.is_empty() {
-                asked.insert(ask(after, STRETCH_ENTRIES.min(self.goal.position - after) as u8));
+                let count = STRETCH_ENTRIES.min(self.goal.position - after) as u8;
+                asked.insert(ask(after, count, asked));
                 *ask_at = again;
             }
         }
@@ -128,7 +130,7 @@ mod tests {
         let goal = ledger.checkpoint(Height::default());
 
         let (mut retrace, mut asked) = (Retrace::begin(&base, goal).unwrap(), Vec::new());
-        retrace.ask(Default::default(), 8, |after, count| {
+        retrace.ask(Default::default(), 8, |after, count, _| {
             asked.push((after, count));
             peer
         });
