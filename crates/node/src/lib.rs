@@ -17,6 +17,7 @@ mod freshness;
 mod gossip;
 mod io;
 mod log;
+mod meter;
 mod node;
 mod pool;
 mod tuning;

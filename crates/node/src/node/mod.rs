@@ -38,6 +38,7 @@ use crate::freshness::Freshness;
 use crate::gossip::neighbours::Neighbours;
 use crate::gossip::{Gossip, Surroundings};
 use crate::log::Log;
+use crate::meter::Meter;
 use crate::pool::Pool;
 use crate::voting::clearance::Clearance;
 use crate::voting::returning::Returning;
@@ -97,6 +98,7 @@ pub struct Node {
     catch_up: CatchUp,
     backfill: Backfill,
     observed: Replica,
+    ahead_of_pulls: Meter,
     vouching: Vouching,
 }
 
@@ -122,9 +124,7 @@ impl Node {
             }
             Input::Received { peer, bytes } => match codec::decode(&bytes) {
                 Ok(message) => {
-                    if !matches!(message, Message::Archive(_)) {
-                        self.backfill.make_way_for(bytes.len());
-                    }
+                    self.count(&message, bytes.len());
                     self.receive(now, peer, message, out)
                 }
                 Err(error) => tracing::debug!(%peer, %error, "refused a message"),
@@ -171,6 +171,16 @@ impl Node {
 
     pub fn mesh(&self) -> &Mesh {
         &self.mesh
+    }
+
+    /// History makes way for all else, and pulls of observed state for all but history.
+    fn count(&mut self, message: &Message, bytes: usize) {
+        if !matches!(message, Message::Archive(_)) {
+            self.backfill.make_way_for(bytes);
+            if !matches!(message, Message::Observed(tidewatch_observed::Message::Reply(..))) {
+                self.ahead_of_pulls.count(bytes);
+            }
+        }
     }
 
     fn tick(&mut self, now: Now, out: &mut Vec<Effect>) {

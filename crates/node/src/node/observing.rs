@@ -16,6 +16,8 @@ struct Links<'a> {
     mesh: &'a Mesh,
     neighbours: &'a Neighbours,
     behind: bool,
+    following: bool,
+    taken_bits_s: u64,
 }
 
 impl Routes for Links<'_> {
@@ -49,6 +51,14 @@ impl Routes for Links<'_> {
 
     fn decisions_are_behind(&self) -> bool {
         self.behind
+    }
+
+    fn is_following(&self) -> bool {
+        self.following
+    }
+
+    fn taken_bits_s(&self) -> u64 {
+        self.taken_bits_s
     }
 }
 
@@ -100,7 +110,14 @@ impl Node {
             false => self.is_behind() || self.is_rejoining(now),
         };
         let mut outputs = Vec::new();
-        let links = Links { mesh: &self.mesh, neighbours: &self.neighbours, behind };
+        self.ahead_of_pulls.tick(now.uptime);
+        let links = Links {
+            mesh: &self.mesh,
+            neighbours: &self.neighbours,
+            behind,
+            following: self.following.is_on(),
+            taken_bits_s: self.ahead_of_pulls.bits_s(),
+        };
         self.observed.tick(now, &links, &mut self.budget, &mut outputs);
         self.pass_on(now, outputs, out);
     }

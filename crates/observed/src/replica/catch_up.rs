@@ -1,7 +1,9 @@
 //! Whom to ask for what. Nothing that a neighbour says here is believed: it only earns a request.
 //!
 //! A *lead* is a reason to think that a neighbour holds more of an author than we do. Authors with
-//! leads take turns at the window, one request to a turn, so a large one holds up no other.
+//! leads take turns at the window, one request to a turn, so a large one holds up no other. The turn
+//! goes to the author that has waited longest, and the waiting outlasts links. A link that is too
+//! thin or too brief to bring everything therefore comes round to every author before any twice.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -22,9 +24,7 @@ use crate::state::page::{Page, PageId};
 const LEADS_MAX: usize = 32;
 /// Neighbours that may fail to bring us strides before we settle for pages.
 const TRIES_FOR_STRIDES: u8 = 6;
-/// Authors looked at in one tick.
-const TURNS_MAX: usize = 64;
-/// Authors fetched at once through a narrow window. If all took turns, each one's pages would
+/// Authors whose pages are fetched at once through a narrow window. If all took turns, each one's pages would
 /// change, or the offer lapse, before its next, and none would ever be whole.
 const NARROW_MAX: usize = 4;
 /// What a missed batch is reckoned to take, until a reply says how much is left.
@@ -63,6 +63,7 @@ pub enum Errand {
 struct Pursuit {
     leads: VecDeque<(MemberId, Lead)>,
     wanting: bool,
+    turn_at: Duration,
     /// Runs that were pulled are not admitted until the next beat.
     not_before: Duration,
     /// What we held when we last asked, and when runs last led nowhere, as they do across a fork.
@@ -80,14 +81,15 @@ struct Pursuit {
 pub struct CatchUp {
     pub window: Window<Errand>,
     pursuits: BTreeMap<MemberId, Pursuit>,
-    turns: VecDeque<MemberId>,
+    /// When each author last moved on here, by a push or a pull.
+    admitted_at: BTreeMap<MemberId, Duration>,
     queued: MemberSet,
 }
 
 impl CatchUp {
-    pub fn new(first_id: u16) -> CatchUp {
-        let (window, pursuits) = (Window::new(first_id), BTreeMap::new());
-        CatchUp { window, pursuits, turns: VecDeque::new(), queued: MemberSet::new() }
+    pub fn new(first_id: u16, down_bytes_s: f64) -> CatchUp {
+        let (window, pursuits) = (Window::new(first_id, down_bytes_s), BTreeMap::new());
+        CatchUp { window, pursuits, admitted_at: BTreeMap::new(), queued: MemberSet::new() }
     }
 
     /// The authors of which we may be missing something.
@@ -105,9 +107,7 @@ impl CatchUp {
             None if leads.len() < LEADS_MAX => leads.push_back((peer, lead)),
             None => {}
         }
-        if self.queued.insert(author) {
-            self.turns.push_back(author);
-        }
+        self.queued.insert(author);
     }
 
     pub fn defer(&mut self, author: MemberId, until: Duration) {
@@ -127,39 +127,51 @@ impl CatchUp {
         ration: &Ration,
         mut send: impl FnMut(MemberId, Message),
     ) {
-        let is_begun = |pursuit: &Pursuit| pursuit.wanting || pursuit.assembly.is_some();
-        let mut to_begin = match self.window.is_narrow() {
-            true => {
-                NARROW_MAX.saturating_sub(self.pursuits.values().filter(|it| is_begun(it)).count())
-            }
-            false => usize::MAX,
-        };
-        for _ in 0..self.turns.len().min(TURNS_MAX) {
-            if !self.window.is_open() {
-                return;
-            }
-            let Some(author) = self.turns.pop_front() else { return };
-            let pursuit = self.pursuits.entry(author).or_default();
-            pursuit.leads.retain(|(peer, _)| neighbours.contains(*peer));
-            let begins = !is_begun(pursuit);
-            if ration.allows(now, author)
-                && (to_begin > 0 || !begins)
+        if !self.window.is_open() {
+            return;
+        }
+        self.retire(now, neighbours);
+        let is_narrow = self.window.is_narrow();
+        let assemblies = self.pursuits.values().filter(|it| it.assembly.is_some()).count();
+        let may_begin = !is_narrow || assemblies < NARROW_MAX;
+        let mut free = self.window.with_room(neighbours);
+        let due = self.pursuits.iter().filter(|&(&author, it)| {
+            (may_begin || it.assembly.is_some())
+                && it.is_due(now, &free)
+                && ration.allows(now, author)
+        });
+        let turns = due.map(|(&author, it)| {
+            let admitted_at = self.admitted_at.get(&author).copied().unwrap_or_default();
+            let is_pressing = is_narrow && it.assembly.is_some();
+            (!is_pressing, it.turn_at.max(admitted_at), author)
+        });
+        let mut turns: Vec<_> = turns.collect();
+        turns.sort_unstable();
+        for (_, _, author) in turns {
+            if let Some(pursuit) = self.pursuits.get_mut(&author).filter(|it| it.is_due(now, &free))
                 && let Some((peer, request, bytes, errand)) =
-                    pursuit.next(now, author, store, &self.window)
+                    pursuit.next(author, store, &self.window)
             {
-                to_begin -= usize::from(begins);
+                pursuit.turn_at = now;
                 send(peer, Message::Request(self.window.ask(now, peer, bytes, errand), request));
-            }
-            let busy = pursuit.wanting || pursuit.assembly.is_some() || now < pursuit.not_before;
-            if busy || !pursuit.leads.is_empty() {
-                self.turns.push_back(author);
-            } else {
-                self.queued.remove(author);
-                if pursuit.pages.is_empty() {
-                    self.pursuits.remove(&author);
+                if !self.window.is_open() {
+                    return;
                 }
+                free = self.window.with_room(&free);
             }
         }
+    }
+
+    /// Lets go of the authors that have nothing under way, and no neighbour left to ask.
+    fn retire(&mut self, now: Duration, neighbours: &MemberSet) {
+        self.pursuits.retain(|&author, it| {
+            let is_busy = it.wanting || it.assembly.is_some() || now < it.not_before;
+            let goes_on = is_busy || it.leads.iter().any(|(peer, _)| neighbours.contains(*peer));
+            if !goes_on {
+                self.queued.remove(author);
+            }
+            goes_on || !it.pages.is_empty()
+        });
     }
 
     pub fn answered(&mut self, author: MemberId, not_before: Duration) {
@@ -197,8 +209,7 @@ impl CatchUp {
         held.append(&mut pursuit.pages);
         pursuit.assembly = Some(Assembly::new(peer, manifest, content, held));
         // The neighbour keeps the edition for us only for so long.
-        self.turns.retain(|&other| other != author);
-        self.turns.push_front(author);
+        pursuit.turn_at = Duration::ZERO;
         pursuit.assembly.take_if(|assembly| assembly.is_whole())
     }
 
@@ -220,12 +231,17 @@ impl CatchUp {
         for asked in self.window.abandon(now, gone) {
             match asked.errand {
                 Errand::Probe => {}
-                Errand::Want(author) => self.answered(author, now),
+                Errand::Want(author) => {
+                    self.answered(author, now);
+                    // That was no turn.
+                    self.pursuits.entry(author).and_modify(|it| it.turn_at = Duration::ZERO);
+                }
                 fetch @ Errand::Fetch { .. } => drop(self.fetched(asked.peer, fetch, &[])),
             }
         }
         let Some(gone) = gone else { return };
         for pursuit in self.pursuits.values_mut() {
+            pursuit.leads.retain(|(peer, _)| *peer != gone);
             if pursuit.assembly.as_ref().is_some_and(|assembly| assembly.peer == gone) {
                 pursuit.abandon_assembly();
             }
@@ -233,7 +249,8 @@ impl CatchUp {
     }
 
     /// Pages kept from a broken transfer are of no more use once an edition has come another way.
-    pub fn admitted(&mut self, author: MemberId) {
+    pub fn admitted(&mut self, now: Duration, author: MemberId) {
+        self.admitted_at.insert(author, now);
         if !self.queued.contains(author) {
             self.pursuits.remove(&author);
         }
@@ -241,24 +258,26 @@ impl CatchUp {
 }
 
 impl Pursuit {
+    /// Whether there may be something to ask of one of the `free` neighbours.
+    fn is_due(&self, now: Duration, free: &MemberSet) -> bool {
+        match &self.assembly {
+            Some(assembly) => free.contains(assembly.peer),
+            None if self.wanting || now < self.not_before => false,
+            None => self.leads.iter().any(|(peer, _)| free.contains(*peer)),
+        }
+    }
+
     /// The neighbour to ask, the request, and the bytes that it may bring.
     fn next(
         &mut self,
-        now: Duration,
         author: MemberId,
         store: &Store,
         window: &Window<Errand>,
     ) -> Option<(MemberId, Request, usize, Errand)> {
         if let Some(assembly) = &mut self.assembly {
-            if !window.has_room(assembly.peer) {
-                return None;
-            }
             let (request, offset, bytes) = assembly.fetch(window.request_bytes_max())?;
             let errand = Errand::Fetch { author, content: assembly.content, offset, bytes };
             return Some((assembly.peer, request, bytes, errand));
-        }
-        if self.wanting || now < self.not_before {
-            return None;
         }
         let holding = store.holding(author);
         self.leads.retain(|(_, lead)| lead.wanted(holding).is_some());

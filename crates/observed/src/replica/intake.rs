@@ -300,7 +300,7 @@ impl Replica {
             // It may replace the edition that our open batches follow, so they go in the log first.
             self.pen.commit(&mut self.store);
         }
-        self.catch_up.admitted(edition.author);
+        self.catch_up.admitted(now, edition.author);
         self.inbox.retry_early(edition.author);
         self.store.admit(now, edition, run, ours)
     }

@@ -79,6 +79,10 @@ pub trait Routes {
     /// It is catching up on decisions, so nobody waits for what it would pass on.
     fn is_returning(&self, peer: MemberId) -> bool;
     fn decisions_are_behind(&self) -> bool;
+    /// This node casts no votes, so a full downlink delays nobody else.
+    fn is_following(&self) -> bool;
+    /// What decisions and pushes have lately taken of the downlink.
+    fn taken_bits_s(&self) -> u64;
 }
 
 #[derive(Debug, Clone)]
@@ -192,7 +196,7 @@ impl Replica {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             ration: Ration::new(down_bytes_s * PUSHED_SHARE),
-            catch_up: CatchUp::new(rng.random()),
+            catch_up: CatchUp::new(rng.random(), down_bytes_s),
             server: Server::default(),
             enquiries: Enquiries::default(),
             bearings: Bearings::default(),

@@ -19,6 +19,11 @@ const OBSERVED_SHARE: f64 = 0.57;
 const DECISIONS_SHARE_PER_MEMBER: f64 = 0.00015;
 /// What catch-up keeps while decisions have catching up of their own to do.
 const YIELDING_SHARE: f64 = 0.15;
+/// How full pulls may make the downlink. Shares alone miss the pushes that come too early to be used.
+const FILL: f64 = 0.68;
+/// A follower is pushed nothing, and needs its whole link for a few seconds after each certificate.
+const FOLLOWER_FILL: f64 = 0.9;
+const FOLLOWER_YIELDING_SHARE: f64 = 0.05;
 /// On a full uplink. Any other neighbour can give a reply, but only the feed gives a push.
 const PUSHED_BYTES_PER_REPLY_BYTE: usize = 4;
 const UNMATCHED_BYTES_MAX: isize = 8 << 10;
@@ -83,12 +88,22 @@ impl Replica {
         self.progress.sent_bytes += sent_bytes;
     }
 
+    fn pull_bytes_s(&self, routes: &impl Routes) -> f64 {
+        let part = |share: f64| self.down_bytes_s * share;
+        let left_of = |fill: f64| part(fill) - routes.taken_bits_s() as f64 / 8.0;
+        let (least, spare) = if routes.is_following() {
+            (part(FOLLOWER_YIELDING_SHARE), left_of(FOLLOWER_FILL))
+        } else {
+            // A node back from a cut has yet to measure the pushes that it is about to get.
+            let (least, members) = (part(YIELDING_SHARE), self.roster.members.len() as f64);
+            let share = part(OBSERVED_SHARE - DECISIONS_SHARE_PER_MEMBER * members);
+            (least, left_of(FILL).min(share - self.ration.total_bytes_s().max(least)))
+        };
+        if routes.decisions_are_behind() { least } else { spare.max(least) }
+    }
+
     fn pull(&mut self, now: Now, routes: &impl Routes, mut send: impl FnMut(MemberId, Message)) {
-        let least = self.down_bytes_s * YIELDING_SHARE;
-        // A node back from a cut has yet to measure the pushes that it is about to get.
-        let share = OBSERVED_SHARE - DECISIONS_SHARE_PER_MEMBER * self.roster.members.len() as f64;
-        let spare = self.down_bytes_s * share - self.ration.total_bytes_s().max(least);
-        let bytes_s = if routes.decisions_are_behind() { least } else { spare.max(least) };
+        let bytes_s = self.pull_bytes_s(routes);
         self.catch_up.window.credit(now.uptime, bytes_s);
 
         let idle = self.catch_up.behind().len() < BUSY_AUTHORS;

@@ -20,7 +20,10 @@ const REQUEST_BYTES_MIN: usize = 2 << 10;
 /// In seconds of the rate: what may be asked for in one go, and what may be on its way.
 const BURST_S: f64 = 0.1;
 const OUTSTANDING_S: f64 = 1.0;
-const WHOLE_S: f64 = 2.0;
+/// In seconds of the whole link. Pages take three times the bytes, so a patch is worth a stir.
+const WHOLE_S: f64 = 1.5;
+/// Under this rate a few hundred authors can't each have a turn before an offer lapses.
+const NARROW_BYTES_S: f64 = 20_000.0;
 
 #[derive(Debug)]
 pub struct Asked<T> {
@@ -34,6 +37,7 @@ pub struct Asked<T> {
 pub struct Window<T> {
     asked: BTreeMap<RequestId, Asked<T>>,
     next_id: RequestId,
+    down_bytes_s: f64,
     bytes_s: f64,
     credit_bytes: f64,
     credited_at: Duration,
@@ -43,10 +47,11 @@ pub struct Window<T> {
 
 impl<T> Window<T> {
     /// Ids begin at random, so that a reply meant for the start before is not taken for ours.
-    pub fn new(first_id: u16) -> Window<T> {
+    pub fn new(first_id: u16, down_bytes_s: f64) -> Window<T> {
         Window {
             asked: BTreeMap::new(),
             next_id: first_id.into(),
+            down_bytes_s,
             bytes_s: 0.0,
             credit_bytes: 0.0,
             credited_at: Duration::ZERO,
@@ -66,9 +71,8 @@ impl<T> Window<T> {
         self.credit_bytes > 0.0 && (outstanding() as f64) < self.bytes_s * OUTSTANDING_S
     }
 
-    /// The smallest request takes more than its share of the rate.
     pub fn is_narrow(&self) -> bool {
-        self.request_bytes_max() == REQUEST_BYTES_MIN
+        self.bytes_s < NARROW_BYTES_S
     }
 
     /// The most that one request should ask for: a fifth of a second of the rate.
@@ -83,12 +87,16 @@ impl<T> Window<T> {
 
     /// The most to ask for of what can't come in parts.
     pub fn whole_bytes_max(&self) -> usize {
-        ((self.bytes_s * WHOLE_S) as usize).clamp(REQUEST_BYTES_MIN, REPLY_BYTES_MAX)
+        ((self.down_bytes_s * WHOLE_S) as usize).clamp(REQUEST_BYTES_MIN, REPLY_BYTES_MAX)
     }
 
     pub fn has_room(&self, peer: MemberId) -> bool {
         let asked = self.asked.values().filter(|asked| asked.peer == peer).count();
         asked < if self.doubts(peer) { 1 } else { REQUESTS_PER_PEER_MAX }
+    }
+
+    pub fn with_room(&self, peers: &MemberSet) -> MemberSet {
+        peers.iter().filter(|&peer| self.has_room(peer)).collect()
     }
 
     /// It owes us a reply that is late, so its uplink is probably full.

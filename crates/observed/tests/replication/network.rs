@@ -56,6 +56,12 @@ impl Routes for Paths {
     fn decisions_are_behind(&self) -> bool {
         false
     }
+    fn is_following(&self) -> bool {
+        false
+    }
+    fn taken_bits_s(&self) -> u64 {
+        0
+    }
 }
 
 #[derive(Clone, Default)]

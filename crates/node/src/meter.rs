@@ -1,0 +1,34 @@
+//! How much of the downlink some traffic takes. Each neighbour minds its own uplink, but only the
+//! receiver can see what they add up to, so whatever it pulls must make way for what it measures.
+
+use std::time::Duration;
+
+use tidewatch_mesh::SHARED_PACKET_OVERHEAD_BYTES;
+
+/// Longer than a round, whose events come in a burst.
+const WINDOW: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    began: Duration,
+    bytes: u64,
+    bits_s: u64,
+}
+
+impl Meter {
+    pub fn count(&mut self, message_bytes: usize) {
+        self.bytes += (message_bytes + SHARED_PACKET_OVERHEAD_BYTES) as u64;
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        if now >= self.began + WINDOW {
+            let bits_s = self.bytes * 8_000 / (now - self.began).as_millis() as u64;
+            *self = Meter { began: now, bytes: 0, bits_s };
+        }
+    }
+
+    /// In the last whole window.
+    pub fn bits_s(&self) -> u64 {
+        self.bits_s
+    }
+}
