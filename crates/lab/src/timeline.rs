@@ -115,17 +115,17 @@ impl<'a> Timeline<'a> {
         let readings = self.record.readings.iter().filter(|reading| reading.node == node);
         let shown: HashMap<_, _> =
             readings.flat_map(|it| &it.seen).rev().map(|&(at, entry)| (entry, at)).collect();
-        let undisturbed = |&(first, _): &(Seconds, _)| {
-            let mut spans = self
-                .spans
-                .iter()
-                .filter(|span| span.during.start <= first + FOLLOW_MAX && first <= span.during.end);
-            spans.all(|span| span.situation.connected(node))
-        };
         let entries = self.first_seen.iter().enumerate();
         let entries =
             entries.filter_map(|(entry, first)| Some(((*first)?, shown.get(&entry).copied())));
-        entries.filter(undisturbed).collect()
+        entries.filter(|&(first, _)| self.may_follow(node, first)).collect()
+    }
+
+    /// Whether the node is connected for all of [`FOLLOW_MAX`] from this time.
+    pub fn may_follow(&self, node: usize, from: Seconds) -> bool {
+        let overlaps =
+            |span: &&Span| span.during.start <= from + FOLLOW_MAX && from <= span.during.end;
+        self.spans.iter().filter(overlaps).all(|span| span.situation.connected(node))
     }
 
     /// Whether what the node saved at this time may have gone with its disk before it could spread.

@@ -91,6 +91,17 @@ pub fn followers_keep_up(timeline: &Timeline, verdict: &mut Verdict) {
                 format!("{name} showed at {shown:.1?} s what was final at {first:.1} s")
             });
         }
+        let own = timeline.record.proposals.iter().filter(|proposal| proposal.node == node);
+        for proposal in own.filter(|proposal| proposal.saved().is_some()) {
+            let (made, known) = (proposal.scheduled, proposal.settled.map(|(at, _)| at));
+            let is_in_time = known.is_some_and(|known| known - made <= FOLLOW_MAX);
+            verdict.expect(is_in_time || !timeline.may_follow(node, made), || {
+                let name = &timeline.record.names[node];
+                format!(
+                    "{name} knew at {known:.1?} s the verdict on what it proposed at {made:.1} s"
+                )
+            });
+        }
     }
 }
 

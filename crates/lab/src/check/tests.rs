@@ -351,6 +351,12 @@ fn a_follower_need_not_be_live_but_must_keep_up() {
     };
     is_allowed(|r| follower(r, 217.0));
     breaks("followers keep up", |r| follower(r, 219.0));
+    let proposer = |record: &mut Record, knew_at| {
+        record.followers = vec![1];
+        record.proposals[2].settled = Some((knew_at, 2));
+    };
+    is_allowed(|r| proposer(r, 119.0));
+    breaks("followers keep up", |r| proposer(r, 121.0));
 }
 
 #[test]

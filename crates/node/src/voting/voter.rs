@@ -166,14 +166,32 @@ fn backlog_to_carry(
     pool: &Pool,
 ) -> impl Iterator<Item = Arc<Proposal>> {
     let authors = MemberSet::from_iter(pool.backlog().iter().map(|origin| origin.author));
-    // A share is seldom a whole number, so authors take turns at what is left over.
-    let (sharers, turn) = (authors.len().max(1), round as usize + me.index());
-    let has_extra = turn % sharers * BACKLOG_PER_ROUND % sharers < BACKLOG_PER_ROUND % sharers;
-    let share = (BACKLOG_PER_ROUND / sharers + usize::from(has_extra)).min(BACKLOG_OWN_MAX);
+    let share = backlog_share(authors.len().max(1), round as usize + me.index());
     let (own, others) = waiting.into_iter().partition(|proposal| proposal.author() == me);
     // Drawn afresh in each round, so that liars' endless backlogs can't keep the front.
     let luck = move |author: MemberId| (author, Hash::of("backlog", &(me, round, author)));
     let luck: BTreeMap<_, _> = authors.iter().map(luck).collect();
     let others = in_turns(others, move |proposal| luck[&proposal.author()]);
     in_turns(own, Proposal::made).take(share).chain(others.take(BACKLOG_OTHERS_MAX))
+}
+
+/// Places seldom divide evenly, so authors take turns at those left over.
+fn backlog_share(authors: usize, turn: usize) -> usize {
+    let has_extra = turn % authors * BACKLOG_PER_ROUND % authors < BACKLOG_PER_ROUND % authors;
+    (BACKLOG_PER_ROUND / authors + usize::from(has_extra)).min(BACKLOG_OWN_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn however_many_authors_have_a_backlog_they_share_the_same_places_and_none_waits_long() {
+        for authors in 7..=1000 {
+            let shares: Vec<_> = (0..authors).map(|turn| backlog_share(authors, turn)).collect();
+            assert_eq!(shares.iter().sum::<usize>(), BACKLOG_PER_ROUND);
+            let longest_wait = shares.split(|&share| share > 0).map(<[_]>::len).max().unwrap();
+            assert!(longest_wait <= authors / BACKLOG_PER_ROUND);
+        }
+    }
 }

@@ -115,6 +115,28 @@ fn a_link_that_probes_alone_could_fill_still_fetches() {
 }
 
 #[test]
+fn links_too_brief_for_everything_come_round_to_every_author() {
+    const MEMBERS: usize = 100;
+    let mut network = Network::ring(MEMBERS, &[1, 10]);
+    let thin = tidewatch_mesh::Capacity { up_bits_s: 64_000, down_bits_s: 128_000 };
+    network.capacities.insert(0, thin);
+    network.restart(0);
+    let links = network.links();
+    let held = |network: &Network| network.nodes[0].replica.view().cells() / 60;
+    for turn in 1..=5 {
+        network.cut_off(|node| node == 0);
+        for index in 1..MEMBERS {
+            network.try_write(index, &sweep(index, 60, turn << 40)).unwrap();
+        }
+        network.run(8.0);
+        network.link(links.clone());
+        network.run(8.0);
+        assert!(turn > 1 || held(&network) < MEMBERS / 2, "one link should not be enough");
+    }
+    assert_eq!(held(&network), MEMBERS - 1);
+}
+
+#[test]
 fn a_large_author_arrives_over_many_short_links() {
     let mut network = Network::ring(3, &[]);
     let all_keys = sweep(0, 40_000, 1 << 30);
