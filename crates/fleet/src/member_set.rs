@@ -12,7 +12,7 @@ use crate::{MEMBERS_MAX, MemberId, codec};
 const WORDS_INLINE: usize = 8;
 
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(into = "Packed", try_from = "Packed")]
+#[serde(into = "Form", try_from = "Form")]
 pub struct MemberSet {
     /// Never ends in a zero, so that equal sets are equal values.
     words: SmallVec<[u64; WORDS_INLINE]>,
@@ -156,7 +156,7 @@ impl fmt::Debug for MemberSet {
 
 /// Lists are of the gaps between ids, which mostly fit one byte.
 #[derive(Serialize, Deserialize)]
-enum Packed {
+enum Form {
     Only(Vec<u16>),
     AllBut { span: u16, gaps: Vec<u16> },
     Bitmap(Vec<u8>),
@@ -166,35 +166,35 @@ enum Packed {
 #[error("a member id is beyond the limit of {MEMBERS_MAX}")]
 struct TooMany;
 
-impl From<MemberSet> for Packed {
-    fn from(set: MemberSet) -> Packed {
+impl From<MemberSet> for Form {
+    fn from(set: MemberSet) -> Form {
         let (span, len) = (set.span(), set.len());
         let bitmap_len = span.div_ceil(8);
         if len <= bitmap_len {
-            return Packed::Only(set.gaps());
+            return Form::Only(set.gaps());
         }
         if span - len + codec::encoded_len(&span) < bitmap_len {
-            return Packed::AllBut {
+            return Form::AllBut {
                 span: span as u16,
                 gaps: MemberSet::below(span).difference(&set).gaps(),
             };
         }
-        Packed::Bitmap(
+        Form::Bitmap(
             set.words.iter().flat_map(|word| word.to_le_bytes()).take(bitmap_len).collect(),
         )
     }
 }
 
-impl TryFrom<Packed> for MemberSet {
+impl TryFrom<Form> for MemberSet {
     type Error = TooMany;
 
-    fn try_from(packed: Packed) -> Result<MemberSet, TooMany> {
+    fn try_from(packed: Form) -> Result<MemberSet, TooMany> {
         match packed {
-            Packed::Only(gaps) => MemberSet::from_gaps(&gaps),
-            Packed::AllBut { span, gaps } if usize::from(span) <= MEMBERS_MAX => {
+            Form::Only(gaps) => MemberSet::from_gaps(&gaps),
+            Form::AllBut { span, gaps } if usize::from(span) <= MEMBERS_MAX => {
                 Ok(MemberSet::below(span.into()).difference(&MemberSet::from_gaps(&gaps)?))
             }
-            Packed::Bitmap(bytes) if bytes.len() * 8 <= MEMBERS_MAX => {
+            Form::Bitmap(bytes) if bytes.len() * 8 <= MEMBERS_MAX => {
                 let word = |bytes: &[u8]| {
                     bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
                 };

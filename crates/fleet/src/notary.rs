@@ -20,7 +20,6 @@ pub enum Purpose {
     Proposal,
     Attestation,
     Approval,
-    Marker,
     Word,
 }
 

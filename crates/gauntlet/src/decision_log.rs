@@ -1,6 +1,6 @@
 //! A decision log from which damage has taken any records.
 
-use tidewatch_ledger::merkle::Frontier;
+use tidewatch_ledger::merkle::Peaks;
 use tidewatch_node::Recovered;
 
 use crate::rehearsal::REHEARSAL;
@@ -15,7 +15,7 @@ pub fn run(input: &[u8]) {
     }
     let recovered = Recovered { records, suspect: true, observed: Vec::new() };
     let node = REHEARSAL.start(0, recovered).expect("it is the node's own disk");
-    let mut order = Frontier::default();
+    let mut order = Peaks::default();
     let entries = &REHEARSAL.order[..node.ledger().position() as usize];
     entries.iter().for_each(|entry| drop(order.push(entry.hash())));
     assert_eq!(node.ledger().order_hash(), order.root());

@@ -10,7 +10,7 @@ use tidewatch_fleet::{
 
 use crate::lockouts::{Change, Lockouts};
 use crate::membership::Membership;
-use crate::merkle::Frontier;
+use crate::merkle::Peaks;
 use crate::watermarks::Watermarks;
 use crate::{
     Act, Checkpoint, Decision, Dispatch, Lockout, Origin, Proposal, Refusal, Vouch, Vouches,
@@ -37,7 +37,7 @@ impl Entry {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
     fleet: Hash,
-    order: Frontier,
+    order: Peaks,
     agreed_time: Timestamp,
     lockouts: Lockouts,
     membership: Membership,
@@ -89,7 +89,7 @@ impl Ledger {
         &self.membership.roster
     }
 
-    pub fn order(&self) -> &Frontier {
+    pub fn order(&self) -> &Peaks {
         &self.order
     }
 

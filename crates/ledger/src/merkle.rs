@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Hash;
 
 /// Far more entries than a fleet will make, and small enough that no shift here overflows.
-pub const LEVEL_MAX: u8 = 48;
+const LEVEL_MAX: u8 = 48;
 
 /// The `index`th run of `2^level` entries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,12 +69,12 @@ pub fn branch(left: Hash, right: Hash) -> Hash {
 
 /// The peaks' hashes: all that it takes to know the root and to append.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Frontier {
+pub struct Peaks {
     size: u64,
     peaks: Vec<Hash>,
 }
 
-impl Frontier {
+impl Peaks {
     pub fn size(&self) -> u64 {
         self.size
     }
@@ -83,7 +83,7 @@ impl Frontier {
         root_of(&self.peaks)
     }
 
-    pub fn peaks(&self) -> impl Iterator<Item = (Subtree, Hash)> {
+    pub fn iter(&self) -> impl Iterator<Item = (Subtree, Hash)> {
         Subtree::peaks(self.size).zip(self.peaks.iter().copied())
     }
 

@@ -43,14 +43,14 @@ pub struct Connection {
 
 impl Connection {
     pub fn client(&self) -> Result<Client> {
-        let roots =
-            match &self.ca {
-                None => RootCerts::PlatformVerifier,
-                Some(path) => RootCerts::new_with_certs(&[Certificate::from_pem(
-                    files::read(path)?.as_bytes(),
-                )
-                .with_context(|| format!("{} is not a PEM certificate", path.display()))?]),
-            };
+        let roots = match &self.ca {
+            None => RootCerts::PlatformVerifier,
+            Some(path) => {
+                let certificate = Certificate::from_pem(files::read(path)?.as_bytes())
+                    .with_context(|| format!("{} is not a PEM certificate", path.display()))?;
+                RootCerts::new_with_certs(&[certificate])
+            }
+        };
         let (url, token) = self.locate()?;
         Ok(Client::trusting(roots, &url, &token))
     }

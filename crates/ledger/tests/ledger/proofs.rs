@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use serde_json::Value;
 use tidewatch_fleet::{Hash, MemberId, trial};
-use tidewatch_ledger::merkle::{Frontier, Inclusion, Subtree, branch};
+use tidewatch_ledger::merkle::{Inclusion, Peaks, Subtree, branch};
 use tidewatch_ledger::{
     Act, CertificateError, EquivocationProof, FinalityProof, Proof, ProofError,
 };
@@ -10,7 +10,7 @@ use tidewatch_ledger::{
 use crate::fleet::{Fleet, admit, lockout};
 
 fn inclusion(leaves: &[Hash], position: u64) -> Inclusion {
-    let mut frontier = Frontier::default();
+    let mut frontier = Peaks::default();
     let hashes: BTreeMap<Subtree, Hash> =
         leaves.iter().flat_map(|&leaf| frontier.push(leaf)).collect();
     Inclusion::gather(position, frontier.size(), |at| hashes.get(&at).copied().ok_or(at)).unwrap()
@@ -85,7 +85,7 @@ fn the_root_is_that_of_rfc_9162_and_each_path_fits_only_its_place() {
         let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
         branch(by_the_book(left), by_the_book(right))
     }
-    let (mut frontier, mut leaves) = (Frontier::default(), Vec::new());
+    let (mut frontier, mut leaves) = (Peaks::default(), Vec::new());
     for size in 1..=35 {
         leaves.push(Hash::of("leaf", &size));
         frontier.push(Hash::of("leaf", &size));

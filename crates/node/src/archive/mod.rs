@@ -21,7 +21,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use tidewatch_fleet::{Epoch, Genesis, Hash, Notary, Roster, SignedClaim};
-use tidewatch_ledger::merkle::{Frontier, Subtree};
+use tidewatch_ledger::merkle::{Peaks, Subtree};
 use tidewatch_ledger::{Certificate, Entry, Proposal, Succession};
 
 pub(crate) use self::backfill::Backfill;
@@ -51,7 +51,7 @@ pub struct Archive {
     notary: Notary,
     founders: Roster,
     /// The ledger's, and so the root of all trust here.
-    order: Frontier,
+    order: Peaks,
     /// After a restart the shelf may be ahead of `order` for a while, or behind it.
     held: RangeSet<u64>,
     unfiled: Unfiled,
@@ -73,7 +73,7 @@ impl Archive {
             store,
             notary,
             founders: genesis.roster(),
-            order: Frontier::default(),
+            order: Peaks::default(),
             wanted: RangeSet::new(),
             wanted_ids: VecDeque::new(),
             wanted_succession: None,
@@ -84,10 +84,10 @@ impl Archive {
     }
 
     /// Call this with the ledger's order whenever the ledger is restored or replaced.
-    pub fn anchor(&mut self, order: &Frontier) {
+    pub fn anchor(&mut self, order: &Peaks) {
         if self.order != *order {
             self.order = order.clone();
-            order.peaks().for_each(|(peak, hash)| self.store.put(Key::Hash(peak), &hash));
+            order.iter().for_each(|(peak, hash)| self.store.put(Key::Hash(peak), &hash));
         }
     }
 
@@ -224,7 +224,7 @@ impl Archive {
 
     /// Looks at most `depth` levels down for the parts of a hash that is not kept.
     fn hash_within(&self, subtree: Subtree, depth: u8) -> Option<Hash> {
-        let peak = self.order.peaks().find(|(peak, _)| *peak == subtree).map(|(_, hash)| hash);
+        let peak = self.order.iter().find(|(peak, _)| *peak == subtree).map(|(_, hash)| hash);
         peak.or_else(|| self.store.get(Key::Hash(subtree))).or_else(|| match subtree.children() {
             None => Some(self.entry_at(subtree.index + 1)?.hash()),
             Some([left, right]) => {

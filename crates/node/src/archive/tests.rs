@@ -95,7 +95,7 @@ impl History {
     /// A node that saw the entries for which `saw` holds, and jumped over the others.
     fn peer(&self, saw: impl Fn(u64) -> bool) -> Peer {
         let mut peer = self.restart(Memory::default(), 0);
-        let mut order = Frontier::default();
+        let mut order = Peaks::default();
         for entry in &self.entries {
             order.push(entry.hash());
             if saw(entry.position) {
@@ -112,7 +112,7 @@ impl History {
     fn restart(&self, shelf: Memory, position: usize) -> Peer {
         let notary = Notary::new(self.genesis.fleet());
         let mut archive = Archive::open(Box::new(shelf.clone()), &self.genesis, notary);
-        let mut order = Frontier::default();
+        let mut order = Peaks::default();
         self.entries[..position].iter().for_each(|entry| drop(order.push(entry.hash())));
         archive.anchor(&order);
         let (backfill, budget) = (Backfill::new(LINK), Budget::new(LINK));

@@ -30,11 +30,11 @@ pub struct Bundle {
     height: Height,
     time: Timestamp,
     cites: MemberSet,
-    events: Vec<Packed>,
+    events: Vec<Difference>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Packed {
+struct Difference {
     author: MemberId,
     time: i64,
     uncited: MemberSet,
@@ -110,7 +110,7 @@ impl Bundle {
     pub fn unpack(self) -> impl Iterator<Item = Traveller> {
         let Bundle { height, time, cites, events } = self;
         events.into_iter().map(
-            move |Packed { author, time: offset, uncited, signature, extras }| {
+            move |Difference { author, time: offset, uncited, signature, extras }| {
                 let (cargo, hint) = extras.unwrap_or_default();
                 let (time, cites) =
                     (Timestamp(time.0.wrapping_add_signed(offset)), cites.difference(&uncited));
@@ -122,9 +122,9 @@ impl Bundle {
         )
     }
 
-    fn difference(&self, traveller: &Traveller) -> Packed {
+    fn difference(&self, traveller: &Traveller) -> Difference {
         let Traveller { event, hint } = traveller;
-        Packed {
+        Difference {
             author: event.author,
             time: event.time.0.wrapping_sub(self.time.0) as i64,
             uncited: self.cites.difference(&event.cites),

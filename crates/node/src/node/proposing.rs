@@ -145,7 +145,7 @@ impl Node {
         Ok(self.sign_proposal(now, request, idempotency_key, out))
     }
 
-    pub(super) fn sign_proposal(
+    fn sign_proposal(
         &mut self,
         now: Now,
         request: Request,
@@ -173,6 +173,13 @@ impl Node {
             .open
             .insert(id, Own { proposal, unflushed: Some((self.log.flush(out), idempotency_key)) });
         id
+    }
+
+    /// For what the node proposes with no client asking.
+    pub(super) fn propose_unasked(&mut self, now: Now, decision: Decision, out: &mut Vec<Effect>) {
+        let operator = "tidewatch".into();
+        let request = Request { decision, operator, reason: None, expires_in: None };
+        self.sign_proposal(now, request, None, out);
     }
 
     pub fn decision(&self, id: &Hash) -> Option<Known> {

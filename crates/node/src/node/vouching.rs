@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, Now};
-use tidewatch_ledger::{Decision, Proposal, Request, VOUCHED_EDITIONS_MAX, Vouch};
+use tidewatch_ledger::{Decision, Proposal, VOUCHED_EDITIONS_MAX, Vouch};
 use tidewatch_observed::state::holding::BRANCHES_MAX;
 
 use super::Node;
@@ -51,14 +51,7 @@ impl Node {
             // A node back from a cut holds an old edition, and is about to have a vouched one.
             let is_due = insist || now.uptime >= turn && !self.observed.is_fetching(member);
             if is_due && !self.is_vouch_pending(&vouch, insist) {
-                let decision = Decision::Vouch(vouch);
-                let request = Request {
-                    decision,
-                    operator: "tidewatch".into(),
-                    reason: None,
-                    expires_in: None,
-                };
-                self.sign_proposal(now, request, None, out);
+                self.propose_unasked(now, Decision::Vouch(vouch), out);
             }
         }
     }

@@ -1,7 +1,7 @@
 //! What the node does about forks: it stops citing the forker, and proposes to expel it.
 
 use tidewatch_fleet::{Equivocation, MemberId, Now, SignedClaim};
-use tidewatch_ledger::{Checkpoint, Decision, Proposal, Request};
+use tidewatch_ledger::{Checkpoint, Decision, Proposal};
 use tidewatch_order::floor_below;
 
 use super::Node;
@@ -65,10 +65,7 @@ impl Node {
         };
         if self.log.failure.is_none() && !self.pending().any(stands_in) {
             tracing::warn!(%member, "a member has equivocated; proposing to expel it");
-            let decision = Decision::Expel(Box::new(proof));
-            let request =
-                Request { decision, operator: "tidewatch".into(), reason: None, expires_in: None };
-            self.sign_proposal(now, request, None, out);
+            self.propose_unasked(now, Decision::Expel(Box::new(proof)), out);
         }
     }
 }

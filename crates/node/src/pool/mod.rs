@@ -31,10 +31,10 @@ const FRESH_PER_AUTHOR_USUAL: usize = 7;
 /// A flooder that has the rate to itself is within its share, and is stopped by this.
 const FRESH_PER_AUTHOR_MAX: usize = 128;
 /// Backlog has a pace of its own, so that it can't use up its author's share.
-const BACKLOG_PACE: Pace = Pace { gap: Duration::from_millis(200), burst: 64 };
+const BACKLOG_PACE: Bucket = Bucket { gap: Duration::from_millis(200), burst: 64 };
 /// An honest member says 14 in a word's life at most, and may have restarted. It is a pace and not
 /// a count, or the old words that a node is handed as it starts would keep out all new ones.
-const WORD_PACE: Pace = Pace { gap: Duration::from_millis(1500), burst: 20 };
+const WORD_PACE: Bucket = Bucket { gap: Duration::from_millis(1500), burst: 20 };
 
 /// Someone is likely to be waiting for a proposal this young.
 pub(crate) const FRESH: Duration = Duration::from_secs(20);
@@ -65,12 +65,12 @@ pub(crate) struct Pool {
 }
 
 /// A token bucket, whose whole state is the time until which it is spent.
-struct Pace {
+struct Bucket {
     gap: Duration,
     burst: u32,
 }
 
-impl Pace {
+impl Bucket {
     fn allows(&self, now: Duration, spent_until: Duration) -> bool {
         spent_until < now + self.gap * self.burst
     }

@@ -18,7 +18,7 @@ use super::{Routes, patch_pays};
 use crate::state::edition::{Edition, Seal};
 use crate::state::holding::{BRANCHES_MAX, Holding};
 use crate::state::lineage::Place;
-use crate::state::patch::{CELL_BYTES_MAX, Footing, Patch};
+use crate::state::patch::{Footing, PATCHABLE_BYTES_MAX, Patch};
 use crate::state::run::Run;
 use crate::state::stride::Stride;
 
@@ -123,7 +123,7 @@ impl Asker {
             .min_by_key(|it| it.seal.place != place)?;
         let patch = |footing| {
             let read = branch.contribution.cell_bytes();
-            let read = if read > CELL_BYTES_MAX { 0 } else { read as u32 };
+            let read = if read > PATCHABLE_BYTES_MAX { 0 } else { read as u32 };
             self.worked_until = self.worked_until.max(now) + REST_PER_CELL_BYTE * read;
             Patch::to(branch, footing)
         };

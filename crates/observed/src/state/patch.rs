@@ -26,7 +26,7 @@ use super::page::Page;
 use super::value::Value;
 
 /// Making a patch reads every cell, so a larger contribution is left to its pages.
-pub(crate) const CELL_BYTES_MAX: usize = 512 << 10;
+pub(crate) const PATCHABLE_BYTES_MAX: usize = 512 << 10;
 /// Each is compared with dozens of others, on the thread that votes.
 const NEW_KEYS_MAX: usize = 2048;
 /// What a patch takes on the wire beside its changes and places, at most, and what a place does.
@@ -75,7 +75,7 @@ impl Patch {
             }
             None => (0, 0, 0),
         };
-        if edition.contribution.cell_bytes() > CELL_BYTES_MAX
+        if edition.contribution.cell_bytes() > PATCHABLE_BYTES_MAX
             || keys.len().saturating_sub(first_new) > NEW_KEYS_MAX
             || lineage.places().last() != Some(&edition.seal.place)
         {

@@ -11,7 +11,6 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use tidewatch_fleet::StartId;
-use tidewatch_node::State as NodeState;
 use tidewatch_observed::{Cursor, Lagged, Progress, View, WriteError};
 use tokio::time::sleep;
 use utoipa::IntoParams;
@@ -116,7 +115,8 @@ pub(super) async fn view(api: &Api, staleness: Staleness) -> Result<View, Proble
             let Progress { has_caught_up, authors_behind, .. } = node.observed().progress();
             if has_caught_up || staleness.stale {
                 Ok(Some(node.observed().view()))
-            } else if status.state == NodeState::Live && began.elapsed() < CATCH_UP_WAIT {
+            } else if status.state == tidewatch_node::State::Live && began.elapsed() < CATCH_UP_WAIT
+            {
                 Ok(None)
             } else {
                 let detail = format!(

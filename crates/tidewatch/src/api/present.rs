@@ -2,7 +2,6 @@
 
 use axum::Extension;
 use axum::extract::State;
-use tidewatch_node::State as Condition;
 
 use super::currency::{Staleness, Tense};
 use super::extract::{Json, Query};
@@ -13,12 +12,12 @@ use super::{
 };
 use crate::folder::tokens::Bearer;
 
-impl From<Condition> for NodeState {
-    fn from(state: Condition) -> NodeState {
+impl From<tidewatch_node::State> for NodeState {
+    fn from(state: tidewatch_node::State) -> NodeState {
         match state {
-            Condition::CatchingUp => NodeState::CatchingUp,
-            Condition::Live => NodeState::Live,
-            Condition::Isolated => NodeState::Isolated,
+            tidewatch_node::State::CatchingUp => NodeState::CatchingUp,
+            tidewatch_node::State::Live => NodeState::Live,
+            tidewatch_node::State::Isolated => NodeState::Isolated,
         }
     }
 }
@@ -93,7 +92,7 @@ pub async fn lockouts(
             }),
         });
         Ok(Json(Lockouts {
-            current: status.state == Condition::Live,
+            current: status.state == tidewatch_node::State::Live,
             as_of: status.as_of.into(),
             position: status.position,
             lockouts: lockouts.collect(),
@@ -123,7 +122,7 @@ pub async fn members(
             reachable: reachable.contains(id),
         });
         Ok(Json(Members {
-            current: status.state == Condition::Live,
+            current: status.state == tidewatch_node::State::Live,
             as_of: status.as_of.into(),
             epoch: roster.epoch,
             members: members.collect(),

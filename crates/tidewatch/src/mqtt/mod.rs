@@ -25,6 +25,7 @@ use crate::client::{Client, ClientError, Connection};
 use crate::folder::tokens::Role;
 
 const RETRY: Duration = Duration::from_secs(1);
+const REMIND_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("work").required(true).multiple(true))]
@@ -97,7 +98,7 @@ fn for_ever(what: &str, mut run: impl FnMut() -> Result<Infallible>) {
     loop {
         let Err(error) = run();
         let error = format!("{error:#}");
-        if told.as_ref().is_none_or(|(last, at)| *last != error || at.elapsed().as_secs() >= 60) {
+        if told.as_ref().is_none_or(|(last, at)| *last != error || at.elapsed() >= REMIND_EVERY) {
             tracing::warn!(error, "{what} is held up, and will resume by itself");
             told = Some((error, Instant::now()));
         }

@@ -103,8 +103,9 @@ async fn serve(
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut ending = Ending::Stop;
+    let answering = api::serve(listener, folder.clone(), handle.clone());
     tokio::select! {
-        outcome = api::serve(listener, folder.clone(), handle.clone()) => outcome.context("the API failed")?,
+        outcome = answering => outcome.context("the API failed")?,
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
         _ = ended => {}
