@@ -5,7 +5,7 @@
 //! its clients sent and got back in a [`record`]. Then [`check`] holds the record against each
 //! promise, and [`report`] turns it into figures.
 //!
-//! Those parts import none of Tidewatch's crates. They know only the public interface, so they
+//! Those parts import none of the crates that ship. They know only the public interface, so they
 //! cannot share a mistake with the code that they check. Only [`past`], which ages the nodes'
 //! folders before a run, is built on the real code.
 

@@ -1,21 +1,17 @@
-//! The fleet's instruments, with the lab's mix of updates, and probes for how fast they spread.
+//! Plants reporting their telemetry, and probes for how fast it spreads.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use rand::distr::weighted::WeightedIndex;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_observed::{Action, Update, Value};
+use tidewatch_workload::{Change, Instruments, Zipf};
 
 use crate::Fleet;
 
-const REGISTERS: usize = 150_000;
-const SIGNALS: [&str; 6] =
-    ["WROT/RotSpd", "WTUR/W", "WMET/HorWdSpd", "WNAC/ExTmp", "WYAW/YwAng", "WROT/PtAngVal"];
-const SHARED_KEYS: u32 = 8;
-const ALARMS_RAISED_MAX: usize = 4;
+/// How unevenly the plants, and each plant's registers, are written.
+const SKEW: f64 = 0.5;
 const PROBES_PER_SECOND: f64 = 100.0;
 /// Looking costs a view of every node, and overstates each age by up to this much.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -35,19 +31,13 @@ pub struct Plants {
     pub probes: Vec<Probe>,
     /// The hosts, from the busiest.
     pub busiest_first: Vec<usize>,
-    ranks: WeightedIndex<f64>,
-    registers: WeightedIndex<f64>,
-    alarms: Vec<VecDeque<u32>>,
-    alarms_ever: u32,
+    ranks: Zipf,
+    instruments: Instruments,
     /// By observer, as indexes into `probes`.
     unseen: Vec<Vec<usize>>,
     next_at: Duration,
     look_at: Duration,
     rng: ChaCha8Rng,
-}
-
-fn uneven(ranks: usize) -> WeightedIndex<f64> {
-    WeightedIndex::new((1..=ranks).map(|rank| (rank as f64).powf(-0.5))).expect("there is a rank")
 }
 
 impl Plants {
@@ -60,10 +50,8 @@ impl Plants {
             updates_per_batch: 10,
             probes: Vec::new(),
             busiest_first,
-            ranks: uneven(hosts),
-            registers: uneven(REGISTERS / hosts),
-            alarms: vec![VecDeque::new(); hosts],
-            alarms_ever: 0,
+            ranks: Zipf::new(hosts),
+            instruments: Instruments::new(hosts),
             unseen: vec![Vec::new(); hosts],
             next_at: Duration::ZERO,
             look_at: Duration::ZERO,
@@ -79,7 +67,7 @@ impl Plants {
         while self.next_at <= now {
             let gap_s = -(1.0 - self.rng.random::<f64>()).ln() / batches_s;
             self.next_at += Duration::from_secs_f64(gap_s);
-            let author = self.busiest_first[self.rng.sample(&self.ranks)];
+            let author = self.busiest_first[self.ranks.draw(SKEW, &mut self.rng)];
             let name = &fleet.genesis.members[author].name;
             let batch: Vec<_> =
                 (0..self.updates_per_batch).map(|_| self.update(author, name)).collect();
@@ -113,29 +101,14 @@ impl Plants {
     }
 
     fn update(&mut self, host: usize, name: &str) -> Update {
-        let (rng, alarms) = (&mut self.rng, &mut self.alarms[host]);
-        let place = rng.random_range(0..SHARED_KEYS);
-        let (key, action) = match rng.random_range(0..100) {
-            0..3 => (format!("{name}/WTUR/TotWh"), Action::Add(rng.random_range(1..1000))),
-            3 => (format!("fleet/transfers/{place}"), Action::Add(1)),
-            4 => {
-                let swell = Value::Int(rng.random::<u16>().into());
-                (format!("fleet/swell/{place}"), Action::Set(swell))
-            }
-            5 | 6 if alarms.len() < ALARMS_RAISED_MAX => {
-                self.alarms_ever += 1;
-                alarms.push_back(self.alarms_ever);
-                (format!("{name}/alarms"), Action::Insert(self.alarms_ever.to_string()))
-            }
-            5 | 6 => {
-                let oldest = alarms.pop_front().unwrap_or(0);
-                (format!("{name}/alarms"), Action::Remove(oldest.to_string()))
-            }
-            _ => {
-                let rank = rng.sample(&self.registers);
-                let (unit, signal) = (rank / SIGNALS.len(), SIGNALS[rank % SIGNALS.len()]);
-                let reading = Value::Float(f64::from(rng.random_range(0..36_000)) / 100.0);
-                (format!("{name}/{signal}{unit}"), Action::Set(reading))
+        let (key, change) = self.instruments.draw(host, name, "fleet", SKEW, &mut self.rng);
+        let action = match change {
+            Change::Count(amount) => Action::Add(amount),
+            Change::Swell(height) => Action::Set(Value::Int(height.into())),
+            Change::Raise(alarm) => Action::Insert(alarm.to_string()),
+            Change::Clear(alarm) => Action::Remove(alarm.to_string()),
+            Change::Reading { .. } => {
+                Action::Set(Value::Float(f64::from(self.rng.random_range(0..36_000)) / 100.0))
             }
         };
         Update { key, action }

@@ -11,12 +11,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
+use tidewatch_workload::Zipf;
 
 use crate::fault::Situation;
 use crate::fleet::Fleet;
@@ -235,26 +235,5 @@ impl Arrivals {
             return Some(node);
         }
         situation.serving().choose(&mut self.random).copied()
-    }
-}
-
-/// Draws ranks, the nth in proportion to 1 / n^skew.
-struct Zipf {
-    ranks: usize,
-    table: Option<(f64, WeightedIndex<f64>)>,
-}
-
-impl Zipf {
-    fn new(ranks: usize) -> Self {
-        Self { ranks, table: None }
-    }
-
-    fn draw(&mut self, skew: f64, random: &mut impl Rng) -> usize {
-        self.table.take_if(|(made_for, _)| *made_for != skew);
-        let (_, table) = self.table.get_or_insert_with(|| {
-            let weights = (1..=self.ranks).map(|rank| (rank as f64).powf(-skew));
-            (skew, WeightedIndex::new(weights).expect("the first weight is one"))
-        });
-        random.sample(&*table)
     }
 }

@@ -3,7 +3,7 @@
 //! Each batch ends by setting its node's *beat* to the batch's own number. Reading the beat at
 //! another node then tells how much of this node's stream has arrived there.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use rand::Rng;
@@ -11,17 +11,13 @@ use rand::seq::IndexedRandom;
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tidewatch_workload::{Change, Instruments};
 use tokio::task::JoinSet;
 
-use super::{Arrivals, Clients, PATIENCE, Zipf, sleep};
+use super::{Arrivals, Clients, PATIENCE, sleep};
 use crate::record::{Batch, Fate, Observed, Probe, Seconds, Update};
 use crate::scenario::Load;
 
-const REGISTERS: usize = 150_000;
-const SIGNALS: [&str; 6] =
-    ["WROT/RotSpd", "WTUR/W", "WMET/HorWdSpd", "WNAC/ExTmp", "WYAW/YwAng", "WROT/PtAngVal"];
-const SHARED_KEYS: u32 = 8;
-const ALARMS_RAISED_MAX: usize = 4;
 const PROBES_PER_SECOND: f64 = 5.0;
 /// How many nodes are asked what they hold of one that is about to lose its disk.
 const WITNESSES_MAX: usize = 8;
@@ -34,22 +30,18 @@ pub struct Page {
 
 /// What the plants remember from one batch to the next.
 struct Plants {
-    registers: Zipf,
+    instruments: Instruments,
     key_indexes: HashMap<String, u32>,
     readings: HashMap<(usize, usize), f64>,
-    alarms: Vec<VecDeque<u32>>,
-    alarms_ever: u32,
 }
 
 pub async fn report(mut arrivals: Arrivals) {
     let clients = arrivals.clients.clone();
     let nodes = clients.api.fleet.nodes.len();
     let mut plants = Plants {
-        registers: Zipf::new(REGISTERS / nodes),
+        instruments: Instruments::new(nodes),
         key_indexes: HashMap::new(),
         readings: HashMap::new(),
-        alarms: vec![VecDeque::new(); nodes],
-        alarms_ever: 0,
     };
     let batches_per_second = |load: &Load| load.updates_per_second / load.updates_per_batch as f64;
     while let Some(load) = arrivals.next(batches_per_second).await {
@@ -102,27 +94,20 @@ impl Plants {
         skew: f64,
         random: &mut impl Rng,
     ) -> (String, Update) {
-        let place = random.random_range(0..SHARED_KEYS);
-        let alarms = &mut self.alarms[node];
-        match random.random_range(0..100) {
-            0..3 => (format!("{own}/WTUR/TotWh"), Update::Add(random.random_range(1..1_000))),
-            3 => (format!("{shared}/transfers/{place}"), Update::Add(1)),
-            4 => (format!("{shared}/swell/{place}"), Update::Set(random.random::<u16>().into())),
-            5 | 6 if alarms.len() < ALARMS_RAISED_MAX => {
-                self.alarms_ever += 1;
-                alarms.push_back(self.alarms_ever);
-                (format!("{own}/alarms"), Update::Insert(self.alarms_ever))
-            }
-            5 | 6 => (format!("{own}/alarms"), Update::Remove(alarms.pop_front().unwrap_or(0))),
-            _ => {
-                let rank = self.registers.draw(skew, random);
-                let reading = self.readings.entry((node, rank));
+        let (key, change) = self.instruments.draw(node, own, shared, skew, random);
+        let update = match change {
+            Change::Count(amount) => Update::Add(amount),
+            Change::Swell(height) => Update::Set(height.into()),
+            Change::Raise(alarm) => Update::Insert(alarm),
+            Change::Clear(alarm) => Update::Remove(alarm),
+            Change::Reading { register } => {
+                let reading = self.readings.entry((node, register));
                 let reading = reading.or_insert_with(|| random.random_range(0.0..360.0));
                 *reading = ((*reading + random.random_range(-5.0..5.0)) * 100.0).round() / 100.0;
-                let (unit, signal) = (rank / SIGNALS.len(), SIGNALS[rank % SIGNALS.len()]);
-                (format!("{own}/{signal}{unit}"), Update::Set(*reading))
+                Update::Set(*reading)
             }
-        }
+        };
+        (key, update)
     }
 }
 
