@@ -69,13 +69,11 @@ impl Node {
         if events.is_empty() {
             return;
         }
-        if events
-            .iter()
-            .filter(|event| event.author == self.me)
-            .filter(|own| self.clearance.is_voided_by(own.height))
-            .count()
-            > 0
-        {
+        let mut is_void = false;
+        for own in events.iter().filter(|event| event.author == self.me) {
+            is_void |= self.clearance.note_own(own.height);
+        }
+        if is_void {
             tracing::warn!(
                 "the fleet holds an event of this node that its disk does not: not voting until it is current"
             );

@@ -59,7 +59,7 @@ impl Clearance {
 
     /// Notes an event that bears this node's signature. If the disk did not know of it, the disk
     /// is old or the key is in use elsewhere: the clearance is void, and this says so.
-    pub fn is_voided_by(&mut self, height: Height) -> bool {
+    pub fn note_own(&mut self, height: Height) -> bool {
         let unknown = height >= self.fence.height;
         if unknown {
             self.fence.pass(height);
@@ -97,8 +97,8 @@ mod tests {
         let mut clearance = Clearance::at_start(Fence::default());
         clearance.clear(at(5));
         clearance.signed(at(5));
-        assert!(!clearance.is_voided_by(at(5)) && clearance.is_cleared());
-        assert!(clearance.is_voided_by(at(6)) && !clearance.is_cleared());
+        assert!(!clearance.note_own(at(5)) && clearance.is_cleared());
+        assert!(clearance.note_own(at(6)) && !clearance.is_cleared());
         assert_eq!(clearance.fence(), Fence { height: at(7), suspect: true });
     }
 }
