@@ -7,7 +7,7 @@ use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 /// The version of the wire and disk formats. Links and files state it once, at their start.
-pub const FORMAT_VERSION: u8 = 1;
+pub const FORMAT_VERSION: u8 = 2;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {

@@ -132,18 +132,12 @@ impl Ledger {
     /// Whether ordering this proposal would do nothing. Once it is ordered, that is for ever.
     pub fn is_spent(&self, proposal: &Proposal) -> bool {
         self.has_judged(&proposal.origin())
-            || Some(proposal.made()) <= self.watermarks.horizon(proposal.author())
+            || Some(proposal.made()) <= self.watermarks.horizon(&proposal.origin())
     }
 
-    /// The time for `author` to put on a new proposal, so that a clock set back can't spend it.
-    /// Just past the horizon is not enough: its start would be the oldest, and forgotten at once.
-    pub fn time_to_propose(&self, author: MemberId, wall: Timestamp) -> Timestamp {
-        match self.watermarks.horizon(author) {
-            Some(horizon) if wall <= horizon => {
-                self.agreed_time.max(Timestamp(horizon.0.saturating_add(1)))
-            }
-            _ => wall,
-        }
+    /// Whether `author` can trust a proposal of this date to [`Memory::Passing`](crate::Memory).
+    pub fn is_well_dated(&self, author: MemberId, made: Timestamp) -> bool {
+        self.watermarks.is_well_dated(author, made)
     }
 
     pub fn checkpoint(&self, head: Height) -> Checkpoint {

@@ -29,4 +29,4 @@ pub use refounding::{Refounding, RefoundingError};
 pub use refusal::Refusal;
 pub use succession::Succession;
 pub use vouches::{VOUCHED_EDITIONS_MAX, Vouch, Vouches};
-pub use watermarks::SEQUENCE_WINDOW;
+pub use watermarks::{Memory, SEQUENCE_WINDOW};

@@ -40,7 +40,7 @@ fn status(fleet: &Fleet, host: usize) -> Status {
 fn verdict(fleet: &Fleet, host: usize, id: Hash) -> Option<Result<(), Refusal>> {
     match fleet.hosts[host].node()?.decision(&id)? {
         Known::Ordered(entry) => Some(entry.refusal.map_or(Ok(()), Err)),
-        Known::Pending(_) | Known::Outdated(_) => None,
+        Known::Pending(_) => None,
     }
 }
 
@@ -173,34 +173,44 @@ fn a_node_that_was_dark_through_several_rosters_returns_and_a_newcomer_votes() -
     Ok(())
 }
 
-/// The ledger takes it for a replay from a start that it has forgotten. It once stayed pending.
+/// The ledger once took it for a replay from a start that it had forgotten, and never judged it.
 #[test]
-fn a_proposal_from_an_empty_disk_with_an_unset_clock_is_refused_if_it_can_not_be_ordered() -> Outcome
-{
+fn a_proposal_from_an_empty_disk_with_an_unset_clock_is_ordered_after_many_starts() -> Outcome {
     let (mut fleet, _) = settled(4)?;
     for life in 0..34 {
         fleet.hosts[0].crash();
         fleet.start(0);
-        lock_out(&mut fleet, 0, &format!("T{life}")).unwrap();
+        lock_out(&mut fleet, 0, &format!("Early{life}")).unwrap();
+        fleet.settle(seconds(60))?;
+        lock_out(&mut fleet, 0, &format!("Late{life}")).unwrap();
         fleet.run(seconds(1))?;
     }
     fleet.settle(seconds(60))?;
     fleet.replace_disk(0, Backup::default());
     fleet.hosts[0].clock_skew_ms = -86_400_000;
     fleet.start(0);
-    let early = lock_out(&mut fleet, 0, "Far").unwrap();
-    for _ in 0..2 {
+    for turbine in ["Before it is live", "Once it is live"] {
+        let id = lock_out(&mut fleet, 0, turbine).unwrap();
         fleet.run(seconds(40))?;
-        let known = fleet.hosts[0].node().and_then(|node| node.decision(&early));
-        assert!(matches!(known, Some(Known::Outdated(_))), "{known:?}");
-        assert_eq!(status(&fleet, 0).pending, 0);
+        assert_eq!((verdict(&fleet, 0, id), status(&fleet, 0).pending), (Some(Ok(())), 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn proposals_that_stay_pending_through_a_hundred_starts_are_all_ordered() -> Outcome {
+    let (mut fleet, _) = settled(4)?;
+    fleet.cut(&BTreeSet::from([0]));
+    let mut ids = Vec::new();
+    for life in 0..100 {
+        ids.push(lock_out(&mut fleet, 0, &format!("T{life}")).unwrap());
+        fleet.run(seconds(1))?;
         fleet.hosts[0].crash();
         fleet.start(0);
     }
-    fleet.run(seconds(40))?;
-    let again = lock_out(&mut fleet, 0, "Far").unwrap();
-    fleet.run(seconds(30))?;
-    assert_eq!(verdict(&fleet, 0, again), Some(Ok(())));
+    fleet.heal();
+    fleet.settle(seconds(120))?;
+    assert!(ids.iter().all(|&id| verdict(&fleet, 0, id) == Some(Ok(()))));
     Ok(())
 }
 

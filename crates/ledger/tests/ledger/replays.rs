@@ -1,14 +1,18 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use tidewatch_fleet::{MemberId, Timestamp, codec, trial};
-use tidewatch_ledger::{Decision, Proposal, SEQUENCE_WINDOW};
+use tidewatch_fleet::{MemberId, StartId, Timestamp, codec, trial};
+use tidewatch_ledger::{Decision, Memory, Proposal, SEQUENCE_WINDOW};
 
 use crate::fleet::{Fleet, MINUTE, lockout};
 
 /// A decision that is refused, and so adds nothing to the ledger but its mark.
 fn idle() -> Decision {
     Decision::Clear { dispatch: tidewatch_fleet::Hash::ZERO }
+}
+
+fn lasting(drawn: u64) -> u64 {
+    Memory::Lasting.start(StartId(drawn)).0
 }
 
 #[test]
@@ -54,21 +58,50 @@ fn a_liar_can_not_grow_the_marks_or_silence_anyone_else() {
 }
 
 #[test]
+fn a_liar_can_not_grow_the_marks_of_its_lasting_starts_either() {
+    let mut fleet = Fleet::of(1);
+    let before = codec::encoded_len(&fleet.ledger);
+    for start in 0..3000 {
+        fleet.wait(MINUTE);
+        let proposal = fleet.sign_as(0, lasting(start), 63, idle());
+        fleet.order(&[&proposal]);
+    }
+    assert!(codec::encoded_len(&fleet.ledger) < before + 30_000);
+}
+
+#[test]
 fn a_member_with_many_starts_and_a_dead_clock_can_still_propose() {
     let mut fleet = Fleet::of(1);
-    for start in 0..40 {
+    for start in (0..40).chain((0..1000).map(lasting)) {
         fleet.wait(MINUTE);
+        assert!(fleet.ledger.is_well_dated(MemberId(0), fleet.time));
         let proposal = fleet.sign_as(0, start, 0, idle());
         fleet.order(&[&proposal]);
     }
-    fleet.time = fleet.ledger.time_to_propose(MemberId(0), Timestamp(0));
-    fleet.decide(0, lockout("T1")).unwrap();
-    // Made at the same moment, and judged after the first has pushed some start out.
-    fleet.decide(0, lockout("T2")).unwrap();
+    fleet.time = Timestamp(0);
+    assert!(!fleet.ledger.is_well_dated(MemberId(0), fleet.time));
+    for sequence in 0..2 {
+        let proposal = fleet.sign_as(0, lasting(1000), sequence, lockout(&format!("T{sequence}")));
+        assert_eq!(fleet.order(&[&proposal]), [Ok(proposal.id())]);
+    }
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
+
+    /// Each start is wide, so that a few dozen are more than the ledger keeps.
+    #[test]
+    fn nor_is_anything_judged_twice_when_lasting_starts_are_forgotten(
+        origins in prop::collection::vec((0..60u64, 0..3u64, 0..50u64), 0..200),
+    ) {
+        let mut fleet = Fleet::of(1);
+        let proposals: Vec<Proposal> = origins.into_iter().map(|(start, far, made)| {
+            fleet.time = Timestamp(made);
+            fleet.sign_as(0, lasting(start), far * 2000, idle())
+        }).collect();
+        fleet.order(&proposals.iter().collect::<Vec<_>>());
+        prop_assert_eq!(fleet.order(&proposals.iter().collect::<Vec<_>>()), []);
+    }
 
     #[test]
     fn whatever_is_forgotten_nothing_is_judged_twice(

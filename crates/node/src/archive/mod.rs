@@ -22,7 +22,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use tidewatch_fleet::{Epoch, Genesis, Hash, Notary, Roster, SignedClaim};
 use tidewatch_ledger::merkle::{Peaks, Subtree};
-use tidewatch_ledger::{Certificate, Entry, Proposal, Succession};
+use tidewatch_ledger::{Certificate, Entry, Succession};
 
 pub(crate) use self::backfill::Backfill;
 pub use self::backfill::{Ask, Message};
@@ -142,14 +142,6 @@ impl Archive {
 
     pub fn recall(&self, idempotency_key: &str) -> Option<Hash> {
         self.store.get(Key::Idempotency(idempotency_key))
-    }
-
-    pub(crate) fn shelve_outdated(&mut self, proposal: &Proposal) {
-        self.store.put(Key::Outdated(&proposal.id()), proposal);
-    }
-
-    pub(crate) fn outdated(&self, id: &Hash) -> Option<Proposal> {
-        self.store.get(Key::Outdated(id))
     }
 
     pub fn entry(&self, id: &Hash) -> Option<Entry> {

@@ -24,8 +24,6 @@ pub enum Key<'a> {
     Certificate,
     Succession(Epoch),
     Idempotency(&'a str),
-    /// An own proposal with this id, which will never be ordered.
-    Outdated(&'a Hash),
     Keepsakes,
     /// One round's, at the place that the keepsakes give it.
     Claims(u16),
@@ -41,7 +39,6 @@ impl Key<'_> {
             Key::Hash(Subtree { level, index }) => {
                 [[b'h', level].as_slice(), &index.to_be_bytes()].concat()
             }
-            Key::Outdated(id) => short(b'o', id),
             Key::Keepsakes => b"w".into(),
             Key::Claims(place) => [b"x".as_slice(), &place.to_be_bytes()].concat(),
             Key::Held => b"r".into(),

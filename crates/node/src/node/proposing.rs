@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewatch_fleet::{Hash, Now, StartId};
-use tidewatch_ledger::{Decision, Entry, Invalid, Ledger, Origin, Proposal, Refusal, Request};
+use tidewatch_ledger::{
+    Decision, Entry, Invalid, Ledger, Memory, Origin, Proposal, Refusal, Request, SEQUENCE_WINDOW,
+};
 
 use super::Node;
 use crate::archive::Archive;
@@ -16,9 +18,6 @@ use crate::{Effect, Record, Ticket};
 pub enum Known {
     Pending(Proposal),
     Ordered(Entry),
-    /// This node's own, dated before a start of its own that the ledger has since forgotten. The
-    /// ledger can't tell it from a replay, so it will never be ordered.
-    Outdated(Proposal),
 }
 
 /// In every case nothing new was signed.
@@ -30,17 +29,16 @@ pub enum ProposeError {
     Refused(#[from] Refusal),
     #[error("this idempotency key was used for a different request, decision {0}")]
     KeyReused(Hash),
-    #[error(
-        "this node has {NOTES_PER_AUTHOR_MAX} proposals pending; try again once some are final"
-    )]
+    #[error("this node has too many proposals pending; try again once some are final")]
     Overloaded,
     #[error("this node can't save anything, so it takes no proposals: {0}")]
     Disk(String),
 }
 
 pub(super) struct Proposals {
-    start: StartId,
-    sequence: u64,
+    drawn: StartId,
+    /// How many have been signed under each of this life's two starts.
+    signed: BTreeMap<Memory, u64>,
     /// Kept until the archive has the entry: a jump to a checkpoint can skip the verdict.
     open: BTreeMap<Hash, Own>,
 }
@@ -52,8 +50,8 @@ struct Own {
 }
 
 impl Proposals {
-    pub fn new(start: StartId) -> Proposals {
-        Proposals { start, sequence: 0, open: BTreeMap::new() }
+    pub fn new(drawn: StartId) -> Proposals {
+        Proposals { drawn, signed: BTreeMap::new(), open: BTreeMap::new() }
     }
 
     pub fn restore(&mut self, proposal: Arc<Proposal>) {
@@ -87,18 +85,23 @@ impl Proposals {
             if !ledger.is_spent(proposal) {
                 return true;
             }
-            if matches!(proposal.decision(), Decision::Expel(_) | Decision::Vouch(_)) {
-                return false;
-            }
-            match archive.find(id) {
-                Ok(Some(_)) => false,
-                Ok(None) if !ledger.has_judged(&proposal.origin()) => {
-                    archive.shelve_outdated(proposal);
-                    false
-                }
-                _ => true,
-            }
+            !matches!(proposal.decision(), Decision::Expel(_) | Decision::Vouch(_))
+                && !matches!(archive.find(id), Ok(Some(_)))
         });
+    }
+
+    fn unjudged<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = Origin> {
+        self.open().filter(|it| !ledger.is_spent(it)).map(Proposal::origin)
+    }
+
+    /// Whether more could push one that is pending out of its start's window. Half of the window
+    /// is left for accusations and vouches, which are never turned away.
+    fn is_far_ahead(&self, ledger: &Ledger) -> bool {
+        self.unjudged(ledger).any(|Origin { start, sequence, .. }| {
+            let memory = Memory::of(start);
+            start == memory.start(self.drawn)
+                && self.signed[&memory] > sequence + SEQUENCE_WINDOW / 2
+        })
     }
 }
 
@@ -139,7 +142,8 @@ impl Node {
             Err(Refusal::NotAMember) if ledger.roster().epoch < self.joined.epoch => {}
             verdict => verdict?,
         }
-        if self.proposals.open.len() >= NOTES_PER_AUTHOR_MAX {
+        if self.proposals.open.len() >= NOTES_PER_AUTHOR_MAX || self.proposals.is_far_ahead(ledger)
+        {
             return Err(ProposeError::Overloaded);
         }
         Ok(self.sign_proposal(now, request, idempotency_key, out))
@@ -152,16 +156,14 @@ impl Node {
         idempotency_key: Option<String>,
         out: &mut Vec<Effect>,
     ) -> Hash {
-        let origin = Origin {
-            author: self.me,
-            start: self.proposals.start,
-            sequence: self.proposals.sequence,
-        };
-        let made = self.agreement.ledger.time_to_propose(self.me, now.wall);
-        let proposal =
-            Arc::new(Proposal::sign(&self.agreement.notary, &self.key, origin, made, request));
+        let memory = self.memory_needed(now);
+        let signed = self.proposals.signed.entry(memory).or_default();
+        let (start, sequence) = (memory.start(self.proposals.drawn), *signed);
+        *signed += 1;
+        let (notary, origin) =
+            (&self.agreement.notary, Origin { author: self.me, start, sequence });
+        let proposal = Arc::new(Proposal::sign(notary, &self.key, origin, now.wall, request));
         let id = proposal.id();
-        self.proposals.sequence += 1;
         self.log.append(
             &Record::Proposed {
                 proposal: proposal.clone(),
@@ -182,6 +184,18 @@ impl Node {
         self.sign_proposal(now, request, None, out);
     }
 
+    /// A passing start is forgotten as later ones come. That is safe only if this node knows
+    /// where the ledger stands, its clock agrees, and no earlier passing start still has
+    /// something to be judged.
+    fn memory_needed(&self, now: Now) -> Memory {
+        let (ledger, ours) = (self.ledger(), Memory::Passing.start(self.proposals.drawn));
+        let is_earlier = |it: Origin| Memory::of(it.start) == Memory::Passing && it.start != ours;
+        let will_do = self.freshness.proven().is_some()
+            && ledger.is_well_dated(self.me, now.wall)
+            && !self.proposals.unjudged(ledger).any(is_earlier);
+        if will_do { Memory::Passing } else { Memory::Lasting }
+    }
+
     pub fn decision(&self, id: &Hash) -> Option<Known> {
         if let Some(entry) = self.archive.entry(id) {
             return Some(Known::Ordered(entry));
@@ -195,7 +209,6 @@ impl Node {
         own.or_else(|| self.pending().find(|proposal| proposal.id() == *id))
             .cloned()
             .map(Known::Pending)
-            .or_else(|| self.archive.outdated(id).map(Known::Outdated))
     }
 
     /// Every member's proposals that this node has heard of and not yet seen judged.
@@ -236,8 +249,7 @@ impl Node {
         let own = self.proposals.open.get(&id);
         let first = own
             .map(|own| Proposal::clone(&own.proposal))
-            .or_else(|| Some(self.archive.entry(&id)?.proposal))
-            .or_else(|| self.archive.outdated(&id));
+            .or_else(|| Some(self.archive.entry(&id)?.proposal));
         if first.is_some_and(|first| *first.decision() != request.decision) {
             return Err(ProposeError::KeyReused(id));
         }

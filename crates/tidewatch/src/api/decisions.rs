@@ -168,6 +168,5 @@ fn record(known: &Known, roster: &Roster) -> Record {
     match known {
         Known::Pending(proposal) => Record::pending(proposal, roster),
         Known::Ordered(entry) => Record::ordered(entry, roster),
-        Known::Outdated(proposal) => Record::outdated(proposal, roster),
     }
 }

@@ -88,16 +88,6 @@ impl Record {
         }
     }
 
-    pub fn outdated(proposal: &Proposal, roster: &Roster) -> Record {
-        let detail = "the fleet would take it for a replay: check this node's clock, and ask again";
-        Record {
-            status: Outcome::Refused,
-            code: Some("outdated".into()),
-            detail: Some(detail.into()),
-            ..Record::pending(proposal, roster)
-        }
-    }
-
     /// Any roster from the entry's time on gives the same record, since names are for life.
     pub fn ordered(entry: &Entry, roster: &Roster) -> Record {
         let refusal = entry.refusal.as_ref();
