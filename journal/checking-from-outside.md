@@ -25,13 +25,12 @@ bound while planting bugs, and is now the fault `new_machine`. At 2d2d36a that s
 A later miss showed how the fault could fall short: a dozen of its 40 lives were too brief to send anything, so
 the ledger saw under 32 starts. It now waits for the verdict on each life's proposal.
 
-The ledger can't judge such a proposal without unbounded memory, and a new date would be a new id. So its
-proposer reports it refused, as `outdated`, once it holds the whole order and the id is not in it. The same
-goes for a proposal that stays pending through 32 restarts.
+For a while its proposer reported it refused, as `outdated`, with no position. It is now ordered like any other:
+see [two kinds of start](judging-each-proposal-once.md#two-kinds-of-start).
 
 **With a slow clock, a live node's proposals could go the same way.** One failing run lost 48, not the few
 made before catching up. They were dated just past the horizon, which made their own start the oldest: judging
-one pushed the horizon over all that were in flight. Such a node now dates them by the agreed time.
+one pushed the horizon over all that were in flight. Such a node now signs them under a lasting start.
 
 Nothing else broke in these runs, which drew their seeds afresh:
 

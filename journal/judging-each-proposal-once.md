@@ -27,8 +27,31 @@ included, is 36 kB after 864,000 decisions (`cargo bench -p tidewatch --bench ar
 The window is 4,096 wide, four times what a node will hold pending. Each member keeps 32 starts. A liar can
 exceed both, so the rule is that forgetting may silence and never repeat: what slides out of the window counts
 as judged, and a forgotten start leaves a *horizon*, the latest time it signed, at or below which nothing of
-that author is judged. Only an author's own signatures move its marks. A liar can hold about 22 kB of the
+that author and kind is judged. Only an author's own signatures move its marks. A liar can hold about 22 kB of the
 ledger this way, or 7 MB for a third of 1,000. That would slow a thin vessel's return, and nothing expels it.
+
+## Two kinds of start
+
+That rule also silenced the honest, in two ways: a proposal made on an empty disk with a slow clock, and one that
+stayed pending through 32 restarts. At first the proposer called these `refused`, as `outdated`, once it held the whole
+order and the id was not in it. But that verdict had no position, no other node knew of it, and it rested on a
+search of an index, which damage could make wrong.
+
+| | Why not |
+|---|---|
+| Sign it again, under the same id | The ledger has forgotten whether that id was judged, so a liar could have one id both granted and refused. |
+| Order a withdrawal that names it | The position would be another id's. |
+| Have a third of the weight say that it is not in the order | Votes would wait on archives, and a liar could have the whole fleet do it at will. |
+| Keep every start | Each restart of each member grows every checkpoint, for good. |
+| **Keep only the starts that need it** | |
+
+An author can tell when forgetting is safe: it has been live, so it knows its marks; its clock is later than most of
+them; and nothing of an earlier such start is pending. It then uses a *passing* start, of which 32 are kept as before.
+Otherwise it uses a *lasting* one. One bit of the id says which, so nothing grew on the wire, and the `outdated`
+verdict and the dating of proposals by agreed time are both gone. Only this option was built.
+
+Lasting starts are bounded too, at 1,024 for each member and about 18 bytes each. Beyond that the oldest is forgotten, and a
+proposal that is dated before it stays pending. A liar can now hold some 50 kB of the ledger, not 22.
 
 ## What went wrong
 

@@ -53,4 +53,13 @@ With its one say it can bring in editions signed after the retirement, and those
 It can also hand such editions to honest members that have not yet heard of the retirement, which then vouch for them.
 That is at most eight editions for each member, and then the door is shut. Before, there was no end to it.
 
+We looked again for a way to stop the replacing, and found none that keeps the third wish.
+
+- **Keep every vouched edition, and let none supersede another.** Readers must still join them, by times that the key
+  chose, so the forgery wins each register anyway.
+- **Take a late edition only with the runs that lead to it from the last one known.** The key can sign such runs, and they
+  may set every value. And an honest vessel may hold the edition without them.
+- **Have the stewards shut the door in their motion.** That is sound, and loses what a dark vessel alone holds. It would break
+  the first promise by a human's choice, to protect readings that the same key was free to falsify until then.
+
 The stories are in `crates/sim/tests/retired_keys.rs`.

@@ -34,11 +34,3 @@ of it used to wait 5 s and then fail, though a live node is meant to answer ever
 - **Answer from what is here.** An old disk would pass off old values as the fleet's.
 - **Hold the read until it can be answered.** Chosen, with a limit of five minutes. `?stale=true` is
   there for a client that would rather not wait.
-
-## A refusal that we could not give a place
-
-A proposal dated before all of its author's last 32 starts is `refused` as `outdated`, with no position.
-We looked for a way to put it in the order. Its author could sign it again under a fresh origin and the
-same id. But the ledger has forgotten whether that id was judged, which is the whole trouble. So a liar
-could have one id both granted and refused, and only a ledger that keeps every id could stop it. A
-refusal that only its proposer knows of harms nobody, so it stays.
