@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 /// The version of the wire and disk formats. Links and files state it once, at their start.
 pub const FORMAT_VERSION: u8 = 2;
 
+/// Most encodings fit in this. Grown from nothing, each would be moved five times.
+const USUAL_BYTES: usize = 128;
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error("malformed bytes: {0}")]
@@ -18,7 +21,8 @@ pub enum DecodeError {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every protocol type has a binary form")
+    postcard::to_extend(value, Vec::with_capacity(USUAL_BYTES))
+        .expect("every protocol type has a binary form")
 }
 
 pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {

@@ -102,7 +102,7 @@ impl MemberSet {
     }
 
     /// One more than the highest id.
-    fn span(&self) -> usize {
+    pub fn span(&self) -> usize {
         self.words.len() * 64 - self.words.last().map_or(0, |word| word.leading_zeros() as usize)
     }
 
@@ -114,11 +114,9 @@ impl MemberSet {
         set
     }
 
-    fn gaps(&self) -> Vec<u16> {
+    fn gaps(&self) -> Gaps {
         let mut next = 0;
-        let mut gaps = Vec::with_capacity(self.len());
-        gaps.extend(self.iter().map(|id| id.0 - std::mem::replace(&mut next, id.0 + 1)));
-        gaps
+        self.iter().map(|id| id.0 - std::mem::replace(&mut next, id.0 + 1)).collect()
     }
 
     fn from_gaps(gaps: &[u16]) -> Result<MemberSet, TooMany> {
@@ -154,11 +152,13 @@ impl fmt::Debug for MemberSet {
     }
 }
 
-/// Lists are of the gaps between ids, which mostly fit one byte.
+/// Between ids. Most fit one byte.
+type Gaps = SmallVec<[u16; 32]>;
+
 #[derive(Serialize, Deserialize)]
 enum Form {
-    Only(Vec<u16>),
-    AllBut { span: u16, gaps: Vec<u16> },
+    Only(Gaps),
+    AllBut { span: u16, gaps: Gaps },
     Bitmap(Vec<u8>),
 }
 

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Hash, PublicKey, SecretKey, Signature};
 
+/// A larger batch outgrows the processor's cache, and one forgery spoils more of it.
+const BATCH_MAX: usize = 32;
+
 /// New purposes go at the end: the position is part of what is signed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -72,10 +75,13 @@ impl Notary {
 
     /// One verdict for each statement, at about half the cost of `verify` when all of them hold.
     pub fn verify_each(&self, statements: &[Statement]) -> Vec<bool> {
-        if statements.len() > 1 && self.verified.is_none() && self.verify_together(statements) {
-            return vec![true; statements.len()];
+        let mut verdicts = Vec::with_capacity(statements.len());
+        for batch in statements.chunks(BATCH_MAX) {
+            let all_hold =
+                batch.len() > 1 && self.verified.is_none() && self.verify_together(batch);
+            verdicts.extend(batch.iter().map(|statement| all_hold || self.verify(statement)));
         }
-        statements.iter().map(|statement| self.verify(statement)).collect()
+        verdicts
     }
 
     fn verify_afresh(&self, statement: &Statement) -> bool {

@@ -16,7 +16,7 @@ use tidewatch_fleet::{
 
 use crate::layer::{Layer, Vertex};
 use crate::scale::Scale;
-use crate::{Event, Hint, Reading, Unverified};
+use crate::{Event, Hint, Reading, Unverified, parents_digest};
 
 /// Each reading costs a signature check. This many cover two forkers with no hint at all.
 const READINGS_MAX: usize = 4;
@@ -88,7 +88,7 @@ impl<C: Serialize + Clone> Dag<C> {
             return Err(Unfit::Malformed);
         }
         if round == self.floor {
-            let digest = if round == 0 { Some(Hash::of_bytes(&[])) } else { hint.digest };
+            let digest = if round == 0 { Some(no_parents()) } else { hint.digest };
             return Ok(vec![Reading {
                 event,
                 digest: digest.ok_or(Unfit::NeedsDigest)?,
@@ -176,7 +176,7 @@ impl<C: Serialize + Clone> Dag<C> {
             self.slot(round - 1, author).next().expect("only held events are citable").hash()
         };
         let below = round.checked_sub(1).and_then(|below| self.layer(below));
-        let digest = below.map_or(Hash::of_bytes(&[]), |below| below.digest(&cites, &[]));
+        let digest = below.map_or_else(no_parents, |below| below.digest(&cites, &[]));
         let named = cites
             .intersection(&self.forkers)
             .iter()
@@ -305,6 +305,10 @@ impl<C> Dag<C> {
     pub(crate) fn layer(&self, round: Round) -> Option<&Layer<C>> {
         self.layers.get(usize::try_from(round.checked_sub(self.oldest)?).ok()?)
     }
+}
+
+fn no_parents() -> Hash {
+    parents_digest(&MemberSet::new(), std::iter::empty())
 }
 
 /// The variants that a child may mean: those that its hint names, and a guess for other forks.

@@ -46,6 +46,17 @@ pub struct Event<C> {
     hash: Hash,
 }
 
+/// The hash of a table that has each parent's hash at its author's place, and zeros elsewhere. Of
+/// two `parents` by one author, the later counts.
+///
+/// Every node does this for every event. BLAKE3 takes a power of two of bytes in one wide pass,
+/// which is several times quicker than a somewhat shorter list.
+pub fn parents_digest(cites: &MemberSet, parents: impl Iterator<Item = (MemberId, Hash)>) -> Hash {
+    let mut table = vec![Hash::ZERO.0; cites.span().next_power_of_two()];
+    parents.for_each(|(author, hash)| table[author.index()] = hash.0);
+    Hash::of_bytes(table.as_flattened())
+}
+
 impl<C> Unverified<C> {
     /// The same event with its cargo in another form, such as a shorter one for the wire.
     pub fn with_cargo<D>(&self, cargo: D) -> Unverified<D> {

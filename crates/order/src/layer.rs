@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Weight};
 
-use crate::Event;
+use crate::{Event, parents_digest};
 
 #[derive(Clone)]
 pub(crate) struct Vertex<C> {
@@ -72,13 +72,9 @@ impl<C> Layer<C> {
 
     /// What the signature of a child with these citations and `variants` covers.
     pub fn digest(&self, cites: &MemberSet, variants: &[(MemberId, usize)]) -> Hash {
-        let mut hashes = Vec::with_capacity(cites.len());
-        cites.iter().for_each(|author| hashes.push(self.first_hashes[author.index()].0));
-        for &(forker, index) in variants {
-            hashes[cites.iter().take_while(|&author| author < forker).count()] =
-                self.vertices[index].event.hash().0;
-        }
-        Hash::of_bytes(hashes.as_flattened())
+        let first = |author: MemberId| (author, self.first_hashes[author.index()]);
+        let variant = |&(forker, index): &(_, usize)| (forker, self.vertices[index].event.hash());
+        parents_digest(cites, cites.iter().map(first).chain(variants.iter().map(variant)))
     }
 
     /// Works on whole sets, since a walk of every citation would cost the square of the fleet.

@@ -15,7 +15,7 @@ mod ranking;
 mod scale;
 
 pub use dag::{Admitted, Dag, Unfit};
-pub use event::{Event, Hint, Reading, Unverified};
+pub use event::{Event, Hint, Reading, Unverified, parents_digest};
 pub use heads::{Head, Heads, REACH_ROUNDS, floor_below};
 pub use pacing::{Pace, Pacer};
 pub use ranking::{likely_heads, ranking};

@@ -51,7 +51,8 @@ impl History {
         cargo: Cargo,
     ) -> Hash {
         named.sort();
-        let digest = Hash::of_bytes(&named.iter().flat_map(|(_, it)| it.0).collect::<Vec<u8>>());
+        let cites = named.iter().map(|&(author, _)| author).collect();
+        let digest = tidewatch_order::parents_digest(&cites, named.iter().copied());
         let is_parent = |&at: &usize| named.iter().any(|&(_, hash)| hash == self.0[at].hash);
         let parents: Vec<_> = (0..self.0.len()).filter(is_parent).collect();
         let is_above_planted = (parents.iter().map(|&at| &self.0[at]))
@@ -60,7 +61,7 @@ impl History {
             height,
             author,
             time: Timestamp(self.0.len() as u64),
-            cites: named.iter().map(|&(author, _)| author).collect(),
+            cites,
             cargo,
             signature: Signature([0; 64]),
         };

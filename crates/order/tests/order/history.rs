@@ -58,13 +58,13 @@ impl History {
             .map(|&parent| (self.events[parent].event.author, self.events[parent].hash))
             .collect();
         named.sort();
-        let digest =
-            Hash::of_bytes(&named.iter().flat_map(|(_, hash)| hash.0).collect::<Vec<u8>>());
+        let cites = named.iter().map(|&(author, _)| author).collect();
+        let digest = tidewatch_order::parents_digest(&cites, named.iter().copied());
         let mut event = Unverified {
             height: Height { epoch: 0, round },
             author,
             time: Timestamp(time),
-            cites: named.iter().map(|&(author, _)| author).collect(),
+            cites,
             cargo: self.events.len(),
             signature: Signature([0; 64]),
         };
