@@ -8,8 +8,8 @@ use std::process::Command;
 use serde_json::{Value, json};
 
 use crate::commands::{Run, run};
-use crate::http::{Caller, described_routes, lockout};
-use crate::support::{Fleet, Process, TIDEWATCH, decide};
+use crate::http::{Caller, described_routes};
+use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout};
 
 fn token(fleet: &Fleet, words: &str) -> Run {
     run(fleet, &format!("token {words} --dir p001"))

@@ -4,8 +4,8 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::http::{Caller, lockout};
-use crate::support::{Fleet, Process, TIDEWATCH, output_of, repository, until};
+use crate::http::Caller;
+use crate::support::{Fleet, Process, TIDEWATCH, lockout, output_of, repository, until};
 
 pub struct Run {
     code: Option<i32>,

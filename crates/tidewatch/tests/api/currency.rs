@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 
 use crate::commands::run;
-use crate::http::{Caller, described_routes, lockout, time};
-use crate::support::{Fleet, until};
+use crate::http::{Caller, described_routes, time};
+use crate::support::{Fleet, lockout, until};
 
 #[test]
 fn a_node_that_has_just_started_takes_writes_but_answers_only_status() {

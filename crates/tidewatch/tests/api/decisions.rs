@@ -3,8 +3,8 @@ use std::thread;
 use jiff::SignedDuration;
 use serde_json::{Value, json};
 
-use crate::http::{Caller, lockout, time};
-use crate::support::Fleet;
+use crate::http::{Caller, time};
+use crate::support::{Fleet, lockout};
 
 #[test]
 fn a_lockout_runs_its_course_and_each_rule_refuses_with_its_reason() {

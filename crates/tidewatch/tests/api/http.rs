@@ -121,10 +121,6 @@ impl Answer {
     }
 }
 
-pub fn lockout(turbine: &str) -> Value {
-    json!({"kind": "lockout", "turbine": turbine})
-}
-
 #[track_caller]
 pub fn time(value: &Value) -> jiff::Timestamp {
     value.as_str().and_then(|text| text.parse().ok()).expect("an RFC 3339 time")

@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde_json::Value;
 use tidewatch::client::Client;
 
-use crate::http::{Caller, lockout};
-use crate::support::{Fleet, Process, output_of, own_address, repository, until};
+use crate::http::Caller;
+use crate::support::{Fleet, Process, lockout, output_of, own_address, repository, until};
 
 fn promtool() -> Command {
     let mut promtool = Command::new("promtool");

@@ -2,8 +2,8 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::http::{Caller, lockout};
-use crate::support::{Fleet, eventually};
+use crate::http::Caller;
+use crate::support::{Fleet, eventually, lockout};
 
 /// More than one page.
 const ENTRIES: u64 = 300;

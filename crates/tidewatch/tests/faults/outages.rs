@@ -4,19 +4,14 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use serde_json::{Value, json};
 use tidewatch::api::{Lockouts, Outcome, Record, Status};
 use tidewatch::client::{Client, ClientError};
 
 use crate::load::Load;
-use crate::support::{Fleet, decide, eventually};
+use crate::support::{Fleet, decide, eventually, lockout};
 
 /// Many rounds, for a decision that must not become final to do so anyway.
 const A_WHILE_S: u64 = 6;
-
-fn lockout(turbine: &str) -> Value {
-    json!({"kind": "lockout", "turbine": turbine})
-}
 
 fn after_a_while(node: &Client, proposed: &Record) -> Outcome {
     let path = format!("/v1/decisions/{}?wait={A_WHILE_S}", proposed.id);

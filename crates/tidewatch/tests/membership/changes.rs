@@ -3,8 +3,8 @@ use std::fs;
 use serde_json::json;
 use tidewatch::folder::Config;
 
-use crate::office::{Office, REFUSED, lockout};
-use crate::support::{own_address, until};
+use crate::office::{Office, REFUSED};
+use crate::support::{lockout, own_address, until};
 
 const ALL: [&str; 4] = ["a", "b", "c", "d"];
 

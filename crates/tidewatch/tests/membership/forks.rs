@@ -4,8 +4,8 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::office::{Office, lockout};
-use crate::support::until;
+use crate::office::Office;
+use crate::support::{lockout, until};
 
 const FOUNDERS: [&str; 4] = ["a", "b", "c", "d"];
 

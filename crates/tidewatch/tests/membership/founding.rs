@@ -1,6 +1,7 @@
 use std::fs;
 
-use crate::office::{Office, lockout};
+use crate::office::Office;
+use crate::support::lockout;
 
 #[test]
 fn a_newcomer_admitted_under_load_votes_and_a_removed_member_is_shut_out() {

@@ -10,12 +10,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use serde_json::{Value, json};
+use serde_json::Value;
 use tempfile::TempDir;
 use tidewatch::client::Client;
 use tidewatch::folder::{Config, Folder};
 
-use crate::support::{Process, TIDEWATCH, decide, eventually, own_address, until};
+use crate::support::{Process, TIDEWATCH, decide, eventually, lockout, own_address, until};
 
 pub const REFUSED: i32 = 3;
 
@@ -237,8 +237,4 @@ impl Load {
             assert_eq!(records.map(|record| &record["status"]).collect::<Vec<_>>(), ["final"]);
         }
     }
-}
-
-pub fn lockout(turbine: &str) -> Value {
-    json!({"kind": "lockout", "turbine": turbine})
 }

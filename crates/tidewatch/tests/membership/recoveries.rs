@@ -4,8 +4,8 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::office::{Office, lockout};
-use crate::support::{eventually, until};
+use crate::office::Office;
+use crate::support::{eventually, lockout, until};
 
 const ALL: [&str; 4] = ["a", "b", "c", "d"];
 

@@ -1,6 +1,7 @@
 use serde_json::{Value, json};
 
-use crate::office::{Office, lockout};
+use crate::office::Office;
+use crate::support::lockout;
 
 #[test]
 fn survivors_refound_with_the_order_the_lockouts_and_what_was_pending() {

@@ -1,8 +1,7 @@
-use std::path::Path;
 use std::process::Command;
 
 use crate::demo::Demo;
-use crate::support::{TIDEWATCH, output_of};
+use crate::support::{TIDEWATCH, output_of, repository};
 
 const README: &str = include_str!("../../../../README.md");
 
@@ -23,9 +22,8 @@ fn the_readme_takes_a_turbine_from_lockout_to_release() {
 
 #[test]
 fn the_readme_links_to_nothing_that_is_missing() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let targets = README.split("](").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
     for target in targets.filter(|target| !target.starts_with("https://")) {
-        assert!(root.join(target).exists(), "{target}");
+        assert!(repository().join(target).exists(), "{target}");
     }
 }

@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewatch::client::Client;
 use tidewatch::demo::sky::Sky;
@@ -117,6 +117,10 @@ impl Drop for Process {
 
 pub fn client(listing: &Listing) -> Client {
     Client::new(&format!("http://{}", listing.api), &listing.token)
+}
+
+pub fn lockout(turbine: &str) -> Value {
+    json!({"kind": "lockout", "turbine": turbine})
 }
 
 /// Proposes, and waits for the record to be final or refused.
