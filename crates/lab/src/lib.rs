@@ -10,8 +10,6 @@
 //! folders before a run, is built on the real code.
 
 pub mod check;
-mod clients;
-mod cues;
 pub mod fault;
 pub mod fleet;
 mod lag;
@@ -22,7 +20,8 @@ pub mod record;
 pub mod report;
 pub mod run;
 pub mod scenario;
-mod stage;
-mod stewards;
 mod system;
 mod timeline;
+
+/// As a moment, counted from the start of the load.
+pub type Seconds = f64;

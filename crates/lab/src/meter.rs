@@ -7,8 +7,8 @@ use procfs::process::Process;
 use procfs::{Current, CurrentSI, KernelStats, net::Snmp};
 use serde::{Deserialize, Serialize};
 
+use crate::Seconds;
 use crate::net::Traffic;
-use crate::record::Seconds;
 
 /// One machine at one moment. Totals run on from one meter to the next.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

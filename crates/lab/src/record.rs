@@ -13,15 +13,13 @@ use anyhow::{Context, Result};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use crate::Seconds;
 use crate::fault::Fault;
 use crate::lag::Lag;
 use crate::meter::Meter;
 use crate::net::{EmulatorTally, Profile};
 use crate::past::Past;
 use crate::scenario::Phase;
-
-/// As a moment, counted from the start of the load.
-pub type Seconds = f64;
 
 /// A few rounds, and the time between two looks at a node.
 const LEFTOVER_LAG_MAX: Seconds = 10.0;

@@ -3,8 +3,9 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
+use crate::Seconds;
 use crate::fault::{Action, Situation};
-use crate::record::{Change, Record, Seconds, State};
+use crate::record::{Change, Record, State};
 
 /// A reconnected node must be live, at the fleet's order, within this time.
 pub const REJOIN_MAX: Seconds = 120.0;

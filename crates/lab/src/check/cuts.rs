@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 
 use super::Verdict;
-use crate::record::{Decision, Proposal, Seconds, State};
+use crate::Seconds;
+use crate::record::{Decision, Proposal, State};
 use crate::timeline::{FOLLOW_MAX, NOTICE_MAX, REJOIN_MAX, SPREAD_MAX, Span, Timeline};
 
 /// Honest proposals that no supermajority could hear of, each with the span in which it was made.

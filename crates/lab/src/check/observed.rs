@@ -8,8 +8,9 @@ use std::collections::{BTreeSet, HashMap};
 use serde_json::Value;
 
 use super::Verdict;
+use crate::Seconds;
 use crate::fault::Action;
-use crate::record::{Batch, Fate, Seconds, Update};
+use crate::record::{Batch, Fate, Update};
 use crate::timeline::Timeline;
 
 pub fn one_state(timeline: &Timeline, verdict: &mut Verdict) {

@@ -4,6 +4,7 @@ use jiff::Timestamp;
 use serde_json::json;
 
 use super::verdicts;
+use crate::Seconds;
 use crate::fault::{Action, Fault};
 use crate::net::Direction;
 use crate::past::{Absence, Past};

@@ -6,8 +6,8 @@ use serde::Serialize;
 
 use super::table::spread;
 use super::waits::{Spread, Wait, Waits};
+use crate::Seconds;
 use crate::fault::Action;
-use crate::record::Seconds;
 use crate::timeline::{REJOIN_MAX, Timeline};
 
 #[derive(Serialize)]

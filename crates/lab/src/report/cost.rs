@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use serde::Serialize;
 
+use crate::Seconds;
 use crate::meter::{Meter, Usage};
-use crate::record::{Record, Seconds, State};
+use crate::record::{Record, State};
 
 #[derive(Clone, Copy, Default, Serialize)]
 pub struct Among {

@@ -13,10 +13,11 @@ use std::ops::Range;
 
 use serde::Serialize;
 
+use crate::Seconds;
 use crate::check::{self, Verdict};
 use crate::lag::Lag;
 use crate::net::{EmulatorTally, LATE, Profile};
-use crate::record::{Fate, Record, Seconds};
+use crate::record::{Fate, Record};
 use crate::timeline::Timeline;
 use absence::Aftermath;
 use cost::Cost;

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use super::cost::Among;
 use super::waits::Spread;
 use super::{Figures, Report};
-use crate::record::Seconds;
+use crate::Seconds;
 
 const EXAMPLE_CHARS_MAX: usize = 200;
 

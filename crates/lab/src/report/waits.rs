@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use serde::Serialize;
 
+use crate::Seconds;
 use crate::fault::Action;
-use crate::record::{Decision, Fate, Probe, Seconds};
+use crate::record::{Decision, Fate, Probe};
 use crate::timeline::Timeline;
 
 #[derive(Clone, Copy)]

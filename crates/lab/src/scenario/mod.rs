@@ -12,10 +12,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::Seconds;
 use crate::fault::{Action, Fault};
 use crate::net::{BurstLoss, Direction, Link, Profile};
 use crate::past::{Absence, Past};
-use crate::record::Seconds;
 use groups::{Groups, Size};
 
 #[derive(Debug, Deserialize)]

@@ -8,9 +8,9 @@ use std::ops::Range;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::Seconds;
 use crate::fault::{Action, Fault};
 use crate::net::Direction;
-use crate::record::Seconds;
 
 /// From a blink to well past the time in which a node must notice that it is alone.
 const LASTING: Range<Seconds> = 1.0..50.0;

@@ -1,4 +1,4 @@
-//! An honest member: the production [`Dag`] and [`Heads`], joined as a node's `agreement.rs` joins
+//! An honest member: the production [`Dag`] and [`Heads`], joined as a node's `agreement` joins
 //! them. In place of a ledger it has a place in the order, and each [`Slip`] is planted here.
 
 use std::collections::BTreeSet;

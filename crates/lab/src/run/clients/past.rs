@@ -7,9 +7,10 @@ use serde::Deserialize;
 
 use super::telemetry::Page;
 use super::{Clients, PATIENCE, sleep};
+use crate::Seconds;
 use crate::fleet::Program;
 use crate::past::{BATCHES_KEY, Past};
-use crate::record::{Entry, Outcome, Seconds};
+use crate::record::{Entry, Outcome};
 
 const COUNT_EVERY: Seconds = 2.0;
 const OLD_PAGES_READ: usize = 8;

@@ -8,7 +8,8 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 
 use super::{Clients, sleep};
-use crate::record::{Entry, Reading, Sample, Seconds, State, Status};
+use crate::Seconds;
+use crate::record::{Entry, Reading, Sample, State, Status};
 
 const STATUS_EVERY: Seconds = 2.0;
 /// More often, to time its return.

@@ -11,13 +11,14 @@ use std::{env, io};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
+use super::stewards::Stewards;
+use crate::Seconds;
 use crate::fault::{Action, Fault};
 use crate::fleet::{Fleet, Program};
 use crate::meter::{Meter, Usage};
 use crate::net::{Direction, Emulator, Firewall};
-use crate::record::{Machine, Seconds};
+use crate::record::Machine;
 use crate::scenario::Plan;
-use crate::stewards::Stewards;
 use crate::system::{self, CP};
 
 pub struct Stage {

@@ -12,8 +12,9 @@ use tokio::task::JoinSet;
 
 use super::telemetry::Page;
 use super::{Clients, PATIENCE};
+use crate::Seconds;
 use crate::fleet::Program;
-use crate::record::{Closing, Observed, Outcome, Seconds, State, Status};
+use crate::record::{Closing, Observed, Outcome, State, Status};
 
 /// Digests vouch for the other nodes, and these few for the digests.
 const OBSERVED_STATES_READ: usize = 3;

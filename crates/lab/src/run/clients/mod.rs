@@ -18,10 +18,11 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tidewatch_workload::Zipf;
 
+use crate::Seconds;
 use crate::fault::Situation;
 use crate::fleet::Fleet;
 use crate::lag::LagMeter;
-use crate::record::{Entry, Record, Seconds, Status};
+use crate::record::{Entry, Record, Status};
 use crate::scenario::{Load, Phase, Plan};
 
 /// Long enough for a struggling node, and short enough that open requests cannot use up our files.

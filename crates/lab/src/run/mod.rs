@@ -5,6 +5,11 @@
 //! some nodes and one has the clients. All work out the same plan, and the hosts take their
 //! cues from the clients' machine.
 
+mod clients;
+mod cues;
+mod stage;
+mod stewards;
+
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::path::Path;
@@ -16,14 +21,15 @@ use anyhow::{Result, bail, ensure};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
-use crate::clients::{Api, Clients, Clock};
-use crate::cues::{Conductor, Cue, Hosts};
+use self::clients::{Api, Clients, Clock};
+use self::cues::{Conductor, Cue, Hosts};
+use self::stage::Stage;
+use crate::Seconds;
 use crate::fault::{Action, Condition, Fault, Life, Situation};
 use crate::fleet::{Fleet, Program};
 use crate::net::namespace::Lifeline;
-use crate::record::{Change, Record, Seconds, State};
+use crate::record::{Change, Record, State};
 use crate::scenario::Plan;
-use crate::stage::Stage;
 use crate::system;
 
 const CLIENT_THREADS: usize = 3;

@@ -15,7 +15,8 @@ use tidewatch_workload::{Change, Instruments};
 use tokio::task::JoinSet;
 
 use super::{Arrivals, Clients, PATIENCE, sleep};
-use crate::record::{Batch, Fate, Observed, Probe, Seconds, Update};
+use crate::Seconds;
+use crate::record::{Batch, Fate, Observed, Probe, Update};
 use crate::scenario::Load;
 
 const PROBES_PER_SECOND: f64 = 5.0;

@@ -12,7 +12,8 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc::{self, UnboundedSender};
 
 use super::{Arrivals, Clients, PATIENCE, sleep};
-use crate::record::{Answer, Decision, Entry, Outcome, Proposal, Seconds};
+use crate::Seconds;
+use crate::record::{Answer, Decision, Entry, Outcome, Proposal};
 
 /// Few enough that crews meet on a turbine by chance, on both sides of a cut too.
 const TURBINES: u32 = 1_500;
