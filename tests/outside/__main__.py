@@ -75,7 +75,7 @@ def main():
     try:
         trial.run(chosen, folder, record)
     finally:
-        record.save(folder / "record.jsonl")
+        record.save(folder / "record.jsonl.xz")
     clean = verdict.report(record)
     print(f"Seed {chosen.seed}: " + ("clean" if clean else f"NOT CLEAN. The record and the logs are in {folder}"))
     if clean and not chosen.keep:

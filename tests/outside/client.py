@@ -77,11 +77,11 @@ class Client:
         return self.call("GET", "/v1/order/stream", {"after": after}, read=read)
 
     def propose(self, **request):
-        request.setdefault("reason", f"request {next(self.tags)}")
+        request.setdefault("reason", f"request {next(self.tags)} at {self.name}")
         return self.call("POST", "/v1/decisions", body=request, headers={"Idempotency-Key": request["reason"]})
 
     def lock_out_unused_turbine(self):
-        return self.propose(kind="lockout", turbine=f"U{next(self.tags)}")
+        return self.propose(kind="lockout", turbine=f"U{next(self.tags)}-{self.name}")
 
     def outcome(self, proposal, seconds):
         """Waits for what a call to `propose` comes to."""

@@ -30,8 +30,8 @@ class Node(Client):
         self.process = None
         self.is_mounted = False
 
-    def start(self, liar=False):
-        command = ["tidewatch-lab", "liar", "--as", "fork"] if liar else ["tidewatch", "run"]
+    def start(self, liar=None):
+        command = ["tidewatch-lab", "liar", "--as", liar] if liar else ["tidewatch", "run"]
         environment = dict(os.environ, NO_COLOR="1")
         if self.clock.exists():
             environment |= {

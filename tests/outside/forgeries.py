@@ -8,6 +8,7 @@ import copy
 from types import SimpleNamespace as Note
 
 from checks import batches, bursts, currency, observed, order, rules
+from checks.history import History
 
 
 def last_call(record, path, holds=lambda call: True, method="GET", status=200):
@@ -27,9 +28,9 @@ def last_page(record):
 def append_entry(record, **changes):
     """One more entry: a copy of a lockout that is still live."""
     live = last_call(record, "/v1/lockouts").answer
-    entries = [e for c in record.of("call") if (c.path, c.status) == ("/v1/order", 200) for e in c.answer["entries"]]
-    entry = next(entry for entry in entries if entry["id"] == live["lockouts"][0]["id"])
-    last_page(record).append(entry | {"position": max(e["position"] for e in entries) + 1} | changes)
+    order, ids = History(record).order, {lockout["id"] for lockout in live["lockouts"]}
+    entry = next(e for e in order.values() if e["id"] in ids and (e["reason"] or "").startswith("request "))
+    last_page(record).append(entry | {"position": max(order) + 1} | changes)
 
 
 def own_state(record, key_end):
@@ -89,6 +90,21 @@ def turn_away(record):
     call.at, call.status, call.answer = record.of("ended")[0].at, 503, {"code": "not_current"}
 
 
+def lagging_follower(record):
+    call = last_call(record, "/v1/status", lambda call: call.node in record.of("following")[-1].nodes)
+    call.sent = call.at = record.of("following")[-1].at - 0.001
+    call.answer["position"] = 0
+
+
+def stale_reading(record):
+    """A gauge goes back to the first value that it had."""
+    history = History(record)
+    author = next(node for node in history.ended.nodes if not history.happened("forget", node))
+    saved = [number for (by, number), call in observed.writes(history).items() if by == author and call.status == 200]
+    first = batches.gauges(author, min(saved))[0]
+    own_state(record, first["key"]).update(value=first["set"])
+
+
 FORGERIES = {
     order.one_order: lambda record: last_page(record)[0].update(status="overturned"),
     order.no_gaps: lambda record: last_page(record).pop(1),
@@ -114,3 +130,4 @@ FORGERIES = {
     bursts.bursts_are_exact: stale_gauge,
     observed.merges_are_right: lambda record: own_state(record, "fleet/total").update(value=None),
 }
+AT_FULL_SIZE = FORGERIES | {currency.followers_keep_up: lagging_follower, observed.gauges_are_right: stale_reading}

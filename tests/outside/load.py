@@ -7,12 +7,13 @@ import time
 
 from checks import batches
 
-DECISIONS_A_SECOND = 30
 RACE_GAP_S = 0.5
 BATCHES_A_SECOND = 60
 
 
 class Load:
+    decisions_a_second = 30
+
     def __init__(self, fleet, seed):
         self.fleet, self.seed = fleet, seed
         self.writing, self.reading = threading.Event(), threading.Event()
@@ -22,6 +23,12 @@ class Load:
         self.last_batch = {}
         self.lockouts = {}
         self.authors = {}
+
+    def size(self):
+        return len(self.fleet.members)
+
+    def writing_nodes(self):
+        return self.size()
 
     def add(self, node):
         for threads, clients in [
@@ -52,9 +59,9 @@ class Load:
     def decide(self, node, chance):
         """Races for few turbines and fewer crews, from a view that may be old."""
         asked, unanswered = [], None
-        for _ in self.turns(node, chance, self.writing, len(self.fleet.members) / DECISIONS_A_SECOND):
+        for _ in self.turns(node, chance, self.writing, self.writing_nodes() / self.decisions_a_second):
             # All who are about to ask wait for the same instant, and then want the same things.
-            time.sleep(-time.monotonic() % RACE_GAP_S)
+            time.sleep(-time.time() % RACE_GAP_S)
             if unanswered:
                 request = unanswered
             elif asked and chance.random() < 0.15:
@@ -72,8 +79,8 @@ class Load:
         own = [lockout for lockout in live if lockout["holder"] == node.name]
         crewed = [lockout["dispatch"] for lockout in live if lockout["dispatch"]]
         sent = [dispatch for dispatch in crewed if self.authors.get(dispatch["id"]) == node.name]
-        moment = random.Random(int(time.monotonic() / RACE_GAP_S))
-        size = len(self.fleet.members)
+        moment = random.Random(int(time.time() / RACE_GAP_S))
+        size = self.size()
         turbine, crew = f"{chance.choice('Tt')}{moment.randrange(8 * size)}", f"C{moment.randrange(size)}"
         choices = [{"kind": "lockout", "turbine": turbine}] * 3
         if live:
@@ -91,7 +98,7 @@ class Load:
 
     def report(self, node, chance):
         numbers = itertools.count()
-        for _ in self.turns(node, chance, self.writing, len(self.fleet.members) / BATCHES_A_SECOND):
+        for _ in self.turns(node, chance, self.writing, self.writing_nodes() / BATCHES_A_SECOND):
             number = next(numbers)
             updates = batches.updates(node.name, number)
             if node.call("POST", "/v1/observed", body={"updates": updates}).status == 200:

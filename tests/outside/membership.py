@@ -72,7 +72,7 @@ def fork(trial, well):
     forker.kill()
     trial.record.note("liar", node=forker.name)
     trial.record.note("forget", node=forker.name, how="expelled")
-    forker.start(liar=True)
+    forker.start(liar="fork")
     expelled = all_give_no_weight(well, forker)
     trial.record.probe("expelled", f"every node gives the forker {forker.name} no weight", expelled, True)
     for node in well:

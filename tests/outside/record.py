@@ -9,31 +9,50 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
     forget    node: what it alone held may be lost (a lost, old or damaged disk, or a removal)
     skew      node: its clock is about to be set wrong
     fill      node: its disk is about to be full, or to fail
+    mended    node: its disk has had room again for long enough
     rekey     node: about to get a new key, with which it will start itself again
+    rekeyed   node: it has
     liar      node: from here on, not honest
     exit      node, code: it stopped without being told to
     minority  nodes, since, deaf: until now they had no supermajority, and if deaf, heard none
-    healed    nodes: no fault is left, and these are the members
-    ended     nodes: writes have stopped, and the calls that follow read everything
+    healed    nodes: no fault is left that touches these members
+    following nodes, since: until now these followers had nothing in their way
+    ended     nodes, followers: writes have stopped, and the calls that follow to these nodes read everything
     probe     promise, what, wanted, got: one experiment, with the outcomes that the promise allows
     stall     seconds: this program was itself held up, so the machine was starved
+
+Hundreds of nodes give much the same answers, so equal lists, and equal items in them, are kept once.
+Nothing may change one in place.
 """
 
+import hashlib
 import json
+import lzma
 import time
 from types import SimpleNamespace
 
 
+def lists_in(note):
+    answer = getattr(note, "answer", None)
+    return {field: value for field, value in answer.items() if type(value) is list} if type(answer) is dict else {}
+
+
 class Record:
-    def __init__(self, notes=()):
+    def __init__(self, notes=(), began_ago=0):
         self.notes = list(notes)
-        self.began = time.monotonic()
+        self.began = time.monotonic() - began_ago
+        self.items, self.lists = {}, {}
 
     def now(self):
         return time.monotonic() - self.began
 
     def note(self, kind, **fields):
         note = SimpleNamespace(kind=kind, at=self.now(), **fields)
+        for field, items in lists_in(note).items():
+            digest = hashlib.blake2b(json.dumps(items).encode()).digest()
+            if digest not in self.lists:
+                self.lists[digest] = [self.items.setdefault(json.dumps(item), item) for item in items]
+            note.answer[field] = self.lists[digest]
         self.notes.append(note)
         return note
 
@@ -44,10 +63,40 @@ class Record:
         return [note for note in self.notes if note.kind == kind]
 
     def save(self, path):
-        with open(path, "w") as file:
-            file.writelines(json.dumps(vars(note)) + "\n" for note in self.notes)
+        """A line for each item and list, and then for each note. Lines cite earlier ones by number."""
+        notes, numbers = self.notes[:], {}
+        with lzma.open(path, "wt", preset=1) as file:
+
+            def number(thing, line):
+                if id(thing) not in numbers:
+                    file.write(json.dumps(line()) + "\n")
+                    numbers[id(thing)] = len(numbers)
+                return numbers[id(thing)]
+
+            def cite(items):
+                return number(items, lambda: {"items": [number(one, lambda: {"item": one}) for one in items]})
+
+            cited = [{field: cite(items) for field, items in lists_in(note).items()} for note in notes]
+            for note, lists in zip(notes, cited):
+                line = vars(note) | ({"answer": note.answer | lists, "cites": list(lists)} if lists else {})
+                file.write(json.dumps(line) + "\n")
 
     @staticmethod
-    def load(path):
-        with open(path) as file:
-            return Record(SimpleNamespace(**json.loads(line)) for line in file)
+    def load(*paths):
+        """Several machines' records, on one clock, make one."""
+        notes, shared = [], {}
+        for path in paths:
+            things = []
+            with lzma.open(path, "rt") as file:
+                for text in file:
+                    line = json.loads(text)
+                    if "item" in line:
+                        things.append(shared.setdefault(text, line["item"]))
+                    elif "items" in line:
+                        items = [things[number] for number in line["items"]]
+                        things.append(shared.setdefault(tuple(map(id, items)), items))
+                    else:
+                        for field in line.pop("cites", []):
+                            line["answer"][field] = things[line["answer"][field]]
+                        notes.append(SimpleNamespace(**line))
+        return Record(sorted(notes, key=lambda note: note.at))

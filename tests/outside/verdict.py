@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 
+from checks import currency
 from checks.history import History
 from forgeries import FORGERIES
 from record import Record
@@ -16,7 +17,7 @@ def notices(check, forge, record):
 
 
 def line(name, breaches, about):
-    print(f"{'BROKEN' if breaches else 'held':7}{name:29}{about}")
+    print(f"{'BROKEN' if breaches else 'held':7}{name:29}{about}", flush=True)
     for breach in breaches[:SHOWN_MAX]:
         print(f"         {breach}")
     if len(breaches) > SHOWN_MAX:
@@ -24,9 +25,9 @@ def line(name, breaches, about):
     return not breaches
 
 
-def report(record):
+def report(record, forgeries=FORGERIES):
     history, held = History(record), []
-    for check, forge in FORGERIES.items():
+    for check, forge in forgeries.items():
         breaches = list(check(history))
         if not breaches and not notices(check, forge, record):
             breaches = ["this check also passes a forged record, so it proves nothing"]
@@ -41,6 +42,8 @@ def report(record):
     outcomes = Counter(entry["code"] or "final" for entry in history.order.values())
     saved = sum((call.method, call.path, call.status) == ("POST", "/v1/observed", 200) for call in history.calls)
     print(f"{history.ended.at:.0f} s, {len(history.calls)} calls, {saved} batches saved. Ordered: {dict(outcomes)}")
+    if took := [seconds for _, nodes in currency.rejoins(history) for seconds in nodes.values()]:
+        print(f"{len(took)} returns, of which the slowest took {max(took):.0f} s.")
     if stalls := [stall.seconds for stall in record.of("stall")]:
         print(f"The machine held this program up {len(stalls)} times, for {max(stalls):.1f} s at worst.")
         print("That may explain a missed deadline, but never a wrong answer.")

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
 use tidewatch::folder::Folder;
 use tidewatch_lab::fleet::{Fleet, Program};
-use tidewatch_lab::net::Profile;
 use tidewatch_lab::net::namespace::{self, Lifeline, Network};
+use tidewatch_lab::net::{Profile, lend_links};
 use tidewatch_lab::record::Record;
 use tidewatch_lab::report::Report;
 use tidewatch_lab::run::{Part, Run};
@@ -89,6 +89,15 @@ enum Command {
         #[arg(long)]
         no_hosts: bool,
     },
+    /// Gives geo links to nodes that another program runs, until its input ends. Like `host`, it
+    /// needs root and adds rules to this machine's firewall.
+    Links {
+        /// A JSON list, with each node's `peer`, `vessel`, `up_kbit` and `down_kbit`.
+        list: PathBuf,
+        /// This machine's address.
+        #[arg(long)]
+        machine: Ipv4Addr,
+    },
 }
 
 #[derive(Args)]
@@ -137,6 +146,7 @@ fn main() -> ExitCode {
         Command::Load { spread, no_hosts } => {
             confined(Network::Shared, |life| spread.play(Part::Clients { hosts: !no_hosts }, life))
         }
+        Command::Links { list, machine } => lend_links(&list, machine).map(|()| ExitCode::SUCCESS),
     };
     done.unwrap_or_else(|error| {
         eprintln!("tidewatch-lab: {error:#}");

@@ -6,6 +6,8 @@ A batch leaves its number in a set. Given those numbers, every other key has one
 import re
 
 PER_PAGE = 20
+GAUGES = 300
+GAUGES_A_BATCH = 8
 NUMBERS = re.compile(r"(\w+)/page\d+/numbers")
 
 
@@ -28,6 +30,12 @@ def updates(author, number):
         {"key": "fleet/latest", "set": f"{author} {number}"},
         {"key": prefix(author, number) + "sum", "add": amount(number)},
     ]
+
+
+def gauges(author, number):
+    """The readings that go with a batch at full load."""
+    readings = range(number * GAUGES_A_BATCH, (number + 1) * GAUGES_A_BATCH)
+    return [{"key": f"{author}/gauge{n * 37 % GAUGES:03}", "set": n * 7919 % 100003 / 100} for n in readings]
 
 
 def sent_in(call):

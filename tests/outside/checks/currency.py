@@ -1,9 +1,13 @@
 """A node never passes off an old view as current, and is soon current again."""
 
+import math
+from collections import defaultdict
+
 from .history import where
 
 NOTICE_S = 30
 REJOIN_S = 120
+FOLLOW_S = 60
 
 
 def claims_to_be_current(history):
@@ -14,14 +18,17 @@ def claims_to_be_current(history):
 
 def minority_decides_nothing(history):
     """What is proposed without a supermajority stays pending there."""
+    made = {}
+    for call in history.proposals:
+        made.setdefault(call.body["reason"], call)
     for spell in history.of("minority"):
-        made = {}
-        for call in history.proposals:
-            made.setdefault(call.body["reason"], call)
-        inside = {key for key, call in made.items() if call.node in spell.nodes and call.sent > spell.since}
-        for call, entry in history.sightings:
-            if call.node in spell.nodes and call.at < spell.at and entry["reason"] in inside:
-                yield f"{where(call)}, with no supermajority since {spell.since:.1f} s, shows {entry}"
+        nodes = set(spell.nodes)
+        inside = {key for key, call in made.items() if call.node in nodes and call.sent > spell.since}
+        for call, entries in history.showings:
+            if spell.since < call.at < spell.at and call.node in nodes:
+                for entry in entries:
+                    if entry["reason"] in inside:
+                        yield f"{where(call)}, with no supermajority since {spell.since:.1f} s, shows {entry}"
 
 
 def isolation_is_admitted(history):
@@ -29,7 +36,7 @@ def isolation_is_admitted(history):
     claims = claims_to_be_current(history)
     for spell in history.of("minority"):
         for call in claims:
-            if spell.deaf and call.node in spell.nodes and spell.since + NOTICE_S < call.sent and call.at < spell.at:
+            if spell.deaf and spell.since + NOTICE_S < call.sent and call.at < spell.at and call.node in spell.nodes:
                 yield f"{where(call)} says it is current, {call.sent - spell.since:.0f} s after it was cut off"
 
 
@@ -42,7 +49,8 @@ def current_is_recent(history):
 
 def catches_up_before_answering(history):
     """After a start, nothing is answered from a disk that is behind what was final before it."""
-    last_pages = [call for call in history.reads("/v1/order") if call.answer["next"] is None]
+    pages = [call for call in history.reads("/v1/order") if "stale" not in call.query]
+    last_pages = [call for call in pages if call.answer["next"] is None]
     reaches = [(call, call.answer["position"]) for call in claims_to_be_current(history)]
     reaches += [(call, int(call.query.get("after", 0)) + len(call.answer["entries"])) for call in last_pages]
     for call, position in reaches:
@@ -52,15 +60,35 @@ def catches_up_before_answering(history):
             yield f"{where(call)} answers {call.path} up to {position}, though {due} was final when it started"
 
 
-def rejoins_in_two_minutes(history):
-    """Once faults end, every member is live at the fleet's order within 120 s."""
-    live = [call for call in history.reads("/v1/status") if call.answer["state"] == "live"]
+def rejoins(history):
+    """For each heal, the seconds until each of its nodes was seen live at the fleet's order."""
+    live = defaultdict(list)
+    for call in history.reads("/v1/status"):
+        if call.answer["state"] == "live":
+            live[call.node].append(call)
+
+    def back(node, since, due):
+        return next((call.at for call in live[node] if since <= call.sent and call.answer["position"] >= due), math.inf)
+
     for healed in history.healings:
         due = history.position_by(healed.at)
-        in_time = (call for call in live if healed.at <= call.sent and call.at <= healed.at + REJOIN_S)
-        back = {call.node for call in in_time if call.answer["position"] >= due}
-        if late := set(healed.nodes) - back:
-            yield f"{sorted(late)} were not live at position {due} within {REJOIN_S} s of the heal at {healed.at:.0f} s"
+        yield healed, {node: back(node, healed.at, due) - healed.at for node in healed.nodes}
+
+
+def rejoins_in_two_minutes(history):
+    """Once faults end, every member is live at the fleet's order within 120 s."""
+    for healed, took in rejoins(history):
+        if late := {node: f"{seconds:.0f} s" for node, seconds in took.items() if seconds > REJOIN_S}:
+            yield f"after the heal at {healed.at:.0f} s, these were late to be live at the fleet's order: {late}"
+
+
+def followers_keep_up(history):
+    """A node whose link is too thin to vote holds each entry within a minute."""
+    for spell in history.of("following"):
+        for call in history.reads("/v1/status"):
+            if call.node in spell.nodes and spell.since < call.sent and call.at < spell.at:
+                if call.answer["position"] < (due := history.position_by(call.sent - FOLLOW_S)):
+                    yield f"{where(call)} is at {call.answer['position']}, {FOLLOW_S} s after {due} was final"
 
 
 def writes_are_taken(history):

@@ -5,6 +5,7 @@ import itertools
 import math
 from collections import defaultdict
 from datetime import datetime
+from types import SimpleNamespace
 
 # The decisions that clients ask for.
 KINDS = "lockout", "dispatch", "clear", "release"
@@ -31,24 +32,42 @@ def decided_in(call):
     return [call.answer] if is_record and call.answer["status"] != "pending" and not is_outdated(call) else []
 
 
+def unrepeated(pairs):
+    """Of (call, list) pairs, the first with each list. The record keeps equal lists once."""
+    first = {}
+    for call, items in pairs:
+        first.setdefault(id(items), (call, items))
+    return first.values()
+
+
 class History:
     def __init__(self, record):
-        self.of = record.of
-        self.wall = record.of("run")[0].wall
-        self.ended = record.of("ended")[0]
-        self.healings = record.of("healed")
-        self.times = defaultdict(list)
+        self.notes, self.times = defaultdict(list), defaultdict(list)
         for note in record.notes:
-            if note.kind in ("start", "kill", "forget", "skew", "fill", "rekey", "liar"):
+            self.notes[note.kind].append(note)
+            if note.kind in ("start", "kill", "forget", "skew", "fill", "mended", "rekey", "rekeyed", "liar"):
                 self.times[note.kind, note.node].append(note.at)
-        self.calls = sorted(record.of("call"), key=lambda call: call.at)
+        self.wall = self.of("run")[0].wall
+        endings = self.of("ended")
+        self.ended = SimpleNamespace(
+            at=endings[0].at,
+            nodes=[node for note in endings for node in note.nodes],
+            followers=[node for note in endings for node in note.followers],
+        )
+        self.healings = self.of("healed")
+        self.calls = sorted(self.of("call"), key=lambda call: call.at)
         honest = [call for call in self.calls if call.status in (200, 202) and not self.is_lying(call.node, call.at)]
-        self.answers = defaultdict(list)
+        self.answers, self.last_answers = defaultdict(list), defaultdict(list)
+        ended_at = {node: note.at for note in endings for node in note.nodes}
         for call in honest:
             self.answers[call.method, call.path].append(call)
+            if call.sent >= ended_at.get(call.node, math.inf):
+                self.last_answers[call.method, call.path, call.node].append(call)
         self.proposals = [call for call in self.calls if (call.method, call.path) == ("POST", "/v1/decisions")]
 
-        self.sightings = [(call, entry) for call in honest for entry in decided_in(call)]
+        self.showings = [(call, entries) for call in honest if (entries := decided_in(call))]
+        # Each entry of each list, at the first call that showed that list.
+        self.sightings = [(call, entry) for call, entries in unrepeated(self.showings) for entry in entries]
         self.outdated = {call.answer["id"]: call for call in honest if is_outdated(call)}
         self.order = {}
         for _, entry in self.sightings:
@@ -58,12 +77,15 @@ class History:
         self.instants = [at for at, _ in positions]
         self.furthest = list(itertools.accumulate((position for _, position in positions), max))
 
+    def of(self, kind):
+        return self.notes[kind]
+
     def reads(self, *paths):
         """What honest nodes answered."""
         return [call for path in paths for call in self.answers["GET", path]]
 
     def last_reads(self, path, node):
-        return [call for call in self.reads(path) if call.node == node and call.sent >= self.ended.at]
+        return self.last_answers["GET", path, node]
 
     def happened(self, kind, node, since=-math.inf, until=math.inf):
         return any(since <= at <= until for at in self.times[kind, node])
@@ -81,11 +103,15 @@ class History:
         return self.furthest[index - 1] if index else 0
 
     def is_full(self, node, at):
-        """From when its disk was filled until its next start."""
+        """From when its disk was filled until it was mended, or else until its next start."""
         filled = [time for time in self.times["fill", node] if time <= at]
-        return bool(filled) and not self.happened("start", node, filled[-1], at)
+        if not filled:
+            return False
+        mended = [time for time in self.times["mended", node] if time > filled[-1]]
+        return at < mended[0] if mended else not self.happened("start", node, filled[-1], at)
 
     def is_changing_key(self, node, at):
-        """From when it made a new key until the fleet had next recovered."""
+        """From when it made a new key until it had taken it up, or the fleet had next recovered."""
         recoveries = [probe.at for probe in self.of("probe") if probe.promise == "rejoined" and probe.at <= at]
+        recoveries += [time for time in self.times["rekeyed", node] if time <= at]
         return self.happened("rekey", node, max(recoveries, default=0), at)

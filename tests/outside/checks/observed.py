@@ -3,11 +3,30 @@
 from collections import defaultdict
 
 from . import batches
-from .history import where
+from .history import unrepeated, where
+
+
+def last_pages(history, node):
+    return [page.answer["values"] for page in history.last_reads("/v1/observed", node)]
 
 
 def last_state(history, node):
-    return [value for page in history.last_reads("/v1/observed", node) for value in page.answer["values"]]
+    return [value for page in last_pages(history, node) for value in page]
+
+
+def last_states(history):
+    """Each different state that nodes ended with, and those nodes."""
+    holders = defaultdict(list)
+    for node in history.ended.nodes:
+        holders[tuple(map(id, last_pages(history, node)))].append(node)
+    return [(last_state(history, nodes[0]), nodes) for nodes in holders.values()]
+
+
+def follows(history, first, second):
+    """The second write was sent after the first was saved, to a node that still had it."""
+    if not first or not second or first.status != 200 or second.status != 200:
+        return False
+    return not history.happened("forget", first.node, first.sent, second.at)
 
 
 def writes(history):
@@ -20,36 +39,38 @@ def updates_survive(history):
     for batch, call in writes(history).items():
         if call.status == 200 and not history.happened("forget", call.node, call.sent):
             owed[batch] = f"saved by {where(call)}"
-    for call in history.reads("/v1/observed"):
-        if not history.happened("forget", call.node, call.sent):
-            for batch in batches.shown_by(call.answer["values"]):
-                owed.setdefault(batch, f"held by {where(call)}")
-    for node in history.ended.nodes:
-        if lost := sorted(owed.keys() - batches.shown_by(last_state(history, node))):
-            yield f"in the end {node} lacks {len(lost)} batches, such as {lost[0]}, {owed[lost[0]]}"
+    kept = (call for call in history.reads("/v1/observed") if not history.happened("forget", call.node, call.sent))
+    for call, values in unrepeated((call, call.answer["values"]) for call in kept):
+        for batch in batches.shown_by(values):
+            owed.setdefault(batch, f"held by {where(call)}")
+    for state, nodes in last_states(history):
+        if lost := sorted(owed.keys() - batches.shown_by(state)):
+            who = f"{nodes[0]} and {len(nodes) - 1} more"
+            yield f"in the end {who} lack {len(lost)} batches, such as {lost[0]}, {owed[lost[0]]}"
 
 
 def same_state(history):
     """In the end every node shows the same values, authors, times and digest."""
-    first, *rest = history.ended.nodes
+    first = history.ended.nodes[0]
 
     def digests(node):
         return [call.answer["observed_digest"] for call in history.last_reads("/v1/status", node)]
 
     wanted = {value["key"]: value for value in last_state(history, first)}
-    for node in rest:
-        state = {value["key"]: value for value in last_state(history, node)}
+    for values, nodes in last_states(history):
+        state = {value["key"]: value for value in values}
         if differing := sorted(key for key in wanted | state if wanted.get(key) != state.get(key)):
-            key = differing[0]
+            key, node = differing[0], nodes[0]
             yield f"{first} and {node} differ on {len(differing)} keys: {wanted.get(key)} against {state.get(key)}"
-        elif digests(node) != digests(first):
-            yield f"{first} and {node} show the same state with different digests"
+        elif others := [node for node in nodes if digests(node) != digests(first)]:
+            yield f"{first} and {others} show the same state with different digests"
 
 
 def batches_are_whole(history):
     """No read shows part of a batch, or a batch that nobody sent or that was turned away."""
     sent = writes(history)
-    for call in history.reads("/v1/observed"):
+    reads = history.reads("/v1/observed")
+    for call in {(call.query["prefix"], id(call.answer["values"])): call for call in reads}.values():
         values = {value["key"]: value["value"] for value in call.answer["values"]}
         shown = batches.shown_by(call.answer["values"])
         for batch in shown:
@@ -73,12 +94,8 @@ def merges_are_right(history):
     if values.get("fleet/total") != total:
         yield f"fleet/total is {values.get('fleet/total')}, and the batches add up to {total}"
 
-    def follows(author, earlier, later):
-        """The later batch was sent after the earlier was saved, to a node that still had it."""
-        first, second = sent.get((author, earlier)), sent.get((author, later))
-        if not first or not second or first.status != 200 or second.status != 200:
-            return False
-        return not history.happened("forget", author, first.sent, second.at)
+    def in_turn(author, earlier, later):
+        return follows(history, sent.get((author, earlier)), sent.get((author, later)))
 
     for author, held in numbers.items():
         last = values.get(f"{author}/last")
@@ -87,13 +104,29 @@ def merges_are_right(history):
         # With a lost disk between two writes only the clock orders them, and it may have been wrong.
         elif last != (newest := max(n for n in held if sent[author, n].status == 200 or n == last)):
             if (
-                follows(author, last, newest)
+                in_turn(author, last, newest)
                 or sent[author, last].status == 200
                 and not history.happened("skew", author)
             ):
                 yield f"{author}/last is {last}, though {newest} was saved after it"
         alarms = {int(alarm) for alarm in values.get(f"{author}/alarms", [])}
-        if back := [n for n in alarms if n + 1 in held and follows(author, n, n + 1)]:
+        if back := [n for n in alarms if n + 1 in held and in_turn(author, n, n + 1)]:
             yield f"{author}/alarms has {back}, which were removed"
         if gone := [n for n in held if n + 1 not in held and n not in alarms]:
             yield f"{author}/alarms lacks {gone}, which were never removed"
+
+
+def gauges_are_right(history):
+    """In the end each gauge has the value of a batch that was kept, and not of one that a later batch replaced."""
+    sent, state = writes(history), last_state(history, history.ended.nodes[0])
+    values = {value["key"]: value["value"] for value in state}
+    settings = defaultdict(list)
+    for author, number in sorted(batches.shown_by(state) & sent.keys()):
+        for update in batches.gauges(author, number):
+            settings[update["key"]].append((update["set"], sent[author, number]))
+    for key, setters in settings.items():
+        shown = [index for index, (value, _) in enumerate(setters) if value == values.get(key)]
+        if not shown:
+            yield f"{key} is {values.get(key)}, which no batch set it to"
+        elif later := [call for _, call in setters[shown[-1] + 1 :] if follows(history, setters[shown[-1]][1], call)]:
+            yield f"{key} is {values[key]}, though {where(later[-1])} saved a later value"

@@ -90,8 +90,9 @@ def proposals_survive(history):
         elif later_starts < STARTS_REMEMBERED and not history.happened("skew", call.node, until=call.at):
             yield f"{where(call)} calls {id} outdated, though its clock was right and its start is recent"
     ordered |= history.outdated.keys()
+    stayed = history.ended.nodes + history.ended.followers
     for call in history.proposals:
-        if call.status == 202 and call.answer["id"] not in ordered and call.node in history.ended.nodes:
+        if call.status == 202 and call.answer["id"] not in ordered and call.node in stayed:
             if not history.happened("forget", call.node, call.sent) and not history.is_lying(call.node, call.at):
                 yield f"{where(call)} saved {call.answer['id']}, which was never ordered"
     for call in history.reads("/v1/pending"):

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from .history import KINDS, seconds, where
+from .history import KINDS, seconds, unrepeated, where
 
 CLOCK_SLACK_S = 1
 
@@ -46,11 +46,8 @@ class Turbines:
             self.lockouts.pop(entry["lockout"], None)
 
     def view(self):
-        def crew(lockout):
-            aboard = self.crew_at(lockout)
-            return aboard and (aboard["id"], aboard["crew"])
-
-        return {(one["id"], one["turbine"], one["author"], crew(one["id"])) for one in self.lockouts.values()}
+        crews = {one["lockout"]: (one["id"], one["crew"]) for one in self.dispatches.values()}
+        return {(one["id"], one["turbine"], one["author"], crews.get(one["id"])) for one in self.lockouts.values()}
 
 
 def replay(history):
@@ -82,13 +79,13 @@ def lockouts_follow_order(history):
     """Any list of lockouts is what the order makes it at that position, so none ever lapses."""
     lists = defaultdict(list)
     for call in history.reads("/v1/lockouts"):
-        lists[call.answer["position"]].append(call)
+        lists[call.answer["position"]].append((call, call.answer["lockouts"]))
     for position, (_, turbines) in enumerate(replay(history)):
-        wanted = turbines.view()
-        for call in lists[position]:
+        for call, lockouts in unrepeated(lists[position]):
+            wanted = turbines.view()
             shown = {
                 (one["id"], one["turbine"], one["holder"], (d := one["dispatch"]) and (d["id"], d["crew"]))
-                for one in call.answer["lockouts"]
+                for one in lockouts
             }
             if shown != wanted:
                 yield f"{where(call)}, position {position}, lacks {wanted - shown} and adds {shown - wanted}"

@@ -5,6 +5,7 @@
 
 mod emulator;
 mod firewall;
+mod lending;
 mod link;
 pub mod namespace;
 mod queue;
@@ -13,6 +14,7 @@ use std::net::SocketAddrV4;
 
 pub use emulator::{Emulator, EmulatorTally, LATE};
 pub use firewall::{Direction, Firewall, Traffic};
+pub use lending::lend_links;
 pub use link::{BurstLoss, Link, Profile};
 
 /// One node, as the network sees it.

@@ -1,0 +1,41 @@
+//! The links alone, for a check that wants its own nodes, faults and clients.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::path::Path;
+use std::{fs, io};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use super::{Addressing, Emulator, Firewall, Link, Profile, Station};
+
+#[derive(Deserialize)]
+struct Listed {
+    peer: SocketAddrV4,
+    vessel: bool,
+    up_kbit: u64,
+    down_kbit: u64,
+}
+
+/// Prints a line once the links are up, and the emulator's tally when standard input ends.
+pub fn lend_links(list: &Path, machine: Ipv4Addr) -> Result<()> {
+    let read = || anyhow::Ok(serde_json::from_slice::<Vec<Listed>>(&fs::read(list)?)?);
+    let listed = read().with_context(|| format!("cannot read {}", list.display()))?;
+    ensure!(listed.iter().all(|n| n.up_kbit > 0 && n.down_kbit > 0), "a rate must be above zero");
+    let station = |Listed { peer, vessel, up_kbit, down_kbit }| Station {
+        address: peer,
+        link: Link { up_kbit, down_kbit, ..Profile::Geo.link(vessel) },
+        dials_only: vessel,
+        here: *peer.ip() == machine,
+    };
+    let stations: Vec<_> = listed.into_iter().map(station).collect();
+    ensure!(stations.iter().any(|s| s.here), "the list has no node at this machine's address");
+
+    let emulator = Emulator::start(&stations, Addressing::IpAndPort, rand::random())?;
+    let _firewall = Firewall::install(&stations, Addressing::IpAndPort, emulator.queues())?;
+    emulator.measure_lag();
+    println!("ready");
+    io::copy(&mut io::stdin(), &mut io::sink())?;
+    println!("{}", serde_json::to_string(&emulator.stop()?)?);
+    Ok(())
+}

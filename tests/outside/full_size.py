@@ -1,0 +1,99 @@
+"""The check from outside at full size: hundreds of nodes on satellite links, on several machines.
+
+    python3 tests/outside/full_size.py found FLEET --machines A B C ...     then copy FLEET to each
+    python3 tests/outside/full_size.py play FLEET --machine A --seed S --at TIME     on each, as root
+    python3 tests/outside/full_size.py judge RECORD ...                     one from each FLEET
+
+Each machine draws the same timetable of faults from the seed, plays its own part of it from TIME
+on, and records its own nodes' clients. Their clocks must agree to a tenth of a second.
+"""
+
+import argparse
+import gc
+import json
+import os
+import resource
+import sys
+import time
+from pathlib import Path
+
+import verdict
+from checks import batches
+from forgeries import AT_FULL_SIZE
+from record import Record
+from spread import machine, part, timetable
+
+PROGRAMS = Path(__file__).resolve().parents[2] / "target/release"
+INSIDE = "TIDEWATCH_OUTSIDE_HAS_NAMESPACES"
+
+
+def options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    steps = parser.add_subparsers(required=True)
+
+    def step(act):
+        command = steps.add_parser(act.__name__, help=act.__doc__)
+        command.set_defaults(act=act)
+        if act is not judge:
+            command.add_argument("fleet", type=lambda text: Path(text).resolve())
+            command.add_argument("--programs", type=lambda text: Path(text).resolve(), default=PROGRAMS)
+        return command.add_argument
+
+    option = step(found)
+    option("--nodes", type=int, default=480)
+    option("--machines", nargs="+", required=True, metavar="ADDRESS")
+    step(show)("--seed", type=int, required=True)
+    option = step(play)
+    option("--machine", required=True, metavar="ADDRESS")
+    option("--seed", type=int, required=True)
+    option("--at", type=int, required=True, metavar="TIME", help="when the nodes start, as `date +%%s` gives it")
+    step(judge)("records", nargs="+", type=Path, metavar="RECORD")
+    return parser.parse_args()
+
+
+def found(chosen):
+    """write a fleet's folder"""
+    machine.found(chosen.programs, chosen.fleet, chosen.nodes, chosen.machines)
+    return True
+
+
+def show(chosen):
+    """print a seed's faults"""
+    table = timetable.Timetable(chosen.seed, json.loads((chosen.fleet / "nodes.json").read_text()))
+    print(*sorted(table.faults + table.outages, key=lambda fault: fault.start), sep="\n")
+    return True
+
+
+def play(chosen):
+    """play one machine's part, and leave record.jsonl.xz in the fleet's folder"""
+    if INSIDE not in os.environ:
+        # The mounts are our own, and every node dies with us.
+        os.environ |= {INSIDE: "yes", "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
+        os.execvp("unshare", ["unshare", "-mpf", "--kill-child", "--mount-proc", sys.executable, "-uB", *sys.argv])
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    record = Record(began_ago=time.time() - chosen.at)
+    try:
+        part.run(chosen, record)
+    finally:
+        record.save(chosen.fleet / "record.jsonl.xz")
+    return True
+
+
+def judge(chosen):
+    """hold all the machines' records against the promises"""
+    record = Record.load(*chosen.records)
+    calls = [call for call in record.of("call") if call.method == "POST"]
+    seconds = timetable.LOAD_UNTIL - timetable.LOAD_FROM
+    saved = sum(call.status == 200 and bool(batches.sent_in(call)) for call in calls)
+    updates = saved * (len(batches.updates("", 0)) + batches.GAUGES_A_BATCH)
+    proposals = len({call.answer["id"] for call in calls if call.status == 202})
+    print(
+        f"Clients saved {updates / seconds:.0f} updates a second, and {proposals / seconds * 60:.0f} proposals a minute."
+    )
+    return verdict.report(record, AT_FULL_SIZE)
+
+
+# The record only grows, and a sweep of it would hold up every client.
+gc.disable()
+chosen = options()
+sys.exit(0 if chosen.act(chosen) else 1)

@@ -1,0 +1,69 @@
+"""The whole fleet's load, of which each machine's clients send the share of their own nodes."""
+
+import itertools
+import time
+
+from checks import batches
+from load import Load
+
+UPDATES_A_SECOND = 5000
+STATUS_GAP_S = 2
+
+
+class FullLoad(Load):
+    # Many requests are rivals or repeats, and over 200 a minute must be left.
+    decisions_a_second = 9
+
+    def __init__(self, fleet, seed, timetable):
+        super().__init__(fleet, seed)
+        self.timetable = timetable
+
+    def size(self):
+        return len(self.timetable.everyone)
+
+    def writing_nodes(self):
+        """The nodes that run make up for those that don't."""
+        running = sum(node.process is not None for node in self.fleet.members)
+        return self.size() * max(running / len(self.fleet.everyone), 0.5)
+
+    def report(self, node, chance):
+        due = time.monotonic()
+        for number in itertools.count():
+            updates = batches.updates(node.name, number) + batches.gauges(node.name, number)
+            due += chance.uniform(0, 2) * len(updates) * self.writing_nodes() / UPDATES_A_SECOND
+            time.sleep(max(0, due - time.monotonic()))
+            if not self.writing.is_set():
+                return
+            due = max(due, time.monotonic() - 1)
+            if node in self.fleet.members:
+                call = node.call("POST", "/v1/observed", body={"updates": updates})
+                # The rest follows from the first, and would be most of the record.
+                call.body = {"updates": updates[:1]}
+
+    def witness(self, node, author):
+        """Has the record show which of the latest batches of the author, by name, this node holds."""
+        for last in node.get("/v1/observed", prefix=f"{author}/last", stale="true").get("values", []):
+            node.get("/v1/observed", prefix=batches.prefix(author, last["value"]), stale="true")
+
+    def watch(self, node, chance):
+        position = 0
+        stale = {"stale": "true"} if node.name in self.timetable.followers else {}
+        for _ in self.turns(node, chance, self.reading, STATUS_GAP_S):
+            node.get("/v1/status")
+            if chance.random() < 0.3:
+                entries = node.get("/v1/order", after=position, **stale).get("entries")
+                position = entries[-1]["position"] if entries else position
+            if chance.random() < 0.15:
+                view = node.get("/v1/lockouts") or node.get("/v1/lockouts", stale="true")
+                # Clients compete for the lockouts of the honest, which a flood would otherwise drown.
+                honest = (one for one in view.get("lockouts", []) if one["holder"] not in self.timetable.gone)
+                self.lockouts[node.name] = list(honest)
+            if chance.random() < 0.2:
+                self.witness(node, chance.choice(self.timetable.everyone))
+            if chance.random() < 0.01:
+                node.get("/v1/pending", stale="true")
+                node.get("/v1/equivocations")
+
+    def follow(self, node, chance):
+        if chance.random() < 0.1:
+            super().follow(node, chance)

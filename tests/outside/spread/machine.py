@@ -1,0 +1,129 @@
+"""One machine's share of the fleet, behind satellite links."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+import threading
+from pathlib import Path
+
+import fleet
+from client import Client, until
+
+PEER_PORT, API_PORT = 7400, 9400
+NEWCOMERS = 1
+THIN_KBIT = {"up_kbit": 64, "down_kbit": 128}
+
+
+def found(programs, folder, count, machines):
+    """Writes the fleet's folder, with nodes.json: each node's addresses, token and link."""
+
+    def addresses(number):
+        slot, machine = divmod(number, len(machines))
+        return {"peer": f"{machines[machine]}:{PEER_PORT + slot}", "api": f"{machines[machine]}:{API_PORT + slot}"}
+
+    folder.parent.mkdir(parents=True, exist_ok=True)
+    listing = folder.with_suffix(".addresses")
+    listing.write_text(json.dumps([addresses(number) for number in range(count)]))
+    sizes = "--nodes", count, "--vessels", count // 8
+    fleet.shell(programs / "tidewatch", "fleet", "init", folder, *sizes, "--addresses", listing)
+    listing.unlink()
+    listed = json.loads((folder / "fleet.json").read_text())["nodes"]
+    for number in range(count, count + NEWCOMERS):
+        node = {"name": f"n{number + 1:03}", "token": None, "vessel": False, **addresses(number)}
+        where = "--dir", folder / node["name"], "--peer", node["peer"], "--api", node["api"]
+        fleet.shell(programs / "tidewatch", "new", "node", node["name"], *where, stdout=subprocess.DEVNULL)
+        listed.append(node)
+    for number, node in enumerate(listed):
+        node["follows"] = number == count - 1
+        node |= THIN_KBIT if node["follows"] else {"up_kbit": 512 if node["vessel"] else 2000, "down_kbit": 2000}
+        settings = {"allow_plain_http": "true", "up_kbit": node["up_kbit"], "down_kbit": node["down_kbit"]}
+        config = folder / node["name"] / "config.toml"
+        kept = [line for line in config.read_text().splitlines() if line.split(" ")[0] not in settings]
+        config.write_text("\n".join([f"{key} = {value}" for key, value in settings.items()] + kept) + "\n")
+    (folder / "nodes.json").write_text(json.dumps(listed, indent=1))
+
+
+class Node(fleet.Node):
+    """Faults overlap here, so it runs only once each `kill` has had its `start`."""
+
+    def __init__(self, *details):
+        super().__init__(*details)
+        self.lock, self.kills, self.character = threading.RLock(), 1, None
+
+    def kill(self):
+        with self.lock:
+            self.kills += 1
+            super().kill()
+
+    def start(self):
+        with self.lock:
+            self.kills -= 1
+            if not self.kills:
+                super().start(self.character)
+
+    def pause(self):
+        with self.lock:
+            if self.process:
+                super().pause()
+
+    def resume(self):
+        with self.lock:
+            if self.process:
+                super().resume()
+
+    def copy_disk(self, to):
+        with self.lock:
+            self.pause()
+            until(lambda: not self.process or self.is_paused(), 30)
+            shutil.rmtree(to, ignore_errors=True)
+            shutil.copytree(self.data, to)
+            self.resume()
+
+
+class Machine(fleet.Fleet):
+    """`everyone` and `members` are only those that run here."""
+
+    def __init__(self, programs, folder, record, address):
+        self.programs, self.folder, self.record, self.address = programs, Path(folder), record, address
+        self.genesis = self.folder / "genesis.json"
+        self.listed = json.loads((self.folder / "nodes.json").read_text())
+        self.peers = {node["name"]: node["peer"] for node in self.listed}
+        here = [node for node in self.listed if node["peer"].startswith(f"{address}:")]
+        self.everyone = [Node(self, node["name"], node["peer"], node["api"], node["token"]) for node in here]
+        self.members = [node for node in self.everyone if node.token]
+        self.cuts = set()
+
+    def here(self, names):
+        return [node for node in self.everyone if node.name in names]
+
+    def clients(self, record):
+        """One for each founder, on whatever machine."""
+        return [Client(record, node["name"], node["api"], node["token"]) for node in self.listed if node["token"]]
+
+    @contextlib.contextmanager
+    def links(self):
+        """The lab lends its emulator, and has no other part in this check."""
+        command = [self.programs / "tidewatch-lab", "links", self.folder / "nodes.json", "--machine", self.address]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as lab:
+            if not lab.stdout.readline():
+                raise OSError("the links could not be set up")
+            try:
+                yield
+            finally:
+                for name in list(self.cuts):
+                    self.set_cut(name)
+            print("The links:", lab.communicate()[0])
+
+    def set_cut(self, name, *blocked):
+        """Drops what each (senders, receivers) pair of names would carry, before it reaches the emulator."""
+
+        def ends(names):
+            return "{" + ", ".join(self.peers[name].replace(":", " . ") for name in names) + "}"
+
+        script = f"table ip {name}\ndelete table ip {name}\n"
+        rules = "".join(f"ip saddr . udp sport {ends(a)} ip daddr . udp dport {ends(b)} drop\n" for a, b in blocked)
+        if rules:
+            script += f"table ip {name} {{\nchain cut {{ type filter hook prerouting priority -350\n{rules}}}\n}}\n"
+        self.cuts.add(name)
+        fleet.shell("nft", "-f", "-", input=script)
