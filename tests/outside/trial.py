@@ -84,17 +84,6 @@ class Trial:
             node.get("/v1/equivocations")
             until(lambda: node.get_all("/v1/order", "entries", after=0) is not None, 30)
             node.get_all("/v1/observed", "values", prefix="")
-        ask_after_the_unordered(self.record, self.fleet.members)
-
-
-def ask_after_the_unordered(record, nodes):
-    calls = [call for call in record.of("call") if call.status in (200, 202)]
-    ordered = {entry["id"] for call in calls if call.path == "/v1/order" for entry in call.answer["entries"]}
-    saved = {call.answer["id"]: call.node for call in calls if call.status == 202}
-    for node in nodes:
-        for id in saved.keys() - ordered:
-            if saved[id] == node.name:
-                node.get(f"/v1/decisions/{id}")
 
 
 def note_stalls(record):

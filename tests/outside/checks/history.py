@@ -19,17 +19,11 @@ def where(call):
     return f"{call.node} at {call.at:.1f} s"
 
 
-def is_outdated(call):
-    """The one verdict that has no place in the order."""
-    verdict = [call.answer.get(field) for field in ("status", "code", "position")]
-    return verdict == ["refused", "outdated", None]
-
-
 def decided_in(call):
     if call.path.startswith("/v1/order"):
         return call.answer["entries"]
     is_record = call.path.startswith("/v1/decisions") and not call.path.endswith("/proof")
-    return [call.answer] if is_record and call.answer["status"] != "pending" and not is_outdated(call) else []
+    return [call.answer] if is_record and call.answer["status"] != "pending" else []
 
 
 def unrepeated(pairs):
@@ -68,12 +62,12 @@ class History:
         self.showings = [(call, entries) for call in honest if (entries := decided_in(call))]
         # Each entry of each list, at the first call that showed that list.
         self.sightings = [(call, entry) for call, entries in unrepeated(self.showings) for entry in entries]
-        self.outdated = {call.answer["id"]: call for call in honest if is_outdated(call)}
         self.order = {}
         for _, entry in self.sightings:
-            self.order.setdefault(entry["position"], entry)
+            if entry["position"]:
+                self.order.setdefault(entry["position"], entry)
         positions = [(call.at, call.answer["position"]) for call in self.reads("/v1/status")]
-        positions = sorted(positions + [(call.at, entry["position"]) for call, entry in self.sightings])
+        positions = sorted(positions + [(call.at, entry["position"] or 0) for call, entry in self.sightings])
         self.instants = [at for at, _ in positions]
         self.furthest = list(itertools.accumulate((position for _, position in positions), max))
 

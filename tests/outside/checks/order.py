@@ -4,14 +4,15 @@ from collections import defaultdict
 
 from .history import KINDS, seconds, where
 
-STARTS_REMEMBERED = 32
 ASKED_FIELDS = "kind", "turbine", "lockout", "crew", "dispatch"
 
 
 def one_order(history):
     """One position holds one record, on every node and at all times."""
     for call, entry in history.sightings:
-        if entry != history.order[entry["position"]]:
+        if not entry["position"]:
+            yield f"{where(call)} gives a verdict with no place in the order: {entry}"
+        elif entry != history.order[entry["position"]]:
             yield f"{where(call)} shows {entry}, but another answer had {history.order[entry['position']]}"
     hashes = {}
     for call in history.reads("/v1/status"):
@@ -79,17 +80,6 @@ def once(history):
 def proposals_survive(history):
     """A saved proposal gets its verdict, unless all who were seen to hold it lost it."""
     ordered = {entry["id"] for entry in history.order.values()}
-    for id, call in history.outdated.items():
-        made = seconds(call.answer["made"]) - history.wall
-        starts = [at for at in history.times["start", call.node] if at < call.at]
-        later_starts = sum(made < at for at in starts)
-        if id in ordered:
-            yield f"{where(call)} calls {id} outdated, though it was ordered"
-        elif len(starts) < STARTS_REMEMBERED:
-            yield f"{where(call)} calls {id} outdated, though none of its starts can have been forgotten"
-        elif later_starts < STARTS_REMEMBERED and not history.happened("skew", call.node, until=call.at):
-            yield f"{where(call)} calls {id} outdated, though its clock was right and its start is recent"
-    ordered |= history.outdated.keys()
     stayed = history.ended.nodes + history.ended.followers
     for call in history.proposals:
         if call.status == 202 and call.answer["id"] not in ordered and call.node in stayed:

@@ -13,7 +13,7 @@ from checks.currency import REJOIN_S
 from client import until
 from faults import FINAL_WITHIN_S, names
 from record import Record
-from trial import SETTLED_WITHIN_S, ask_after_the_unordered, note_stalls
+from trial import SETTLED_WITHIN_S, note_stalls
 
 from . import acts
 from .clients import FullLoad
@@ -137,7 +137,6 @@ class Part:
         for node in nodes:
             until(lambda: node.get_all("/v1/order", "entries", after=0) is not None, 30)
             node.get_all("/v1/observed", "values", prefix="")
-        ask_after_the_unordered(self.record, self.fleet.members)
         self.sleep_until(ended.at + LINGER_S)
 
     def try_roster(self, node):
