@@ -287,7 +287,7 @@ impl Pursuit {
             free.min_by_key(|(_, (peer, _))| (window.doubts(*peer), window.is_slow(*peer)))?;
         let (peer, lead) = self.leads.remove(at)?;
         let place = lead.wanted(holding)?;
-        let (by, bytes) = self.means(holding, &lead, place, window);
+        let (by, bytes) = self.means(holding, place, window);
         let held = holding.branches().iter().map(|branch| branch.seal).collect();
         self.wanting = true;
         Some((peer, Request::Want { author, place, held, by }, bytes, Errand::Want(author)))
@@ -297,7 +297,6 @@ impl Pursuit {
     fn means(
         &mut self,
         holding: &Holding,
-        lead: &Lead,
         place: Place,
         window: &Window<Errand>,
     ) -> (Means, usize) {
@@ -305,7 +304,8 @@ impl Pursuit {
         self.tries = if before == self.asked_from { self.tries.saturating_add(1) } else { 1 };
         let stuck =
             self.stuck_at.as_ref() == Some(&self.asked_from) || self.tries > TRIES_FOR_STRIDES;
-        if stuck || matches!(lead, Lead::Disputes(_)) {
+        // A place that we have reached is wanted only across a fork, where no stride can lead.
+        if stuck || holding.covers(place) {
             return (Means::Pages, WANT_BYTES_MIN);
         }
         let branches = holding.branches().iter();

@@ -145,7 +145,8 @@ impl Replica {
     }
 
     fn follow(&mut self, peer: MemberId, claimed: Vec<Claimed>) {
-        for (author, marks) in claimed {
+        for (author, mut marks) in claimed {
+            marks.retain(|mark| !self.dead_ends.contains(author, mark));
             if self.roster.get(author).is_some() {
                 self.catch_up.lead(author, peer, Lead::Claims(marks), &self.store);
             }
@@ -167,6 +168,7 @@ impl Replica {
         self.cross_examine(author, &seal, out);
         let holding = self.store.holding(author);
         if holding.supersedes(&manifest.lineage, seal.content) || self.shuts_out(author, &seal) {
+            self.dead_ends.insert(author, seal.mark());
             return None;
         }
         self.catch_up.assemble(peer, manifest, seal.content, holding)
@@ -292,6 +294,7 @@ impl Replica {
 
     fn admit(&mut self, now: Duration, edition: &Arc<Edition>, run: Option<&Arc<Run>>) -> bool {
         if self.shuts_out(edition.author, &edition.seal) {
+            self.dead_ends.insert(edition.author, edition.seal.mark());
             self.catch_up.runs_failed(edition.author);
             return false;
         }
@@ -302,7 +305,12 @@ impl Replica {
         }
         self.catch_up.admitted(now, edition.author);
         self.inbox.retry_early(edition.author);
-        self.store.admit(now, edition, run, ours)
+        let is_new = self.store.admit(now, edition, run, ours);
+        match is_new {
+            true => self.dead_ends.forget(edition.author),
+            false => self.dead_ends.insert(edition.author, edition.seal.mark()),
+        }
+        is_new
     }
 
     /// Any key that the author has held. An honest neighbour may not know yet that it is retired.

@@ -9,6 +9,7 @@
 mod assembly;
 mod bearings;
 mod catch_up;
+mod dead_ends;
 mod deputy;
 pub mod enquiry;
 mod inbox;
@@ -40,6 +41,7 @@ use tidewatch_mesh::{Budget, Capacity, Class};
 
 use self::bearings::Bearings;
 use self::catch_up::CatchUp;
+use self::dead_ends::DeadEnds;
 use self::deputy::Deputy;
 use self::enquiry::{Enquiries, Question};
 use self::inbox::Inbox;
@@ -156,6 +158,7 @@ pub struct Replica {
     outbox: Outbox,
     ration: Ration,
     catch_up: CatchUp,
+    dead_ends: DeadEnds,
     server: Server,
     enquiries: Enquiries,
     bearings: Bearings,
@@ -197,6 +200,7 @@ impl Replica {
             outbox: Outbox::default(),
             ration: Ration::new(down_bytes_s * PUSHED_SHARE),
             catch_up: CatchUp::new(rng.random(), down_bytes_s),
+            dead_ends: DeadEnds::default(),
             server: Server::default(),
             enquiries: Enquiries::default(),
             bearings: Bearings::default(),
@@ -356,6 +360,10 @@ impl Replica {
         }
         for author in mem::take(&mut self.announcing).iter() {
             self.outbox.announce(author, routes);
+        }
+        // A vouch may only be yet to come, and until then its edition is still worth waiting for.
+        if routes.decisions_are_behind() {
+            self.dead_ends.clear();
         }
         self.ration.revise(now);
         self.server.expire(now);

@@ -34,7 +34,10 @@ impl Retired {
 
 impl Replica {
     pub fn set_vouched(&mut self, vouched: &Arc<BTreeSet<(MemberId, Hash)>>) {
-        self.retired.vouched = vouched.clone();
+        if !Arc::ptr_eq(&self.retired.vouched, vouched) {
+            self.retired.vouched = vouched.clone();
+            self.dead_ends.clear();
+        }
     }
 
     /// By author, the editions held that other nodes would not take. They are given only once they
@@ -69,6 +72,7 @@ impl Replica {
         if author == self.me {
             self.pen.commit(&mut self.store);
         }
+        self.dead_ends.forget(author);
         editions.iter().for_each(|&content| self.store.discard(now.uptime, author, content));
     }
 
