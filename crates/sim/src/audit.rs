@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Epoch, Genesis, Hash, Height, MemberId, Roster, Signature, Standing};
+use tidewatch_fleet::{
+    Epoch, Genesis, Hash, Height, MemberId, MemberSet, Roster, Signature, Standing,
+};
 use tidewatch_ledger::Entry;
 use tidewatch_node::{Known, State, Status};
 
@@ -178,12 +180,14 @@ impl Audit {
         self.violation = self.violation.take().or(found);
     }
 
-    /// What stands between the fleet and having nothing left to do.
+    /// What stands between the fleet and having nothing left to do. Hosts may differ on the
+    /// observed state of the `excused` authors.
     pub(crate) fn unsettled(
         &self,
         now: Duration,
         hosts: &[Host],
         dark: &BTreeSet<usize>,
+        excused: &MemberSet,
     ) -> Option<String> {
         let is_member = |host: &Host| self.answers_for(host) && !dark.contains(&host.index);
         let behind = hosts.iter().filter(|host| is_member(host)).find_map(|host| {
@@ -200,7 +204,7 @@ impl Audit {
             awaited.find(|(_, proposal)| proposal.is_owed && is_member(&hosts[proposal.host]));
         behind
             .or(lost.map(|(id, proposal)| format!("proposal {id} is still pending: {proposal:?}")))
-            .or_else(|| Tally::disagreement(hosts.iter().filter(|host| is_member(host))))
+            .or_else(|| Tally::disagreement(hosts.iter().filter(|host| is_member(host)), excused))
     }
 
     fn position_at(&self, time: Duration) -> u64 {

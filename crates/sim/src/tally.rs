@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
+use tidewatch_fleet::MemberSet;
 use tidewatch_node::Node;
 use tidewatch_observed::{Action, Content, Receipt, Update, Value};
 
@@ -76,14 +77,19 @@ impl Tally {
     }
 
     /// Which of these hosts does not yet hold the same observed state as the first.
-    pub fn disagreement<'a>(hosts: impl Iterator<Item = &'a Host>) -> Option<String> {
+    pub fn disagreement<'a>(
+        hosts: impl Iterator<Item = &'a Host>,
+        excused: &MemberSet,
+    ) -> Option<String> {
         let mut first = None;
         hosts.filter_map(|host| Some((host.index, host.node()?.observed()))).find_map(
             |(host, it)| {
                 let (view, progress) = (it.view(), it.progress());
-                let first = first.get_or_insert_with(|| view.clone());
-                (first.digest() != view.digest() || !progress.has_caught_up).then(|| {
-                    let [ours, theirs] = [&view, first].map(|it| BTreeSet::from_iter(it.roots()));
+                let ours: Vec<_> = view.roots().filter(|it| !excused.contains(it.0)).collect();
+                let (theirs, digest) = &*first.get_or_insert_with(|| (ours.clone(), view.digest()));
+                let differs = ours != *theirs || excused.is_empty() && view.digest() != *digest;
+                (differs || !progress.has_caught_up).then(|| {
+                    let [ours, theirs] = [&ours, theirs].map(BTreeSet::from_iter);
                     let authors = ours.symmetric_difference(&theirs).map(|(author, _)| author.0);
                     let authors = BTreeSet::from_iter(authors);
                     format!("host {host} differs on authors {authors:?}, and has {progress:?}")

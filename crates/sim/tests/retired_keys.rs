@@ -54,7 +54,11 @@ fn counts(fleet: &Fleet, key: &str) -> BTreeSet<i128> {
 
 /// A new stream under the retired key that adds `amount`, with the hash of its edition.
 fn late_run(fleet: &Fleet, amount: i64) -> (Run, Hash) {
-    let (author, start) = (MemberId(AUTHOR as u16), StartId(amount as u64));
+    first_run(fleet, StartId(amount as u64), amount)
+}
+
+fn first_run(fleet: &Fleet, start: StartId, amount: i64) -> (Run, Hash) {
+    let author = MemberId(AUTHOR as u16);
     let updates = [Update { key: "p001/late".into(), action: Action::Add(amount) }];
     let nothing = Contribution::default();
     let batch = compose((author, "p001"), &nothing, Timestamp(0), &updates, |_| Vec::new());
@@ -165,5 +169,48 @@ fn a_member_keeps_what_it_saved_under_its_old_key_and_a_thief_of_that_key_adds_n
     (0..MEMBERS).for_each(|host| smuggle(&mut fleet, &run, host));
     fleet.run(WHILE)?;
     assert_eq!([counts(&fleet, "late"), counts(&fleet, "batches")], [[0].into(), [2].into()]);
+    Ok(())
+}
+
+/// Trials found this to take over two minutes. Each fork cost seven fruitless requests.
+#[test]
+fn streams_that_were_forked_many_times_end_the_same_soon_after_the_expulsion() -> Outcome {
+    let mut fleet = Fleet::started(Layout::new(MEMBERS, Profile::GEO2), 1);
+    fleet.settle(PROMISED)?;
+    fleet.hosts[AUTHOR].corrupt(Character::Silence);
+    fleet.hosts[AUTHOR].crash();
+    for host in HONEST {
+        for stream in 0..6 {
+            let (run, _) =
+                first_run(&fleet, StartId(stream), 1 + (host as i64 + stream as i64) % 3);
+            smuggle(&mut fleet, &run, host);
+        }
+    }
+    fleet.run(Duration::from_secs(1))?;
+    fleet.settle(Duration::from_secs(80))?;
+    assert_eq!(fleet.audit().roster().active(MemberId(AUTHOR as u16)), None);
+    Ok(())
+}
+
+/// A node puts off its own vouch while it is fetching, and so once put it off for 40 s.
+#[test]
+fn an_edition_that_waits_for_its_vouch_is_not_asked_for_again_and_again() -> Outcome {
+    let (mut fleet, holder, asker) = (fleet()?, 6, 2);
+    fleet.cut(&BTreeSet::from([AUTHOR, holder]));
+    fleet.write(AUTHOR, 1);
+    enact(&mut fleet, removal())?;
+    // With no quorum, the holder's vouch stays pending.
+    [AUTHOR, 3, 4].into_iter().for_each(|host| fleet.hosts[host].crash());
+    fleet.heal();
+    fleet.run(WHILE * 2)?;
+    for _ in 0..100 {
+        fleet.step()?;
+        let observed = fleet.hosts[asker].node().expect("the host is running").observed();
+        assert!(!observed.is_fetching(MemberId(AUTHOR as u16)));
+    }
+
+    [3, 4].into_iter().for_each(|host| fleet.start(host));
+    fleet.settle(PROMISED)?;
+    assert_eq!(counts(&fleet, "batches"), BTreeSet::from([2]));
     Ok(())
 }

@@ -68,5 +68,8 @@ fn run(seed: u64, liars: &[Character], tell: bool) -> Option<Duration> {
             println!("{:7.2} s  host {}: {:?}", now.as_secs_f64(), host.index, host.status(now));
         }
     }
+    if trial.was_outrun {
+        println!("seed {seed}: a liar that kept writing outran the digests");
+    }
     outcome.inspect_err(|violation| println!("seed {seed}: {violation}")).ok()
 }

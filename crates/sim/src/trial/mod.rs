@@ -5,6 +5,7 @@
 //! lost disks are kept to a *frail* set of under a third of the weight, since past that nothing is
 //! promised, and roster changes only ever lower that set's share.
 
+mod chase;
 mod examination;
 mod faults;
 
@@ -14,10 +15,13 @@ use std::time::Duration;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewatch_fleet::MemberSet;
 use tidewatch_liars::Character;
 
+use self::chase::Chase;
 use self::examination::examine;
 use self::faults::{FAULTS, Fault, Remedy};
+use crate::tally::Tally;
 use crate::{Backup, Crews, Fleet, Host, Layout, Profile, Stewards, Violation};
 
 /// The promise: reconnected, a node reaches the final order within two minutes.
@@ -27,6 +31,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(300);
 
 pub struct Trial {
     pub fleet: Fleet,
+    /// Digests were never equal while some liar wrote, though the honest kept up with it.
+    pub was_outrun: bool,
     deeds: Vec<(Duration, String)>,
     crews: Crews,
     stewards: Stewards,
@@ -70,6 +76,7 @@ impl Trial {
         let pace = (seconds(&[1, 3, 3, 8]), seconds(&[1, 4, 4, 12, 12, 40, 90]));
         Trial {
             fleet,
+            was_outrun: false,
             deeds,
             crews,
             stewards: Stewards::default(),
@@ -123,6 +130,7 @@ impl Trial {
         self.crews.work(&mut self.fleet, Duration::from_secs(1))?;
         self.settle(&BTreeSet::new())?;
         examine(&mut self.fleet, SETTLE_LIMIT)?;
+        self.converge_without_liars()?;
         Ok(settled_in)
     }
 
@@ -134,12 +142,20 @@ impl Trial {
     }
 
     fn settle(&mut self, dark: &BTreeSet<usize>) -> Result<Duration, Violation> {
-        let began = self.fleet.now();
+        let (began, mut chase, mut has_kept_up) = (self.fleet.now(), None, false);
         loop {
             let awaited = self.stewards.welcome(&mut self.fleet, dark);
             let awaited = awaited.map(|host| format!("nobody can prove the roster to host {host}"));
+            if self.fleet.now() >= began + SETTLE_LIMIT / 2 && awaited.is_none() {
+                let chase = chase.get_or_insert_with(|| Chase::begin(&self.fleet, dark));
+                has_kept_up = has_kept_up || chase.is_won(&self.fleet, dark);
+            }
             match awaited.or_else(|| self.fleet.unsettled(dark)) {
                 None => return Ok(self.fleet.now() - began),
+                Some(_) if self.fleet.now() >= began + SETTLE_LIMIT && has_kept_up => {
+                    self.was_outrun = true;
+                    return Ok(SETTLE_LIMIT);
+                }
                 Some(why) if self.fleet.now() >= began + SETTLE_LIMIT => {
                     let why = why + &self.without_liars(dark)?;
                     return Err(Violation::Stuck { limit: SETTLE_LIMIT, why });
@@ -149,7 +165,24 @@ impl Trial {
         }
     }
 
-    /// The seed has failed either way. This tells lasting damage from a fleet that was only outrun.
+    /// Once nobody writes, the digests must be equal, whatever the liars had written.
+    fn converge_without_liars(&mut self) -> Result<(), Violation> {
+        self.fleet.hosts.iter_mut().filter(|host| !host.is_honest()).for_each(Host::crash);
+        let until = self.fleet.now() + SETTLE_LIMIT;
+        loop {
+            let members = self.fleet.hosts.iter().filter(|it| self.fleet.audit().answers_for(it));
+            match Tally::disagreement(members, &MemberSet::new()) {
+                None => return Ok(()),
+                Some(why) if self.fleet.now() >= until => {
+                    let why = why + ", with the liars stopped";
+                    return Err(Violation::Stuck { limit: SETTLE_LIMIT, why });
+                }
+                Some(_) => self.fleet.run(LOOK_EVERY)?,
+            }
+        }
+    }
+
+    /// The seed has failed either way. This says whether the damage lasts.
     fn without_liars(&mut self, dark: &BTreeSet<usize>) -> Result<String, Violation> {
         if self.fleet.hosts.iter().all(Host::is_honest) {
             return Ok(String::new());
