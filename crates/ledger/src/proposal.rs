@@ -137,6 +137,14 @@ pub struct Proposal {
     signature: Signature,
 }
 
+impl Decision {
+    /// It concerns lockouts and crews alone, and can never change the roster.
+    pub fn is_crew_work(&self) -> bool {
+        use Decision::{Clear, Dispatch, Lockout, Release};
+        matches!(self, Lockout { .. } | Dispatch { .. } | Clear { .. } | Release { .. })
+    }
+}
+
 impl Proposal {
     pub fn sign(
         notary: &Notary,

@@ -65,6 +65,8 @@ pub enum Character {
     ConnectionFlood,
     /// Follows each message with damaged copies, and with noise.
     Garbage,
+    /// Straddles, and makes every event a bid, so that the order must wait for each of its slots.
+    Heckle,
 }
 
 impl Character {
@@ -98,6 +100,7 @@ impl Character {
             Character::RequestFlood => staged(floods::Requests, config, seed),
             Character::ConnectionFlood => staged(floods::Connections, config, seed),
             Character::Garbage => staged(garbler::Garbler, config, seed),
+            Character::Heckle => staged(timing::Heckler::default(), config, seed),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, MemberId, Weight};
+use tidewatch_ledger::Decision;
 use tidewatch_node::wire::{Message, Note, Parcel, Traveller};
 use tidewatch_node::{Cargo, Item, Lane};
 use tidewatch_order::{Hint, Unverified};
@@ -16,6 +17,8 @@ const TEN_YEARS: Duration = Duration::from_secs(10 * 365 * 86_400);
 const LOOK_AWAY: Duration = Duration::from_millis(900);
 const NUDGE: Duration = Duration::from_millis(50);
 const HOLD_MAX: Duration = Duration::from_secs(3);
+/// That a heckler locks and releases in turn: more than it can have pending.
+const TURBINES: u64 = 16;
 
 pub(crate) fn false_clock() -> Step {
     Box::new(|node, mut now, input, out| {
@@ -99,5 +102,25 @@ impl Lie for Straddler {
             let due = self.own.get(&event.event.height).map_or(Duration::ZERO, |&(due, _)| due);
             stage.send_events(due.saturating_sub(stage.now.uptime), peer, vec![event]);
         }
+    }
+}
+
+/// Its node bids whenever it has a lockout to ask for, so it is given one for every round.
+#[derive(Default)]
+pub(crate) struct Heckler(Straddler);
+
+impl Lie for Heckler {
+    fn learn(&mut self, stage: &mut Stage, event: Unverified<Cargo>, hint: Hint) {
+        if event.author == stage.me() {
+            let turbine = format!("H{}-{}", event.author.0, event.height.round % TURBINES);
+            let held = stage.node.ledger().lockouts().find(|lockout| lockout.turbine == turbine);
+            let release = held.map(|lockout| Decision::Release { lockout: lockout.id });
+            stage.ask(release.unwrap_or(Decision::Lockout { turbine }));
+        }
+        self.0.learn(stage, event, hint);
+    }
+
+    fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
+        self.0.say(stage, peer, lane, message);
     }
 }

@@ -23,14 +23,12 @@ pub struct Tuning {
     pub round_share: f32,
     /// See [`Pace::grace_share`].
     pub grace_share: f32,
-    /// See [`Pace::missing_share`].
-    pub missing_share: f32,
-    /// See [`Pace::hold_share`].
-    pub hold_share: f32,
     /// How long an event may wait for others to share its packet, as a share of the round trip.
     pub linger_share: f32,
     /// How many of a round's best-ranked candidates carry the proposals that they have heard.
     pub carriers: usize,
+    /// A member bids only while less than this share of the weight is seen to have signed before it.
+    pub bid_lateness: f32,
     /// Every event is sent twice while less than this share of the weight is to spare.
     pub echo_margin: f32,
     /// How long after most of a round has come the rest are asked for, in round trips.
@@ -43,10 +41,9 @@ impl Default for Tuning {
             mesh: tidewatch_mesh::Tuning::default(),
             round_share: 0.18,
             grace_share: 0.3,
-            missing_share: 0.02,
-            hold_share: 1.0,
             linger_share: 0.1,
             carriers: 2,
+            bid_lateness: 0.05,
             echo_margin: 0.05,
             straggler_wait: 0.9,
         }
@@ -71,8 +68,6 @@ impl Tuning {
         Pace {
             period: Duration::from_millis(bits * 1000 / bits_s).max(least),
             grace_share: self.grace_share,
-            missing_share: self.missing_share,
-            hold_share: if busy { self.hold_share } else { 0.0 },
         }
     }
 }

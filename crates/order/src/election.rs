@@ -53,6 +53,10 @@ impl Election {
         Election { round, author, ballots: Vec::new() }
     }
 
+    pub fn round(&self) -> Round {
+        self.round
+    }
+
     /// What a quorum has decided, if one has.
     pub fn outcome<C>(&mut self, dag: &Dag<C>) -> Option<Vote> {
         (1..ARBITER_DISTANCE).find_map(|distance| {
@@ -64,6 +68,15 @@ impl Election {
                 })
                 .map(|(vote, _)| *vote)
         })
+    }
+
+    /// Whether a quorum of the next round does not cite this candidate. It can then never win,
+    /// though another branch of its slot still may.
+    pub fn rules_out<C>(&mut self, dag: &Dag<C>, candidate: usize) -> bool {
+        let sides = self.count(dag, 1).into_iter().flat_map(|ballots| &ballots.sides);
+        let against = sides.filter(|&(&vote, _)| vote != Some(candidate));
+        dag.scale()
+            .is_quorum(&against.fold(MemberSet::new(), |all, (_, it)| all.union(&it.authors)))
     }
 
     /// The vote of one later event, given as its round and its index in that layer.

@@ -56,14 +56,7 @@ impl Heads {
     }
 
     pub fn next<C>(&mut self, dag: &Dag<C>) -> Option<Head<C>> {
-        // From the top down, since an open slot is settled by a head above it.
-        for round in (self.last + 1..dag.frontier()).rev() {
-            let contest = self.contests.remove(&round);
-            let contest = contest
-                .unwrap_or_else(|| Contest::open(round, Box::new(ranking(dag.roster(), round))));
-            let contest = self.advance(dag, round, contest);
-            self.contests.insert(round, contest);
-        }
+        self.count(dag);
         let (round, index) = self.first_head_from(self.last + 1)?;
         let head = describe(dag, round, index, floor_below(self.last));
         self.contests = self.contests.split_off(&(round + 1));
@@ -71,13 +64,33 @@ impl Heads {
         Some(head)
     }
 
+    /// The verdict on any slot from the last head's round up.
+    pub(crate) fn verdict<C>(&mut self, dag: &Dag<C>, election: &mut Election) -> Option<Vote> {
+        self.count(dag);
+        self.judge(dag, election)
+    }
+
+    /// From the top down, since an open slot is settled by a head above it.
+    fn count<C>(&mut self, dag: &Dag<C>) {
+        for round in (self.last + 1..dag.frontier()).rev() {
+            let contest = self.contests.remove(&round);
+            let contest = contest
+                .unwrap_or_else(|| Contest::open(round, Box::new(ranking(dag.roster(), round))));
+            let contest = self.advance(dag, round, contest);
+            self.contests.insert(round, contest);
+        }
+    }
+
+    fn judge<C>(&self, dag: &Dag<C>, election: &mut Election) -> Option<Vote> {
+        election.outcome(dag).or_else(|| {
+            let (round, index) = self.first_head_from(election.round() + ARBITER_DISTANCE)?;
+            Some(election.vote_of(dag, round, index))
+        })
+    }
+
     fn advance<C>(&self, dag: &Dag<C>, round: Round, mut contest: Contest) -> Contest {
         while let Contest::Open { mut election, rest } = contest {
-            let arbiter = || self.first_head_from(round + ARBITER_DISTANCE);
-            let outcome = election
-                .outcome(dag)
-                .or_else(|| arbiter().map(|(round, index)| election.vote_of(dag, round, index)));
-            contest = match outcome {
+            contest = match self.judge(dag, &mut election) {
                 None => return Contest::Open { election, rest },
                 Some(None) => Contest::open(round, rest),
                 Some(elected) => Contest::Settled(elected),

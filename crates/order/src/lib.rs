@@ -2,7 +2,7 @@
 //!
 //! In each round a member signs one [`Event`], which cites a quorum of the round below. Nobody
 //! sends a vote: what an event cites *is* its vote (see `election.rs`), so any two nodes that hold
-//! the same events compute the same [`Head`]s. Nothing here can see a clock, a socket or a route,
+//! the same events compute the same [`Winner`]s. Nothing here can see a clock, a socket or a route,
 //! and the cargo `C` that events carry is opaque.
 
 mod dag;
@@ -13,9 +13,11 @@ mod layer;
 mod pacing;
 mod ranking;
 mod scale;
+mod winners;
 
 pub use dag::{Admitted, Dag, Unfit};
 pub use event::{Event, Hint, Reading, Unverified, parents_digest};
 pub use heads::{Head, Heads, REACH_ROUNDS, floor_below};
 pub use pacing::{Pace, Pacer};
 pub use ranking::{likely_heads, ranking};
+pub use winners::{Winner, Winners};

@@ -22,6 +22,8 @@ pub enum Item {
     Marker(Marker),
     /// The event's author attests to its checkpoint at this height.
     Attestation(Height, Signature),
+    /// The event asks to be elected in its own right.
+    Bid,
 }
 
 /// A random number that a node wants to see ordered: a head above it must be newer than it is.
@@ -33,6 +35,10 @@ pub(crate) fn proposals(cargo: &Cargo) -> impl Iterator<Item = &Arc<Proposal>> {
         Item::Proposal(proposal) => Some(proposal),
         _ => None,
     })
+}
+
+pub(crate) fn is_bid(cargo: &Cargo) -> bool {
+    cargo.contains(&Item::Bid)
 }
 
 pub(crate) fn markers(cargo: &Cargo) -> impl Iterator<Item = Marker> {

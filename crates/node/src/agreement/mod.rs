@@ -9,9 +9,9 @@ pub mod checkpoints;
 
 use std::sync::Arc;
 
-use tidewatch_fleet::{Epoch, Genesis, Height, Notary, Roster};
+use tidewatch_fleet::{Epoch, Genesis, Height, Notary, Roster, Round};
 use tidewatch_ledger::{Entry, Ledger};
-use tidewatch_order::{Dag, Event, Head, Heads, floor_below};
+use tidewatch_order::{Dag, Event, Winner, Winners, floor_below};
 
 use self::cargo::{Cargo, Item};
 use self::checkpoints::{Certified, Checkpoints};
@@ -21,7 +21,7 @@ pub(crate) struct Agreement {
     pub dag: Dag<Cargo>,
     pub ledger: Ledger,
     pub checkpoints: Checkpoints,
-    heads: Heads,
+    winners: Winners,
     /// The DAGs of past epochs, oldest first, for peers that have yet to see them end.
     closed: Vec<Dag<Cargo>>,
     certified: Option<Certified>,
@@ -29,7 +29,7 @@ pub(crate) struct Agreement {
 }
 
 pub(crate) struct Decided {
-    pub head: Head<Cargo>,
+    pub winner: Winner<Cargo>,
     pub entries: Vec<Entry>,
 }
 
@@ -42,7 +42,7 @@ impl Agreement {
             dag: Dag::new(founders.clone(), 0),
             ledger,
             checkpoints: Checkpoints::default(),
-            heads: Heads::after(0),
+            winners: Winners::after(0),
             closed: Vec::new(),
             certified: None,
             founders,
@@ -55,7 +55,7 @@ impl Agreement {
 
     /// Round 0 if this epoch has had no head yet.
     pub fn head(&self) -> Height {
-        self.at(self.heads.last())
+        self.at(self.winners.last_head())
     }
 
     pub fn frontier(&self) -> Height {
@@ -100,12 +100,26 @@ impl Agreement {
     }
 
     pub fn decide(&mut self) -> Option<Decided> {
-        let previous = self.heads.last();
-        let head = self.heads.next(&self.dag)?;
-        let proposals = head.ordered.iter().flat_map(|event| cargo::proposals(&event.cargo));
-        let entries = self.ledger.apply(&self.notary, head.time, proposals.map(Arc::as_ref));
+        let previous = self.winners.last_head();
+        let winner = self.winners.next(&self.dag, cargo::is_bid)?;
+        let proposals = winner.ordered().iter().flat_map(|event| cargo::proposals(&event.cargo));
+        let proposals = proposals.map(Arc::as_ref);
+        let entries = match &winner {
+            Winner::Head(head) => {
+                let entries = self.ledger.apply(&self.notary, head.time, proposals);
+                self.pass_head(previous, head.event.height);
+                entries
+            }
+            // An epoch ends only at a head, so whatever could change the roster must wait for one.
+            Winner::Bid(_) => {
+                let proposals = proposals.filter(|proposal| proposal.decision().is_crew_work());
+                self.ledger.apply(&self.notary, self.ledger.agreed_time(), proposals)
+            }
+        };
+        Some(Decided { winner, entries })
+    }
 
-        let height = head.event.height;
+    fn pass_head(&mut self, previous: Round, height: Height) {
         let closes_epoch = self.ledger.roster().epoch != height.epoch;
         if closes_epoch || checkpoints::starts_block(previous, height.round) {
             self.checkpoints.open(height, &self.ledger, self.dag.roster().clone());
@@ -113,9 +127,8 @@ impl Agreement {
         if closes_epoch {
             let next = Dag::new(self.ledger.roster().clone(), 0);
             self.closed.push(std::mem::replace(&mut self.dag, next));
-            self.heads = Heads::after(0);
+            self.winners = Winners::after(0);
         }
-        Some(Decided { head, entries })
     }
 
     /// Takes a certified checkpoint as the new base, jumping to it if it is ahead.
@@ -126,7 +139,7 @@ impl Agreement {
             let head = if checkpoint.closes_epoch() { 0 } else { round };
             self.ledger = Ledger::clone(&certified.ledger);
             self.dag = Dag::new(self.ledger.roster().clone(), floor_below(head));
-            self.heads = Heads::after(head);
+            self.winners = Winners::after(head);
             self.closed.clear();
         }
         self.closed.retain(|dag| dag.roster().epoch >= epoch);

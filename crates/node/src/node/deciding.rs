@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Now, Roster};
 use tidewatch_ledger::{Certificate, Succession};
-use tidewatch_order::{Admitted, Event};
+use tidewatch_order::{Admitted, Event, Winner};
 
 use super::Node;
 use super::lag::Progress;
@@ -102,12 +102,16 @@ impl Node {
     }
 
     pub(super) fn decide(&mut self, out: &mut Vec<Effect>) {
-        while let Some(Decided { head, entries }) = self.agreement.decide() {
-            if self.freshness.read(self.me, &head) && !self.clearance.is_cleared() {
+        while let Some(Decided { winner, entries }) = self.agreement.decide() {
+            if let Winner::Head(head) = &winner
+                && self.freshness.read(self.me, head)
+                && !self.clearance.is_cleared()
+            {
                 self.clearance.marker_ordered(head.event.height);
                 self.save_fence(out);
             }
-            for proposal in head.ordered.iter().flat_map(|event| cargo::proposals(&event.cargo)) {
+            for proposal in winner.ordered().iter().flat_map(|event| cargo::proposals(&event.cargo))
+            {
                 if self.agreement.ledger.is_spent(proposal) {
                     self.pool.remove(NoteId::Proposal(proposal.origin()));
                 }

@@ -9,7 +9,7 @@ use tidewatch_order::{Admitted, Hint, Pace, Unverified, likely_heads};
 
 use super::Node;
 use crate::gossip::neighbours::leads;
-use crate::voting::voter::Signed;
+use crate::voting::voter::{Roles, Signed};
 use crate::wire::Note;
 use crate::{Cargo, Effect, Record, Ticket};
 
@@ -55,24 +55,32 @@ impl Node {
         if self.returning.sits_out((now.uptime, self.progress.since), self.me, dag, round) {
             return;
         }
-        let carriers = || likely_heads(dag, round, dag.citable(round), self.tuning.carriers);
-        if !self
-            .voter
-            .pacer
-            .is_time_to_sign(now.uptime, dag, round, pace, || carriers().contains(self.me))
-        {
+        if !self.voter.pacer.is_time_to_sign(now.uptime, dag, round, pace) {
             return;
         }
         let link_bytes_s =
             self.capacity.up_bits_s / 8 / self.neighbours.members().len().max(1) as u64;
         self.voter.whole_bytes_max = (link_bytes_s as f32 * WHOLE_TIME.as_secs_f32()) as usize;
-        let mut cargo = self.voter.load(now, self.me, dag, round, &self.pool, self.tuning.carriers);
+        let roles = self.roles(now, round);
+        let mut cargo = self.voter.load(now, self.me, dag, round, &self.pool, roles);
         cargo.extend(self.agreement.checkpoints.attestations(notary, (self.me, &self.key), round));
         let (event, hint) = dag.sign(notary, (self.me, &self.key), round, now.wall, cargo);
         self.clearance.signed(event.height);
         self.log.append(&Record::Events(vec![(event.clone(), hint.clone())]), out);
         self.voter.unflushed =
             Some(Signed { ticket: self.log.flush(out), at: Some(now.uptime), event, hint });
+    }
+
+    /// A late bid would be cited by some and not by others, and hold up everyone's proposals.
+    fn roles(&self, now: Now, round: Round) -> Roles {
+        let dag = &self.agreement.dag;
+        let lateness = dag.weight(round) as f32 / dag.roster().total_weight() as f32;
+        let carriers = likely_heads(dag, round, dag.citable(round), self.tuning.carriers);
+        Roles {
+            is_carrier: carriers.contains(self.me),
+            may_bid: lateness < self.tuning.bid_lateness
+                && !self.returning.is_on_probation(now.uptime),
+        }
     }
 
     /// Once its parents are back, a stranded event is saved and sent as if it had just been signed.
@@ -98,10 +106,9 @@ impl Node {
     fn round_to_sign(&self) -> Option<Round> {
         let (head, frontier) = (self.agreement.head(), self.agreement.frontier());
         let drags_on = frontier.round > head.round + ELECTION_ROUNDS_MAX;
-        let held = self.voter.pacer.held().filter(|held| !leads(frontier, *held, 1));
         let needed = match drags_on {
             true => Height { round: head.round + 2, ..head },
-            false => held.unwrap_or(frontier),
+            false => frontier,
         };
         let next = self.clearance.fence().height.max(needed);
         // Just after a jump, the frontier is the floor, and there is nothing below it to cite.

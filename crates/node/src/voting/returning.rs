@@ -30,6 +30,10 @@ impl Returning {
         self.probation_until = now + PROBATION;
     }
 
+    pub fn is_on_probation(&self, now: Duration) -> bool {
+        now < self.probation_until
+    }
+
     pub fn sits_out(
         &self,
         (now, progressed_at): (Duration, Duration),
@@ -39,7 +43,7 @@ impl Returning {
     ) -> bool {
         // An older round is signed only for an election that drags on, and needs every vote.
         let is_needed = round < dag.frontier() || now >= progressed_at + PATIENCE;
-        if now >= self.probation_until || is_needed {
+        if !self.is_on_probation(now) || is_needed {
             return false;
         }
         let roster = dag.roster();

@@ -1,9 +1,10 @@
 //! What goes into this node's own events.
 //!
-//! Proposals reach every node by gossip, and the candidates likeliest to be a round's head carry
-//! all that they have heard. That saves the round in which a head would cite the author's event.
-//! Nothing depends on them: an author carries what they have left, and any head orders that.
-//! They leave a flood to its author, since one proposal that failed to spread makes an event late.
+//! The quickest way for a lockout is in its author's next event, as a *bid*. Not every author can
+//! bid, and not for everything. So proposals also reach every node by gossip, and the candidates
+//! likeliest to be a round's head *carry* all that they have heard. Nothing depends on those either:
+//! an author carries what they have left, and any head orders that. They leave a flood to its
+//! author, since one proposal that failed to spread makes an event late.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Now, Round, codec};
 use tidewatch_ledger::{Origin, Proposal};
-use tidewatch_order::{Dag, Hint, Pacer, REACH_ROUNDS, Unverified, likely_heads};
+use tidewatch_order::{Dag, Hint, Pacer, REACH_ROUNDS, Unverified};
 
 use crate::Ticket;
 use crate::agreement::cargo::{self, Cargo, Item, Marker};
@@ -19,7 +20,7 @@ use crate::pool::Pool;
 
 /// A marker needs one honest carrier, and has all its node's neighbours.
 const MARKERS_MAX: usize = 3;
-/// Room left in an event for markers and attestations.
+/// Room left in an event for markers, attestations and a bid.
 const RESERVED_BYTES: usize = 256;
 /// A head reaches at least this far down, since the one before it is at least a round lower.
 const ORDERED_ROUNDS: Round = REACH_ROUNDS + 1;
@@ -48,6 +49,12 @@ pub(crate) struct Voter {
     markers: VecDeque<(MemberId, Marker)>,
 }
 
+/// What a member may do in one round.
+pub(crate) struct Roles {
+    pub is_carrier: bool,
+    pub may_bid: bool,
+}
+
 pub(crate) struct Signed {
     pub ticket: Ticket,
     /// Unless that was in an earlier start.
@@ -74,19 +81,23 @@ impl Voter {
         dag: &Dag<Cargo>,
         round: Round,
         pool: &Pool,
-        carriers: usize,
+        Roles { is_carrier, may_bid }: Roles,
     ) -> Cargo {
         let markers = self.markers.drain(..self.markers.len().min(MARKERS_MAX));
         let mut cargo: Cargo = markers.map(|(_, marker)| Item::Marker(marker)).collect();
 
-        let is_carrier = likely_heads(dag, round, dag.citable(round), carriers).contains(me);
         let hogs = pool.hogs().intersection(&dag.roster().voters());
+        let is_worth_a_bid = |proposal: &Arc<Proposal>| {
+            let is_spreading = pool.has_spread(proposal.origin()) && !hogs.contains(me);
+            may_bid && proposal.author() == me && proposal.decision().is_crew_work() && is_spreading
+        };
         let is_ours_to_carry = |&(proposal, since): &(&Arc<Proposal>, Duration)| {
             let origin = proposal.origin();
             match origin.author == me {
                 true => {
                     let is_left_to_us = hogs.contains(me) || pool.is_surplus(origin);
-                    is_carrier || is_left_to_us || now.uptime >= since + NEGLECTED
+                    let is_neglected = now.uptime >= since + NEGLECTED;
+                    is_carrier || is_left_to_us || is_neglected || is_worth_a_bid(proposal)
                 }
                 false if pool.backlog().contains(&origin) => is_carrier,
                 false => {
@@ -117,6 +128,9 @@ impl Voter {
         let fresh = in_turns(fresh, Proposal::made).take_while(is_in_time);
         let chosen = fresh.chain(backlog_to_carry((me, round), backlog, pool));
         cargo.extend(chosen.map(Item::Proposal).take_while(fits));
+        if cargo::proposals(&cargo).any(is_worth_a_bid) {
+            cargo.push(Item::Bid);
+        }
         cargo
     }
 }

@@ -2,11 +2,12 @@
 //!
 //! Members are lettered by their rank in round 1, so `a1` is that round's best candidate.
 //! `<- all` cites the whole round below. `b2@70` has its clock at 70, and not at its round.
+//! `b2!` is a bid.
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{MemberId, Round};
-use tidewatch_order::{Head, ranking};
+use tidewatch_order::{Head, Winner, ranking};
 
 use crate::history::{History, Index, Signed, View};
 
@@ -34,6 +35,7 @@ impl Drawing {
     fn draw(&mut self, line: &str) -> Option<()> {
         let (events, parents) = line.split_once("<-").unwrap_or((line, ""));
         for event in events.split_whitespace() {
+            let (is_bid, event) = (event.ends_with('!'), event.trim_end_matches('!'));
             let (name, time) =
                 event.split_once('@').map_or((event, None), |(name, time)| (name, Some(time)));
             let round: Round = name[1..].trim_end_matches('\'').parse().ok()?;
@@ -44,7 +46,8 @@ impl Drawing {
                 }
             };
             let time = time.map_or(Some(round), |time| time.parse().ok())?;
-            self.history.sign(self.member(name)?, round, time, parents);
+            let index = self.history.sign(self.member(name)?, round, time, parents);
+            self.history.bids.extend(is_bid.then_some(index));
             self.names.push(name.into());
         }
         Some(())
@@ -75,15 +78,28 @@ impl Drawing {
     pub fn first_head(&self, tips: &str) -> Option<&str> {
         let mut heads = self
             .seen_from(tips)
-            .map(|view| Some(self.names[view.decided.first()?.event.cargo].as_str()));
+            .map(|view| Some(self.names[view.first_head()?.event.cargo].as_str()));
         let first = heads.next()?;
         heads.for_each(|other| assert_eq!(other, first));
         first
     }
 
-    pub fn ordered_by(&self, head: &Head<Index>) -> String {
+    /// The winners as seen from these events, which must not depend on the arrival order.
+    pub fn winners(&self, tips: &str) -> Vec<&str> {
+        let name = |winner: &Winner<Index>| match winner {
+            Winner::Head(Head { event, .. }) | Winner::Bid(event) => {
+                self.names[event.cargo].as_str()
+            }
+        };
+        let mut lists = self.seen_from(tips).map(|view| view.decided.iter().map(name).collect());
+        let first: Vec<_> = lists.next().expect("some arrival order");
+        lists.for_each(|other| assert_eq!(other, first));
+        first
+    }
+
+    pub fn ordered_by(&self, winner: &Winner<Index>) -> String {
         let mut names: Vec<_> =
-            head.ordered.iter().map(|event| self.names[event.cargo].as_str()).collect();
+            winner.ordered().iter().map(|event| self.names[event.cargo].as_str()).collect();
         names.sort_by_key(|name| (&name[1..], *name));
         names.join(" ")
     }

@@ -171,5 +171,5 @@ fn a_false_clock_can_not_move_agreed_time_past_the_honest_ones() {
         b2 c2 d2 <- all
         b3 c3 d3 <- all
     ");
-    assert!(dag.seen_from("b3 c3 d3").all(|view| view.decided[0].time == Timestamp(12)));
+    assert!(dag.seen_from("b3 c3 d3").all(|view| view.first_head().unwrap().time == Timestamp(12)));
 }

@@ -1,5 +1,6 @@
 //! A god's-eye record of signed events, and the views of it that nodes would have.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rand::Rng;
@@ -8,7 +9,7 @@ use tidewatch_fleet::{
     Equivocation, Hash, Height, MemberId, Notary, Purpose, Roster, Round, Signature, Timestamp,
     trial,
 };
-use tidewatch_order::{Admitted, Dag, Head, Heads, Hint, Unverified, floor_below};
+use tidewatch_order::{Admitted, Dag, Head, Hint, Unverified, Winner, Winners, floor_below};
 
 /// An event's cargo is its index in the history.
 pub type Index = usize;
@@ -17,6 +18,7 @@ pub struct History {
     pub roster: Arc<Roster>,
     notary: Notary,
     pub events: Vec<Signed>,
+    pub bids: BTreeSet<Index>,
 }
 
 pub struct Signed {
@@ -28,9 +30,18 @@ pub struct Signed {
 
 pub struct View {
     pub dag: Dag<Index>,
-    heads: Heads,
-    pub decided: Vec<Head<Index>>,
+    winners: Winners,
+    pub decided: Vec<Winner<Index>>,
     pub forks: Vec<Equivocation>,
+}
+
+impl View {
+    pub fn first_head(&self) -> Option<&Head<Index>> {
+        self.decided.iter().find_map(|winner| match winner {
+            Winner::Head(head) => Some(head),
+            Winner::Bid(_) => None,
+        })
+    }
 }
 
 impl History {
@@ -39,6 +50,7 @@ impl History {
             roster: Arc::new(trial::genesis(weights).roster()),
             notary: Notary::remembering(Hash::ZERO),
             events: Vec::new(),
+            bids: BTreeSet::new(),
         }
     }
 
@@ -110,7 +122,7 @@ impl History {
     pub fn view(&self, last: Round, arrivals: &[Index]) -> View {
         let dag = Dag::new(self.roster.clone(), floor_below(last));
         let mut view =
-            View { dag, heads: Heads::after(last), decided: Vec::new(), forks: Vec::new() };
+            View { dag, winners: Winners::after(last), decided: Vec::new(), forks: Vec::new() };
         for Signed { event, hint, .. } in arrivals.iter().map(|&index| &self.events[index]) {
             if event.height.round < view.dag.floor() {
                 continue;
@@ -121,7 +133,8 @@ impl History {
                 Admitted::Fork(_, proof) => view.forks.push(*proof),
                 refused => panic!("event {} was {refused:?}", event.cargo),
             }
-            view.decided.extend(std::iter::from_fn(|| view.heads.next(&view.dag)));
+            let is_bid = |index: &Index| self.bids.contains(index);
+            view.decided.extend(std::iter::from_fn(|| view.winners.next(&view.dag, is_bid)));
         }
         view
     }

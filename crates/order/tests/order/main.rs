@@ -1,3 +1,4 @@
+mod bids;
 mod drawing;
 mod drawn;
 mod history;

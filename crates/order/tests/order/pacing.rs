@@ -12,9 +12,9 @@ const LAST: Round = 5;
 
 /// Milliseconds from round `LAST` falling due to signing the next. Only the members of these
 /// `ranks` in round `LAST` are heard in it.
-fn wait(period_ms: u64, ranks: std::ops::Range<usize>, is_carrier: bool) -> u64 {
+fn wait(period_ms: u64, ranks: std::ops::Range<usize>) -> u64 {
     let period = Duration::from_millis(period_ms);
-    let pace = Pace { period, grace_share: 0.3, missing_share: 0.0, hold_share: 1.0 };
+    let pace = Pace { period, grace_share: 0.3 };
     let (mut history, mut pacer) = (History::new(&[1; 10]), Pacer::default());
     let (mut due_at, mut waited) = (0, 0);
     for round in 0..=LAST {
@@ -28,7 +28,7 @@ fn wait(period_ms: u64, ranks: std::ops::Range<usize>, is_carrier: bool) -> u64 
         let dag = history.view(0, &Vec::from_iter(0..history.events.len())).dag;
         let is_time = |wait: &u64| {
             let now = Duration::from_millis(due_at + wait);
-            pacer.is_time_to_sign(now, &dag, round + 1, pace, || is_carrier && round == LAST)
+            pacer.is_time_to_sign(now, &dag, round + 1, pace)
         };
         waited = (TRANSIT_MS..).step_by(10).find(is_time).expect("waiting always ends");
         due_at += waited;
@@ -38,24 +38,21 @@ fn wait(period_ms: u64, ranks: std::ops::Range<usize>, is_carrier: bool) -> u64 
 
 #[test]
 fn a_whole_round_is_signed_on_at_once_and_a_thin_one_after_the_grace() {
-    assert_eq!(wait(100, 0..10, false), 800);
-    assert!((1040..=1050).contains(&wait(100, 0..7, false)));
+    assert_eq!(wait(100, 0..10), 800);
+    assert!((1040..=1050).contains(&wait(100, 0..7)));
 }
 
 #[test]
 fn a_likely_head_that_alone_is_missing_gets_only_the_grace() {
-    assert_eq!(wait(100, 1..10, false), wait(100, 0..9, false));
+    assert_eq!(wait(100, 1..10), wait(100, 0..9));
 }
 
 #[test]
 fn a_torn_round_that_lacks_its_likely_head_gets_time_for_one_repair() {
-    assert!((2160..=2170).contains(&wait(100, 3..10, false)));
+    assert!((2160..=2170).contains(&wait(100, 3..10)));
 }
 
 #[test]
-fn a_carrier_uses_the_slack_and_still_arrives_before_the_next_round() {
-    let (others, carrier) = (wait(2000, 0..10, false), wait(2000, 0..10, true));
-    let held = carrier - others;
-    assert!(held > 900 && held + TRANSIT_MS < others, "held for {held} ms of {others}");
-    assert_eq!(wait(100, 0..10, true), 800, "with no slack there is no hold");
+fn a_whole_round_still_waits_out_the_period() {
+    assert!((1950..=2000).contains(&wait(2000, 0..10)));
 }

@@ -7,6 +7,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{MemberId, Round, Timestamp};
+use tidewatch_order::Winner;
 
 use crate::history::{History, Index, View};
 
@@ -47,37 +48,57 @@ fn hostile_history(rng: &mut impl Rng) -> History {
     history
 }
 
-fn order_of(view: &View) -> Vec<(Round, Timestamp, Vec<Index>)> {
-    let ordered = |head: &tidewatch_order::Head<Index>| {
-        head.ordered.iter().map(|event| event.cargo).collect()
+/// A winner's round and time if it is a head, and what it orders.
+type Step = (Option<(Round, Timestamp)>, Vec<Index>);
+
+fn order_of(view: &View) -> Vec<Step> {
+    let describe = |winner: &Winner<Index>| {
+        let head = match winner {
+            Winner::Head(head) => Some((head.event.height.round, head.time)),
+            Winner::Bid(_) => None,
+        };
+        (head, winner.ordered().iter().map(|event| event.cargo).collect())
     };
-    view.decided.iter().map(|head| (head.event.height.round, head.time, ordered(head))).collect()
+    view.decided.iter().map(describe).collect()
 }
 
-#[test]
-fn every_view_of_a_forked_dag_gives_a_prefix_of_one_order() {
-    let mut heads = 0;
+/// Gives how many heads and how many bids won, over all the seeds.
+fn check_views(is_bid: impl Fn(Index) -> bool) -> (u64, u64) {
+    let (mut heads_won, mut bids_won) = (0, 0);
     for seed in 0..SEEDS {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let history = hostile_history(rng);
+        let mut history = hostile_history(rng);
         let everything = 0..history.events.len();
+        history.bids = everything.clone().filter(|&index| is_bid(index)).collect();
         let whole = order_of(&history.view(0, &history.arrival_order(everything.clone(), rng)));
-        heads += whole.len() as u64;
+        let heads: Vec<_> =
+            whole.iter().enumerate().filter_map(|(at, (head, _))| Some((at, (*head)?.0))).collect();
+        heads_won += heads.len() as u64;
+        bids_won += (whole.len() - heads.len()) as u64;
         for _ in 0..6 {
             let tips = everything.clone().choose_multiple(rng, 12);
             let part = order_of(&history.view(0, &history.arrival_order(tips, rng)));
             assert!(whole.starts_with(&part), "seed {seed}: {part:?} departs from {whole:?}");
         }
-        if let Some(at) = (0..whole.len()).choose(rng) {
-            let resumed =
-                order_of(&history.view(whole[at].0, &history.arrival_order(everything, rng)));
-            assert_eq!(
-                resumed,
-                whole[at + 1..],
-                "seed {seed}, resumed after round {}",
-                whole[at].0
-            );
+        if let Some((at, round)) = heads.into_iter().choose(rng) {
+            let resumed = order_of(&history.view(round, &history.arrival_order(everything, rng)));
+            assert_eq!(resumed, whole[at + 1..], "seed {seed}, resumed after round {round}");
         }
     }
+    (heads_won, bids_won)
+}
+
+#[test]
+fn every_view_of_a_forked_dag_gives_a_prefix_of_one_order() {
+    let (heads, _) = check_views(|_| false);
     assert!(heads > SEEDS * ROUNDS / 3, "only {heads} heads, so this proves little");
+}
+
+#[test]
+fn so_it_does_when_a_third_of_the_events_bid() {
+    let (heads, bids) = check_views(|index| index % 3 == 0);
+    assert!(
+        heads.min(bids) > SEEDS * 2,
+        "only {heads} heads and {bids} bids, so this proves little"
+    );
 }

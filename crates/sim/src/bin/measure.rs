@@ -51,13 +51,11 @@ struct Options {
     #[arg(long)]
     no_plane: bool,
     #[arg(long)]
-    hold_share: Option<f32>,
+    bid_lateness: Option<f32>,
     #[arg(long)]
     round_share: Option<f32>,
     #[arg(long)]
     grace_share: Option<f32>,
-    #[arg(long)]
-    missing_share: Option<f32>,
     #[arg(long)]
     linger_share: Option<f32>,
     #[arg(long)]
@@ -107,9 +105,8 @@ impl Options {
         let mut tuning = Tuning::default();
         tuning.mesh.degree = self.degree.unwrap_or(tuning.mesh.degree);
         tuning.mesh.plane = !self.no_plane;
-        tuning.hold_share = self.hold_share.unwrap_or(tuning.hold_share);
+        tuning.bid_lateness = self.bid_lateness.unwrap_or(tuning.bid_lateness);
         tuning.round_share = self.round_share.unwrap_or(tuning.round_share);
-        tuning.missing_share = self.missing_share.unwrap_or(tuning.missing_share);
         tuning.grace_share = self.grace_share.unwrap_or(tuning.grace_share);
         tuning.linger_share = self.linger_share.unwrap_or(tuning.linger_share);
         tuning.carriers = self.carriers.unwrap_or(tuning.carriers);
