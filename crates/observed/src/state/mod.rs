@@ -11,6 +11,7 @@
 
 pub mod batch;
 pub mod cell;
+mod column;
 pub mod contribution;
 pub mod dictionary;
 pub mod edition;

@@ -1,29 +1,30 @@
 //! The cells that changed since an earlier edition, under the signature of the later one.
 //!
 //! A run costs as much as was written, and pages cost all the cells near one that was. A patch
-//! costs only the keys that changed, each once, at about the price of an update. Every cell says
+//! costs only the keys that changed, each once, for less than the price of an update. Every cell says
 //! where it was last written, so any holder can make a patch from any earlier place, with no record
 //! of what lay between. Like a run it carries no hash: the signature holds only if the receiver
 //! arrives at the author's very pages. What a patch gives up is the history of those keys.
 //!
 //! ```text
-//! changes = first new slot, count, (keys back, spelling)..., group...
-//! group   = stream, sequence and time, each less that of the group before, count, cell...
-//! cell    = (slots passed over) * 16 + tag, payload
+//! changes = first new slot, count, (keys back, spelling)..., writes, cells
+//! writes  = count, and for each of stream, sequence and time: the first, a column of the steps
+//! cells   = count, columns of: slots passed over, write, form, number; the other bodies as they are
+//! form    = a number's tag, or the complement of another body's length
 //! ```
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Signature, StartId, Timestamp};
 
 use super::Flaw;
+use super::column;
 use super::contribution::{CELLS_PER_PAGE, Contribution, packed_cells};
-use super::dictionary::{Definition, Owner, Slot, Spelling};
+use super::dictionary::{Definition, KEYS_MAX, Owner, Slot, Spelling};
 use super::edition::Edition;
 use super::effort::Effort;
 use super::lineage::{Lineage, Place};
 use super::pack::{Pack, Unpack};
 use super::page::Page;
-use super::value::Value;
 
 /// Making a patch reads every cell, so a larger contribution is left to its pages.
 pub(crate) const PATCHABLE_BYTES_MAX: usize = 512 << 10;
@@ -32,8 +33,8 @@ const NEW_KEYS_MAX: usize = 2048;
 /// What a patch takes on the wire beside its changes and places, at most, and what a place does.
 const FRAME_BYTES: usize = 136;
 const PLACE_BYTES: usize = 14;
-/// The tag of a cell that is anything more than a value. It travels as the bytes that it is.
-const VERBATIM: u8 = 15;
+const CELL_EFFORT: usize = 48;
+const WRITE_PARTS: usize = 3;
 
 /// Where a patch is to begin: an edition, and how many keys that has.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +57,7 @@ pub struct Patch {
 }
 
 /// How every cell begins: its stream's position in the lineage, its sequence and its time.
-type Write = [u64; 3];
+type Write = [u64; WRITE_PARTS];
 
 impl Edition {
     pub fn footing(&self) -> Footing {
@@ -131,7 +132,7 @@ impl Patch {
         effort: &mut Effort,
     ) -> Result<Edition, Flaw> {
         let known = base.lineage.places();
-        effort.spend(32 * self.changes.len() + 64 * (base.cells.len() + known.len()))?;
+        effort.spend(24 * self.changes.len() + 64 * (base.cells.len() + known.len()))?;
         let first = self.places.first().ok_or(Flaw::Malformed)?;
         let earlier = &known[..base.lineage.position(first.start).unwrap_or(known.len())];
         let lineage = Lineage::of([earlier, &self.places].concat())?;
@@ -149,60 +150,101 @@ impl Patch {
         }
         effort.spend(if new_keys.is_empty() { 0 } else { base.keys.bytes() / 4 })?;
         next.define(owner, &new_keys)?;
-        replace_cells(&mut next, unpack_cells(from)?, effort)?;
+        let cells = unpack_cells(from, effort)?;
+        replace_cells(&mut next, cells, effort)?;
         Ok(Edition::unchecked(self.author, self.end().start, next.within_bounds()?, self.signature))
     }
 }
 
-/// The cells that one batch left share its write, so they go together.
-fn pack_cells(mut cells: Vec<(Write, u64, &[u8])>, to: &mut Vec<u8>) {
-    cells.sort_unstable_by_key(|&(write, slot, _)| (write, slot));
-    let mut previous = Write::default();
-    for group in cells.chunk_by(|a, b| a.0 == b.0) {
-        let write = group[0].0;
-        write.iter().zip(previous).for_each(|(it, before)| to.int(it.wrapping_sub(before) as i64));
-        previous = write;
-        to.uint(group.len() as u64);
-        let mut next_slot = 0;
-        for &(_, slot, body) in group {
-            let passed = (slot - std::mem::replace(&mut next_slot, slot + 1)) << 4;
-            let mut rest = Unpack(body);
-            if rest.byte().and_then(|tag| Value::unpack(tag, &mut rest)).is_ok() && rest.is_empty()
-            {
-                to.uint(passed | u64::from(body[0]));
-                to.extend(&body[1..]);
-            } else {
-                to.uint(passed | u64::from(VERBATIM));
-                to.chunk(body);
-            }
+/// `cells` are in the order of their slots. Those that one batch left share its write.
+fn pack_cells(cells: Vec<(Write, i64, &[u8])>, to: &mut Vec<u8>) {
+    let mut writes: Vec<Write> = cells.iter().map(|&(write, ..)| write).collect();
+    writes.sort_unstable();
+    writes.dedup();
+    to.uint(writes.len() as u64);
+    for part in 0..WRITE_PARTS {
+        let Some(first) = writes.first() else { break };
+        let step = |pair: &[Write]| pair[1][part].wrapping_sub(pair[0][part]) as i64;
+        to.uint(first[part]);
+        column::pack(&Vec::from_iter(writes.windows(2).map(step)), to);
+    }
+    let [mut passed, mut written, mut forms, mut numbers] = [const { Vec::new() }; 4];
+    let (mut verbatim, mut next_slot) = (Vec::new(), 0);
+    for &(write, slot, body) in &cells {
+        passed.push(slot - std::mem::replace(&mut next_slot, slot + 1));
+        written.push(writes.partition_point(|&it| it < write) as i64);
+        if let Some((tag, number)) = as_number(body) {
+            forms.push(tag.into());
+            numbers.push(number);
+        } else {
+            forms.push(!(body.len() as i64));
+            verbatim.extend_from_slice(body);
         }
     }
+    to.uint(cells.len() as u64);
+    [passed, written, forms, numbers].iter().for_each(|it| column::pack(it, to));
+    to.extend(verbatim);
+}
+
+/// A cell's body, if it is a tag and one number in its shortest form, as a reading is.
+fn as_number(body: &[u8]) -> Option<(u8, i64)> {
+    let mut from = Unpack(body);
+    let (tag, number) = (from.byte().ok()?, from.int().ok()?);
+    let is_shortest = body.len() == 2 || body.last() != Some(&0) && body.len() < 10;
+    (from.is_empty() && is_shortest).then_some((tag, number))
+}
+
+/// How each write lies at the head of a cell.
+fn unpack_writes(from: &mut Unpack, effort: &mut Effort) -> Result<Vec<Vec<u8>>, Flaw> {
+    let count = unpack_count(from, effort)?;
+    let mut writes = vec![Vec::new(); count];
+    for _ in 0..WRITE_PARTS {
+        let Some(later) = count.checked_sub(1) else { break };
+        let mut part = from.uint()?;
+        for (write, step) in
+            writes.iter_mut().zip([0].into_iter().chain(column::unpack(later, from)?))
+        {
+            part = part.wrapping_add_signed(step);
+            write.uint(part);
+        }
+    }
+    Ok(writes)
+}
+
+/// Of writes or of cells. Either may take under a byte, so the work is paid for by the count.
+fn unpack_count(from: &mut Unpack, effort: &mut Effort) -> Result<usize, Flaw> {
+    let count: usize = from.narrow()?;
+    if count > KEYS_MAX.min(from.0.len() * 8) {
+        return Err(Flaw::Malformed);
+    }
+    effort.spend(CELL_EFFORT * count)?;
+    Ok(count)
 }
 
 /// Each cell as it lies in a page, in the order of their slots.
-fn unpack_cells(mut from: Unpack) -> Result<Vec<(usize, Vec<u8>)>, Flaw> {
-    let (mut cells, mut write) = (Vec::new(), Write::default());
-    while !from.is_empty() {
-        let mut header = Vec::new();
-        for part in &mut write {
-            *part = part.wrapping_add_signed(from.int()?);
-            header.uint(*part);
+fn unpack_cells(mut from: Unpack, effort: &mut Effort) -> Result<Vec<(usize, Vec<u8>)>, Flaw> {
+    let writes = unpack_writes(&mut from, effort)?;
+    let count = unpack_count(&mut from, effort)?;
+    let mut next_column = || column::unpack(count, &mut from);
+    let (passed, written, forms) = (next_column()?, next_column()?, next_column()?);
+    let numbers = forms.iter().filter(|&&form| form >= 0).count();
+    let mut numbers = column::unpack(numbers, &mut from)?.into_iter();
+    let mut next_slot = 0usize;
+    let cell = |((passed, written), form): ((i64, i64), i64)| {
+        let slot = next_slot.checked_add(passed.try_into().ok()?)?;
+        next_slot = slot.checked_add(1)?;
+        let mut cell = Vec::with_capacity(24);
+        cell.extend_from_slice(writes.get(usize::try_from(written).ok()?)?);
+        if let Ok(len) = usize::try_from(!form) {
+            cell.extend_from_slice(from.0.split_off(..len)?);
+        } else {
+            cell.push(form.try_into().ok()?);
+            cell.int(numbers.next()?);
         }
-        let mut next_slot = 0usize;
-        cells.extend(from.list(|from| {
-            let head: u32 = from.narrow()?;
-            let (slot, tag) = (next_slot.saturating_add(head as usize >> 4), head as u8 & 15);
-            next_slot = slot.saturating_add(1);
-            if tag == VERBATIM {
-                return Ok((slot, [&header, from.chunk()?].concat()));
-            }
-            let payload = from.0;
-            Value::unpack(tag, from)?;
-            Ok((slot, [&header, &[tag][..], &payload[..payload.len() - from.0.len()]].concat()))
-        })?);
-    }
-    cells.sort_by_key(|(slot, _)| *slot);
-    Ok(cells)
+        Some((slot, cell))
+    };
+    let cells: Option<_> = passed.into_iter().zip(written).zip(forms).map(cell).collect();
+    cells.filter(|_| from.is_empty()).ok_or(Flaw::Malformed)
 }
 
 fn replace_cells(

@@ -90,7 +90,7 @@ fn catching_up_costs_the_state_and_not_the_absence() {
 #[test]
 fn catch_up_from_many_neighbours_stays_within_the_downlink() {
     let mut network = Network::ring(13, &[]);
-    (1..13).for_each(|index| network.write(index, &sweep(index, 8000, 1 << 30)));
+    (1..13).for_each(|index| network.write(index, &noise(index, 8000, 34, 0)));
     network.link((1..13).map(|index| (0, index)).collect());
     while network.nodes[0].replica.view().cells() < 12 * 8000 {
         network.run(1.0);
@@ -126,7 +126,7 @@ fn links_too_brief_for_everything_come_round_to_every_author() {
     for turn in 1..=5 {
         network.cut_off(|node| node == 0);
         for index in 1..MEMBERS {
-            network.try_write(index, &sweep(index, 60, turn << 40)).unwrap();
+            network.try_write(index, &noise(index, 60, 48, turn)).unwrap();
         }
         network.run(8.0);
         network.link(links.clone());
@@ -139,7 +139,7 @@ fn links_too_brief_for_everything_come_round_to_every_author() {
 #[test]
 fn a_large_author_arrives_over_many_short_links() {
     let mut network = Network::ring(3, &[]);
-    let all_keys = sweep(0, 40_000, 1 << 30);
+    let all_keys = noise(0, 40_000, 34, 0);
     all_keys.chunks(10_000).for_each(|batch| network.write(0, batch));
     let mut links = 0;
     while network.read(1, "p001/WROT/s39999").is_none() {

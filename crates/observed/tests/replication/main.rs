@@ -7,6 +7,8 @@ mod liars;
 mod network;
 mod writes;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tidewatch_observed::{Action, Content, Update, Value};
 
 fn set(key: &str, value: i64) -> Update {
@@ -42,6 +44,13 @@ fn sweep(index: usize, keys: usize, value: i64) -> Vec<Update> {
     (0..keys)
         .map(|key| set(&format!("p{:03}/WROT/s{key}", index + 1), value + key as i64))
         .collect()
+}
+
+/// A sweep of values of so many bits, which nothing can pack into fewer.
+fn noise(index: usize, keys: usize, bits: u32, seed: i64) -> Vec<Update> {
+    let mut rng = ChaCha8Rng::seed_from_u64((seed as u64) << 16 | index as u64);
+    let key = |key| format!("p{:03}/WROT/s{key}", index + 1);
+    (0..keys).map(|at| set(&key(at), rng.random_range(0..1i64 << bits))).collect()
 }
 
 fn all(_: usize) -> bool {
