@@ -30,8 +30,9 @@ pub fn probe(
 ) -> Probe {
     let authors = (0..members as u16).map(MemberId);
     let quiet = authors.filter(|&author| is_quiet(now, author, pace, ration, store)).collect();
-    let groups = 0..members.div_ceil(GROUP);
-    let fingerprints = groups.map(|group| fingerprint(salt, &quiet, group, store)).collect();
+    let lined_up = line_up(&quiet, members);
+    let fingerprints =
+        lined_up.chunks(GROUP).map(|group| fingerprint(salt, &quiet, group, store)).collect();
     Probe { salt, quiet, fingerprints }
 }
 
@@ -42,24 +43,28 @@ pub fn is_quiet(now: Now, author: MemberId, pace: &Pace, ration: &Ration, store:
 }
 
 pub fn differences(probe: &Probe, asker: MemberId, members: usize, store: &Store) -> Vec<Claimed> {
-    let groups = probe.fingerprints.iter().take(members.div_ceil(GROUP)).enumerate();
+    let lined_up = line_up(&probe.quiet, members);
+    let groups = lined_up.chunks(GROUP).zip(&probe.fingerprints);
     let mut authors: MemberSet = groups
-        .filter(|(group, theirs)| fingerprint(probe.salt, &probe.quiet, *group, store) != **theirs)
-        .flat_map(|(group, _)| authors_of(group))
+        .filter(|(group, theirs)| fingerprint(probe.salt, &probe.quiet, group, store) != **theirs)
+        .flat_map(|(group, _)| group.iter().copied())
         .collect();
     authors.insert(asker);
     let held = authors.iter().filter(|&author| !store.claimed(author).is_empty());
     held.map(|author| (author, store.claimed(author).to_vec())).collect()
 }
 
-fn authors_of(group: usize) -> impl Iterator<Item = MemberId> {
-    (group * GROUP..(group + 1) * GROUP).map(|index| MemberId(index as u16))
+/// It is nearly always the quiet that differ, so they share their groups with each other.
+fn line_up(quiet: &MemberSet, members: usize) -> Vec<MemberId> {
+    let mut authors: Vec<_> = (0..members as u16).map(MemberId).collect();
+    authors.sort_by_key(|&author| !quiet.contains(author));
+    authors
 }
 
-fn fingerprint(salt: u64, quiet: &MemberSet, group: usize, store: &Store) -> [u8; 4] {
+fn fingerprint(salt: u64, quiet: &MemberSet, group: &[MemberId], store: &Store) -> [u8; 4] {
     let mut bytes = Vec::with_capacity(8 + GROUP * 17);
     bytes.extend(salt.to_le_bytes());
-    for author in authors_of(group) {
+    for &author in group {
         let marks = store.claimed(author);
         bytes.push(marks.len() as u8);
         for mark in marks {
