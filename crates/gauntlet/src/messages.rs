@@ -122,7 +122,7 @@ fn offers() -> Vec<Vec<u8>> {
         vec![Reply::Strides { strides, more: Default::default(), marks: marks.clone() }],
         vec![Reply::Manifest(edition.manifest().into(), marks.clone()), Reply::Bytes(pages)],
     ];
-    let news = Observed::Push { strides: Vec::new(), news: vec![(LIAR, marks)] };
+    let news = Observed::Push { strides: Vec::new(), news: vec![(LIAR, marks)], wait: 40 };
     let talk = |replies: Vec<Reply>| {
         let replies = replies.into_iter().map(|reply| Observed::Reply(0, reply));
         let talk = [news.clone()].into_iter().chain(replies).map(Message::Observed);

@@ -27,6 +27,8 @@ const TRIES_FOR_STRIDES: u8 = 6;
 /// Authors whose pages are fetched at once through a narrow window. If all took turns, each one's pages would
 /// change, or the offer lapse, before its next, and none would ever be whole.
 const NARROW_MAX: usize = 4;
+/// An urgent author goes out of turn no more often, so that a flood of them leaves turns for the rest.
+const URGENT_EVERY: Duration = Duration::from_secs(2);
 /// What a missed batch is reckoned to take, until a reply says how much is left.
 const BATCH_BYTES_GUESS: usize = 64;
 /// A manifest of an ordinary author fits in this, and so does a run or two.
@@ -97,6 +99,15 @@ impl CatchUp {
         &self.queued
     }
 
+    /// Those of them that have neither moved on nor been asked for in this span.
+    pub fn long_behind(&self, now: Duration, span: Duration) -> MemberSet {
+        let waiting = self.pursuits.iter().filter(|&(author, it)| {
+            let admitted_at = self.admitted_at.get(author).copied().unwrap_or_default();
+            !it.wanting && now >= it.turn_at.max(admitted_at) + span
+        });
+        waiting.map(|(&author, _)| author).collect::<MemberSet>().intersection(&self.queued)
+    }
+
     pub fn lead(&mut self, author: MemberId, peer: MemberId, lead: Lead, store: &Store) {
         if lead.wanted(store.holding(author)).is_none() {
             return;
@@ -125,6 +136,7 @@ impl CatchUp {
         store: &Store,
         neighbours: &MemberSet,
         ration: &Ration,
+        is_urgent: impl Fn(MemberId) -> bool,
         mut send: impl FnMut(MemberId, Message),
     ) {
         if !self.window.is_open() {
@@ -142,7 +154,10 @@ impl CatchUp {
         });
         let turns = due.map(|(&author, it)| {
             let admitted_at = self.admitted_at.get(&author).copied().unwrap_or_default();
-            let is_pressing = is_narrow && it.assembly.is_some();
+            let is_pressing = match it.assembly {
+                Some(_) => is_narrow,
+                None => now >= it.turn_at + URGENT_EVERY && is_urgent(author),
+            };
             (!is_pressing, it.turn_at.max(admitted_at), author)
         });
         let mut turns: Vec<_> = turns.collect();

@@ -12,7 +12,7 @@ use tidewatch_mesh::OWN_PACKET_OVERHEAD_BYTES;
 use super::assembly::Assembly;
 use super::catch_up::{Errand, Lead};
 use super::inbox::{Arrival, Came};
-use super::message::{Claimed, Message, Pushed, Reply, Request};
+use super::message::{Claimed, Message, Pushed, Reply, Request, WAIT_UNIT};
 use super::probe;
 use super::{Output, PUSHED_BYTES_MAX, Replica, Routes};
 use crate::state::dictionary::Owner;
@@ -42,7 +42,8 @@ impl Replica {
     ) {
         self.progress.received_bytes += bytes as u64;
         match message {
-            Message::Push { strides, news } => {
+            Message::Push { strides, news, wait } => {
+                self.detours.heard(now.uptime, peer, WAIT_UNIT * wait.into());
                 for Pushed { stride, deputy } in strides {
                     // Only its author may have us send a stride to all our neighbours.
                     let deputy = deputy.filter(|&it| it != self.me || peer == stride.author());
@@ -61,6 +62,7 @@ impl Replica {
                 }
                 self.server.ask(peer, id, request);
             }
+            Message::Divert(diversion) => self.outbox.divert(peer, *diversion),
             Message::Question(question) => self.take_question(now.uptime, peer, question, out),
             Message::Answer(answer) => self.take_answer(peer, answer),
             Message::Reply(id, reply) => {
@@ -233,7 +235,13 @@ impl Replica {
                 self.ration.charge(now, &stride, roster.members.len());
             }
             if came != Came::Pulled || in_step || stride.bytes() <= SMALL_RUN_BYTES {
-                self.outbox.relay(Pushed { stride, deputy }, (footing, &edition), peer, routes);
+                self.outbox.relay(
+                    now,
+                    Pushed { stride, deputy },
+                    (footing, &edition),
+                    peer,
+                    routes,
+                );
             } else {
                 self.unannounced.insert(author);
             }

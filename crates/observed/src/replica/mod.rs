@@ -11,6 +11,7 @@ mod bearings;
 mod catch_up;
 mod dead_ends;
 mod deputy;
+mod detours;
 pub mod enquiry;
 mod inbox;
 mod intake;
@@ -43,6 +44,7 @@ use self::bearings::Bearings;
 use self::catch_up::CatchUp;
 use self::dead_ends::DeadEnds;
 use self::deputy::Deputy;
+use self::detours::Detours;
 use self::enquiry::{Enquiries, Question};
 use self::inbox::Inbox;
 use self::message::Message;
@@ -60,7 +62,7 @@ use crate::update::{Update, WriteError};
 use crate::view::View;
 
 /// Of the downlink, for pushed runs.
-const PUSHED_SHARE: f64 = 0.35;
+const PUSHED_SHARE: f64 = 0.28;
 
 const PUSHED_BYTES_MAX: usize = 32 << 10;
 
@@ -74,6 +76,8 @@ pub trait Routes {
     fn neighbours(&self) -> &MemberSet;
     fn feed(&self, author: MemberId) -> Option<MemberId>;
     fn subscribers(&self, author: MemberId) -> &[MemberId];
+    /// Whether it is nearer the author than we are, by an order that has no loops.
+    fn is_upstream(&self, peer: MemberId, author: MemberId) -> bool;
     fn up_bits_s(&self, peer: MemberId) -> u64;
     fn down_bits_s(&self, peer: MemberId) -> u64;
     /// The link has yet to take what it was given.
@@ -149,6 +153,7 @@ pub struct Replica {
     notary: Notary,
     roster: Arc<Roster>,
     me: MemberId,
+    up_bytes_s: f64,
     down_bytes_s: f64,
     pace: Pace,
     rng: ChaCha8Rng,
@@ -167,6 +172,7 @@ pub struct Replica {
     disk_failure: Option<String>,
     release: Release,
     deputy: Deputy,
+    detours: Detours,
     /// Authors of which subscribers are to have news: once it can be claimed, and at the next beat.
     unannounced: MemberSet,
     announcing: MemberSet,
@@ -178,6 +184,7 @@ pub struct Replica {
     mid_beat: bool,
     /// Replies may go ahead of pushes by their share of the bytes that have gone ahead of them.
     pushed_bytes_unmatched: isize,
+    trickle_at: Duration,
     next_beat: Duration,
     probed_at: Duration,
 }
@@ -188,16 +195,18 @@ impl Replica {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let (start, down_bytes_s) =
             (StartId(rng.random()), config.capacity.down_bits_s as f64 / 8.0);
+        let up_bytes_s = (config.capacity.up_bits_s as f64 / 8.0).max(1.0);
         Replica {
             roster: roster.clone(),
             me: config.me,
+            up_bytes_s,
             down_bytes_s,
             pace: Pace::new(roster.members.len()),
             store: Store::recover(start, records),
             pen: Pen::new(config.notary.clone(), config.key, start),
             notary: config.notary,
             inbox: Inbox::default(),
-            outbox: Outbox::default(),
+            outbox: Outbox::new(up_bytes_s),
             ration: Ration::new(down_bytes_s * PUSHED_SHARE),
             catch_up: CatchUp::new(rng.random(), down_bytes_s),
             dead_ends: DeadEnds::default(),
@@ -209,6 +218,7 @@ impl Replica {
             disk_failure: None,
             release: Release::default(),
             deputy: Deputy::new(config.me, config.capacity.up_bits_s),
+            detours: Detours::default(),
             unannounced: MemberSet::new(),
             announcing: MemberSet::new(),
             neighbours: MemberSet::new(),
@@ -217,6 +227,7 @@ impl Replica {
             convicted: MemberSet::new(),
             mid_beat: false,
             pushed_bytes_unmatched: 0,
+            trickle_at: Duration::ZERO,
             next_beat: Duration::ZERO,
             probed_at: Duration::ZERO,
             rng,
@@ -278,6 +289,7 @@ impl Replica {
     pub fn unlink(&mut self, now: Now, peer: MemberId) {
         self.neighbours.remove(peer);
         self.outbox.forget(peer);
+        self.detours.forget(peer);
         self.server.forget(peer);
         self.catch_up.abandon(now.uptime, Some(peer));
     }
@@ -353,7 +365,7 @@ impl Replica {
             Some(Due::Push(stride)) => {
                 self.ration.charge(now, &stride, self.roster.members.len());
                 let audience = self.deputy.audience(self.ration.bytes_s(self.me), routes);
-                self.outbox.release(stride, audience, routes);
+                self.outbox.release(now, stride, audience, routes);
             }
             Some(Due::Announce) => drop(self.announcing.insert(self.me)),
             None => {}

@@ -5,13 +5,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet};
 
 use super::deputy::Audience;
-use super::message::{Message, Pushed};
+use super::message::{Diversion, Message, Pushed, WAIT_UNIT};
 use super::store::Store;
-use super::{PUSHED_BYTES_MAX, Routes};
+use super::{PUSHED_BYTES_MAX, Routes, patch_pays};
 use crate::state::edition::Edition;
 use crate::state::patch::{Footing, Patch};
 use crate::state::stride::Stride;
@@ -21,18 +23,23 @@ const QUEUED_BYTES_MAX: usize = 64 << 10;
 /// A returning subscriber may wait long for its turn, and will have pulled the oldest by then.
 const RETURNING_BYTES_MAX: usize = 8 << 10;
 /// Keeps one subscriber from taking the whole of a tick's budget.
-const PUSH_BYTES_MAX: usize = 8 << 10;
+const PUSH_BYTES_MAX: usize = 4 << 10;
+/// A subscriber with pushes waiting hears from us about this often, even with no room in the budget.
+const OVERDUE: Duration = Duration::from_millis(1500);
 /// A queued run this many times the size of a new one lets it go first.
 const OVERTAKEN_AT: usize = 8;
 
-/// A patch of at least this part of its author's cells is likely to overwrite much of the last one.
-const OVERWRITES_AT: usize = 8;
+/// Making a patch reads every cell. It is tried only if they are at most this many times what it would replace.
+const READ_PER_BYTE_MAX: usize = 32;
+/// With this many seconds of the uplink queued, patches take the place of runs.
+const CROWDED_S: f64 = 0.4;
 
 #[derive(Debug, Clone)]
 struct Queued {
     pushed: Pushed,
     /// The edition that it took us on from, if we only relay it.
     footing: Option<Footing>,
+    since: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -40,22 +47,41 @@ struct Queue {
     strides: VecDeque<Queued>,
     bytes: usize,
     news: MemberSet,
+    served_at: Duration,
 }
 
 impl Queue {
-    /// Puts one patch to `edition` in the place of all that waits of its author, and of `next`.
-    fn condense(&mut self, edition: &Edition, next: &Queued) -> Option<()> {
-        let is_theirs = |it: &Queued| it.pushed.stride.author() == edition.author;
-        let at = self.strides.iter().position(is_theirs)?;
-        let footing = self.strides[at].footing?;
+    fn wait(&self, now: Duration) -> Duration {
+        self.strides.iter().map(|it| now - it.since).max().unwrap_or_default()
+    }
+
+    /// Adds a run to the last that waits of its author, which saves a signature.
+    fn join(&mut self, next: &Pushed) -> Option<()> {
+        let mut waiting = self.strides.iter_mut().map(|it| &mut it.pushed);
+        let last = waiting.rfind(|it| it.stride.author() == next.stride.author())?;
+        let before = last.stride.bytes();
+        let fits = last.deputy == next.deputy && before + next.stride.bytes() <= PUSH_BYTES_MAX;
+        (fits && last.stride.extend(&next.stride))
+            .then(|| self.bytes += last.stride.bytes() - before)
+    }
+
+    /// Puts one patch in the place of `next` and all that waits of its author, if that pays.
+    fn condense(
+        &mut self,
+        next: &Queued,
+        mut patch_from: impl FnMut(Footing, usize) -> Option<Arc<Patch>>,
+    ) -> Option<()> {
+        let is_theirs = |it: &Queued| it.pushed.stride.author() == next.pushed.stride.author();
+        let at = self.strides.iter().position(is_theirs);
+        let Queued { footing, since, .. } = *at.map_or(next, |at| &self.strides[at]);
         let waiting = self.strides.iter().filter(|it| is_theirs(it));
         let waiting: usize = waiting.map(|it| it.pushed.stride.bytes()).sum();
-        let bytes_max = PUSHED_BYTES_MAX.min(waiting + next.pushed.stride.bytes());
-        let patch = Patch::to(edition, Some(footing)).filter(|it| it.bytes() < bytes_max)?;
+        let patch = patch_from(footing?, waiting + next.pushed.stride.bytes())
+            .filter(|it| self.bytes - waiting + it.bytes() <= QUEUED_BYTES_MAX)?;
         self.strides.retain(|it| !is_theirs(it));
         self.bytes = self.bytes - waiting + patch.bytes();
-        let pushed = Pushed { stride: patch.into(), deputy: next.pushed.deputy };
-        self.strides.insert(at, Queued { pushed, footing: Some(footing) });
+        let pushed = Pushed { stride: Stride::Patch(patch), deputy: next.pushed.deputy };
+        self.strides.insert(at.unwrap_or(self.strides.len()), Queued { pushed, footing, since });
         Some(())
     }
 }
@@ -63,33 +89,48 @@ impl Queue {
 #[derive(Debug, Default)]
 pub struct Outbox {
     queues: BTreeMap<MemberId, Queue>,
+    crowded_bytes: usize,
     last_served: Option<MemberId>,
+    /// By the last few pushes. A neighbour that takes little from us must hear of that too.
+    waited: Duration,
     /// By author, if its last push came through one. What we pull or announce goes the same way.
     deputies: BTreeMap<MemberId, MemberId>,
+    diversions: BTreeMap<MemberId, Diversion>,
 }
 
 impl Outbox {
-    pub fn release(&mut self, stride: Stride, audience: Audience, routes: &impl Routes) {
+    pub fn new(up_bytes_s: f64) -> Outbox {
+        Outbox { crowded_bytes: (up_bytes_s * CROWDED_S) as usize, ..Outbox::default() }
+    }
+
+    pub fn release(
+        &mut self,
+        now: Duration,
+        stride: Stride,
+        audience: Audience,
+        routes: &impl Routes,
+    ) {
         let me = stride.author();
         let (deputy, peers) = match audience {
             Audience::Deputy(deputy) => {
-                (Some(deputy), subscribers(me, deputy, routes).chain([deputy]).collect())
+                (Some(deputy), [self.subscribers(me, deputy, routes), vec![deputy]].concat())
             }
             Audience::Subscribers(count) => {
-                let mut peers: Vec<_> = subscribers(me, me, routes).collect();
+                let mut peers = self.subscribers(me, me, routes);
                 // The same ones each time, since a run is of no use without the one before.
                 peers.sort_by_key(|&it| (routes.is_congested(it), it.0.wrapping_sub(me.0)));
                 peers.truncate(count);
                 (None, peers)
             }
         };
-        let queued = Queued { pushed: Pushed { stride, deputy }, footing: None };
-        peers.into_iter().for_each(|peer| self.enqueue(peer, &queued, routes));
+        let queued = Queued { pushed: Pushed { stride, deputy }, footing: None, since: now };
+        peers.into_iter().for_each(|peer| self.enqueue(peer, &queued, true, routes));
     }
 
     /// Passes on a stride that took us from `footing` to `edition`, but not back where it came `from`.
     pub fn relay(
         &mut self,
+        now: Duration,
         pushed: Pushed,
         (footing, edition): (Option<Footing>, &Edition),
         from: MemberId,
@@ -100,17 +141,38 @@ impl Outbox {
             Some(deputy) => self.deputies.insert(author, deputy),
             None => self.deputies.remove(&author),
         };
-        let peers = subscribers(author, pushed.deputy.unwrap_or(author), routes);
-        let overwrites = pushed.stride.as_run().is_none()
-            && pushed.stride.bytes() * OVERWRITES_AT >= edition.contribution.cell_bytes();
-        let queued = Queued { pushed, footing };
-        for peer in peers.filter(|&peer| peer != from) {
-            // So a relay that can't keep up sends fewer patches, and not ever staler ones.
-            let queue = self.queues.get_mut(&peer).filter(|_| overwrites);
-            if queue.and_then(|queue| queue.condense(edition, &queued)).is_none() {
-                self.enqueue(peer, &queued, routes);
+        let peers = self.subscribers(author, pushed.deputy.unwrap_or(author), routes);
+        let queued = Queued { pushed, footing, since: now };
+        let mut patches = Vec::<(Footing, Option<Arc<Patch>>)>::new();
+        let mut patch_from = |footing, replaced_bytes| {
+            if replaced_bytes * READ_PER_BYTE_MAX < edition.contribution.cell_bytes() {
+                return None;
+            }
+            if patches.iter().all(|(from, _)| *from != footing) {
+                patches.push((footing, Patch::to(edition, Some(footing)).map(Arc::new)));
+            }
+            let (_, patch) = patches.iter().find(|(from, _)| *from == footing)?;
+            patch
+                .clone()
+                .filter(|it| it.bytes() <= PUSHED_BYTES_MAX && patch_pays(it, replaced_bytes))
+        };
+        // A relay that can't keep up sends fewer and shorter strides, and not ever staler ones.
+        let is_crowded = !peers.is_empty() && self.is_crowded(routes);
+        for peer in peers.into_iter().filter(|&peer| peer != from) {
+            let queue =
+                self.queues.get_mut(&peer).filter(|it| is_crowded || it.wait(now) > OVERDUE);
+            if queue.and_then(|queue| queue.condense(&queued, &mut patch_from)).is_none() {
+                self.enqueue(peer, &queued, false, routes);
             }
         }
+    }
+
+    fn is_crowded(&self, routes: &impl Routes) -> bool {
+        let ready = self
+            .queues
+            .iter()
+            .filter(|(peer, _)| !routes.is_congested(**peer) && !routes.is_returning(**peer));
+        ready.map(|(_, queue)| queue.bytes).sum::<usize>() > self.crowded_bytes
     }
 
     pub fn deputy_of(&self, author: MemberId) -> Option<MemberId> {
@@ -118,12 +180,12 @@ impl Outbox {
     }
 
     pub fn announce(&mut self, author: MemberId, routes: &impl Routes) {
-        for peer in subscribers(author, self.deputy_of(author).unwrap_or(author), routes) {
+        for peer in self.subscribers(author, self.deputy_of(author).unwrap_or(author), routes) {
             self.queues.entry(peer).or_default().news.insert(author);
         }
     }
 
-    fn enqueue(&mut self, peer: MemberId, queued: &Queued, routes: &impl Routes) {
+    fn enqueue(&mut self, peer: MemberId, queued: &Queued, is_own: bool, routes: &impl Routes) {
         let (author, bytes) = (queued.pushed.stride.author(), queued.pushed.stride.bytes());
         let queue = self.queues.entry(peer).or_default();
         while routes.is_returning(peer)
@@ -137,10 +199,14 @@ impl Outbox {
             queue.news.insert(author);
             return;
         }
+        if queue.join(&queued.pushed).is_some() {
+            return;
+        }
         queue.bytes += bytes;
-        // A modest author's run passes a flood's, but never an earlier one of its own.
+        // A modest author's run passes a flood's. Our own pass all, since each copy is on its way to
+        // many nodes and has no way round us. None passes an earlier one of its author's.
         let stays_ahead = |Queued { pushed: it, .. }: &Queued| {
-            it.stride.author() == author || it.stride.bytes() < bytes * OVERTAKEN_AT
+            it.stride.author() == author || !is_own && it.stride.bytes() < bytes * OVERTAKEN_AT
         };
         let at = queue.strides.iter().rposition(stays_ahead).map_or(0, |ahead| ahead + 1);
         queue.strides.insert(at, queued.clone());
@@ -148,47 +214,98 @@ impl Outbox {
 
     pub fn forget(&mut self, peer: MemberId) {
         self.queues.remove(&peer);
+        self.diversions.remove(&peer);
+    }
+
+    pub fn divert(&mut self, peer: MemberId, diversion: Diversion) {
+        match diversion == Diversion::default() {
+            true => self.diversions.remove(&peer),
+            false => self.diversions.insert(peer, diversion),
+        };
+    }
+
+    /// Those that take `root`'s traffic from us, and could use something of `author`'s.
+    fn subscribers(&self, author: MemberId, root: MemberId, routes: &impl Routes) -> Vec<MemberId> {
+        let fed = routes.subscribers(root);
+        let stays = |peer: &&MemberId| {
+            self.diversions.get(peer).is_none_or(|it| !it.dropped.contains(root))
+        };
+        let diverted = self
+            .diversions
+            .iter()
+            .filter(|(peer, it)| it.added.contains(root) && !fed.contains(peer));
+        let all = fed.iter().filter(stays).chain(diverted.map(|(peer, _)| peer)).copied();
+        all.filter(|peer| ![author, root].contains(peer) && takes_pushes(*peer, routes)).collect()
     }
 
     /// Subscribers take turns, but one that is returning gets only what the rest leave: it can use
     /// little until it has caught up, and with many returning each relay has twice its usual load.
-    pub fn next(&mut self, store: &Store, routes: &impl Routes) -> Option<(MemberId, Message)> {
+    pub fn next(
+        &mut self,
+        now: Duration,
+        store: &Store,
+        routes: &impl Routes,
+    ) -> Option<(MemberId, Message)> {
         let ready = self.queues.keys().filter(|&&peer| !routes.is_congested(peer));
         let peer = *ready.min_by_key(|&&peer| {
             (routes.is_returning(peer), Some(peer) <= self.last_served, peer)
         })?;
         self.last_served = Some(peer);
+        if !routes.is_returning(peer) {
+            self.waited = (self.waited * 3 + self.queues[&peer].wait(now)) / 4;
+        }
+        self.serve(now, peer, store, |_| true)
+    }
+
+    /// For a link that decisions fill. A subscriber must hear that, or it would never leave, and
+    /// our own runs have no other way out.
+    pub fn next_overdue(
+        &mut self,
+        now: Duration,
+        me: MemberId,
+        store: &Store,
+        routes: &impl Routes,
+    ) -> Option<(MemberId, Message)> {
+        let overdue = self.queues.iter().filter(|&(&peer, queue)| {
+            now >= queue.served_at + OVERDUE
+                && !routes.is_congested(peer)
+                && !routes.is_returning(peer)
+                && queue.wait(now) >= OVERDUE
+        });
+        let (&peer, _) = overdue.min_by_key(|(_, queue)| queue.served_at)?;
+        self.serve(now, peer, store, |stride| stride.author() == me)
+    }
+
+    fn serve(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        store: &Store,
+        may_go: impl Fn(&Stride) -> bool,
+    ) -> Option<(MemberId, Message)> {
         let queue = self.queues.get_mut(&peer)?;
+        let wait = queue.wait(now).max(self.waited).div_duration_f32(WAIT_UNIT) as u8;
         let (mut strides, before) = (Vec::new(), queue.bytes);
         while before - queue.bytes < PUSH_BYTES_MAX
-            && let Some(Queued { pushed, .. }) = queue.strides.pop_front()
+            && let Some(Queued { pushed, .. }) =
+                queue.strides.pop_front_if(|it| may_go(&it.pushed.stride))
         {
             queue.bytes -= pushed.stride.bytes();
             strides.push(pushed);
         }
+        queue.served_at = now;
         let news = mem::take(&mut queue.news);
         let news = news.iter().map(|author| (author, store.claimed(author).to_vec())).collect();
         if queue.strides.is_empty() {
             self.queues.remove(&peer);
         }
-        Some((peer, Message::Push { strides, news }))
+        Some((peer, Message::Push { strides, news, wait }))
     }
 }
 
 /// On a thinner link the fleet's updates would crowd out its decisions. Such a node only pulls.
-const PUSHED_DOWN_BITS_S_MIN: u64 = 1_000_000;
+pub const PUSHED_DOWN_BITS_S_MIN: u64 = 1_000_000;
 
 pub fn takes_pushes(peer: MemberId, routes: &impl Routes) -> bool {
     routes.down_bits_s(peer) >= PUSHED_DOWN_BITS_S_MIN
-}
-
-/// Those that take `root`'s traffic from us, and could use something of `author`'s.
-fn subscribers(
-    author: MemberId,
-    root: MemberId,
-    routes: &impl Routes,
-) -> impl Iterator<Item = MemberId> {
-    let has_use =
-        move |peer: &MemberId| ![author, root].contains(peer) && takes_pushes(*peer, routes);
-    routes.subscribers(root).iter().copied().filter(has_use)
 }

@@ -18,7 +18,7 @@ const REVISE_EVERY: Duration = Duration::from_millis(400);
 /// An author may be this far ahead of its rate, since pushes bunch up in a busy relay.
 const AHEAD_MAX: Duration = Duration::from_secs(5);
 /// However crowded the fleet, an author's updates stay on its disk alone for no longer than this.
-const WAIT_MAX: Duration = Duration::from_secs(15);
+const WAIT_MAX: Duration = Duration::from_secs(9);
 const CORE_PARTS: u64 = 5;
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -140,7 +140,8 @@ impl Ration {
         match account.last {
             // Going by what those held back really send would free them all as soon as it worked.
             Some(last)
-                if last.is_patch && now < last.at + self.wait_after(last.bytes) + MEMORY / 2 =>
+                if self.was_held_back(last)
+                    && now < last.at + self.wait_after(last.bytes) + MEMORY / 2 =>
             {
                 f64::INFINITY
             }
@@ -150,6 +151,11 @@ impl Ration {
             }
             _ => account.bytes_s,
         }
+    }
+
+    /// A slow relay makes patches too, but of authors that are far under their rate.
+    fn was_held_back(&self, push: Push) -> bool {
+        push.is_patch && self.time_for(push.bytes) >= push.gap / 2
     }
 
     fn account(&mut self, author: MemberId) -> &mut Account {

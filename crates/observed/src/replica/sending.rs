@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{MemberId, Now, codec};
+use tidewatch_fleet::{MemberId, MemberSet, Now, codec};
 use tidewatch_mesh::{Budget, Class, OWN_PACKET_OVERHEAD_BYTES};
 
 use super::catch_up::Errand;
 use super::message::{Message, Request};
+use super::outbox::PUSHED_DOWN_BITS_S_MIN;
 use super::{Output, Replica, Routes, probe};
 
 /// Of the downlink, for pushed runs and catch-up together. With a quarter for decisions and a tenth
@@ -26,6 +27,8 @@ const FOLLOWER_FILL: f64 = 0.9;
 const FOLLOWER_YIELDING_SHARE: f64 = 0.05;
 /// On a full uplink. Any other neighbour can give a reply, but only the feed gives a push.
 const PUSHED_BYTES_PER_REPLY_BYTE: usize = 4;
+/// Of the uplink: the most that is sent without room in the budget.
+const TRICKLE_SHARE: f64 = 0.04;
 const UNMATCHED_BYTES_MAX: isize = 8 << 10;
 /// What a probe may bring back for each author that it compares exactly.
 const CLAIM_BYTES: usize = 32;
@@ -51,12 +54,17 @@ impl Replica {
             sent_bytes += bytes as u64;
             out.push(Output::Send { peer, class, message });
         };
+        let members = self.roster.members.len();
+        if self.detours.is_due(now.uptime) {
+            self.divert(now.uptime, routes, |peer, message| {
+                send(budget, peer, Class::Observed, message)
+            });
+        }
         // Requests are small, and go first so that a node with much to relay still catches up.
         if budget.room(now, Class::Observed) > 0 && !self.store.is_overloaded() {
             self.pull(now, routes, |peer, message| send(budget, peer, Class::Observed, message));
         }
         // On a link that pushes would fill, whoever missed one could otherwise never ask for it.
-        let members = self.roster.members.len();
         while self.pushed_bytes_unmatched > 0
             && budget.room(now, Class::Observed) > 0
             && let Some((peer, message)) =
@@ -67,11 +75,20 @@ impl Replica {
         }
         while !(self.mid_beat && beat)
             && budget.room(now, Class::Observed) > 0
-            && let Some((peer, message)) = self.outbox.next(&self.store, routes)
+            && let Some((peer, message)) = self.outbox.next(now.uptime, &self.store, routes)
         {
             let earned = codec::encoded_len(&message) / PUSHED_BYTES_PER_REPLY_BYTE;
             let unmatched = self.pushed_bytes_unmatched + earned as isize;
             self.pushed_bytes_unmatched = unmatched.min(UNMATCHED_BYTES_MAX);
+            send(budget, peer, Class::Observed, message);
+        }
+        if now.uptime >= self.trickle_at
+            && let Some((peer, message)) =
+                self.outbox.next_overdue(now.uptime, self.me, &self.store, routes)
+        {
+            let bytes = codec::encoded_len(&message) + OWN_PACKET_OVERHEAD_BYTES;
+            self.trickle_at = now.uptime
+                + Duration::from_secs_f64(bytes as f64 / (self.up_bytes_s * TRICKLE_SHARE));
             send(budget, peer, Class::Observed, message);
         }
         while budget.room(now, Class::ObservedCatchUp) > 0
@@ -86,6 +103,17 @@ impl Replica {
             send(budget, peer, Class::History, message);
         }
         self.progress.sent_bytes += sent_bytes;
+    }
+
+    fn divert(&mut self, now: Duration, routes: &impl Routes, send: impl FnMut(MemberId, Message)) {
+        let members = self.roster.members.len();
+        self.detours.review(now, (members, &self.ration), routes, &mut self.rng);
+        // While an author waits its turn to be pulled, its pushes can cost more than the pull will.
+        let useless = match self.catch_up.behind().len() < BUSY_AUTHORS {
+            true => MemberSet::new(),
+            false => self.catch_up.long_behind(now, self.pace.quiet * 2),
+        };
+        self.detours.tell(now, &useless, routes, send);
     }
 
     fn pull_bytes_s(&self, routes: &impl Routes) -> f64 {
@@ -132,6 +160,14 @@ impl Replica {
                 send(peer, Message::Request(id, Request::Probe(probe)));
             }
         }
-        self.catch_up.request(now.uptime, &self.store, &self.neighbours, &self.ration, send);
+        // What we lack of an author that we relay, our subscribers lack too. And a gap in one that
+        // was lately in step is small, and all that comes after it waits.
+        let keeps_up = self.down_bytes_s * 8.0 >= PUSHED_DOWN_BITS_S_MIN as f64;
+        let is_urgent = |author| {
+            keeps_up && !routes.subscribers(author).is_empty()
+                || self.ration.was_pushed_within(now.uptime, author, self.pace.quiet * 2)
+        };
+        let (store, neighbours, ration) = (&self.store, &self.neighbours, &self.ration);
+        self.catch_up.request(now.uptime, store, neighbours, ration, is_urgent, send);
     }
 }

@@ -28,7 +28,7 @@ fn a_burst_of_twice_the_link_is_pushed_as_patches_and_stays_fresh() {
     for step in 0..150 {
         // 75,000 updates a second, of six bytes each.
         for author in 0..10 {
-            network.try_write(author, &sweep(author, 1500, (step + 1) << 27)).unwrap();
+            network.try_write(author, &noise(author, 1500, 34, step)).unwrap();
         }
         network.run(0.2);
         if step >= 50 {
@@ -69,7 +69,7 @@ fn a_vessel_gets_its_state_out_in_one_brief_link() {
         let mut network = vessel_among_24_platforms();
         let links = network.links();
         network.cut_off(|node| node == 0);
-        sweep(0, keys, 1 << 30).chunks(10_000).for_each(|batch| network.write(0, batch));
+        noise(0, keys, 34, 0).chunks(10_000).for_each(|batch| network.write(0, batch));
         network.run(5.0);
         network.link(links);
         network.run(15.0);
@@ -85,7 +85,7 @@ fn a_neighbour_too_thin_to_be_a_good_deputy_still_gets_a_large_state_that_only_i
         network.capacities.insert(vessel, VESSEL);
         network.restart(vessel);
     }
-    network.write(0, &sweep(0, 10_000, 1 << 30));
+    network.write(0, &noise(0, 10_000, 34, 0));
     network.run(5.0);
     network.link(vec![(0, 1), (0, 2)]);
     network.settle(all, 300);
@@ -105,4 +105,40 @@ fn a_cut_costs_the_keys_that_changed_and_not_their_pages() {
     network.settle(all, 10);
     let bytes = network.nodes[1].replica.progress().received_bytes - before;
     assert!(bytes < 200 * 10, "{bytes} B for 200 keys");
+}
+
+/// The author is 0, and ten nodes hear it through 1, whose uplink is too thin for that, or through 2.
+fn two_relays() -> Network {
+    let mut network = Network::ring(13, &[]);
+    network.capacities.insert(1, VESSEL);
+    network.restart(1);
+    let ends = || [0].into_iter().chain(3..13);
+    network
+        .link([1, 2].into_iter().flat_map(|relay| ends().map(move |end| (end, relay))).collect());
+    network
+}
+
+/// The worst staleness while the author writes 10 kB/s, once the first ten seconds are over.
+fn worst_staleness(network: &mut Network, seconds: i64) -> Duration {
+    let staleness_at = |step| {
+        network.try_write(0, &noise(0, 200, 27, step)).unwrap();
+        network.run(0.1);
+        staleness(network, 0)
+    };
+    (0..seconds * 10).map(staleness_at).skip(100).max().unwrap()
+}
+
+#[test]
+fn subscribers_leave_a_feed_that_is_slow() {
+    let worst = worst_staleness(&mut two_relays(), 90);
+    assert!(worst.as_secs() < 5, "{worst:?}");
+}
+
+#[test]
+fn a_stand_in_that_withholds_only_delays() {
+    let mut network = two_relays();
+    network.nodes[2].withholds = true;
+    let worst = worst_staleness(&mut network, 90);
+    assert!(worst.as_secs() < 25, "{worst:?}");
+    network.settle(all, 30);
 }

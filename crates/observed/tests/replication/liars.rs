@@ -93,7 +93,7 @@ fn false_claims_do_not_keep_a_node_from_catching_up() {
         network.inject(
             1,
             2,
-            &Message::Push { strides: Vec::new(), news: vec![(id(0), vec![mark])] },
+            &Message::Push { strides: Vec::new(), news: vec![(id(0), vec![mark])], wait: 0 },
         );
         network.run(0.1);
     }
