@@ -327,12 +327,13 @@ impl Pursuit {
         let nearest = branches.rev().max_by_key(|it| it.lineage().reached(place.start));
         let reached = nearest.map_or(0, |it| it.lineage().reached(place.start));
         let missed = place.sequence.saturating_sub(reached) as usize;
-        // A patch of every cell takes under half of their pages, and new keys are on top of that.
+        // A patch of every cell takes about a quarter of their pages, and new keys are on top of that.
         let cells = nearest.map_or(0, |it| it.contribution.cell_bytes());
-        let guess = missed.saturating_mul(BATCH_BYTES_GUESS).min(cells / 2 + WANT_BYTES_MIN);
+        let guess = missed.saturating_mul(BATCH_BYTES_GUESS).min(cells / 4 + WANT_BYTES_MIN / 2);
         let likely = guess.min(window.request_bytes_max()).max(self.more_bytes).max(WANT_BYTES_MIN);
         // A second round trip costs more than a reply that is somewhat over its price.
-        let (bytes, patch_bytes_max) = (2 * likely as u32, window.whole_bytes_max() as u32);
+        let bytes = (2 * likely + 2 * WANT_BYTES_MIN) as u32;
+        let patch_bytes_max = window.whole_bytes_max() as u32;
         let footing = nearest.map(|it| it.footing());
         (Means::Strides { footing, bytes, patch_bytes_max }, likely)
     }

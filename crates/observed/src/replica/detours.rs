@@ -94,6 +94,7 @@ impl Detours {
             now < it.until + HANDOVER
                 && routes.feed(author) == Some(it.feed)
                 && routes.is_upstream(it.stand_in, author)
+                && !routes.is_congested(it.stand_in)
         });
         // Where all are slow there is nowhere better to go, and moving only adds copies and gaps.
         let relays = routes.neighbours().iter().filter(|&peer| !routes.is_returning(peer));
@@ -107,6 +108,11 @@ impl Detours {
                 self.relieve(now, (slow, haste), (members, ration), routes, rng);
             }
         }
+    }
+
+    /// The neighbours that have lately said that their pushes wait.
+    pub fn crowded(&self, now: Duration) -> MemberSet {
+        self.links.keys().copied().filter(|&peer| self.wait(now, peer) >= SLOW).collect()
     }
 
     fn wait(&self, now: Duration, peer: MemberId) -> Duration {

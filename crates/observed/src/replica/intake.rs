@@ -93,7 +93,7 @@ impl Replica {
                 // An author whose pushes have been arriving may have one on its way right now.
                 for author in self.catch_up.behind().difference(&pursued).iter() {
                     if self.ration.was_pushed_within(now, author, self.pace.quiet * 4) {
-                        self.catch_up.defer(author, now + self.pace.beat * 4);
+                        self.catch_up.defer(author, now + self.pace.beat * 2);
                     }
                 }
                 self.bearings.heard(peer, self.me, claimed, &self.store);

@@ -29,8 +29,8 @@ const OVERDUE: Duration = Duration::from_millis(1500);
 /// A queued run this many times the size of a new one lets it go first.
 const OVERTAKEN_AT: usize = 8;
 
-/// Making a patch reads every cell. It is tried only if they are at most this many times what it would replace.
-const READ_PER_BYTE_MAX: usize = 32;
+/// Making a patch reads every cell, so a relay tries only if they are at most this many times a stride.
+const READ_PER_BYTE_MAX: usize = 48;
 /// With this many seconds of the uplink queued, patches take the place of runs.
 const CROWDED_S: f64 = 0.4;
 
@@ -145,7 +145,8 @@ impl Outbox {
         let queued = Queued { pushed, footing, since: now };
         let mut patches = Vec::<(Footing, Option<Arc<Patch>>)>::new();
         let mut patch_from = |footing, replaced_bytes| {
-            if replaced_bytes * READ_PER_BYTE_MAX < edition.contribution.cell_bytes() {
+            if queued.pushed.stride.bytes() * READ_PER_BYTE_MAX < edition.contribution.cell_bytes()
+            {
                 return None;
             }
             if patches.iter().all(|(from, _)| *from != footing) {

@@ -17,6 +17,8 @@ const MEMORY: Duration = Duration::from_secs(6);
 const REVISE_EVERY: Duration = Duration::from_millis(400);
 /// An author may be this far ahead of its rate, since pushes bunch up in a busy relay.
 const AHEAD_MAX: Duration = Duration::from_secs(5);
+/// And by so many bytes, since as a burst begins it sends a long run or two before its rate falls.
+const AHEAD_BYTES_MAX: usize = 4 << 10;
 /// However crowded the fleet, an author's updates stay on its disk alone for no longer than this.
 const WAIT_MAX: Duration = Duration::from_secs(9);
 const CORE_PARTS: u64 = 5;
@@ -85,7 +87,8 @@ impl Ration {
     }
 
     pub fn allows(&self, now: Duration, author: MemberId) -> bool {
-        self.accounts.get(author.index()).is_none_or(|it| it.spent_until <= now + AHEAD_MAX)
+        let ahead_max = AHEAD_MAX + self.time_for(AHEAD_BYTES_MAX);
+        self.accounts.get(author.index()).is_none_or(|it| it.spent_until <= now + ahead_max)
     }
 
     /// An author's updates may take its equal part of a fifth of a core, and then it must wait.

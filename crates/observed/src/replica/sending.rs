@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use tidewatch_fleet::{MemberId, MemberSet, Now, codec};
 use tidewatch_mesh::{Budget, Class, OWN_PACKET_OVERHEAD_BYTES};
 
@@ -108,6 +108,7 @@ impl Replica {
     fn divert(&mut self, now: Duration, routes: &impl Routes, send: impl FnMut(MemberId, Message)) {
         let members = self.roster.members.len();
         self.detours.review(now, (members, &self.ration), routes, &mut self.rng);
+        self.catch_up.window.crowded = self.detours.crowded(now);
         // While an author waits its turn to be pulled, its pushes can cost more than the pull will.
         let useless = match self.catch_up.behind().len() < BUSY_AUTHORS {
             true => MemberSet::new(),
@@ -144,7 +145,11 @@ impl Replica {
             self.probed_at = now.uptime;
             let among = if self.unprobed.is_empty() { &self.neighbours } else { &self.unprobed };
             let free = among.iter().filter(|&peer| self.catch_up.window.has_room(peer));
-            if let Some(peer) = free.choose(&mut self.rng) {
+            // The quicker of two, so that a liar that says it is quick can't get them all.
+            let mut drawn = free.choose_multiple(&mut self.rng, 2);
+            drawn.shuffle(&mut self.rng);
+            if let Some(peer) = drawn.into_iter().min_by_key(|&it| self.catch_up.window.is_slow(it))
+            {
                 self.unprobed.remove(peer);
                 let members = self.roster.members.len();
                 let probe = probe::probe(
@@ -160,11 +165,11 @@ impl Replica {
                 send(peer, Message::Request(id, Request::Probe(probe)));
             }
         }
-        // What we lack of an author that we relay, our subscribers lack too. And a gap in one that
+        // What we lack of an author that we relay, or soon will, our subscribers lack too. And a gap in one that
         // was lately in step is small, and all that comes after it waits.
         let keeps_up = self.down_bytes_s * 8.0 >= PUSHED_DOWN_BITS_S_MIN as f64;
         let is_urgent = |author| {
-            keeps_up && !routes.subscribers(author).is_empty()
+            keeps_up && (self.neighbours.contains(author) || !routes.subscribers(author).is_empty())
                 || self.ration.was_pushed_within(now.uptime, author, self.pace.quiet * 2)
         };
         let (store, neighbours, ration) = (&self.store, &self.neighbours, &self.ration);

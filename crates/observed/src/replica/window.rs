@@ -43,6 +43,8 @@ pub struct Window<T> {
     credited_at: Duration,
     /// Their last request came to nothing. They get one at a time, so they waste only that.
     doubted: MemberSet,
+    /// They say that their pushes are waiting, so replies will too.
+    pub crowded: MemberSet,
 }
 
 impl<T> Window<T> {
@@ -56,6 +58,7 @@ impl<T> Window<T> {
             credit_bytes: 0.0,
             credited_at: Duration::ZERO,
             doubted: MemberSet::new(),
+            crowded: MemberSet::new(),
         }
     }
 
@@ -99,9 +102,10 @@ impl<T> Window<T> {
         peers.iter().filter(|&peer| self.has_room(peer)).collect()
     }
 
-    /// It owes us a reply that is late, so its uplink is probably full.
+    /// It has said that its uplink is full, or it owes us a reply that is late.
     pub fn is_slow(&self, peer: MemberId) -> bool {
-        self.asked.values().any(|asked| asked.peer == peer && self.credited_at >= asked.at + LATE)
+        let is_late = |it: &Asked<T>| it.peer == peer && self.credited_at >= it.at + LATE;
+        self.crowded.contains(peer) || self.asked.values().any(is_late)
     }
 
     pub fn doubts(&self, peer: MemberId) -> bool {
