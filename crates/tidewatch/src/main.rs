@@ -70,6 +70,9 @@ enum FleetCommand {
 }
 
 fn main() -> ExitCode {
+    // Otherwise what each new segment of the log frees stays ours for seconds: 7 MB at the peak.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    mimalloc::option_set(mimalloc::sys::mi_option_page_full_retain, 0);
     let outcome = match Cli::parse().command {
         Command::Run(args) => run::command(&args),
         Command::Fleet(FleetCommand::Init(args)) => cli::init::command(&args),

@@ -25,7 +25,7 @@ use super::stride::Stride;
 /// before any of the earlier ones had come back. Past it the longest lineages are kept.
 pub const BRANCHES_MAX: usize = 8;
 
-/// Recent runs are kept while they are cheaper to send than the cells, within these bounds.
+/// Recent runs are kept while they are about as cheap to send as a patch of every cell, within these bounds.
 const TAIL_BYTES_MIN: usize = 4 << 10;
 const TAIL_BYTES_MAX: usize = 256 << 10;
 
@@ -147,7 +147,8 @@ impl Holding {
             let (from, to) = (base.map(|old| old.seal.content), edition.seal.content);
             self.tail.push_back(Recent { run: run.clone(), from, to });
             self.tail_bytes += run.bytes();
-            let bytes_max = edition.contribution.cell_bytes().clamp(TAIL_BYTES_MIN, TAIL_BYTES_MAX);
+            let bytes_max =
+                (edition.contribution.cell_bytes() / 2).clamp(TAIL_BYTES_MIN, TAIL_BYTES_MAX);
             while self.tail_bytes > bytes_max
                 && let Some(oldest) = self.tail.pop_front()
             {

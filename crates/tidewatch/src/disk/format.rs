@@ -11,10 +11,14 @@
 //! The salt starts every frame's checksums. So neither blocks left over from an earlier log nor
 //! a frame that a peer hid inside a record can pass for one of this file's.
 
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+
 use tidewatch_fleet::codec::FORMAT_VERSION;
 
 use super::identity::Identity;
 
+const BUFFER_BYTES: usize = 64 << 10;
 const MAGIC: &[u8; 14] = b"tidewatch log\n";
 const SALT_AT: usize = MAGIC.len() + 1;
 const IDENTITY_AT: usize = SALT_AT + 4;
@@ -58,11 +62,27 @@ impl Salt {
     }
 
     /// A file that is put to use only once all of it is durable, so none of it can be torn.
-    pub fn whole_file(self, identity: Identity, records: &[Vec<u8>]) -> Vec<u8> {
-        let mut file = [&MAGIC[..], &[FORMAT_VERSION], &self.0.to_le_bytes(), &identity.0].concat();
-        file.extend(crc32fast::hash(&file).to_le_bytes());
-        self.write_frames(records, (HEADER_BYTES + framed_bytes(records)) as u64, &mut file);
-        file
+    /// It is written a record at a time, since it may be a third of all that the node has in memory.
+    pub fn write_whole_file(
+        self,
+        identity: Identity,
+        records: &[Vec<u8>],
+        file: &File,
+    ) -> io::Result<u64> {
+        let (mut file, length) = (
+            BufWriter::with_capacity(BUFFER_BYTES, file),
+            (HEADER_BYTES + framed_bytes(records)) as u64,
+        );
+        let mut bytes =
+            [&MAGIC[..], &[FORMAT_VERSION], &self.0.to_le_bytes(), &identity.0].concat();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        file.write_all(&bytes)?;
+        for record in records.chunks(1) {
+            bytes.clear();
+            self.write_frames(record, length, &mut bytes);
+            file.write_all(&bytes)?;
+        }
+        file.flush().map(|()| length)
     }
 
     pub fn write_frames(self, records: &[Vec<u8>], flushed: u64, out: &mut Vec<u8>) {

@@ -48,9 +48,10 @@ struct Tail {
 impl Log {
     /// Writes a log that may be copied freely until a node first writes to it.
     pub fn create(path: &Path, records: &[Vec<u8>]) -> Result<(), DiskError> {
-        let bytes = Salt::random().whole_file(Identity::UNCLAIMED, records);
+        let write =
+            |file: &File| Salt::random().write_whole_file(Identity::UNCLAIMED, records, file);
         File::create_new(path)
-            .and_then(|file| file.write_all_at(&bytes, 0).and_then(|()| file.sync_all()))
+            .and_then(|file| write(&file).and_then(|_| file.sync_all()))
             .and_then(|()| flush_folder_of(path))
             .map_err(DiskError::at("create", path))
     }
@@ -110,9 +111,7 @@ impl Tail {
         let _ = fs::remove_file(&draft);
         let file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
         let salt = Salt::random();
-        let bytes = salt.whole_file(Identity::of(&file)?, records);
-        file.write_all_at(&bytes, 0)?;
-        let length = bytes.len() as u64;
+        let length = salt.write_whole_file(Identity::of(&file)?, records, &file)?;
         identity::mark(&file, length, &[]);
         file.sync_all()?;
         fs::rename(&draft, path)?;
