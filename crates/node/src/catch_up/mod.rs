@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{Epoch, Hash, Height, MemberId, Notary, Roster, codec};
+use tidewatch_fleet::{Epoch, Hash, Height, MemberId, MemberSet, Notary, Roster, codec};
 use tidewatch_ledger::{Certificate, Entry, Ledger};
 use tidewatch_mesh::{Capacity, Class};
 
@@ -48,8 +48,10 @@ pub(crate) struct CatchUp {
     trusted: Option<Arc<Roster>>,
     /// Our certified height, and since when a neighbour has claimed a higher one.
     lagging: Option<(Height, Duration)>,
-    /// Who was asked for a certificate, and when to ask another.
+    /// Who was last asked for a certificate, and when to ask another.
     asked: Option<(MemberId, Duration)>,
+    /// All who were asked and have not answered. On a slow link every answer may be late.
+    owing: MemberSet,
     download: Option<Download>,
     /// Kept across downloads, since much of one ledger is in the next.
     pieces: BTreeMap<Hash, Vec<u8>>,
@@ -100,7 +102,13 @@ impl CatchUp {
 
     pub fn unlink(&mut self, peer: MemberId) {
         self.served.remove(&peer);
+        self.owing.remove(peer);
         self.asked = self.asked.filter(|&(asked, _)| asked != peer);
+    }
+
+    /// Whether a certificate or its ledger is on the way.
+    pub fn is_fetching(&self, now: Duration) -> bool {
+        self.download.is_some() || self.asked.is_some_and(|(_, again)| now < again)
     }
 
     /// The pieces held and needed, while a ledger is being fetched.
@@ -120,10 +128,12 @@ impl CatchUp {
         following: bool,
     ) -> Vec<Certificate> {
         let mut passed = Vec::new();
-        if self.asked.is_none_or(|(asked, _)| asked != peer) {
+        if !self.owing.remove(peer) || self.download.is_some() {
             return passed;
         }
-        for succession in offer.successions.into_iter().take(SUCCESSIONS_MAX) {
+        let reached = self.trusted(agreement).epoch;
+        let successions = offer.successions.into_iter().take(SUCCESSIONS_MAX);
+        for succession in successions.skip_while(|it| it.epoch() < reached) {
             let Ok(next) = succession.follow(&agreement.notary, &self.trusted(agreement)) else {
                 return passed;
             };
@@ -284,6 +294,7 @@ impl CatchUp {
         };
         if let Some((peer, _)) = claims().filter(worth_asking).choose(rng) {
             self.asked = Some((peer, now + wait));
+            self.owing.insert(peer);
             post.send(
                 peer,
                 Lane::Control,

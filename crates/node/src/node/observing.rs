@@ -110,7 +110,7 @@ impl Node {
         self.observed.set_vouched(self.agreement.ledger.vouches().editions());
         // A follower is always behind, but needs its link only while it fetches a ledger.
         let behind = match self.following.is_on() {
-            true => self.catch_up.progress().is_some(),
+            true => self.catch_up.is_fetching(now.uptime),
             false => self.is_behind() || self.is_rejoining(now),
         };
         let mut outputs = Vec::new();

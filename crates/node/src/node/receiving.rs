@@ -63,8 +63,8 @@ impl Node {
             Message::OfferNotes(ids) => {
                 let ledger = &self.agreement.ledger;
                 let is_lacking = |id: &NoteId| match id {
-                    // A follower carries nothing, and a backlog would fill its link.
-                    NoteId::Proposal(_) if self.following.is_on() => false,
+                    // A follower carries nothing, and a backlog or a roll call would fill its link.
+                    _ if self.following.is_on() => false,
                     NoteId::Proposal(origin) if ledger.has_judged(origin) => false,
                     _ => {
                         ledger.roster().active(id.author()).is_some()
