@@ -161,6 +161,11 @@ impl Backfill {
         self.pace.make_way_for(bytes);
     }
 
+    /// What a client waits for goes on regardless.
+    pub fn set_yielding(&mut self, is_yielding: bool) {
+        self.pace.is_yielding = is_yielding;
+    }
+
     /// True every so often: the time for the node to want again what it still lacks.
     pub fn is_time_to_look(&mut self, now: Duration) -> bool {
         let is_time = now >= self.next_look_at;
@@ -227,9 +232,9 @@ impl Backfill {
         let free = self.neighbours.iter().filter(|(_, it)| it.is_free(now));
         let idlest = free.min_by_key(|(_, it)| (it.asked.len(), it.free_at));
         let Some((&peer, neighbour)) = idlest else { return };
-        let Some(ask) = self.choose(now, archive, EXCERPT_LEVEL_MAX - neighbour.misses) else {
-            return;
-        };
+        let is_awaited = archive.is_awaited();
+        let ask = self.choose(now, archive, EXCERPT_LEVEL_MAX - neighbour.misses, !is_awaited);
+        let Some(ask) = ask else { return };
         let (entries, steps) = match ask.subtree() {
             Some(subtree) => (1 << subtree.level, archive.steps_needed(subtree)),
             None => (1, u8::MAX),
@@ -243,7 +248,13 @@ impl Backfill {
     }
 
     /// A want is dropped once it is asked. Whoever still needs it will want it again.
-    fn choose(&mut self, now: Duration, archive: &mut Archive, level: u8) -> Option<Ask> {
+    fn choose(
+        &mut self,
+        now: Duration,
+        archive: &mut Archive,
+        level: u8,
+        may_sweep: bool,
+    ) -> Option<Ask> {
         let asked = || self.neighbours.values().flat_map(|neighbour| &neighbour.asked).copied();
         let fresh = || asked().filter(|(_, since)| now < *since + ASK_AGAIN_AFTER).map(|it| it.0);
         let lookups = std::iter::from_fn(|| archive.wanted_ids.pop_front().map(Ask::Entry));
@@ -258,6 +269,10 @@ impl Backfill {
             let subtree = widest(wanted.start, &wanted, level);
             archive.wanted.remove(positions(subtree));
             return Some(Ask::Awaited(subtree));
+        }
+        // A want that is already under way must not lend the sweep its pace.
+        if !may_sweep {
+            return None;
         }
 
         let mut covered: RangeSet<u64> = archive.held.clone();

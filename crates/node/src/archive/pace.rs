@@ -14,10 +14,13 @@ const FILL: u64 = 70;
 const SHARE_MAX: u64 = 38;
 /// and the least, so that a neighbour's flood can't stop it.
 const SHARE_MIN: u64 = 5;
+/// Its share while the node has more pressing things to catch up on.
+const SHARE_YIELDING: u64 = 1;
 
 pub(super) struct Pace {
     down_bits_s: u64,
     others: Meter,
+    pub is_yielding: bool,
     /// The bytes that are asked for and not yet paid for by time.
     owed_bytes: u64,
     paid_at: Duration,
@@ -25,7 +28,13 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new(down_bits_s: u64) -> Pace {
-        Pace { down_bits_s, others: Meter::default(), owed_bytes: 0, paid_at: Duration::ZERO }
+        Pace {
+            down_bits_s,
+            others: Meter::default(),
+            is_yielding: false,
+            owed_bytes: 0,
+            paid_at: Duration::ZERO,
+        }
     }
 
     /// Something other than an answer has come down the link.
@@ -41,7 +50,11 @@ impl Pace {
 
     pub fn may_ask(&mut self, now: Duration, is_awaited: bool) -> bool {
         self.others.tick(now);
-        let bits_s = if is_awaited { self.percent(SHARE_MAX) } else { self.bits_s() };
+        let bits_s = match (is_awaited, self.is_yielding) {
+            (true, _) => self.percent(SHARE_MAX),
+            (false, true) => self.percent(SHARE_YIELDING),
+            (false, false) => self.bits_s(),
+        };
         let bytes_in = |span: Duration| (span.as_secs_f64() * bits_s as f64 / 8.0) as u64;
         self.owed_bytes = self.owed_bytes.saturating_sub(bytes_in(now - self.paid_at));
         self.paid_at = now;

@@ -247,6 +247,7 @@ impl Node {
         let is_thin = Tuning::is_thin(self.capacity, self.agreement.roster().members.len());
         self.following.update(now.uptime, self.neighbours.typical().frontier, is_thin && behind);
         let following = self.following.is_on();
+        let is_rejoining = behind || self.is_rejoining(now);
         if behind || now.uptime > self.progress.since + ADRIFT {
             self.adrift_at = Some(now.uptime);
         }
@@ -280,6 +281,7 @@ impl Node {
         if self.backfill.is_time_to_look(now.uptime) {
             self.proposals.resolve_known(&self.agreement.ledger, &mut self.archive);
         }
+        self.backfill.set_yielding(!following && is_rejoining);
         self.backfill.tick(&mut self.archive, &holders, post);
     }
 }
