@@ -199,7 +199,12 @@ impl CatchUp {
     pub fn expect(&mut self, author: MemberId, More { next_bytes, all_bytes }: More) {
         let affordable = self.window.runs_bytes_max().min(all_bytes as usize);
         let more_bytes = affordable.max(next_bytes as usize).min(REPLY_BYTES_MAX);
-        self.pursuits.entry(author).and_modify(|pursuit| pursuit.more_bytes = more_bytes);
+        if let Some(pursuit) = self.pursuits.get_mut(&author) {
+            // A turn that brought only the price is not yet over.
+            let is_news = more_bytes > pursuit.more_bytes && pursuit.tries <= 1;
+            pursuit.turn_at = if is_news { Duration::ZERO } else { pursuit.turn_at };
+            pursuit.more_bytes = more_bytes;
+        }
     }
 
     /// The author was busy, which says nothing against strides.

@@ -97,7 +97,7 @@ impl Deputy {
         if author != self.me {
             return true;
         }
-        let takes = Duration::from_secs_f64(bytes as f64 / self.share_bytes_s());
+        let takes = self.time_for(bytes);
         let until = self.answered_until.max(now) + takes;
         if Some(asker) == self.peer {
             self.term = self.term.max(TERM + takes).min(TERM_MAX);
@@ -107,6 +107,11 @@ impl Deputy {
         }
         self.answered_until = until.min(now + TERM);
         true
+    }
+
+    /// What an answer takes of its share of the uplink.
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.share_bytes_s())
     }
 
     fn share_bytes_s(&self) -> f64 {

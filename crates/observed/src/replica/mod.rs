@@ -187,6 +187,7 @@ pub struct Replica {
     trickle_at: Duration,
     next_beat: Duration,
     probed_at: Duration,
+    replying_at: Duration,
 }
 
 impl Replica {
@@ -230,6 +231,7 @@ impl Replica {
             trickle_at: Duration::ZERO,
             next_beat: Duration::ZERO,
             probed_at: Duration::ZERO,
+            replying_at: Duration::ZERO,
             rng,
         }
     }

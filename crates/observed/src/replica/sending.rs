@@ -10,7 +10,7 @@ use tidewatch_mesh::{Budget, Class, OWN_PACKET_OVERHEAD_BYTES};
 
 use super::catch_up::Errand;
 use super::message::{Message, Request};
-use super::outbox::PUSHED_DOWN_BITS_S_MIN;
+use super::outbox::{PUSHED_DOWN_BITS_S_MIN, takes_pushes};
 use super::{Output, Replica, Routes, probe};
 
 /// Of the downlink, for pushed runs and catch-up together. With a quarter for decisions and a tenth
@@ -21,7 +21,7 @@ const DECISIONS_SHARE_PER_MEMBER: f64 = 0.00015;
 /// What catch-up keeps while decisions have catching up of their own to do.
 const YIELDING_SHARE: f64 = 0.15;
 /// How full pulls may make the downlink. Shares alone miss the pushes that come too early to be used.
-const FILL: f64 = 0.68;
+const FILL: f64 = 0.7;
 /// A follower is pushed nothing, and needs its whole link for a few seconds after each certificate.
 const FOLLOWER_FILL: f64 = 0.9;
 const FOLLOWER_YIELDING_SHARE: f64 = 0.05;
@@ -92,9 +92,14 @@ impl Replica {
             send(budget, peer, Class::Observed, message);
         }
         while budget.room(now, Class::ObservedCatchUp) > 0
+            && now.uptime >= self.replying_at
             && let Some((peer, message)) =
                 self.server.next(now.uptime, members, &self.store, &mut self.deputy, routes)
         {
+            // One reply fills a follower's modem, and its own requests would be dropped behind it.
+            if routes.is_following() {
+                self.replying_at = now.uptime + self.deputy.time_for(codec::encoded_len(&message));
+            }
             send(budget, peer, Class::ObservedCatchUp, message);
         }
         while budget.room(now, Class::History) > 0
@@ -120,27 +125,34 @@ impl Replica {
     fn pull_bytes_s(&self, routes: &impl Routes) -> f64 {
         let part = |share: f64| self.down_bytes_s * share;
         let left_of = |fill: f64| part(fill) - routes.taken_bits_s() as f64 / 8.0;
-        let (least, spare) = if routes.is_following() {
-            (part(FOLLOWER_YIELDING_SHARE), left_of(FOLLOWER_FILL))
-        } else {
-            // A node back from a cut has yet to measure the pushes that it is about to get.
-            let (least, members) = (part(YIELDING_SHARE), self.roster.members.len() as f64);
-            let share = part(OBSERVED_SHARE - DECISIONS_SHARE_PER_MEMBER * members);
-            (least, left_of(FILL).min(share - self.ration.total_bytes_s().max(least)))
-        };
-        if routes.decisions_are_behind() { least } else { spare.max(least) }
+        let is_yielding = routes.decisions_are_behind();
+        if routes.is_following() {
+            let spare = if is_yielding { 0.0 } else { left_of(FOLLOWER_FILL) };
+            return spare.max(part(FOLLOWER_YIELDING_SHARE));
+        }
+        let least = part(YIELDING_SHARE);
+        if is_yielding {
+            // A brief link may be over before decisions have caught up, so none of it should idle.
+            return left_of(FILL).clamp(least, 2.0 * least);
+        }
+        // A node back from a cut has yet to measure the pushes that it is about to get.
+        let share = OBSERVED_SHARE - DECISIONS_SHARE_PER_MEMBER * self.roster.members.len() as f64;
+        left_of(FILL).min(part(share) - self.ration.total_bytes_s().max(least)).max(least)
     }
 
     fn pull(&mut self, now: Now, routes: &impl Routes, mut send: impl FnMut(MemberId, Message)) {
         let bytes_s = self.pull_bytes_s(routes);
         self.catch_up.window.credit(now.uptime, bytes_s);
+        self.catch_up.window.thin =
+            self.neighbours.iter().filter(|&peer| !takes_pushes(peer, routes)).collect();
 
         let idle = self.catch_up.behind().len() < BUSY_AUTHORS;
         let eager = !self.unprobed.is_empty() && (idle || self.bearings.wants_witnesses());
         let wait = if eager { self.pace.beat / 2 } else { self.pace.probe };
         // On a thin link the answers alone could use up the window, and nothing would be fetched.
         let claims_bytes = self.catch_up.behind().len() * CLAIM_BYTES;
-        let wait = wait.max(Duration::from_secs_f64(claims_bytes as f64 / (bytes_s * PROBE_SHARE)));
+        let share = if self.catch_up.window.is_narrow() { PROBE_SHARE / 2.0 } else { PROBE_SHARE };
+        let wait = wait.max(Duration::from_secs_f64(claims_bytes as f64 / (bytes_s * share)));
         if now.uptime >= self.probed_at + wait && self.catch_up.window.is_open() {
             self.probed_at = now.uptime;
             let among = if self.unprobed.is_empty() { &self.neighbours } else { &self.unprobed };

@@ -11,6 +11,7 @@ use tidewatch_fleet::{Hash, MemberId, codec};
 
 use super::deputy::Deputy;
 use super::message::{Means, Message, More, REPLY_BYTES_MAX, Reply, Request, RequestId};
+use super::outbox::takes_pushes;
 use super::probe;
 use super::store::Store;
 use super::window::REQUESTS_PER_PEER_MAX;
@@ -31,6 +32,8 @@ const SHORT_RUNS_BYTES: usize = 512;
 /// one neighbour to about half a percent of a core, once it is `WORK_AHEAD` ahead.
 const REST_PER_CELL_BYTE: Duration = Duration::from_micros(2);
 const WORK_AHEAD: Duration = Duration::from_secs(2);
+/// 64 kbit/s for all thin neighbours together, which is all that a liar gains by claiming to be one.
+const FAVOUR_PER_BYTE: Duration = Duration::from_micros(125);
 pub const FETCH_PAGES_MAX: usize = 512;
 
 #[derive(Debug, Default)]
@@ -46,6 +49,8 @@ struct Asker {
 pub struct Server {
     askers: BTreeMap<MemberId, Asker>,
     last_served: Option<MemberId>,
+    /// When a thin neighbour may next go out of turn.
+    favour_at: Duration,
 }
 
 impl Server {
@@ -73,7 +78,7 @@ impl Server {
         });
     }
 
-    /// Askers take turns.
+    /// Askers take turns. A thin one has few other neighbours to ask, so it may go first.
     pub fn next(
         &mut self,
         now: Duration,
@@ -82,11 +87,12 @@ impl Server {
         deputy: &mut Deputy,
         routes: &impl Routes,
     ) -> Option<(MemberId, Message)> {
+        let is_favoured = |peer| now >= self.favour_at && !takes_pushes(peer, routes);
         let (&peer, asker) = (self.askers.iter_mut())
             .filter(|(peer, asker)| !asker.requests.is_empty() && !routes.is_congested(**peer))
             .filter(|(_, asker)| asker.worked_until <= now + WORK_AHEAD)
-            .min_by_key(|(peer, _)| (Some(**peer) <= self.last_served, **peer))?;
-        self.last_served = Some(peer);
+            .min_by_key(|&(&peer, _)| (!is_favoured(peer), Some(peer) <= self.last_served, peer))?;
+        let is_out_of_turn = is_favoured(peer);
         let (id, request) = asker.requests.pop_front()?;
         let reply = match request {
             Request::Probe(probe) => {
@@ -102,7 +108,12 @@ impl Server {
                 asker.read(now, content, &pages, skip as usize, bytes as usize).map(Reply::Bytes)
             }
         };
-        Some((peer, Message::Reply(id, reply.unwrap_or(Reply::Nothing))))
+        let message = Message::Reply(id, reply.unwrap_or(Reply::Nothing));
+        match is_out_of_turn {
+            true => self.favour_at = now + FAVOUR_PER_BYTE * codec::encoded_len(&message) as u32,
+            false => self.last_served = Some(peer),
+        }
+        Some((peer, message))
     }
 }
 

@@ -45,6 +45,8 @@ pub struct Window<T> {
     doubted: MemberSet,
     /// They say that their pushes are waiting, so replies will too.
     pub crowded: MemberSet,
+    /// Their links have little to spare. They too get one at a time, and only if no other will do.
+    pub thin: MemberSet,
 }
 
 impl<T> Window<T> {
@@ -59,6 +61,7 @@ impl<T> Window<T> {
             credited_at: Duration::ZERO,
             doubted: MemberSet::new(),
             crowded: MemberSet::new(),
+            thin: MemberSet::new(),
         }
     }
 
@@ -95,17 +98,18 @@ impl<T> Window<T> {
 
     pub fn has_room(&self, peer: MemberId) -> bool {
         let asked = self.asked.values().filter(|asked| asked.peer == peer).count();
-        asked < if self.doubts(peer) { 1 } else { REQUESTS_PER_PEER_MAX }
+        asked
+            < if self.doubts(peer) || self.thin.contains(peer) { 1 } else { REQUESTS_PER_PEER_MAX }
     }
 
     pub fn with_room(&self, peers: &MemberSet) -> MemberSet {
         peers.iter().filter(|&peer| self.has_room(peer)).collect()
     }
 
-    /// It has said that its uplink is full, or it owes us a reply that is late.
+    /// It is thin, or has said that its uplink is full, or owes us a reply that is late.
     pub fn is_slow(&self, peer: MemberId) -> bool {
         let is_late = |it: &Asked<T>| it.peer == peer && self.credited_at >= it.at + LATE;
-        self.crowded.contains(peer) || self.asked.values().any(is_late)
+        self.thin.contains(peer) || self.crowded.contains(peer) || self.asked.values().any(is_late)
     }
 
     pub fn doubts(&self, peer: MemberId) -> bool {
