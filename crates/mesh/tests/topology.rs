@@ -90,6 +90,12 @@ fn a_third_cut_off_is_routed_around_and_then_mixed_back_in() {
 }
 
 #[test]
+fn in_a_fleet_with_partners_every_member_is_reached_in_two_hops() {
+    let fleet = settled(210, 30, 24);
+    assert_eq!(fleet.deliveries().max(), Some(Some(2)));
+}
+
+#[test]
 fn islands_that_have_never_met_mix_as_well() {
     let mut fleet = Fleet::new(140, 20, Tuning::default());
     let island: MemberSet = fleet.ids().filter(|id| id.0 % 16 < 5).collect();

@@ -6,7 +6,20 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::codec;
-use tidewatch_node::{Record, Recovered, Shelf, Ticket};
+use tidewatch_node::{Cargo, Effect, Record, Recovered, Shelf, Ticket};
+use tidewatch_order::{Hint, Unverified};
+
+/// The events that these effects append to the log, which are those that the node has taken.
+pub fn events_logged(effects: &[Effect]) -> Vec<(Unverified<Cargo>, Hint)> {
+    let events = |effect: &Effect| match effect {
+        Effect::Append(record) => match codec::decode(record) {
+            Ok(Record::Events(events)) => events,
+            _ => Vec::new(),
+        },
+        _ => Vec::new(),
+    };
+    effects.iter().flat_map(events).collect()
+}
 
 #[derive(Debug)]
 pub(crate) enum Write {
@@ -147,6 +160,15 @@ pub struct Backup {
 }
 
 impl Backup {
+    /// Changes records of the decision log, in a way that no checksum shows.
+    pub fn alter(&mut self, change: impl Fn(&mut Record)) {
+        for bytes in &mut self.records {
+            let mut record = codec::decode(bytes).expect("a backup holds whole records");
+            change(&mut record);
+            *bytes = codec::encode(&record);
+        }
+    }
+
     /// Loses every record of the decision log that `is_lost`.
     pub fn lose(&mut self, is_lost: impl Fn(&Record) -> bool) {
         self.records.retain(|record| !codec::decode(record).is_ok_and(|record| is_lost(&record)));

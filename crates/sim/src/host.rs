@@ -77,6 +77,8 @@ pub struct Host {
     pub delay: Duration,
     /// If there is a list, all work on the observed log is copied to it.
     pub chores: Option<Vec<Chore>>,
+    /// Stands between the node and the world, as a liar does. But the node stays under the audit.
+    pub meddler: Option<Step>,
 
     process: Option<Process>,
     liar: Option<(Character, Step)>,
@@ -114,6 +116,7 @@ impl Host {
             loss: 0.0,
             delay: Duration::ZERO,
             chores: None,
+            meddler: None,
             process: None,
             liar: None,
             log: Log::holding(Recovered { records, ..Recovered::default() }),
@@ -363,8 +366,8 @@ impl Host {
             *tick_at = now + world.tick;
         }
         for input in inputs.into_iter().chain([Input::Tick]) {
-            match &mut self.liar {
-                Some((_, step)) => step(node, clock, input, &mut effects),
+            match self.liar.as_mut().map(|(_, step)| step).or(self.meddler.as_mut()) {
+                Some(step) => step(node, clock, input, &mut effects),
                 None => node.step(clock, input, &mut effects),
             }
         }

@@ -24,7 +24,7 @@ mod trial;
 pub use audit::{Acknowledged, Audit, Violation};
 pub use connection::{PACKET_OVERHEAD_BYTES, PAYLOAD_BYTES_MAX};
 pub use crews::Crews;
-pub use disk::Backup;
+pub use disk::{Backup, events_logged};
 pub use fleet::{Fleet, Layout};
 pub use host::Host;
 pub use network::{Pipe, Profile, Traffic};

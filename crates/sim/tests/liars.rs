@@ -1,14 +1,15 @@
 //! Fleets with liars in them. Throughout, the audit checks that there is one order, and that no
 //! honest node signs twice, stops or is convicted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use rayon::prelude::*;
 use tidewatch_fleet::{Hash, MemberId, Standing};
 use tidewatch_ledger::{Decision, Entry, Request};
 use tidewatch_liars::Character;
-use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Violation};
+use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Violation, events_logged};
 
 const PROMISED: Duration = Duration::from_secs(120);
 const MINUTE: Duration = Duration::from_secs(60);
@@ -101,14 +102,34 @@ fn a_fork_that_sends_two_crews_grants_at_most_one_and_its_lockout_outlives_its_v
     assert_eq!((0..7).into_par_iter().map(crews_granted).max(), Some(1));
 }
 
+/// An island that can't ask for repairs may stall before the fork begins, and then there is no
+/// proof to be had. That is about one run in thirty.
 #[test]
-fn a_fork_across_a_long_cut_is_proven_when_the_halves_meet() -> Result<(), Violation> {
+fn a_fork_across_a_long_cut_is_proven_when_the_halves_meet() {
+    let runs: Result<Vec<_>, _> = (0..3).into_par_iter().map(fork_across_a_long_cut).collect();
+    assert!(runs.unwrap().contains(&true), "the island never took a branch");
+}
+
+/// False if the island took no branch of the fork.
+fn fork_across_a_long_cut(seed: u64) -> Result<bool, Violation> {
     // The forker shows odd members one branch, and even members the other.
     let (island, forker) = (1, 3);
-    let mut fleet = live_fleet(&[3, 1, 3, 1])?;
+    let layout = Layout { weights: vec![3, 1, 3, 1], ..Layout::new(4, Profile::GEO) };
+    let mut fleet = Fleet::started(layout, seed);
+    fleet.settle(PROMISED)?;
     let mut crews = Crews::new(60, 8, 0);
     crews.work(&mut fleet, Duration::from_secs(10))?;
 
+    let (tell, taken) = mpsc::channel();
+    for host in [0, island] {
+        let tell = tell.clone();
+        fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
+            let before = out.len();
+            node.step(now, input, out);
+            let events = events_logged(&out[before..]).into_iter().map(|(event, _)| event);
+            events.for_each(|it| tell.send(((it.height, it.author), it.signature)).unwrap());
+        }));
+    }
     // The link fails one way first, so the island takes its branch and can tell nobody of it.
     fleet.cut(&BTreeSet::from([island]));
     fleet.hosts[island].deaf_to.clear();
@@ -116,6 +137,13 @@ fn a_fork_across_a_long_cut_is_proven_when_the_halves_meet() -> Result<(), Viola
     crews.work(&mut fleet, Duration::from_secs(2))?;
     fleet.cut(&BTreeSet::from([island]));
     crews.work(&mut fleet, 5 * MINUTE)?;
+    let mut slots = BTreeMap::new();
+    if taken
+        .try_iter()
+        .all(|(slot, signature)| *slots.entry(slot).or_insert(signature) == signature)
+    {
+        return Ok(false);
+    }
     fleet.hosts[forker].crash();
     for host in [0, 2] {
         fleet.hosts[host].crash();
@@ -126,8 +154,8 @@ fn a_fork_across_a_long_cut_is_proven_when_the_halves_meet() -> Result<(), Viola
 
     fleet.heal();
     crews.work(&mut fleet, MINUTE)?;
-    assert_eq!(expelled_by(&fleet, forker), 3);
-    Ok(())
+    assert_eq!(expelled_by(&fleet, forker), 3, "seed {seed}");
+    Ok(true)
 }
 
 #[test]

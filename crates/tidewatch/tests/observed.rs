@@ -116,6 +116,47 @@ fn values_are_read_back_exactly_on_another_node_and_bad_batches_change_nothing()
     assert_eq!(value(&here, "p001/never"), None);
 }
 
+fn refusal(node: &Client, updates: Value) -> Option<(u16, String)> {
+    match node.post::<Value>("/v1/observed", &json!({"updates": updates})) {
+        Err(ClientError::Problem(problem)) => Some((problem.status, problem.code)),
+        answer => answer.map(|_| None).unwrap(),
+    }
+}
+
+#[test]
+fn adds_that_together_pass_64_bits_show_as_a_float_until_they_are_brought_back() {
+    let mut fleet = Fleet::live(4);
+    let add = |amount| json!([{"key": "fleet/n", "add": amount}]);
+    // Each writes while no other is up, and so in ignorance of the rest.
+    (0..4).for_each(|node| fleet.kill(node));
+    for node in 0..3 {
+        fleet.start(node);
+        eventually("the node answers", || fleet.client(node).get::<Value>("/v1/status").ok());
+        write(&fleet.client(node), add(i64::MAX));
+        fleet.kill(node);
+    }
+    (0..4).for_each(|node| fleet.start(node));
+    let node = fleet.client(3);
+    let shows =
+        |sum: Value| until("the sum shows", || value(&node, "fleet/n") == Some(sum.clone()));
+    shows(json!(i64::MAX as f64 * 3.0));
+    assert_eq!(refusal(&node, add(1)), Some((409, "overflow".into())));
+    write(&node, add(-i64::MAX));
+    shows(json!(i64::MAX as u64 * 2));
+}
+
+#[test]
+fn an_author_past_its_keys_is_told_that_it_is_full_and_can_still_write_to_those_it_has() {
+    let fleet = Fleet::live(1);
+    let node = fleet.client(0);
+    let set = |key| json!({"key": format!("p001/{key}"), "set": 1});
+    for first in (0..200_000).step_by(10_000) {
+        write(&node, (first..first + 10_000).map(set).collect());
+    }
+    assert_eq!(refusal(&node, json!([set(200_000)])), Some((409, "full".into())));
+    assert_eq!(refusal(&node, json!([set(0)])), None);
+}
+
 #[test]
 fn updates_survive_a_kill_and_a_lost_disk_and_their_author() {
     let mut fleet = Fleet::live(4);

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::network::{Network, VESSEL};
+use tidewatch_mesh::Capacity;
+
+use super::network::{Network, VESSEL, id};
 use super::*;
 
 /// The most that any other node is behind `author`, who must have just written.
@@ -61,6 +63,38 @@ fn deputies_that_withhold_only_delay() {
         let behind = staleness(&network, 0);
         assert!(step < 100 || behind.as_secs() < 25, "{behind:?} at step {step}");
     }
+}
+
+#[test]
+fn a_relay_that_names_the_wrong_deputy_only_delays() {
+    for deputy in [0, 1, 2, 5, 999] {
+        // A line, so all that comes after the relay comes through it.
+        let mut network = Network::ring(6, &[]);
+        network.link((0..5).map(|node| (node, node + 1)).collect());
+        network.nodes[1].names_deputy = Some(id(deputy));
+        for step in 0..60 {
+            network.write(0, &sweep(0, 10, step));
+            network.run(1.0);
+            let behind = staleness(&network, 0);
+            assert!(step < 25 || behind.as_secs() < 25, "{behind:?} with deputy {deputy}");
+        }
+        network.settle(all, 25);
+    }
+}
+
+/// By its own reckoning, each of its pushes takes minutes to earn.
+#[test]
+fn an_author_over_its_share_waits_fifteen_seconds_and_no_longer() {
+    let mut network = Network::ring(2, &[1]);
+    network.capacities.insert(0, Capacity { down_bits_s: 2000, ..VESSEL });
+    network.restart(0);
+    let mut longest = Duration::ZERO;
+    for step in 0..600 {
+        network.try_write(0, &sweep(0, 1500, (step + 1) << 27)).unwrap();
+        network.run(0.1);
+        longest = longest.max(network.uptime - network.nodes[0].pushed_at);
+    }
+    assert!((14.0..15.5).contains(&longest.as_secs_f64()), "{longest:?}");
 }
 
 #[test]

@@ -152,23 +152,24 @@ fn a_small_run_that_would_repack_megabytes_comes_as_pages_instead() {
     assert_eq!((after.runs, after.snapshots), (before.runs, before.snapshots + 1));
 }
 
+/// A stream of member 0's that takes in no other, and adds one in each of `count` batches.
+fn branch(network: &Network, start: u64, count: u32) -> Message {
+    let (start, mut written, mut batches) = (StartId(start), Contribution::default(), vec![]);
+    for _ in 0..count {
+        let updates = [add("fleet/n", 1)];
+        let batch = compose((id(0), "p001"), &written, Timestamp(0), &updates, |_| Vec::new());
+        let batch = batch.unwrap().pack();
+        written = written.fold(Owner::Checked, start, &batch).unwrap();
+        batches.extend(batch);
+    }
+    let seal = Edition::sign(&network.notary, &trial::member_key(0), id(0), start, written).seal;
+    let (author, signature) = (id(0), seal.signature);
+    Message::push(Run { author, start, after: 0, count, parent: None, batches, signature })
+}
+
 #[test]
 fn a_claim_to_a_branch_that_is_then_crowded_out_does_not_hold_up_a_start() {
     let mut network = Network::ring(3, &[]);
-    let branch = |network: &Network, start: u64, count: u32| {
-        let (start, mut written, mut batches) = (StartId(start), Contribution::default(), vec![]);
-        for _ in 0..count {
-            let updates = [add("fleet/n", 1)];
-            let batch = compose((id(0), "p001"), &written, Timestamp(0), &updates, |_| Vec::new());
-            let batch = batch.unwrap().pack();
-            written = written.fold(Owner::Checked, start, &batch).unwrap();
-            batches.extend(batch);
-        }
-        let seal =
-            Edition::sign(&network.notary, &trial::member_key(0), id(0), start, written).seal;
-        let (author, signature) = (id(0), seal.signature);
-        Message::push(Run { author, start, after: 0, count, parent: None, batches, signature })
-    };
     network.inject(0, 1, &branch(&network, 0, 1));
     network.run(3.0);
     network.link(vec![(1, 2)]);
@@ -184,4 +185,18 @@ fn a_claim_to_a_branch_that_is_then_crowded_out_does_not_hold_up_a_start() {
     network.run(20.0);
     assert_eq!(network.read(2, "fleet/n"), counter(2 * BRANCHES_MAX as i128));
     assert!(network.nodes[2].replica.progress().has_caught_up);
+}
+
+/// Each node is handed eight of its own. Some are longer, and the rest tie.
+#[test]
+fn of_too_many_branches_all_nodes_keep_the_same_eight() {
+    let mut network = Network::ring(5, &[]);
+    for start in 0..4 * BRANCHES_MAX as u64 {
+        let count = if start % 7 == 0 { 3 } else { 2 };
+        network.inject(0, 1 + start as usize % 4, &branch(&network, start, count));
+    }
+    network.run(3.0);
+    network.link(vec![(1, 2), (2, 3), (3, 4)]);
+    network.settle(|node| node != 0, 120);
+    assert_eq!(network.read(1, "fleet/n"), counter(5 * 3 + 3 * 2));
 }

@@ -85,6 +85,10 @@ pub struct Node {
     pub arrived: BTreeMap<u64, usize>,
     /// It passes on no push.
     pub withholds: bool,
+    /// It says that all it pushes flows down this member's feeds.
+    pub names_deputy: Option<MemberId>,
+    /// When it last pushed anything of its own.
+    pub pushed_at: Duration,
     /// It sends nothing at all.
     pub is_mute: bool,
     /// No flush finishes.
@@ -287,6 +291,8 @@ impl Network {
             proofs: Vec::new(),
             arrived: BTreeMap::new(),
             withholds: false,
+            names_deputy: None,
+            pushed_at: Duration::ZERO,
             is_mute: false,
             disk_is_stuck: false,
             clock_ahead: Duration::ZERO,
@@ -304,7 +310,17 @@ impl Network {
             match output {
                 Output::Send { .. } if node.is_mute => {}
                 Output::Send { message: Message::Push { .. }, .. } if node.withholds => {}
-                Output::Send { peer, message, .. } => self.inject(index, peer.index(), &message),
+                Output::Send { peer, mut message, .. } => {
+                    if let Message::Push { strides, .. } = &mut message {
+                        if strides.iter().any(|it| it.stride.author() == id(index)) {
+                            node.pushed_at = self.uptime;
+                        }
+                        strides
+                            .iter_mut()
+                            .for_each(|it| it.deputy = node.names_deputy.or(it.deputy));
+                    }
+                    self.inject(index, peer.index(), &message)
+                }
                 Output::Saved(receipt) => node.saved = Some(receipt),
                 Output::Equivocation(proof) => node.proofs.push(*proof),
                 Output::Question(question) => {

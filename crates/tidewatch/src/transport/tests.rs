@@ -285,3 +285,19 @@ fn noise_and_mangled_copies_of_real_packets_disturb_no_link() {
     }
     assert_they_talk(&mut now, &mut a, &mut b);
 }
+
+#[test]
+fn what_is_said_on_a_link_can_not_be_read_from_its_packets() {
+    let secret = b"lock out T042";
+    for lane in [Lane::Express, Lane::Control] {
+        let (mut now, mut a, b) = linked_pair();
+        a.transport.send(now, id(1), lane, secret.repeat(20));
+        step(&mut now, TICK, &mut [&mut a]);
+        let mut overheard = Vec::new();
+        while let Some((_, packet)) = b.transport.socket.receive() {
+            overheard.extend_from_slice(&packet);
+        }
+        assert!(overheard.len() > secret.len() * 20);
+        assert!(!overheard.windows(secret.len()).any(|bytes| bytes == secret));
+    }
+}

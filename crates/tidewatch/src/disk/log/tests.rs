@@ -164,3 +164,31 @@ fn a_new_log_may_be_copied_until_its_first_write() {
     fixture.shell("cp log old; mv old log");
     assert_eq!(fixture.contents(), suspect("ab"));
 }
+
+/// A killed process leaves records that were written and never flushed, and the next relies on them.
+/// Only the system calls show whether it flushed first, so the test runs again with each flush failing.
+#[test]
+fn a_log_is_not_read_back_until_all_that_it_holds_is_flushed() {
+    const UNFLUSHABLE: &str = "TIDEWATCH_TEST_UNFLUSHABLE_LOG";
+    if let Some(path) = std::env::var_os(UNFLUSHABLE) {
+        return assert!(Log::open(path.as_ref()).is_err());
+    }
+    for torn_bytes in [0, 1] {
+        let fixture = log_of("ab");
+        let (flushed, tail) = fixture.with_unflushed("cd");
+        fs::write(&fixture.path, [&flushed, &tail[..tail.len() - torn_bytes]].concat()).unwrap();
+        let again = Command::new("strace")
+            .args([
+                "--follow-forks",
+                "--trace=fsync,fdatasync",
+                "--inject=fsync,fdatasync:error=EIO",
+            ])
+            .arg(std::env::current_exe().unwrap())
+            .args(["--exact", std::thread::current().name().unwrap()])
+            .env(UNFLUSHABLE, &fixture.path)
+            .output()
+            .expect("strace is installed");
+        assert!(String::from_utf8_lossy(&again.stdout).contains("1 passed"), "{again:?}");
+        assert_eq!(fixture.contents(), sound(&"abcd"[..4 - torn_bytes]));
+    }
+}

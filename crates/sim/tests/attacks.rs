@@ -1,0 +1,183 @@
+//! Single attacks on one honest node, each beside the honest version of the same bytes, which must
+//! get through. Otherwise a test could pass because its attack never arrived.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberId, Purpose, SecretKey, StartId, codec, trial};
+use tidewatch_ledger::{Act, Decision, Origin, Proposal, Request, Succession, Vouch};
+use tidewatch_node::archive::{Ask, Message as Archive};
+use tidewatch_node::wire::{Bundle, Marker, Message, Traveller};
+use tidewatch_node::{Effect, GUIDE, Input, Item, Record, State};
+use tidewatch_order::{Hint, ranking};
+use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Stewards, Violation};
+
+type Outcome = Result<(), Violation>;
+
+const PROMISED: Duration = Duration::from_secs(120);
+const WHILE: Duration = Duration::from_secs(30);
+
+fn live_fleet(members: usize) -> Result<Fleet, Violation> {
+    let mut fleet = Fleet::started(Layout::new(members, Profile::GEO), 1);
+    fleet.settle(PROMISED)?;
+    Ok(fleet)
+}
+
+/// The member is down, and its key signs an event for each round, with so many bytes of cargo.
+/// Gives, for each that the victim took, whether its author ranked among the first twelve.
+fn events_taken(cargo_bytes: usize) -> Result<BTreeSet<bool>, Violation> {
+    let (mut fleet, liar, victim) = (live_fleet(16)?, MemberId(1), 0);
+    fleet.hosts[liar.index()].crash();
+    fleet.run(WHILE)?;
+    let (notary, (tell, taken)) = (fleet.notary.clone(), mpsc::channel());
+    let mut signed = BTreeSet::new();
+    fleet.hosts[victim].meddler = Some(Box::new(move |node, now, input, out| {
+        let before = out.len();
+        node.step(now, input, out);
+        for (mut event, hint) in tidewatch_sim::events_logged(&out[before..]) {
+            if event.author == liar {
+                tell.send(event.height.round).unwrap();
+            } else if signed.insert(event.height) {
+                let marker = Item::Marker(Marker([0; 12]));
+                event.cargo = vec![marker.clone(); cargo_bytes / codec::encoded_len(&marker)];
+                event.author = liar;
+                let digest = event.claim(hint.digest.unwrap()).claim.digest();
+                event.signature = notary.sign(&trial::member_key(1), Purpose::Event, digest);
+                let whole = Traveller::whole(&event, Hint { digest: None, ..hint });
+                let bundle = Bundle::pack(vec![whole.into()]).remove(0);
+                let bytes = codec::encode(&Message::Events(bundle));
+                node.step(now, Input::Received { peer: MemberId(2), bytes }, out);
+            }
+        }
+    }));
+    Crews::new(200, 40, 1).work(&mut fleet, WHILE)?;
+    let is_high = |round| ranking(fleet.audit().roster(), round).take(12).any(|it| it == liar);
+    Ok(taken.try_iter().map(is_high).collect())
+}
+
+#[test]
+fn an_event_over_its_size_limit_is_not_taken() -> Outcome {
+    assert_eq!(events_taken(2500)?, BTreeSet::from([false, true]));
+    assert_eq!(events_taken(2600)?, BTreeSet::from([true]));
+    assert_eq!(events_taken(8100)?, BTreeSet::from([true]));
+    assert_eq!(events_taken(8300)?, BTreeSet::new());
+    Ok(())
+}
+
+#[test]
+fn an_impostor_that_guides_a_node_is_not_believed_and_is_told_nothing() -> Outcome {
+    let (mut fleet, victim) = (live_fleet(4)?, 3);
+    assert!(Stewards::default().propose(&mut fleet, 0, Act::Remove { member: "p003".into() }));
+    Crews::new(200, 40, 1).work(&mut fleet, WHILE)?;
+    let genuine = fleet.hosts[0].node_mut().unwrap().archive().succession(0).unwrap();
+    let attested_by = |keys: &[SecretKey]| {
+        let mut forged = genuine.clone();
+        let attest = |key| genuine.certificate.checkpoint.attest(&fleet.notary, key);
+        forged.certificate.attestations =
+            (0..).map(MemberId).zip(keys.iter().map(attest)).collect();
+        forged
+    };
+    let strangers = attested_by(&[7, 8, 9].map(|seed| SecretKey::from_seed([seed; 32])));
+    let one_liar = attested_by(&[trial::member_key(0)]);
+
+    fleet.cut(&BTreeSet::from([victim]));
+    fleet.replace_disk(victim, Backup::default());
+    fleet.start(victim);
+    let now = fleet.hosts[victim].clock(fleet.now());
+    let node = fleet.hosts[victim].node_mut().unwrap();
+    let mut guided_by = |succession: Succession| {
+        let says = |message| Input::Received { peer: GUIDE, bytes: codec::encode(&message) };
+        let mut out = Vec::new();
+        for input in [
+            Input::Unrecognised(MemberId(0)),
+            Input::Connected { peer: GUIDE, dialed: true },
+            says(Message::WantCertificate(0)),
+            Input::Tick,
+            says(Message::Archive(Archive::Succession(succession.into()))),
+            says(Message::Archive(Archive::Ask(Ask::Succession(0), 0))),
+            Input::Tick,
+        ] {
+            node.step(now, input, &mut out);
+        }
+        assert!(out.iter().any(|effect| matches!(effect, Effect::HangUp(GUIDE))));
+        for effect in out {
+            if let Effect::Send { peer: GUIDE, bytes, .. } = effect {
+                let said = codec::decode(&bytes).unwrap();
+                assert!(matches!(said, Message::Archive(Archive::Ask(Ask::Succession(_), _))));
+            }
+        }
+        node.latest_roster().epoch
+    };
+    assert_eq!([strangers, one_liar, genuine].map(&mut guided_by), [0, 0, 1]);
+    Ok(())
+}
+
+/// All that made a node live in one life is played to it again in the next, at the same pace. It has
+/// no vote, so the record lacks no event of its own, and it does reach the same order.
+#[test]
+fn replayed_traffic_does_not_make_a_node_live() -> Outcome {
+    let layout = Layout { weights: vec![1, 1, 1, 1, 0], ..Layout::new(5, Profile::GEO) };
+    let (mut fleet, victim) = (Fleet::started(layout, 1), 4);
+    let (tell, overheard) = mpsc::channel();
+    fleet.hosts[victim].meddler = Some(Box::new(move |node, now, input, out| {
+        if matches!(input, Input::Connected { .. } | Input::Received { .. }) {
+            tell.send((now.uptime, input.clone())).unwrap();
+        }
+        node.step(now, input, out);
+    }));
+    Crews::new(200, 40, 1).work(&mut fleet, WHILE)?;
+    let first_life = fleet.hosts[victim].status(fleet.now()).unwrap();
+    assert!(first_life.state == State::Live && first_life.position > 20);
+
+    let mut record: Vec<_> = overheard.try_iter().collect();
+    fleet.cut(&BTreeSet::from([victim]));
+    fleet.replace_disk(victim, Backup::default());
+    fleet.hosts[victim].meddler = Some(Box::new(move |node, now, input, out| {
+        for (_, replayed) in record.extract_if(.., |(at, _)| *at <= now.uptime) {
+            node.step(now, replayed, out);
+        }
+        if !matches!(input, Input::Disconnected(_)) {
+            node.step(now, input, out);
+        }
+    }));
+    fleet.start(victim);
+    fleet.run(WHILE + Duration::from_secs(5))?;
+    let second_life = fleet.hosts[victim].status(fleet.now()).unwrap();
+    assert!(second_life.position > 20 && !second_life.has_been_live, "{second_life:?}");
+    Ok(())
+}
+
+/// The ledger on its disk has judged one proposal more, of a kind that leaves no entry. So no answer
+/// is wrong yet, and only a certificate can show it.
+#[test]
+fn a_node_stops_when_a_certificate_differs_from_its_ledger() -> Outcome {
+    for is_altered in [false, true] {
+        let (mut fleet, mut crews) = (live_fleet(4)?, Crews::new(200, 40, 1));
+        crews.work(&mut fleet, WHILE)?;
+        // A jump to a checkpoint puts a ledger at the start of the log.
+        fleet.replace_disk(0, Backup::default());
+        fleet.start(0);
+        fleet.settle(PROMISED)?;
+
+        let (author, mut disk) = (MemberId(1), fleet.hosts[0].back_up());
+        let decision = Decision::Vouch(Vouch { member: author, retired_keys: 0, editions: vec![] });
+        let request = Request { decision, operator: "x".into(), reason: None, expires_in: None };
+        let (origin, time) =
+            (Origin { author, start: StartId(1), sequence: 0 }, Default::default());
+        let stray = Proposal::sign(&fleet.notary, &trial::member_key(1), origin, time, request);
+        disk.is_undetectable = true;
+        disk.alter(|record| {
+            if let (Record::Base(_, ledger), true) = (record, is_altered) {
+                std::sync::Arc::make_mut(ledger).apply(&fleet.notary, time, [&stray]);
+            }
+        });
+        fleet.replace_disk(0, disk);
+        fleet.start(0);
+        match crews.work(&mut fleet, WHILE * 2) {
+            Err(Violation::Broke { host: 0, how }) if is_altered && how.contains("differs") => {}
+            outcome => assert!(!is_altered && outcome.is_ok(), "{outcome:?}"),
+        }
+    }
+    Ok(())
+}
