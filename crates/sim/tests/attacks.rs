@@ -24,6 +24,10 @@ fn live_fleet(members: usize) -> Result<Fleet, Violation> {
     Ok(fleet)
 }
 
+fn request(decision: Decision) -> Request {
+    Request { decision, operator: "ada".into(), reason: None, expires_in: None }
+}
+
 /// The member is down, and its key signs an event for each round, with so many bytes of cargo.
 /// Gives, for each that the victim took, whether its author ranked among the first twelve.
 fn events_taken(cargo_bytes: usize) -> Result<BTreeSet<bool>, Violation> {
@@ -126,7 +130,11 @@ fn replayed_traffic_does_not_make_a_node_live() -> Outcome {
         }
         node.step(now, input, out);
     }));
-    Crews::new(200, 40, 1).work(&mut fleet, WHILE)?;
+    for turbine in 0..30 {
+        let decision = Decision::Lockout { turbine: format!("T{turbine}") };
+        fleet.propose(0, request(decision));
+        fleet.run(Duration::from_secs(1))?;
+    }
     let first_life = fleet.hosts[victim].status(fleet.now()).unwrap();
     assert!(first_life.state == State::Live && first_life.position > 20);
 
@@ -162,7 +170,7 @@ fn a_node_stops_when_a_certificate_differs_from_its_ledger() -> Outcome {
 
         let (author, mut disk) = (MemberId(1), fleet.hosts[0].back_up());
         let decision = Decision::Vouch(Vouch { member: author, retired_keys: 0, editions: vec![] });
-        let request = Request { decision, operator: "x".into(), reason: None, expires_in: None };
+        let request = request(decision);
         let (origin, time) =
             (Origin { author, start: StartId(1), sequence: 0 }, Default::default());
         let stray = Proposal::sign(&fleet.notary, &trial::member_key(1), origin, time, request);
