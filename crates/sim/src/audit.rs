@@ -56,6 +56,15 @@ pub struct Acknowledged {
     pub ordered_at: Option<Duration>,
 }
 
+/// What a fleet may differ on, and still count as settled.
+#[derive(Default)]
+pub(crate) struct Slack {
+    /// Their observed state.
+    pub authors: MemberSet,
+    /// So many at the end of the order.
+    pub entries: u64,
+}
+
 pub struct Audit {
     violation: Option<Violation>,
     /// Each entry, from whichever node had it first.
@@ -180,14 +189,13 @@ impl Audit {
         self.violation = self.violation.take().or(found);
     }
 
-    /// What stands between the fleet and having nothing left to do. Hosts may differ on the
-    /// observed state of the `excused` authors.
+    /// What stands between the fleet and having nothing left to do.
     pub(crate) fn unsettled(
         &self,
         now: Duration,
         hosts: &[Host],
         dark: &BTreeSet<usize>,
-        excused: &MemberSet,
+        slack: &Slack,
     ) -> Option<String> {
         let is_member = |host: &Host| self.answers_for(host) && !dark.contains(&host.index);
         let behind = hosts.iter().filter(|host| is_member(host)).find_map(|host| {
@@ -195,7 +203,8 @@ impl Audit {
                 return Some(format!("host {} is down", host.index));
             };
             let should_vote = self.roster.weight(host.member) > 0;
-            let level = status.state == State::Live && status.position == self.position();
+            let due = self.position() - slack.entries..=self.position();
+            let level = status.state == State::Live && due.contains(&status.position);
             (!level || should_vote && !status.voting)
                 .then(|| format!("host {} has {status:?}", host.index))
         });
@@ -204,7 +213,9 @@ impl Audit {
             awaited.find(|(_, proposal)| proposal.is_owed && is_member(&hosts[proposal.host]));
         behind
             .or(lost.map(|(id, proposal)| format!("proposal {id} is still pending: {proposal:?}")))
-            .or_else(|| Tally::disagreement(hosts.iter().filter(|host| is_member(host)), excused))
+            .or_else(|| {
+                Tally::disagreement(hosts.iter().filter(|host| is_member(host)), &slack.authors)
+            })
     }
 
     fn position_at(&self, time: Duration) -> u64 {

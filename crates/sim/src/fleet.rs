@@ -10,11 +10,12 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use tidewatch_fleet::{Genesis, Hash, MemberId, MemberSet, Notary, SecretKey, trial};
+use tidewatch_fleet::{Genesis, Hash, MemberId, Notary, SecretKey, trial};
 use tidewatch_ledger::Request;
 use tidewatch_node::{Capacity, Config, ProposeError, TICK, Tuning};
 use tidewatch_observed::Update;
 
+use crate::audit::Slack;
 use crate::host::World;
 use crate::{Audit, Backup, Host, Profile, Violation, tally};
 
@@ -235,7 +236,7 @@ impl Fleet {
 
     /// What keeps the fleet from being settled, asking nothing of the `dark` hosts.
     pub fn unsettled(&self, dark: &BTreeSet<usize>) -> Option<String> {
-        self.audit.unsettled(self.now, &self.hosts, dark, &MemberSet::new())
+        self.audit.unsettled(self.now, &self.hosts, dark, &Slack::default())
     }
 
     fn gather_reports(&mut self) {

@@ -69,7 +69,7 @@ fn run(seed: u64, liars: &[Character], tell: bool) -> Option<Duration> {
         }
     }
     if trial.was_outrun {
-        println!("seed {seed}: a liar that kept writing outran the digests");
+        println!("seed {seed}: outrun by a liar, but kept up with it");
     }
     outcome.inspect_err(|violation| println!("seed {seed}: {violation}")).ok()
 }

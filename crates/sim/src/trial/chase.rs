@@ -1,16 +1,21 @@
-//! What can be asked of observed state while a liar never stops writing.
+//! What can be asked of a fleet while a liar never stops writing or proposing.
 //!
-//! Digests are then equal only by luck, since the liar can always have a newer edition on its way.
-//! But the honest must keep up with it: each must come to hold what any of them held a while ago.
+//! The honest then all hold the same only by luck, since the liar can always have more on its way.
+//! But they must keep up with it: each must come to hold what any of them held a while ago.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
 
 use crate::Fleet;
+use crate::audit::Slack;
 
-/// Each liar's last write that any honest host had at one moment.
-pub(super) struct Chase(BTreeMap<MemberId, Timestamp>);
+/// The furthest that any honest host had got at one moment.
+pub(super) struct Chase {
+    liars: MemberSet,
+    position: u64,
+    last_writes: BTreeMap<MemberId, Timestamp>,
+}
 
 impl Chase {
     pub fn begin(fleet: &Fleet, dark: &BTreeSet<usize>) -> Chase {
@@ -21,17 +26,23 @@ impl Chase {
             let latest = latest.entry(author).or_insert(time);
             *latest = time.max(*latest);
         }
-        Chase(latest)
+        Chase { liars, position: fleet.audit().position(), last_writes: latest }
     }
 
-    /// Whether the fleet has settled but for liars that have written since, and has kept up with those.
+    /// Whether the fleet has settled, but for what liars have added since the chase began.
     pub fn is_won(&self, fleet: &Fleet, dark: &BTreeSet<usize>) -> bool {
-        let now = Chase::begin(fleet, dark).0;
-        let writing = || self.0.iter().filter(|&(liar, then)| now.get(liar) > Some(then));
+        let now = Chase::begin(fleet, dark).last_writes;
+        let writing = || self.last_writes.iter().filter(|&(liar, then)| now.get(liar) > Some(then));
         let has_kept_up = |ours: BTreeMap<_, _>| writing().all(|it| ours.get(it.0) >= Some(it.1));
-        let excused = writing().map(|(&liar, _)| liar).collect();
+        let order = fleet.audit().order();
+        let last_honest = order.filter(|it| !self.liars.contains(it.proposal.author())).last();
+        let due = self.position.max(last_honest.map_or(0, |entry| entry.position));
+        let slack = Slack {
+            authors: writing().map(|(&liar, _)| liar).collect(),
+            entries: fleet.audit().position() - due,
+        };
         last_writes(fleet, dark).all(has_kept_up)
-            && fleet.audit().unsettled(fleet.now(), &fleet.hosts, dark, &excused).is_none()
+            && fleet.audit().unsettled(fleet.now(), &fleet.hosts, dark, &slack).is_none()
     }
 }
 

@@ -31,7 +31,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(300);
 
 pub struct Trial {
     pub fleet: Fleet,
-    /// Digests were never equal while some liar wrote, though the honest kept up with it.
+    /// The honest never all held the same while some liar kept adding, though they kept up with it.
     pub was_outrun: bool,
     deeds: Vec<(Duration, String)>,
     crews: Crews,
