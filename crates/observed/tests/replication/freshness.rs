@@ -84,7 +84,7 @@ fn a_relay_that_names_the_wrong_deputy_only_delays() {
 
 /// By its own reckoning, each of its pushes takes minutes to earn.
 #[test]
-fn an_author_over_its_share_waits_fifteen_seconds_and_no_longer() {
+fn an_author_over_its_share_waits_nine_seconds_and_no_longer() {
     let mut network = Network::ring(2, &[1]);
     network.capacities.insert(0, Capacity { down_bits_s: 2000, ..VESSEL });
     network.restart(0);
@@ -94,7 +94,7 @@ fn an_author_over_its_share_waits_fifteen_seconds_and_no_longer() {
         network.run(0.1);
         longest = longest.max(network.uptime - network.nodes[0].pushed_at);
     }
-    assert!((14.0..15.5).contains(&longest.as_secs_f64()), "{longest:?}");
+    assert!((8.0..9.5).contains(&longest.as_secs_f64()), "{longest:?}");
 }
 
 #[test]
