@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use tidewatch_fleet::MemberSet;
+
 use super::{Action, Mesh};
 use crate::Message;
 use crate::message::Terms;
@@ -16,6 +18,7 @@ impl Mesh {
         let changes =
             if advertising { self.routes.advertise(self.subscribing) } else { Vec::new() };
         let count = self.count(now);
+        let lingering: MemberSet = self.links.iter().flat_map(|link| link.lingering.keys().copied()).collect();
         for at in 0..self.links.len() {
             let link = &self.links[at];
             let terms = Terms {
@@ -47,6 +50,7 @@ impl Mesh {
                         .copied(),
                 );
                 message.subscribe = wanted.difference(&link.told_subscriptions);
+                message.orphans = message.subscribe.difference(&lingering);
                 message.unsubscribe = link.told_subscriptions.difference(&wanted);
                 link.told_subscriptions = wanted;
             }

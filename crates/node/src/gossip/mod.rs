@@ -4,6 +4,7 @@
 //! misses is pulled from any neighbour (`repair`, `serve`, `offers`). Routes decide how soon an
 //! event reaches the DAG, and nothing else: by then it is the same signed event whichever way it came.
 
+mod arrears;
 mod bundle;
 mod canvass;
 mod inbox;
@@ -25,6 +26,7 @@ use tidewatch_fleet::{Height, MemberId, MemberSet, Now};
 use tidewatch_mesh::{Class, Mesh};
 use tidewatch_order::{Admitted, Dag, Event, Hint, Unverified, likely_heads};
 
+use self::arrears::Arrears;
 use self::canvass::Canvass;
 use self::inbox::{Arrival, Inbox};
 use self::neighbours::{Neighbours, leads};
@@ -62,6 +64,7 @@ pub(crate) struct Gossip {
     repair: Repair,
     replay: Replay,
     canvass: Canvass,
+    arrears: Arrears,
     server: Server,
     offers: Offers,
     /// For the rounds around the frontier.
@@ -81,6 +84,10 @@ pub(crate) struct Surroundings<'a> {
     /// The least time that a round is taking.
     pub period: Duration,
     pub straggler_wait: Duration,
+    /// How often a node that is catching up may ask for one more round.
+    pub fetch_interval: Duration,
+    /// The rounds at hand are old, even if most neighbours are no further.
+    pub in_the_past: bool,
     /// This node is keeping up by certificates, and wants no events.
     pub following: bool,
 }
@@ -111,6 +118,7 @@ impl Gossip {
             repair: Repair::default(),
             replay: Replay::default(),
             canvass: Canvass::default(),
+            arrears: Arrears::default(),
             server: Server::default(),
             offers: Offers::default(),
             likely_heads: BTreeMap::new(),
@@ -154,6 +162,9 @@ impl Gossip {
                 let known = dag
                     .slot(height.round, author)
                     .any(|held| held.signature == traveller.event.signature);
+                if known {
+                    self.arrears.pay(peer, (height, author));
+                }
                 // Two branches prove a fork. A third is of use only if some event cites it.
                 let needless = dag.slot(height.round, author).nth(1).is_some();
                 if known || (!self.canvass.redeem_branch(peer, height, author) && needless) {
@@ -191,7 +202,7 @@ impl Gossip {
         now: Now,
         agreement: &mut Agreement,
         pool: &Pool,
-        mesh: &mut Mesh,
+        mesh: &Mesh,
         level: bool,
     ) -> Vec<Admitted<Cargo>> {
         let admitted = self.inbox.admit(now.uptime, &agreement.notary, &mut agreement.dag, pool);
@@ -207,12 +218,21 @@ impl Gossip {
                 let pool = self.relay.claim(now.uptime, event.author, event.height).then_some(pool);
                 let traveller = Arc::new(Traveller::new(event, live_hint(dag, event), pool));
                 self.push(now.uptime, from, &traveller, dag, mesh);
-                if mesh.feed(event.author).is_some_and(|feed| feed != from) {
-                    mesh.blame(now, event.author);
+                if let Some(feed) = mesh.feed(event.author).filter(|&feed| feed != from) {
+                    self.arrears.owe(now.uptime, feed, (event.height, event.author));
                 }
             }
         }
         admitted.into_iter().map(|(_, admitted)| admitted).collect()
+    }
+
+    /// Blames the feeds that have not brought, in all this time, what others did.
+    pub fn blame_feeds(&mut self, now: Now, patience: Duration, mesh: &mut Mesh) {
+        for (author, feed) in self.arrears.write_off(now.uptime, patience) {
+            if mesh.feed(author) == Some(feed) {
+                mesh.blame(now, author);
+            }
+        }
     }
 
     pub fn publish_event(
@@ -290,7 +310,7 @@ impl Gossip {
         let (roster, heard) = (dag.roster(), dag.weight(dag.frontier().saturating_sub(2)));
         let is_thin = (heard.saturating_sub(roster.quorum()) as f32)
             < roster.total_weight() as f32 * self.tuning.echo_margin;
-        let is_level = !leads(around.typical_frontier, agreement.frontier(), 1);
+        let is_level = !around.in_the_past && !leads(around.typical_frontier, agreement.frontier(), 1);
         self.thin_margin = is_level && (is_thin || around.mesh.is_shaken());
 
         let served = self.relay.flush(around.round_trip.mul_f32(self.tuning.linger_share), post);

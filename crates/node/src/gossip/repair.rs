@@ -23,6 +23,9 @@ const AUTHORS_PER_WANT: usize = 56;
 /// How many events a node that is behind asks for at once: about what a geo link has in flight.
 const WINDOW_EVENTS: usize = 1400;
 const WINDOW_ROUNDS_MAX: usize = 16;
+/// Beyond the window it asks ahead, at the pace of its link, for up to this many rounds. So the
+/// link is not idle while the lowest round waits for a second try at a lost answer.
+const AHEAD_ROUNDS: Round = 6;
 /// On top of the round trip, for the ticks and the queue at both ends.
 const ANSWER_SLACK: Duration = Duration::from_millis(200);
 /// How long after its quorum a round is over, as a share of the round trip.
@@ -47,6 +50,8 @@ pub(super) struct Repair {
     variants: BTreeMap<(Height, MemberId, Hash), (MemberId, Duration)>,
     frontier: (Height, Duration),
     chase_until: Duration,
+    /// The first round that is not yet being fetched, and when it may be.
+    horizon: (Height, Duration),
 }
 
 #[derive(Default)]
@@ -98,9 +103,8 @@ impl Repair {
         if stalled {
             self.chase_until = now + CHASE;
         }
-        let behind = now < self.chase_until || leads(around.typical_frontier, frontier, 1);
-        let window =
-            (WINDOW_EVENTS / dag.roster().members.len()).clamp(2, WINDOW_ROUNDS_MAX) as Round;
+        let behind = around.in_the_past || now < self.chase_until || leads(around.typical_frontier, frontier, 1);
+        let horizon = if behind { self.horizon(now, dag, around) } else { frontier.round + 2 };
 
         let retry_at = now + around.round_trip * 9 / 8 + ANSWER_SLACK;
         let mut survey = Survey { now, retry_at, dag, around, rng, wants: Vec::new() };
@@ -114,7 +118,7 @@ impl Repair {
             false => Vec::new(),
         };
         let needed = needed_below(frontier, dag.floor(), inbox);
-        for round in dag.floor()..frontier.round + if behind { window } else { 2 } {
+        for round in dag.floor()..horizon {
             let height = at(round);
             let asked = self.rounds.entry(height).or_default();
             asked.authors.retain(|(again, _)| now < *again);
@@ -170,6 +174,22 @@ impl Repair {
             self.ask_for_variants(&mut survey, inbox.round(height));
         }
         survey.wants
+    }
+
+    fn horizon(&mut self, now: Duration, dag: &Dag<Cargo>, around: &Surroundings) -> Round {
+        let at = |round| Height { epoch: dag.roster().epoch, round };
+        let window = (WINDOW_EVENTS / dag.roster().members.len()).clamp(2, WINDOW_ROUNDS_MAX);
+        let least = dag.frontier() + window as Round;
+        let (horizon, due) = &mut self.horizon;
+        if *horizon < at(least) {
+            (*horizon, *due) = (at(least), now + around.fetch_interval);
+        } else if now >= *due
+            && horizon.round < least + AHEAD_ROUNDS
+            && !around.holders(at(horizon.round + 2)).is_empty()
+        {
+            (*horizon, *due) = (at(horizon.round + 1), now + around.fetch_interval);
+        }
+        horizon.round
     }
 
     fn ask_for_variants<'w>(

@@ -3,7 +3,8 @@
 //! A neighbour that subscribes has usually lost its feed, some seconds ago. When a third of the
 //! fleet goes dark that is half of everyone's events at once, and asking around for them takes
 //! several tries, since whoever is asked lacks half of them too. The new feed is nearer to the
-//! author, so it sends the last of them unasked.
+//! author, so it sends the last of them unasked. One that is only changing feeds has missed
+//! nothing, and says so.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -52,10 +52,10 @@ impl Node {
     }
 
     fn admit(&mut self, now: Now, out: &mut Vec<Effect>) {
-        let level = !self.is_behind();
+        let level = !self.is_behind() && !self.is_in_the_past(now);
         let (mut events, mut forks) = (Vec::new(), Vec::new());
         for admitted in
-            self.gossip.admit(now, &mut self.agreement, &self.pool, &mut self.mesh, level)
+            self.gossip.admit(now, &mut self.agreement, &self.pool, &self.mesh, level)
         {
             match admitted {
                 Admitted::New(event) => events.push(event),

@@ -258,13 +258,18 @@ impl Node {
         self.budget.share_among(self.neighbours.members().len());
         self.mesh.set_starved(!following && self.freshness.is_starved(now.uptime));
         let round_trip = self.neighbours.typical().round_trip;
+        let period = self.pace().period;
+        self.gossip.blame_feeds(now, period.max(round_trip), &mut self.mesh);
+        let members = self.agreement.roster().members.len();
         let around = Surroundings {
+            in_the_past: self.is_in_the_past(now),
+            fetch_interval: Tuning::fetch_interval(self.capacity, members),
             following,
             mesh: &self.mesh,
             neighbours: &self.neighbours,
             typical_frontier: self.neighbours.typical().frontier,
             round_trip,
-            period: self.pace().period,
+            period,
             straggler_wait: round_trip.mul_f32(self.tuning.straggler_wait),
         };
         let post = &mut Post { now, budget: &mut self.budget, out };

@@ -24,10 +24,10 @@ impl Node {
         self.mesh.heard(now, peer);
         match message {
             Message::Mesh(message) => {
-                let before = self.mesh.subscribed(peer).clone();
+                let orphans = message.orphans().difference(self.mesh.subscribed(peer));
                 self.mesh.receive(now, peer, message);
                 self.follow_mesh(now);
-                let authors = self.mesh.subscribed(peer).difference(&before);
+                let authors = self.mesh.subscribed(peer).intersection(&orphans);
                 // A neighbour that is catching up has more to ask for than this, and no use for it yet.
                 let is_level = |theirs: Summary| {
                     !leads(self.agreement.frontier(), theirs.frontier, BEHIND_ROUNDS)
