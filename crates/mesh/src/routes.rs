@@ -3,7 +3,7 @@
 //! We advertise a greater distance than our feed did, so settled routes have no loops. A loop that
 //! forms while news is in flight counts upwards until a real route is cheaper, or until it passes
 //! the hop limit. Two things cut that short. We don't take an author from a neighbour that takes it
-//! from us. And a route that grows unusually long is *held down*: it is withdrawn for a few seconds,
+//! from us. And a route that grows unusually long is *held down*: it is withdrawn for some seconds,
 //! by when the echoes of a dead author have died away and only a real long route is left.
 //!
 //! Every reason to avoid a neighbour is a cost, never a ban: a poor route beats none. Those costs
@@ -20,7 +20,9 @@ use crate::message::Distance;
 
 /// Several times the diameter at the usual degree, and still enough at a degree of 4.
 const HOPS_MAX: u8 = 10;
-const HOLD_DOWN: Duration = Duration::from_secs(3);
+/// An echo grows by a hop only as fast as the slowest link in the fleet reports, which in a cut
+/// takes seconds. One that outlasts the hold-down is taken up by everyone, and counts on to the limit.
+const HOLD_DOWN: Duration = Duration::from_secs(12);
 /// Routes this close in cost are equally good.
 const COST_SLACK: u32 = 1;
 /// A geostationary hop costs 8. Going one hop further is better than loading a thin link,

@@ -60,9 +60,7 @@ impl Tuning {
         round_bits(members) + ROUND_OVERHEAD_BITS > capacity.down_bits_s
     }
 
-    /// One round's time on the downlink, at its size for live traffic. Answers are packed tighter
-    /// and a fleet that is being rejoined is not whole, which leaves room for the live rounds.
-    pub(crate) fn fetch_interval(capacity: Capacity, members: usize) -> Duration {
+    pub(crate) fn round_on_link(capacity: Capacity, members: usize) -> Duration {
         Duration::from_millis(round_bits(members) * 1000 / capacity.down_bits_s.max(1))
     }
 

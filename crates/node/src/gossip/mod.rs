@@ -50,6 +50,9 @@ const LATE_ROUNDS: u64 = 7;
 /// A neighbour's summary can be this many rounds old.
 const EARLY_ROUNDS: u64 = 4;
 
+/// If a round takes longer than this on the link, sending it twice delays more than a repair does.
+const ECHO_MAX: Duration = Duration::from_millis(250);
+
 /// One neighbour in this many gets a likely head unasked.
 const SPARE_COPY_EVERY: usize = 3;
 
@@ -84,8 +87,8 @@ pub(crate) struct Surroundings<'a> {
     /// The least time that a round is taking.
     pub period: Duration,
     pub straggler_wait: Duration,
-    /// How often a node that is catching up may ask for one more round.
-    pub fetch_interval: Duration,
+    /// How long one round of the whole fleet takes on this node's link.
+    pub round_on_link: Duration,
     /// The rounds at hand are old, even if most neighbours are no further.
     pub in_the_past: bool,
     /// This node is keeping up by certificates, and wants no events.
@@ -311,7 +314,7 @@ impl Gossip {
         let is_thin = (heard.saturating_sub(roster.quorum()) as f32)
             < roster.total_weight() as f32 * self.tuning.echo_margin;
         let is_level = !around.in_the_past && !leads(around.typical_frontier, agreement.frontier(), 1);
-        self.thin_margin = is_level && (is_thin || around.mesh.is_shaken());
+        self.thin_margin = is_level && around.round_on_link <= ECHO_MAX && (is_thin || around.mesh.is_shaken());
 
         let served = self.relay.flush(around.round_trip.mul_f32(self.tuning.linger_share), post);
         if !around.following {

@@ -16,6 +16,10 @@ const SUMMARY_EARLY: Duration = Duration::from_millis(300);
 /// A link with this much unsent gets nothing that can wait.
 const BACKLOG_BYTES_MAX: usize = 32 * 1024;
 
+/// A voter has its own events to fall back on. If a third of the fleet returns and every neighbour
+/// carries each one's marker, all events grow by half.
+const VOTERS_MARKER_SHOWN_TO: usize = 6;
+
 const SURVEY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -96,13 +100,15 @@ impl Neighbours {
     }
 
     /// `busy` are the peers that get a packet in this tick anyway.
-    pub fn summarise(&mut self, summary: Summary, busy: &MemberSet, post: &mut Post) {
+    pub fn summarise(&mut self, summary: Summary, voting: bool, busy: &MemberSet, post: &mut Post) {
         let now = post.now.uptime;
-        for (&peer, link) in &mut self.links {
+        let stride = if voting { (self.links.len() / VOTERS_MARKER_SHOWN_TO).max(1) } else { 1 };
+        for (at, (&peer, link)) in self.links.iter_mut().enumerate() {
+            let marker = summary.marker.filter(|it| (at + usize::from(it.0[0])).is_multiple_of(stride));
             let early = if busy.contains(peer) { SUMMARY_EARLY } else { Duration::ZERO };
             if now + early >= link.summary_due {
                 link.summary_due = now + SUMMARY_INTERVAL;
-                post.send(peer, Lane::Express, &Message::Summary(summary));
+                post.send(peer, Lane::Express, &Message::Summary(Summary { marker, ..summary }));
             }
         }
     }

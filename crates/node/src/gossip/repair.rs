@@ -176,18 +176,20 @@ impl Repair {
         survey.wants
     }
 
+    /// Answers are packed tighter than live events, and a fleet that is being rejoined is not whole.
+    /// So a round for each `round_on_link` leaves room for the live ones.
     fn horizon(&mut self, now: Duration, dag: &Dag<Cargo>, around: &Surroundings) -> Round {
         let at = |round| Height { epoch: dag.roster().epoch, round };
         let window = (WINDOW_EVENTS / dag.roster().members.len()).clamp(2, WINDOW_ROUNDS_MAX);
         let least = dag.frontier() + window as Round;
         let (horizon, due) = &mut self.horizon;
         if *horizon < at(least) {
-            (*horizon, *due) = (at(least), now + around.fetch_interval);
+            (*horizon, *due) = (at(least), now + around.round_on_link);
         } else if now >= *due
             && horizon.round < least + AHEAD_ROUNDS
             && !around.holders(at(horizon.round + 2)).is_empty()
         {
-            (*horizon, *due) = (at(horizon.round + 1), now + around.fetch_interval);
+            (*horizon, *due) = (at(horizon.round + 1), now + around.round_on_link);
         }
         horizon.round
     }

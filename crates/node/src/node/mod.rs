@@ -263,7 +263,7 @@ impl Node {
         let members = self.agreement.roster().members.len();
         let around = Surroundings {
             in_the_past: self.is_in_the_past(now),
-            fetch_interval: Tuning::fetch_interval(self.capacity, members),
+            round_on_link: Tuning::round_on_link(self.capacity, members),
             following,
             mesh: &self.mesh,
             neighbours: &self.neighbours,
@@ -281,7 +281,7 @@ impl Node {
         };
         let holders = around.holders(Height::default()).into_iter().collect();
         self.catch_up.ask(&self.agreement, &around, &mut self.rng, post);
-        self.neighbours.summarise(summary, &served, post);
+        self.neighbours.summarise(summary, voting, &served, post);
         self.catch_up.serve(&self.agreement, &self.archive, &self.neighbours, &mut self.rng, post);
         if self.backfill.is_time_to_look(now.uptime) {
             self.proposals.resolve_known(&self.agreement.ledger, &mut self.archive);
