@@ -18,7 +18,9 @@ impl Mesh {
         let changes =
             if advertising { self.routes.advertise(self.subscribing) } else { Vec::new() };
         let count = self.count(now);
-        let lingering: MemberSet = self.links.iter().flat_map(|link| link.lingering.keys().copied()).collect();
+        // In a cut, a former feed that is still there has most likely lost its own.
+        let former = self.links.iter().filter(|_| !self.shaken);
+        let lingering: MemberSet = former.flat_map(|link| link.lingering.keys().copied()).collect();
         for at in 0..self.links.len() {
             let link = &self.links[at];
             let terms = Terms {

@@ -313,8 +313,10 @@ impl Gossip {
         let (roster, heard) = (dag.roster(), dag.weight(dag.frontier().saturating_sub(2)));
         let is_thin = (heard.saturating_sub(roster.quorum()) as f32)
             < roster.total_weight() as f32 * self.tuning.echo_margin;
-        let is_level = !around.in_the_past && !leads(around.typical_frontier, agreement.frontier(), 1);
-        self.thin_margin = is_level && around.round_on_link <= ECHO_MAX && (is_thin || around.mesh.is_shaken());
+        let is_level =
+            !around.in_the_past && !leads(around.typical_frontier, agreement.frontier(), 1);
+        self.thin_margin =
+            is_level && around.round_on_link <= ECHO_MAX && (is_thin || around.mesh.is_shaken());
 
         let served = self.relay.flush(around.round_trip.mul_f32(self.tuning.linger_share), post);
         if !around.following {

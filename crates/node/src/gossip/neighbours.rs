@@ -104,7 +104,8 @@ impl Neighbours {
         let now = post.now.uptime;
         let stride = if voting { (self.links.len() / VOTERS_MARKER_SHOWN_TO).max(1) } else { 1 };
         for (at, (&peer, link)) in self.links.iter_mut().enumerate() {
-            let marker = summary.marker.filter(|it| (at + usize::from(it.0[0])).is_multiple_of(stride));
+            let marker =
+                summary.marker.filter(|it| (at + usize::from(it.0[0])).is_multiple_of(stride));
             let early = if busy.contains(peer) { SUMMARY_EARLY } else { Duration::ZERO };
             if now + early >= link.summary_due {
                 link.summary_due = now + SUMMARY_INTERVAL;

@@ -103,7 +103,9 @@ impl Repair {
         if stalled {
             self.chase_until = now + CHASE;
         }
-        let behind = around.in_the_past || now < self.chase_until || leads(around.typical_frontier, frontier, 1);
+        let behind = around.in_the_past
+            || now < self.chase_until
+            || leads(around.typical_frontier, frontier, 1);
         let horizon = if behind { self.horizon(now, dag, around) } else { frontier.round + 2 };
 
         let retry_at = now + around.round_trip * 9 / 8 + ANSWER_SLACK;

@@ -54,9 +54,7 @@ impl Node {
     fn admit(&mut self, now: Now, out: &mut Vec<Effect>) {
         let level = !self.is_behind() && !self.is_in_the_past(now);
         let (mut events, mut forks) = (Vec::new(), Vec::new());
-        for admitted in
-            self.gossip.admit(now, &mut self.agreement, &self.pool, &self.mesh, level)
-        {
+        for admitted in self.gossip.admit(now, &mut self.agreement, &self.pool, &self.mesh, level) {
             match admitted {
                 Admitted::New(event) => events.push(event),
                 Admitted::Fork(event, proof) => {
