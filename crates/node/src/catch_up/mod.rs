@@ -94,6 +94,10 @@ struct Pieces {
     pieces: Vec<(Hash, Vec<u8>)>,
 }
 
+pub(crate) fn is_worth_a_jump(certified: Height, head: Height) -> bool {
+    leads(certified, head, JUMP_ROUNDS)
+}
+
 impl CatchUp {
     pub fn new(capacity: Capacity) -> CatchUp {
         let window = (capacity.down_bits_s / PIECE_BITS).clamp(1, PIECES_IN_FLIGHT_MAX as u64);
@@ -290,7 +294,7 @@ impl CatchUp {
         };
         let worth_asking = |&(_, certified): &(_, Height)| {
             certified > ours
-                && (now >= since + PATIENCE || leads(certified, agreement.head(), JUMP_ROUNDS))
+                && (now >= since + PATIENCE || is_worth_a_jump(certified, agreement.head()))
         };
         if let Some((peer, _)) = claims().filter(worth_asking).choose(rng) {
             self.asked = Some((peer, now + wait));

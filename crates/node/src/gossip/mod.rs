@@ -37,6 +37,7 @@ use self::replay::Replay;
 use self::serve::Server;
 use crate::agreement::Agreement;
 use crate::agreement::cargo::LIGHT_BYTES_MAX;
+use crate::catch_up::is_worth_a_jump;
 use crate::pool::Pool;
 use crate::wire::{Message, Note, NoteId, Post, Want};
 use crate::{Cargo, Lane, Tuning};
@@ -82,6 +83,7 @@ pub(crate) struct Gossip {
 pub(crate) struct Surroundings<'a> {
     pub mesh: &'a Mesh,
     pub neighbours: &'a Neighbours,
+    pub head: Height,
     pub typical_frontier: Height,
     pub round_trip: Duration,
     /// The least time that a round is taking.
@@ -108,6 +110,18 @@ impl Surroundings<'_> {
         let (thin, others): (Vec<_>, Vec<_>) = holders.map(|(peer, _)| peer).partition(is_thin);
         // With few to choose from, the few may be liars.
         if others.len() > thin.len() { others } else { [others, thin].concat() }
+    }
+
+    /// The holders to catch up from. One that has a certificate to jump to is asked for that
+    /// instead: its rounds would be thrown away, and would hold up the certificate meanwhile.
+    fn suppliers(&self, height: Height) -> Vec<MemberId> {
+        let mut holders = self.holders(height);
+        holders.retain(|&peer| {
+            self.neighbours
+                .summary(peer)
+                .is_some_and(|it| !is_worth_a_jump(it.certified, self.head))
+        });
+        holders
     }
 }
 

@@ -153,7 +153,7 @@ impl Repair {
                 survey.blindly(
                     height,
                     &dag.roster().voters(),
-                    around.holders(at(round + 2)),
+                    around.suppliers(at(round + 2)),
                     asked,
                     &mut covered,
                 );
@@ -189,7 +189,7 @@ impl Repair {
             (*horizon, *due) = (at(least), now + around.round_on_link);
         } else if now >= *due
             && horizon.round < least + AHEAD_ROUNDS
-            && !around.holders(at(horizon.round + 2)).is_empty()
+            && !around.suppliers(at(horizon.round + 2)).is_empty()
         {
             (*horizon, *due) = (at(horizon.round + 1), now + around.round_on_link);
         }

@@ -262,6 +262,7 @@ impl Node {
         self.gossip.blame_feeds(now, period.max(round_trip), &mut self.mesh);
         let members = self.agreement.roster().members.len();
         let around = Surroundings {
+            head: self.agreement.head(),
             in_the_past: self.is_in_the_past(now),
             round_on_link: Tuning::round_on_link(self.capacity, members),
             following,
