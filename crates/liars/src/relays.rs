@@ -91,6 +91,6 @@ fn forge(stage: &mut Stage, mut traveller: Traveller) -> Traveller {
 /// (cost, hops) for all, and no change of subscriptions.
 fn next_door_to_everyone(stage: &Stage) -> Message {
     let (everyone, nobody) = (stage.node.latest_roster().voters(), MemberSet::new());
-    let fields = (None::<()>, vec![((0u16, 0u8), everyone)], &nobody, &nobody, &nobody);
+    let fields = (None::<()>, vec![((0u16, 0u8), everyone)], &nobody, &nobody, false);
     Message::Mesh(codec::decode(&codec::encode(&fields)).expect("this is a mesh message's shape"))
 }

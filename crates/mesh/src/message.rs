@@ -16,15 +16,8 @@ pub struct Message {
     pub(crate) routes: Vec<(Distance, MemberSet)>,
     pub(crate) subscribe: MemberSet,
     pub(crate) unsubscribe: MemberSet,
-    /// Of those subscribed to, the ones that no former feed is still bringing.
-    pub(crate) orphans: MemberSet,
-}
-
-impl Message {
-    /// The authors whose latest traffic the sender has probably missed.
-    pub fn orphans(&self) -> &MemberSet {
-        &self.orphans
-    }
+    /// No former feed is still bringing some of those subscribed to, so the sender has a gap.
+    pub lost_feed: bool,
 }
 
 /// Where the sender stands on this link.

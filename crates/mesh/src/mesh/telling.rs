@@ -52,7 +52,7 @@ impl Mesh {
                         .copied(),
                 );
                 message.subscribe = wanted.difference(&link.told_subscriptions);
-                message.orphans = message.subscribe.difference(&lingering);
+                message.lost_feed = !message.subscribe.is_subset(&lingering);
                 message.unsubscribe = link.told_subscriptions.difference(&wanted);
                 link.told_subscriptions = wanted;
             }

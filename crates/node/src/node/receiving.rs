@@ -24,15 +24,15 @@ impl Node {
         self.mesh.heard(now, peer);
         match message {
             Message::Mesh(message) => {
-                let orphans = message.orphans().difference(self.mesh.subscribed(peer));
+                let (before, lost_feed) = (self.mesh.subscribed(peer).clone(), message.lost_feed);
                 self.mesh.receive(now, peer, message);
                 self.follow_mesh(now);
-                let authors = self.mesh.subscribed(peer).intersection(&orphans);
+                let authors = self.mesh.subscribed(peer).difference(&before);
                 // A neighbour that is catching up has more to ask for than this, and no use for it yet.
                 let is_level = |theirs: Summary| {
                     !leads(self.agreement.frontier(), theirs.frontier, BEHIND_ROUNDS)
                 };
-                if self.neighbours.summary(peer).is_some_and(is_level) {
+                if lost_feed && self.neighbours.summary(peer).is_some_and(is_level) {
                     self.gossip.subscribed(now.uptime, peer, &authors);
                 }
             }
