@@ -26,6 +26,8 @@ const WINDOW_ROUNDS_MAX: usize = 16;
 /// Beyond the window it asks ahead, at the pace of its link, for up to this many rounds. So the
 /// link is not idle while the lowest round waits for a second try at a lost answer.
 const AHEAD_ROUNDS: Round = 6;
+/// Of the downlink. The rest is for the live rounds, which are kept until they can be read.
+const FETCH_SHARE: f32 = 0.65;
 /// On top of the round trip, for the ticks and the queue at both ends.
 const ANSWER_SLACK: Duration = Duration::from_millis(200);
 /// How long after its quorum a round is over, as a share of the round trip.
@@ -178,20 +180,19 @@ impl Repair {
         survey.wants
     }
 
-    /// Answers are packed tighter than live events, and a fleet that is being rejoined is not whole.
-    /// So a round for each `round_on_link` leaves room for the live ones.
     fn horizon(&mut self, now: Duration, dag: &Dag<Cargo>, around: &Surroundings) -> Round {
         let at = |round| Height { epoch: dag.roster().epoch, round };
         let window = (WINDOW_EVENTS / dag.roster().members.len()).clamp(2, WINDOW_ROUNDS_MAX);
         let least = dag.frontier() + window as Round;
+        let next_due = now + around.round_on_link.div_f32(FETCH_SHARE);
         let (horizon, due) = &mut self.horizon;
         if *horizon < at(least) {
-            (*horizon, *due) = (at(least), now + around.round_on_link);
+            (*horizon, *due) = (at(least), next_due);
         } else if now >= *due
             && horizon.round < least + AHEAD_ROUNDS
             && !around.suppliers(at(horizon.round + 2)).is_empty()
         {
-            (*horizon, *due) = (at(horizon.round + 1), now + around.round_on_link);
+            (*horizon, *due) = (at(horizon.round + 1), next_due);
         }
         horizon.round
     }
