@@ -1,6 +1,7 @@
 //! Events that have arrived and are not in the DAG yet, and what each is waiting for.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,11 +12,18 @@ use super::Traveller;
 use crate::agreement::cargo::{self, Cargo};
 use crate::pool::Pool;
 
-/// For each neighbour: several rounds of its feeds, or a window of catch-up.
+/// For each neighbour: a minute of its feeds. What it was asked for has as much room again, so
+/// that rounds which can't be read yet never keep out their parents.
 const BYTES_PER_PEER_MAX: usize = 512 * 1024;
 const PLAIN_BYTES: usize = 300;
 /// Whatever is still needed after this can be asked for again.
 const KEEP: Duration = Duration::from_secs(20);
+/// For the live rounds that reach a node while it catches up. If they were dropped before it got
+/// to them, it would fetch each one as it vanished, and stay just that far behind. This is longer
+/// than the age of any certificate that it jumps to.
+const KEEP_AHEAD: Duration = Duration::from_secs(60);
+/// They can be many thousands, and nothing about them is urgent.
+const LOOK_AHEAD_EVERY: Duration = Duration::from_millis(200);
 /// A slot's travellers are tried in turn, so this bounds the wait behind one neighbour's forgeries,
 /// and the branches that a fork bomb can land at once.
 const PER_SLOT_AND_PEER_MAX: usize = 3;
@@ -29,6 +37,7 @@ pub(super) struct Inbox {
     bytes: BTreeMap<MemberId, usize>,
     /// The neighbours that have sent a forgery, or passed one on.
     discredited_until: BTreeMap<MemberId, Duration>,
+    look_ahead_at: Duration,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -68,12 +77,18 @@ pub(super) enum Obstacle {
 }
 
 impl Inbox {
-    pub fn insert(&mut self, now: Duration, arrival: Arrival, traveller: Arc<Traveller>) {
+    pub fn insert(
+        &mut self,
+        now: Duration,
+        arrival: Arrival,
+        was_asked_for: bool,
+        traveller: Arc<Traveller>,
+    ) {
         let Arrival { from, expected, relayed } = arrival;
         let is_discredited = self.is_discredited(now, from);
         let (bytes, used) =
             (PLAIN_BYTES + traveller.extra_bytes(), self.bytes.entry(from).or_default());
-        if *used + bytes > BYTES_PER_PEER_MAX {
+        if *used + bytes > BYTES_PER_PEER_MAX * if was_asked_for { 2 } else { 1 } {
             return;
         }
         let slot = self.slots.entry((traveller.event.height, traveller.event.author)).or_default();
@@ -131,8 +146,17 @@ impl Inbox {
                 self.discredit_rivals(now, event);
             }
         }
-        self.look_ahead(now, Height { epoch: dag.roster().epoch, round: dag.frontier() + 2 }, pool);
-        self.sweep(now, Height { epoch: dag.roster().epoch, round: dag.floor() });
+        let at = |round| Height { epoch: dag.roster().epoch, round };
+        let (floor, ahead) = (at(dag.floor()), (at(dag.frontier() + 1), MemberId(0)));
+        self.sweep(..ahead, |height, waiting| {
+            let since = waiting.obstacle.as_ref().map(|&(_, since)| since);
+            waiting.done || height < floor || since.is_some_and(|since| now > since + KEEP)
+        });
+        if now >= self.look_ahead_at {
+            self.look_ahead_at = now + LOOK_AHEAD_EVERY;
+            self.look_ahead(now, at(dag.frontier() + 2), pool);
+            self.sweep(.., |_, waiting| now > waiting.arrived + KEEP_AHEAD);
+        }
         admitted
     }
 
@@ -209,15 +233,18 @@ impl Inbox {
         }
     }
 
-    fn sweep(&mut self, now: Duration, floor: Height) {
-        self.slots.retain(|&(height, _), slot| {
-            for waiting in slot.extract_if(.., |waiting| {
-                waiting.done || height < floor || now > waiting.arrived + KEEP
-            }) {
+    fn sweep(
+        &mut self,
+        slots: impl RangeBounds<(Height, MemberId)>,
+        is_over: impl Fn(Height, &Waiting) -> bool,
+    ) {
+        let emptied = self.slots.extract_if(slots, |&(height, _), slot| {
+            for waiting in slot.extract_if(.., |waiting| is_over(height, waiting)) {
                 self.bytes.entry(waiting.from).and_modify(|used| *used -= waiting.bytes);
             }
-            !slot.is_empty()
+            slot.is_empty()
         });
+        emptied.for_each(drop);
     }
 }
 

@@ -201,8 +201,14 @@ impl Gossip {
             if relayed {
                 self.push(now, peer, &traveller, dag, mesh);
             }
-            let expected = from_feed || self.canvass.has_asked(peer, height, author);
-            self.inbox.insert(now, Arrival { from: peer, expected, relayed }, traveller);
+            let was_asked_for = self.canvass.has_asked(peer, height, author);
+            let expected = from_feed || was_asked_for;
+            self.inbox.insert(
+                now,
+                Arrival { from: peer, expected, relayed },
+                was_asked_for,
+                traveller,
+            );
         }
     }
 

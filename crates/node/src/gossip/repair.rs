@@ -28,6 +28,8 @@ const WINDOW_ROUNDS_MAX: usize = 16;
 const AHEAD_ROUNDS: Round = 6;
 /// Of the downlink. The rest is for the live rounds, which are kept until they can be read.
 const FETCH_SHARE: f32 = 0.65;
+/// It has many rounds to look through, and needs its CPU for their signatures.
+const SURVEY_PAST_EVERY: Duration = Duration::from_millis(150);
 /// On top of the round trip, for the ticks and the queue at both ends.
 const ANSWER_SLACK: Duration = Duration::from_millis(200);
 /// How long after its quorum a round is over, as a share of the round trip.
@@ -52,6 +54,7 @@ pub(super) struct Repair {
     variants: BTreeMap<(Height, MemberId, Hash), (MemberId, Duration)>,
     frontier: (Height, Duration),
     chase_until: Duration,
+    surveyed_at: Duration,
     /// The first round that is not yet being fetched, and when it may be.
     horizon: (Height, Duration),
 }
@@ -94,6 +97,10 @@ impl Repair {
         around: &Surroundings,
         rng: &mut impl Rng,
     ) -> Vec<(MemberId, Want)> {
+        if around.in_the_past && now < self.surveyed_at + SURVEY_PAST_EVERY {
+            return Vec::new();
+        }
+        self.surveyed_at = now;
         let at = |round| Height { epoch: dag.roster().epoch, round };
         let frontier = at(dag.frontier());
         if frontier != self.frontier.0 {
