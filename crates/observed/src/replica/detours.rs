@@ -6,6 +6,8 @@
 //! other neighbours, which costs them a hop. A *detour* lapses by itself, so nobody need say when
 //! the feed has recovered.
 //!
+//! The same word to a feed stops the pushes of an author that we are too far behind on to use.
+//!
 //! A stand-in must be upstream of us, in an order that all nodes share, so detours make no loops.
 //! Nothing here is believed further than a feed is: what a stand-in withholds, a probe finds.
 
@@ -28,8 +30,9 @@ const MOVED_SHARE: f64 = 0.07;
 /// but no more than this many times that.
 const HASTE_MAX: u32 = 3;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
-/// On average. What a neighbour said of its wait is forgotten sooner.
+/// On average.
 const TERM: Duration = Duration::from_secs(30);
+/// A neighbour with pushes waiting says so several times in this span.
 const WORD_LASTS: Duration = Duration::from_secs(5);
 /// A stand-in is a hop behind, so it goes on for this long after the feed has been taken back.
 const HANDOVER: Duration = Duration::from_secs(4);
@@ -77,25 +80,19 @@ impl Detours {
         rng: &mut impl Rng,
     ) {
         self.review_at = now + REVIEW_EVERY;
-        // Nobody goes back to a feed that is still the slower.
-        let is_better =
-            |it: &Detour| self.wait(now, it.feed) > self.wait(now, it.stand_in) + PROMPT;
-        let lapsing = |it: &Detour| (now..now + REVIEW_EVERY * 2).contains(&it.until);
-        let kept: MemberSet = self
-            .by_author
-            .iter()
-            .filter(|(_, it)| lapsing(it) && is_better(it))
-            .map(|(&author, _)| author)
-            .collect();
-        self.by_author.retain(|&author, it| {
-            if kept.contains(author) {
-                it.until += WORD_LASTS;
+        let mut detours = std::mem::take(&mut self.by_author);
+        detours.retain(|&author, it| {
+            // Nobody goes back to a feed that is still the slower.
+            let is_better = self.wait(now, it.feed) > self.wait(now, it.stand_in) + PROMPT;
+            if is_better && now < it.until {
+                it.until = it.until.max(now + WORD_LASTS);
             }
             now < it.until + HANDOVER
                 && routes.feed(author) == Some(it.feed)
                 && routes.is_upstream(it.stand_in, author)
                 && !routes.is_congested(it.stand_in)
         });
+        self.by_author = detours;
         // Where all are slow there is nowhere better to go, and moving only adds copies and gaps.
         let relays = routes.neighbours().iter().filter(|&peer| !routes.is_returning(peer));
         let mut waits: Vec<_> = relays.map(|peer| self.wait(now, peer)).collect();

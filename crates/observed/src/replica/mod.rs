@@ -20,6 +20,7 @@ mod outbox;
 mod pace;
 mod pen;
 mod probe;
+mod queue;
 mod ration;
 mod release;
 mod retired;

@@ -3,88 +3,30 @@
 //! Nothing here must arrive. A run that finds no room is replaced by news of its author, and a
 //! subscriber that misses even that finds the gap at the next run, or by a probe.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_fleet::MemberId;
 
 use super::deputy::Audience;
 use super::message::{Diversion, Message, Pushed, WAIT_UNIT};
+use super::queue::{Queue, Queued};
 use super::store::Store;
-use super::{PUSHED_BYTES_MAX, Routes, patch_pays};
+use super::{PUSHED_BYTES_MAX, Routes};
 use crate::state::edition::Edition;
 use crate::state::patch::{Footing, Patch};
 use crate::state::stride::Stride;
 
-/// Several beats of a link's traffic. Anything staler is better pulled.
-const QUEUED_BYTES_MAX: usize = 64 << 10;
 /// A returning subscriber may wait long for its turn, and will have pulled the oldest by then.
 const RETURNING_BYTES_MAX: usize = 8 << 10;
-/// Keeps one subscriber from taking the whole of a tick's budget.
-const PUSH_BYTES_MAX: usize = 4 << 10;
 /// A subscriber with pushes waiting hears from us about this often, even with no room in the budget.
 const OVERDUE: Duration = Duration::from_millis(1500);
-/// A queued run this many times the size of a new one lets it go first.
-const OVERTAKEN_AT: usize = 8;
-
 /// Making a patch reads every cell, so a relay tries only if they are at most this many times a stride.
 const READ_PER_BYTE_MAX: usize = 48;
 /// With this many seconds of the uplink queued, patches take the place of runs.
 const CROWDED_S: f64 = 0.4;
-
-#[derive(Debug, Clone)]
-struct Queued {
-    pushed: Pushed,
-    /// The edition that it took us on from, if we only relay it.
-    footing: Option<Footing>,
-    since: Duration,
-}
-
-#[derive(Debug, Default)]
-struct Queue {
-    strides: VecDeque<Queued>,
-    bytes: usize,
-    news: MemberSet,
-    served_at: Duration,
-}
-
-impl Queue {
-    fn wait(&self, now: Duration) -> Duration {
-        self.strides.iter().map(|it| now - it.since).max().unwrap_or_default()
-    }
-
-    /// Adds a run to the last that waits of its author, which saves a signature.
-    fn join(&mut self, next: &Pushed) -> Option<()> {
-        let mut waiting = self.strides.iter_mut().map(|it| &mut it.pushed);
-        let last = waiting.rfind(|it| it.stride.author() == next.stride.author())?;
-        let before = last.stride.bytes();
-        let fits = last.deputy == next.deputy && before + next.stride.bytes() <= PUSH_BYTES_MAX;
-        (fits && last.stride.extend(&next.stride))
-            .then(|| self.bytes += last.stride.bytes() - before)
-    }
-
-    /// Puts one patch in the place of `next` and all that waits of its author, if that pays.
-    fn condense(
-        &mut self,
-        next: &Queued,
-        mut patch_from: impl FnMut(Footing, usize) -> Option<Arc<Patch>>,
-    ) -> Option<()> {
-        let is_theirs = |it: &Queued| it.pushed.stride.author() == next.pushed.stride.author();
-        let at = self.strides.iter().position(is_theirs);
-        let Queued { footing, since, .. } = *at.map_or(next, |at| &self.strides[at]);
-        let waiting = self.strides.iter().filter(|it| is_theirs(it));
-        let waiting: usize = waiting.map(|it| it.pushed.stride.bytes()).sum();
-        let patch = patch_from(footing?, waiting + next.pushed.stride.bytes())
-            .filter(|it| self.bytes - waiting + it.bytes() <= QUEUED_BYTES_MAX)?;
-        self.strides.retain(|it| !is_theirs(it));
-        self.bytes = self.bytes - waiting + patch.bytes();
-        let pushed = Pushed { stride: Stride::Patch(patch), deputy: next.pushed.deputy };
-        self.strides.insert(at.unwrap_or(self.strides.len()), Queued { pushed, footing, since });
-        Some(())
-    }
-}
 
 #[derive(Debug, Default)]
 pub struct Outbox {
@@ -142,26 +84,20 @@ impl Outbox {
             None => self.deputies.remove(&author),
         };
         let peers = self.subscribers(author, pushed.deputy.unwrap_or(author), routes);
-        let queued = Queued { pushed, footing, since: now };
-        let mut patches = Vec::<(Footing, Option<Arc<Patch>>)>::new();
-        let mut patch_from = |footing, replaced_bytes| {
-            if queued.pushed.stride.bytes() * READ_PER_BYTE_MAX < edition.contribution.cell_bytes()
-            {
-                return None;
-            }
-            if patches.iter().all(|(from, _)| *from != footing) {
-                patches.push((footing, Patch::to(edition, Some(footing)).map(Arc::new)));
-            }
-            let (_, patch) = patches.iter().find(|(from, _)| *from == footing)?;
-            patch
-                .clone()
-                .filter(|it| it.bytes() <= PUSHED_BYTES_MAX && patch_pays(it, replaced_bytes))
+        let may_patch = !peers.is_empty()
+            && edition.contribution.cell_bytes() <= pushed.stride.bytes() * READ_PER_BYTE_MAX;
+        let (is_crowded, queued) =
+            (may_patch && self.is_crowded(routes), Queued { pushed, footing, since: now });
+        // Most subscribers are waiting from the same place.
+        let mut patches = BTreeMap::new();
+        let mut patch_from = |footing: Footing| {
+            let make =
+                || Patch::to(edition, Some(footing)).filter(|it| it.bytes() <= PUSHED_BYTES_MAX);
+            patches.entry(footing.place).or_insert_with(|| make().map(Arc::new)).clone()
         };
-        // A relay that can't keep up sends fewer and shorter strides, and not ever staler ones.
-        let is_crowded = !peers.is_empty() && self.is_crowded(routes);
         for peer in peers.into_iter().filter(|&peer| peer != from) {
-            let queue =
-                self.queues.get_mut(&peer).filter(|it| is_crowded || it.wait(now) > OVERDUE);
+            let is_slow = |it: &&mut Queue| is_crowded || may_patch && it.wait(now) > OVERDUE;
+            let queue = self.queues.get_mut(&peer).filter(is_slow);
             if queue.and_then(|queue| queue.condense(&queued, &mut patch_from)).is_none() {
                 self.enqueue(peer, &queued, false, routes);
             }
@@ -169,11 +105,8 @@ impl Outbox {
     }
 
     fn is_crowded(&self, routes: &impl Routes) -> bool {
-        let ready = self
-            .queues
-            .iter()
-            .filter(|(peer, _)| !routes.is_congested(**peer) && !routes.is_returning(**peer));
-        ready.map(|(_, queue)| queue.bytes).sum::<usize>() > self.crowded_bytes
+        let awaited = self.queues.iter().filter(|(peer, _)| is_waiting_on_us(**peer, routes));
+        awaited.map(|(_, queue)| queue.bytes()).sum::<usize>() > self.crowded_bytes
     }
 
     pub fn deputy_of(&self, author: MemberId) -> Option<MemberId> {
@@ -187,30 +120,11 @@ impl Outbox {
     }
 
     fn enqueue(&mut self, peer: MemberId, queued: &Queued, is_own: bool, routes: &impl Routes) {
-        let (author, bytes) = (queued.pushed.stride.author(), queued.pushed.stride.bytes());
         let queue = self.queues.entry(peer).or_default();
-        while routes.is_returning(peer)
-            && queue.bytes > RETURNING_BYTES_MAX
-            && let Some(Queued { pushed, .. }) = queue.strides.pop_front()
-        {
-            queue.bytes -= pushed.stride.bytes();
-            queue.news.insert(pushed.stride.author());
+        if routes.is_returning(peer) {
+            queue.shed(RETURNING_BYTES_MAX);
         }
-        if queue.bytes + bytes > QUEUED_BYTES_MAX {
-            queue.news.insert(author);
-            return;
-        }
-        if queue.join(&queued.pushed).is_some() {
-            return;
-        }
-        queue.bytes += bytes;
-        // A modest author's run passes a flood's. Our own pass all, since each copy is on its way to
-        // many nodes and has no way round us. None passes an earlier one of its author's.
-        let stays_ahead = |Queued { pushed: it, .. }: &Queued| {
-            it.stride.author() == author || !is_own && it.stride.bytes() < bytes * OVERTAKEN_AT
-        };
-        let at = queue.strides.iter().rposition(stays_ahead).map_or(0, |ahead| ahead + 1);
-        queue.strides.insert(at, queued.clone());
+        queue.add(queued, is_own);
     }
 
     pub fn forget(&mut self, peer: MemberId) {
@@ -269,12 +183,11 @@ impl Outbox {
     ) -> Option<(MemberId, Message)> {
         let overdue = self.queues.iter().filter(|&(&peer, queue)| {
             now >= queue.served_at + OVERDUE
-                && !routes.is_congested(peer)
-                && !routes.is_returning(peer)
+                && is_waiting_on_us(peer, routes)
                 && queue.wait(now) >= OVERDUE
         });
         let (&peer, _) = overdue.min_by_key(|(_, queue)| queue.served_at)?;
-        self.serve(now, peer, store, |stride| stride.author() == me)
+        self.serve(now, peer, store, |author| author == me)
     }
 
     fn serve(
@@ -282,26 +195,24 @@ impl Outbox {
         now: Duration,
         peer: MemberId,
         store: &Store,
-        may_go: impl Fn(&Stride) -> bool,
+        may_go: impl Fn(MemberId) -> bool,
     ) -> Option<(MemberId, Message)> {
         let queue = self.queues.get_mut(&peer)?;
         let wait = queue.wait(now).max(self.waited).div_duration_f32(WAIT_UNIT) as u8;
-        let (mut strides, before) = (Vec::new(), queue.bytes);
-        while before - queue.bytes < PUSH_BYTES_MAX
-            && let Some(Queued { pushed, .. }) =
-                queue.strides.pop_front_if(|it| may_go(&it.pushed.stride))
-        {
-            queue.bytes -= pushed.stride.bytes();
-            strides.push(pushed);
-        }
+        let strides = queue.take(may_go);
         queue.served_at = now;
         let news = mem::take(&mut queue.news);
         let news = news.iter().map(|author| (author, store.claimed(author).to_vec())).collect();
-        if queue.strides.is_empty() {
+        if queue.bytes() == 0 {
             self.queues.remove(&peer);
         }
         Some((peer, Message::Push { strides, news, wait }))
     }
+}
+
+/// Whatever is queued for it waits only for our uplink.
+fn is_waiting_on_us(peer: MemberId, routes: &impl Routes) -> bool {
+    !routes.is_congested(peer) && !routes.is_returning(peer)
 }
 
 /// On a thinner link the fleet's updates would crowd out its decisions. Such a node only pulls.

@@ -1,5 +1,5 @@
 //! Spending what decisions leave of the budget: on our own requests, then on pushes, then on
-//! replies, and last on history.
+//! replies, and last on history. If they leave nothing, a trickle still takes our own runs out.
 
 use std::time::Duration;
 
@@ -177,8 +177,8 @@ impl Replica {
                 send(peer, Message::Request(id, Request::Probe(probe)));
             }
         }
-        // What we lack of an author that we relay, or soon will, our subscribers lack too. And a gap in one that
-        // was lately in step is small, and all that comes after it waits.
+        // What we lack of an author that we relay, or soon will, our subscribers lack too. And a gap
+        // in one that was lately in step is small, and all that comes after it waits.
         let keeps_up = self.down_bytes_s * 8.0 >= PUSHED_DOWN_BITS_S_MIN as f64;
         let is_urgent = |author| {
             keeps_up && (self.neighbours.contains(author) || !routes.subscribers(author).is_empty())

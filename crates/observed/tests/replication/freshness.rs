@@ -176,3 +176,25 @@ fn a_stand_in_that_withholds_only_delays() {
     assert!(worst.as_secs() < 25, "{worst:?}");
     network.settle(all, 30);
 }
+
+#[test]
+fn an_uplink_that_decisions_fill_holds_up_neither_its_own_updates_nor_its_subscribers() {
+    for author in [0, 1] {
+        let mut network = two_relays();
+        network.nodes[1].is_swamped = true;
+        for step in 0..300 {
+            network.try_write(author, &noise(author, 1, 27, step)).unwrap();
+            network.run(0.2);
+            let behind = staleness(&network, author);
+            assert!(step < 50 || behind.as_secs() < 4, "{behind:?} behind {author} at step {step}");
+        }
+    }
+}
+
+#[test]
+fn a_relay_with_no_way_round_it_sends_patches_in_the_place_of_its_backlog() {
+    let mut network = two_relays();
+    network.link([0].into_iter().chain(2..13).map(|end| (end, 1)).collect());
+    let worst = worst_staleness(&mut network, 40);
+    assert!(worst.as_secs() < 4, "{worst:?}");
+}

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{
     Equivocation, Hash, MemberId, MemberSet, Notary, Now, Roster, Timestamp, codec, trial,
 };
-use tidewatch_mesh::{Budget, Capacity};
+use tidewatch_mesh::{Budget, Capacity, Class};
 use tidewatch_observed::history::{self, Bookmark, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
@@ -91,6 +91,8 @@ pub struct Node {
     pub pushed_at: Duration,
     /// It sends nothing at all.
     pub is_mute: bool,
+    /// Decisions take the whole of its budget.
+    pub is_swamped: bool,
     /// No flush finishes.
     pub disk_is_stuck: bool,
     pub clock_ahead: Duration,
@@ -266,6 +268,10 @@ impl Network {
             for chore in done {
                 node.write_to_disk(now, chore, &mut out);
             }
+            if node.is_swamped {
+                let room = node.budget.room(now, Class::Decisions);
+                node.budget.spend(room);
+            }
             let began = Instant::now();
             node.replica.tick(now, &node.paths, &mut node.budget, &mut out);
             node.longest_tick = node.longest_tick.max(began.elapsed());
@@ -294,6 +300,7 @@ impl Network {
             names_deputy: None,
             pushed_at: Duration::ZERO,
             is_mute: false,
+            is_swamped: false,
             disk_is_stuck: false,
             clock_ahead: Duration::ZERO,
             busy: Duration::ZERO,
