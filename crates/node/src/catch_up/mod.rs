@@ -24,7 +24,7 @@ use crate::agreement::Agreement;
 use crate::agreement::checkpoints::Certified;
 use crate::archive::{Archive, Packed};
 use crate::gossip::Surroundings;
-use crate::gossip::neighbours::{Neighbours, leads};
+use crate::gossip::neighbours::{Neighbours, is_worth_a_jump};
 use crate::wire::{CertificateOffer, Message, Post};
 
 const PIECES_IN_FLIGHT_MAX: usize = 16;
@@ -35,8 +35,6 @@ const PIECE_BITS: u64 = 8 * 6000;
 const SUCCESSIONS_MAX: usize = 3;
 /// A neighbour's certificate usually forms here too within this long, from the same events.
 const PATIENCE: Duration = Duration::from_secs(4);
-/// A certificate this many rounds above our head is quicker to jump to than to reach.
-const JUMP_ROUNDS: u64 = 6;
 /// On top of two round trips.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
 
@@ -92,10 +90,6 @@ struct Served {
 struct Pieces {
     height: Height,
     pieces: Vec<(Hash, Vec<u8>)>,
-}
-
-pub(crate) fn is_worth_a_jump(certified: Height, head: Height) -> bool {
-    leads(certified, head, JUMP_ROUNDS)
 }
 
 impl CatchUp {

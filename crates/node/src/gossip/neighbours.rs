@@ -20,6 +20,9 @@ const BACKLOG_BYTES_MAX: usize = 32 * 1024;
 /// carries each one's marker, all events grow by half.
 const VOTERS_MARKER_SHOWN_TO: usize = 6;
 
+/// A certificate this many rounds above our head is quicker to jump to than to reach.
+const JUMP_ROUNDS: u64 = 6;
+
 const SURVEY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -124,4 +127,8 @@ fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
 /// Whether `theirs` is in a later epoch than `ours`, or more than `rounds` above it.
 pub(crate) fn leads(theirs: Height, ours: Height, rounds: u64) -> bool {
     theirs > Height { round: ours.round.saturating_add(rounds), ..ours }
+}
+
+pub(crate) fn is_worth_a_jump(certified: Height, head: Height) -> bool {
+    leads(certified, head, JUMP_ROUNDS)
 }
