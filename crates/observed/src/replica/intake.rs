@@ -9,11 +9,11 @@ use std::time::Duration;
 use tidewatch_fleet::{Equivocation, MemberId, Now, PublicKey};
 use tidewatch_mesh::OWN_PACKET_OVERHEAD_BYTES;
 
-use super::assembly::Assembly;
-use super::catch_up::{Errand, Lead};
 use super::inbox::{Arrival, Came};
 use super::message::{Claimed, Message, Pushed, Reply, Request, WAIT_UNIT};
-use super::probe;
+use super::pull::assembly::Assembly;
+use super::pull::catch_up::{Errand, Lead};
+use super::pull::probe;
 use super::{Output, PUSHED_BYTES_MAX, Replica, Routes};
 use crate::state::dictionary::Owner;
 use crate::state::edition::{Edition, Manifest, Seal};

@@ -4,30 +4,22 @@
 //! is found by a gap or a probe and then *pulled*, as runs, a patch or the pages that differ,
 //! within a window that the receiver sets. Both take only the budget that decisions leave.
 //!
+//! Our own updates go from the `pen`, and others' from `intake`, into the `store`. `sending`
+//! divides the budget between `push` and `pull`.
+//!
 //! Call [`Replica::tick`] every few tens of milliseconds, and the rest as things happen.
 
-mod assembly;
-mod bearings;
-mod catch_up;
-mod dead_ends;
-mod deputy;
-mod detours;
 pub mod enquiry;
 mod inbox;
 mod intake;
 pub mod message;
-mod outbox;
 mod pace;
 mod pen;
-mod probe;
-mod queue;
-mod ration;
-mod release;
+mod pull;
+mod push;
 mod retired;
 mod sending;
-mod serve;
 mod store;
-mod window;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -41,21 +33,21 @@ use tidewatch_fleet::{
 };
 use tidewatch_mesh::{Budget, Capacity, Class};
 
-use self::bearings::Bearings;
-use self::catch_up::CatchUp;
-use self::dead_ends::DeadEnds;
-use self::deputy::Deputy;
-use self::detours::Detours;
 use self::enquiry::{Enquiries, Question};
 use self::inbox::Inbox;
 use self::message::Message;
-use self::outbox::Outbox;
 use self::pace::Pace;
 use self::pen::Pen;
-use self::ration::Ration;
-use self::release::{Due, Release};
+use self::pull::bearings::Bearings;
+use self::pull::catch_up::CatchUp;
+use self::pull::dead_ends::DeadEnds;
+use self::pull::serve::Server;
+use self::push::deputy::Deputy;
+use self::push::detours::Detours;
+use self::push::outbox::Outbox;
+use self::push::ration::Ration;
+use self::push::release::{Due, Release};
 use self::retired::Retired;
-use self::serve::Server;
 use self::store::Store;
 use crate::changes::{Cursor, Lagged};
 use crate::state::patch::Patch;

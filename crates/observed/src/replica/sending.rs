@@ -8,10 +8,11 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use tidewatch_fleet::{MemberId, MemberSet, Now, codec};
 use tidewatch_mesh::{Budget, Class, OWN_PACKET_OVERHEAD_BYTES};
 
-use super::catch_up::Errand;
 use super::message::{Message, Request};
-use super::outbox::{PUSHED_DOWN_BITS_S_MIN, takes_pushes};
-use super::{Output, Replica, Routes, probe};
+use super::pull::catch_up::Errand;
+use super::pull::probe;
+use super::push::outbox::{PUSHED_DOWN_BITS_S_MIN, takes_pushes};
+use super::{Output, Replica, Routes};
 
 /// Of the downlink, for pushed runs and catch-up together. With a quarter for decisions and a tenth
 /// for the transport, that leaves slack.

@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, codec};
 
-use super::deputy::Deputy;
-use super::message::{Means, Message, More, REPLY_BYTES_MAX, Reply, Request, RequestId};
-use super::outbox::takes_pushes;
 use super::probe;
-use super::store::Store;
 use super::window::REQUESTS_PER_PEER_MAX;
-use super::{Routes, patch_pays};
+use crate::replica::message::{Means, Message, More, REPLY_BYTES_MAX, Reply, Request, RequestId};
+use crate::replica::push::deputy::Deputy;
+use crate::replica::push::outbox::takes_pushes;
+use crate::replica::store::Store;
+use crate::replica::{Routes, patch_pays};
 use crate::state::edition::{Edition, Seal};
 use crate::state::holding::{BRANCHES_MAX, Holding};
 use crate::state::lineage::Place;

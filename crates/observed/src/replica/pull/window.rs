@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet};
 
-use super::message::{REPLY_BYTES_MAX, RequestId};
+use crate::replica::message::{REPLY_BYTES_MAX, RequestId};
 
 pub const REQUESTS_PER_PEER_MAX: usize = 16;
 /// A busy neighbour serves catch-up last, so this is far more than a round trip.

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewatch_fleet::{Hash, MemberId};
 
-use super::message::Request;
 use super::serve::FETCH_PAGES_MAX;
+use crate::replica::message::Request;
 use crate::state::edition::Manifest;
 use crate::state::page::{Page, PageId};
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, MemberSet, Roster, Timestamp};
 
 use super::catch_up::Lead;
-use super::message::Claimed;
-use super::store::Store;
+use crate::replica::message::Claimed;
+use crate::replica::store::Store;
 use crate::state::lineage::Place;
 
 /// Neighbours to hear from. A node with fewer hears from all, and waits a little for more.

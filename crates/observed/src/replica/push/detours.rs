@@ -18,9 +18,9 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, MemberSet};
 
-use super::Routes;
-use super::message::{Diversion, Message};
 use super::ration::Ration;
+use crate::replica::Routes;
+use crate::replica::message::{Diversion, Message};
 
 /// A round's events hold pushes back for over half a second even on a link with room.
 const SLOW: Duration = Duration::from_millis(1500);

@@ -11,10 +11,10 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, MemberId, MemberSet};
 
 use super::assembly::Assembly;
-use super::message::{Means, Message, More, REPLY_BYTES_MAX, Request};
-use super::ration::Ration;
-use super::store::Store;
 use super::window::Window;
+use crate::replica::message::{Means, Message, More, REPLY_BYTES_MAX, Request};
+use crate::replica::push::ration::Ration;
+use crate::replica::store::Store;
 use crate::state::edition::{Manifest, Mark};
 use crate::state::holding::{BRANCHES_MAX, Holding};
 use crate::state::lineage::Place;

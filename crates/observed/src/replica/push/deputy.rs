@@ -12,7 +12,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, MemberSet};
 
-use super::Routes;
+use crate::replica::Routes;
 
 /// Of the uplink, for our own pushes, and as much again for answers about our own state.
 const OWN_SHARE: f64 = 0.3;

@@ -11,10 +11,10 @@ use std::time::Duration;
 use tidewatch_fleet::MemberId;
 
 use super::deputy::Audience;
-use super::message::{Diversion, Message, Pushed, WAIT_UNIT};
 use super::queue::{Queue, Queued};
-use super::store::Store;
-use super::{PUSHED_BYTES_MAX, Routes};
+use crate::replica::message::{Diversion, Message, Pushed, WAIT_UNIT};
+use crate::replica::store::Store;
+use crate::replica::{PUSHED_BYTES_MAX, Routes};
 use crate::state::edition::Edition;
 use crate::state::patch::{Footing, Patch};
 use crate::state::stride::Stride;

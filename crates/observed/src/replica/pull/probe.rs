@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, Now};
 
-use super::message::{Claimed, Probe};
-use super::pace::Pace;
-use super::ration::Ration;
-use super::store::Store;
+use crate::replica::message::{Claimed, Probe};
+use crate::replica::pace::Pace;
+use crate::replica::push::ration::Ration;
+use crate::replica::store::Store;
 
 /// Authors to a fingerprint. One that differs costs the marks of all of them.
 const GROUP: usize = 8;

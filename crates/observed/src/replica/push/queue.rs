@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet};
 
-use super::message::Pushed;
-use super::patch_pays;
+use crate::replica::message::Pushed;
+use crate::replica::patch_pays;
 use crate::state::patch::{Footing, Patch};
 use crate::state::stride::Stride;
 

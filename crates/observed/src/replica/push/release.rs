@@ -8,9 +8,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::pace::Pace;
 use super::ration::Ration;
-use super::{PUSHED_BYTES_MAX, patch_pays};
+use crate::replica::pace::Pace;
+use crate::replica::{PUSHED_BYTES_MAX, patch_pays};
 use crate::state::edition::Edition;
 use crate::state::holding::Holding;
 use crate::state::patch::{Footing, Patch};
