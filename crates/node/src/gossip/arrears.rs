@@ -38,3 +38,22 @@ impl Arrears {
         overdue.map(|(author, debt)| (author, debt.feed)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_feed_can_pay_and_only_with_the_event_that_it_owes() {
+        let (mut arrears, at) = (Arrears::default(), Duration::from_secs);
+        let [feed, other, late, withheld] = [0, 1, 2, 3].map(MemberId);
+        let [height, next] = [7, 8].map(|round| Height { epoch: 0, round });
+        [late, withheld].into_iter().for_each(|author| arrears.owe(at(0), feed, (height, author)));
+        assert_eq!(arrears.write_off(at(1), at(2)), []);
+
+        arrears.pay(feed, (height, late));
+        arrears.pay(other, (height, withheld));
+        arrears.pay(feed, (next, withheld));
+        assert_eq!(arrears.write_off(at(2), at(2)), [(withheld, feed)]);
+    }
+}

@@ -290,3 +290,51 @@ impl Waiting {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::trial;
+
+    use super::*;
+
+    const FROM_FEED: Arrival = Arrival { from: MemberId(0), expected: true, relayed: false };
+
+    /// A node that is `rounds` behind a fleet of one, and the events that it lacks.
+    fn behind_by(rounds: Round) -> (Notary, Dag<Cargo>, Vec<Arc<Traveller>>) {
+        let genesis = trial::genesis(&[1]);
+        let (notary, key) = (Notary::new(genesis.fleet()), trial::member_key(0));
+        let ours = Dag::new(Arc::new(genesis.roster()), 0);
+        let mut theirs = ours.clone();
+        let sign = |round| {
+            let (event, hint) =
+                theirs.sign(&notary, (MemberId(0), &key), round, genesis.founded, Cargo::new());
+            theirs.restore(&event, &hint).unwrap();
+            Arc::new(Traveller::whole(&event, Default::default()))
+        };
+        let events = (0..rounds).map(sign).collect();
+        (notary, ours, events)
+    }
+
+    #[test]
+    fn a_live_round_is_still_there_when_the_rounds_below_have_been_fetched() {
+        let ((notary, mut dag, mut events), mut inbox) = (behind_by(9), Inbox::default());
+        inbox.insert(Duration::ZERO, FROM_FEED, false, events.pop().unwrap());
+        for (now, event) in (1..).map(|turn| Duration::from_secs(5 * turn)).zip(events) {
+            inbox.insert(now, FROM_FEED, true, event);
+            inbox.admit(now, &notary, &mut dag, &Pool::default());
+        }
+        assert_eq!(dag.frontier(), 9);
+    }
+
+    #[test]
+    fn live_rounds_that_fill_the_inbox_do_not_keep_out_their_parents() {
+        let room = (BYTES_PER_PEER_MAX / PLAIN_BYTES) as Round;
+        let ((notary, mut dag, events), mut inbox) = (behind_by(room + 9), Inbox::default());
+        for event in &events[1..] {
+            inbox.insert(Duration::ZERO, FROM_FEED, false, event.clone());
+        }
+        inbox.insert(Duration::ZERO, FROM_FEED, true, events[0].clone());
+        while !inbox.admit(Duration::ZERO, &notary, &mut dag, &Pool::default()).is_empty() {}
+        assert_eq!(dag.frontier(), room + 1);
+    }
+}
