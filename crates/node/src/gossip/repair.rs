@@ -128,7 +128,6 @@ impl Repair {
             true => around.holders(Height { epoch: frontier.epoch + 1, round: 0 }),
             false => Vec::new(),
         };
-        let needed = needed_below(frontier, dag.floor(), inbox);
         for round in dag.floor()..horizon {
             let height = at(round);
             let asked = self.rounds.entry(height).or_default();
@@ -156,7 +155,7 @@ impl Repair {
                     .map(|waiting| waiting.traveller.event.author),
             );
 
-            survey.cited(height, inbox, needed.get(&(round + 1)), asked, &mut covered);
+            survey.cited(height, inbox, asked, &mut covered);
             survey.obstructed(height, inbox, asked, &mut covered);
             if round >= frontier.round && behind {
                 survey.blindly(
@@ -233,17 +232,8 @@ impl<R: Rng> Survey<'_, R> {
     /// A neighbour holds all that its own event cites. One that only relayed the event may be
     /// waiting for the same parents, so a neighbour that has moved on is asked first. Later tries
     /// go to either, since the sender may be the only one that has them.
-    fn cited(
-        &mut self,
-        height: Height,
-        inbox: &Inbox,
-        needed: Option<&MemberSet>,
-        asked: &mut Asked,
-        covered: &mut MemberSet,
-    ) {
-        let children = inbox
-            .round(Height { round: height.round + 1, ..height })
-            .filter(|child| needed.is_none_or(|it| it.contains(child.traveller.event.author)));
+    fn cited(&mut self, height: Height, inbox: &Inbox, asked: &mut Asked, covered: &mut MemberSet) {
+        let children = inbox.round(Height { round: height.round + 1, ..height });
         let mut children: Vec<_> =
             children.filter(|child| !child.traveller.event.cites.is_subset(covered)).collect();
         children.retain(|child| {
@@ -413,23 +403,6 @@ impl<R: Rng> Survey<'_, R> {
             ));
         }
     }
-}
-
-/// For each round that is no longer live, the authors whose events a live one is waiting for.
-///
-/// A late event is relayed to the whole fleet, often without a parent that its relays lack too. If
-/// it steered repair, every node would ask for that parent over and over, to no one's gain.
-fn needed_below(frontier: Height, floor: Round, inbox: &Inbox) -> BTreeMap<Round, MemberSet> {
-    let mut needed = BTreeMap::<Round, MemberSet>::new();
-    for round in (floor..frontier.round.saturating_sub(1)).rev() {
-        let children = inbox.round(Height { round: round + 1, ..frontier });
-        let cited = children
-            .map(|child| &child.traveller.event)
-            .filter(|child| needed.get(&(round + 1)).is_none_or(|it| it.contains(child.author)))
-            .fold(MemberSet::new(), |cited, child| cited.union(&child.cites));
-        needed.insert(round, cited);
-    }
-    needed
 }
 
 /// Whether a traveller is likely to enter the DAG without another copy being fetched.

@@ -274,6 +274,8 @@ impl Node {
             straggler_wait: round_trip.mul_f32(self.tuning.straggler_wait),
         };
         let post = &mut Post { now, budget: &mut self.budget, out };
+        // First, or the rounds that one returning neighbour fetches would keep another from starting.
+        self.catch_up.serve(&self.agreement, &self.archive, &self.neighbours, &mut self.rng, post);
         let served = self.gossip.send(&self.agreement, &self.pool, &around, &mut self.rng, post);
         let summary = Summary {
             frontier: self.agreement.frontier(),
@@ -283,7 +285,6 @@ impl Node {
         let holders = around.holders(Height::default()).into_iter().collect();
         self.catch_up.ask(&self.agreement, &around, &mut self.rng, post);
         self.neighbours.summarise(summary, voting, &served, post);
-        self.catch_up.serve(&self.agreement, &self.archive, &self.neighbours, &mut self.rng, post);
         if self.backfill.is_time_to_look(now.uptime) {
             self.proposals.resolve_known(&self.agreement.ledger, &mut self.archive);
         }
