@@ -29,7 +29,12 @@ impl Lie for Bluffer {
                     _ => Height { epoch: u64::MAX, round: u64::MAX },
                 };
                 let marker = Some(tidewatch_node::wire::Marker(stage.rng.random()));
-                Message::Summary(Summary { frontier: far, certified: far, marker })
+                Message::Summary(Summary {
+                    frontier: far,
+                    certified: far,
+                    marker,
+                    following: false,
+                })
             }
             Message::OfferCertificate(offer) => Message::OfferCertificate(falsify(stage, offer)),
             Message::Piece(_) => return self.trickle(stage, peer, &message),

@@ -5,10 +5,14 @@ use std::time::Duration;
 use tidewatch_mesh::Capacity;
 use tidewatch_order::Pace;
 
+use crate::catch_up::following::Width;
+
 /// An event on the wire, with its share of a bundle and of a packet.
 const EVENT_BYTES: u64 = 96;
 /// Summaries, and the headers of packets that are far from full, for one round.
 const ROUND_OVERHEAD_BITS: u64 = 64_000;
+/// A wider link that is slow to catch up has met congestion, and the fleet will want its vote.
+const DOUBTFUL_BITS_S: u64 = 512_000;
 /// Above this, faster rounds cost more CPU than they are worth.
 const ROUND_BITS_S_MAX: u64 = 750_000;
 /// Each round costs every node a flush.
@@ -55,9 +59,13 @@ fn round_bits(signers: usize) -> u64 {
 }
 
 impl Tuning {
-    /// Whether one round would take a second of the link, leaving too little for the rest.
-    pub(crate) fn is_thin(capacity: Capacity, members: usize) -> bool {
-        round_bits(members) + ROUND_OVERHEAD_BITS > capacity.down_bits_s
+    /// A link is thin if it can't bring two rounds a second, which it takes to gain on the fleet.
+    pub(crate) fn width(capacity: Capacity, members: usize) -> Width {
+        match capacity.down_bits_s {
+            bits_s if bits_s < 2 * round_bits(members) + ROUND_OVERHEAD_BITS => Width::Thin,
+            ..DOUBTFUL_BITS_S => Width::Doubtful,
+            _ => Width::Wide,
+        }
     }
 
     pub(crate) fn round_on_link(capacity: Capacity, members: usize) -> Duration {

@@ -48,6 +48,8 @@ pub struct Summary {
     pub certified: Height,
     /// A marker that it would like carried.
     pub marker: Option<Marker>,
+    /// It has no use for events, nor for offers of notes.
+    pub following: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

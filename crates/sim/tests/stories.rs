@@ -282,6 +282,59 @@ fn a_link_too_thin_for_the_dag_follows_by_certificates_until_its_vote_is_needed(
 }
 
 #[test]
+fn a_link_that_might_carry_the_dag_is_live_or_following_two_minutes_after_a_cut() -> Outcome {
+    [90_000, 96_000, 128_000, 256_000].into_par_iter().try_for_each(|down_bits_s| {
+        let (mut fleet, mut crews) =
+            (Fleet::found(Layout::new(16, Profile::GEO), 1), Crews::new(200, 40, 1));
+        fleet.hosts[15].set_capacity(Capacity { up_bits_s: down_bits_s / 2, down_bits_s });
+        (0..16).for_each(|host| fleet.start(host));
+        fleet.cut(&BTreeSet::from([15]));
+        crews.work(&mut fleet, seconds(60))?;
+        fleet.heal();
+        crews.work(&mut fleet, seconds(60))?;
+        let due = fleet.audit().position();
+        crews.work(&mut fleet, seconds(60))?;
+        let Status { position, following, state, .. } = status(&fleet, 15);
+        assert!(position >= due && (following || state == State::Live), "{down_bits_s}: {state:?}");
+        assert!(down_bits_s < 256_000 || !following);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_follower_stays_within_the_minute_and_has_its_say_while_a_backlog_is_ordered() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    fleet.hosts[15].crash();
+    fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    fleet.cut(&BTreeSet::from([1, 4, 7]));
+    for number in 0..900 {
+        for host in [1, 4, 7] {
+            lock_out(&mut fleet, host, &format!("B{host}-{number}")).unwrap();
+        }
+    }
+    crews.work(&mut fleet, seconds(20))?;
+    fleet.start(15);
+    crews.work(&mut fleet, seconds(30))?;
+    fleet.heal();
+
+    let mut due = Vec::new();
+    for turn in 0..18 {
+        due.push((
+            fleet.audit().position(),
+            lock_out(&mut fleet, 15, &format!("V{turn}")).unwrap(),
+        ));
+        crews.work(&mut fleet, seconds(10))?;
+        if let Some(&(position, ours)) = due.iter().nth_back(5) {
+            let Status { position: reached, history_missing, .. } = status(&fleet, 15);
+            assert!(reached >= position && history_missing.0 == 0, "{reached} of {position}");
+            assert_eq!(verdict(&fleet, 15, ours), Some(Ok(())));
+        }
+    }
+    assert!(status(&fleet, 15).following && status(&fleet, 15).position > 2700);
+    Ok(())
+}
+
+#[test]
 fn a_follower_works_a_large_ledger_out_and_does_not_fetch_it_again() -> Outcome {
     let (mut fleet, mut crews) = settled(16)?;
     for turbine in 0..600 {

@@ -6,6 +6,9 @@
 //!
 //! It follows only while the fleet moves on without it. A stalled fleet may be waiting for its
 //! vote, so then it fetches the DAG like any other node, and takes part until it falls behind again.
+//!
+//! No formula says just which links can carry the DAG, since that turns on the load and the round
+//! trip as well. So a link that is near the line tries, and follows if it has not caught up in time.
 
 use std::time::Duration;
 
@@ -13,11 +16,25 @@ use tidewatch_fleet::Height;
 
 /// Several idle rounds.
 const STALL: Duration = Duration::from_secs(20);
+/// Half of the two minutes that a return may take.
+const ATTEMPT: Duration = Duration::from_secs(60);
+/// The failure may have been the fault of a bad moment.
+const ATTEMPT_EVERY: Duration = Duration::from_secs(1800);
+
+/// Whether a link can carry the DAG of a fleet, with room to catch up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Width {
+    Thin,
+    Doubtful,
+    Wide,
+}
 
 #[derive(Default)]
 pub(crate) struct Following {
     /// Where most neighbours are, and since when.
     fleet: (Height, Duration),
+    /// When this node was last current, or had no moving fleet to catch up with.
+    attempt_began: Duration,
     is_on: bool,
 }
 
@@ -26,11 +43,27 @@ impl Following {
         self.is_on
     }
 
-    pub fn update(&mut self, now: Duration, fleet_frontier: Height, cannot_keep_up: bool) {
+    pub fn update(
+        &mut self,
+        now: Duration,
+        fleet_frontier: Height,
+        width: Width,
+        is_behind: bool,
+        is_current: bool,
+    ) {
         if fleet_frontier > self.fleet.0 {
             self.fleet.1 = now;
         }
         self.fleet.0 = fleet_frontier;
-        self.is_on = cannot_keep_up && now < self.fleet.1 + STALL;
+        let is_moving = now < self.fleet.1 + STALL;
+        if is_current || !is_moving || now >= self.attempt_began + ATTEMPT_EVERY {
+            self.attempt_began = now;
+        }
+        let cannot_keep_up = match width {
+            Width::Thin => true,
+            Width::Doubtful => now >= self.attempt_began + ATTEMPT,
+            Width::Wide => false,
+        };
+        self.is_on = cannot_keep_up && is_behind && is_moving;
     }
 }

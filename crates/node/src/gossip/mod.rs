@@ -159,6 +159,10 @@ impl Gossip {
         }
     }
 
+    pub fn set_following(&mut self, peer: MemberId, is_following: bool) {
+        self.relay.set_following(peer, is_following);
+    }
+
     pub fn unlink(&mut self, peer: MemberId) {
         self.relay.unlink(peer);
         self.offers.unlink(peer);

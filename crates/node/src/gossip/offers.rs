@@ -87,7 +87,8 @@ impl Offers {
                     post.answer(peer, Lane::Bulk, &message);
                 }
             }
-            if offering && post.has_room(Class::DecisionCatchUp) {
+            let is_following = neighbours.summary(peer).is_some_and(|it| it.following);
+            if offering && !is_following && post.has_room(Class::DecisionCatchUp) {
                 link.offer((me, peer), pool, post);
             }
         }

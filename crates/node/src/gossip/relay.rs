@@ -46,11 +46,17 @@ struct Queue {
     notes: VecDeque<(Note, Care)>,
     since: Duration,
     urgent: bool,
+    /// Even its neighbours' own events would take a good part of its link.
+    is_following: bool,
 }
 
 impl Relay {
     pub fn link(&mut self, peer: MemberId) {
         self.links.insert(peer, Queue::default());
+    }
+
+    pub fn set_following(&mut self, peer: MemberId, is_following: bool) {
+        self.links.entry(peer).and_modify(|queue| queue.is_following = is_following);
     }
 
     pub fn unlink(&mut self, peer: MemberId) {
@@ -77,8 +83,10 @@ impl Relay {
         traveller: &Arc<Traveller>,
         care: Care,
     ) {
-        if let Some(queue) =
-            self.links.get_mut(&peer).filter(|queue| queue.events.len() < QUEUE_MAX)
+        if let Some(queue) = self
+            .links
+            .get_mut(&peer)
+            .filter(|queue| queue.events.len() < QUEUE_MAX && !queue.is_following)
         {
             if queue.events.is_empty() {
                 queue.since = now;

@@ -244,8 +244,10 @@ impl Node {
 
     fn send(&mut self, now: Now, out: &mut Vec<Effect>) {
         let (voting, behind) = (self.is_voting(), self.is_behind());
-        let is_thin = Tuning::is_thin(self.capacity, self.agreement.roster().members.len());
-        self.following.update(now.uptime, self.neighbours.typical().frontier, is_thin && behind);
+        let width = Tuning::width(self.capacity, self.agreement.roster().members.len());
+        let (fleet, current) =
+            (self.neighbours.typical().frontier, self.freshness.is_current(now.uptime));
+        self.following.update(now.uptime, fleet, width, behind, current);
         let following = self.following.is_on();
         let is_rejoining = behind || self.is_rejoining(now);
         if behind || now.uptime > self.progress.since + ADRIFT {
@@ -281,6 +283,7 @@ impl Node {
             frontier: self.agreement.frontier(),
             certified: self.agreement.certified_height(),
             marker: self.freshness.marker(now.uptime, voting, &mut self.rng).filter(|_| !following),
+            following,
         };
         let holders = around.holders(Height::default()).into_iter().collect();
         self.catch_up.ask(&self.agreement, &around, &mut self.rng, post);

@@ -52,6 +52,7 @@ impl Node {
             ),
             Message::Want(want) => self.gossip.receive_want(now.uptime, peer, want),
             Message::Summary(summary) => {
+                self.gossip.set_following(peer, summary.following);
                 if self.neighbours.heard(peer, summary).and_then(|before| before.marker)
                     != summary.marker
                 {
