@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use tidewatch_fleet::{Genesis, Hash, MemberId, Notary, SecretKey, trial};
-use tidewatch_ledger::Request;
+use tidewatch_ledger::{Decision, Request};
 use tidewatch_node::{Capacity, Config, ProposeError, TICK, Tuning};
 use tidewatch_observed::Update;
 
@@ -166,6 +166,12 @@ impl Fleet {
             self.audit.proposed(self.now, host, id);
         }
         answer
+    }
+
+    pub fn lock_out(&mut self, host: usize, turbine: &str) -> Option<Result<Hash, ProposeError>> {
+        let decision = Decision::Lockout { turbine: turbine.into() };
+        let operator = "crew".into();
+        self.propose(host, Request { decision, operator, reason: None, expires_in: None })
     }
 
     /// Has a host write `readings` of its instruments, in a batch that the audit counts.

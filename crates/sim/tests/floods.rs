@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewatch_ledger::{Decision, Request};
 use tidewatch_liars::Character;
 use tidewatch_sim::{Fleet, Layout, Profile, Violation};
 
@@ -18,50 +17,34 @@ fn live_fleet(nodes: usize, seed: u64) -> Result<Fleet, Violation> {
 }
 
 fn lock_out(fleet: &mut Fleet, host: usize, turbine: String) {
-    let decision = Decision::Lockout { turbine };
-    let request = Request { decision, operator: "crew".into(), reason: None, expires_in: None };
-    fleet.propose(host, request).unwrap().unwrap();
+    fleet.lock_out(host, &turbine).unwrap().unwrap();
 }
 
-/// Between them the flooders send 8,000 proposals, each with a rival.
 #[test]
 fn flooders_get_one_burst_into_the_pools_and_the_order() -> Result<(), Violation> {
-    let (mut fleet, flooders) = (live_fleet(13, 0)?, [1, 4, 7, 10]);
-    flooders.iter().for_each(|&liar| fleet.hosts[liar].corrupt(Character::ProposalFlood));
-    let pending = |fleet: &Fleet| fleet.hosts[0].node().unwrap().pending().count();
-    for second in 0..40 {
-        lock_out(&mut fleet, second % 5 * 3, format!("T{second}"));
-        fleet.run(SECOND)?;
-        assert!(pending(&fleet) < 800, "{} are pending", pending(&fleet));
-    }
-
-    flooders.iter().for_each(|&liar| fleet.hosts[liar].crash());
-    fleet.run(20 * SECOND)?;
-    assert!(fleet.audit().proposals().all(|it| it.ordered_at.is_some()));
-    assert_eq!(pending(&fleet), 0);
-    assert!(fleet.audit().position() < 500, "{} were ordered", fleet.audit().position());
-    Ok(())
+    flood(0, 800, 20 * SECOND)
 }
 
 /// Which flooder is found out first, and by whom, depends on the seed.
 #[test]
 fn flooders_get_little_of_the_pools_and_the_order() -> Result<(), Violation> {
-    (0..8).into_par_iter().try_for_each(flood)
+    // Their last proposals stay fresh for 20 s, and then a few are ordered as backlog.
+    (0..8).into_par_iter().try_for_each(|seed| flood(seed, 550, 30 * SECOND))
 }
 
-fn flood(seed: u64) -> Result<(), Violation> {
+/// Between them the flooders send 8,000 proposals, each with a rival.
+fn flood(seed: u64, pending_limit: usize, aftermath: Duration) -> Result<(), Violation> {
     let (mut fleet, flooders) = (live_fleet(13, seed)?, [1, 4, 7, 10]);
     flooders.iter().for_each(|&liar| fleet.hosts[liar].corrupt(Character::ProposalFlood));
     let pending = |fleet: &Fleet| fleet.hosts[0].node().unwrap().pending().count();
     for second in 0..40 {
         lock_out(&mut fleet, second % 5 * 3, format!("T{second}"));
         fleet.run(SECOND)?;
-        assert!(pending(&fleet) < 550, "seed {seed}: {} are pending", pending(&fleet));
+        assert!(pending(&fleet) < pending_limit, "seed {seed}: {} are pending", pending(&fleet));
     }
 
     flooders.iter().for_each(|&liar| fleet.hosts[liar].crash());
-    // Their last proposals stay fresh for 20 s, and then a few are ordered as backlog.
-    fleet.run(30 * SECOND)?;
+    fleet.run(aftermath)?;
     assert!(fleet.audit().proposals().all(|it| it.ordered_at.is_some()));
     assert_eq!(pending(&fleet), 0);
     assert!(fleet.audit().position() < 500, "{} were ordered", fleet.audit().position());

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use tidewatch_fleet::{Hash, MemberId, Standing};
-use tidewatch_ledger::{Decision, Entry, Request};
+use tidewatch_ledger::Entry;
 use tidewatch_liars::Character;
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Violation, events_logged};
 
@@ -22,9 +22,7 @@ fn live_fleet(weights: &[u32]) -> Result<Fleet, Violation> {
 }
 
 fn lock_out(fleet: &mut Fleet, host: usize, turbine: &str) -> Hash {
-    let decision = Decision::Lockout { turbine: turbine.into() };
-    let request = Request { decision, operator: "crew".into(), reason: None, expires_in: None };
-    fleet.propose(host, request).unwrap().unwrap()
+    fleet.lock_out(host, turbine).unwrap().unwrap()
 }
 
 /// How many honest nodes have expelled this member.

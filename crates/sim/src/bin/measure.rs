@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
-use tidewatch_ledger::{Decision, Request};
 use tidewatch_node::{Capacity, State, Tuning};
 use tidewatch_sim::figures::{rates, spread};
 use tidewatch_sim::{Crews, Fleet, Layout, Profile, Traffic, Violation};
@@ -165,7 +164,7 @@ fn main() -> Result<(), Violation> {
             for number in (second * 2..options.backlog).take(2) {
                 island
                     .iter()
-                    .for_each(|&host| lock_out(&mut fleet, host, format!("B{host}-{number}")));
+                    .for_each(|&host| drop(fleet.lock_out(host, &format!("B{host}-{number}"))));
             }
             crews.work(&mut fleet, Duration::from_secs(1))?;
             options.watch(&fleet, &island);
@@ -211,21 +210,13 @@ fn rejoin(
     Ok(())
 }
 
-fn lock_out(fleet: &mut Fleet, host: usize, turbine: String) {
-    let decision = Decision::Lockout { turbine };
-    fleet.propose(
-        host,
-        Request { decision, operator: "crew".into(), reason: None, expires_in: None },
-    );
-}
-
 fn follow(fleet: &mut Fleet, crews: &mut Crews, seconds: u64) -> Result<(), Violation> {
     let vessel = fleet.hosts.len() - 1;
     fleet.hosts[vessel].crash();
     fleet.hosts[vessel].set_capacity(Capacity { up_bits_s: 64_000, down_bits_s: 128_000 });
     fleet.start(vessel);
     let (began, mut lags) = (fleet.now(), Vec::new());
-    lock_out(fleet, vessel, "thin".into());
+    fleet.lock_out(vessel, "thin");
     for _ in 0..seconds {
         crews.work(fleet, Duration::from_secs(1))?;
         let position = fleet.hosts[vessel].status(fleet.now()).map_or(0, |status| status.position);
