@@ -165,11 +165,34 @@ fn a_new_log_may_be_copied_until_its_first_write() {
     assert_eq!(fixture.contents(), suspect("ab"));
 }
 
+/// Set when a test is run again with flushes failing, to the log that it is to open.
+const UNFLUSHABLE: &str = "TIDEWATCH_TEST_UNFLUSHABLE_LOG";
+
+/// Only the system calls show a flush. So this runs the calling test again in a process of its own,
+/// in which every flush fails after the first `sound_flushes`.
+fn run_again_with_flushes_failing(fixture: &Fixture, sound_flushes: usize) {
+    let inject = format!("--inject=fdatasync:error=EIO:when={}+", sound_flushes + 1);
+    let again = Command::new("strace")
+        .args(["--follow-forks", "--trace=fdatasync", &inject])
+        .arg(std::env::current_exe().unwrap())
+        .args(["--exact", std::thread::current().name().unwrap()])
+        .env(UNFLUSHABLE, &fixture.path)
+        .output()
+        .expect("strace is installed");
+    assert!(String::from_utf8_lossy(&again.stdout).contains("1 passed"), "{again:?}");
+}
+
+#[test]
+fn nothing_is_appended_without_a_flush() {
+    match std::env::var_os(UNFLUSHABLE) {
+        None => run_again_with_flushes_failing(&log_of("ab"), 1),
+        Some(path) => assert!(Log::open(path.as_ref()).unwrap().0.append(&records("c")).is_err()),
+    }
+}
+
 /// A killed process leaves records that were written and never flushed, and the next relies on them.
-/// Only the system calls show whether it flushed first, so the test runs again with each flush failing.
 #[test]
 fn a_log_is_not_read_back_until_all_that_it_holds_is_flushed() {
-    const UNFLUSHABLE: &str = "TIDEWATCH_TEST_UNFLUSHABLE_LOG";
     if let Some(path) = std::env::var_os(UNFLUSHABLE) {
         return assert!(Log::open(path.as_ref()).is_err());
     }
@@ -177,18 +200,7 @@ fn a_log_is_not_read_back_until_all_that_it_holds_is_flushed() {
         let fixture = log_of("ab");
         let (flushed, tail) = fixture.with_unflushed("cd");
         fs::write(&fixture.path, [&flushed, &tail[..tail.len() - torn_bytes]].concat()).unwrap();
-        let again = Command::new("strace")
-            .args([
-                "--follow-forks",
-                "--trace=fsync,fdatasync",
-                "--inject=fsync,fdatasync:error=EIO",
-            ])
-            .arg(std::env::current_exe().unwrap())
-            .args(["--exact", std::thread::current().name().unwrap()])
-            .env(UNFLUSHABLE, &fixture.path)
-            .output()
-            .expect("strace is installed");
-        assert!(String::from_utf8_lossy(&again.stdout).contains("1 passed"), "{again:?}");
+        run_again_with_flushes_failing(&fixture, 0);
         assert_eq!(fixture.contents(), sound(&"abcd"[..4 - torn_bytes]));
     }
 }
