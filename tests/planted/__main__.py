@@ -15,8 +15,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-TARGET = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target/planted")).resolve()
-SOURCE = TARGET / "planted-source"
+# Cargo would mistake these builds for those of the real source, so they are kept apart.
+TARGET = REPOSITORY / "target/planted"
+SOURCE = TARGET / "source"
 # Some bugs leave a test waiting for what will never come.
 TEST_SECONDS_MAX = 600
 
@@ -32,7 +33,8 @@ pub fn is_planted(name: &str) -> bool {
 
 def plant(bugs):
     shutil.rmtree(SOURCE, ignore_errors=True)
-    shutil.copytree(REPOSITORY, SOURCE, ignore=shutil.ignore_patterns("target", ".git", "out"))
+    left_out = shutil.ignore_patterns("target", ".git", "out")
+    shutil.copytree(REPOSITORY, SOURCE, ignore=left_out, copy_function=shutil.copy)
     with open(SOURCE / "crates/fleet/src/lib.rs", "a") as library:
         library.write(SWITCH)
     moved = []

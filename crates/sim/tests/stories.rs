@@ -9,7 +9,7 @@ use tidewatch_fleet::{Hash, SecretKey, codec};
 use tidewatch_ledger::{Act, Decision, Refusal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::wire::Message;
-use tidewatch_node::{Capacity, Known, ProposeError, Record, State, Status};
+use tidewatch_node::{Capacity, Effect, Known, ProposeError, Record, State, Status};
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Stewards, Violation};
 
 type Outcome = Result<(), Violation>;
@@ -137,8 +137,10 @@ fn a_copied_disk_is_still_suspect_after_another_crash() -> Outcome {
     let (mut fleet, _) = settled(4)?;
     fleet.hosts[..2].iter_mut().for_each(|host| host.crash());
     fleet.replace_disk(0, fleet.hosts[0].back_up());
-    for _ in 0..2 {
+    for life in 0..2 {
         fleet.start(0);
+        // Its flush makes the rewritten log durable, which no longer looks like a copy.
+        lock_out(&mut fleet, 0, &format!("T{life}")).unwrap();
         fleet.run(seconds(40))?;
         assert!(!status(&fleet, 0).voting);
         fleet.hosts[0].crash();
@@ -197,20 +199,34 @@ fn a_proposal_from_an_empty_disk_with_an_unset_clock_is_ordered_after_many_start
     Ok(())
 }
 
+/// Its author has no vote, and so no events of its own to carry it in.
 #[test]
-fn proposals_that_stay_pending_through_a_hundred_starts_are_all_ordered() -> Outcome {
-    let (mut fleet, _) = settled(4)?;
-    fleet.cut(&BTreeSet::from([0]));
-    let mut ids = Vec::new();
-    for life in 0..100 {
-        ids.push(lock_out(&mut fleet, 0, &format!("T{life}")).unwrap());
-        fleet.run(seconds(1))?;
+fn a_proposal_that_is_held_up_while_forty_later_starts_are_judged_is_still_ordered() -> Outcome {
+    let layout = Layout { weights: vec![0, 1, 1, 1, 1], ..Layout::new(5, Profile::LEO) };
+    let mut fleet = Fleet::started(layout, 1);
+    fleet.settle(seconds(40))?;
+    fleet.hosts[0].meddler = Some(Box::new(|node, now, input, out| {
+        node.step(now, input, out);
+        let names_it = |bytes: &[u8]| bytes.windows(7).any(|it| it == b"Held up");
+        out.retain(|effect| !matches!(effect, Effect::Send { bytes, .. } if names_it(bytes)));
+    }));
+    let held_up = lock_out(&mut fleet, 0, "Held up").unwrap();
+    for life in 0..40 {
+        fleet.run(seconds(2))?;
         fleet.hosts[0].crash();
         fleet.start(0);
+        while status(&fleet, 0).state != State::Live {
+            assert!(fleet.now() < seconds(3600));
+            fleet.step()?;
+        }
+        lock_out(&mut fleet, 0, &format!("T{life}")).unwrap();
     }
-    fleet.heal();
-    fleet.settle(seconds(120))?;
-    assert!(ids.iter().all(|&id| verdict(&fleet, 0, id) == Some(Ok(()))));
+    fleet.run(seconds(30))?;
+    assert_eq!((fleet.audit().position(), verdict(&fleet, 0, held_up)), (40, None));
+
+    fleet.hosts[0].meddler = None;
+    fleet.run(seconds(60))?;
+    assert_eq!(verdict(&fleet, 0, held_up), Some(Ok(())));
     Ok(())
 }
 
