@@ -117,6 +117,16 @@ own, so no test ran the real `fdatasync`. Most of the others seem to hide behind
 named for an old disk that does not vote, and both passed with the disk trusted, since peers still hold the
 node's later events and give it away. Defence in depth needs a test for each layer, with the others taken out.
 
+That build was thrown away, so nobody could repeat it. The bugs are now [kept](../tests/planted/bugs.toml), with a
+program that plants them, and there are three times as many. Its first run caught 70 of 73:
+
+- The story for a copied disk no longer noticed suspicion being lost in a crash. Nothing in it forced a flush, so whether the
+  rewritten log survived the crash was luck. It now makes a proposal in each life.
+- A new story, of proposals pending through a hundred starts, passed with every start forgotten early. Carriers take a backlog
+  oldest first, so none was ever overtaken. Its replacement holds one back.
+- A quorum one short in the DAG got past the random histories, whose weights are 2 and 3. We had named the wrong test: a
+  drawn DAG catches it.
+
 ## Patches, deputies and retired keys
 
 Observed state later gained patches, deputies and vouches, and an empty disk gained its guide. The 23 faults held

@@ -60,13 +60,44 @@ optimisation and without debug assertions; overflow checks stayed on.
 | No liars | 72,000 | 0 | 0 |
 | With liars | 17,000 | 0 | 5 |
 
-All five are in observed state, and all settled within 41 s of the liars being stopped. None is fixed.
+All five are in observed state, and all settled within 41 s of the liars being stopped.
 
 - In three, honest nodes never held the same of an update flooder that was still writing, on links with 4 to 7% loss
   (2001630, 2016839, 2016876).
 - In two, a node did not call its observed state current, in a fleet where a liar forked its stream (2002739, 2014166). In
-  the first it also differed on that liar's part. We have not traced them. A claim that is never met holds a start for up to
-  two minutes, and an expelled liar's editions wait for a vouch, so the vouches may be to blame.
+  the first it also differed on that liar's part.
 
 A run of 20,000 just before 9ca877a had five failures, all among the 10,000 with liars: three with an update flooder and two
 with a forked stream.
+
+## The two with a forked stream
+
+We suspected the vouches, and were half right. Printing what each node held showed that all were "fetching" the expelled
+liar without a break, and a node puts off its vouch while it is fetching, for up to 40 s. So our first fix was to remember
+the editions that had been turned away for want of a vouch. It cured neither seed. Nor did remembering every edition that
+had added nothing cure the first.
+
+Printing each reply showed the larger cause. Where a neighbour held the other side of a fork, the node asked for the runs
+that lead there, which across a fork can't be used. It noted that it should ask for pages, but the neighbour's next claim
+overwrote the note. So each forked branch took seven round trips, one branch at a time. A place that is already reached
+is now asked for by pages at once. Both changes are in 13339d6, and each is pinned.
+
+| On 271d79d | 2002739 | 2014166 | 200 seeds whose liars all fork streams: failed, and p99 to settle |
+|---|---|---|---|
+| As it was | failed | failed | 1, 70 s |
+| Remember what waits for a vouch | failed | failed | 1, 87 s |
+| Remember all dead ends | failed | 110 s | not run |
+| Ask by pages | 83 s | 83 s | 0, 71 s |
+| **Both** | 62 s | 61 s | 0, 37 s |
+
+## The three with a flooder
+
+These were in part the check's fault. The second promise is about nodes that hold the same updates, and a liar can see to
+it that they never do. We replaced that demand by two (414a72e): that the honest keep within a minute of the liar, and that
+digests are exactly equal once it stops. The first is looser than what it replaced, so such seeds are counted apart, as
+*outrun*. The same now goes for the end of the order, when only liars are adding to it (72cb05e).
+
+On 271d79d, 2001630 and 2016876 are outrun and pass. **2016839 still fails.** With a round trip of 1.2 s and 5% loss, the
+honest pull the flooder's updates about as fast as it writes them, and some fall over a minute behind. So did 6002688 at
+414a72e, where another liar's proposals left observed state almost nothing of the links. We did not loosen the check
+further. What lags is the liar's own data, which is served last by design.

@@ -1,11 +1,11 @@
-//! An honest member: the production [`Dag`] and [`Heads`], joined as a node's `agreement` joins
+//! An honest member: the production [`Dag`] and [`Winners`], joined as a node's `agreement` joins
 //! them. In place of a ledger it has a place in the order, and each [`Slip`] is planted here.
 
 use std::collections::BTreeSet;
 use std::hash::Hasher;
 
 use tidewatch_fleet::{Hash, Height, MemberId, Round};
-use tidewatch_order::{Dag, Heads, floor_below};
+use tidewatch_order::{Dag, Winner, Winners, floor_below};
 
 use super::history::{Cargo, Signed};
 use super::{Epochs, Slip};
@@ -14,7 +14,7 @@ use super::{Epochs, Slip};
 #[derive(Clone, PartialEq, Hash)]
 pub struct Checkpoint {
     pub head: Hash,
-    /// Of the head's time and of the events that it hands over, in their order.
+    /// Of the bids that won since the last head, and of its time and the events that it hands over.
     pub handed: Hash,
     /// How many heads have been taken, with this one.
     pub position: usize,
@@ -73,12 +73,21 @@ impl Member {
         }
     }
 
-    /// Takes every head that its DAG has settled.
+    /// Takes every head that its DAG has settled. Each of a forker's branches bids.
     pub fn decide(&mut self, model: &Epochs) -> Vec<Checkpoint> {
-        let (mut heads, mut taken, mut closes) = (Heads::after(self.last), Vec::new(), false);
+        let (mut winners, mut taken, mut closes) = (Winners::after(self.last), Vec::new(), false);
+        let (is_bid, mut bids) =
+            (|cargo: &Cargo| matches!(cargo, Cargo::Branch { .. }), Vec::new());
         while (!closes || model.slip == Some(Slip::OrdersPastTheClose))
-            && let Some(head) = heads.next(&self.dag)
+            && let Some(winner) = winners.next(&self.dag, is_bid)
         {
+            let head = match winner {
+                Winner::Head(head) => head,
+                Winner::Bid(event) => {
+                    bids.push(event.hash());
+                    continue;
+                }
+            };
             let mut hashes: Vec<_> = head.ordered.iter().map(|event| event.hash()).collect();
             if model.slip == Some(Slip::SkipsWhatItOrdered) {
                 hashes.retain(|&hash| self.ordered.insert(hash));
@@ -88,10 +97,10 @@ impl Member {
                 .iter()
                 .any(|event| matches!(event.cargo, Cargo::Branch { changes_roster: true, .. }));
             let slots = head.ordered.iter().map(|event| (event.height, event.author));
-            (self.position, self.last) = (self.position + 1, heads.last());
+            (self.position, self.last) = (self.position + 1, winners.last_head());
             taken.push(Checkpoint {
                 head: head.event.hash(),
-                handed: Hash::of("handed", &(head.time, hashes)),
+                handed: Hash::of("handed", &(std::mem::take(&mut bids), head.time, hashes)),
                 position: self.position,
                 epoch: self.epoch + usize::from(closes),
                 round: if closes { 0 } else { self.last },

@@ -233,6 +233,15 @@ fn a_dial_fails_on_an_impostor_another_fleet_or_silence() {
 }
 
 #[test]
+fn a_dial_fails_between_two_formats() {
+    let (mut now, mut newer, mut older) = (Instant::now(), end(0), end(1));
+    newer.transport.tls.speak_next_format();
+    newer.dial(now, &older);
+    run(&mut now, 10, &mut [&mut newer, &mut older]);
+    assert_eq!((newer.take(), older.take()), (vec![Lost(1)], vec![]));
+}
+
+#[test]
 fn an_oversized_message_ends_the_link() {
     let (mut now, mut a, mut b) = linked_pair();
     a.transport.send(now, id(1), Lane::Bulk, vec![0; MESSAGE_BYTES_MAX + 1]);

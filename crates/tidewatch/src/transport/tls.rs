@@ -43,6 +43,12 @@ impl Tls {
         }
     }
 
+    #[cfg(test)]
+    pub fn speak_next_format(&mut self) {
+        let [ours, next] = [0, 1].map(|step| format!("/{}/", FORMAT_VERSION + step));
+        self.protocol = String::from_utf8_lossy(&self.protocol).replace(&ours, &next).into();
+    }
+
     /// Completes a handshake with whoever proves a key. The caller asks the roster about it.
     pub fn server(&self) -> Arc<QuicServerConfig> {
         let verifier = Verifier { provider: self.provider.clone(), expected: None };
