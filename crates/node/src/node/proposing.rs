@@ -99,8 +99,8 @@ impl Proposals {
     fn is_far_ahead(&self, ledger: &Ledger) -> bool {
         self.unjudged(ledger).any(|Origin { start, sequence, .. }| {
             let memory = Memory::of(start);
-            start == memory.start(self.drawn)
-                && self.signed[&memory] > sequence + SEQUENCE_WINDOW / 2
+            let ahead = self.signed.get(&memory).map_or(0, |count| count.saturating_sub(sequence));
+            start == memory.start(self.drawn) && ahead > SEQUENCE_WINDOW / 2
         })
     }
 }
