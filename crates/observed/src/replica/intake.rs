@@ -69,6 +69,9 @@ impl Replica {
                 if let Some(errand) =
                     self.catch_up.window.answered(peer, id, bytes + OWN_PACKET_OVERHEAD_BYTES)
                 {
+                    if !matches!(errand, Errand::Probe) {
+                        self.catch_up.count(bytes);
+                    }
                     self.take_reply(now, peer, errand, reply, out);
                 }
             }

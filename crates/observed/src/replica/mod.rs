@@ -129,6 +129,7 @@ pub struct Progress {
     /// It has held, since it started, all that its first neighbours claimed.
     pub has_caught_up: bool,
     pub authors_behind: usize,
+    pub time_to_fetch: Duration,
     pub flushes: u64,
     /// After this many more, all that is held now is on disk.
     pub flushes_owed: u64,
@@ -330,6 +331,7 @@ impl Replica {
         Progress {
             has_caught_up,
             authors_behind: behind.len(),
+            time_to_fetch: self.catch_up.time_to_fetch(),
             flushes,
             flushes_owed,
             ..self.progress

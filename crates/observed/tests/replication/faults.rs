@@ -101,6 +101,23 @@ fn catch_up_from_many_neighbours_stays_within_the_downlink() {
 }
 
 #[test]
+fn a_node_that_is_behind_knows_about_how_long_it_will_be() {
+    let mut network = Network::ring(100, &[1, 10]);
+    let thin = tidewatch_mesh::Capacity { up_bits_s: 64_000, down_bits_s: 128_000 };
+    network.capacities.insert(0, thin);
+    network.restart(0);
+    let links = network.links();
+    network.cut_off(|node| node == 0);
+    (1..100).for_each(|index| network.write(index, &noise(index, 200, 48, 0)));
+    network.settle(|node| node != 0, 30);
+    network.link(links);
+    network.run(20.0);
+    let foretold = network.nodes[0].replica.progress().time_to_fetch.as_secs() as u32;
+    let took = network.settle(all, 120);
+    assert!((took / 2..took * 2).contains(&foretold), "{foretold} s for {took} s");
+}
+
+#[test]
 fn a_link_that_probes_alone_could_fill_still_fetches() {
     let mut network = Network::ring(100, &[1, 10]);
     let thin = tidewatch_mesh::Capacity { up_bits_s: 16_000, down_bits_s: 16_000 };

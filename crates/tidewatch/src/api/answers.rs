@@ -79,6 +79,8 @@ pub struct Status {
 pub struct Behind {
     /// How much has come of the certified ledger that it needs to be live, while it fetches one.
     pub checkpoint_percent: Option<usize>,
+    /// About how long the authors in `observed_behind` will take, at the present pace.
+    pub observed_s: u64,
     /// Old entries of the order. It is live without them.
     pub history_entries: u64,
     /// About how long those will take, if its neighbours' links have room.

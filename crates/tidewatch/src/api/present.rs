@@ -53,6 +53,7 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
             },
             behind: Behind {
                 checkpoint_percent: status.fetching.map(|(held, all)| held * 100 / all.max(1)),
+                observed_s: observed.time_to_fetch.as_secs(),
                 history_entries: status.history_missing.0,
                 history_s: status.history_missing.1.as_secs(),
             },

@@ -130,16 +130,17 @@ fn status(status: Status) {
     ));
     print::line(format!("  neighbours  {peers}"));
     print::line(format!("  order       position {position}, hash {order_hash}"));
+    let Behind { checkpoint_percent, observed_s, history_entries, history_s } = status.behind;
+    let left = print::span(Duration::from_secs(observed_s));
     let fetching = match (status.observed_caught_up, status.observed_behind) {
         (true, 0) => String::new(),
-        (true, authors) => format!(", fetching {authors} authors"),
+        (true, authors) => format!(", fetching {authors} authors, about {left}"),
         (false, 0) => ", CATCHING UP".into(),
-        (false, authors) => format!(", CATCHING UP on {authors} authors"),
+        (false, authors) => format!(", CATCHING UP on {authors} authors, about {left}"),
     };
     print::line(format!("  observed    digest {}{fetching}", print::short(status.observed_digest)));
     print::line(format!("  pending     {pending} of its own"));
     print::line(format!("  agreement   epoch {epoch}, round {round}, {voting}"));
-    let Behind { checkpoint_percent, history_entries, history_s } = status.behind;
     if let Some(percent) = checkpoint_percent {
         print::line(format!("  checkpoint  {percent}% fetched"));
     }

@@ -29,6 +29,8 @@ const TRIES_FOR_STRIDES: u8 = 6;
 const NARROW_MAX: usize = 4;
 /// An urgent author goes out of turn no more often, so that a flood of them leaves turns for the rest.
 const URGENT_EVERY: Duration = Duration::from_secs(2);
+/// The cost of an author is averaged over about this many.
+const COST_MEMORY: usize = 32;
 /// What a missed batch is reckoned to take, until a reply says how much is left.
 const BATCH_BYTES_GUESS: usize = 64;
 /// A manifest of an ordinary author fits in this, and so does a run or two.
@@ -86,17 +88,37 @@ pub struct CatchUp {
     /// When each author last moved on here, by a push or a pull.
     admitted_at: BTreeMap<MemberId, Duration>,
     queued: MemberSet,
+    /// What it has lately taken to move an author on, and what has come since the last one did.
+    author_bytes: usize,
+    unmatched_bytes: usize,
 }
 
 impl CatchUp {
     pub fn new(first_id: u16, down_bytes_s: f64) -> CatchUp {
         let (window, pursuits) = (Window::new(first_id, down_bytes_s), BTreeMap::new());
-        CatchUp { window, pursuits, admitted_at: BTreeMap::new(), queued: MemberSet::new() }
+        CatchUp {
+            window,
+            pursuits,
+            admitted_at: BTreeMap::new(),
+            queued: MemberSet::new(),
+            author_bytes: WANT_BYTES_MIN,
+            unmatched_bytes: 0,
+        }
     }
 
     /// The authors of which we may be missing something.
     pub fn behind(&self) -> &MemberSet {
         &self.queued
+    }
+
+    /// About how long those will take, going by what authors have lately cost.
+    pub fn time_to_fetch(&self) -> Duration {
+        self.window.time_for(self.queued.len() * self.author_bytes)
+    }
+
+    /// A reply that was not for a probe.
+    pub fn count(&mut self, bytes: usize) {
+        self.unmatched_bytes = self.unmatched_bytes.saturating_add(bytes);
     }
 
     /// Those of them that have neither moved on nor been asked for in this span.
@@ -271,6 +293,10 @@ impl CatchUp {
     /// Pages kept from a broken transfer are of no more use once an edition has come another way.
     pub fn admitted(&mut self, now: Duration, author: MemberId) {
         self.admitted_at.insert(author, now);
+        if self.queued.contains(author) {
+            let bytes = std::mem::take(&mut self.unmatched_bytes);
+            self.author_bytes = (self.author_bytes * (COST_MEMORY - 1) + bytes) / COST_MEMORY;
+        }
         if !self.queued.contains(author) {
             self.pursuits.remove(&author);
         }

@@ -77,6 +77,10 @@ impl<T> Window<T> {
         self.credit_bytes > 0.0 && (outstanding() as f64) < self.bytes_s * OUTSTANDING_S
     }
 
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_s.max(1.0))
+    }
+
     pub fn is_narrow(&self) -> bool {
         self.bytes_s < NARROW_BYTES_S
     }
