@@ -122,7 +122,7 @@ program that plants them, and there are three times as many. Its first run caugh
 
 - The story for a copied disk no longer noticed suspicion being lost in a crash. Nothing in it forced a flush, so whether the
   rewritten log survived the crash was luck. It now makes a proposal in each life.
-- A new story, of proposals pending through a hundred starts, passed with every start forgotten early. Carriers take a backlog
+- A new story, of proposals pending through a hundred starts, passed with every start forgotten early. An author carries its backlog
   oldest first, so none was ever overtaken. Its replacement holds one back.
 - A quorum one short in the DAG got past the random histories, whose weights are 2 and 3. We had named the wrong test: a
   drawn DAG catches it.

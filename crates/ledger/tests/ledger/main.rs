@@ -1,4 +1,5 @@
 mod fleet;
+mod format;
 mod lockouts;
 mod membership;
 mod proofs;

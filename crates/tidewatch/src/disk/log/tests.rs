@@ -165,6 +165,19 @@ fn a_new_log_may_be_copied_until_its_first_write() {
     assert_eq!(fixture.contents(), suspect("ab"));
 }
 
+#[test]
+fn a_log_in_another_format_is_refused() {
+    let fixture = log_of("ab");
+    let (mut bytes, checksum_at) = (fs::read(&fixture.path).unwrap(), HEADER_BYTES - 4);
+    bytes[b"tidewatch log\n".len()] = FORMAT_VERSION - 1;
+    let checksum = crc32fast::hash(&bytes[..checksum_at]).to_le_bytes();
+    bytes[checksum_at..HEADER_BYTES].copy_from_slice(&checksum);
+    fs::write(&fixture.path, bytes).unwrap();
+    assert!(
+        Log::open(&fixture.path).is_err_and(|it| it.cause.kind() == io::ErrorKind::Unsupported)
+    );
+}
+
 /// Set when a test is run again with flushes failing, to the log that it is to open.
 const UNFLUSHABLE: &str = "TIDEWATCH_TEST_UNFLUSHABLE_LOG";
 
