@@ -13,8 +13,8 @@ const EVENT_BYTES: u64 = 96;
 const ROUND_OVERHEAD_BITS: u64 = 64_000;
 /// A wider link that is slow to catch up has met congestion, and the fleet will want its vote.
 const DOUBTFUL_BITS_S: u64 = 512_000;
-/// Above this, faster rounds cost more CPU than they are worth.
-const ROUND_BITS_S_MAX: u64 = 750_000;
+/// However fast the link, rounds above this would cost more CPU and traffic than a node may use.
+const ROUND_BITS_S_MAX: u64 = 550_000;
 /// Each round costs every node a flush.
 const PERIOD_MIN: Duration = Duration::from_millis(250);
 /// An idle fleet still makes rounds, since they are how a node knows that it is current.
