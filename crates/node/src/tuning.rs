@@ -5,8 +5,6 @@ use std::time::Duration;
 use tidewatch_mesh::Capacity;
 use tidewatch_order::Pace;
 
-use crate::catch_up::following::Width;
-
 /// An event on the wire, with its share of a bundle and of a packet.
 const EVENT_BYTES: u64 = 96;
 /// Summaries, and the headers of packets that are far from full, for one round.
@@ -52,6 +50,14 @@ impl Default for Tuning {
             straggler_wait: 0.9,
         }
     }
+}
+
+/// Whether a link can carry the DAG of a fleet, with room to catch up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Width {
+    Thin,
+    Doubtful,
+    Wide,
 }
 
 fn round_bits(signers: usize) -> u64 {

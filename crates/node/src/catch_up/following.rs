@@ -14,20 +14,14 @@ use std::time::Duration;
 
 use tidewatch_fleet::Height;
 
+use crate::tuning::Width;
+
 /// Several idle rounds.
 const STALL: Duration = Duration::from_secs(20);
 /// Half of the two minutes that a return may take.
 const ATTEMPT: Duration = Duration::from_secs(60);
 /// The failure may have been the fault of a bad moment.
 const ATTEMPT_EVERY: Duration = Duration::from_secs(1800);
-
-/// Whether a link can carry the DAG of a fleet, with room to catch up.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Width {
-    Thin,
-    Doubtful,
-    Wide,
-}
 
 #[derive(Default)]
 pub(crate) struct Following {

@@ -296,8 +296,7 @@ impl CatchUp {
         if self.queued.contains(author) {
             let bytes = std::mem::take(&mut self.unmatched_bytes);
             self.author_bytes = (self.author_bytes * (COST_MEMORY - 1) + bytes) / COST_MEMORY;
-        }
-        if !self.queued.contains(author) {
+        } else {
             self.pursuits.remove(&author);
         }
     }
