@@ -1,0 +1,114 @@
+//! Members that are cut off, paused or killed, and come back.
+
+use super::*;
+
+#[test]
+fn decisions_go_on_with_a_third_down_and_stop_with_one_more() -> Outcome {
+    let (mut fleet, _) = settled(19)?;
+    fleet.hosts[1..=6].iter_mut().for_each(|host| host.crash());
+    let first = lock_out(&mut fleet, 0, "T1").unwrap();
+    fleet.run(seconds(30))?;
+    assert_eq!(verdict(&fleet, 0, first), Some(Ok(())));
+
+    fleet.hosts[7].crash();
+    let second = lock_out(&mut fleet, 0, "T2").unwrap();
+    fleet.run(seconds(60))?;
+    assert_eq!((verdict(&fleet, 0, second), status(&fleet, 0).state), (None, State::Isolated));
+
+    fleet.start(3);
+    fleet.run(seconds(60))?;
+    assert_eq!(verdict(&fleet, 0, second), Some(Ok(())));
+    Ok(())
+}
+
+#[test]
+fn an_island_stays_pending_refuses_conflicts_and_loses_the_race_on_its_return() -> Outcome {
+    // No crews: they would release the mainland's lockout in the meantime.
+    let (mut fleet, _) = settled(16)?;
+    fleet.cut(&(0..5).collect());
+    let on_island = lock_out(&mut fleet, 0, "Far").unwrap();
+    let on_mainland = lock_out(&mut fleet, 9, "Far").unwrap();
+    fleet.run(seconds(60))?;
+    assert_eq!((verdict(&fleet, 0, on_island), status(&fleet, 0).state), (None, State::Isolated));
+    assert!(matches!(lock_out(&mut fleet, 4, "Far"), Err(ProposeError::Refused(_))));
+    assert_eq!(verdict(&fleet, 9, on_mainland), Some(Ok(())));
+
+    fleet.heal();
+    fleet.settle(seconds(60))?;
+    let lost = Refusal::TurbineLocked { lockout: on_mainland };
+    assert_eq!(verdict(&fleet, 0, on_island), Some(Err(lost)));
+    Ok(())
+}
+
+/// Their evidence alone would keep them live for over 20 s.
+#[test]
+fn a_minority_says_that_it_is_cut_off_within_seconds_and_the_rest_stay_live() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    crews.work(&mut fleet, seconds(10))?;
+    fleet.cut(&(11..16).collect());
+    for second in 1..=20 {
+        crews.work(&mut fleet, seconds(1))?;
+        assert!((0..11).all(|host| status(&fleet, host).state == State::Live));
+        assert!(second < 10 || (11..16).all(|host| status(&fleet, host).state == State::Isolated));
+    }
+    fleet.heal();
+    fleet.settle(seconds(60)).map(drop)
+}
+
+/// The pause is too short for its links to time out, or for its evidence to lapse by age.
+#[test]
+fn a_node_that_wakes_is_not_live_until_it_has_fresh_evidence() -> Outcome {
+    let (mut fleet, mut crews) = settled(7)?;
+    crews.work(&mut fleet, seconds(10))?;
+    fleet.hosts[0].pause(true);
+    crews.work(&mut fleet, seconds(6))?;
+    fleet.hosts[0].pause(false);
+    fleet.run(Duration::from_millis(500))?;
+    assert_ne!(status(&fleet, 0).state, State::Live);
+    fleet.settle(seconds(60)).map(drop)
+}
+
+#[test]
+fn a_backlog_holds_up_no_fresh_proposal_and_outlives_its_author() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    let (island, wreck) = (BTreeSet::from([1, 4, 7, 10, 15]), 15);
+    fleet.cut(&island);
+    let mut backlog = Vec::new();
+    for number in 0..300 {
+        for &host in island.iter().filter(|&&host| host != wreck || number < 40) {
+            backlog.push(lock_out(&mut fleet, host, &format!("B{host}-{number}")).unwrap());
+        }
+        fleet.run(Duration::from_millis(200))?;
+    }
+    crews.work(&mut fleet, seconds(25))?;
+    fleet.hosts[wreck].crash();
+    let healed_at = fleet.now();
+    fleet.heal();
+    crews.work(&mut fleet, seconds(70))?;
+
+    // The audit would have seen any that was ordered twice.
+    assert!(backlog.iter().all(|id| fleet.audit().entry_of(id).is_some()));
+    let fresh = fleet.audit().proposals().filter(|it| {
+        !island.contains(&it.host) && (healed_at..healed_at + seconds(60)).contains(&it.proposed_at)
+    });
+    let slowest = fresh.map(|it| it.ordered_at.unwrap_or(fleet.now()) - it.proposed_at).max();
+    assert!(slowest.is_some_and(|it| it < seconds(10)), "{slowest:?}");
+    Ok(())
+}
+
+/// A node that started was handed so many words of earlier starts that it had no room for the
+/// answers to its own call, until they lapsed half a minute later.
+#[test]
+fn a_stall_in_which_nodes_kept_restarting_ends_soon_after_they_stop() -> Outcome {
+    let (mut fleet, _) = settled(13)?;
+    for turn in 0..80 {
+        fleet.hosts[turn % 13].crash();
+        fleet.start(turn % 13);
+        fleet.run(Duration::from_millis(600))?;
+    }
+    for host in 0..7 {
+        fleet.hosts[host].crash();
+        fleet.start(host);
+    }
+    fleet.settle(seconds(30)).map(drop)
+}

@@ -1,0 +1,148 @@
+//! Nodes that start again, on whatever disk is left.
+
+use super::*;
+
+#[test]
+fn the_whole_fleet_loses_power_under_load_and_comes_back_one_by_one() -> Outcome {
+    let (mut fleet, mut crews) = settled(13)?;
+    crews.work(&mut fleet, seconds(30))?;
+    let final_before = fleet.audit().position();
+    fleet.hosts.iter_mut().for_each(|host| host.crash());
+    for host in (0..13).rev() {
+        fleet.start(host);
+        crews.work(&mut fleet, seconds(3))?;
+    }
+    fleet.settle(seconds(60))?;
+    assert!(final_before > 50 && fleet.audit().position() > final_before);
+    Ok(())
+}
+
+#[test]
+fn a_lost_or_old_disk_does_not_vote_even_to_end_a_stall() -> Outcome {
+    for is_old in [false, true] {
+        let (mut fleet, mut crews) = settled(4)?;
+        let backup = if is_old { fleet.hosts[0].back_up() } else { Backup::default() };
+        crews.work(&mut fleet, seconds(20))?;
+        fleet.hosts[1].crash();
+        fleet.replace_disk(0, backup);
+        fleet.start(0);
+        fleet.run(seconds(90))?;
+        let Status { voting, has_been_live, .. } = status(&fleet, 0);
+        assert!(!voting && !has_been_live);
+
+        fleet.start(1);
+        fleet.settle(seconds(60))?;
+    }
+    Ok(())
+}
+
+/// This copy lacks nothing, so no peer can give it away. Only the node's own finding holds it back.
+#[test]
+fn a_copied_disk_is_still_suspect_after_another_crash() -> Outcome {
+    let (mut fleet, _) = settled(4)?;
+    fleet.hosts[..2].iter_mut().for_each(|host| host.crash());
+    fleet.replace_disk(0, fleet.hosts[0].back_up());
+    for life in 0..2 {
+        fleet.start(0);
+        // Its flush makes the rewritten log durable, which no longer looks like a copy.
+        lock_out(&mut fleet, 0, &format!("T{life}")).unwrap();
+        fleet.run(seconds(40))?;
+        assert!(!status(&fleet, 0).voting);
+        fleet.hosts[0].crash();
+    }
+    Ok(())
+}
+
+/// The ledger once took it for a replay from a start that it had forgotten, and never judged it.
+#[test]
+fn a_proposal_from_an_empty_disk_with_an_unset_clock_is_ordered_after_many_starts() -> Outcome {
+    let (mut fleet, _) = settled(4)?;
+    for life in 0..34 {
+        fleet.hosts[0].crash();
+        fleet.start(0);
+        lock_out(&mut fleet, 0, &format!("Early{life}")).unwrap();
+        fleet.settle(seconds(60))?;
+        lock_out(&mut fleet, 0, &format!("Late{life}")).unwrap();
+        fleet.run(seconds(1))?;
+    }
+    fleet.settle(seconds(60))?;
+    fleet.replace_disk(0, Backup::default());
+    fleet.hosts[0].clock_skew_ms = -86_400_000;
+    fleet.start(0);
+    for turbine in ["Before it is live", "Once it is live"] {
+        let id = lock_out(&mut fleet, 0, turbine).unwrap();
+        fleet.run(seconds(40))?;
+        assert_eq!((verdict(&fleet, 0, id), status(&fleet, 0).pending), (Some(Ok(())), 0));
+    }
+    Ok(())
+}
+
+/// Its author has no vote, and so no events of its own to carry it in.
+#[test]
+fn a_proposal_that_is_held_up_while_forty_later_starts_are_judged_is_still_ordered() -> Outcome {
+    let layout = Layout { weights: vec![0, 1, 1, 1, 1], ..Layout::new(5, Profile::LEO) };
+    let mut fleet = Fleet::started(layout, 1);
+    fleet.settle(seconds(40))?;
+    fleet.hosts[0].meddler = Some(Box::new(|node, now, input, out| {
+        node.step(now, input, out);
+        let names_it = |bytes: &[u8]| bytes.windows(7).any(|it| it == b"Held up");
+        out.retain(|effect| !matches!(effect, Effect::Send { bytes, .. } if names_it(bytes)));
+    }));
+    let held_up = lock_out(&mut fleet, 0, "Held up").unwrap();
+    for life in 0..40 {
+        fleet.run(seconds(2))?;
+        fleet.hosts[0].crash();
+        fleet.start(0);
+        while status(&fleet, 0).state != State::Live {
+            assert!(fleet.now() < seconds(3600));
+            fleet.step()?;
+        }
+        lock_out(&mut fleet, 0, &format!("T{life}")).unwrap();
+    }
+    fleet.run(seconds(30))?;
+    assert_eq!((fleet.audit().position(), verdict(&fleet, 0, held_up)), (40, None));
+
+    fleet.hosts[0].meddler = None;
+    fleet.run(seconds(60))?;
+    assert_eq!(verdict(&fleet, 0, held_up), Some(Ok(())));
+    Ok(())
+}
+
+/// The audit would see a second signature, whether or not any peer held both.
+#[test]
+fn a_rollback_that_the_disk_does_not_show_is_harmless_while_the_fleet_runs() -> Outcome {
+    let (mut fleet, mut crews) = settled(7)?;
+    for forgotten_ms in [300, 1000, 2500, 6000, 30_000] {
+        let mut snapshot = fleet.hosts[0].back_up();
+        snapshot.is_undetectable = true;
+        crews.work(&mut fleet, Duration::from_millis(forgotten_ms))?;
+        fleet.replace_disk(0, snapshot);
+        fleet.start(0);
+        crews.work(&mut fleet, seconds(15))?;
+        assert!(status(&fleet, 0).voting);
+    }
+    fleet.settle(seconds(60)).map(drop)
+}
+
+/// It may not sign that round again, and the fleet can't go on without it.
+#[test]
+fn an_unsent_event_whose_parents_the_log_has_lost_is_sent_once_they_are_back() -> Outcome {
+    let (mut fleet, mut crews) = settled(4)?;
+    fleet.hosts[3].crash();
+    crews.work(&mut fleet, seconds(10))?;
+    fleet.hosts[1..].iter_mut().for_each(|host| host.deaf_to.extend([0]));
+    fleet.run(seconds(20))?;
+    let (me, round) = (fleet.hosts[0].member, status(&fleet, 0).round);
+    let mut disk = fleet.hosts[0].back_up();
+    disk.is_undetectable = true;
+    disk.lose(|record| {
+        matches!(record, Record::Events(events)
+            if events.iter().any(|(it, _)| it.author != me && it.height.round + 1 == round))
+    });
+    fleet.replace_disk(0, disk);
+    fleet.heal();
+    fleet.start(0);
+    fleet.run(seconds(60))?;
+    assert_eq!(fleet.unsettled(&BTreeSet::from([3])), None);
+    Ok(())
+}

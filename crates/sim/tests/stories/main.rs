@@ -1,0 +1,65 @@
+//! One story for each promise, on geostationary links. The audit checks safety at every step, so
+//! each test states only what is particular to it. All times are simulated.
+
+mod cuts;
+mod disks;
+mod poor_links;
+mod rosters;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use tidewatch_fleet::{Hash, SecretKey, codec};
+use tidewatch_ledger::{Act, Decision, Refusal, Request};
+use tidewatch_liars::Character;
+use tidewatch_node::wire::Message;
+use tidewatch_node::{Capacity, Effect, Known, ProposeError, Record, State, Status};
+use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Stewards, Violation};
+
+type Outcome = Result<(), Violation>;
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn settled(members: usize) -> Result<(Fleet, Crews), Violation> {
+    let mut layout = Layout::new(members, Profile::GEO);
+    layout.tuning.mesh.degree = 6;
+    let mut fleet = Fleet::started(layout, 1);
+    fleet.settle(seconds(40))?;
+    Ok((fleet, Crews::new(200, 40, 1)))
+}
+
+fn lock_out(fleet: &mut Fleet, host: usize, turbine: &str) -> Result<Hash, ProposeError> {
+    let decision = Decision::Lockout { turbine: turbine.into() };
+    let request = Request { decision, operator: "ada".into(), reason: None, expires_in: None };
+    fleet.propose(host, request).expect("the host is running")
+}
+
+fn status(fleet: &Fleet, host: usize) -> Status {
+    fleet.hosts[host].status(fleet.now()).expect("the host is running")
+}
+
+/// `None` while the host does not know it to be ordered.
+fn verdict(fleet: &Fleet, host: usize, id: Hash) -> Option<Result<(), Refusal>> {
+    match fleet.hosts[host].node()?.decision(&id)? {
+        Known::Ordered(entry) => Some(entry.refusal.map_or(Ok(()), Err)),
+        Known::Pending(_) => None,
+    }
+}
+
+#[test]
+fn a_run_replays_exactly_on_any_number_of_threads() -> Outcome {
+    let run = |seed, parallel| {
+        let mut fleet = Fleet::started(Layout { parallel, ..Layout::new(10, Profile::GEO) }, seed);
+        Crews::new(200, 10, seed).work(&mut fleet, seconds(25))?;
+        let traffic: Vec<_> = fleet.hosts.iter().map(|host| host.traffic()).collect();
+        Ok((status(&fleet, 0), traffic))
+    };
+    let first = run(7, false)?;
+    assert!(first.0.position > 20);
+    assert_eq!(first, run(7, true)?);
+    assert_ne!(first, run(8, false)?);
+    Ok(())
+}

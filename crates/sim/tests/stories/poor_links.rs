@@ -1,0 +1,148 @@
+//! Vessels whose links are brief or thin.
+
+use super::*;
+
+#[test]
+fn a_vessel_with_twenty_seconds_of_link_at_a_time_keeps_up_and_gets_its_say() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    for visit in 0..3 {
+        fleet.cut(&BTreeSet::from([15]));
+        crews.work(&mut fleet, seconds(70))?;
+        let (missed, ours) =
+            (fleet.audit().position(), lock_out(&mut fleet, 15, &format!("V{visit}")));
+        fleet.heal();
+        crews.work(&mut fleet, seconds(20))?;
+        assert!(status(&fleet, 15).position >= missed);
+        assert!(fleet.audit().entry_of(&ours.unwrap()).is_some());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_link_too_thin_for_the_dag_follows_by_certificates_until_its_vote_is_needed() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    fleet.hosts[15].crash();
+    fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    crews.work(&mut fleet, seconds(20))?;
+    fleet.start(15);
+    for minute in 0..2 {
+        let (due, ours) =
+            (fleet.audit().position(), lock_out(&mut fleet, 15, &format!("V{minute}")));
+        crews.work(&mut fleet, seconds(60))?;
+        let Status { position, following, voting, state, .. } = status(&fleet, 15);
+        assert!(position >= due && following && !voting && state != State::Live);
+        assert_eq!(verdict(&fleet, 15, ours.unwrap()), Some(Ok(())));
+    }
+
+    fleet.hosts[1..=5].iter_mut().for_each(|host| host.crash());
+    let needing_it = lock_out(&mut fleet, 0, "Far").unwrap();
+    fleet.run(seconds(120))?;
+    assert_eq!(verdict(&fleet, 0, needing_it), Some(Ok(())));
+    Ok(())
+}
+
+#[test]
+fn a_link_that_might_carry_the_dag_is_live_or_following_two_minutes_after_a_cut() -> Outcome {
+    [90_000, 96_000, 128_000, 256_000].into_par_iter().try_for_each(|down_bits_s| {
+        let (mut fleet, mut crews) =
+            (Fleet::found(Layout::new(16, Profile::GEO), 1), Crews::new(200, 40, 1));
+        fleet.hosts[15].set_capacity(Capacity { up_bits_s: down_bits_s / 2, down_bits_s });
+        (0..16).for_each(|host| fleet.start(host));
+        fleet.cut(&BTreeSet::from([15]));
+        crews.work(&mut fleet, seconds(60))?;
+        fleet.heal();
+        crews.work(&mut fleet, seconds(60))?;
+        let due = fleet.audit().position();
+        crews.work(&mut fleet, seconds(60))?;
+        let Status { position, following, state, .. } = status(&fleet, 15);
+        assert!(position >= due && (following || state == State::Live), "{down_bits_s}: {state:?}");
+        assert!(down_bits_s < 256_000 || !following);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_follower_stays_within_the_minute_and_has_its_say_while_a_backlog_is_ordered() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    fleet.hosts[15].crash();
+    fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    fleet.cut(&BTreeSet::from([1, 4, 7]));
+    for number in 0..900 {
+        for host in [1, 4, 7] {
+            lock_out(&mut fleet, host, &format!("B{host}-{number}")).unwrap();
+        }
+    }
+    crews.work(&mut fleet, seconds(20))?;
+    fleet.start(15);
+    crews.work(&mut fleet, seconds(30))?;
+    fleet.heal();
+
+    let mut due = Vec::new();
+    for turn in 0..18 {
+        due.push((
+            fleet.audit().position(),
+            lock_out(&mut fleet, 15, &format!("V{turn}")).unwrap(),
+        ));
+        crews.work(&mut fleet, seconds(10))?;
+        if let Some(&(position, ours)) = due.iter().nth_back(5) {
+            let Status { position: reached, history_missing, .. } = status(&fleet, 15);
+            assert!(reached >= position && history_missing.0 == 0, "{reached} of {position}");
+            assert_eq!(verdict(&fleet, 15, ours), Some(Ok(())));
+        }
+    }
+    assert!(status(&fleet, 15).following && status(&fleet, 15).position > 2700);
+    Ok(())
+}
+
+#[test]
+fn a_follower_works_a_large_ledger_out_and_does_not_fetch_it_again() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    for turbine in 0..600 {
+        lock_out(&mut fleet, turbine % 15, &format!("T{turbine}-far")).unwrap();
+    }
+    fleet.run(seconds(1))?;
+    fleet.settle(seconds(60))?;
+    fleet.hosts[15].crash();
+    fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    crews.work(&mut fleet, seconds(20))?;
+    fleet.start(15);
+    crews.work(&mut fleet, seconds(30))?;
+
+    let piece = codec::encode(&Message::Piece(Vec::new()))[0];
+    let pieces_sent = |fleet: &Fleet| -> u64 {
+        fleet.hosts.iter().filter_map(|host| host.bytes_by_kind().get(&piece)).sum()
+    };
+    let (before, due) = (pieces_sent(&fleet), fleet.audit().position());
+    crews.work(&mut fleet, seconds(45))?;
+    let Status { position, following, history_missing, .. } = status(&fleet, 15);
+    assert!(following && position > due, "at {position} of {due}");
+    assert_eq!(history_missing.0, 0);
+    assert_eq!(pieces_sent(&fleet), before);
+    Ok(())
+}
+
+/// Repair spares thin links, and once went on asking everyone but the vessel.
+#[test]
+fn events_that_only_a_vessel_holds_are_fetched_from_it_when_its_vote_is_needed() -> Outcome {
+    let (author, vessel) = (0, 6);
+    for unheard_ms in (2000..9000).step_by(1000) {
+        let profile = Profile { vessel: Profile::GEO.vessel, ..Profile::LEO };
+        let layout = Layout { vessels: 1, ..Layout::new(7, profile) };
+        let (mut fleet, mut crews) = (Fleet::started(layout, 1), Crews::new(600, 400, 1));
+        fleet.settle(seconds(40))?;
+        fleet.hosts.iter_mut().for_each(|host| host.deaf_to = BTreeSet::from([author]));
+        crews.work(&mut fleet, Duration::from_millis(unheard_ms))?;
+
+        fleet.hosts[1].crash();
+        fleet.hosts.iter_mut().for_each(|host| host.deaf_to.extend([vessel]));
+        fleet.hosts[vessel].deaf_to.clear();
+        fleet.hosts[author].deaf_to.clear();
+        crews.work(&mut fleet, seconds(15))?;
+        fleet.hosts[author].crash();
+        fleet.heal();
+        let late = lock_out(&mut fleet, 2, "Far").unwrap();
+        fleet.run(seconds(60))?;
+        assert_eq!(verdict(&fleet, 2, late), Some(Ok(())), "after {unheard_ms} ms");
+    }
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! Members and keys that change, at the worst moments.
+
+use super::*;
+
+#[test]
+fn a_node_that_was_dark_through_several_rosters_returns_and_a_newcomer_votes() -> Outcome {
+    let (mut fleet, mut crews) = settled(7)?;
+    let mut stewards = Stewards::default();
+    let acts = [
+        stewards.admission(&mut fleet, 1, false),
+        Act::Weight { member: "p002".into(), weight: 2 },
+        stewards.rotation(2, SecretKey::from_seed([9; 32])),
+        Act::Weight { member: "p002".into(), weight: 3 },
+        Act::Remove { member: "p004".into() },
+    ];
+    fleet.cut(&BTreeSet::from([6]));
+    for act in acts {
+        assert!(stewards.propose(&mut fleet, 0, act));
+        crews.work(&mut fleet, seconds(20))?;
+        assert_eq!(stewards.welcome(&mut fleet, &BTreeSet::from([6])), None);
+    }
+    fleet.heal();
+    fleet.settle(seconds(60))?;
+    assert_eq!((status(&fleet, 6).epoch, status(&fleet, 7).voting), (5, true));
+    assert_eq!((status(&fleet, 3).peers, status(&fleet, 3).state), (0, State::Isolated));
+    // The mesh would hang up on it anyway, but the handshake is the first line.
+    let node = fleet.hosts[0].node().expect("the host is running");
+    assert_eq!(node.admits(&node.ledger().roster().members[3].key), None);
+    Ok(())
+}
+
+/// Trials found this to hang: the new key couldn't join without a certificate, which only a quorum
+/// that included it could produce.
+#[test]
+fn the_fleet_restarts_just_as_a_key_that_it_needs_is_replaced() -> Outcome {
+    for seed in 0..24 {
+        let layout =
+            Layout { flush_time: Duration::from_millis(150), ..Layout::new(4, Profile::GEO) };
+        let mut fleet = Fleet::started(layout, seed);
+        let (mut crews, mut stewards) = (Crews::new(600, 400, seed), Stewards::default());
+        fleet.settle(seconds(40))?;
+        let dark = BTreeSet::from([3]);
+        fleet.cut(&dark);
+        let act = stewards.rotation(0, SecretKey::from_seed([9; 32]));
+        assert!(stewards.propose(&mut fleet, 1, act));
+        while status(&fleet, 1).epoch == 0 {
+            crews.work(&mut fleet, Duration::from_millis(100))?;
+        }
+        fleet.run(seconds(seed % 2))?;
+        for host in 0..3 {
+            fleet.hosts[host].crash();
+            fleet.start(host);
+        }
+        fleet.run(seconds(30))?;
+        assert_eq!(stewards.welcome(&mut fleet, &dark), None, "seed {seed}");
+        fleet.run(seconds(60))?;
+        assert_eq!(fleet.unsettled(&dark), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Its own attestation is a certificate, but it once gave that only to neighbours, and had none.
+#[test]
+fn a_fleet_of_one_that_restarts_as_it_admits_a_second_can_still_prove_the_roster() -> Outcome {
+    let layout = Layout { flush_time: Duration::from_millis(300), ..Layout::new(1, Profile::GEO) };
+    let mut fleet = Fleet::started(layout, 1);
+    fleet.settle(seconds(40))?;
+    let mut stewards = Stewards::default();
+    let act = stewards.admission(&mut fleet, 1, false);
+    assert!(stewards.propose(&mut fleet, 0, act));
+    while status(&fleet, 0).epoch == 0 {
+        fleet.step()?;
+    }
+    // Its first event of the new epoch, which attests, is lost with the power.
+    let mut flushed = fleet.hosts[0].back_up();
+    flushed.is_undetectable = true;
+    fleet.replace_disk(0, flushed);
+    fleet.start(0);
+    fleet.run(seconds(20))?;
+    assert_eq!(stewards.welcome(&mut fleet, &BTreeSet::new()), None);
+    fleet.settle(seconds(60)).map(drop)
+}
+
+#[test]
+fn an_empty_disk_finds_the_fleet_when_every_platform_that_it_knew_has_a_new_key() -> Outcome {
+    let mut fleet = Fleet::started(Layout { vessels: 1, ..Layout::new(5, Profile::GEO) }, 1);
+    let mut stewards = Stewards::default();
+    fleet.settle(seconds(40))?;
+    for platform in 0..4 {
+        let act = stewards.rotation(platform, SecretKey::from_seed([platform as u8; 32]));
+        assert!(stewards.propose(&mut fleet, 4, act));
+        fleet.run(seconds(20))?;
+        assert_eq!(stewards.welcome(&mut fleet, &BTreeSet::new()), None);
+        fleet.settle(seconds(60))?;
+    }
+    // One guide in four follows each answer with a damaged copy.
+    fleet.hosts[0].corrupt(Character::Garbage);
+    for _ in 0..4 {
+        fleet.replace_disk(4, Backup::default());
+        fleet.start(4);
+        fleet.settle(seconds(60))?;
+    }
+    assert_eq!(status(&fleet, 4).epoch, 4);
+    Ok(())
+}
+
+/// A member that has seen an epoch end signs no more in it. In about one of these runs in a hundred,
+/// what showed it the end is an event that the others lost, and that nothing they hold cites.
+#[test]
+fn an_epoch_that_one_member_has_seen_end_ends_for_all() {
+    (0..400).into_par_iter().for_each(|seed| {
+        let run = || {
+            let mut fleet = Fleet::started(Layout::new(4, Profile::LEO), seed);
+            fleet.settle(seconds(120))?;
+            fleet.hosts.iter_mut().for_each(|host| host.loss = 0.3);
+            let removal = Act::Remove { member: "p001".into() };
+            assert!(Stewards::default().propose(&mut fleet, 1, removal));
+            fleet.run(seconds(10))?;
+            fleet.hosts.iter_mut().for_each(|host| host.loss = 0.0);
+            fleet.settle(seconds(60)).map(drop)
+        };
+        assert_eq!(run(), Ok(()), "seed {seed}");
+    });
+}
