@@ -42,11 +42,48 @@ this adds nothing to what must be trusted, and a lying neighbour brings back onl
 | Fetching each ledger (98bf962) | 134 / 229 s | 63 s | 125 |
 | Working it out | 22 / 30 s | 34 s | 63 |
 
-**At 480 that was not enough.** In [the full-size return](three-days-dark.md) the vessel was about 14 s behind at the median
-and 24 s at worst under the ordinary load. But while the backlog was ordered, at some 20 times the usual rate, it fell
-86 s behind, and 2,332 entries missed the minute. We suspect that it passed the 2,048 entries beyond which it fetches the
-ledger instead, and then had to fetch the entries too. We have not confirmed or fixed that. It happened to propose nothing
-in that run, so its own verdicts are measured only at 104.
+## A backlog is nearly all that the link can carry
+
+In [the full-size return](three-days-dark.md) the vessel still fell 86 s behind while 6,000 held proposals were ordered.
+We blamed the 2,048 entries beyond which it fetched the ledger instead. Its log showed that only the last jump of five
+had passed that, and that it was 57 s behind before it.
+
+An entry packs into about 87 bytes, of which 64 are its signature, and the link brings some 12 kB of them a second. So it can
+follow 140 entries a second at the very most. The backlog was meant to take 96 places a round, but each author got at
+least one, and 150 authors could make about 130 a second.
+
+- *Send entries without their signatures.* An entry's hash covers its signature, so the follower could check nothing.
+- *Show the ledger first and the entries later.* The lockouts would be fresh, but the stream of the order would not.
+- *Pace the backlog for the thinnest link.* Authors now take turns at 80 places a round, about half of that link. Its
+  last proposal waits some 30 s longer, having waited three days, and every node's traffic falls. We chose this.
+
+That alone was not enough. Between two jumps the follower went back to pulling observed state, so the next certificate
+came late. By then it had asked another neighbour, and threw the first answer away: five certificates and 22 s for one
+jump. Now any answer that is owed counts, and observed state yields from the moment of asking.
+
+| 480 real processes, one run each | Behind, p50 / worst | Own verdicts, worst | Backlog done |
+|---|---|---|---|
+| 01ad8e5 | 33 / 86 s | it made none | 112 s |
+| The backlog paced, and more entries in flight | 35 / 65 s | 51 s | 141 s |
+| Late certificates taken (about 312c326) | 23 / 34 s | 33 s | 144 s |
+
+The last two had a shorter past and the same backlog. The lab now has every follower propose, and fails the run if it
+waits over a minute for its verdict.
+
+Neighbours also still pushed it their own events, an eighth of its link. In a story with 16 members and 64 kbit/s that
+alone broke the minute, so a follower now says that it is one, and is sent none.
+
+## Where the line is
+
+We had called a link thin if it could not bring one round a second. The outside check put 128 kbit/s in a fleet of 80,
+just above that line. After a cut that vessel neither followed nor ever caught up. In the simulator the same happened at 64
+members and even at 24, while 32, 40 and 48 did catch up: keeping up takes less than gaining, and how much less turns on the
+load and on luck.
+
+So the line is now two rounds a second, and a link above it but under 512 kbit/s follows once it has failed for a minute.
+We did not extend that to every link. A wide one that is slow to catch up has met congestion, as when hundreds return
+at once, and then the fleet needs its vote. Of eleven simulated pairs of size and rate, four were live within a minute of the
+heal, and seven were following by 70 s and within 20 s of the order from then on.
 
 ## What it gives up
 

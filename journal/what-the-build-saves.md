@@ -41,6 +41,24 @@ Signatures, in µs each, the best of 300 tries on one core:
 - **No fat LTO.** It adds little to one codegen unit, and linking one program took 159 s on the busy machine.
 - **One codegen unit.** It saves up to a tenth, for slower release builds.
 
+## Memory in an aged fleet
+
+`three-days-dark` has twice the usual keys, and its nodes peaked at 91 MB on average and 99 at most. Only about 32 MB was
+live heap, and 15 the program itself. The peaks came with each new segment of the observed log, which was copied twice
+on its way to the disk, and which the allocator then kept for seconds. It is now copied once.
+
+With that, each of 474 real nodes drew an allocator by lot. Memory here leaves out the program.
+
+| | Peak MB, mean / most | CPU, against its machine's mean |
+|---|---|---|
+| The system's | 58 / 61 | 1.03 |
+| mimalloc | 62 / 67 | 0.99 |
+| mimalloc under 512 bytes, and the system's above | 57 / 61 | 1.00 |
+| mimalloc, giving pages back at once | 54 / 60 | 1.00 |
+
+We chose the last. We also halved the runs that are kept of each author, since a patch is cheaper than the older half.
+The next run of the same length peaked at 69 MB on average and 76 at most, program included.
+
 ## Wrong guesses
 
 We expected thin LTO to give most of what fat LTO does. It gave nothing that we could measure. We also
