@@ -231,8 +231,18 @@ impl<C> Dag<C> {
         self.median_time(self.layer(round)?.vertices.iter().map(|vertex| &vertex.event))
     }
 
+    /// The weighted median of an event's parents' clocks. The event must be above the floor.
+    pub(crate) fn time_below(&self, round: Round, index: usize) -> Timestamp {
+        let layers = self.layer(round).zip(self.layer(round - 1));
+        let time = layers.and_then(|(layer, below)| {
+            let parents = below.parents_of_all([&layer.vertices[index]].into_iter());
+            self.median_time(parents.into_iter().map(|parent| &below.vertices[parent].event))
+        });
+        time.expect("an event above the floor has parents")
+    }
+
     /// Liars weigh under half of any quorum, so they can't reach its middle from either end.
-    pub(crate) fn median_time<'a>(
+    fn median_time<'a>(
         &'a self,
         events: impl Iterator<Item = &'a Arc<Event<C>>>,
     ) -> Option<Timestamp> {
@@ -245,6 +255,12 @@ impl<C> Dag<C> {
             below * 2 > total
         });
         middle.map(|(time, _)| time)
+    }
+
+    /// The authors of the events that cite a slot.
+    pub fn citing(&self, round: Round, author: MemberId) -> MemberSet {
+        let above = self.layer(round + 1).into_iter().flat_map(|layer| &layer.vertices);
+        above.filter(|it| it.event.cites.contains(author)).map(|it| it.event.author).collect()
     }
 
     /// How many events of a round share their slot with an earlier one.

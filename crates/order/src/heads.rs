@@ -64,14 +64,13 @@ impl Heads {
         Some(head)
     }
 
-    /// The verdict on any slot from the last head's round up.
-    pub(crate) fn verdict<C>(&mut self, dag: &Dag<C>, election: &mut Election) -> Option<Vote> {
-        self.count(dag);
-        self.judge(dag, election)
+    /// `None` until the round is settled.
+    pub(crate) fn has_head(&self, round: Round) -> Option<bool> {
+        Some(self.settled(round)?.is_some())
     }
 
     /// From the top down, since an open slot is settled by a head above it.
-    fn count<C>(&mut self, dag: &Dag<C>) {
+    pub(crate) fn count<C>(&mut self, dag: &Dag<C>) {
         for round in (self.last + 1..dag.frontier()).rev() {
             let contest = self.contests.remove(&round);
             let contest = contest
@@ -81,7 +80,8 @@ impl Heads {
         }
     }
 
-    fn judge<C>(&self, dag: &Dag<C>, election: &mut Election) -> Option<Vote> {
+    /// A quorum's verdict on any slot above the last head, or else its arbiter's.
+    pub(crate) fn verdict<C>(&self, dag: &Dag<C>, election: &mut Election) -> Option<Vote> {
         election.outcome(dag).or_else(|| {
             let (round, index) = self.first_head_from(election.round() + ARBITER_DISTANCE)?;
             Some(election.vote_of(dag, round, index))
@@ -90,7 +90,7 @@ impl Heads {
 
     fn advance<C>(&self, dag: &Dag<C>, round: Round, mut contest: Contest) -> Contest {
         while let Contest::Open { mut election, rest } = contest {
-            contest = match self.judge(dag, &mut election) {
+            contest = match self.verdict(dag, &mut election) {
                 None => return Contest::Open { election, rest },
                 Some(None) => Contest::open(round, rest),
                 Some(elected) => Contest::Settled(elected),
@@ -102,11 +102,15 @@ impl Heads {
     /// Only a round that is settled as having no head may be skipped. Taking the first head that
     /// happens to be known would let two nodes pick different arbiters.
     fn first_head_from(&self, from: Round) -> Option<(Round, usize)> {
-        let settled = |round| match self.contests.get(&round)? {
-            Contest::Settled(head) => Some((round, *head)),
-            Contest::Open { .. } => None,
-        };
+        let settled = |round| Some((round, self.settled(round)?));
         (from..).map_while(settled).find_map(|(round, head)| Some((round, head?)))
+    }
+
+    fn settled(&self, round: Round) -> Option<Vote> {
+        match self.contests.get(&round)? {
+            Contest::Settled(head) => Some(*head),
+            Contest::Open { .. } => None,
+        }
     }
 }
 
@@ -129,7 +133,5 @@ fn describe<C>(dag: &Dag<C>, round: Round, index: usize, lowest: Round) -> Head<
         ordered.extend(generation.iter().map(|&index| layer(round).vertices[index].event.clone()));
     }
     ordered.sort_unstable_by_key(|event| (event.height.round, event.author, event.hash()));
-    let parents = ordered.iter().filter(|event| event.height.round + 1 == round);
-    let time = dag.median_time(parents).expect("a head has parents");
-    Head { event, time, ordered }
+    Head { event, time: dag.time_below(round, index), ordered }
 }

@@ -5,12 +5,13 @@
 //! - The round below is *complete*. A quorum is enough to sign on, but an event is elected only if
 //!   a quorum cites it, and any of them may be a bid. So a member waits a *grace* for all whom it
 //!   heard the round before. The grace is a share of the time that quorums have been taking, which
-//!   fits it to any link. It lasts for one repair if a cut has torn the round.
+//!   fits it to any link. It lasts up to a whole transit if those who are missing have the
+//!   *casting vote* in an election, since a close one costs everyone from two rounds to five.
 //! - The *period* has passed, which is what bounds the bytes.
 
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, Round, Weight};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Round, Weight};
 
 use crate::{Dag, likely_heads};
 
@@ -21,10 +22,9 @@ const TRANSIT_MAX: Duration = Duration::from_secs(4);
 const FORKERS_GRACE: Duration = Duration::from_secs(3);
 /// The share of its lead or lag that a member gives up in each round.
 const PULL: f32 = 0.2;
-/// A round that lacks this share of all weight was *torn*: a cut caught its events on their way.
-const TORN_SHARE: f32 = 0.1;
-/// Time for a torn round to be repaired, counted from when it was signed.
-const MENDING_TRANSITS: f32 = 2.7;
+/// An election is close if it lacks no more than one part in this many of all weight. If more is
+/// missing than that, most of it is dark and not late.
+const CLOSE_ONE_IN: Weight = 64;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Pace {
@@ -52,27 +52,24 @@ impl Pacer {
         dag: &Dag<C>,
         round: Round,
         pace: Pace,
+        is_bid: impl Fn(&C) -> bool,
     ) -> bool {
         self.observe(now, dag);
-        let is_due = self.is_due(now, dag, round, pace);
-        if is_due {
-            self.signed_at = Some(now);
-        }
-        is_due
-    }
-
-    fn is_due<C>(&self, now: Duration, dag: &Dag<C>, round: Round, pace: Pace) -> bool {
-        if now < self.reached.1 + FORKERS_GRACE && needs_forkers(dag, round) {
+        let waited = now.saturating_sub(self.reached.1);
+        if waited < FORKERS_GRACE && needs_forkers(dag, round) {
             return false;
         }
-        let (transit, missing) = (self.transit(), missing_weight(dag, round));
-        let is_mending = || {
-            self.signed_at.is_some_and(|at| now < at + transit.mul_f32(MENDING_TRANSITS))
-                && missing as f32 > dag.roster().total_weight() as f32 * TORN_SHARE
-                && !holds_likely_head(dag, round)
+        let is_complete = || {
+            let (transit, missing) = (self.transit(), missing(dag, round));
+            missing.is_empty()
+                || waited >= transit.mul_f32(pace.grace_share)
+                    && (waited >= transit || !has_casting_vote(dag, round, &missing, &is_bid))
         };
-        let is_over = || now >= self.reached.1 + transit.mul_f32(pace.grace_share) && !is_mending();
-        has_begun(dag, round) || (now >= self.rested_at(pace) && (missing == 0 || is_over()))
+        let is_time = has_begun(dag, round) || (now >= self.rested_at(pace) && is_complete());
+        if is_time {
+            self.signed_at = Some(now);
+        }
+        is_time
     }
 
     /// The median, so that one stall doesn't slow the rounds after it.
@@ -114,18 +111,32 @@ fn needs_forkers<C>(dag: &Dag<C>, round: Round) -> bool {
         && !dag.citable(round).intersection(dag.forkers()).is_empty()
 }
 
-/// Of those who are not in the round below, and were in the one before it.
-fn missing_weight<C>(dag: &Dag<C>, round: Round) -> Weight {
+/// Who is not in the round below, and was in the one before it.
+fn missing<C>(dag: &Dag<C>, round: Round) -> MemberSet {
     match round {
-        0 => 0,
-        1 => dag.roster().total_weight() - dag.weight(0),
-        _ => dag.roster().weight_of(&dag.authors(round - 2).difference(dag.authors(round - 1))),
+        0 => MemberSet::new(),
+        1 => dag.roster().voters().difference(dag.authors(0)),
+        _ => dag.authors(round - 2).difference(dag.authors(round - 1)),
     }
 }
 
-fn holds_likely_head<C>(dag: &Dag<C>, round: Round) -> bool {
-    let Some(below) = round.checked_sub(1).filter(|&below| below > dag.floor()) else {
-        return true;
+/// Whether a bid or the likely head, two rounds down, is so nearly cited by a quorum that those
+/// who are `missing` could make it one. Signing now would vote against what the others may well elect.
+fn has_casting_vote<C>(
+    dag: &Dag<C>,
+    round: Round,
+    missing: &MemberSet,
+    is_bid: impl Fn(&C) -> bool,
+) -> bool {
+    let Some(slots) = round.checked_sub(2).filter(|&slots| slots > dag.floor()) else {
+        return false;
     };
-    likely_heads(dag, below, dag.citable(below), 1).is_subset(dag.authors(below))
+    let (roster, authors) = (dag.roster(), dag.authors(slots));
+    let has_bid = |&author: &MemberId| dag.slot(slots, author).any(|event| is_bid(&event.cargo));
+    let head = likely_heads(dag, slots, authors.clone(), 1);
+    let within_reach = roster.weight_of(missing).min(roster.total_weight().div_ceil(CLOSE_ONE_IN));
+    authors.iter().filter(has_bid).chain(head.iter()).any(|author| {
+        let backing = roster.weight_of(&dag.citing(slots, author));
+        (backing + 1..=backing + within_reach).contains(&roster.quorum())
+    })
 }

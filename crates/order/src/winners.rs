@@ -1,4 +1,4 @@
-//! The events that make the order: a round's head, then that round's bids, then the next head.
+//! The events that make the order: a round's bids, then its head, then the next round's bids.
 //!
 //! Any slot can be put to the vote, and the head is only the best-ranked winner. An event that
 //! *bids* asks for an election of its own, which spares its cargo the way to a candidate. A bid
@@ -11,37 +11,39 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewatch_fleet::Round;
+use tidewatch_fleet::{Round, Timestamp};
 
 use crate::election::Election;
+use crate::layer::Layer;
 use crate::{Dag, Event, Head, Heads};
 
 pub enum Winner<C> {
+    /// It orders nothing but itself. Its time is found like a head's.
+    Bid(Arc<Event<C>>, Timestamp),
     Head(Head<C>),
-    /// It orders nothing but itself.
-    Bid(Arc<Event<C>>),
 }
 
 impl<C> Winner<C> {
     pub fn ordered(&self) -> &[Arc<Event<C>>] {
         match self {
+            Winner::Bid(event, _) => std::slice::from_ref(event),
             Winner::Head(head) => &head.ordered,
-            Winner::Bid(event) => std::slice::from_ref(event),
         }
     }
 }
 
 pub struct Winners {
     heads: Heads,
-    /// Those of the last head's round that are yet to be taken, by author, once they are known.
-    /// Each is given by its index in the layer.
+    /// The lowest round that may still have winners.
+    round: Round,
+    /// Its bids that are yet to be taken, as indices in its layer, once they are known.
     bids: Option<VecDeque<(usize, Election)>>,
 }
 
 impl Winners {
-    /// Carries on just after the head of round `last`. Round 0 has no head, and so no bids.
+    /// Carries on after the head of round `last`.
     pub fn after(last: Round) -> Winners {
-        Winners { heads: Heads::after(last), bids: (last == 0).then(VecDeque::new) }
+        Winners { heads: Heads::after(last), round: last + 1, bids: None }
     }
 
     pub fn last_head(&self) -> Round {
@@ -50,24 +52,32 @@ impl Winners {
 
     /// `is_bid` must depend on nothing but the cargo.
     pub fn next<C>(&mut self, dag: &Dag<C>, is_bid: impl Fn(&C) -> bool) -> Option<Winner<C>> {
-        let round = self.heads.last();
-        let layer = dag.layer(round).filter(|_| dag.frontier() > round + 1)?;
-        let bids = self.bids.get_or_insert_with(|| {
-            let events = layer.vertices.iter().map(|vertex| &vertex.event).enumerate();
-            let mut bids: Vec<_> = events.filter(|(_, event)| is_bid(&event.cargo)).collect();
-            bids.sort_by_key(|(_, bid)| bid.author);
-            bids.iter().map(|(index, bid)| (*index, Election::new(round, bid.author))).collect()
-        });
-        while let Some(&mut (bid, ref mut election)) = bids.front_mut() {
-            let has_won =
-                !election.rules_out(dag, bid) && self.heads.verdict(dag, election)? == Some(bid);
-            bids.pop_front();
-            if has_won {
-                return Some(Winner::Bid(layer.vertices[bid].event.clone()));
+        self.heads.count(dag);
+        loop {
+            let round = self.round;
+            let layer = dag.layer(round).filter(|_| dag.frontier() > round + 1)?;
+            let bids = self.bids.get_or_insert_with(|| bids_by_author(layer, &is_bid));
+            while let Some(&mut (bid, ref mut election)) = bids.front_mut() {
+                let has_won = !election.rules_out(dag, bid)
+                    && self.heads.verdict(dag, election)? == Some(bid);
+                bids.pop_front();
+                if has_won {
+                    let event = layer.vertices[bid].event.clone();
+                    return Some(Winner::Bid(event, dag.time_below(round, bid)));
+                }
+            }
+            let has_head = self.heads.has_head(round)?;
+            (self.round, self.bids) = (round + 1, None);
+            if has_head {
+                return self.heads.next(dag).map(Winner::Head);
             }
         }
-        let head = self.heads.next(dag)?;
-        self.bids = None;
-        Some(Winner::Head(head))
     }
+}
+
+fn bids_by_author<C>(layer: &Layer<C>, is_bid: impl Fn(&C) -> bool) -> VecDeque<(usize, Election)> {
+    let events = layer.vertices.iter().map(|vertex| &vertex.event).enumerate();
+    let mut bids: Vec<_> = events.filter(|(_, event)| is_bid(&event.cargo)).collect();
+    bids.sort_by_key(|(_, bid)| bid.author);
+    bids.iter().map(|(index, bid)| (*index, Election::new(bid.height.round, bid.author))).collect()
 }

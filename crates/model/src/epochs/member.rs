@@ -83,8 +83,8 @@ impl Member {
         {
             let head = match winner {
                 Winner::Head(head) => head,
-                Winner::Bid(event) => {
-                    bids.push(event.hash());
+                Winner::Bid(event, time) => {
+                    bids.push((event.hash(), time));
                     continue;
                 }
             };

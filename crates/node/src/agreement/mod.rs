@@ -111,9 +111,9 @@ impl Agreement {
                 entries
             }
             // An epoch ends only at a head, so whatever could change the roster must wait for one.
-            Winner::Bid(_) => {
+            &Winner::Bid(_, time) => {
                 let proposals = proposals.filter(|proposal| proposal.decision().is_crew_work());
-                self.ledger.apply(&self.notary, self.ledger.agreed_time(), proposals)
+                self.ledger.apply(&self.notary, time, proposals)
             }
         };
         Some(Decided { winner, entries })

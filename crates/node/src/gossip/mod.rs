@@ -7,6 +7,7 @@
 mod arrears;
 mod bundle;
 mod canvass;
+mod favourites;
 mod inbox;
 pub mod neighbours;
 mod offers;
@@ -15,7 +16,6 @@ mod repair;
 mod replay;
 mod serve;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,10 +24,11 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Now};
 use tidewatch_mesh::{Class, Mesh};
-use tidewatch_order::{Admitted, Dag, Event, Hint, Unverified, likely_heads};
+use tidewatch_order::{Admitted, Dag, Event, Hint, Unverified};
 
 use self::arrears::Arrears;
 use self::canvass::Canvass;
+use self::favourites::{Favourite, Favourites};
 use self::inbox::{Arrival, Inbox};
 use self::neighbours::{Neighbours, is_worth_a_jump, leads};
 use self::offers::Offers;
@@ -70,8 +71,7 @@ pub(crate) struct Gossip {
     arrears: Arrears,
     server: Server,
     offers: Offers,
-    /// For the rounds around the frontier.
-    likely_heads: BTreeMap<Height, MemberSet>,
+    favourites: Favourites,
     /// So few are to spare that no event may be lost.
     thin_margin: bool,
     /// Ours, or that of most neighbours if they are ahead.
@@ -137,7 +137,7 @@ impl Gossip {
             arrears: Arrears::default(),
             server: Server::default(),
             offers: Offers::default(),
-            likely_heads: BTreeMap::new(),
+            favourites: Favourites::default(),
             thin_margin: false,
             fleet_frontier: Height::default(),
         }
@@ -275,7 +275,8 @@ impl Gossip {
         let traveller = Arc::new(
             whole.unwrap_or_else(|| Traveller::new(event, live_hint(dag, event), Some(pool))),
         );
-        let care = Care { urgent: true, ..self.care(&traveller, dag) };
+        let favourite = self.favourites.admit(&traveller, dag, self.tuning.carriers);
+        let care = Care { urgent: true, ..self.care(favourite) };
         mesh.neighbours()
             .iter()
             .for_each(|peer| self.relay.push_event(now, peer, &traveller, care));
@@ -365,14 +366,15 @@ impl Gossip {
         mesh: &Mesh,
     ) {
         self.replay.relayed(now, traveller);
-        let care = self.care(traveller, dag);
+        let favourite = self.favourites.admit(traveller, dag, self.tuning.carriers);
+        let care = self.care(favourite);
         for &peer in mesh.subscribers(traveller.event.author).iter().filter(|&&peer| peer != from) {
             // No round is waiting for a neighbour that is still catching up.
             let twice = care.twice && mesh.is_relaying(peer);
             self.relay.push_event(now, peer, traveller, Care { twice, ..care });
         }
         // A feed can die with a likely head on its way, so some others pass it on as well.
-        if care.urgent {
+        if favourite == Some(Favourite::LikelyHead) {
             let Unverified { author, signature, .. } = traveller.event;
             let others = mesh
                 .responsive()
@@ -385,23 +387,8 @@ impl Gossip {
         }
     }
 
-    /// An election is slow unless nearly everyone holds the candidate in time.
-    fn care(&mut self, traveller: &Traveller, dag: &Dag<Cargo>) -> Care {
-        let Height { epoch, round } = traveller.event.height;
-        let near = epoch == dag.roster().epoch && round.abs_diff(dag.frontier()) <= 1;
-        let likely = near && {
-            let heads = self.likely_heads.entry(traveller.event.height);
-            let heard = round.min(dag.frontier()).saturating_sub(1);
-            heads
-                .or_insert_with(|| {
-                    likely_heads(dag, round, dag.citable(heard), self.tuning.carriers)
-                })
-                .contains(traveller.event.author)
-        };
-        if self.likely_heads.len() > 4 {
-            self.likely_heads.pop_first();
-        }
-        Care { urgent: likely, twice: likely || self.thin_margin }
+    fn care(&self, favourite: Option<Favourite>) -> Care {
+        Care { urgent: favourite.is_some(), twice: favourite.is_some() || self.thin_margin }
     }
 }
 

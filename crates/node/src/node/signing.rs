@@ -4,10 +4,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, Now, Round};
-use tidewatch_order::{Admitted, Hint, Pace, Unverified, likely_heads};
+use tidewatch_fleet::{Height, MemberId, Now, Round};
+use tidewatch_order::{Admitted, Dag, Hint, Pace, Unverified, likely_heads};
 
 use super::Node;
+use crate::agreement::cargo;
 use crate::gossip::neighbours::leads;
 use crate::voting::voter::{Roles, Signed};
 use crate::wire::Note;
@@ -55,7 +56,7 @@ impl Node {
         if self.returning.sits_out((now.uptime, self.progress.since), self.me, dag, round) {
             return;
         }
-        if !self.voter.pacer.is_time_to_sign(now.uptime, dag, round, pace) {
+        if !self.voter.pacer.is_time_to_sign(now.uptime, dag, round, pace, cargo::is_bid) {
             return;
         }
         let link_bytes_s =
@@ -78,7 +79,8 @@ impl Node {
         let carriers = likely_heads(dag, round, dag.citable(round), self.tuning.carriers);
         Roles {
             is_carrier: carriers.contains(self.me),
-            may_bid: lateness < self.tuning.bid_lateness
+            may_bid: is_well_heard(dag, self.me, round)
+                && lateness < self.tuning.bid_lateness
                 && !self.returning.is_on_probation(now.uptime),
         }
     }
@@ -176,4 +178,13 @@ impl Node {
         self.log.append(&Record::Fence(self.clearance.fence()), out);
         self.log.flush(out);
     }
+}
+
+/// Whether the last event of `me` that could be cited was, by all but a third of the spare weight.
+/// Nothing foretells better how a bid will fare, whatever it is that makes a member's events late.
+fn is_well_heard(dag: &Dag<Cargo>, me: MemberId, round: Round) -> bool {
+    let Some(last) = round.checked_sub(2) else { return false };
+    let (roster, heard) = (dag.roster(), dag.weight(last + 1));
+    let missed_by = heard - roster.weight_of(&dag.citing(last, me));
+    missed_by * 3 <= heard.saturating_sub(roster.quorum())
 }

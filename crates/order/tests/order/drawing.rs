@@ -87,7 +87,7 @@ impl Drawing {
     /// The winners as seen from these events, which must not depend on the arrival order.
     pub fn winners(&self, tips: &str) -> Vec<&str> {
         let name = |winner: &Winner<Index>| match winner {
-            Winner::Head(Head { event, .. }) | Winner::Bid(event) => {
+            Winner::Head(Head { event, .. }) | Winner::Bid(event, _) => {
                 self.names[event.cargo].as_str()
             }
         };

@@ -39,7 +39,7 @@ impl View {
     pub fn first_head(&self) -> Option<&Head<Index>> {
         self.decided.iter().find_map(|winner| match winner {
             Winner::Head(head) => Some(head),
-            Winner::Bid(_) => None,
+            Winner::Bid(..) => None,
         })
     }
 }

@@ -1,37 +1,47 @@
 //! When a member of ten signs, after a few rounds that each took 800 ms to arrive.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, Round};
 use tidewatch_order::{Pace, Pacer, ranking};
 
-use crate::history::History;
+use crate::history::{History, Index};
 
 const TRANSIT_MS: u64 = 800;
 const LAST: Round = 5;
+/// The worst-ranked event of the round before `LAST`.
+const BID: Index = 10 * LAST as Index - 1;
 
-/// Milliseconds from round `LAST` falling due to signing the next. Only the members of these
-/// `ranks` in round `LAST` are heard in it.
-fn wait(period_ms: u64, ranks: std::ops::Range<usize>) -> u64 {
+/// Milliseconds from signing round `LAST` to signing the next. Only the members of these `ranks` in
+/// round `LAST` are heard in it.
+fn wait(period_ms: u64, ranks: Range<usize>) -> u64 {
+    wait_on_bid(period_ms, ranks, 0)
+}
+
+/// The same, where this many of them have missed a bid of the round before.
+fn wait_on_bid(period_ms: u64, ranks: Range<usize>, missed_by: usize) -> u64 {
     let period = Duration::from_millis(period_ms);
     let pace = Pace { period, grace_share: 0.3 };
     let (mut history, mut pacer) = (History::new(&[1; 10]), Pacer::default());
-    let (mut due_at, mut waited) = (0, 0);
+    let (mut signed_at, mut waited) = (0, 0);
     for round in 0..=LAST {
         let ranked: Vec<MemberId> = ranking(&history.roster, round).collect();
         let heard = if round == LAST { &ranked[ranks.clone()] } else { &ranked };
         let parents: Vec<_> =
             (0..history.events.len()).skip(10 * round.max(1) as usize - 10).collect();
-        for &author in heard {
-            history.sign(author, round, round, parents.clone());
+        for (at, &author) in heard.iter().enumerate() {
+            let has_missed = |&parent: &Index| parent == BID && at < missed_by;
+            let parents = parents.iter().copied().filter(|parent| !has_missed(parent));
+            history.sign(author, round, round, parents.collect());
         }
         let dag = history.view(0, &Vec::from_iter(0..history.events.len())).dag;
         let is_time = |wait: &u64| {
-            let now = Duration::from_millis(due_at + wait);
-            pacer.is_time_to_sign(now, &dag, round + 1, pace)
+            let now = Duration::from_millis(signed_at + wait);
+            pacer.is_time_to_sign(now, &dag, round + 1, pace, |&index| index == BID)
         };
         waited = (TRANSIT_MS..).step_by(10).find(is_time).expect("waiting always ends");
-        due_at += waited;
+        signed_at += waited;
     }
     waited
 }
@@ -48,8 +58,10 @@ fn a_likely_head_that_alone_is_missing_gets_only_the_grace() {
 }
 
 #[test]
-fn a_torn_round_that_lacks_its_likely_head_gets_time_for_one_repair() {
-    assert!((2160..=2170).contains(&wait(100, 3..10)));
+fn the_missing_get_a_whole_transit_only_if_they_have_the_casting_vote() {
+    let [elected, close, lost] = [1, 2, 5].map(|missed_by| wait_on_bid(100, 0..8, missed_by));
+    assert!((1600..=1610).contains(&close));
+    assert_eq!([elected, lost], [wait(100, 0..8); 2]);
 }
 
 #[test]

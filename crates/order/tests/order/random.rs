@@ -55,7 +55,7 @@ fn order_of(view: &View) -> Vec<Step> {
     let describe = |winner: &Winner<Index>| {
         let head = match winner {
             Winner::Head(head) => Some((head.event.height.round, head.time)),
-            Winner::Bid(_) => None,
+            Winner::Bid(..) => None,
         };
         (head, winner.ordered().iter().map(|event| event.cargo).collect())
     };
