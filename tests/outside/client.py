@@ -83,13 +83,13 @@ class Client:
     def lock_out_unused_turbine(self):
         return self.propose(kind="lockout", turbine=f"U{next(self.tags)}-{self.name}")
 
-    def outcome(self, proposal, seconds):
+    def outcome(self, proposal, seconds, **query):
         """Waits for what a call to `propose` comes to."""
         if proposal.status != 202:
             return proposal.status
 
         def decided():
-            status = self.get(f"/v1/decisions/{proposal.answer['id']}", wait=1).get("status")
+            status = self.get(f"/v1/decisions/{proposal.answer['id']}", wait=1, **query).get("status")
             return status if status != "pending" else None
 
         return until(decided, seconds) or "pending"

@@ -13,6 +13,15 @@ from client import Client, until
 PEER_PORT, API_PORT = 7400, 9400
 NEWCOMERS = 1
 THIN_KBIT = {"up_kbit": 64, "down_kbit": 128}
+# A node that joins, or tries its next key, knocks from a port of the moment. The emulator can't tell whose
+# link that is, and would drop it. So those few packets lose the mark that sends them there.
+KNOCKS = f"""table ip outside_knocks {{
+    chain spare {{
+        type filter hook prerouting priority -200
+        udp sport > {API_PORT} udp dport {PEER_PORT}-{API_PORT} meta mark set 0
+    }}
+}}
+"""
 
 
 def found(programs, folder, count, machines):
@@ -108,9 +117,11 @@ class Machine(fleet.Fleet):
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as lab:
             if not lab.stdout.readline():
                 raise OSError("the links could not be set up")
+            fleet.shell("nft", "-f", "-", input=KNOCKS)
             try:
                 yield
             finally:
+                self.set_cut("outside_knocks")
                 for name in list(self.cuts):
                     self.set_cut(name)
             print("The links:", lab.communicate()[0])

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import intruders
 import membership
 import proofs
-from checks.currency import REJOIN_S
+from checks.currency import FOLLOW_S, REJOIN_S
 from client import until
 from faults import FINAL_WITHIN_S, names
 from record import Record
@@ -81,6 +81,8 @@ class Part:
             self.aside(self.note_later, at, "following", {"nodes": self.timetable.followers, "since": since})
             for when in range(round(since), round(at) - FINAL_WITHIN_S, 10):
                 self.aside(self.try_progress, when)
+                for follower in self.fleet.here(self.timetable.followers):
+                    self.aside(self.try_following, when, follower)
         for at in range(FAULTS_FROM, LOAD_UNTIL, 20):
             self.sleep_until(at)
             self.show_progress()
@@ -101,6 +103,11 @@ class Part:
             node = self.side_chance.choice(well)
             outcome = node.outcome(node.lock_out_unused_turbine(), FINAL_WITHIN_S)
             self.record.probe("progress", f"a lockout at {node.name}", outcome, "final")
+
+    def try_following(self, at, node):
+        self.sleep_until(at)
+        outcome = node.outcome(node.lock_out_unused_turbine(), FOLLOW_S, stale="true")
+        self.record.probe("progress", f"a lockout at the follower {node.name}", outcome, "final")
 
     def show_progress(self):
         status = self.clerk.get("/v1/status")
