@@ -51,7 +51,7 @@ def everyone_in_minority(record):
 
 
 def old_view(record, after_start):
-    call = last_call(record, "/v1/lockouts")
+    call = last_call(record, "/v1/lockouts", lambda call: call.answer["current"])
     call.answer["position"] = 0
     if after_start:
         record.notes.append(Note(kind="start", at=call.sent - 0.001, node=call.node))

@@ -14,7 +14,7 @@ from .timetable import CUTS, DISKS
 SLACK_S = 3
 ISLAND_HEARS_S = 35
 MENDS_WITHIN_S = 30
-VOTES_WITHIN_S = 300
+VOTES_WITHIN_S = 240
 
 
 def play(part, fault, name):

@@ -130,7 +130,8 @@ class Part:
         # By then, every machine's clients have had their last answer or given up.
         self.sleep_until(LOAD_UNTIL + 15)
         with ThreadPoolExecutor(8) as pool:
-            settled = until(lambda: self.is_settled(pool) or time.sleep(2), SETTLED_WITHIN_S)
+            while not (settled := self.is_settled(pool)) and self.record.now() < LOAD_UNTIL + SETTLED_WITHIN_S:
+                time.sleep(2)
         self.say("settled" if settled else "DID NOT SETTLE")
         self.load.stop_reading()
         followers = self.fleet.here(self.timetable.followers)
