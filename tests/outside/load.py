@@ -16,9 +16,7 @@ class Load:
 
     def __init__(self, fleet, seed):
         self.fleet, self.seed = fleet, seed
-        self.writing, self.reading = threading.Event(), threading.Event()
-        self.writing.set()
-        self.reading.set()
+        self.writes_end, self.reads_end = threading.Event(), threading.Event()
         self.writers, self.readers = [], []
         self.last_batch = {}
         self.lockouts = {}
@@ -41,25 +39,24 @@ class Load:
                 threads[-1].start()
 
     def stop_writing(self):
-        self.writing.clear()
+        self.writes_end.set()
         for thread in self.writers:
             thread.join()
 
     def stop_reading(self):
-        self.reading.clear()
+        self.reads_end.set()
         for thread in self.readers:
             thread.join()
 
-    def turns(self, node, chance, going, mean_gap_s):
-        while going.is_set():
-            time.sleep(chance.uniform(0, 2 * mean_gap_s))
+    def turns(self, node, chance, stop, mean_gap_s):
+        while not stop.wait(chance.uniform(0, 2 * mean_gap_s)):
             if node in self.fleet.members:
                 yield
 
     def decide(self, node, chance):
         """Races for few turbines and fewer crews, from a view that may be old."""
         asked, unanswered = [], None
-        for _ in self.turns(node, chance, self.writing, self.writing_nodes() / self.decisions_a_second):
+        for _ in self.turns(node, chance, self.writes_end, self.writing_nodes() / self.decisions_a_second):
             # All who are about to ask wait for the same instant, and then want the same things.
             time.sleep(-time.time() % RACE_GAP_S)
             if unanswered:
@@ -98,7 +95,7 @@ class Load:
 
     def report(self, node, chance):
         numbers = itertools.count()
-        for _ in self.turns(node, chance, self.writing, self.writing_nodes() / BATCHES_A_SECOND):
+        for _ in self.turns(node, chance, self.writes_end, self.writing_nodes() / BATCHES_A_SECOND):
             number = next(numbers)
             updates = batches.updates(node.name, number)
             if node.call("POST", "/v1/observed", body={"updates": updates}).status == 200:
@@ -111,7 +108,7 @@ class Load:
 
     def watch(self, node, chance):
         position = 0
-        for _ in self.turns(node, chance, self.reading, 0.5):
+        for _ in self.turns(node, chance, self.reads_end, 0.5):
             node.get("/v1/status")
             view = node.get("/v1/lockouts") or node.get("/v1/lockouts", stale="true")
             self.lockouts[node.name] = view.get("lockouts", [])
@@ -125,7 +122,7 @@ class Load:
 
     def follow(self, node, chance):
         position = 0
-        for _ in self.turns(node, chance, self.reading, 3):
+        for _ in self.turns(node, chance, self.reads_end, 3):
             call = node.stream(position)
             if call.status == 200 and call.answer["entries"]:
                 position = call.answer["entries"][-1]["position"]

@@ -31,8 +31,7 @@ class FullLoad(Load):
         for number in itertools.count():
             updates = batches.updates(node.name, number) + batches.gauges(node.name, number)
             due += chance.uniform(0, 2) * len(updates) * self.writing_nodes() / UPDATES_A_SECOND
-            time.sleep(max(0, due - time.monotonic()))
-            if not self.writing.is_set():
+            if self.writes_end.wait(max(0, due - time.monotonic())):
                 return
             due = max(due, time.monotonic() - 1)
             if node in self.fleet.members:
@@ -48,7 +47,7 @@ class FullLoad(Load):
     def watch(self, node, chance):
         position = 0
         stale = {"stale": "true"} if node.name in self.timetable.followers else {}
-        for _ in self.turns(node, chance, self.reading, STATUS_GAP_S):
+        for _ in self.turns(node, chance, self.reads_end, STATUS_GAP_S):
             node.get("/v1/status")
             if chance.random() < 0.3:
                 entries = node.get("/v1/order", after=position, **stale).get("entries")

@@ -13,10 +13,14 @@ from client import Client, until
 PEER_PORT, API_PORT = 7400, 9400
 NEWCOMERS = 1
 THIN_KBIT = {"up_kbit": 64, "down_kbit": 128}
-# A node that joins, or tries its next key, knocks from a port of the moment. The emulator can't tell whose
-# link that is, and would drop it. So those few packets lose the mark that sends them there.
-KNOCKS = f"""table ip outside_knocks {{
-    chain spare {{
+# The chains stay for the whole run, since removing one makes the kernel drop all that the emulator holds.
+FIREWALL = f"""table ip outside {{
+    chain cuts {{
+        type filter hook prerouting priority -350
+    }}
+    # A node that joins, or tries its next key, knocks from a port of the moment. The emulator can't tell
+    # whose link that is, and would drop it. So those few packets lose the mark that sends them there.
+    chain knocks {{
         type filter hook prerouting priority -200
         udp sport > {API_PORT} udp dport {PEER_PORT}-{API_PORT} meta mark set 0
     }}
@@ -101,7 +105,7 @@ class Machine(fleet.Fleet):
         here = [node for node in self.listed if node["peer"].startswith(f"{address}:")]
         self.everyone = [Node(self, node["name"], node["peer"], node["api"], node["token"]) for node in here]
         self.members = [node for node in self.everyone if node.token]
-        self.cuts = set()
+        self.cuts, self.cutting = {}, threading.Lock()
 
     def here(self, names):
         return [node for node in self.everyone if node.name in names]
@@ -117,24 +121,20 @@ class Machine(fleet.Fleet):
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as lab:
             if not lab.stdout.readline():
                 raise OSError("the links could not be set up")
-            fleet.shell("nft", "-f", "-", input=KNOCKS)
+            fleet.shell("nft", "-f", "-", input=FIREWALL)
             try:
                 yield
             finally:
-                self.set_cut("outside_knocks")
-                for name in list(self.cuts):
-                    self.set_cut(name)
-            print("The links:", lab.communicate()[0])
+                print("The links:", lab.communicate()[0])
+                fleet.shell("nft", "delete table ip outside")
 
     def set_cut(self, name, *blocked):
-        """Drops what each (senders, receivers) pair of names would carry, before it reaches the emulator."""
+        """Drops what each (senders, receivers) pair of names would carry. With no pairs, that cut is healed."""
 
         def ends(names):
             return "{" + ", ".join(self.peers[name].replace(":", " . ") for name in names) + "}"
 
-        script = f"table ip {name}\ndelete table ip {name}\n"
-        rules = "".join(f"ip saddr . udp sport {ends(a)} ip daddr . udp dport {ends(b)} drop\n" for a, b in blocked)
-        if rules:
-            script += f"table ip {name} {{\nchain cut {{ type filter hook prerouting priority -350\n{rules}}}\n}}\n"
-        self.cuts.add(name)
-        fleet.shell("nft", "-f", "-", input=script)
+        rules = [f"ip saddr . udp sport {ends(a)} ip daddr . udp dport {ends(b)} drop" for a, b in blocked]
+        with self.cutting:
+            self.cuts[name] = "".join(f"add rule ip outside cuts {rule}\n" for rule in rules)
+            fleet.shell("nft", "-f", "-", input="flush chain ip outside cuts\n" + "".join(self.cuts.values()))

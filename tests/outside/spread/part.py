@@ -74,7 +74,7 @@ class Part:
             self.load.add(node)
         self.aside(intruders.try_tokens, self)
         for number, fault in enumerate(self.timetable.faults + self.timetable.outages):
-            self.aside(acts.play, self, fault, f"outside_{fault.kind}_{number}")
+            self.aside(acts.play, self, fault, f"{fault.kind}_{number}")
         for at, nodes in self.timetable.returns():
             self.aside(self.note_later, at, "healed", {"nodes": names(self.fleet.here(nodes))})
         for since, at in self.timetable.calms():
