@@ -56,7 +56,8 @@ impl MemberSet {
     }
 
     pub fn is_subset(&self, other: &MemberSet) -> bool {
-        self.words.iter().enumerate().all(|(at, word)| word & !other.word(at) == 0)
+        self.words.len() <= other.words.len()
+            && self.words.iter().zip(&other.words).all(|(ours, theirs)| ours & !theirs == 0)
     }
 
     pub fn union(&self, other: &MemberSet) -> MemberSet {

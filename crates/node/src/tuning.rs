@@ -18,6 +18,10 @@ const PERIOD_MIN: Duration = Duration::from_millis(250);
 /// An idle fleet still makes rounds, since they are how a node knows that it is current.
 const HEARTBEAT: Duration = Duration::from_secs(3);
 
+/// A round that takes longer than this on the link is *heavy*. Sending it twice would delay more
+/// than a repair does, and so many of its events are late that bids would hold up the order.
+pub(crate) const LIGHT_ROUND_MAX: Duration = Duration::from_millis(250);
+
 #[derive(Debug, Clone)]
 pub struct Tuning {
     pub mesh: tidewatch_mesh::Tuning,

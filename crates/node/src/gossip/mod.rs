@@ -39,6 +39,7 @@ use self::serve::Server;
 use crate::agreement::Agreement;
 use crate::agreement::cargo::LIGHT_BYTES_MAX;
 use crate::pool::Pool;
+use crate::tuning::LIGHT_ROUND_MAX;
 use crate::wire::{Message, Note, NoteId, Post, Want};
 use crate::{Cargo, Lane, Tuning};
 
@@ -50,9 +51,6 @@ const THIN_BITS_S: u64 = 1_000_000;
 const LATE_ROUNDS: u64 = 7;
 /// A neighbour's summary can be this many rounds old.
 const EARLY_ROUNDS: u64 = 4;
-
-/// If a round takes longer than this on the link, sending it twice delays more than a repair does.
-const ECHO_MAX: Duration = Duration::from_millis(250);
 
 /// One neighbour in this many gets a likely head unasked.
 const SPARE_COPY_EVERY: usize = 3;
@@ -339,8 +337,9 @@ impl Gossip {
             < roster.total_weight() as f32 * self.tuning.echo_margin;
         let is_level =
             !around.in_the_past && !leads(around.typical_frontier, agreement.frontier(), 1);
-        self.thin_margin =
-            is_level && around.round_on_link <= ECHO_MAX && (is_thin || around.mesh.is_shaken());
+        self.thin_margin = is_level
+            && around.round_on_link <= LIGHT_ROUND_MAX
+            && (is_thin || around.mesh.is_shaken());
 
         let served = self.relay.flush(around.round_trip.mul_f32(self.tuning.linger_share), post);
         if !around.following {

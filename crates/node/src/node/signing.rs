@@ -10,6 +10,7 @@ use tidewatch_order::{Admitted, Dag, Hint, Pace, Unverified, likely_heads};
 use super::Node;
 use crate::agreement::cargo;
 use crate::gossip::neighbours::leads;
+use crate::tuning::{LIGHT_ROUND_MAX, Tuning};
 use crate::voting::voter::{Roles, Signed};
 use crate::wire::Note;
 use crate::{Cargo, Effect, Record, Ticket};
@@ -77,9 +78,11 @@ impl Node {
         let dag = &self.agreement.dag;
         let lateness = dag.weight(round) as f32 / dag.roster().total_weight() as f32;
         let carriers = likely_heads(dag, round, dag.citable(round), self.tuning.carriers);
+        let on_link = Tuning::round_on_link(self.capacity, dag.roster().members.len());
         Roles {
             is_carrier: carriers.contains(self.me),
-            may_bid: is_well_heard(dag, self.me, round)
+            may_bid: on_link <= LIGHT_ROUND_MAX
+                && is_well_heard(dag, self.me, round)
                 && lateness < self.tuning.bid_lateness
                 && !self.returning.is_on_probation(now.uptime),
         }
