@@ -11,7 +11,7 @@ use tidewatch_node::{Effect, GUIDE, Input, Item, Recovered};
 use tidewatch_observed::history::Query;
 use tidewatch_observed::state::patch::Patch;
 use tidewatch_observed::state::stride::Stride;
-use tidewatch_observed::{Diversion, Message as Observed, Question, Reply, Request};
+use tidewatch_observed::{Message as Observed, Question, Reply, Request};
 
 use crate::rehearsal::{BLANK, LIAR, REHEARSAL, clock, liars_proposal};
 use crate::{editions, join, split};
@@ -122,12 +122,11 @@ fn offers() -> Vec<Vec<u8>> {
         vec![Reply::Strides { strides, more: Default::default(), marks: marks.clone() }],
         vec![Reply::Manifest(edition.manifest().into(), marks.clone()), Reply::Bytes(pages)],
     ];
-    let news = Observed::Push { strides: Vec::new(), news: vec![(LIAR, marks)], wait: 40 };
-    let (dropped, added) = (MemberSet::from_iter([LIAR]), (0..4).map(MemberId).collect());
-    let divert = Observed::Divert(Diversion { dropped, added }.into());
+    let news = Observed::Push { strides: Vec::new(), news: vec![(LIAR, marks)], is_crowded: true };
+    let mute = Observed::Mute(MemberSet::from_iter([LIAR]));
     let talk = |replies: Vec<Reply>| {
         let replies = replies.into_iter().map(|reply| Observed::Reply(0, reply));
-        let talk = [divert.clone(), news.clone()].into_iter().chain(replies).map(Message::Observed);
+        let talk = [mute.clone(), news.clone()].into_iter().chain(replies).map(Message::Observed);
         let frames: Vec<_> = talk.map(|message| codec::encode(&message)).collect();
         [vec![0], join(&[&frames[..]; 3].concat())].concat()
     };

@@ -18,7 +18,7 @@ mod view;
 
 pub use changes::{Cursor, Lagged};
 pub use replica::enquiry::{Enquiry, Question};
-pub use replica::message::{Diversion, Message, Reply, Request};
+pub use replica::message::{Message, Reply, Request};
 pub use replica::{Chore, Config, Output, Progress, Receipt, Replica, Routes};
 pub use state::cell::Kind;
 pub use state::value::Value;

@@ -297,15 +297,6 @@ impl Mesh {
         self.routes.hops(author)
     }
 
-    /// Whether a neighbour is fewer hops from the author than we are, or as many and wins a draw
-    /// that both ends make alike. Taking an author only from such neighbours makes no loop.
-    pub fn is_upstream(&self, peer: MemberId, author: MemberId) -> bool {
-        let lot = |member: MemberId| (member.0 ^ author.0).reverse_bits();
-        self.position(peer).zip(self.hops(author)).is_some_and(|(at, hops)| {
-            (self.links[at].distance(author).hops, lot(peer)) < (hops, lot(self.me))
-        })
-    }
-
     /// The neighbours that take an author's traffic from us. All of them take our own.
     pub fn subscribers(&self, author: MemberId) -> &[MemberId] {
         self.subscribers.get(author.index()).map_or(&[], Vec::as_slice)

@@ -33,10 +33,6 @@ impl Routes for Links<'_> {
         self.mesh.subscribers(author)
     }
 
-    fn is_upstream(&self, peer: MemberId, author: MemberId) -> bool {
-        self.mesh.is_upstream(peer, author)
-    }
-
     fn up_bits_s(&self, peer: MemberId) -> u64 {
         self.mesh.capacity(peer).map_or(0, |capacity| capacity.up_bits_s)
     }

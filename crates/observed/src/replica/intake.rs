@@ -10,7 +10,7 @@ use tidewatch_fleet::{Equivocation, MemberId, Now, PublicKey};
 use tidewatch_mesh::OWN_PACKET_OVERHEAD_BYTES;
 
 use super::inbox::{Arrival, Came};
-use super::message::{Claimed, Message, Pushed, Reply, Request, WAIT_UNIT};
+use super::message::{Claimed, Message, Pushed, Reply, Request};
 use super::pull::assembly::Assembly;
 use super::pull::catch_up::{Errand, Lead};
 use super::pull::probe;
@@ -42,8 +42,8 @@ impl Replica {
     ) {
         self.progress.received_bytes += bytes as u64;
         match message {
-            Message::Push { strides, news, wait } => {
-                self.detours.heard(now.uptime, peer, WAIT_UNIT * wait.into());
+            Message::Push { strides, news, is_crowded } => {
+                self.feeds.heard(now.uptime, peer, is_crowded);
                 for Pushed { stride, deputy } in strides {
                     // Only its author may have us send a stride to all our neighbours.
                     let deputy = deputy.filter(|&it| it != self.me || peer == stride.author());
@@ -62,7 +62,7 @@ impl Replica {
                 }
                 self.server.ask(peer, id, request);
             }
-            Message::Divert(diversion) => self.outbox.divert(peer, *diversion),
+            Message::Mute(authors) => self.outbox.mute(peer, authors),
             Message::Question(question) => self.take_question(now.uptime, peer, question, out),
             Message::Answer(answer) => self.take_answer(peer, answer),
             Message::Reply(id, reply) => {

@@ -1,7 +1,5 @@
 //! What neighbours say to each other. Only a push is unasked; all that can be large is pulled.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, MemberSet};
 
@@ -14,8 +12,6 @@ use crate::state::stride::Stride;
 /// An author's branches that the speaker holds on disk.
 pub type Claimed = (MemberId, Vec<Mark>);
 
-pub const WAIT_UNIT: Duration = Duration::from_millis(100);
-
 pub type RequestId = u32;
 
 /// The most that a request may ask for. A manifest can't be asked in parts, and may take 200 KB.
@@ -27,22 +23,15 @@ pub enum Message {
     Push {
         strides: Vec<Pushed>,
         news: Vec<Claimed>,
-        /// How long pushes are waiting for the sender's uplink, in [`WAIT_UNIT`]s.
-        wait: u8,
+        /// Pushes are waiting for the sender's uplink, so a reply would too.
+        is_crowded: bool,
     },
     Request(RequestId, Request),
     Reply(RequestId, Reply),
     Question(Question),
     Answer(Answer),
-    /// It replaces the last on this link.
-    Divert(Box<Diversion>),
-}
-
-/// How the authors that a subscriber wants pushed differ from those that the mesh has us feed it.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Diversion {
-    pub dropped: MemberSet,
-    pub added: MemberSet,
+    /// The authors that the sender has no use for pushes of. It replaces the last on this link.
+    Mute(MemberSet),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +45,7 @@ impl Message {
     /// One stride, straight from its author.
     pub fn push(stride: impl Into<Stride>) -> Message {
         let strides = vec![Pushed { stride: stride.into(), deputy: None }];
-        Message::Push { strides, news: Vec::new(), wait: 0 }
+        Message::Push { strides, news: Vec::new(), is_crowded: false }
     }
 }
 

@@ -43,7 +43,7 @@ use self::pull::catch_up::CatchUp;
 use self::pull::dead_ends::DeadEnds;
 use self::pull::serve::Server;
 use self::push::deputy::Deputy;
-use self::push::detours::Detours;
+use self::push::feeds::Feeds;
 use self::push::outbox::Outbox;
 use self::push::ration::Ration;
 use self::push::release::{Due, Release};
@@ -69,8 +69,6 @@ pub trait Routes {
     fn neighbours(&self) -> &MemberSet;
     fn feed(&self, author: MemberId) -> Option<MemberId>;
     fn subscribers(&self, author: MemberId) -> &[MemberId];
-    /// Whether it is nearer the author than we are, by an order that has no loops.
-    fn is_upstream(&self, peer: MemberId, author: MemberId) -> bool;
     fn up_bits_s(&self, peer: MemberId) -> u64;
     fn down_bits_s(&self, peer: MemberId) -> u64;
     /// The link has yet to take what it was given.
@@ -166,7 +164,7 @@ pub struct Replica {
     disk_failure: Option<String>,
     release: Release,
     deputy: Deputy,
-    detours: Detours,
+    feeds: Feeds,
     /// Authors of which subscribers are to have news: once it can be claimed, and at the next beat.
     unannounced: MemberSet,
     announcing: MemberSet,
@@ -213,7 +211,7 @@ impl Replica {
             disk_failure: None,
             release: Release::default(),
             deputy: Deputy::new(config.me, config.capacity.up_bits_s),
-            detours: Detours::default(),
+            feeds: Feeds::default(),
             unannounced: MemberSet::new(),
             announcing: MemberSet::new(),
             neighbours: MemberSet::new(),
@@ -285,7 +283,7 @@ impl Replica {
     pub fn unlink(&mut self, now: Now, peer: MemberId) {
         self.neighbours.remove(peer);
         self.outbox.forget(peer);
-        self.detours.forget(peer);
+        self.feeds.forget(peer);
         self.server.forget(peer);
         self.catch_up.abandon(now.uptime, Some(peer));
     }

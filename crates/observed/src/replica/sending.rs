@@ -56,8 +56,8 @@ impl Replica {
             out.push(Output::Send { peer, class, message });
         };
         let members = self.roster.members.len();
-        if self.detours.is_due(now.uptime) {
-            self.divert(now.uptime, routes, |peer, message| {
+        if self.feeds.is_due(now.uptime) {
+            self.review_feeds(now.uptime, routes, |peer, message| {
                 send(budget, peer, Class::Observed, message)
             });
         }
@@ -111,16 +111,18 @@ impl Replica {
         self.progress.sent_bytes += sent_bytes;
     }
 
-    fn divert(&mut self, now: Duration, routes: &impl Routes, send: impl FnMut(MemberId, Message)) {
-        let members = self.roster.members.len();
-        self.detours.review(now, (members, &self.ration), routes, &mut self.rng);
-        self.catch_up.window.crowded = self.detours.crowded(now);
-        // While an author waits its turn to be pulled, its pushes can cost more than the pull will.
+    fn review_feeds(
+        &mut self,
+        now: Duration,
+        routes: &impl Routes,
+        send: impl FnMut(MemberId, Message),
+    ) {
+        self.catch_up.window.crowded = self.feeds.crowded(now);
         let useless = match self.catch_up.behind().len() < BUSY_AUTHORS {
             true => MemberSet::new(),
             false => self.catch_up.long_behind(now, self.pace.quiet * 2),
         };
-        self.detours.tell(now, &useless, routes, send);
+        self.feeds.mute(now, &useless, routes, send);
     }
 
     fn pull_bytes_s(&self, routes: &impl Routes) -> f64 {

@@ -163,21 +163,6 @@ fn worst_staleness(network: &mut Network, seconds: i64) -> Duration {
 }
 
 #[test]
-fn subscribers_leave_a_feed_that_is_slow() {
-    let worst = worst_staleness(&mut two_relays(), 90);
-    assert!(worst.as_secs() < 5, "{worst:?}");
-}
-
-#[test]
-fn a_stand_in_that_withholds_only_delays() {
-    let mut network = two_relays();
-    network.nodes[2].withholds = true;
-    let worst = worst_staleness(&mut network, 90);
-    assert!(worst.as_secs() < 25, "{worst:?}");
-    network.settle(all, 30);
-}
-
-#[test]
 fn an_uplink_that_decisions_fill_holds_up_neither_its_own_updates_nor_its_subscribers() {
     for author in [0, 1] {
         let mut network = two_relays();

@@ -93,7 +93,11 @@ fn false_claims_do_not_keep_a_node_from_catching_up() {
         network.inject(
             1,
             2,
-            &Message::Push { strides: Vec::new(), news: vec![(id(0), vec![mark])], wait: 0 },
+            &Message::Push {
+                strides: Vec::new(),
+                news: vec![(id(0), vec![mark])],
+                is_crowded: false,
+            },
         );
         network.run(0.1);
     }

@@ -29,7 +29,6 @@ pub struct Paths {
     capacities: BTreeMap<usize, Capacity>,
     feeds: BTreeMap<MemberId, MemberId>,
     subscribers: BTreeMap<MemberId, Vec<MemberId>>,
-    upstream: BTreeMap<MemberId, MemberSet>,
 }
 
 impl Routes for Paths {
@@ -41,9 +40,6 @@ impl Routes for Paths {
     }
     fn subscribers(&self, author: MemberId) -> &[MemberId] {
         self.subscribers.get(&author).map_or(&[], Vec::as_slice)
-    }
-    fn is_upstream(&self, peer: MemberId, author: MemberId) -> bool {
-        self.upstream.get(&author).is_some_and(|peers| peers.contains(peer))
     }
     fn up_bits_s(&self, peer: MemberId) -> u64 {
         self.capacities.get(&peer.index()).unwrap_or(&LINK).up_bits_s
@@ -171,9 +167,6 @@ impl Network {
                 (MemberSet::from_iter([author]), VecDeque::from([author]));
             while let Some(feed) = edge.pop_front() {
                 for next in nodes[feed.index()].paths.neighbours.clone().iter() {
-                    if !reached.contains(next) || edge.contains(&next) {
-                        nodes[next.index()].paths.upstream.entry(author).or_default().insert(feed);
-                    }
                     if reached.insert(next) {
                         nodes[feed.index()].paths.subscribers.entry(author).or_default().push(next);
                         nodes[next.index()].paths.feeds.insert(author, feed);

@@ -1,8 +1,9 @@
 //! What is sent unasked. An author's `release` and its `ration` say when a stride goes, and the
-//! `outbox` holds it for each subscriber. A `deputy` and `detours` lead round a thin or full uplink.
+//! `outbox` holds it for each subscriber. A `deputy` leads round a thin uplink, and a subscriber
+//! tells its `feeds` what not to send.
 
 pub mod deputy;
-pub mod detours;
+pub mod feeds;
 pub mod outbox;
 mod queue;
 pub mod ration;

@@ -8,11 +8,11 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::MemberId;
+use tidewatch_fleet::{MemberId, MemberSet};
 
 use super::deputy::Audience;
 use super::queue::{Queue, Queued};
-use crate::replica::message::{Diversion, Message, Pushed, WAIT_UNIT};
+use crate::replica::message::{Message, Pushed};
 use crate::replica::store::Store;
 use crate::replica::{PUSHED_BYTES_MAX, Routes};
 use crate::state::edition::Edition;
@@ -21,28 +21,29 @@ use crate::state::stride::Stride;
 
 /// A returning subscriber may wait long for its turn, and will have pulled the oldest by then.
 const RETURNING_BYTES_MAX: usize = 8 << 10;
-/// A subscriber with pushes waiting hears from us about this often, even with no room in the budget.
+/// A round's events hold pushes back for over half a second even on a link with room. One that has
+/// waited this long shows that the link is crowded.
 const OVERDUE: Duration = Duration::from_millis(1500);
 /// Making a patch reads every cell, so a relay tries only if they are at most this many times a stride.
 const READ_PER_BYTE_MAX: usize = 48;
 /// With this many seconds of the uplink queued, patches take the place of runs.
-const CROWDED_S: f64 = 0.4;
+const BACKLOG_S: f64 = 0.4;
 
 #[derive(Debug, Default)]
 pub struct Outbox {
     queues: BTreeMap<MemberId, Queue>,
-    crowded_bytes: usize,
+    backlog_bytes: usize,
     last_served: Option<MemberId>,
     /// By the last few pushes. A neighbour that takes little from us must hear of that too.
     waited: Duration,
     /// By author, if its last push came through one. What we pull or announce goes the same way.
     deputies: BTreeMap<MemberId, MemberId>,
-    diversions: BTreeMap<MemberId, Diversion>,
+    muted: BTreeMap<MemberId, MemberSet>,
 }
 
 impl Outbox {
     pub fn new(up_bytes_s: f64) -> Outbox {
-        Outbox { crowded_bytes: (up_bytes_s * CROWDED_S) as usize, ..Outbox::default() }
+        Outbox { backlog_bytes: (up_bytes_s * BACKLOG_S) as usize, ..Outbox::default() }
     }
 
     pub fn release(
@@ -86,8 +87,8 @@ impl Outbox {
         let peers = self.subscribers(author, pushed.deputy.unwrap_or(author), routes);
         let may_patch = !peers.is_empty()
             && edition.contribution.cell_bytes() <= pushed.stride.bytes() * READ_PER_BYTE_MAX;
-        let (is_crowded, queued) =
-            (may_patch && self.is_crowded(routes), Queued { pushed, footing, since: now });
+        let (has_backlog, queued) =
+            (may_patch && self.has_backlog(routes), Queued { pushed, footing, since: now });
         // Most subscribers are waiting from the same place.
         let mut patches = BTreeMap::new();
         let mut patch_from = |footing: Footing| {
@@ -96,7 +97,7 @@ impl Outbox {
             patches.entry(footing.place).or_insert_with(|| make().map(Arc::new)).clone()
         };
         for peer in peers.into_iter().filter(|&peer| peer != from) {
-            let is_slow = |it: &&mut Queue| is_crowded || may_patch && it.wait(now) > OVERDUE;
+            let is_slow = |it: &&mut Queue| has_backlog || may_patch && it.wait(now) > OVERDUE;
             let queue = self.queues.get_mut(&peer).filter(is_slow);
             if queue.and_then(|queue| queue.condense(&queued, &mut patch_from)).is_none() {
                 self.enqueue(peer, &queued, false, routes);
@@ -104,9 +105,9 @@ impl Outbox {
         }
     }
 
-    fn is_crowded(&self, routes: &impl Routes) -> bool {
+    fn has_backlog(&self, routes: &impl Routes) -> bool {
         let awaited = self.queues.iter().filter(|(peer, _)| is_waiting_on_us(**peer, routes));
-        awaited.map(|(_, queue)| queue.bytes()).sum::<usize>() > self.crowded_bytes
+        awaited.map(|(_, queue)| queue.bytes()).sum::<usize>() > self.backlog_bytes
     }
 
     pub fn deputy_of(&self, author: MemberId) -> Option<MemberId> {
@@ -129,28 +130,21 @@ impl Outbox {
 
     pub fn forget(&mut self, peer: MemberId) {
         self.queues.remove(&peer);
-        self.diversions.remove(&peer);
+        self.muted.remove(&peer);
     }
 
-    pub fn divert(&mut self, peer: MemberId, diversion: Diversion) {
-        match diversion == Diversion::default() {
-            true => self.diversions.remove(&peer),
-            false => self.diversions.insert(peer, diversion),
-        };
+    pub fn mute(&mut self, peer: MemberId, authors: MemberSet) {
+        self.muted.insert(peer, authors);
     }
 
     /// Those that take `root`'s traffic from us, and could use something of `author`'s.
     fn subscribers(&self, author: MemberId, root: MemberId, routes: &impl Routes) -> Vec<MemberId> {
-        let fed = routes.subscribers(root);
-        let stays = |peer: &&MemberId| {
-            self.diversions.get(peer).is_none_or(|it| !it.dropped.contains(root))
+        let has_use = |peer: &MemberId| {
+            ![author, root].contains(peer)
+                && takes_pushes(*peer, routes)
+                && !self.muted.get(peer).is_some_and(|it| it.contains(author))
         };
-        let diverted = self
-            .diversions
-            .iter()
-            .filter(|(peer, it)| it.added.contains(root) && !fed.contains(peer));
-        let all = fed.iter().filter(stays).chain(diverted.map(|(peer, _)| peer)).copied();
-        all.filter(|peer| ![author, root].contains(peer) && takes_pushes(*peer, routes)).collect()
+        routes.subscribers(root).iter().copied().filter(has_use).collect()
     }
 
     /// Subscribers take turns, but one that is returning gets only what the rest leave: it can use
@@ -172,7 +166,7 @@ impl Outbox {
         self.serve(now, peer, store, |_| true)
     }
 
-    /// For a link that decisions fill. A subscriber must hear that, or it would never leave, and
+    /// For a link that decisions fill. A subscriber should hear that, and ask elsewhere, and
     /// our own runs have no other way out.
     pub fn next_overdue(
         &mut self,
@@ -198,7 +192,7 @@ impl Outbox {
         may_go: impl Fn(MemberId) -> bool,
     ) -> Option<(MemberId, Message)> {
         let queue = self.queues.get_mut(&peer)?;
-        let wait = queue.wait(now).max(self.waited).div_duration_f32(WAIT_UNIT) as u8;
+        let is_crowded = queue.wait(now).max(self.waited) >= OVERDUE;
         let strides = queue.take(may_go);
         queue.served_at = now;
         let news = mem::take(&mut queue.news);
@@ -206,7 +200,7 @@ impl Outbox {
         if queue.bytes() == 0 {
             self.queues.remove(&peer);
         }
-        Some((peer, Message::Push { strides, news, wait }))
+        Some((peer, Message::Push { strides, news, is_crowded }))
     }
 }
 
