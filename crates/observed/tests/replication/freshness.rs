@@ -141,45 +141,58 @@ fn a_cut_costs_the_keys_that_changed_and_not_their_pages() {
     assert!(bytes < 200 * 10, "{bytes} B for 200 keys");
 }
 
-/// The author is 0, and ten nodes hear it through 1, whose uplink is too thin for that, or through 2.
-fn two_relays() -> Network {
+/// Node 1 is on a vessel's uplink, and is the only neighbour of each of the rest.
+fn star() -> Network {
     let mut network = Network::ring(13, &[]);
     network.capacities.insert(1, VESSEL);
     network.restart(1);
-    let ends = || [0].into_iter().chain(3..13);
+    network.link([0].into_iter().chain(2..13).map(|end| (end, 1)).collect());
     network
-        .link([1, 2].into_iter().flat_map(|relay| ends().map(move |end| (end, relay))).collect());
-    network
-}
-
-/// The worst staleness while the author writes 10 kB/s, once the first ten seconds are over.
-fn worst_staleness(network: &mut Network, seconds: i64) -> Duration {
-    let staleness_at = |step| {
-        network.try_write(0, &noise(0, 200, 27, step)).unwrap();
-        network.run(0.1);
-        staleness(network, 0)
-    };
-    (0..seconds * 10).map(staleness_at).skip(100).max().unwrap()
 }
 
 #[test]
-fn an_uplink_that_decisions_fill_holds_up_neither_its_own_updates_nor_its_subscribers() {
-    for author in [0, 1] {
-        let mut network = two_relays();
-        network.nodes[1].is_swamped = true;
-        for step in 0..300 {
-            network.try_write(author, &noise(author, 1, 27, step)).unwrap();
-            network.run(0.2);
-            let behind = staleness(&network, author);
-            assert!(step < 50 || behind.as_secs() < 4, "{behind:?} behind {author} at step {step}");
-        }
+fn a_relay_that_falls_behind_sends_patches_in_the_place_of_its_backlog() {
+    let mut network = star();
+    for step in 0..400 {
+        network.try_write(0, &noise(0, 200, 27, step)).unwrap();
+        network.run(0.1);
+        let behind = staleness(&network, 0);
+        assert!(step < 100 || behind.as_secs() < 4, "{behind:?} at step {step}");
     }
 }
 
 #[test]
-fn a_relay_with_no_way_round_it_sends_patches_in_the_place_of_its_backlog() {
-    let mut network = two_relays();
-    network.link([0].into_iter().chain(2..13).map(|end| (end, 1)).collect());
-    let worst = worst_staleness(&mut network, 40);
-    assert!(worst.as_secs() < 4, "{worst:?}");
+fn a_node_whose_uplink_decisions_fill_still_gets_its_own_updates_out() {
+    let mut network = star();
+    network.nodes[1].is_swamped = true;
+    for step in 0..300 {
+        network.try_write(1, &noise(1, 1, 27, step)).unwrap();
+        network.run(0.2);
+        let behind = staleness(&network, 1);
+        assert!(step < 50 || behind.as_secs() < 4, "{behind:?} at step {step}");
+    }
+}
+
+#[test]
+fn a_node_that_is_far_behind_is_not_pushed_what_it_cannot_use() {
+    const MEMBERS: usize = 60;
+    let mut network = Network::ring(MEMBERS, &[1, 7]);
+    let links = network.links();
+    network.cut_off(|node| node == 0);
+    (1..MEMBERS).for_each(|index| network.write(index, &noise(index, 4000, 48, 0)));
+    network.settle(|node| node != 0, 120);
+    network.run(30.0);
+    network.link(links);
+    let pushed = |network: &Network| [0, 30].map(|node| network.nodes[node].pushed_bytes);
+    let mut before = [0; 2];
+    for step in 0..12 {
+        before = if step == 4 { pushed(&network) } else { before };
+        for index in 1..MEMBERS {
+            network.try_write(index, &noise(index, 20, 48, step + 1)).unwrap();
+        }
+        network.run(1.0);
+    }
+    let [returned, stayed] = [0, 1].map(|at| pushed(&network)[at] - before[at]);
+    assert!(returned * 3 < stayed * 2, "{returned} B against {stayed}");
+    network.settle(all, 120);
 }

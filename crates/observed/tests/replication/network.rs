@@ -79,6 +79,8 @@ pub struct Node {
     pub proofs: Vec<Equivocation>,
     /// Bytes that arrived in each second.
     pub arrived: BTreeMap<u64, usize>,
+    /// Of the pushes that arrived.
+    pub pushed_bytes: usize,
     /// It passes on no push.
     pub withholds: bool,
     /// It says that all it pushes flows down this member's feeds.
@@ -244,13 +246,11 @@ impl Network {
             let (node, mut out) = (&mut self.nodes[to], Vec::new());
             *node.arrived.entry(now.uptime.as_secs()).or_default() += bytes.len();
             let began = Instant::now();
-            node.replica.receive(
-                now,
-                id(from),
-                codec::decode(&bytes).unwrap(),
-                bytes.len(),
-                &mut out,
-            );
+            let message = codec::decode(&bytes).unwrap();
+            if matches!(message, Message::Push { .. }) {
+                node.pushed_bytes += bytes.len();
+            }
+            node.replica.receive(now, id(from), message, bytes.len(), &mut out);
             node.busy += began.elapsed();
             self.carry_out(to, out);
         }
@@ -289,6 +289,7 @@ impl Network {
             saved: None,
             proofs: Vec::new(),
             arrived: BTreeMap::new(),
+            pushed_bytes: 0,
             withholds: false,
             names_deputy: None,
             pushed_at: Duration::ZERO,
