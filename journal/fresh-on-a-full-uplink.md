@@ -4,7 +4,7 @@
 
 After [patches and deputies](send-only-the-keys-that-changed.md), the p99 age of an update at 480 was still 17 to 21 s
 in a rejoin and 21 to 23 s in a tenfold burst, against a limit of 15. The burst also took 1,241 kbit/s, against 1,200.
-We blamed uneven feeds, and meant to let a subscriber leave a slow one. That was the least of it.
+We blamed uneven feeds, and meant to let a subscriber leave a slow one. We built that, and took it out again.
 
 ## What the counters showed
 
@@ -27,23 +27,24 @@ late update back through its relays.
   not 35%, and an author waits 9 s at most, not 15.
 - A relay with a backlog sends a patch in the place of whatever waits of an author, runs included. The price is again
   history on other nodes.
-- A node that is far behind has its feeds stop an author until it has asked for it.
+- A node that is far behind has its feeds mute an author until it has asked for it.
 - A probe groups the quiet authors with each other, which halved the answers.
 
-**Each push says how long pushes wait.** Requests go to those that don't wait. With no room in the budget, 4% of the
+**Each push says whether its sender is crowded.** Requests go to those that are not. With no room in the budget, 4% of the
 uplink still carries that word and the node's own runs. This is the one place where telemetry does not yield to decisions.
 
 **Pull first what others wait for:** the authors that the node relays, and small gaps in those that were in step.
 
-**Detours**, the plan that we began with. A subscriber takes a slow feed's busiest authors from another neighbour that is
-no further from them. A draw between equals keeps out loops, so it needs no second set of routes.
+**Detours lost.** They were the plan that we began with, and are in 8775446. A subscriber took a slow feed's busiest
+authors from another neighbour that was no further from them. A draw between equals kept out loops, so they needed no second
+set of routes.
 
 ## Figures
 
 Simulated at 480, seed 0, one run each: `freshness burst --seconds 60`, and `freshness rejoin --seconds 40 --apart 60`.
 The first row began with 100 and 76 s of steady load. *Worst 5 s* is the highest p99 among the updates that showed in any five
 seconds. It is all that we have of runs that we stopped early. From the fourth row on,
-[the cheaper return of decisions](coming-back-without-a-stir.md) is in too, and some of the rejoin's gain is its.
+a cheaper return for decisions is in too, and some of the rejoin's gain is its.
 
 | Age in seconds | Burst p99 | Worst 5 s | kbit/s | Rejoin p99 | Worst 5 s | kbit/s |
 |---|---|---|---|---|---|---|
@@ -56,7 +57,10 @@ seconds. It is all that we have of runs that we stopped early. From the fourth r
 | The same without detours | 11.5 | | 1,043 | | 18.1 | |
 | And better-aimed requests (2daabf9), 120 s apart | 11.4 | 12.9 | 1,026 | 10.2 | 14.9 | 1,023 |
 
-**480 real processes** on geo over seven machines, 8775446, seed 60804455, one run. It was valid and its promises held. The
+Then, with all the rest in, the rejoin's p99 on seeds 1 and 2 was 10.5 and 10.0 s with detours, and **9.6 and 9.8 s** without.
+The burst without them was 11.4 s on seed 1. What they did gain was 35 to 115 kbit/s at the busiest node in those rejoins.
+
+**480 real processes** on geo over seven machines, 8775446 (still with detours), seed 60804455, one run. It was valid and its promises held. The
 cut lasted 150 s. The figures before are those of two runs of 01ad8e5, whose cuts lasted 75 s.
 
 | | Steady | Burst | The 30 s after | Cut | Rejoin | 150 killed |
@@ -71,11 +75,10 @@ Time to final also gained from other changes in between, so this run can't show 
 
 ## What went wrong
 
-1. **Detours made things worse.** Where every relay is slow, each node moved 200 to 300 of its authors, and a quarter of
-   the pushes came twice. Now a feed is left only if it waits over twice as long as two thirds of the neighbours.
-2. **Damped, they do nothing for the p99 at 480** that one run can show. We kept them for a relay that stays too thin for its
-   subscribers: in a test of thirteen nodes its authors are 3.6 s old with them and 8.3 s without. That was before relays patched
-   their backlog, which cures that test too. They are the first thing to take out if the code must shrink.
+1. **Detours first made things worse.** Where every relay is slow, each node moved 200 to 300 of its authors, and a quarter
+   of the pushes came twice. So we left a feed only if it waited over twice as long as two thirds of the neighbours.
+2. **Damped, they did nothing.** The trouble comes when most relays are full, and then there is nowhere to go. They did cure a
+   test with one thin relay among thirteen nodes (3.6 s against 8.3), until a relay that patches its backlog cured it too.
 3. **The slowest relays drew the most detours.** They sent nothing, and we took silence for room. Hence the trickle.
 4. **Receivers refused honest authors as a burst began.** A long run that was fair when it left was charged at the rate a
    second later, a hundredth as much. An author may now be 4 kB further ahead.

@@ -91,8 +91,8 @@ everyone's only after 334 s. In so small a fleet an author has 12,000 keys, too 
 At 480 the late updates are mostly between nodes that never left, and some relays have full uplinks. Telemetry
 takes the feeds that were chosen for decisions. Those are short and not even: in a rejoin the 330 relay for all
 480, decisions go first, and half of the platforms had over 300 kB waiting (f580637) while vessels had none.
-A subscriber could not leave a feed that was merely slow. We tried that next, and it turned out to be
-[the least of it](fresh-on-a-full-uplink.md).
+A subscriber could not leave a feed that was merely slow. We tried that next, and
+[it was not the cure](fresh-on-a-full-uplink.md).
 
 We did not cut the steady bytes. Signatures are a quarter of them, but the wait between runs holds those at 160
 a second at any size up to 1,000.
