@@ -91,7 +91,8 @@ Time to final also gained from other changes in between, so this run can't show 
 - **In a burst** the age is the author's wait, and then two hops. Every key of the fleet once in 7 s is what 28% carries.
 - **In a rejoin** the late updates are behind relays that decisions fill, most of whose neighbours are slow too.
 - **A long absence misses the limit.** After three days dark a returning node is live in 23 s but holds everything only after
-  45 s at the median, so the p99 age in that return was 42 s (real, one run, between 116100f and 2daabf9). So does a rejoin at 1,000.
+  45 s at the median, so the p99 age in that return was 42 s (real, one run, between 116100f and 2daabf9).
+  We did not measure the age in faults at 1,000.
 - **The mean traffic is not bounded by construction.** Pushes are, but pulls keep 15% of the downlink whatever decisions take.
 - **Steady bytes did not fall.** Columns would save about an eighth of a run, on paper, and every node would have to unpack
   and repack each one to check its hash. We did not build that.
