@@ -37,6 +37,9 @@ const SUCCESSIONS_MAX: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(4);
 /// On top of two round trips.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
+/// A neighbour's allowance is a fifth of even a thin link, and a ledger may be with one neighbour
+/// alone. So all followers together get 128 kbit/s on top, which is all that a liar gains by posing as one.
+const FAVOUR_PER_BYTE: Duration = Duration::from_nanos(62_500);
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -55,6 +58,8 @@ pub(crate) struct CatchUp {
     pieces: BTreeMap<Hash, Vec<u8>>,
     served: BTreeMap<MemberId, Served>,
     latest: Option<Arc<Pieces>>,
+    /// When a follower may next be answered outside its allowance.
+    favour_at: Duration,
 }
 
 struct Download {
@@ -222,7 +227,9 @@ impl CatchUp {
         rng: &mut impl Rng,
         post: &mut Post,
     ) {
-        let (now, wait) = (post.now.uptime, around.round_trip * 2 + ANSWER_WAIT);
+        // On a follower's link one large piece takes most of that.
+        let patience = if around.following { ANSWER_WAIT * 2 } else { ANSWER_WAIT };
+        let (now, wait) = (post.now.uptime, around.round_trip * 2 + patience);
         let claims = || {
             around
                 .neighbours
@@ -239,8 +246,14 @@ impl CatchUp {
             self.pieces.extend(listed);
             (download.entries, download.progressed_at) = (entries, now);
         }
+        // By the time that a follower has started over, most of the pieces will have changed.
+        let stall_max = if around.following { wait * 4 } else { wait * 2 };
         self.download.take_if(|download| {
-            now > download.progressed_at + wait * 2
+            let is_orphaned = around.following
+                && download.retrace.is_none()
+                && !around.neighbours.members().contains(download.from);
+            now > download.progressed_at + stall_max
+                || is_orphaned && !download.hashes.iter().all(|hash| self.pieces.contains_key(hash))
                 || download.certificate.checkpoint.height <= agreement.head()
         });
         if let Some(download) = &mut self.download {
@@ -261,7 +274,11 @@ impl CatchUp {
                 .take(self.window)
             {
                 let retry = download.in_flight.get(hash).map(|&again| now >= again);
-                if retry != Some(false) {
+                // One neighbour can fill a follower's link, and a second copy would only clog it.
+                if around.following && retry.is_none() {
+                    download.in_flight.insert(*hash, now);
+                    post.send(download.from, Lane::Control, &Message::WantPiece(*hash));
+                } else if !around.following && retry != Some(false) {
                     // Only the neighbour that made the offer keeps this ledger once it has a newer.
                     let may_ask_others = retry.is_none() || rng.random();
                     let other = claims()
@@ -351,13 +368,24 @@ impl CatchUp {
                     || !served.wants_pieces.is_empty()
                     || !served.wants_stretches.is_empty()
             };
+            let is_due = post.now.uptime >= self.favour_at;
+            let is_favoured =
+                |peer| is_due && neighbours.summary(peer).is_some_and(|it| it.following);
             let waiting = self.served.iter_mut().filter(|(peer, served)| {
                 is_waiting(served)
                     && !neighbours.is_clogged(**peer)
-                    && post.may_answer(**peer, Class::DecisionCatchUp)
+                    && (is_favoured(**peer) || post.may_answer(**peer, Class::DecisionCatchUp))
             });
             let Some((&peer, served)) = waiting.choose(rng) else { return };
             let latest = self.latest.get_or_insert_with(|| Arc::new(Pieces::of(height, ledger)));
+            let mut answer = |message: Message| match is_favoured(peer) {
+                true => {
+                    self.favour_at =
+                        post.now.uptime + FAVOUR_PER_BYTE * codec::encoded_len(&message) as u32;
+                    post.send(peer, Lane::Bulk, &message);
+                }
+                false => post.answer(peer, Lane::Bulk, &message),
+            };
             if let Some(from) = served.wants_certificate.take() {
                 let successions: Vec<_> = (from..height.epoch)
                     .take(SUCCESSIONS_MAX)
@@ -370,15 +398,15 @@ impl CatchUp {
                     latest: complete.then(|| (certificate.clone(), hashes)),
                 };
                 served.offered = Some(latest.clone());
-                post.answer(peer, Lane::Bulk, &Message::OfferCertificate(Box::new(offer)));
+                answer(Message::OfferCertificate(Box::new(offer)));
             } else if let Some((after, count)) = served.wants_stretches.pop_front() {
                 let entries = archive.stretch(after, count.into()).unwrap_or_default();
-                post.answer(peer, Lane::Bulk, &Message::Stretch(after, Packed::of(&entries)));
+                answer(Message::Stretch(after, Packed::of(&entries)));
             } else if let Some(wanted) = served.wants_pieces.pop_front() {
                 let mut pieces =
                     served.offered.iter().chain([&*latest]).flat_map(|ledger| &ledger.pieces);
                 if let Some((_, piece)) = pieces.find(|(hash, _)| *hash == wanted) {
-                    post.answer(peer, Lane::Bulk, &Message::Piece(piece.clone()));
+                    answer(Message::Piece(piece.clone()));
                 }
             }
         }

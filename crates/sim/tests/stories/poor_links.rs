@@ -146,3 +146,28 @@ fn events_that_only_a_vessel_holds_are_fetched_from_it_when_its_vote_is_needed()
     }
     Ok(())
 }
+
+/// Each neighbour of a wide node has a small allowance, and only one keeps the ledger that it offered.
+#[test]
+fn a_follower_fetches_a_ledger_larger_than_one_neighbours_allowance() -> Outcome {
+    let layout = Layout { watches_signatures: false, ..Layout::new(28, Profile::GEO) };
+    let (mut fleet, mut crews) = (Fleet::found(layout, 1), Crews::new(200, 40, 1));
+    fleet.hosts[27].set_capacity(Capacity { up_bits_s: 48_000, down_bits_s: 96_000 });
+    (0..27).for_each(|host| fleet.start(host));
+    fleet.run(seconds(10))?;
+    for turbine in 0..4400 {
+        lock_out(&mut fleet, turbine % 24, &format!("T{turbine:060}")).unwrap();
+    }
+    while fleet.audit().position() < 4400 {
+        fleet.run(seconds(5))?;
+    }
+    crews.work(&mut fleet, seconds(20))?;
+    let bytes = codec::encoded_len(fleet.hosts[0].node().unwrap().ledger()) as u64;
+    let (began, floor) = (fleet.now(), seconds(bytes * 8 / 96_000));
+    fleet.start(27);
+    while status(&fleet, 27).position < 4400 {
+        crews.work(&mut fleet, seconds(1))?;
+        assert!(fleet.now() < began + floor * 5, "{:?}", status(&fleet, 27).fetching);
+    }
+    Ok(())
+}
