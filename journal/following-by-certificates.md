@@ -73,6 +73,20 @@ waits over a minute for its verdict.
 Neighbours also still pushed it their own events, an eighth of its link. In a story with 16 members and 64 kbit/s that
 alone broke the minute, so a follower now says that it is one, and is sent none.
 
+## When the guess fails
+
+Among 18 liars and a run of faults, the outside check saw a follower stand still for up to 220 s. Its log had single fetches
+of a ledger that lasted over 80 s. In the simulator, a ledger of 700 kB never arrived over 96 kbit/s in ten minutes:
+
+- Once there is a newer certificate, only the neighbour that offered a ledger still has it, and its allowance for one asker is 3 kB/s.
+- A piece that was slow was asked for again, and both copies then came down the same reliable stream.
+- After a few seconds without a piece the follower started over, by when nearly every piece had changed.
+
+We were sure that the allowance was the whole cause, and lifting it for followers alone changed nothing that we could see.
+With all three mended (e2f4a1f) that ledger takes 152 s, where the link could do it in 57. We suspect that a piece overflows
+the modem's buffer, and did not get to slicing them. **One lying neighbour can still spoil each guess**, and with a
+large ledger a follower then misses its minute. It is never wrong.
+
 ## Where the line is
 
 We had called a link thin if it could not bring one round a second. The outside check put 128 kbit/s in a fleet of 80,
