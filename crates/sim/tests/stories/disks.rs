@@ -146,3 +146,20 @@ fn an_unsent_event_whose_parents_the_log_has_lost_is_sent_once_they_are_back() -
     assert_eq!(fleet.unsettled(&BTreeSet::from([3])), None);
     Ok(())
 }
+
+#[test]
+fn proposals_that_stay_pending_through_a_hundred_starts_are_all_ordered() -> Outcome {
+    let (mut fleet, _) = settled(4)?;
+    fleet.cut(&BTreeSet::from([0]));
+    let mut ids = Vec::new();
+    for life in 0..100 {
+        ids.push(lock_out(&mut fleet, 0, &format!("T{life}")).unwrap());
+        fleet.run(seconds(1))?;
+        fleet.hosts[0].crash();
+        fleet.start(0);
+    }
+    fleet.heal();
+    fleet.settle(seconds(120))?;
+    assert!(ids.iter().all(|&id| verdict(&fleet, 0, id) == Some(Ok(()))));
+    Ok(())
+}
