@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{Epoch, Hash, Now, Round, Standing, Timestamp, Weight};
+use tidewatch_fleet::{Epoch, Hash, MemberSet, Now, Round, Standing, Timestamp, Weight};
 
 use super::Node;
 
@@ -74,7 +74,7 @@ impl Node {
             round: dag.frontier(),
             pending: self.proposals.saved().count(),
             peers: self.neighbours.members().len(),
-            reachable_weight: roster.weight_of(&self.mesh.reachable()),
+            reachable_weight: roster.weight_of(&self.in_reach(now)),
             signing_weight: dag.weight(dag.frontier().saturating_sub(2)),
             needed_weight: roster.quorum(),
             total_weight: roster.total_weight(),
@@ -84,6 +84,28 @@ impl Node {
             disk_failure: self.log.failure.as_ref().or(self.observed.disk_failure()).cloned(),
             history_missing: (missing, self.backfill.time_to_fetch(missing)),
         }
+    }
+
+    /// Whom people may count on before they take a node down. Routes show a loss within seconds,
+    /// but a liar can make them up, so where they promise a quorum a voter counts only if it is
+    /// also seen to sign. A node with no current rounds to look at has only its routes.
+    pub fn in_reach(&self, now: Now) -> MemberSet {
+        let (routed, dag) = (self.mesh.reachable(), &self.agreement.dag);
+        let (frontier, is_moving) = (dag.frontier(), self.progress.has_moved_within(now, MOVING));
+        let claims_quorum = dag.roster().weight_of(&routed) >= dag.roster().quorum();
+        if !claims_quorum || self.following.is_on() || self.state(now) == State::CatchingUp {
+            return routed;
+        }
+        let seen = match frontier.checked_sub(2) {
+            // Some signed the last round just before they went dark, so only neighbours are sure.
+            _ if !is_moving => self.mesh.responsive().clone(),
+            Some(whole) => dag.authors(whole).union(dag.authors(whole + 1)),
+            // An epoch has only just begun.
+            None => return routed,
+        };
+        let mut unseen = dag.roster().voters().difference(&seen);
+        unseen.remove(self.me);
+        routed.difference(&unseen)
     }
 
     /// Routes are hearsay, and a round may be slow. Both failing at once is a cut.

@@ -112,3 +112,17 @@ fn a_stall_in_which_nodes_kept_restarting_ends_soon_after_they_stop() -> Outcome
     }
     fleet.settle(seconds(30)).map(drop)
 }
+
+#[test]
+fn a_liars_routes_add_nothing_to_the_margin() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    fleet.hosts[15].crash();
+    fleet.hosts[15].corrupt(Character::Withhold);
+    fleet.start(15);
+    for (down, up) in [(1..4, 13), (4..8, 9)] {
+        fleet.hosts[down].iter_mut().for_each(|host| host.crash());
+        crews.work(&mut fleet, seconds(40))?;
+        assert_eq!(status(&fleet, 0).reachable_weight, up);
+    }
+    Ok(())
+}

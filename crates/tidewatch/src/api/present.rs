@@ -111,9 +111,9 @@ pub async fn members(
     State(api): State<Api>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Members>, Problem> {
-    api.read(Tense::Present, staleness, |node, status, _| {
+    api.read(Tense::Present, staleness, |node, status, now| {
         let roster = node.ledger().roster();
-        let reachable = node.mesh().reachable();
+        let reachable = node.in_reach(now);
         let members = roster.iter().map(|(id, member)| Member {
             name: member.name.clone(),
             weight: member.weight,
