@@ -1,5 +1,7 @@
 # Likely heads carry the proposals
 
+Most proposals now take a shorter way, as [bids](bids.md). The rest still go like this.
+
 ## The problem
 
 If a proposal rides in its author's event, it waits for that event, then a round for a head to cite

@@ -29,3 +29,4 @@ is half a second *quicker* in a healthy fleet, and cheaper, since no proposal ha
 slot holds up its round until an arbiter settles it, and in a cut or a rejoin nearly every round has one. We are judged
 in the cut, so we elect one head. A fleet that never lost a third of its members should choose otherwise. The trial
 kept our pacing, which ends a round early when few are to spare. A longer grace might narrow the gap.
+We came back to this, and [decide only the slots that ask](bids.md).

@@ -1,5 +1,7 @@
 # Using a round's slack, and ending it well
 
+The hold, the early end of the grace and the wait in a torn round have all since given way to [bids](bids.md).
+
 All figures are simulated, on the [scale model](two-hops-by-design.md) unless stated.
 
 ## The problem
