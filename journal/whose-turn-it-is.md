@@ -39,7 +39,7 @@ Counting the bytes by kind on the two vessels found the rest.
   rests between replies.
 - **The brief link was full of things that could wait.** In 5 s it took about 460 kB of events, 220 kB of pushes that it
   could not use, 150 kB of old entries and only 150 kB of patches. History now waits for decisions to catch up, and
-  [the pushes are turned off](send-only-the-keys-that-changed.md).
+  [the pushes are turned off](fresh-on-a-full-uplink.md).
 
 ## Figures
 
