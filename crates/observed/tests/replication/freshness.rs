@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use tidewatch_mesh::Capacity;
 
 use super::network::{Network, VESSEL, id};
@@ -195,4 +196,22 @@ fn a_node_that_is_far_behind_is_not_pushed_what_it_cannot_use() {
     let [returned, stayed] = [0, 1].map(|at| pushed(&network)[at] - before[at]);
     assert!(returned * 3 < stayed * 2, "{returned} B against {stayed}");
     network.settle(all, 120);
+}
+
+/// Each asker once gave up on the requests at the back of the holder's queue, which then spent its
+/// whole link on answering them.
+#[test]
+fn a_large_state_that_only_a_vessel_holds_reaches_all_who_ask_at_once() {
+    let mut network = Network::ring(30, &[]);
+    network.capacities.insert(1, VESSEL);
+    network.restart(1);
+    network.link(vec![(0, 1)]);
+    for part in 0..8 {
+        let keys = (0..6000).map(|key| format!("p001/{part}/{key}"));
+        let updates: Vec<_> = keys.map(|key| set(&key, network.rng.random())).collect();
+        network.write(0, &updates);
+    }
+    network.settle(|node| node < 2, 120);
+    network.link((2..30).map(|asker| (1, asker)).chain((3..30).map(|it| (2, it))).collect());
+    network.settle(|node| node > 0, 1800);
 }

@@ -34,6 +34,10 @@ const REST_PER_CELL_BYTE: Duration = Duration::from_micros(2);
 const WORK_AHEAD: Duration = Duration::from_secs(2);
 /// 64 kbit/s for all thin neighbours together, which is all that a liar gains by claiming to be one.
 const FAVOUR_PER_BYTE: Duration = Duration::from_micros(125);
+/// An edition of this size takes a vessel many seconds to send. With more than a few askers at
+/// once, each would give up before its turn came round, and none would ever get it.
+const LARGE_BYTES: usize = 256 << 10;
+const LARGE_ASKERS_MAX: usize = 2;
 pub const FETCH_PAGES_MAX: usize = 512;
 
 #[derive(Debug, Default)]
@@ -43,6 +47,8 @@ struct Asker {
     offers: VecDeque<(Arc<Edition>, Duration)>,
     /// Until when its patches have used up its share of the CPU.
     worked_until: Duration,
+    /// Until when it counts as wanting a large edition.
+    large_until: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -88,6 +94,7 @@ impl Server {
         routes: &impl Routes,
     ) -> Option<(MemberId, Message)> {
         let is_favoured = |peer| now >= self.favour_at && !takes_pushes(peer, routes);
+        let large_askers = self.askers.values().filter(|it| now < it.large_until).count();
         let (&peer, asker) = (self.askers.iter_mut())
             .filter(|(peer, asker)| !asker.requests.is_empty() && !routes.is_congested(**peer))
             .filter(|(_, asker)| asker.worked_until <= now + WORK_AHEAD)
@@ -98,12 +105,21 @@ impl Server {
             Request::Probe(probe) => {
                 Some(Reply::Differences(probe::differences(&probe, peer, members, store)))
             }
-            Request::Want { author, place, held, by } => asker
-                .offer(now, store, author, place, &held, by)
-                .map(|reply| match deputy.grants(now, peer, author, bytes_promised(&reply)) {
-                    true => reply,
-                    false => Reply::Busy(store.claimed(author).to_vec()),
-                }),
+            Request::Want { author, place, held, by } => {
+                asker.offer(now, store, author, place, &held, by).map(|reply| {
+                    let bytes = bytes_promised(&reply);
+                    let is_large = bytes > LARGE_BYTES;
+                    let others = large_askers - usize::from(now < asker.large_until);
+                    if is_large {
+                        asker.large_until = now + OFFER_LASTS;
+                    }
+                    let is_scarce = is_large && others >= LARGE_ASKERS_MAX;
+                    match deputy.grants(now, peer, (author, is_scarce), bytes) {
+                        true => reply,
+                        false => Reply::Busy(store.claimed(author).to_vec()),
+                    }
+                })
+            }
             Request::Fetch { content, pages, skip, bytes } => {
                 asker.read(now, content, &pages, skip as usize, bytes as usize).map(Reply::Bytes)
             }

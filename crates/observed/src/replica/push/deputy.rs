@@ -87,14 +87,15 @@ impl Deputy {
     }
 
     /// Whether `asker` may have so much of this author's state, or must for now look elsewhere.
+    /// Another's goes the same way as our own when it `is_scarce`: large, and wanted by many.
     pub fn grants(
         &mut self,
         now: Duration,
         asker: MemberId,
-        author: MemberId,
+        (author, is_scarce): (MemberId, bool),
         bytes: usize,
     ) -> bool {
-        if author != self.me {
+        if author != self.me && !is_scarce {
             return true;
         }
         let takes = self.time_for(bytes);
