@@ -28,6 +28,7 @@ each node at 480.
 it cost each node 116 kB, and in the full simulation 106 kbit/s over the first 20 s, as much as the
 events themselves. Now a route that grows past the usual length is withdrawn for 3 s. That took it to
 54 kB. It has a cost: the very last pair of the 330 gets its route after 4.7 s, where it was 3 to 4.
+Under full load that proved too short, and it is [now 12 s](a-return-at-a-thousand.md).
 
 **Old subscriptions that never ended.** A former feed is kept for a second so that nothing falls between
 the two. Each link had one timer for all its former feeds, and a steady trickle of moves kept resetting

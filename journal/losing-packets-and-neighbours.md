@@ -33,7 +33,8 @@ took rounds from 1.56 s to 1.21 s.
 A node sends twice while under 5% of the weight is to spare. The dark members' share of the budget
 pays for most of it. We chose this over a second feed because the second-best route is usually a hop
 longer, and over parity packets because a link carries only three or four packets of events a round,
-most of them small. We [built the second feed later](three-designs-that-lost.md).
+most of them small. We [built the second feed later](three-designs-that-lost.md). Past 650 members the
+second copy [does harm](a-return-at-a-thousand.md), and is not sent.
 
 ## The moment of the cut, and the return
 
