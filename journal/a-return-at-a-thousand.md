@@ -88,9 +88,24 @@ bids gain about 0.7 s. We gave that up: nobody bids where rounds are heavy (e15a
   had the same bytes and wants to within a few percent, so it is gone.
 - **A plane for 1,000.** Order 29 fits 875 platforms, and with guests and drawn links takes about 38 links a node. That is
   over 1.5 times those at 250, where the limit is 1.3. We did not build it.
-- **Shorter citations.** For some seconds after a return, an event still costs up to 190 bytes in place of 80.
+- **Shorter citations.** Not built. For some seconds after a return, an event still costs up to 190 bytes in place of 80.
 
 ## The result
+
+`thousand-lost` on real processes, once at 01ad8e5 and three times at 2fba273. The earlier run had 17 machines and the
+later ones 20, so the machine that is lost held 59 nodes then and 50 now.
+
+| | Before | After |
+|---|---|---|
+| Last node live, s | 138 | 38, 37, 38 |
+| p99 to final in the cut, s | 9.2 | 10.0, 9.0, 8.2 |
+| in the rejoin | 8.8 | 10.8, 9.3, 9.0 |
+| at the peak, with a machine lost | 17.0 | 12.0, 10.1, 10.1 |
+| Mean kbit/s out in the worst phase | 1,314 | 1,067, 1,060, 1,053 |
+| p99 age of an update in the rejoin, s | over 60 | 28, 23, 29 |
+
+The rejoin's p99 is a little worse, perhaps because the return now falls inside that minute. The peak no longer has
+a return in it. [Work on telemetry](fresh-on-a-full-uplink.md) shares in the last two rows.
 
 At 480, simulated, half of those returning are live after 16 s, where it was 23, and the last after 27 s, where it
 was 30. The cuts were 35 and 45 s long, against one of 40 s before.
