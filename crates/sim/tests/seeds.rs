@@ -1,6 +1,7 @@
 //! A few dozen trials on every test run. `swarm` runs them by the thousand.
 
 use rayon::prelude::*;
+use tidewatch_liars::Character;
 use tidewatch_sim::Trial;
 
 #[test]
@@ -11,4 +12,11 @@ fn the_promises_hold_under_drawn_faults() {
             panic!("{}\nseed {seed}: {violation}. `swarm {seed}` replays it.", trial.story());
         }
     });
+}
+
+/// One member saw the epoch end by a twin's event, and the rest held only the other branch of that
+/// slot. A seed's story shifts with the code, so `tests/planted` checks that this one still tells it.
+#[test]
+fn an_epoch_that_ended_by_one_branch_of_a_fork_ends_for_those_that_hold_the_other() {
+    Trial::new(23_021_340, Character::all()).run().unwrap();
 }

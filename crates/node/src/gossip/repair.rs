@@ -44,6 +44,9 @@ const FOREBEARS_MAX: usize = 6;
 const CHASE: Duration = Duration::from_secs(5);
 /// Longer than an idle round, and than a certificate usually takes to fetch.
 const EPOCH_END_WAIT: Duration = Duration::from_secs(8);
+/// If that has not ended the epoch, what is lacking may be another branch of a slot that is held.
+/// Asking for those takes whole rounds, so it is done only this often.
+const BRANCHES_WAIT: Duration = Duration::from_secs(30);
 /// For each neighbour at once. It bounds how fast a fork bomb can grow the DAG.
 const VARIANTS_MAX: usize = 64;
 
@@ -64,6 +67,7 @@ struct Asked {
     /// With when to ask again.
     authors: Vec<(Duration, MemberSet)>,
     parents_again: Duration,
+    branches_again: Duration,
     /// Those asked for at any time.
     tried: MemberSet,
     stragglers_due: Option<Duration>,
@@ -134,6 +138,9 @@ impl Repair {
             asked.authors.retain(|(again, _)| now < *again);
             if round < frontier.round && !finished.is_empty() {
                 let mut covered = asked.or_held(dag.authors(round));
+                if now > asked.branches_again.max(self.frontier.1 + BRANCHES_WAIT) {
+                    (asked.branches_again, covered) = (now + BRANCHES_WAIT, MemberSet::new());
+                }
                 survey.blindly(
                     height,
                     &dag.roster().voters(),

@@ -66,7 +66,9 @@ fn answer(
     let Height { round, .. } = height;
     let (mut events, name, digests): (Vec<&Arc<Event<Cargo>>>, &MemberSet, bool) = match &*want {
         Want::Events { authors, digests, .. } => {
-            let held = authors.iter().filter_map(|author| dag.slot(round, author).next());
+            // In an epoch that has ended, no later event will come to cite a second branch.
+            let branches = if height.epoch < agreement.roster().epoch { 2 } else { 1 };
+            let held = authors.iter().flat_map(|author| dag.slot(round, author).take(branches));
             (held.take(EVENTS_MAX).collect(), dag.forkers(), *digests)
         }
         Want::Parents { author, .. } => {
