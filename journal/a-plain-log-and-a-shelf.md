@@ -76,3 +76,10 @@ machines lost power eight times, dropping all unsynced writes: one alone, two to
 seconds, and one again. Clients had 10,423 proposals and 208,843 counter adds acknowledged. Afterwards
 every node held every one of them, no entry that a client had seen had changed, and nobody had signed
 twice. It is one run, on links with no delay, and its checker is not part of this repository.
+
+We repeated it at 2fba273, with 20 nodes on four machines 200 ms apart, and `tidewatch-lab load --no-hosts` as the clients
+and the checker. In 420 s the power failed for one machine, for two, and four times for all four, once while they were still
+starting. Of 3,965 proposals and 203,008 batches that were acknowledged, none was lost, and nobody was accused. The checker
+made one complaint: a node's position fell from 1,279 to 1,276. That was across a power cut, while it said `catching_up`, which
+the checker allows when it knows of the cut. As a control we turned `fsync` into nothing and cut the power once. The checker
+then found 307 saved proposals and 61,311 values wrong or gone, so the test can fail.

@@ -38,30 +38,43 @@ from 480 nodes**, where certificates and rounds are many times larger.
 An earlier run on the overloaded machine took 10 s to answer status. Start-up is nearly all the replay of the open
 observed log: 0.8 s of CPU for a full one.
 
-At full size, on several machines, one run each. The second was valid, lasted 24 minutes, and had a vessel on a brief
-link and one on a thin link as well. **It broke one promise**: the thin vessel's, below.
+At full size, on several machines, one run each. The last two were valid, lasted 24 minutes, and had a vessel on a brief
+link and one on a thin link as well. The one at 01ad8e5 **broke a promise**: the thin vessel's minute. The last broke none.
 
-| 480 nodes, 149 returning | Goal | 8acb267 | 01ad8e5 |
-|---|---|---|---|
-| Every returning node on a steady link live | 120 s | 30 s | 32 s |
-| p99 to final in the next two minutes, at the proposer | 10 s | 9.6 s | 7.1 s |
-| at other nodes, the returned included | | **18.8 s** | 7.0 s |
-| among those who stayed (their slowest of all) | 10 s | | 6.7 s (8.2 s) |
-| The backlog of 6,000 ordered once each | | 121 s | 112 s |
-| Every node on a steady link holds every author's observed state | 5 min | 210 s | 117 s |
-| The whole order is local | 1 h | **72 min**, forecast | 21 min, measured |
-| A restarted node answers status | 5 s | 3.2 s | 3.3 s |
-| Traffic in those two minutes, mean / busiest | 1.2 / 1.7 Mbit/s | **1.21** / 1.54 | 1.18 / 1.45 |
-| The vessel with 20 s of link a minute is live | | | 77 s, in its second turn |
-| and holds every author's observed state | 5 min | | **343 s**, once its link stayed up |
-| The vessel on 128 kbit/s shows each entry | 60 s | | **86 s** during the backlog, and within 24 s after it |
-| and holds every author's observed state | 5 min | | **22 min** |
-| All digests agree, after writes stop | | 8 s | 233 s |
+| 480 nodes, 149 returning | Goal | 8acb267 | 01ad8e5 | 2fba273 |
+|---|---|---|---|---|
+| Every returning node on a steady link live | 120 s | 30 s | 32 s | 25 s |
+| p99 to final in the next two minutes, at the proposer | 10 s | 9.6 s | 7.1 s | 6.4 s |
+| at other nodes, the returned included | | **18.8 s** | 7.0 s | 6.3 s |
+| among those who stayed (their slowest of all) | 10 s | | 6.7 s (8.2 s) | 5.8 s (6.8 s) |
+| The backlog of 6,000 ordered once each | | 121 s | 112 s | 133 s |
+| Every node on a steady link holds every author's observed state | 5 min | 210 s | 117 s | 68 s |
+| The whole order is local | 1 h | **72 min**, forecast | 21 min | 19 min |
+| A restarted node answers status | 5 s | 3.2 s | 3.3 s | 3.9 s |
+| Traffic out in those two minutes, mean / busiest | 1.2 / 1.7 Mbit/s | **1.21** / 1.54 | 1.18 / 1.45 | 1.13 / 1.43 |
+| Memory at its peak, mean / most | 80 MB | | **91** / 99 | 70 / 79 |
+| CPU in those two minutes | 0.05 | | **0.053** | **0.069** |
+| The vessel with 20 s of link a minute is live | | | 77 s | 18 s |
+| and holds every author's observed state | 5 min | | **343 s** | 195 s, in its fourth turn |
+| The vessel on 128 kbit/s shows each entry | 60 s | | **86 s** | 35 s |
+| and knows its own verdicts | 60 s | | it made none | 33 s, of 106 |
+| and holds every author's observed state | 5 min | | **22 min** | 171 s |
+| All digests agree, after writes stop | 180 s | 8 s | **233 s** | 69 s |
 
-The traffic has no slack. Taken 28 s at a time, the mean was 1.21 to 1.25 Mbit/s for the first 84 s, and twice a downlink
-carried over 1.8. The p99 age of an update was over 60 s during the return, and 5.2 s after it. What changed between the
-two is in [the cost of a return](coming-back-without-a-stir.md) and [the gap in the order](filling-the-gap-in-the-order.md#within-the-hour),
-though rounds and telemetry were reworked in between as well.
+What changed is in [the cost of a return](coming-back-without-a-stir.md), [the gap in the order](filling-the-gap-in-the-order.md#within-the-hour),
+[following](following-by-certificates.md) and [whose turn it is](whose-turn-it-is.md), though rounds and telemetry were
+reworked in between as well. A run at 5cdd234, with the full past and its last phase cut short, also broke nothing. In it the
+brief vessel was live only in its second turn, and one node peaked at 82 MB.
+
+The last run's figures need these beside them:
+
+- **Traffic still has no slack over short spans.** Taken 28 s at a time, the mean was 1.25 Mbit/s once, just after the heal.
+  One downlink carried 1.81 in the span in which three nodes restarted. We think that it was one of those, and did not confirm it.
+- **The CPU is over its limit.** The machines were slower than for the run before, but we have no run on equal ones.
+- The p99 age of an update was 30 s during the return, and 5 s after it.
+- *Holding every author's state* means all that was written in the three days. On the two poor links what is written
+  since is up to one pass old, which is two or three minutes.
+- The brief vessel's link stays up after five minutes, and it fetched nearly all its history after that, by 22 minutes.
 
 ## The backlog did crowd out fresh proposals
 
@@ -95,36 +108,39 @@ did not reach the fleet in five turns, and took 160 s more on an unbroken link. 
 6,000 keys, and we suspect that all its neighbours fetch them through its uplink at once.
 
 Since observed state gained [patches and deputies](send-only-the-keys-that-changed.md), that vessel's state reaches the fleet in its second turn: after 81 s,
-in a run of 28 nodes with a shorter past. **The other way is still open.** It was live within 12 s of its first turn
+in a run of 28 nodes with a shorter past. The other way stayed open. It was live within 12 s of its first turn
 and fetched 24,000 entries in three, but it held every author's state only once its link stayed up. A turn brings about
 1 MB, and under full load most of the fleet's keys change in a minute. We tried finishing each author before beginning the
 next, the longest unasked first. That gave 329 s against 330 s, and 347 s against 349 s at 104 nodes, so we never committed it.
+[It is now closed at 480, but not in so small a fleet](whose-turn-it-is.md).
 
 `thin-links.toml --nodes 104` found a real fault. Two vessels on 128 kbit/s followed the order, but after six
 minutes held no observed state of any other member. The answers to their own probes used up all the room for
 fetching. We gave probes an eighth of it, and still almost nothing came: 103 authors took turns, 2 kB at a time,
 so none was whole before its pages changed or the offer lapsed. A narrow link now finishes four authors at a time.
 In the next run, of 90 s, the two showed each entry 14.0 s after the fleet at the median and 19.8 s at worst, and knew
-their own verdicts within 19.0 s. Their observed state matched the fleet's 11 minutes after writes stopped.
+their own verdicts within 19.0 s. Their observed state matched the fleet's 11 minutes after writes stopped. At 95710ee, after
+240 s of load, that took 25 s.
 
 ## All 72 hours
 
-Simulated, before the changes above: `cargo run --release -p tidewatch-lab --example absence`. Seven nodes, two
-of them cut off, make 862,189 decisions and 12 changes of roster. Each reports ten readings a second. Nodes tick
+Simulated at 2fba273: `cargo run --release -p tidewatch-lab --example absence`. Seven nodes, two
+of them cut off, make 861,927 decisions and 12 changes of roster. Each reports ten readings a second. Nodes tick
 every 100 ms and not 20. Observed history is in real files, with retention cut to one day, and two for a node's own.
 
 ![Memory and disk over 72 hours](../docs/absence.svg)
 
-Memory stayed between 0.3 and 0.5 MB, which is the node's own heap without transport, API or SQLite. The decision
+Memory stayed between 0.3 and 0.6 MB, which is the node's own heap without transport, API or SQLite. The decision
 log stayed under 0.6 MB, and observed history levelled off once retention took hold. Only the order grows, by 167
 bytes a decision. We expected to find a leak, and found none.
 
-The two were live 11 s after the heal, and their backlogs of 228 and 247 were judged after 13 s. They held the whole
-order after 76 minutes, **which missed the hour**. A node had one question out to each neighbour, and five
-neighbours at 32 entries a round trip gave no more. [That has changed](filling-the-gap-in-the-order.md#within-the-hour), and we
-have not simulated the 72 hours again.
+The two were live 16 s after the heal, and their backlogs of 241 and 276 were judged after 25 s. They held the whole
+order after 46 minutes. Our first such run took 76, which missed the hour, since a node had only one question out to each
+neighbour. [That has changed](filling-the-gap-in-the-order.md#within-the-hour).
 
 ## A limit that we raised
 
 When the thin vessel joined `three-days-dark.toml`, it did not agree with the fleet within the 180 s allowed for
 settling, and we raised that to 900 s. The full-size run took 233 s, so it would have failed the old limit too.
+That was the wrong thing to do: the limit had found a real fault, and we blamed the link. It is 180 s again, the
+node is mended, and the same run takes 69 s.
