@@ -189,3 +189,54 @@ fn a_node_stops_when_a_certificate_differs_from_its_ledger() -> Outcome {
     }
     Ok(())
 }
+
+/// The fleet has stalled, and the victim holds two branches of a slot. Its neighbour sends a third
+/// with each summary. That is of use only if the neighbour has seen the epoch end, perhaps by it.
+#[test]
+fn a_third_branch_is_taken_only_from_a_neighbour_that_has_seen_the_epoch_end() -> Outcome {
+    for (epochs_ahead, expected) in [(0, 2), (1, 3)] {
+        let (mut fleet, liar, neighbour) = (live_fleet(4)?, MemberId(3), MemberId(1));
+        fleet.hosts[2..].iter_mut().for_each(|host| host.crash());
+        fleet.run(WHILE)?;
+        let round = fleet.hosts[0].status(fleet.now()).unwrap().round - 2;
+        let (mut disk, (tell, found)) = (fleet.hosts[0].back_up(), mpsc::channel());
+        disk.alter(|record| {
+            if let Record::Events(events) = record {
+                events.iter().for_each(|it| tell.send(it.clone()).unwrap());
+            }
+        });
+        let (event, hint) =
+            found.try_iter().find(|(it, _)| (it.author, it.height.round) == (liar, round)).unwrap();
+        let [second, third] = [1, 2].map(|later| {
+            let mut event = event.clone();
+            event.time.0 += later;
+            let digest = event.claim(hint.digest.unwrap()).claim.digest();
+            event.signature = fleet.notary.sign(&trial::member_key(3), Purpose::Event, digest);
+            let bundle =
+                Bundle::pack(vec![Traveller::whole(&event, hint.clone()).into()]).remove(0);
+            Input::Received { peer: neighbour, bytes: codec::encode(&Message::Events(bundle)) }
+        });
+        let (tell, taken) = mpsc::channel();
+        let mut next = Some(second);
+        fleet.hosts[0].meddler = Some(Box::new(move |node, now, mut input, out| {
+            let before = out.len();
+            if let Input::Received { bytes, .. } = &mut input
+                && let Ok(Message::Summary(mut summary)) = codec::decode(bytes)
+            {
+                summary.frontier.epoch += epochs_ahead;
+                *bytes = codec::encode(&Message::Summary(summary));
+                if let Some(branch) = next.take() {
+                    node.step(now, branch, out);
+                } else {
+                    node.step(now, third.clone(), out);
+                }
+            }
+            node.step(now, input, out);
+            let events = tidewatch_sim::events_logged(&out[before..]).into_iter();
+            events.filter(|it| it.0.author == liar).for_each(|it| tell.send(it.0).unwrap());
+        }));
+        fleet.run(PROMISED)?;
+        assert_eq!(1 + taken.try_iter().filter(|it| it.height.round == round).count(), expected);
+    }
+    Ok(())
+}

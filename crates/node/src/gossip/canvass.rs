@@ -12,6 +12,7 @@ use rand::seq::SliceRandom;
 use tidewatch_fleet::{Height, MemberId, MemberSet};
 
 use super::Surroundings;
+use super::serve::BRANCHES_SERVED;
 use crate::wire::Want;
 
 /// A larger want is a node catching up, where a second answer would cost more than a second try.
@@ -43,6 +44,11 @@ impl Canvass {
     pub fn redeem_branch(&mut self, peer: MemberId, height: Height, author: MemberId) -> bool {
         let owed = self.owed.get_mut(&(height, author, peer)).filter(|owed| **owed > 0);
         owed.map(|owed| *owed -= 1).is_some()
+    }
+
+    /// Lets in as many branches of each of these slots as one answer brings.
+    pub fn expect_branches(&mut self, peer: MemberId, height: Height, authors: &MemberSet) {
+        self.owed.extend(authors.iter().map(|author| ((height, author, peer), BRANCHES_SERVED)));
     }
 
     pub fn forget_below(&mut self, floor: Height) {

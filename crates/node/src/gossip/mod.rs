@@ -347,6 +347,11 @@ impl Gossip {
             for (first, want) in self.repair.wants(now, self.me, dag, &self.inbox, around, rng) {
                 let is_congested = !post.has_room(Class::DecisionCatchUp);
                 for peer in self.canvass.widen(now, first, &want, is_congested, around, rng) {
+                    if let Want::Events { height, authors, .. } = &want {
+                        // A slot that is held is asked for only to find another branch of it.
+                        let held = dag.authors(height.round).intersection(dag.forkers());
+                        self.canvass.expect_branches(peer, *height, &authors.intersection(&held));
+                    }
                     post.send(peer, Lane::Express, &Message::Want(want.clone()));
                 }
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, MemberId, MemberSet};
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet};
 use tidewatch_mesh::Class;
 use tidewatch_order::Event;
 
@@ -20,6 +20,8 @@ const WANTS_MAX: usize = 96;
 const WANT_LIFE: Duration = Duration::from_millis(600);
 /// In one answer, so that asking for everything buys no more than a turn.
 const EVENTS_MAX: usize = 64;
+/// Of one slot, in an epoch that has ended.
+pub(super) const BRANCHES_SERVED: usize = 2;
 /// A want this small, for a round this recent, holds up a vote and is served like live traffic.
 const LIVE_EVENTS_MAX: usize = 24;
 const LIVE_ROUNDS: u64 = 2;
@@ -66,10 +68,20 @@ fn answer(
     let Height { round, .. } = height;
     let (mut events, name, digests): (Vec<&Arc<Event<Cargo>>>, &MemberSet, bool) = match &*want {
         Want::Events { authors, digests, .. } => {
-            // In an epoch that has ended, no later event will come to cite a second branch.
-            let branches = if height.epoch < agreement.roster().epoch { 2 } else { 1 };
-            let held = authors.iter().flat_map(|author| dag.slot(round, author).take(branches));
-            (held.take(EVENTS_MAX).collect(), dag.forkers(), *digests)
+            // In an epoch that has ended, no later event will come to cite another branch. Any may
+            // be the one that ended it, so each answer draws afresh.
+            let is_closed = height.epoch < agreement.roster().epoch;
+            let branches = |author| {
+                let mut branches: Vec<_> = dag.slot(round, author).collect();
+                if is_closed && branches.len() > BRANCHES_SERVED {
+                    branches
+                        .sort_by_cached_key(|it| Hash::of("draw", &(post.now.uptime, it.hash())));
+                }
+                branches.into_iter().take(if is_closed { BRANCHES_SERVED } else { 1 })
+            };
+            let held = authors.iter().filter(|&it| dag.authors(round).contains(it));
+            let held = held.take(EVENTS_MAX).flat_map(branches);
+            (held.collect(), dag.forkers(), *digests)
         }
         Want::Parents { author, .. } => {
             (dag.slot(round, *author).take(1).collect(), dag.authors(round.saturating_sub(1)), true)
