@@ -91,18 +91,18 @@ impl Node {
     /// also seen to sign. A node with no current rounds to look at has only its routes.
     pub fn in_reach(&self, now: Now) -> MemberSet {
         let (routed, dag) = (self.mesh.reachable(), &self.agreement.dag);
-        let (frontier, is_moving) = (dag.frontier(), self.progress.has_moved_within(now, MOVING));
         let claims_quorum = dag.roster().weight_of(&routed) >= dag.roster().quorum();
         if !claims_quorum || self.following.is_on() || self.state(now) == State::CatchingUp {
             return routed;
         }
-        let seen = match frontier.checked_sub(2) {
-            // Some signed the last round just before they went dark, so only neighbours are sure.
-            _ if !is_moving => self.mesh.responsive().clone(),
-            Some(whole) => dag.authors(whole).union(dag.authors(whole + 1)),
-            // An epoch has only just begun.
-            None => return routed,
-        };
+        // An epoch that has only just begun has no whole round yet, and goes by the one before.
+        let signers = self.agreement.dags().filter_map(|dag| {
+            let whole = dag.frontier().checked_sub(2)?;
+            Some(dag.authors(whole).union(dag.authors(whole + 1)))
+        });
+        // In a stall, some signed the last round just before they went dark, so only neighbours are sure.
+        let signers = signers.last().filter(|_| self.progress.has_moved_within(now, MOVING));
+        let seen = signers.unwrap_or_else(|| self.mesh.responsive().clone());
         let mut unseen = dag.roster().voters().difference(&seen);
         unseen.remove(self.me);
         routed.difference(&unseen)

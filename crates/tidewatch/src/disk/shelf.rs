@@ -3,7 +3,7 @@
 //! A put only reaches memory, so the node's thread never waits for a write. Flushes run on other
 //! threads, over a connection of their own.
 //!
-//! Peers hold all that is here, so damage is never fatal. SQLite has no checksums, so each value
+//! Peers hold all that is here but idempotency keys, so damage is never fatal. SQLite has no checksums, so each value
 //! carries one, and a value that fails it reads as missing. A file too damaged to write to is set
 //! aside, and what can still be read of it moves to a new one.
 
@@ -68,6 +68,22 @@ impl Shelf {
         let view =
             View { unflushed: Values::new(), flushing: Arc::default(), reader, unflushed_bytes: 0 };
         Ok(Shelf(Arc::new(Shared { path: path.into(), writer: writer.into(), view: view.into() })))
+    }
+
+    /// For a disk that is known to be damaged. It reads the whole file, which is too slow for every
+    /// start. But a value put into a damaged file can be lost with it, and no peer holds our
+    /// idempotency keys.
+    pub fn open_checked(path: &Path) -> Result<Shelf, DiskError> {
+        let shelf = Shelf::open(path)?;
+        let mut writer = locked(&shelf.0.writer);
+        match writer.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0)) {
+            Ok(verdict) if verdict == "ok" => Ok(()),
+            Err(error) if !is_damage(&error) => Err(error),
+            _ => shelf.replace_file(&mut writer),
+        }
+        .map_err(failure("check", path))?;
+        drop(writer);
+        Ok(shelf)
     }
 
     /// Writes a consistent copy of the store at `from`, which a node may be using.
@@ -270,6 +286,29 @@ mod tests {
             }
             fill(&shelf);
             assert_eq!(shelf.scan(&[], &[255, 0], 999).len(), 256, "byte {at}");
+        }
+    }
+
+    #[test]
+    fn what_is_put_after_a_check_outlasts_the_damage_that_came_before() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("shelf");
+        let fill = |shelf: &Shelf| {
+            (0..=255).for_each(|key| shelf.put(&[key], &[key; 100]));
+            shelf.flush().unwrap();
+        };
+        fill(&Shelf::open(&path).unwrap());
+        let whole = fs::read(&path).unwrap();
+        for at in (4096..whole.len()).step_by(4096) {
+            let mut bytes = whole.clone();
+            bytes[at..at + 64].fill(0xAB);
+            fs::write(&path, bytes).unwrap();
+            let _ = fs::remove_file(with_suffix(&path, ".damaged"));
+            let shelf = Shelf::open_checked(&path).unwrap();
+            assert!(with_suffix(&path, ".damaged").exists(), "byte {at} went unnoticed");
+            shelf.put(b"key", b"new");
+            fill(&shelf);
+            assert_eq!(shelf.get(b"key").unwrap(), b"new", "byte {at}");
         }
     }
 }

@@ -275,8 +275,9 @@ impl Runtime {
 pub fn recover(folder: &Folder, config: &Config, now: Now) -> Result<(Node, Log, Log, Shelf)> {
     let config = node_config(folder, config)?;
     let (log, Contents { records, suspect }) = Log::open(&folder.data().join(disk::DECISION_LOG))?;
-    let shelf = Shelf::open(&folder.data().join(disk::SHELF))?;
     let (observed_log, observed) = Log::open(&folder.data().join(disk::OBSERVED_LOG))?;
+    let open = if suspect || observed.suspect { Shelf::open_checked } else { Shelf::open };
+    let shelf = open(&folder.data().join(disk::SHELF))?;
     let recovered = Recovered { records, suspect, observed: observed.records };
     let node = Node::start(config, recovered, Box::new(shelf.clone()), now)
         .with_context(|| format!("can't start from {}", folder.path().display()))?;
