@@ -58,11 +58,11 @@ def cut(part, fault, name, here):
         if fault.kind == "split" or fault.how.get("island"):
             for side in sides if fault.kind == "split" else sides[:1]:
                 part.aside(try_conflict, part, fault, side)
-        # Other machines may heal at the very instant.
-        part.sleep_until(fault.end - 0.5)
-        spell = part.record.note("minority", nodes=fault.nodes, since=since, deaf=fault.kind != "mute")
-        spell.at = fault.end - 0.5
         part.sleep_until(fault.end)
+    if part.clerk.name == part.timetable.clerks[0]:
+        spell = part.record.note("minority", nodes=fault.nodes, since=since, deaf=fault.kind != "mute")
+        # Another machine's clock may be a little ahead.
+        spell.at = fault.end - 0.5
 
 
 def try_conflict(part, fault, side):
