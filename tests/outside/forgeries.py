@@ -96,6 +96,12 @@ def lagging_follower(record):
     call.answer["position"] = 0
 
 
+def wide_margin(record):
+    call = last_call(record, "/v1/status", lambda call: call.answer["state"] == "live")
+    call.answer["weight"]["reachable"] = call.answer["weight"]["total"]
+    record.notes.append(Note(kind="minority", at=call.at + 1, since=call.sent - 60, nodes=["absent"], deaf=True))
+
+
 def stale_reading(record):
     """A gauge goes back to the first value that it had."""
     history = History(record)
@@ -130,4 +136,8 @@ FORGERIES = {
     bursts.bursts_are_exact: stale_gauge,
     observed.merges_are_right: lambda record: own_state(record, "fleet/total").update(value=None),
 }
-AT_FULL_SIZE = FORGERIES | {currency.followers_keep_up: lagging_follower, observed.gauges_are_right: stale_reading}
+AT_FULL_SIZE = FORGERIES | {
+    currency.margin_is_honest: wide_margin,
+    currency.followers_keep_up: lagging_follower,
+    observed.gauges_are_right: stale_reading,
+}

@@ -40,6 +40,18 @@ def isolation_is_admitted(history):
                 yield f"{where(call)} says it is current, {call.sent - spell.since:.0f} s after it was cut off"
 
 
+def margin_is_honest(history):
+    """A live node does not count on members that have been cut off for 30 s, whatever liars say of them."""
+    live = [call for call in history.reads("/v1/status") if call.answer["state"] == "live"]
+    for call in live:
+        spells = (
+            spell for spell in history.of("minority") if spell.since + NOTICE_S < call.sent and call.at < spell.at
+        )
+        away = set().union(*(spell.nodes for spell in spells if call.node not in spell.nodes))
+        if (weight := call.answer["weight"])["reachable"] > weight["total"] - len(away):
+            yield f"{where(call)} has {weight}, with {len(away)} cut off"
+
+
 def current_is_recent(history):
     """A view called current lacks nothing that was final 30 s before, after a pause too."""
     for call in claims_to_be_current(history):
