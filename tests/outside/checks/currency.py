@@ -104,7 +104,7 @@ def followers_keep_up(history):
 
 
 def writes_are_taken(history):
-    """A node takes writes in every state, bar overload, a bad disk or a restart for a new key."""
+    """A node takes writes in every state, bar overload, a bad disk or a restart of its own."""
     saved = {(call.body["reason"], call.answer["id"]) for call in history.proposals if call.status == 202}
 
     def names_what_it_saved(call):
@@ -117,7 +117,7 @@ def writes_are_taken(history):
                 "overloaded": True,
                 "disk_failed": history.is_full(call.node, call.at),
                 "history_missing": call.answer["code"] == "history_missing" and names_what_it_saved(call),
-                "stopping": history.is_changing_key(call.node, call.at),
+                "stopping": history.is_changing_key(call.node, call.at) or history.is_mending(call.node, call.at),
             }
             if not excused.get(call.answer["code"]):
                 yield f"{where(call)} turns away a write: {call.answer}"

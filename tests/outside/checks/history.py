@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 # The decisions that clients ask for.
 KINDS = "lockout", "dispatch", "clear", "release"
+MENDS_WITHIN_S = 30
 
 
 def seconds(text):
@@ -103,6 +104,10 @@ class History:
             return False
         mended = [time for time in self.times["mended", node] if time > filled[-1]]
         return at < mended[0] if mended else not self.happened("start", node, filled[-1], at)
+
+    def is_mending(self, node, at):
+        """Its full disk has just got room, so it starts itself again."""
+        return self.happened("mended", node, at, at + MENDS_WITHIN_S)
 
     def is_changing_key(self, node, at):
         """From when it made a new key until it had taken it up, or the fleet had next recovered."""

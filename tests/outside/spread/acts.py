@@ -6,6 +6,7 @@ import random
 import faults
 import intruders
 import membership
+from checks.history import MENDS_WITHIN_S
 from client import until
 
 from .timetable import CUTS, DISKS
@@ -13,7 +14,6 @@ from .timetable import CUTS, DISKS
 # A cut counts from this long after its time. A machine that makes it later fails the run.
 SLACK_S = 3
 ISLAND_HEARS_S = 35
-MENDS_WITHIN_S = 30
 VOTES_WITHIN_S = 240
 
 
