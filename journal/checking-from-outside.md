@@ -3,7 +3,8 @@
 The simulator's audit and the lab's checker were written beside the code, so they may share its blind spots.
 [`tests/outside`](../tests/outside) was written from the interface and the documents before its author had read
 any of the code, in another language, and shares nothing with it. [docs/promises.md](../docs/promises.md) lists
-what it holds the system to. All figures here are from real processes on one machine, on links with no delay.
+what it holds the system to. All figures here are from real processes. Until [full size](#at-full-size) they ran on
+one machine, on links with no delay.
 
 ## How it knows what is owed
 
@@ -173,6 +174,60 @@ One alarm was the check's own. The first `limits` added 2^63 − 1 at two nodes 
 sum. That still fits 64 bits with no sign, so the node was right. It now adds at three, and wants the exact sum on
 the way back too.
 
+## At full size
+
+Thirteen nodes have no partners, no followers and no shortage of link, so the same checks now also judge 480, on
+eight machines. We could have read the lab's record with them. But the lab's clients would then choose what gets
+asked, and its faults lack full disks and failing flushes. So the lab lends only its emulator and its liars.
+
+Nothing conducts the run. Each machine draws one timetable from the seed, plays its own part by the time of day, and
+records its own nodes' clients. The price is that nothing can wait for a recovery: the timetable holds each fault's
+victims for a minute longer, keeps the missing under a third, and works out in advance who is owed what by when.
+A run makes some 730,000 calls, and ends by reading 170,000 values from every node. The record keeps equal lists once,
+which makes that 43 MB, and a check looks at each different list once. Judging takes four minutes, and once took ten.
+
+**It can fail at this size.** Each check that held was given its forgery of the 480-node record, and objected to it.
+Several also failed for real.
+
+Each run had a fresh seed, 69 to 81 faults besides the split and the restart, every liar that there was, about 4,900 updates a second saved and 240 to
+250 proposals a minute. None was repeated.
+
+| Commit | Seed | Returns, and the slowest | What did not hold |
+|---|---|---|---|
+| 2daabf9 | 320353006 | 1,038, 54 s | The follower, by minutes. The margin, which had no check yet. |
+| 2fba273 | 587954041 | 1,042, 38 s | One repeat. The margin, for 3 s. A removed member heard a proposal. |
+| 2fba273 | 222895228 | 926, 50 s | The follower, by 11 s. One alarm of the check's own. |
+LASTRUN
+In all of them there was one order, no rule was broken, no saved update or proposal was lost, all states ended equal,
+every forker was convicted and no honest member was.
+
+- **A thin link that neither voted nor followed.** In a rehearsal on 80 nodes, a vessel on 128 kbit/s was too wide to
+  follow and too thin to catch up. It was not live ten minutes after a split. It now follows once it has tried for a minute.
+- **A follower that never finished a ledger.** With 1,400 live lockouts it stood still for up to 220 s, starting over at
+  each new certificate. The lab's jobs release what they lock, so its ledgers are small. Fixed in e2f4a1f. Under two
+  floods at once it was still 71 s behind, and two of its proposals took over a minute.
+- **One liar could set the margin.** It came from routes, and most nodes showed over 460 in reach all through a split in
+  half. Their state was right, but operators are told to go by the margin. Since 2fba273 it counts those seen to sign.
+  MARGIN
+- **A repeat was refused as its own rival.** A node started on a damaged disk, and saved a lockout with its key. Half a
+  minute later a write met the damage in its shelf, and what was salvaged seems to have lacked that key. The repeat got 409, naming
+  the first request's own id. After a release it would have been a second lockout. SHELF
+- **A removed member heard one pending proposal**, 20 s after its removal. 25 nodes were then catching up from older
+  rosters, and there were liars about; the record does not show who told it. Neither can be stopped, so the document
+  was wrong and now says less. The probe is unchanged.
+
+The check had faults of its own. The emulator dropped a new key's knock, which comes from another port, so in the
+rehearsal no key could be replaced. Removing a firewall chain at each heal made the kernel drop every packet in
+flight, some 300,000 on each machine in the first run. And a node that starts afresh once its full disk has room says
+`stopping` for a moment, as documented. That is now excused in the 30 s after the room is made, and only then.
+
+The small check, with all 30 faults and the attempts to get in, was clean on 2fba273:
+
+| Commit | Seed | Nodes | Seconds | Calls | Batches saved | Slowest return |
+|---|---|---|---|---|---|---|
+| 2fba273 | 816114708 | 13 | 810 | 167,449 | 48,540 | 9 s |
+| 2fba273 | 747537491 | 8 | 728 | 116,701 | 45,169 | 10 s |
+SMALLRUN
 ## An hour's soak
 
 The lab played `soak` for its full hour at 01ad8e5, seed 1045074983: 24 real processes on geostationary links, the
@@ -204,8 +259,21 @@ were not:
 | The dashboard's queries run in a real Prometheus, and are no longer only parsed. | Stricter. |
 | Tests take their addresses in turn, and the outside check waits until a node has really paused. | No assertion changed. |
 
+From 271d79d on we did it again, and also compared the body of each of the 341 tests with its namesake's. No limit was
+raised, and no wait made longer.
+
+| Change | Verdict |
+|---|---|
+| A seed whose liar never stops writing or proposing may pass as *outrun*, without the honest being equal at one instant (414a72e, 72cb05e). | **Looser**, and justified: equal states are promised for equal updates. They must still keep up within a minute, such seeds are counted apart, and every seed now ends with the liars stopped and the digests equal. |
+| The fork across a long cut plays three seeds, and skips one whose island took no branch (587dfc0). | Looser for its old seed, and stricter for two more. The skip is decided before the verdict, and skipping all three fails. |
+| The tests of a carrier's hold, of the wait in a torn round, and of detours are gone. | They went with their features. With detours went the test that a swamped relay does not hold up its subscribers. |
+| Five tests of replication write noise in place of a sweep. | As strict: denser patches had made a sweep almost free. |
+| An unset clock's proposal must be final, where it had to be `outdated`. This check no longer excuses that verdict. | Stricter. |
+| The lab's followers propose, and their scenarios settle in 180 or 300 s, where they had 900. | Stricter. |
+
 ## What it does not reach
 
-It has run on at most 31 nodes, with one liar at a time, only the forker, and absences of about a minute. It
-cuts no power. Larger fleets, satellite links and the other liars are the lab's and the simulator's. So are
-partners and followers, which only larger fleets have, and a retired key with an accomplice.
+Absences last about a minute, and it cuts no power. At full size there is one liar of each kind, and not a third of
+the fleet. Bursts, stolen keys and the outsider are played only in the small fleet, and a knock with a new key passes
+with no delay. A follower's observed state is not compared with the rest. Days away, a thousand nodes and a retired
+key with an accomplice are the lab's and the simulator's.
