@@ -197,7 +197,7 @@ Each run had a fresh seed, 69 to 81 faults besides the split and the restart, ev
 | 2daabf9 | 320353006 | 1,038, 54 s | The follower, by minutes. The margin, which had no check yet. |
 | 2fba273 | 587954041 | 1,042, 38 s | One repeat. The margin, for 3 s. A removed member heard a proposal. |
 | 2fba273 | 222895228 | 926, 50 s | The follower, by 11 s. One alarm of the check's own. |
-LASTRUN
+
 In all of them there was one order, no rule was broken, no saved update or proposal was lost, all states ended equal,
 every forker was convicted and no honest member was.
 
@@ -208,10 +208,11 @@ every forker was convicted and no honest member was.
   floods at once it was still 71 s behind, and two of its proposals took over a minute.
 - **One liar could set the margin.** It came from routes, and most nodes showed over 460 in reach all through a split in
   half. Their state was right, but operators are told to go by the margin. Since 2fba273 it counts those seen to sign.
-  MARGIN
+  The check that was then added found it still taking the liar's word for the first 3 s of an epoch, which d3d58ef mends.
 - **A repeat was refused as its own rival.** A node started on a damaged disk, and saved a lockout with its key. Half a
   minute later a write met the damage in its shelf, and what was salvaged seems to have lacked that key. The repeat got 409, naming
-  the first request's own id. After a release it would have been a second lockout. SHELF
+  the first request's own id. After a release it would have been a second lockout. Since d3d58ef a node whose logs
+  show damage checks its shelf before it writes to it. Damage to the shelf alone can still lose keys.
 - **A removed member heard one pending proposal**, 20 s after its removal. 25 nodes were then catching up from older
   rosters, and there were liars about; the record does not show who told it. Neither can be stopped, so the document
   was wrong and now says less. The probe is unchanged.
@@ -227,7 +228,7 @@ The small check, with all 30 faults and the attempts to get in, was clean on 2fb
 |---|---|---|---|---|---|---|
 | 2fba273 | 816114708 | 13 | 810 | 167,449 | 48,540 | 9 s |
 | 2fba273 | 747537491 | 8 | 728 | 116,701 | 45,169 | 10 s |
-SMALLRUN
+
 ## An hour's soak
 
 The lab played `soak` for its full hour at 01ad8e5, seed 1045074983: 24 real processes on geostationary links, the
@@ -259,14 +260,15 @@ were not:
 | The dashboard's queries run in a real Prometheus, and are no longer only parsed. | Stricter. |
 | Tests take their addresses in turn, and the outside check waits until a node has really paused. | No assertion changed. |
 
-From 271d79d on we did it again, and also compared the body of each of the 341 tests with its namesake's. No limit was
-raised, and no wait made longer.
+From 271d79d on we did it again, and also compared the body of each of the 341 tests with its namesake's. None of those had a
+limit raised, or a wait made longer.
 
 | Change | Verdict |
 |---|---|
 | A seed whose liar never stops writing or proposing may pass as *outrun*, without the honest being equal at one instant (414a72e, 72cb05e). | **Looser**, and justified: equal states are promised for equal updates. They must still keep up within a minute, such seeds are counted apart, and every seed now ends with the liars stopped and the digests equal. |
 | The fork across a long cut plays three seeds, and skips one whose island took no branch (587dfc0). | Looser for its old seed, and stricter for two more. The skip is decided before the verdict, and skipping all three fails. |
 | The tests of a carrier's hold, of the wait in a torn round, and of detours are gone. | They went with their features. With detours went the test that a swamped relay does not hold up its subscribers. |
+| A new story gives a follower five times its link's least time to fetch a large ledger. Its first draft allowed twice, and failed. | Nothing promises twice, and the old code fails five times too. The node takes 2.6, so it would miss a slowdown of up to twofold. |
 | Five tests of replication write noise in place of a sweep. | As strict: denser patches had made a sweep almost free. |
 | An unset clock's proposal must be final, where it had to be `outdated`. This check no longer excuses that verdict. | Stricter. |
 | The lab's followers propose, and their scenarios settle in 180 or 300 s, where they had 900. | Stricter. |
