@@ -128,6 +128,8 @@ program that plants them, and there are three times as many. Its first run caugh
 - A quorum one short in the DAG got past the random histories, whose weights are 2 and 3. We had named the wrong test: a
   drawn DAG catches it.
 
+At d3d58ef all 78 were caught, each by every test named for it.
+
 ## Patches, deputies and retired keys
 
 Observed state later gained patches, deputies and vouches, and an empty disk gained its guide. The 23 faults held

@@ -140,6 +140,37 @@ overloaded, and the lab had put its own clients behind the nodes (fixed in 4cd9d
 `request-flood` 55.0, `delay` 56.9 and `cargo-flood` **162.9**. That last stall began as the ledger passed 16,384
 lockouts, from where each new one made it count them all. It now keeps the counts (ad8f461).
 
+### All nineteen, with bids
+
+At 2fba273, each on an 8-core machine of its own, one run each. Every run was valid, every promise held, and no proposal
+was missed. `heckle` is new, and attacks the bids.
+
+| Character | p50 / p99 s | All 39 expelled everywhere, s | p99 age of an update, s | kbit/s out | MB, busiest | Seed |
+|---|---|---|---|---|---|---|
+| silence | 4.1 / 5.2 |  | 2.9 | 628 | 39 | 1891938813 |
+| false-clock | 3.2 / 5.6 |  | 2.9 | 658 | 40 | 3215330406 |
+| straddle | 3.5 / 6.8 |  | 2.7 | 655 | 40 | 1641447784 |
+| twin | 4.0 / 7.4 |  | 11.5 | 988 | 41 | 3019156698 |
+| proposal-flood | 3.8 / 8.1 |  | 6.8 | 848 | 43 | 3331141950 |
+| connection-flood | 5.2 / 8.2 |  | 4.0 | 1071 | 42 | 2553862590 |
+| fork-stream | 3.4 / 8.6 | 63 | 3.4 | 734 | 42 | 216353855 |
+| garbage | 4.4 / 11.0 |  | 3.2 | 862 | 43 | 3485845345 |
+| update-flood | 8.9 / 13.4 |  | 8.6 | 1154 | 65 | 550884655 |
+| heckle | 6.8 / 14.6 |  | 4.5 | 894 | 43 | 1879945894 |
+| delay | 8.4 / 15.9 |  | 10.8 | 685 | 41 | 1466684238 |
+| bluff | 4.3 / 16.7 |  | 2.6 | 826 | 40 | 3485706138 |
+| censor | 11.3 / 18.6 |  | 2.7 | 693 | 40 | 2437917188 |
+| withhold | 8.1 / 18.9 |  | 12.2 | 658 | 41 | 1855837792 |
+| fork | 4.3 / 19.3 | 30 | 8.7 | 843 | 43 | 1901847173 |
+| forge | 15.3 / 21.7 |  | 22.0 | 895 | 43 | 3901562701 |
+| request-flood | 12.6 / 21.8 |  | 20.4 | 1823 | 46 | 2326288107 |
+| cargo-flood | 14.5 / 24.5 |  | 60.0 | 1074 | 64 | 2393128500 |
+| fork-bomb | 5.3 / 31.7 | 63 | 16.2 | 791 | 44 | 2298296921 |
+
+Several are worse than in the table before, most of all `fork-bomb` (16.4 s there) and `cargo-flood` (14.8 s, and its watcher now
+gave up on updates). The machines differ as well as the code, and we have not told the two apart. After `update-flood` the
+fleet took 137 s to settle. A second run of it, at f33b70b, gave 9.4 / 15.6 s and settled in 140 s.
+
 ## What was wrong, and what we did
 
 **A forgery was worth more than silence.** Events are relayed before they are checked, on the theory

@@ -32,7 +32,7 @@ stopped, which says whether the damage lasts, and it still counts as failed.
 | Observed state not current | A witness had claimed a liar's branch that was later crowded out everywhere. | 506586f | yes |
 
 The stall at an epoch's end was found with a liar, but needs none: at 30% loss it took 2 of 200 honest fleets of four. If
-the event that is needed is a second branch of a fork, asking by author may not bring it; no seed has shown that.
+the event that is needed is a second branch of a fork, asking by author may not bring it. A seed [showed that later](#a-hundred-thousand-with-liars).
 
 For the flood, the six seeds that had failed at 506586f passed with the fix put on that commit. That is weak evidence, since
 the fix changes their stories from the start. The story that we wrote for it hardly lagged without the fix, and was not kept.
@@ -101,3 +101,43 @@ On 271d79d, 2001630 and 2016876 are outrun and pass. **2016839 still fails.** Wi
 honest pull the flooder's updates about as fast as it writes them, and some fall over a minute behind. So did 6002688 at
 414a72e, where another liar's proposals left observed state almost nothing of the links. We did not loosen the check
 further. What lags is the liar's own data, which is served last by design.
+
+## A hundred thousand with liars
+
+At 2fba273, on the `swarm` profile as it is. None broke a rule of safety, 12 were outrun, and 8 failed.
+
+| Seed | What had not settled | Once the liars stopped | With the fixes below |
+|---|---|---|---|
+| 23021340 | **The order** | Not in 120 s | Passes |
+| 22903369 | An update flooder's state | Not in 20 minutes | Outrun |
+| 23004731, 22916703 | The same | Not in 120 s | Fail, and settle 22 and 73 s after |
+| 14509919, 14521239 | The same | 41 and 46 s | Fail, and settle 13 and 29 s after |
+| 14523286 | A newcomer was not live, at 8% loss among an update flooder, a forger and a fork bomb. Not traced. | 49 s | Not run |
+| 23008530 | One node lacked a forker's branch, among two proposal flooders. Not traced further. | 4 s | The same |
+
+**The order stalled for good.** One member saw an epoch end, by a vote in one branch of a twin's event. The rest held the
+other branch, so to them nothing was missing, and without the first member and the liars they were no quorum. We had written
+that gap down above and left it, since no seed had shown it. It took 100,000. Now a node that has made no round for 30 s, while a
+neighbour is in a later epoch, asks for the slots that it holds too (9980dbe). A liar could use three branches, so the answer
+draws two at random and the asker lets them in (2429d62). With very many branches that may take many tries, 30 s apart. The
+seed is kept as a test, and another holds the third branch. Nothing tests the draw.
+
+**A large state never spread**, and that needs no liar. A vessel alone held a megabyte of another author's, and eight
+neighbours each asked for 16 pieces at once. Each gave up after 12 s, and the vessel spent its link on answering requests that
+were already dead. In a test with 1 holder and only its askers:
+
+| Askers | 12 | 20 | 28 | 40 |
+|---|---|---|---|---|
+| As it was | over 1,500 s | | | |
+| The asker waits afresh after each piece | 716 s | 4,098 s | over 6,000 s | over 6,000 s |
+| **The holder gives it to its deputy alone**, as an author does its own | 841 s | 1,309 s | 1,978 s | 2,829 s |
+| Both | 580 s | 1,135 s | 1,628 s | 2,535 s |
+
+Waiting longer was our first fix, and fails once the first piece itself is late. We kept the second alone (f33b70b), which acts only
+when three ask for over 256 kB. It is slow, since the post changes hands before anyone has the whole. Of 1,000 seeds with only
+update flooders, one failed before it and another after.
+
+Afterwards 33007548 (an update flooder) failed among 18,000 at f33b70b, and 44500334 (a proposal flooder) among 25,000 at
+2429d62. They settled 21 and 27 s after the liars stopped, and we did not trace them. The second is the worse: an honest
+member still had 34 proposals pending. Before these searches, 6700937 failed because a newcomer took over 100 s to fetch a flooder's
+state, and held its reads meanwhile.
