@@ -34,9 +34,11 @@ struct Packet<M> {
     from: usize,
     to: usize,
     bytes: usize,
-    /// Shared by the packets of one delivery, so the last to arrive holds it alone.
-    delivery: Arc<Arc<M>>,
+    delivery: Arc<Delivery<M>>,
 }
+
+/// One message to one member. Its packets share it, so the last to arrive holds it alone.
+struct Delivery<M>(Arc<M>);
 
 type Shared<M> = Arc<Mutex<Sky<M>>>;
 
@@ -94,7 +96,7 @@ fn come_down<M: 'static>(sky: Shared<M>, packet: Packet<M>, lost: bool) {
     };
     match through_at {
         Some(through_at) => at(through_at, move || {
-            if let Some(message) = Arc::into_inner(packet.delivery) {
+            if let Some(Delivery(message)) = Arc::into_inner(packet.delivery) {
                 let inbox = &sky.lock().unwrap().dishes[packet.to].inbox;
                 inbox.unbounded_send(message).expect("members run to the end");
             }
@@ -109,7 +111,7 @@ fn come_down<M: 'static>(sky: Shared<M>, packet: Packet<M>, lost: bool) {
 
 impl<M: 'static> Link<M> {
     fn transmit(&self, to: usize, message: Arc<M>, len: usize) {
-        let (from, delivery) = (self.me, Arc::new(message));
+        let (from, delivery) = (self.me, Arc::new(Delivery(message)));
         let packets = (0..len).step_by(PAYLOAD_BYTES_MAX).map(|done| Packet {
             from,
             to,

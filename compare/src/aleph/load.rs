@@ -55,7 +55,8 @@ pub struct Stopwatch {
 impl aleph_bft::FinalizationHandler<Cargo> for Stopwatch {
     fn data_finalized(&mut self, cargo: Cargo) {
         if cargo.author == self.me {
-            let timed = |made: &u32| made % SAMPLE_MS == 0 && self.window_ms.contains(made);
+            let timed =
+                |made: &u32| made.is_multiple_of(SAMPLE_MS) && self.window_ms.contains(made);
             let latencies = cargo.made_ms.filter(timed).map(|made| now_ms() - made);
             self.latencies_ms.lock().unwrap().extend(latencies);
         }
