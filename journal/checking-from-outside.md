@@ -186,19 +186,22 @@ Nothing conducts the run. Each machine draws one timetable from the seed, plays 
 records its own nodes' clients. The price is that nothing can wait for a recovery: the timetable holds each fault's
 victims for a minute longer, keeps the missing under a third, and works out in advance who is owed what by when.
 A run makes some 730,000 calls, and ends by reading 170,000 values from every node. The record keeps equal lists once,
-which makes that 43 MB, and a check looks at each different list once. Judging takes four minutes, and once took ten.
+which makes that 43 MB, and a check looks at each different list once. Judging takes about four minutes.
 
 **It can fail at this size.** Each check that held was given its forgery of the 480-node record, and objected to it.
 Several also failed for real.
 
-Each run had a fresh seed, 69 to 81 faults besides the split and the restart, every liar that there was, about 4,900 updates a second saved and 240 to
-250 proposals a minute. None was repeated.
+Each run had 69 to 81 faults besides the split and the restart, every liar that there was, about 4,900 updates a second saved and 240 to
+250 proposals a minute. Each seed was fresh, but for the last: it plays the second's faults on the code that mends
+what they found.
 
 | Commit | Seed | Returns, and the slowest | What did not hold |
 |---|---|---|---|
 | 2daabf9 | 320353006 | 1,038, 54 s | The follower, by minutes. The margin, which had no check yet. |
 | 2fba273 | 587954041 | 1,042, 38 s | One repeat. The margin, for 3 s. A removed member heard a proposal. |
 | 2fba273 | 222895228 | 926, 50 s | The follower, by 11 s. One alarm of the check's own. |
+| d3d58ef | 287007551 | 970, 46 s | Nothing: all 33 checks and probes held. |
+| d3d58ef | 587954041 again | 1,042, 42 s | The removed member heard a proposal again. |
 
 In all of them there was one order, no rule was broken, no saved update or proposal was lost, all states ended equal,
 every forker was convicted and no honest member was.
@@ -216,20 +219,22 @@ every forker was convicted and no honest member was.
   the first request's own id. After a release it would have been a second lockout. Since d3d58ef a node whose logs
   show damage checks its shelf before it writes to it. Damage to the shelf alone can still lose keys.
 - **A removed member heard one pending proposal**, 20 s after its removal. 25 nodes were then catching up from older
-  rosters, and there were liars about; the record does not show who told it. Neither can be stopped, so the document
-  was wrong and now says less. The probe is unchanged.
+  rosters, and there were liars about; the record does not show who told it. A node can't act on a removal that it has not
+  heard of, so the document now says less. But one that is behind could be made to relay nothing, and is not. The probe is
+  unchanged, and that seed still fails it.
 
 The check had faults of its own. The emulator dropped a new key's knock, which comes from another port, so in the
 rehearsal no key could be replaced. Removing a firewall chain at each heal made the kernel drop every packet in
 flight, some 300,000 on each machine in the first run. And a node that starts afresh once its full disk has room says
 `stopping` for a moment, as documented. That is now excused in the 30 s after the room is made, and only then.
 
-The small check, with all 30 faults and the attempts to get in, was clean on 2fba273:
+The small check, with all 30 faults and the attempts to get in, was clean each time:
 
 | Commit | Seed | Nodes | Seconds | Calls | Batches saved | Slowest return |
 |---|---|---|---|---|---|---|
 | 2fba273 | 816114708 | 13 | 810 | 167,449 | 48,540 | 9 s |
 | 2fba273 | 747537491 | 8 | 728 | 116,701 | 45,169 | 10 s |
+| d3d58ef | 727343602 | 13 | 797 | 166,667 | 48,305 | 8 s |
 
 ## An hour's soak
 
@@ -273,7 +278,7 @@ limit raised, or a wait made longer.
 | A new story gives a follower five times its link's least time to fetch a large ledger. Its first draft allowed twice, and failed. | Nothing promises twice, and the old code fails five times too. The node takes 2.6, so it would miss a slowdown of up to twofold. |
 | Five tests of replication write noise in place of a sweep. | As strict: denser patches had made a sweep almost free. |
 | An unset clock's proposal must be final, where it had to be `outdated`. This check no longer excuses that verdict. | Stricter. |
-| The lab's followers propose, and their scenarios settle in 180 or 300 s, where they had 900. | Stricter. |
+| The lab's followers propose, and their scenarios settle in 180 or 300 s, where they had 900. Three phases of `targets` last longer. | Stricter. |
 
 ## What it does not reach
 

@@ -91,8 +91,9 @@ def turn_away(record):
 
 
 def lagging_follower(record):
-    call = last_call(record, "/v1/status", lambda call: call.node in record.of("following")[-1].nodes)
-    call.sent = call.at = record.of("following")[-1].at - 0.001
+    spell = record.of("following")[-1]
+    call = last_call(record, "/v1/status", lambda call: call.node in spell.nodes)
+    call.sent = call.at = spell.at - 0.001
     call.answer["position"] = 0
 
 
