@@ -14,7 +14,6 @@ use tidewatch_fleet::{
     SignedClaim, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{Decision, Entry, Origin, Proof, Proposal, Refounding, Request};
-use tidewatch_liars::Scratch;
 use tidewatch_node::wire::{Bundle, Message, Traveller};
 use tidewatch_node::{
     Capacity, Config, Effect, Input, Node, Record, Recovered, StartError, Tuning, first_record,
@@ -129,7 +128,7 @@ impl Rehearsal {
             tuning: Tuning::default(),
             seed: Hash::of("rehearsal", &(index, recovered.records.len())).0,
         };
-        Node::start(config, recovered, Box::new(Scratch::default()), clock(Duration::ZERO))
+        Node::start(config, recovered, Box::new(BTreeMap::new()), clock(Duration::ZERO))
     }
 
     fn carry_out(&mut self, step: u32, from: usize, effect: Effect, inboxes: &mut [Vec<Input>; 3]) {

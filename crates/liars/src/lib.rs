@@ -22,7 +22,6 @@ use tidewatch_fleet::Now;
 use tidewatch_node::{Config, Effect, Input, Node};
 
 use crate::stage::staged;
-pub use crate::twin::Scratch;
 
 /// Stands in for [`Node::step`].
 pub type Step = Box<dyn FnMut(&mut Node, Now, Input, &mut Vec<Effect>) + Send>;

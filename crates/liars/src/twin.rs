@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewatch_fleet::{Hash, MemberId, Now};
-use tidewatch_node::{Config, Effect, Input, Node, Recovered, Shelf, first_record};
+use tidewatch_node::{Config, Effect, Input, Node, Recovered, first_record};
 
 use crate::Step;
 use crate::stage::side;
@@ -66,25 +66,5 @@ fn step(node: &mut Node, is_twin: bool, now: Now, input: Input, out: &mut Vec<Ef
 pub(crate) fn fresh_node(config: Config, now: Now) -> Node {
     let records = vec![first_record(&config.genesis, &config.key.public())];
     let recovered = Recovered { records, ..Recovered::default() };
-    Node::start(config, recovered, Box::new(Scratch::default()), now)
-        .expect("the key is a member's")
-}
-
-/// A shelf in memory.
-#[derive(Default)]
-pub struct Scratch(BTreeMap<Vec<u8>, Vec<u8>>);
-
-impl Shelf for Scratch {
-    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.get(key).cloned()
-    }
-
-    fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.0.insert(key.into(), value.into());
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
-        let pairs = self.0.range(from.to_vec()..).take_while(|(key, _)| key.as_slice() < to);
-        pairs.take(limit).map(|(key, value)| (key.clone(), value.clone())).collect()
-    }
+    Node::start(config, recovered, Box::new(BTreeMap::new()), now).expect("the key is a member's")
 }

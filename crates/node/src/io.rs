@@ -1,5 +1,6 @@
 //! All that passes between a node and the world.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,11 +33,11 @@ pub enum Input {
         peer: MemberId,
         bytes: Vec<u8>,
     },
-    /// `backlog_bytes` have been sent on streams, and not yet taken by the transport.
+    /// `unsent_bytes` have been sent on streams, and not yet taken by the transport.
     Measured {
         peer: MemberId,
         round_trip: Duration,
-        backlog_bytes: usize,
+        unsent_bytes: usize,
     },
     Flushed(Ticket),
     FlushFailed(String),
@@ -97,4 +98,20 @@ pub trait Shelf: Send {
     fn put(&mut self, key: &[u8], value: &[u8]);
     /// The first `limit` pairs with `from <= key < to`.
     fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)>;
+}
+
+/// For a node that need not outlast its process.
+impl Shelf for BTreeMap<Vec<u8>, Vec<u8>> {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        BTreeMap::get(self, key).cloned()
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.insert(key.into(), value.into());
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let pairs = self.range(from.to_vec()..).take_while(|(key, _)| key.as_slice() < to);
+        pairs.take(limit).map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
 }

@@ -1,22 +1,10 @@
 //! What a client hears when the disk fails under its proposal.
 
+use std::collections::BTreeMap;
+
 use tidewatch_fleet::{Notary, Now, trial};
 use tidewatch_ledger::{Decision, Request};
-use tidewatch_node::{Capacity, Config, Effect, Input, Node, ProposeError, Recovered, Shelf};
-
-struct Bare;
-
-impl Shelf for Bare {
-    fn get(&self, _: &[u8]) -> Option<Vec<u8>> {
-        None
-    }
-
-    fn put(&mut self, _: &[u8], _: &[u8]) {}
-
-    fn scan(&self, _: &[u8], _: &[u8], _: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
-        Vec::new()
-    }
-}
+use tidewatch_node::{Capacity, Config, Effect, Input, Node, ProposeError, Recovered};
 
 fn lone_node() -> Node {
     let genesis = trial::genesis(&[1]);
@@ -29,7 +17,7 @@ fn lone_node() -> Node {
         tuning: Default::default(),
         seed: [0; 32],
     };
-    Node::start(config, Recovered::default(), Box::new(Bare), Now::default()).unwrap()
+    Node::start(config, Recovered::default(), Box::new(BTreeMap::new()), Now::default()).unwrap()
 }
 
 #[test]

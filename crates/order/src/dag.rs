@@ -205,6 +205,11 @@ impl<C> Dag<C> {
         self.oldest + top.map_or(0, |depth| depth as Round + 1)
     }
 
+    /// The latest round whose stragglers have had time to come. It shows who is signing.
+    pub fn last_whole_round(&self) -> Round {
+        self.frontier().saturating_sub(2)
+    }
+
     pub fn authors(&self, round: Round) -> &MemberSet {
         static NOBODY: MemberSet = MemberSet::new();
         self.layer(round).map_or(&NOBODY, |layer| &layer.authors)

@@ -32,7 +32,7 @@ pub struct Head<C> {
     pub ordered: Vec<Arc<Event<C>>>,
 }
 
-pub struct Heads {
+pub(crate) struct Heads {
     last: Round,
     /// The rounds above `last`, as far as they have been looked at.
     contests: BTreeMap<Round, Contest>,
@@ -55,22 +55,24 @@ impl Heads {
         self.last
     }
 
-    pub fn next<C>(&mut self, dag: &Dag<C>) -> Option<Head<C>> {
-        self.count(dag);
-        let (round, index) = self.first_head_from(self.last + 1)?;
+    /// `None` until the round is settled.
+    pub fn settled(&self, round: Round) -> Option<Vote> {
+        match self.contests.get(&round)? {
+            Contest::Settled(head) => Some(*head),
+            Contest::Open { .. } => None,
+        }
+    }
+
+    /// Takes the first head above the last, which `round` has settled on.
+    pub fn take<C>(&mut self, dag: &Dag<C>, round: Round, index: usize) -> Head<C> {
         let head = describe(dag, round, index, floor_below(self.last));
         self.contests = self.contests.split_off(&(round + 1));
         self.last = round;
-        Some(head)
-    }
-
-    /// `None` until the round is settled.
-    pub(crate) fn has_head(&self, round: Round) -> Option<bool> {
-        Some(self.settled(round)?.is_some())
+        head
     }
 
     /// From the top down, since an open slot is settled by a head above it.
-    pub(crate) fn count<C>(&mut self, dag: &Dag<C>) {
+    pub fn count<C>(&mut self, dag: &Dag<C>) {
         for round in (self.last + 1..dag.frontier()).rev() {
             let contest = self.contests.remove(&round);
             let contest = contest
@@ -81,7 +83,7 @@ impl Heads {
     }
 
     /// A quorum's verdict on any slot above the last head, or else its arbiter's.
-    pub(crate) fn verdict<C>(&self, dag: &Dag<C>, election: &mut Election) -> Option<Vote> {
+    pub fn verdict<C>(&self, dag: &Dag<C>, election: &mut Election) -> Option<Vote> {
         election.outcome(dag).or_else(|| {
             let (round, index) = self.first_head_from(election.round() + ARBITER_DISTANCE)?;
             Some(election.vote_of(dag, round, index))
@@ -104,13 +106,6 @@ impl Heads {
     fn first_head_from(&self, from: Round) -> Option<(Round, usize)> {
         let settled = |round| Some((round, self.settled(round)?));
         (from..).map_while(settled).find_map(|(round, head)| Some((round, head?)))
-    }
-
-    fn settled(&self, round: Round) -> Option<Vote> {
-        match self.contests.get(&round)? {
-            Contest::Settled(head) => Some(*head),
-            Contest::Open { .. } => None,
-        }
     }
 }
 

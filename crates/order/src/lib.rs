@@ -17,7 +17,7 @@ mod winners;
 
 pub use dag::{Admitted, Dag, Unfit};
 pub use event::{Event, Hint, Reading, Unverified, parents_digest};
-pub use heads::{Head, Heads, REACH_ROUNDS, floor_below};
+pub use heads::{Head, REACH_ROUNDS, floor_below};
 pub use pacing::{Pace, Pacer};
 pub use ranking::{likely_heads, ranking};
 pub use winners::{Winner, Winners};

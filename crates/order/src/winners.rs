@@ -14,8 +14,9 @@ use std::sync::Arc;
 use tidewatch_fleet::{Round, Timestamp};
 
 use crate::election::Election;
+use crate::heads::Heads;
 use crate::layer::Layer;
-use crate::{Dag, Event, Head, Heads};
+use crate::{Dag, Event, Head};
 
 pub enum Winner<C> {
     /// It orders nothing but itself. Its time is found like a head's.
@@ -66,10 +67,10 @@ impl Winners {
                     return Some(Winner::Bid(event, dag.time_below(round, bid)));
                 }
             }
-            let has_head = self.heads.has_head(round)?;
+            let head = self.heads.settled(round)?;
             (self.round, self.bids) = (round + 1, None);
-            if has_head {
-                return self.heads.next(dag).map(Winner::Head);
+            if let Some(index) = head {
+                return Some(Winner::Head(self.heads.take(dag, round, index)));
             }
         }
     }

@@ -76,7 +76,7 @@ impl Connection {
         Connection { round_trip, ..Connection::default() }
     }
 
-    pub fn backlog_bytes(&self) -> usize {
+    pub fn unsent_bytes(&self) -> usize {
         self.unsent.iter().flatten().map(|segment| segment.len).sum()
     }
 

@@ -143,9 +143,7 @@ impl Shelf for MemoryShelf {
     }
 
     fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
-        let shelved = self.lock();
-        let pairs = shelved.pairs.range(from.to_vec()..).take_while(|(key, _)| key.as_slice() < to);
-        pairs.take(limit).map(|(key, value)| (key.clone(), value.clone())).collect()
+        self.lock().pairs.scan(from, to, limit)
     }
 }
 

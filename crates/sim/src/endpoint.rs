@@ -96,7 +96,7 @@ impl Endpoint {
         inputs.extend(self.links.iter().map(|(&peer, Link { connection, .. })| Input::Measured {
             peer,
             round_trip: connection.round_trip,
-            backlog_bytes: connection.backlog_bytes(),
+            unsent_bytes: connection.unsent_bytes(),
         }));
     }
 
@@ -120,7 +120,7 @@ impl Endpoint {
         for packet in self.outbox.drain(..) {
             congested = transmit(packet);
         }
-        // A packet for each link in turn, so that one backlog can't starve the rest.
+        // A packet for each link in turn, so that one long queue can't starve the rest.
         let mut any = true;
         while std::mem::take(&mut any) {
             for link in self.links.values_mut().filter(|link| now >= link.connection.due_at) {
@@ -208,7 +208,7 @@ impl Endpoint {
         let connection = Connection::new(round_trip);
         self.links.insert(peer, Link { id, host, confirmed: !dialed, connection });
         inputs.push(Input::Connected { peer, dialed });
-        inputs.push(Input::Measured { peer, round_trip, backlog_bytes: 0 });
+        inputs.push(Input::Measured { peer, round_trip, unsent_bytes: 0 });
     }
 
     fn post(&mut self, to: usize, id: ConnectionId, body: Body) {

@@ -17,7 +17,7 @@ use tidewatch_ledger::{Entry, Succession};
 use tidewatch_mesh::{Capacity, Class};
 
 use super::excerpt::{EXCERPT_LEVEL_MAX, Excerpt, Rejection};
-use super::pace::Pace;
+use super::throttle::Throttle;
 use super::{Archive, Packed};
 use crate::Lane;
 use crate::wire::{self, Post};
@@ -87,7 +87,7 @@ pub(crate) struct Backfill {
     neighbours: BTreeMap<MemberId, Neighbour>,
     /// Oldest first.
     questions: VecDeque<(MemberId, Ask, u8)>,
-    pace: Pace,
+    throttle: Throttle,
     /// On the wire, lately.
     entry_bytes: u64,
     next_urgent_at: Duration,
@@ -104,7 +104,7 @@ impl Backfill {
             capacity,
             neighbours: BTreeMap::new(),
             questions: VecDeque::new(),
-            pace: Pace::new(capacity.down_bits_s),
+            throttle: Throttle::new(capacity.down_bits_s),
             entry_bytes: ENTRY_BYTES_GUESS,
             next_urgent_at: Duration::ZERO,
             sweep_below: 0,
@@ -158,12 +158,12 @@ impl Backfill {
 
     /// Something other than an answer has come down the link.
     pub fn make_way_for(&mut self, bytes: usize) {
-        self.pace.make_way_for(bytes);
+        self.throttle.make_way_for(bytes);
     }
 
     /// What a client waits for goes on regardless.
     pub fn set_yielding(&mut self, is_yielding: bool) {
-        self.pace.is_yielding = is_yielding;
+        self.throttle.is_yielding = is_yielding;
     }
 
     /// True every so often: the time for the node to want again what it still lacks.
@@ -177,7 +177,7 @@ impl Backfill {
 
     /// At the pace of our questions, if the neighbours keep up.
     pub fn time_to_fetch(&self, entries: u64) -> Duration {
-        time_for(entries * self.entry_bytes, self.pace.bits_s())
+        time_for(entries * self.entry_bytes, self.throttle.bits_s())
     }
 
     pub fn tick(&mut self, archive: &mut Archive, neighbours: &MemberSet, post: &mut Post) {
@@ -218,7 +218,7 @@ impl Backfill {
 
     fn ask(&mut self, archive: &mut Archive, neighbours: &MemberSet, post: &mut Post) {
         let now = post.now.uptime;
-        if !self.pace.may_ask(now, archive.is_awaited()) || archive.is_content() {
+        if !self.throttle.may_ask(now, archive.is_awaited()) || archive.is_content() {
             return;
         }
         self.neighbours.retain(|&peer, it| neighbours.contains(peer) || it.free_at > now);
@@ -242,7 +242,7 @@ impl Backfill {
         let path: u64 = archive.positions().end.ilog2().min(steps.into()).into();
         // The hashes of a full excerpt are counted in with its entries.
         let path = if entries == 1 << EXCERPT_LEVEL_MAX { 0 } else { path };
-        self.pace.asked(entries * self.entry_bytes + path * HASH_BYTES);
+        self.throttle.asked(entries * self.entry_bytes + path * HASH_BYTES);
         self.neighbours.entry(peer).or_default().asked.push((ask, now));
         post.send(peer, Lane::Control, &wire::Message::Archive(Message::Ask(ask, steps)));
     }

@@ -9,12 +9,12 @@ mod backfill;
 mod census;
 mod excerpt;
 mod index;
-mod pace;
 mod packed;
 mod proofs;
 mod store;
 #[cfg(test)]
 mod tests;
+mod throttle;
 
 use std::collections::VecDeque;
 use std::ops::Range;

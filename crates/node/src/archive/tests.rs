@@ -29,9 +29,7 @@ impl Shelf for Memory {
     }
 
     fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
-        let values = self.0.lock().unwrap();
-        let range = values.range(from.to_vec()..to.to_vec()).take(limit);
-        range.map(|(key, value)| (key.clone(), value.clone())).collect()
+        self.0.lock().unwrap().scan(from, to, limit)
     }
 }
 

@@ -332,7 +332,7 @@ impl Gossip {
     ) -> MemberSet {
         let (now, dag) = (post.now.uptime, &agreement.dag);
         self.fleet_frontier = around.typical_frontier.max(agreement.frontier());
-        let (roster, heard) = (dag.roster(), dag.weight(dag.frontier().saturating_sub(2)));
+        let (roster, heard) = (dag.roster(), dag.weight(dag.last_whole_round()));
         let is_thin = (heard.saturating_sub(roster.quorum()) as f32)
             < roster.total_weight() as f32 * self.tuning.echo_margin;
         let is_level =

@@ -14,7 +14,7 @@ const SUMMARY_INTERVAL: Duration = Duration::from_millis(900);
 /// A summary this close to due goes along with whatever else is being sent.
 const SUMMARY_EARLY: Duration = Duration::from_millis(300);
 /// A link with this much unsent gets nothing that can wait.
-const BACKLOG_BYTES_MAX: usize = 32 * 1024;
+const UNSENT_BYTES_MAX: usize = 32 * 1024;
 
 /// A voter has its own events to fall back on. If a third of the fleet returns and every neighbour
 /// carries each one's marker, all events grow by half.
@@ -44,7 +44,7 @@ pub(crate) struct Typical {
 struct Link {
     summary: Option<Summary>,
     summary_due: Duration,
-    backlog_bytes: usize,
+    unsent_bytes: usize,
 }
 
 impl Neighbours {
@@ -67,12 +67,12 @@ impl Neighbours {
         self.links.get_mut(&peer)?.summary.replace(summary)
     }
 
-    pub fn measured(&mut self, peer: MemberId, backlog_bytes: usize) {
-        self.links.entry(peer).and_modify(|link| link.backlog_bytes = backlog_bytes);
+    pub fn measured(&mut self, peer: MemberId, unsent_bytes: usize) {
+        self.links.entry(peer).and_modify(|link| link.unsent_bytes = unsent_bytes);
     }
 
     pub fn is_clogged(&self, peer: MemberId) -> bool {
-        self.links.get(&peer).is_none_or(|link| link.backlog_bytes > BACKLOG_BYTES_MAX)
+        self.links.get(&peer).is_none_or(|link| link.unsent_bytes > UNSENT_BYTES_MAX)
     }
 
     pub fn summary(&self, peer: MemberId) -> Option<Summary> {

@@ -129,9 +129,9 @@ impl Node {
                 }
                 Err(error) => tracing::debug!(%peer, %error, "refused a message"),
             },
-            Input::Measured { peer, round_trip, backlog_bytes } => {
+            Input::Measured { peer, round_trip, unsent_bytes } => {
                 self.mesh.measured(peer, round_trip);
-                self.neighbours.measured(peer, backlog_bytes);
+                self.neighbours.measured(peer, unsent_bytes);
             }
             Input::Flushed(ticket) => {
                 self.release_proposals(now, ticket, out);

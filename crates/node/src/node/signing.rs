@@ -40,7 +40,7 @@ impl Node {
         let uncertified = agreement.ledger.position()
             > agreement.certified().map_or(0, |certified| certified.ledger.position());
         let busy = uncertified || self.voter.is_busy(agreement.head(), &self.pool);
-        self.tuning.pace(self.capacity, dag.authors(dag.frontier().saturating_sub(2)).len(), busy)
+        self.tuning.pace(self.capacity, dag.authors(dag.last_whole_round()).len(), busy)
     }
 
     pub(super) fn sign(&mut self, now: Now, out: &mut Vec<Effect>) {

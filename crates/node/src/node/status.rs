@@ -34,7 +34,7 @@ pub struct Status {
     pub pending: usize,
     pub peers: usize,
     pub reachable_weight: Weight,
-    /// Of those who signed in a recent round. What it has over `needed_weight` is the margin.
+    /// Of those who signed in the last whole round. In a stall it stays as it was.
     pub signing_weight: Weight,
     pub needed_weight: Weight,
     pub total_weight: Weight,
@@ -75,7 +75,7 @@ impl Node {
             pending: self.proposals.saved().count(),
             peers: self.neighbours.members().len(),
             reachable_weight: roster.weight_of(&self.in_reach(now)),
-            signing_weight: dag.weight(dag.frontier().saturating_sub(2)),
+            signing_weight: dag.weight(dag.last_whole_round()),
             needed_weight: roster.quorum(),
             total_weight: roster.total_weight(),
             voting: self.is_voting(),

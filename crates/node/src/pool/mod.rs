@@ -30,11 +30,11 @@ const NOTES_PER_AUTHOR_CROWDED: usize = 8;
 const FRESH_PER_AUTHOR_USUAL: usize = 7;
 /// A flooder that has the rate to itself is within its share, and is stopped by this.
 const FRESH_PER_AUTHOR_MAX: usize = 128;
-/// Backlog has a pace of its own, so that it can't use up its author's share.
-const BACKLOG_PACE: Bucket = Bucket { gap: Duration::from_millis(200), burst: 64 };
-/// An honest member says 14 in a word's life at most, and may have restarted. It is a pace and not
+/// Backlog has a rate of its own, so that it can't use up its author's share.
+const BACKLOG_RATE: Bucket = Bucket { gap: Duration::from_millis(200), burst: 64 };
+/// An honest member says 14 in a word's life at most, and may have restarted. It is a rate and not
 /// a count, or the old words that a node is handed as it starts would keep out all new ones.
-const WORD_PACE: Bucket = Bucket { gap: Duration::from_millis(1500), burst: 20 };
+const WORD_RATE: Bucket = Bucket { gap: Duration::from_millis(1500), burst: 20 };
 
 /// Someone is likely to be waiting for a proposal this young.
 pub(crate) const FRESH: Duration = Duration::from_secs(20);
@@ -136,7 +136,7 @@ impl Pool {
     /// Backlog stops short of crowding the pool. Its author still has it, and will offer it again.
     pub fn has_room_for_backlog(&self, now: Duration, origin: Origin) -> bool {
         let spent = self.backlog_spent.get(&origin.author).copied().unwrap_or_default();
-        BACKLOG_PACE.allows(now, spent)
+        BACKLOG_RATE.allows(now, spent)
             && self.is_welcome(origin.author)
             && self.backlog.len() < NOTES_MAX / 2
             && self.counts.get(&origin.author).is_none_or(|&count| count < NOTES_PER_AUTHOR_MAX)
@@ -151,7 +151,7 @@ impl Pool {
                     && self.fresh_of(author) < FRESH_PER_AUTHOR_MAX
             }
             NoteId::Word(author, _) => {
-                WORD_PACE.allows(now, self.words_spent.get(&author).copied().unwrap_or_default())
+                WORD_RATE.allows(now, self.words_spent.get(&author).copied().unwrap_or_default())
             }
         };
         has_room && !self.notes.contains_key(&id) && !self.dropped.contains(&id)
@@ -175,7 +175,7 @@ impl Pool {
         match &note {
             Note::Word(_) => {
                 self.words.push_back((now + roll_call::WORD_LIFE, id));
-                WORD_PACE.take(now, self.words_spent.entry(id.author()).or_default());
+                WORD_RATE.take(now, self.words_spent.entry(id.author()).or_default());
             }
             Note::Proposal(proposal) => {
                 self.fresh.push_back((now + FRESH, id));
@@ -193,7 +193,7 @@ impl Pool {
     pub fn insert_backlog(&mut self, now: Duration, proposal: Arc<Proposal>) {
         let (origin, note) = (proposal.origin(), Note::Proposal(proposal));
         self.remove(note.id());
-        BACKLOG_PACE.take(now, self.backlog_spent.entry(origin.author).or_default());
+        BACKLOG_RATE.take(now, self.backlog_spent.entry(origin.author).or_default());
         *self.counts.entry(origin.author).or_default() += 1;
         self.backlog.insert(origin);
         self.notes.insert(note.id(), Held { note, since: now, overdue_at: now, is_surplus: false });

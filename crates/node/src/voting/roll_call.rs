@@ -122,7 +122,7 @@ pub(crate) struct RollCall {
     spoke_at: Option<Duration>,
     called_at: Option<Duration>,
     /// When the words so far would all have gone, at one for each interval.
-    paced_until: Duration,
+    spent_until: Duration,
     /// Each member's latest, and ours.
     tags: BTreeMap<MemberId, Tag>,
     /// Calls not yet answered: whether each is a repeat, and when it was heard.
@@ -143,7 +143,7 @@ impl RollCall {
             serial,
             spoke_at: None,
             called_at: None,
-            paced_until: Duration::ZERO,
+            spent_until: Duration::ZERO,
             tags: BTreeMap::from([(me, tag)]),
             owed: BTreeMap::new(),
             unread: BTreeMap::new(),
@@ -222,7 +222,7 @@ impl RollCall {
     ) -> Option<Word> {
         let gather = GATHER_MIN.max(GATHER_PER_VOTER * dag.roster().members.len() as u32);
         if self.spoke_at.is_some_and(|spoke_at| now < spoke_at + gather)
-            || self.paced_until > now + WORD_INTERVAL * WORD_BURST
+            || self.spent_until > now + WORD_INTERVAL * WORD_BURST
         {
             return None;
         }
@@ -241,7 +241,7 @@ impl RollCall {
         let (answers, crowds) = self.answer(dag);
         self.serial = self.serial.wrapping_add(1);
         self.spoke_at = Some(now);
-        self.paced_until = self.paced_until.max(now) + WORD_INTERVAL;
+        self.spent_until = self.spent_until.max(now) + WORD_INTERVAL;
         if call.is_some() || attestation.is_some() {
             self.called_at = Some(now);
         }

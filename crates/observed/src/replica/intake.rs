@@ -87,7 +87,7 @@ impl Replica {
         out: &mut Vec<Output>,
     ) {
         let now = clock.uptime;
-        let settled = now + self.pace.beat * 3 / 2;
+        let settled = now + self.cadence.beat * 3 / 2;
         let whole = match (errand, reply) {
             (Errand::Probe, Reply::Differences(claimed)) => {
                 let pursued = self.catch_up.behind().clone();
@@ -95,8 +95,8 @@ impl Replica {
                 self.follow(peer, unforeseen.cloned().collect());
                 // An author whose pushes have been arriving may have one on its way right now.
                 for author in self.catch_up.behind().difference(&pursued).iter() {
-                    if self.ration.was_pushed_within(now, author, self.pace.quiet * 4) {
-                        self.catch_up.defer(author, now + self.pace.beat * 2);
+                    if self.ration.was_pushed_within(now, author, self.cadence.quiet * 4) {
+                        self.catch_up.defer(author, now + self.cadence.beat * 2);
                     }
                 }
                 self.bearings.heard(peer, self.me, claimed, &self.store);
@@ -146,7 +146,7 @@ impl Replica {
         };
         let (ours, theirs) = (held.seal.place, mark.place);
         (theirs.start == ours.start && theirs.sequence > ours.sequence)
-            && !probe::is_quiet(now, *author, &self.pace, &self.ration, &self.store)
+            && !probe::is_quiet(now, *author, &self.cadence, &self.ration, &self.store)
     }
 
     fn follow(&mut self, peer: MemberId, claimed: Vec<Claimed>) {
@@ -232,7 +232,7 @@ impl Replica {
             self.ration.charge_effort(now, author, effort, roster.members.len());
             // Subscribers that were lately in step with us have just our gap. After a long one they
             // may have any, and it may be much, so they pull it at their own pace.
-            let in_step = self.ration.was_pushed_within(now, author, self.pace.quiet * 2)
+            let in_step = self.ration.was_pushed_within(now, author, self.cadence.quiet * 2)
                 && stride.bytes() <= PUSHED_BYTES_MAX;
             if came != Came::Pulled {
                 self.ration.charge(now, &stride, roster.members.len());

@@ -9,11 +9,11 @@
 //!
 //! Call [`Replica::tick`] every few tens of milliseconds, and the rest as things happen.
 
+mod cadence;
 pub mod enquiry;
 mod inbox;
 mod intake;
 pub mod message;
-mod pace;
 mod pen;
 mod pull;
 mod push;
@@ -33,10 +33,10 @@ use tidewatch_fleet::{
 };
 use tidewatch_mesh::{Budget, Capacity, Class};
 
+use self::cadence::Cadence;
 use self::enquiry::{Enquiries, Question};
 use self::inbox::Inbox;
 use self::message::Message;
-use self::pace::Pace;
 use self::pen::Pen;
 use self::pull::bearings::Bearings;
 use self::pull::catch_up::CatchUp;
@@ -147,7 +147,7 @@ pub struct Replica {
     me: MemberId,
     up_bytes_s: f64,
     down_bytes_s: f64,
-    pace: Pace,
+    cadence: Cadence,
     rng: ChaCha8Rng,
     store: Store,
     pen: Pen,
@@ -194,7 +194,7 @@ impl Replica {
             me: config.me,
             up_bytes_s,
             down_bytes_s,
-            pace: Pace::new(roster.members.len()),
+            cadence: Cadence::new(roster.members.len()),
             store: Store::recover(start, records),
             pen: Pen::new(config.notary.clone(), config.key, start),
             notary: config.notary,
@@ -231,7 +231,7 @@ impl Replica {
     pub fn set_roster(&mut self, roster: &Arc<Roster>) {
         if roster.epoch > self.roster.epoch {
             self.retired.follow(&self.roster, roster);
-            (self.pace, self.roster) = (Pace::new(roster.members.len()), roster.clone());
+            (self.cadence, self.roster) = (Cadence::new(roster.members.len()), roster.clone());
         }
     }
 
@@ -354,9 +354,9 @@ impl Replica {
 
     fn beat(&mut self, now: Duration, routes: &impl Routes) {
         // Beats that kept in step would make every hop wait the longest it can.
-        self.next_beat = now + self.pace.beat.mul_f64(self.rng.random_range(0.8..1.1));
+        self.next_beat = now + self.cadence.beat.mul_f64(self.rng.random_range(0.8..1.1));
         self.deputy.review(now, routes, &mut self.rng);
-        match self.release.take_due(now, &self.pace, &self.ration) {
+        match self.release.take_due(now, &self.cadence, &self.ration) {
             Some(Due::Push(stride)) => {
                 self.ration.charge(now, &stride, self.roster.members.len());
                 let audience = self.deputy.audience(self.ration.bytes_s(self.me), routes);

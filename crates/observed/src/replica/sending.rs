@@ -120,7 +120,7 @@ impl Replica {
         self.catch_up.window.crowded = self.feeds.crowded(now);
         let useless = match self.catch_up.behind().len() < BUSY_AUTHORS {
             true => MemberSet::new(),
-            false => self.catch_up.long_behind(now, self.pace.quiet * 2),
+            false => self.catch_up.long_behind(now, self.cadence.quiet * 2),
         };
         self.feeds.mute(now, &useless, routes, send);
     }
@@ -151,7 +151,7 @@ impl Replica {
 
         let idle = self.catch_up.behind().len() < BUSY_AUTHORS;
         let eager = !self.unprobed.is_empty() && (idle || self.bearings.wants_witnesses());
-        let wait = if eager { self.pace.beat / 2 } else { self.pace.probe };
+        let wait = if eager { self.cadence.beat / 2 } else { self.cadence.probe };
         // On a thin link the answers alone could use up the window, and nothing would be fetched.
         let claims_bytes = self.catch_up.behind().len() * CLAIM_BYTES;
         let share = if self.catch_up.window.is_narrow() { PROBE_SHARE / 2.0 } else { PROBE_SHARE };
@@ -171,7 +171,7 @@ impl Replica {
                     now,
                     self.rng.random(),
                     members,
-                    &self.pace,
+                    &self.cadence,
                     &self.ration,
                     &self.store,
                 );
@@ -185,7 +185,7 @@ impl Replica {
         let keeps_up = self.down_bytes_s * 8.0 >= PUSHED_DOWN_BITS_S_MIN as f64;
         let is_urgent = |author| {
             keeps_up && (self.neighbours.contains(author) || !routes.subscribers(author).is_empty())
-                || self.ration.was_pushed_within(now.uptime, author, self.pace.quiet * 2)
+                || self.ration.was_pushed_within(now.uptime, author, self.cadence.quiet * 2)
         };
         let (store, neighbours, ration) = (&self.store, &self.neighbours, &self.ration);
         self.catch_up.request(now.uptime, store, neighbours, ration, is_urgent, send);

@@ -249,6 +249,20 @@ fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 mod tests {
     use super::*;
 
+    fn fill(shelf: &Shelf) {
+        (0..=255).for_each(|key| shelf.put(&[key], &[key; 100]));
+        shelf.flush().unwrap();
+    }
+
+    /// A closed shelf, and the bytes of its file.
+    fn filled() -> (tempfile::TempDir, PathBuf, Vec<u8>) {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("shelf");
+        fill(&Shelf::open(&path).unwrap());
+        let whole = fs::read(&path).unwrap();
+        (dir, path, whole)
+    }
+
     #[test]
     fn a_scan_merges_what_is_flushed_with_what_is_not() {
         let dir = tempfile::tempdir().unwrap();
@@ -267,14 +281,7 @@ mod tests {
 
     #[test]
     fn damage_or_a_cut_at_any_page_gives_no_wrong_value_and_can_be_written_over() {
-        let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("shelf");
-        let fill = |shelf: &Shelf| {
-            (0..=255).for_each(|key| shelf.put(&[key], &[key; 100]));
-            shelf.flush().unwrap();
-        };
-        fill(&Shelf::open(&path).unwrap());
-        let whole = fs::read(&path).unwrap();
+        let (_dir, path, whole) = filled();
         for (at, cut) in (0..whole.len()).step_by(2048).flat_map(|at| [(at, false), (at, true)]) {
             let mut bytes = whole.clone();
             bytes[at..at + 64].fill(0xAB);
@@ -291,14 +298,7 @@ mod tests {
 
     #[test]
     fn what_is_put_after_a_check_outlasts_the_damage_that_came_before() {
-        let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("shelf");
-        let fill = |shelf: &Shelf| {
-            (0..=255).for_each(|key| shelf.put(&[key], &[key; 100]));
-            shelf.flush().unwrap();
-        };
-        fill(&Shelf::open(&path).unwrap());
-        let whole = fs::read(&path).unwrap();
+        let (_dir, path, whole) = filled();
         for at in (4096..whole.len()).step_by(4096) {
             let mut bytes = whole.clone();
             bytes[at..at + 64].fill(0xAB);

@@ -10,8 +10,8 @@ use quinn_proto::coding::Codec;
 use quinn_proto::{Connection, Dir, ReadError, StreamId, VarInt, WriteError};
 use tidewatch_node::{DATAGRAM_BYTES_MAX, Lane, MESSAGE_BYTES_MAX};
 
-/// The node paces itself by the backlog, so only a peer that has stopped reading gets this far.
-const BACKLOG_BYTES_MAX: usize = 16 * MESSAGE_BYTES_MAX;
+/// The node holds back as these grow, so only a peer that has stopped reading gets this far.
+const UNSENT_BYTES_MAX: usize = 16 * MESSAGE_BYTES_MAX;
 /// Parts of messages held for one peer: the longest on each lane, and as much again.
 const UNFINISHED_BYTES_MAX: usize = 8 * MESSAGE_BYTES_MAX;
 
@@ -29,7 +29,7 @@ pub enum Breach {
 pub struct Lanes {
     /// In falling priority.
     outgoing: Vec<Outgoing>,
-    backlog_bytes: usize,
+    unsent_bytes: usize,
     /// The start of each stream's next message.
     unfinished: BTreeMap<StreamId, Vec<u8>>,
 }
@@ -48,8 +48,8 @@ impl Lanes {
         Some(Lanes { outgoing: outgoing.collect::<Option<_>>()?, ..Lanes::default() })
     }
 
-    pub fn backlog_bytes(&self) -> usize {
-        self.backlog_bytes
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent_bytes
     }
 
     pub fn send(&mut self, connection: &mut Connection, lane: Lane, message: Vec<u8>) {
@@ -65,14 +65,14 @@ impl Lanes {
         let mut framed = Vec::with_capacity(4 + message.len());
         VarInt::from_u32(message.len() as u32).encode(&mut framed);
         framed.extend(message);
-        self.backlog_bytes += framed.len();
+        self.unsent_bytes += framed.len();
         let outgoing = self.outgoing.iter_mut().find(|outgoing| outgoing.lane == lane);
         outgoing.expect("every lane is open").queue.push_back(framed.into());
     }
 
-    /// Gives QUIC as much of the backlog as its windows allow, and says whether it took any.
+    /// Gives QUIC as much of what is unsent as its windows allow, and says whether it took any.
     pub fn write(&mut self, connection: &mut Connection) -> Result<bool, Breach> {
-        let before = self.backlog_bytes;
+        let before = self.unsent_bytes;
         if before == 0 {
             return Ok(false);
         }
@@ -84,7 +84,7 @@ impl Lanes {
             match stream.write_chunks(queue.make_contiguous()) {
                 Ok(written) => {
                     queue.drain(..written.chunks);
-                    self.backlog_bytes -= written.bytes;
+                    self.unsent_bytes -= written.bytes;
                 }
                 Err(WriteError::Blocked) => {}
                 Err(_) => return Err(Breach::NotReading),
@@ -94,10 +94,10 @@ impl Lanes {
             }
         }
         self.outgoing.retain(|it| it.lane != Lane::Express || !it.queue.is_empty());
-        if self.backlog_bytes > BACKLOG_BYTES_MAX {
+        if self.unsent_bytes > UNSENT_BYTES_MAX {
             return Err(Breach::NotReading);
         }
-        Ok(self.backlog_bytes < before)
+        Ok(self.unsent_bytes < before)
     }
 
     /// Delivers every message that is now whole on `stream`.

@@ -335,8 +335,8 @@ impl Transport {
         let mut overdue = Vec::new();
         for (&handle, link) in &self.links {
             if let Stage::Linked(peer, lanes) = &link.stage {
-                let (round_trip, backlog_bytes) = (link.connection.rtt(), lanes.backlog_bytes());
-                self.inputs.push(Input::Measured { peer: *peer, round_trip, backlog_bytes });
+                let (round_trip, unsent_bytes) = (link.connection.rtt(), lanes.unsent_bytes());
+                self.inputs.push(Input::Measured { peer: *peer, round_trip, unsent_bytes });
             } else if link.handshake_is_overdue(now) {
                 overdue.push(handle);
             }

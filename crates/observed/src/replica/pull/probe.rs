@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, Now};
 
+use crate::replica::cadence::Cadence;
 use crate::replica::message::{Claimed, Probe};
-use crate::replica::pace::Pace;
 use crate::replica::push::ration::Ration;
 use crate::replica::store::Store;
 
@@ -24,22 +24,28 @@ pub fn probe(
     now: Now,
     salt: u64,
     members: usize,
-    pace: &Pace,
+    cadence: &Cadence,
     ration: &Ration,
     store: &Store,
 ) -> Probe {
     let authors = (0..members as u16).map(MemberId);
-    let quiet = authors.filter(|&author| is_quiet(now, author, pace, ration, store)).collect();
+    let quiet = authors.filter(|&author| is_quiet(now, author, cadence, ration, store)).collect();
     let lined_up = line_up(&quiet, members);
     let fingerprints =
         lined_up.chunks(GROUP).map(|group| fingerprint(salt, &quiet, group, store)).collect();
     Probe { salt, quiet, fingerprints }
 }
 
-pub fn is_quiet(now: Now, author: MemberId, pace: &Pace, ration: &Ration, store: &Store) -> bool {
+pub fn is_quiet(
+    now: Now,
+    author: MemberId,
+    cadence: &Cadence,
+    ration: &Ration,
+    store: &Store,
+) -> bool {
     let newest = store.holding(author).branches().iter().map(|it| it.contribution.time).max();
-    !ration.was_pushed_within(now.uptime, author, pace.quiet)
-        || newest.is_none_or(|time| now.wall.since(time) > pace.quiet + DELAY_MAX)
+    !ration.was_pushed_within(now.uptime, author, cadence.quiet)
+        || newest.is_none_or(|time| now.wall.since(time) > cadence.quiet + DELAY_MAX)
 }
 
 pub fn differences(probe: &Probe, asker: MemberId, members: usize, store: &Store) -> Vec<Claimed> {

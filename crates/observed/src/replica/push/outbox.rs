@@ -27,12 +27,12 @@ const OVERDUE: Duration = Duration::from_millis(1500);
 /// Making a patch reads every cell, so a relay tries only if they are at most this many times a stride.
 const READ_PER_BYTE_MAX: usize = 48;
 /// With this many seconds of the uplink queued, patches take the place of runs.
-const BACKLOG_S: f64 = 0.4;
+const QUEUED_S_MAX: f64 = 0.4;
 
 #[derive(Debug, Default)]
 pub struct Outbox {
     queues: BTreeMap<MemberId, Queue>,
-    backlog_bytes: usize,
+    queued_bytes_max: usize,
     last_served: Option<MemberId>,
     /// By the last few pushes. A neighbour that takes little from us must hear of that too.
     waited: Duration,
@@ -43,7 +43,7 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new(up_bytes_s: f64) -> Outbox {
-        Outbox { backlog_bytes: (up_bytes_s * BACKLOG_S) as usize, ..Outbox::default() }
+        Outbox { queued_bytes_max: (up_bytes_s * QUEUED_S_MAX) as usize, ..Outbox::default() }
     }
 
     pub fn release(
@@ -87,8 +87,8 @@ impl Outbox {
         let peers = self.subscribers(author, pushed.deputy.unwrap_or(author), routes);
         let may_patch = !peers.is_empty()
             && edition.contribution.cell_bytes() <= pushed.stride.bytes() * READ_PER_BYTE_MAX;
-        let (has_backlog, queued) =
-            (may_patch && self.has_backlog(routes), Queued { pushed, footing, since: now });
+        let (is_backed_up, queued) =
+            (may_patch && self.is_backed_up(routes), Queued { pushed, footing, since: now });
         // Most subscribers are waiting from the same place.
         let mut patches = BTreeMap::new();
         let mut patch_from = |footing: Footing| {
@@ -97,7 +97,7 @@ impl Outbox {
             patches.entry(footing.place).or_insert_with(|| make().map(Arc::new)).clone()
         };
         for peer in peers.into_iter().filter(|&peer| peer != from) {
-            let is_slow = |it: &&mut Queue| has_backlog || may_patch && it.wait(now) > OVERDUE;
+            let is_slow = |it: &&mut Queue| is_backed_up || may_patch && it.wait(now) > OVERDUE;
             let queue = self.queues.get_mut(&peer).filter(is_slow);
             if queue.and_then(|queue| queue.condense(&queued, &mut patch_from)).is_none() {
                 self.enqueue(peer, &queued, false, routes);
@@ -105,9 +105,9 @@ impl Outbox {
         }
     }
 
-    fn has_backlog(&self, routes: &impl Routes) -> bool {
+    fn is_backed_up(&self, routes: &impl Routes) -> bool {
         let awaited = self.queues.iter().filter(|(peer, _)| is_waiting_on_us(**peer, routes));
-        awaited.map(|(_, queue)| queue.bytes()).sum::<usize>() > self.backlog_bytes
+        awaited.map(|(_, queue)| queue.bytes()).sum::<usize>() > self.queued_bytes_max
     }
 
     pub fn deputy_of(&self, author: MemberId) -> Option<MemberId> {

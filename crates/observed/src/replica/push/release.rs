@@ -3,13 +3,13 @@
 //! They go as a run, so that every node has their history. But when the fleet writes more than its
 //! links can carry, an author over its ration waits, and then sends a patch. The longer it waits
 //! the more of its updates have been overwritten, so a burst costs at most the size of the state
-//! for each wait, and leaves no backlog behind.
+//! for each wait, and leaves no queue behind.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::ration::Ration;
-use crate::replica::pace::Pace;
+use crate::replica::cadence::Cadence;
 use crate::replica::{PUSHED_BYTES_MAX, patch_pays};
 use crate::state::edition::Edition;
 use crate::state::holding::Holding;
@@ -62,11 +62,11 @@ impl Release {
         self.unreleased.is_some()
     }
 
-    pub fn take_due(&mut self, now: Duration, pace: &Pace, ration: &Ration) -> Option<Due> {
-        let (waited, bytes) = self.released.map_or((pace.release, 0), |(at, it)| (now - at, it));
+    pub fn take_due(&mut self, now: Duration, cadence: &Cadence, ration: &Ration) -> Option<Due> {
+        let (waited, bytes) = self.released.map_or((cadence.release, 0), |(at, it)| (now - at, it));
         let Unreleased { footing, edition, run } = self.unreleased.take_if(|it| {
             let is_long = it.run.as_ref().is_none_or(|run| run.bytes() >= RELEASE_BYTES);
-            (is_long || waited + pace.beat / 2 >= pace.release)
+            (is_long || waited + cadence.beat / 2 >= cadence.release)
                 && waited >= ration.wait_after(bytes)
         })?;
         let run = run.filter(|run| run.bytes() <= PUSHED_BYTES_MAX);

@@ -14,7 +14,7 @@ const BEAT_MAX: Duration = Duration::from_millis(500);
 const PROBE_MIN: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy)]
-pub struct Pace {
+pub struct Cadence {
     /// Between an author's runs.
     pub release: Duration,
     /// Between a node's rounds of checking runs and passing them on. Each hop waits for one.
@@ -25,13 +25,13 @@ pub struct Pace {
     pub quiet: Duration,
 }
 
-impl Pace {
-    pub fn new(members: usize) -> Pace {
+impl Cadence {
+    pub fn new(members: usize) -> Cadence {
         let others = Duration::from_secs(members.saturating_sub(1) as u64);
         let beat = (others / PUSHES_A_SECOND).clamp(BEAT_MIN, BEAT_MAX);
         let release = (others / RUNS_A_SECOND).clamp(beat, RELEASE_MAX);
         let (probe, quiet) =
             (PROBE_MIN.max(beat * 4), (release + beat) * 2 + Duration::from_secs(1));
-        Pace { release, beat, probe, quiet }
+        Cadence { release, beat, probe, quiet }
     }
 }

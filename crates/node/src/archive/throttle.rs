@@ -17,7 +17,7 @@ const SHARE_MIN: u64 = 5;
 /// Its share while the node has more pressing things to catch up on.
 const SHARE_YIELDING: u64 = 1;
 
-pub(super) struct Pace {
+pub(super) struct Throttle {
     down_bits_s: u64,
     others: Meter,
     pub is_yielding: bool,
@@ -26,9 +26,9 @@ pub(super) struct Pace {
     paid_at: Duration,
 }
 
-impl Pace {
-    pub fn new(down_bits_s: u64) -> Pace {
-        Pace {
+impl Throttle {
+    pub fn new(down_bits_s: u64) -> Throttle {
+        Throttle {
             down_bits_s,
             others: Meter::default(),
             is_yielding: false,
