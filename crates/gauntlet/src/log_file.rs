@@ -1,4 +1,4 @@
-//! Damage to a log's file, or to a backup of it. It may lose records, but never alter one unnoticed.
+//! Damage to a log's file, or to its backup. It may lose records, but never alter one unnoticed.
 
 use std::fs;
 use std::sync::LazyLock;

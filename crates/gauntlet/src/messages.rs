@@ -23,9 +23,9 @@ const MESSAGES_MAX: usize = 24;
 const EXCERPT: u8 = 0xff;
 const STRETCH: u8 = 0xfe;
 
-/// The liar sends these to a node, both as a neighbour and as a guide. The node then hears its honest
-/// neighbours, and must agree with them.
-/// The first byte says whether the node has its disk or an empty one.
+/// The liar sends these to a node, both as a neighbour and as a guide. The node then hears its
+/// honest neighbours, and must agree with them. The first byte says whether the node has its disk
+/// or an empty one.
 pub fn run(input: &[u8]) {
     if let Some((&disk, frames)) = input.split_first() {
         entries_ordered_after(disk, frames);
@@ -90,7 +90,7 @@ fn packed(frame: &[u8]) -> Option<Vec<u8>> {
     Some(codec::encode(&message))
 }
 
-/// A reply is given the number of the node's last request of its kind, which a fuzzer could only guess.
+/// A reply gets the number of the node's last request of its kind, which a fuzzer can't guess.
 fn as_reply(frame: &[u8], sent: &[Effect]) -> Option<Vec<u8>> {
     let Message::Observed(Observed::Reply(0, reply)) = codec::decode(frame).ok()? else {
         return None;

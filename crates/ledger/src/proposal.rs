@@ -47,6 +47,12 @@ impl Decision {
             Decision::Vouch(_) => "vouch",
         }
     }
+
+    /// It concerns lockouts and crews alone, and can never change the roster.
+    pub fn is_crew_work(&self) -> bool {
+        use Decision::{Clear, Dispatch, Lockout, Release};
+        matches!(self, Lockout { .. } | Dispatch { .. } | Clear { .. } | Release { .. })
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,14 +141,6 @@ pub struct Proposal {
     made: Timestamp,
     request: Request,
     signature: Signature,
-}
-
-impl Decision {
-    /// It concerns lockouts and crews alone, and can never change the roster.
-    pub fn is_crew_work(&self) -> bool {
-        use Decision::{Clear, Dispatch, Lockout, Release};
-        matches!(self, Lockout { .. } | Dispatch { .. } | Clear { .. } | Release { .. })
-    }
 }
 
 impl Proposal {

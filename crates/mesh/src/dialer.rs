@@ -1,10 +1,10 @@
-//! Whom to dial. There are three reasons, each with its own pace.
+//! Whom to dial. There are three reasons, each with its own timer.
 //!
-//! - *Filling*: we are short of neighbours, or of ones that we chose ourselves. Liars can dial us as
-//!   often as they like, but our own draws by weight land on them less than a third of the time.
+//! - *Filling*: we are short of neighbours, or of ones that we chose ourselves. Liars can dial us
+//!   as often as they like, but our own draws by weight land on them less than a third of the time.
 //! - *Probing*: two islands that each have enough neighbours would otherwise never meet. Each node
-//!   draws from the whole roster and dials only if it has no route, so a dark member is dialed about
-//!   once an interval by the fleet as a whole, and not by everyone at once when it returns.
+//!   draws from the whole roster and dials only if it has no route, so a dark member is dialed
+//!   about once an interval by the fleet as a whole, and not by everyone at once when it returns.
 //! - *Mixing*: we have a route to a partner and no link, or members that have just returned lack
 //!   their share of our links. See `plane` and `returns`.
 
@@ -50,7 +50,7 @@ pub(crate) struct Outlook<'a> {
 pub(crate) struct Dialer {
     /// When each dial under way began.
     dials: BTreeMap<MemberId, Duration>,
-    /// When each recent dial for the sake of filling began. Probes mostly fail, so they don't count.
+    /// When each recent dial for filling began. Probes mostly fail, so they don't count.
     fills: BTreeMap<MemberId, Duration>,
     /// Failures in a row, and when to try again.
     back_off: BTreeMap<MemberId, (u32, Duration)>,

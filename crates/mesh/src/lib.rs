@@ -1,10 +1,10 @@
 //! Whom a node links to, where it takes each author's traffic from, and how much it may send.
 //!
 //! A node keeps about two dozen *neighbours*: its partners in the `plane`, if the fleet has one,
-//! and others drawn at random by weight. For each author it picks
-//! one of them as the *feed* and *subscribes* there, so each author's traffic flows down a tree
-//! and most bytes arrive once. This is the only home of route quality. A bad route, or a lie about
-//! one, can delay a message; nothing here can change a vote.
+//! and others drawn at random by weight. For each author it picks one of them as the *feed* and
+//! *subscribes* there, so each author's traffic flows down a tree and most bytes arrive once. This
+//! is the only home of route quality. A bad route, or a lie about one, can delay a message; nothing
+//! here can change a vote.
 
 mod budget;
 mod dialer;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// What a neighbour costs however little it relays: our own traffic, summaries and acknowledgements.
+/// What a neighbour costs however little it relays: our traffic, summaries and acknowledgements.
 const NEIGHBOUR_BITS_S: u64 = 16_000;
 /// Fewer would leave a node one or two failures from being alone.
 const THIN_DEGREE_MIN: usize = 4;
@@ -29,8 +29,8 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// The hard cap, unless partners raise the target. The room above the degree lets a third of the fleet return without pushing
-    /// out any link that the rest depend on.
+    /// The hard cap, unless partners raise the target. The room above the degree lets a third of
+    /// the fleet return without pushing out any link that the rest depend on.
     pub fn links_max(&self) -> usize {
         self.degree + (self.degree / 3).max(2)
     }

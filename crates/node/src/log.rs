@@ -1,4 +1,4 @@
-//! The decision log: what a node needs, after a crash, to take back its place without signing twice.
+//! The decision log: what a node needs to come back from a crash without signing twice.
 //!
 //! It starts at a certified checkpoint and holds every event since, parents first. So when a
 //! node's own event is flushed, its ancestors are too, and any head that was ever final somewhere

@@ -33,7 +33,7 @@ pub struct Tuning {
     pub linger_share: f32,
     /// How many of a round's best-ranked candidates carry the proposals that they have heard.
     pub carriers: usize,
-    /// A member bids only while less than this share of the weight is seen to have signed before it.
+    /// A member bids only while less than this share of the weight has signed before it.
     pub bid_lateness: f32,
     /// Every event is sent twice while less than this share of the weight is to spare.
     pub echo_margin: f32,

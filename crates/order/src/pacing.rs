@@ -121,7 +121,8 @@ fn missing<C>(dag: &Dag<C>, round: Round) -> MemberSet {
 }
 
 /// Whether a bid or the likely head, two rounds down, is so nearly cited by a quorum that those
-/// who are `missing` could make it one. Signing now would vote against what the others may well elect.
+/// who are `missing` could make it one. Signing now would vote against what the others may well
+/// elect.
 fn has_casting_vote<C>(
     dag: &Dag<C>,
     round: Round,

@@ -117,8 +117,8 @@ fn an_impostor_that_guides_a_node_is_not_believed_and_is_told_nothing() -> Outco
     Ok(())
 }
 
-/// All that made a node live in one life is played to it again in the next, at the same pace. It has
-/// no vote, so the record lacks no event of its own, and it does reach the same order.
+/// All that made a node live in one life is played to it again in the next, at the same pace. It
+/// has no vote, so the record lacks no event of its own, and it does reach the same order.
 #[test]
 fn replayed_traffic_does_not_make_a_node_live() -> Outcome {
     let layout = Layout { weights: vec![1, 1, 1, 1, 0], ..Layout::new(5, Profile::GEO) };
@@ -156,8 +156,8 @@ fn replayed_traffic_does_not_make_a_node_live() -> Outcome {
     Ok(())
 }
 
-/// The ledger on its disk has judged one proposal more, of a kind that leaves no entry. So no answer
-/// is wrong yet, and only a certificate can show it.
+/// The ledger on its disk has judged one proposal more, of a kind that leaves no entry. So no
+/// answer is wrong yet, and only a certificate can show it.
 #[test]
 fn a_node_stops_when_a_certificate_differs_from_its_ledger() -> Outcome {
     for is_altered in [false, true] {

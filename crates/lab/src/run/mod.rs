@@ -123,7 +123,7 @@ impl Run<'_> {
         format!("{token} {scenario} {link:?} {seed} {}", self.plan.seconds())
     }
 
-    /// How long all but the dark and the followers took to be live. The run goes on if only a supermajority is.
+    /// How long all but the dark and the followers took to be live. A supermajority will do.
     fn await_founding(
         &self,
         runtime: &Runtime,

@@ -139,7 +139,7 @@ impl Mesh {
         self.roster = roster;
     }
 
-    /// Say `false` while catching up, and neighbours will take others' traffic elsewhere if they can.
+    /// Say `false` while catching up, and neighbours will look for other feeds.
     pub fn set_relaying(&mut self, relaying: bool) {
         self.relaying = relaying;
     }
@@ -268,7 +268,7 @@ impl Mesh {
         &self.responsive
     }
 
-    /// Several neighbours have just fallen silent together, so routes are broken all over the fleet.
+    /// Several neighbours have just fallen silent together, so routes are broken everywhere.
     pub fn is_shaken(&self) -> bool {
         self.shaken
     }

@@ -1,9 +1,9 @@
-//! Keeping the number of neighbours near its target: whom to let in, whom to shed, how many to dial.
+//! Keeping the number of neighbours near its target: whom to let in, shed and dial.
 //!
 //! A node takes every caller up to the hard cap, and sheds the surplus later, with notice. So a
 //! newcomer always finds room, and a crowd that returns at once breaks no link that is in use. A
-//! third of the places that partners leave are kept for links that the node drew itself, since liars
-//! can make calls but can't steer its draws.
+//! third of the places that partners leave are kept for links that the node drew itself, since
+//! liars can make calls but can't steer its draws.
 
 use std::time::Duration;
 

@@ -102,7 +102,7 @@ impl Checkpoints {
         (me, key): (MemberId, &SecretKey),
         round: Round,
     ) -> Vec<Item> {
-        // The new epoch may have no quorum without a newcomer, who can't join without a certificate.
+        // The new epoch's quorum may need a newcomer, who can't join without a certificate.
         if round > 0 && !(round + Round::from(me.0)).is_multiple_of(STAGGER_ROUNDS) {
             return Vec::new();
         }

@@ -38,7 +38,8 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// On top of two round trips.
 const ANSWER_WAIT: Duration = Duration::from_secs(2);
 /// A neighbour's allowance is a fifth of even a thin link, and a ledger may be with one neighbour
-/// alone. So all followers together get 128 kbit/s on top, which is all that a liar gains by posing as one.
+/// alone. So all followers together get 128 kbit/s on top, which is all that a liar gains by posing
+/// as one.
 const FAVOUR_PER_BYTE: Duration = Duration::from_nanos(62_500);
 
 #[derive(Default)]

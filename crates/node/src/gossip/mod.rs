@@ -2,7 +2,8 @@
 //!
 //! The mesh gives each author one feed, and traffic is pushed along those (`relay`). What that
 //! misses is pulled from any neighbour (`repair`, `serve`, `offers`). Routes decide how soon an
-//! event reaches the DAG, and nothing else: by then it is the same signed event whichever way it came.
+//! event reaches the DAG, and nothing else: by then it is the same signed event whichever way it
+//! came.
 
 mod arrears;
 mod bundle;
@@ -267,7 +268,7 @@ impl Gossip {
         pool: &Pool,
         mesh: &Mesh,
     ) {
-        // Broken routes have kept proposals from many, who could not read a mention of them in time.
+        // Broken routes have kept proposals from many, who could not read a mention in time.
         let whole = mesh.is_shaken().then(|| Traveller::whole(event, live_hint(dag, event)));
         let whole = whole.filter(|whole| whole.extra_bytes() <= LIGHT_BYTES_MAX);
         let traveller = Arc::new(

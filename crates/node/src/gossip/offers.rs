@@ -15,7 +15,7 @@ use crate::wire::{Message, Note, NoteId, Post};
 
 const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 const IDS_MAX: usize = 128;
-/// In each offer. All its neighbours together then bring a node about 100 kbit/s of backlog at most.
+/// In each offer. A node's neighbours then bring it about 100 kbit/s of backlog at most.
 const BACKLOG_IDS_MAX: usize = 2;
 /// A neighbour may have lacked the room or the roster for a note when it was first offered.
 const START_OVER: Duration = Duration::from_secs(60);

@@ -303,7 +303,7 @@ impl<R: Rng> Survey<'_, R> {
         let misread: Vec<_> = stuck
             .iter()
             .filter(|waiting| matches!(waiting.obstacle, Some((Obstacle::Misread { .. }, _))))
-            // In a slot that is filled it is most likely a forgery, unless it was asked for by hash.
+            // In a filled slot it is most likely a forgery, unless it was asked for by hash.
             .filter(|Waiting { traveller, .. }| {
                 traveller.hint.digest.is_some()
                     || !self.dag.authors(height.round).contains(traveller.event.author)

@@ -276,7 +276,7 @@ impl Node {
             straggler_wait: round_trip.mul_f32(self.tuning.straggler_wait),
         };
         let post = &mut Post { now, budget: &mut self.budget, out };
-        // First, or the rounds that one returning neighbour fetches would keep another from starting.
+        // First, or one returning neighbour's rounds would keep another from starting.
         self.catch_up.serve(&self.agreement, &self.archive, &self.neighbours, &mut self.rng, post);
         let served = self.gossip.send(&self.agreement, &self.pool, &around, &mut self.rng, post);
         let summary = Summary {

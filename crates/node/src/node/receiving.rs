@@ -28,7 +28,7 @@ impl Node {
                 self.mesh.receive(now, peer, message);
                 self.follow_mesh(now);
                 let authors = self.mesh.subscribed(peer).difference(&before);
-                // A neighbour that is catching up has more to ask for than this, and no use for it yet.
+                // A neighbour that is catching up has no use for these yet.
                 let is_level = |theirs: Summary| {
                     !leads(self.agreement.frontier(), theirs.frontier, BEHIND_ROUNDS)
                 };

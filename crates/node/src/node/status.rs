@@ -100,7 +100,7 @@ impl Node {
             let whole = dag.frontier().checked_sub(2)?;
             Some(dag.authors(whole).union(dag.authors(whole + 1)))
         });
-        // In a stall, some signed the last round just before they went dark, so only neighbours are sure.
+        // In a stall, some signed just before they went dark, so only neighbours are sure.
         let signers = signers.last().filter(|_| self.progress.has_moved_within(now, MOVING));
         let seen = signers.unwrap_or_else(|| self.mesh.responsive().clone());
         let mut unseen = dag.roster().voters().difference(&seen);

@@ -56,7 +56,7 @@ impl Node {
         }
     }
 
-    /// A node whose own key is retired may still be writing with it, and speaks once it has the next.
+    /// A node may still be writing with its retired key, so it speaks once it has the next.
     fn may_vouch(&self) -> bool {
         let roster = self.ledger().roster();
         roster.epoch == self.latest_roster().epoch

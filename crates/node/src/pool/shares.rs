@@ -1,8 +1,9 @@
 //! Each author's share of the quick way to the order.
 //!
 //! Pushing a proposal to every pool, so that a candidate's event need only mention it, is a
-//! courtesy that costs the whole fleet. So there is one rate for all, split evenly among the authors
-//! that are using it, and no number of flooders can take more or leave an honest author less.
+//! courtesy that costs the whole fleet. So there is one rate for all, split evenly among the
+//! authors that are using it, and no number of flooders can take more or leave an honest author
+//! less.
 //!
 //! What is *sent* is counted, whether or not it is taken. A flooder therefore stays over its share
 //! and gets nothing. If it got a trickle, each node would hold a different part of the flood, and
@@ -81,7 +82,7 @@ mod tests {
 
     const PROPOSAL_BYTES: usize = 130;
 
-    /// How many proposals of each author are taken in a minute, if each sends one every so many ticks.
+    /// How many of each author's are taken in a minute, if it sends one every so many ticks.
     fn taken(every: &[u32]) -> Vec<usize> {
         let (mut shares, mut taken) = (Shares::default(), vec![0; every.len()]);
         for tick in 0..3000 {

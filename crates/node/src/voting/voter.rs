@@ -2,9 +2,9 @@
 //!
 //! The quickest way for a lockout is in its author's next event, as a *bid*. Not every author can
 //! bid, and not for everything. So proposals also reach every node by gossip, and the candidates
-//! likeliest to be a round's head *carry* all that they have heard. Nothing depends on those either:
-//! an author carries what they have left, and any head orders that. They leave a flood to its
-//! author, since one proposal that failed to spread makes an event late.
+//! likeliest to be a round's head *carry* all that they have heard. Nothing depends on those
+//! either: an author carries what they have left, and any head orders that. They leave a flood to
+//! its author, since one proposal that failed to spread makes an event late.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -136,7 +136,8 @@ impl Voter {
 }
 
 /// The proposals that our event in `round` would order anyway, if it became the head.
-/// A forgery under the same origin orders nothing, and must not keep the real one from being carried.
+/// A forgery under the same origin orders nothing, and must not keep the real one from being
+/// carried.
 fn carried_below(dag: &Dag<Cargo>, me: MemberId, round: Round, pool: &Pool) -> BTreeSet<Origin> {
     let (mut carried, mut cited) = (BTreeSet::new(), dag.citable(round));
     for below in (round.saturating_sub(ORDERED_ROUNDS)..round).rev() {

@@ -117,7 +117,7 @@ pub enum Output {
 pub enum Chore {
     /// Append these records and flush, and then call [`Replica::flushed`].
     Save(Vec<Vec<u8>>),
-    /// Set the log aside as the segment of history opened at `closed`, and in one step begin a new one so.
+    /// In one step, set the log aside as the segment named `closed`, and begin a new one.
     Roll { closed: Timestamp, opening: Vec<Vec<u8>> },
 }
 

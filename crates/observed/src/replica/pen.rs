@@ -33,7 +33,7 @@ pub struct Pen {
     key: SecretKey,
     start: StartId,
     tip: Contribution,
-    /// The signed edition that the tip grew from, and the batches since, which have no signature yet.
+    /// The signed edition that the tip grew from, and the unsigned batches since.
     base: Option<Place>,
     open: Option<Run>,
     logged: Vec<Commit>,

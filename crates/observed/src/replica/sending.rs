@@ -21,7 +21,7 @@ const OBSERVED_SHARE: f64 = 0.57;
 const DECISIONS_SHARE_PER_MEMBER: f64 = 0.00015;
 /// What catch-up keeps while decisions have catching up of their own to do.
 const YIELDING_SHARE: f64 = 0.15;
-/// How full pulls may make the downlink. Shares alone miss the pushes that come too early to be used.
+/// How full pulls may make the downlink. Shares alone miss the pushes that come too early to use.
 const FILL: f64 = 0.7;
 /// A follower is pushed nothing, and needs its whole link for a few seconds after each certificate.
 const FOLLOWER_FILL: f64 = 0.9;
@@ -180,8 +180,8 @@ impl Replica {
                 send(peer, Message::Request(id, Request::Probe(probe)));
             }
         }
-        // What we lack of an author that we relay, or soon will, our subscribers lack too. And a gap
-        // in one that was lately in step is small, and all that comes after it waits.
+        // What we lack of an author that we relay, or soon will, our subscribers lack too. And a
+        // gap in one that was lately in step is small, and all that comes after it waits.
         let keeps_up = self.down_bytes_s * 8.0 >= PUSHED_DOWN_BITS_S_MIN as f64;
         let is_urgent = |author| {
             keeps_up && (self.neighbours.contains(author) || !routes.subscribers(author).is_empty())

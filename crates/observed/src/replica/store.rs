@@ -29,7 +29,7 @@ const UNSAVED_BYTES_MAX: usize = 4 << 20;
 const SEGMENT_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Default)]
-struct Shelved {
+struct Kept {
     holding: Holding,
     claimed: Vec<Mark>,
 }
@@ -45,8 +45,8 @@ struct Segment {
 
 #[derive(Debug)]
 pub struct Store {
-    authors: Vec<Shelved>,
-    nobody: Shelved,
+    authors: Vec<Kept>,
+    nobody: Kept,
     pub changes: Changes,
     segment: Segment,
     /// Nodes that see the same traffic should not all write out their state in the same second.
@@ -65,7 +65,7 @@ impl Store {
     pub fn recover(start: StartId, records: Vec<Vec<u8>>) -> Store {
         let mut store = Store {
             authors: Vec::new(),
-            nobody: Shelved::default(),
+            nobody: Kept::default(),
             changes: Changes::new(start),
             segment: Segment::default(),
             segment_bytes: SEGMENT_BYTES - start.0 as usize % (SEGMENT_BYTES / 2),
@@ -82,7 +82,7 @@ impl Store {
         for bytes in records {
             let author = record::author(&bytes).filter(|author| author.index() < MEMBERS_MAX);
             if let Some((author, (record, pages))) = author.zip(record::decode(&bytes)) {
-                let holding = &mut store.shelved_mut(author).holding;
+                let holding = &mut store.kept_mut(author).holding;
                 if let Record::Discard(content) = record {
                     holding.discard(content);
                 } else if let Some(edition) = record.replay(pages, holding) {
@@ -95,11 +95,11 @@ impl Store {
     }
 
     pub fn holding(&self, author: MemberId) -> &Holding {
-        &self.shelved(author).holding
+        &self.kept(author).holding
     }
 
     pub fn claimed(&self, author: MemberId) -> &[Mark] {
-        &self.shelved(author).claimed
+        &self.kept(author).claimed
     }
 
     pub fn holdings(&self) -> impl Iterator<Item = &Holding> {
@@ -167,13 +167,13 @@ impl Store {
     /// Takes in an edition of our own, which the log already holds.
     pub fn admit_saved(&mut self, now: Duration, edition: &Arc<Edition>, run: Option<&Arc<Run>>) {
         if self.show(now, edition, run) && !self.has_unsaved(edition.author) {
-            let shelved = self.shelved_mut(edition.author);
-            shelved.claimed = shelved.holding.marks();
+            let kept = self.kept_mut(edition.author);
+            kept.claimed = kept.holding.marks();
         }
     }
 
     pub fn discard(&mut self, now: Duration, author: MemberId, content: Hash) {
-        if let Some(old) = self.shelved_mut(author).holding.discard(content) {
+        if let Some(old) = self.kept_mut(author).holding.discard(content) {
             self.changes.note(now, || old.contribution.changes_since(&Contribution::default()));
             self.log(record::discard(author, content));
             self.unsaved_authors.insert(author);
@@ -217,7 +217,7 @@ impl Store {
         self.flushes += 1;
         let mut authors = MemberSet::new();
         for (author, marks) in self.saving.take().unwrap_or_default() {
-            self.shelved_mut(author).claimed = marks;
+            self.kept_mut(author).claimed = marks;
             authors.insert(author);
         }
         authors
@@ -236,8 +236,8 @@ impl Store {
     }
 
     fn show(&mut self, now: Duration, edition: &Arc<Edition>, run: Option<&Arc<Run>>) -> bool {
-        let shelved = self.shelved_mut(edition.author);
-        let Some(replaced) = shelved.holding.admit(edition, run) else { return false };
+        let kept = self.kept_mut(edition.author);
+        let Some(replaced) = kept.holding.admit(edition, run) else { return false };
         self.changes.note(now, || match &replaced[..] {
             [old] => edition.contribution.changes_since(&old.contribution),
             _ => edition.contribution.changes_since(&Contribution::default()),
@@ -245,13 +245,13 @@ impl Store {
         true
     }
 
-    fn shelved(&self, author: MemberId) -> &Shelved {
+    fn kept(&self, author: MemberId) -> &Kept {
         self.authors.get(author.index()).unwrap_or(&self.nobody)
     }
 
-    fn shelved_mut(&mut self, author: MemberId) -> &mut Shelved {
+    fn kept_mut(&mut self, author: MemberId) -> &mut Kept {
         if self.authors.len() <= author.index() {
-            self.authors.resize_with(author.index() + 1, Shelved::default);
+            self.authors.resize_with(author.index() + 1, Kept::default);
         }
         &mut self.authors[author.index()]
     }

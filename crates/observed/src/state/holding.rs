@@ -25,7 +25,7 @@ use super::stride::Stride;
 /// before any of the earlier ones had come back. Past it the longest lineages are kept.
 pub const BRANCHES_MAX: usize = 8;
 
-/// Recent runs are kept while they are about as cheap to send as a patch of every cell, within these bounds.
+/// Recent runs are kept while they cost no more than a patch of every cell, within these bounds.
 const TAIL_BYTES_MIN: usize = 4 << 10;
 const TAIL_BYTES_MAX: usize = 256 << 10;
 

@@ -1,16 +1,16 @@
 //! The cells that changed since an earlier edition, under the signature of the later one.
 //!
 //! A run costs as much as was written, and pages cost all the cells near one that was. A patch
-//! costs only the keys that changed, each once, for less than the price of an update. Every cell says
-//! where it was last written, so any holder can make a patch from any earlier place, with no record
-//! of what lay between. Like a run it carries no hash: the signature holds only if the receiver
-//! arrives at the author's very pages. What a patch gives up is the history of those keys.
+//! costs only the keys that changed, each once, for less than the price of an update. Every cell
+//! says where it was last written, so any holder can make a patch from any earlier place, with no
+//! record of what lay between. Like a run it carries no hash: the signature holds only if the
+//! receiver arrives at the author's very pages. What a patch gives up is the history of those keys.
 //!
 //! ```text
 //! changes = first new slot, count, (keys back, spelling)..., writes, cells
 //! writes  = count, and for each of stream, sequence and time: the first, a column of the steps
-//! cells   = count, columns of: slots passed over, write, form, number; the other bodies as they are
-//! form    = a number's tag, or the complement of another body's length
+//! cells   = count, columns of: slots passed over, write, form, number; the other bodies as they
+//! are form    = a number's tag, or the complement of another body's length
 //! ```
 
 use serde::{Deserialize, Serialize};

@@ -240,7 +240,7 @@ fn through_cuts_and_crashes_every_saved_update_counts_once() {
             assert_eq!(last, register(saved), "seed {seed}");
             assert!(network.nodes[node].proofs.is_empty(), "seed {seed}");
         }
-        // A node tells others only of what it has flushed, so each must hear from the author itself.
+        // A node tells only of what it has flushed, so each must hear from the author itself.
         network.link(ring(NODES, &[1, 2, 3, 4]));
         for (author, total) in (0..NODES).zip(151..) {
             crash_receivers_before_their_flush(&mut network, author, total);

@@ -147,7 +147,7 @@ fn events_that_only_a_vessel_holds_are_fetched_from_it_when_its_vote_is_needed()
     Ok(())
 }
 
-/// Each neighbour of a wide node has a small allowance, and only one keeps the ledger that it offered.
+/// Each neighbour of a wide node has a small allowance, and only one keeps the offered ledger.
 #[test]
 fn a_follower_fetches_a_ledger_larger_than_one_neighbours_allowance() -> Outcome {
     let layout = Layout { watches_signatures: false, ..Layout::new(28, Profile::GEO) };

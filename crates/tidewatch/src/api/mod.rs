@@ -47,7 +47,7 @@ use crate::folder::Folder;
 use crate::folder::tokens::Tokens;
 use crate::runtime::Handle;
 
-/// The longest that a stream stays silent, so that a client can tell a quiet fleet from a lost node.
+/// A stream's longest silence, so that a client can tell a quiet fleet from a lost node.
 pub const HEARTBEAT: Duration = Duration::from_secs(5);
 
 /// About 100 KB, and a millisecond or two of the node's thread.

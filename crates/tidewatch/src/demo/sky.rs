@@ -2,7 +2,8 @@
 //! firewall and no root.
 //!
 //! Each node has a *dish* here, and the roster lists the dish in place of the node. What one node
-//! sends to another's dish is passed on from the sender's own dish, so answers come back this way too.
+//! sends to another's dish is passed on from the sender's own dish, so answers come back this way
+//! too.
 
 use std::collections::BTreeSet;
 use std::io;

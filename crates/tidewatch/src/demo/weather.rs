@@ -1,5 +1,5 @@
-//! Made-up telemetry: one wind blows over the whole farm, and each turbine and vessel answers to it.
-//! Keys are named after IEC 61400-25.
+//! Made-up telemetry: one wind blows over the whole farm, and each turbine and vessel answers to
+//! it. Keys are named after IEC 61400-25.
 
 use std::thread;
 use std::time::{Duration, Instant};

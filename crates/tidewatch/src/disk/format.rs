@@ -62,7 +62,8 @@ impl Salt {
     }
 
     /// A file that is put to use only once all of it is durable, so none of it can be torn.
-    /// It is written a record at a time, since it may be a third of all that the node has in memory.
+    /// It is written a record at a time, since it may be a third of all that the node has in
+    /// memory.
     pub fn write_whole_file(
         self,
         identity: Identity,

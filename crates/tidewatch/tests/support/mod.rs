@@ -106,7 +106,7 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        // A signal leaves no other trace. A paused node gets one if the shell that began the tests ends.
+        // A signal leaves no other trace. A paused node gets one if the tests' shell ends.
         if let Ok(Some(status)) = self.child.try_wait() {
             eprintln!("process {} had ended by then, with {status}", self.child.id());
         }

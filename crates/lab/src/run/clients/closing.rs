@@ -142,7 +142,7 @@ impl Clients {
         }
     }
 
-    /// From the first half of the order, which has had time to be certified; each with a node to ask.
+    /// From the first half of the order, which is certified by now; each with a node to ask.
     fn some_final_decisions(&self, honest: &[usize]) -> Vec<(usize, String)> {
         let (entries, random) = (&self.notes().record.entries, &mut rand::rng());
         let early = &entries[..entries.len() / 2];

@@ -48,7 +48,7 @@ impl Clock {
 }
 
 async fn sleep(seconds: Seconds) {
-    // Even a sleep of nothing waits for the timer's next turn, which a loop that is behind can't spare.
+    // Even a sleep of nothing waits for the timer's next turn, which a late loop can't spare.
     if seconds > 0.0 {
         tokio::time::sleep(Duration::from_secs_f64(seconds)).await;
     }

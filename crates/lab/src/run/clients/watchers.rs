@@ -30,7 +30,7 @@ pub fn start(clients: &Arc<Clients>) {
 async fn watch_status(clients: Arc<Clients>, node: usize) {
     sleep(rand::random_range(0.0..STATUS_EVERY)).await;
     loop {
-        // A paused node is asked too: its first answer on waking is the one most likely to be stale.
+        // A paused node is asked too: its first answer on waking is the likeliest to be stale.
         let sample = clients.sample::<Status>(node, "status").await;
         let live = sample.as_ref().is_some_and(|sample| sample.answer.state == State::Live);
         {

@@ -1,9 +1,10 @@
 //! Whom to ask for what. Nothing that a neighbour says here is believed: it only earns a request.
 //!
 //! A *lead* is a reason to think that a neighbour holds more of an author than we do. Authors with
-//! leads take turns at the window, one request to a turn, so a large one holds up no other. The turn
-//! goes to the author that has waited longest, and the waiting outlasts links. A link that is too
-//! thin or too brief to bring everything therefore comes round to every author before any twice.
+//! leads take turns at the window, one request to a turn, so a large one holds up no other. The
+//! turn goes to the author that has waited longest, and the waiting outlasts links. A link that is
+//! too thin or too brief to bring everything therefore comes round to every author before any
+//! twice.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -24,10 +25,10 @@ use crate::state::page::{Page, PageId};
 const LEADS_MAX: usize = 32;
 /// Neighbours that may fail to bring us strides before we settle for pages.
 const TRIES_FOR_STRIDES: u8 = 6;
-/// Authors whose pages are fetched at once through a narrow window. If all took turns, each one's pages would
-/// change, or the offer lapse, before its next, and none would ever be whole.
+/// Authors whose pages are fetched at once through a narrow window. If all took turns, each one's
+/// pages would change, or the offer lapse, before its next, and none would ever be whole.
 const NARROW_MAX: usize = 4;
-/// An urgent author goes out of turn no more often, so that a flood of them leaves turns for the rest.
+/// An urgent author goes out of turn no more often, so that a flood of them leaves the rest some.
 const URGENT_EVERY: Duration = Duration::from_secs(2);
 /// The cost of an author is averaged over about this many.
 const COST_MEMORY: usize = 32;
@@ -217,7 +218,7 @@ impl CatchUp {
         }
     }
 
-    /// Sizes the next want. Each takes a round trip, and must gain more than the author writes in one.
+    /// Sizes the next want. Each must gain more than the author writes in its round trip.
     pub fn expect(&mut self, author: MemberId, More { next_bytes, all_bytes }: More) {
         let affordable = self.window.runs_bytes_max().min(all_bytes as usize);
         let more_bytes = affordable.max(next_bytes as usize).min(REPLY_BYTES_MAX);
@@ -357,7 +358,7 @@ impl Pursuit {
         let nearest = branches.rev().max_by_key(|it| it.lineage().reached(place.start));
         let reached = nearest.map_or(0, |it| it.lineage().reached(place.start));
         let missed = place.sequence.saturating_sub(reached) as usize;
-        // A patch of every cell takes about a quarter of their pages, and new keys are on top of that.
+        // A patch of every cell takes about a quarter of their pages, and new keys add to it.
         let cells = nearest.map_or(0, |it| it.contribution.cell_bytes());
         let guess = missed.saturating_mul(BATCH_BYTES_GUESS).min(cells / 4 + WANT_BYTES_MIN / 2);
         let likely = guess.min(window.request_bytes_max()).max(self.more_bytes).max(WANT_BYTES_MIN);

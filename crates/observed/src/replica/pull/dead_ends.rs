@@ -2,8 +2,8 @@
 //!
 //! A mark does not show that its edition is the losing side of a fork, would be crowded out, or is
 //! shut out for want of a vouch. A node asks for one branch at a time, so such a mark would hide
-//! those behind it. And it puts off its own vouch while it is fetching, so two nodes would each wait
-//! to fetch what only the other can vouch for.
+//! those behind it. And it puts off its own vouch while it is fetching, so two nodes would each
+//! wait to fetch what only the other can vouch for.
 //!
 //! An edition is a dead end only as things stand, so each change has them forgotten.
 

@@ -32,7 +32,7 @@ const SHORT_RUNS_BYTES: usize = 512;
 /// one neighbour to about half a percent of a core, once it is `WORK_AHEAD` ahead.
 const REST_PER_CELL_BYTE: Duration = Duration::from_micros(2);
 const WORK_AHEAD: Duration = Duration::from_secs(2);
-/// 64 kbit/s for all thin neighbours together, which is all that a liar gains by claiming to be one.
+/// 64 kbit/s for all thin neighbours together, which is all that a liar gains by posing as one.
 const FAVOUR_PER_BYTE: Duration = Duration::from_micros(125);
 /// An edition of this size takes a vessel many seconds to send. With more than a few askers at
 /// once, each would give up before its turn came round, and none would ever get it.

@@ -16,10 +16,10 @@ use crate::replica::Routes;
 
 /// Of the uplink, for our own pushes, and as much again for answers about our own state.
 const OWN_SHARE: f64 = 0.3;
-/// With no wider neighbour to turn to, we push to as many as the share pays for, but at least these.
+/// With no wider neighbour, we push to as many as the share pays for, but at least these.
 const SUBSCRIBERS_MIN: usize = 2;
 const TERM: Duration = Duration::from_secs(10);
-/// A deputy that is fetching much keeps its post until it can have finished, but no longer than this.
+/// A deputy that is fetching much keeps its post until it can have finished, up to this.
 const TERM_MAX: Duration = Duration::from_secs(60);
 /// Of the terms go to a neighbour that was refused, for which we may be the only source.
 const REFUSED_ONE_IN: u32 = 4;

@@ -24,7 +24,7 @@ const RETURNING_BYTES_MAX: usize = 8 << 10;
 /// A round's events hold pushes back for over half a second even on a link with room. One that has
 /// waited this long shows that the link is crowded.
 const OVERDUE: Duration = Duration::from_millis(1500);
-/// Making a patch reads every cell, so a relay tries only if they are at most this many times a stride.
+/// Making a patch reads every cell, so a relay tries only up to this many times a stride.
 const READ_PER_BYTE_MAX: usize = 48;
 /// With this many seconds of the uplink queued, patches take the place of runs.
 const QUEUED_S_MAX: f64 = 0.4;
@@ -70,7 +70,7 @@ impl Outbox {
         peers.into_iter().for_each(|peer| self.enqueue(peer, &queued, true, routes));
     }
 
-    /// Passes on a stride that took us from `footing` to `edition`, but not back where it came `from`.
+    /// Passes on a stride that took us from `footing` to `edition`, to all but its sender.
     pub fn relay(
         &mut self,
         now: Duration,

@@ -1,6 +1,6 @@
 //! `tidewatch join`: from a key and a genesis file to a node that knows its place.
 //!
-//! A founder finds itself in genesis. Anyone later asks one member for the [`Chain`] that leads to it.
+//! A founder finds itself in genesis. Anyone later asks one member for the [`Chain`] to it.
 
 use std::fs;
 use std::net::SocketAddr;

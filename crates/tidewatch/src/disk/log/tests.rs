@@ -203,7 +203,7 @@ fn nothing_is_appended_without_a_flush() {
     }
 }
 
-/// A killed process leaves records that were written and never flushed, and the next relies on them.
+/// A killed process leaves records that were never flushed, and the next relies on them.
 #[test]
 fn a_log_is_not_read_back_until_all_that_it_holds_is_flushed() {
     if let Some(path) = std::env::var_os(UNFLUSHABLE) {
