@@ -1,6 +1,7 @@
 //! Crews at work: lock out, dispatch, clear, release, and now and then race one another.
 
 use std::collections::VecDeque;
+use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,8 +36,9 @@ struct FollowUp {
 
 pub async fn work(mut arrivals: Arrivals) {
     let clients = arrivals.clients.clone();
-    // It holds at most one step for each turbine.
+    // These two hold at most one step for each turbine.
     let (ready, mut follow_ups) = mpsc::unbounded_channel::<FollowUp>();
+    let mut waiting = VecDeque::new();
     let mut recent: VecDeque<(usize, Decision)> = VecDeque::new();
     let mut rival_sent = false;
     while let Some(load) = arrivals.next(|load| load.decisions_per_minute / 60.0).await {
@@ -49,11 +51,11 @@ pub async fn work(mut arrivals: Arrivals) {
         };
         let (scheduled, random) = (arrivals.at, &mut arrivals.random);
         let serves = |node| clients.notes().situation.serves(node);
-        let mut follow_up =
-            random.random_bool(FOLLOW_UPS).then(|| follow_ups.try_recv().ok()).flatten();
-        if let Some(later) = follow_up.take_if(|step| !serves(step.node)) {
-            let _ = ready.send(later);
-        }
+        // A stopped node's jobs hold up no others, or locked turbines would pile up and turn the
+        // load into refusals.
+        waiting.extend(iter::from_fn(|| follow_ups.try_recv().ok()));
+        let oldest = waiting.iter().position(|step| serves(step.node));
+        let follow_up = random.random_bool(FOLLOW_UPS).then(|| waiting.remove(oldest?)).flatten();
         let repeat =
             recent.make_contiguous().choose(random).filter(|_| random.random_bool(REPEATS));
         let (node, lockout, mut decision) = match (follow_up, repeat.cloned()) {
