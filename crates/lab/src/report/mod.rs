@@ -58,7 +58,9 @@ struct Figures {
     at_proposer: Spread,
     /// The same proposals, at each other such node.
     at_others: Spread,
-    /// Those of them where neither node had ever been away.
+    /// The same proposals, at the last such node to show each.
+    everywhere: Spread,
+    /// Those `at_others` where neither node had ever been away.
     at_stayers: Spread,
     /// Proposals at nodes that were cut off, catching up, or taken away soon after.
     while_away: Spread,
@@ -126,6 +128,7 @@ impl Figures {
             name: name.into(),
             at_proposer: Spread::of(&waits.at_proposer, &during),
             at_others: Spread::of(&waits.at_others, &during),
+            everywhere: Spread::of(&waits.everywhere, &during),
             at_stayers: Spread::of(&waits.at_stayers, &during),
             while_away: Spread::of(&waits.while_away, &during),
             quick_refusals: proposals.filter(|proposal| proposal.conflicted()).count(),
@@ -177,6 +180,15 @@ mod tests {
         assert_eq!((all.at_proposer.worst, all.rejoin.worst), (Some(4.0), Some(10.0)));
         assert!(report.to_string().ends_with("p99 to final: 4.00 s\n"), "{report}");
         assert!(report.page().unwrap().contains("cut 1"));
+    }
+
+    #[test]
+    fn a_proposal_is_everywhere_only_once_the_slowest_node_shows_it() {
+        let mut record = good_record();
+        let everywhere = |record: &Record| Report::of(record).whole_run.everywhere;
+        assert_eq!((everywhere(&record).count, everywhere(&record).missed), (3, 0));
+        record.readings.retain(|reading| reading.node != 2);
+        assert_eq!((everywhere(&record).count, everywhere(&record).missed), (3, 3));
     }
 
     #[test]

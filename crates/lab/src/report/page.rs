@@ -25,7 +25,7 @@ const PLOTS: [(&str, &[Line]); 8] = [
         &[
             ("p50 at the proposer", |f| f.at_proposer.p50),
             ("worst at the proposer", |f| f.at_proposer.worst),
-            ("p99 at other nodes", |f| f.at_others.p99),
+            ("p99 at the last node", |f| f.everywhere.p99),
         ],
     ),
     (

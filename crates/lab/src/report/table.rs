@@ -17,7 +17,7 @@ const WAITS: [Column; 9] = [
     ("409", |f| f.quick_refusals.to_string()),
     ("away", |f| f.while_away.count.to_string()),
     ("proposer", |f| spread(&f.at_proposer)),
-    ("other nodes", |f| spread(&f.at_others)),
+    ("last node", |f| spread(&f.everywhere)),
     ("update age", |f| spread(&f.update_age)),
     ("saved/s", |f| format!("{:.0}", f.updates_saved_per_s)),
     ("rejoin", |f| seconds(f.rejoin.worst)),

@@ -21,6 +21,7 @@ pub struct Wait {
 pub struct Waits {
     pub at_proposer: Vec<Wait>,
     pub at_others: Vec<Wait>,
+    pub everywhere: Vec<Wait>,
     pub at_stayers: Vec<Wait>,
     pub while_away: Vec<Wait>,
     pub update_age: Vec<Wait>,
@@ -105,6 +106,7 @@ impl Waits {
                 continue;
             }
             self.at_proposer.push(wait);
+            let others = self.at_others.len();
             let entry = timeline.tagged.get(proposal.tag.as_str()).map(|entries| entries[0]);
             for (node, shown) in shown.iter().enumerate().filter(|(node, _)| *node != proposal.node)
             {
@@ -116,6 +118,8 @@ impl Waits {
                     self.at_stayers.extend((stayed == [true; 2]).then_some(wait));
                 }
             }
+            let waits = self.at_others[others..].iter().chain([&wait]);
+            self.everywhere.extend(waits.max_by(|a, b| a.took.total_cmp(&b.took)));
         }
     }
 
