@@ -1,8 +1,7 @@
 //! An ideal transport over the simulator's links, since the library brings none.
 //!
 //! It is kinder than the one that Tidewatch gets. There are no handshakes, acknowledgements or
-//! windows, packets wait for the uplink without limit, and a lost one holds up only its own
-//! message.
+//! windows, packets wait for the uplink without limit, and a lost one holds up no other.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};

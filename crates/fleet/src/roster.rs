@@ -97,6 +97,10 @@ impl Roster {
         self.get(id).filter(|member| member.standing == Standing::Active)
     }
 
+    pub fn all_active(&self) -> impl Iterator<Item = (MemberId, &Member)> {
+        self.iter().filter(|(_, member)| member.standing == Standing::Active)
+    }
+
     pub fn by_key(&self, key: &PublicKey) -> Option<MemberId> {
         self.iter().find(|(_, member)| member.key == *key).map(|(id, _)| id)
     }

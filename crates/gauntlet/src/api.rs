@@ -30,8 +30,7 @@ const LONG_PATIENCE: Duration = Duration::from_secs(120);
 thread_local!(static SERVER: RefCell<Server> = RefCell::new(Server::start()));
 
 /// The input is a line with the method and the path, a line for each header, an empty line and the
-/// body. `$ID` stands for the last decision that was taken, and there is a token unless one is
-/// given.
+/// body. `$ID` stands for the last decision that was taken, and a token is added if none is.
 pub fn run(input: &[u8]) {
     read_as_answer(input);
     SERVER.with_borrow_mut(|server| server.ask(input, PATIENCE));

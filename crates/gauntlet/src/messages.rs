@@ -24,8 +24,7 @@ const EXCERPT: u8 = 0xff;
 const STRETCH: u8 = 0xfe;
 
 /// The liar sends these to a node, both as a neighbour and as a guide. The node then hears its
-/// honest neighbours, and must agree with them. The first byte says whether the node has its disk
-/// or an empty one.
+/// honest neighbours, and must agree with them. The first byte says whether its disk is empty.
 pub fn run(input: &[u8]) {
     if let Some((&disk, frames)) = input.split_first() {
         entries_ordered_after(disk, frames);

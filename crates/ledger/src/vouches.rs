@@ -6,8 +6,7 @@
 //! just like an accomplice that has only now been handed it.
 //!
 //! So each member has one *say* for each retirement, in which it *vouches* for the editions that it
-//! holds, and only those count. That is all that an honest member needs, and an accomplice gets no
-//! more.
+//! holds, and only those count. An honest member needs no more, and an accomplice gets no more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -14,8 +14,7 @@ use tidewatch_fleet::{MemberId, MemberSet, Roster};
 /// The members that `me` should link to. There are none if the fleet is so small that random links
 /// do as well, or so large that a holder would need well over `degree` links.
 pub(crate) fn partners(roster: &Roster, me: MemberId, degree: usize) -> MemberSet {
-    let members: Vec<MemberId> =
-        roster.iter().map(|(id, _)| id).filter(|&id| roster.active(id).is_some()).collect();
+    let members: Vec<MemberId> = roster.all_active().map(|(id, _)| id).collect();
     let can_hold = |&id: &MemberId| roster.get(id).is_some_and(|it| it.address.is_some());
     let platforms: Vec<MemberId> = members.iter().copied().filter(can_hold).collect();
     let plane = Plane::within(platforms.len()).filter(|plane| {

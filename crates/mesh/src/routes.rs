@@ -21,8 +21,7 @@ use crate::message::Distance;
 /// Several times the diameter at the usual degree, and still enough at a degree of 4.
 const HOPS_MAX: u8 = 10;
 /// An echo grows by a hop only as fast as the slowest link in the fleet reports, which in a cut
-/// takes seconds. One that outlasts the hold-down is taken up by everyone, and counts on to the
-/// limit.
+/// takes seconds. One that outlasts the hold-down is taken up by everyone, up to the limit.
 const HOLD_DOWN: Duration = Duration::from_secs(12);
 /// Routes this close in cost are equally good.
 const COST_SLACK: u32 = 1;

@@ -5,8 +5,7 @@
 //! than t. A voter's own events serve. Any other node has its neighbours carry a random marker.
 //!
 //! Such evidence lapses slowly, since it takes several rounds to renew. So a node that sees the
-//! signs of a cut gives up its evidence early. Signs may deny that it is current, but never show
-//! it.
+//! signs of a cut gives up its evidence early. Signs may deny that it is current, never show it.
 
 use std::collections::VecDeque;
 use std::time::Duration;

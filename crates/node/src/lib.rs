@@ -4,9 +4,8 @@
 //! I/O, so the same code runs a platform and a simulated three-day cut.
 //!
 //! A proposal is signed and flushed (`node::proposing`), spreads to every node's `pool`, and is put
-//! in an event by a well-ranked member (`voting`). Events travel by `gossip` into `agreement`,
-//! which reads heads off the DAG and has the ledger judge their cargo. The entries go to the
-//! `archive`.
+//! in an event by its author or a carrier (`voting`). Events travel by `gossip` into `agreement`,
+//! which reads winners off the DAG and has the ledger judge their cargo, for the `archive` to keep.
 //!
 //! Off that path, `catch_up` skips an absence, `witness` turns a fork into an expulsion, and
 //! `freshness` says when answers may be called current. `node` owns all the parts and runs them.

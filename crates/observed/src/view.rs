@@ -144,8 +144,7 @@ pub(crate) fn read(key: &str, cells: &[(MemberId, Cell)]) -> Option<Reading> {
     let cells = || cells.iter().filter(|(_, cell)| cell.kind() == kind);
 
     // The latest write stands, unless a write that had seen it says otherwise. So a clock that is
-    // years ahead pins nothing. Only liars can override each other in a ring, and then time
-    // decides.
+    // years ahead pins nothing. Only liars can override each other in a ring, and time decides.
     let mut overridden = BTreeSet::new();
     for (_, cell) in cells() {
         if let Body::Register { overrides, .. } = &cell.body {

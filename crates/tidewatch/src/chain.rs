@@ -37,7 +37,7 @@ impl Chain {
     }
 
     pub fn names(&self, key: &PublicKey) -> bool {
-        self.roster.by_key(key).is_some_and(|id| self.roster.active(id).is_some())
+        self.roster.all_active().any(|(_, member)| member.key == *key)
     }
 
     /// Extends the chain as far as the member at `via` can, which must be far enough to name `key`.

@@ -126,8 +126,7 @@ impl Mesh {
                 self.hang_up(now.uptime, peer);
             }
         }
-        let others =
-            || roster.iter().filter(|&(id, _)| id != self.me && roster.active(id).is_some());
+        let others = || roster.all_active().filter(|&(id, _)| id != self.me);
         self.dialable = others().filter(|(_, it)| it.address.is_some()).map(|(id, _)| id).collect();
         self.others = others().count();
         self.partners = match self.tuning.plane && !self.tuning.is_thin(self.capacity) {

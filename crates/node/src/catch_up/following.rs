@@ -5,12 +5,10 @@
 //! not that it is the latest, so a follower never calls itself live.
 //!
 //! It follows only while the fleet moves on without it. A stalled fleet may be waiting for its
-//! vote, so then it fetches the DAG like any other node, and takes part until it falls behind
-//! again.
+//! vote, so then it fetches the DAG, and takes part until it falls behind again.
 //!
 //! No formula says just which links can carry the DAG, since that turns on the load and the round
-//! trip as well. So a link that is near the line tries, and follows if it has not caught up in
-//! time.
+//! trip as well. So a link near the line tries, and follows if it has not caught up in time.
 
 use std::time::Duration;
 

@@ -161,8 +161,7 @@ impl Inbox {
     }
 
     /// Notes which events `from` here on mention a proposal that is lacking. A node that found out
-    /// only as it came to each would gain one round in a round trip, and the fleet may make
-    /// several.
+    /// only as it came to each would gain a round in a round trip, fewer than the fleet may make.
     fn look_ahead(&mut self, now: Duration, from: Height, pool: &Pool) {
         for waiting in self.slots.range_mut((from, MemberId(0))..).flat_map(|(_, slot)| slot) {
             if !std::mem::replace(&mut waiting.is_previewed, true)

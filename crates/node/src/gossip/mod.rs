@@ -2,8 +2,7 @@
 //!
 //! The mesh gives each author one feed, and traffic is pushed along those (`relay`). What that
 //! misses is pulled from any neighbour (`repair`, `serve`, `offers`). Routes decide how soon an
-//! event reaches the DAG, and nothing else: by then it is the same signed event whichever way it
-//! came.
+//! event reaches the DAG, and nothing else: it is the same signed event whichever way it came.
 
 mod arrears;
 mod bundle;

@@ -53,9 +53,8 @@ impl Node {
     /// and the fleet would have to fetch all of those before it could read their first timely one.
     pub(super) fn is_in_the_past(&self, now: Now) -> bool {
         let (frontier, dag) = (self.agreement.frontier(), &self.agreement.dag);
-        // After a cut most neighbours may be behind as well. One that is ahead may be lying, so
-        // it is believed only if we have been adrift, and the round at hand is old by our own
-        // clock.
+        // After a cut most neighbours may be behind as well. One that is ahead may be lying, so it
+        // is believed only if we have been adrift, and the round at hand is old by our clock.
         let was_adrift = self.adrift_at >= self.freshness.proven();
         let is_old = || {
             let round_time = self.pace().period + self.neighbours.typical().round_trip * 2;

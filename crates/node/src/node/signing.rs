@@ -1,6 +1,5 @@
 //! Making this node's events. One that was sent and then forgotten in a crash could be signed
-//! differently afterwards, so only its flush releases it, to this node's own DAG as much as to
-//! peers.
+//! differently afterwards, so only its flush releases it, to our own DAG as much as to peers.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,9 +1,8 @@
 //! Each author's share of the quick way to the order.
 //!
 //! Pushing a proposal to every pool, so that a candidate's event need only mention it, is a
-//! courtesy that costs the whole fleet. So there is one rate for all, split evenly among the
-//! authors that are using it, and no number of flooders can take more or leave an honest author
-//! less.
+//! courtesy that costs the whole fleet. So there is one rate for all, split evenly among those
+//! using it, and no number of flooders can take more or leave an honest author less.
 //!
 //! What is *sent* is counted, whether or not it is taken. A flooder therefore stays over its share
 //! and gets nothing. If it got a trickle, each node would hold a different part of the flood, and

@@ -135,9 +135,8 @@ impl Voter {
     }
 }
 
-/// The proposals that our event in `round` would order anyway, if it became the head.
-/// A forgery under the same origin orders nothing, and must not keep the real one from being
-/// carried.
+/// The proposals that our event in `round` would order anyway, if it became the head. A forgery
+/// under the same origin orders nothing, and must not keep the real one out.
 fn carried_below(dag: &Dag<Cargo>, me: MemberId, round: Round, pool: &Pool) -> BTreeSet<Origin> {
     let (mut carried, mut cited) = (BTreeSet::new(), dag.citable(round));
     for below in (round.saturating_sub(ORDERED_ROUNDS)..round).rev() {

@@ -1,8 +1,7 @@
 //! From two branches of a fork, wherever they are, to the forker's expulsion.
 //!
 //! Most forks come to light in the DAG, when an event cites a branch that its reader lacks.
-//! `keepsakes` finds those that a long cut would hide. `accusations` sees each proof into the
-//! order.
+//! `keepsakes` finds those that a long cut hides. `accusations` sees each proof into the order.
 
 mod accusations;
 mod keepsakes;

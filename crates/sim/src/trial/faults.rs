@@ -82,12 +82,12 @@ impl Trial {
         self.tell(format!("{fault:?} {victims:?}"));
         if fault == Fault::Cut {
             self.fleet.cut(&victims);
-            let ends_at = self.fleet.now() + self.pace.1.mul_f64(self.rng.random());
+            let ends_at = self.fleet.now() + self.longest_fault.mul_f64(self.rng.random());
             return self.remedies.push((ends_at, Remedy::Heal));
         }
         for index in victims {
             let remedy = self.strike(fault, index);
-            let ends_at = self.fleet.now() + self.pace.1.mul_f64(self.rng.random());
+            let ends_at = self.fleet.now() + self.longest_fault.mul_f64(self.rng.random());
             self.remedies.extend(remedy.map(|remedy| (ends_at, remedy)));
         }
     }

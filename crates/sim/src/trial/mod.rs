@@ -40,8 +40,9 @@ pub struct Trial {
     frail: Vec<usize>,
     backups: BTreeMap<usize, Backup>,
     remedies: Vec<(Duration, Remedy)>,
-    /// The mean time between faults, and the longest that one lasts.
-    pace: (Duration, Duration),
+    /// On average.
+    between_faults: Duration,
+    longest_fault: Duration,
     rng: ChaCha8Rng,
 }
 
@@ -73,7 +74,8 @@ impl Trial {
         let crews = Crews::new(rng.random_range(20..300), rng.random_range(2..12), rng.random());
         let mut seconds =
             |choices: &[u64]| Duration::from_secs(choices[rng.random_range(0..choices.len())]);
-        let pace = (seconds(&[1, 3, 3, 8]), seconds(&[1, 4, 4, 12, 12, 40, 90]));
+        let (between_faults, longest_fault) =
+            (seconds(&[1, 3, 3, 8]), seconds(&[1, 4, 4, 12, 12, 40, 90]));
         Trial {
             fleet,
             was_outrun: false,
@@ -84,7 +86,8 @@ impl Trial {
             frail,
             backups: BTreeMap::new(),
             remedies: Vec::new(),
-            pace,
+            between_faults,
+            longest_fault,
             rng,
         }
     }
@@ -92,8 +95,11 @@ impl Trial {
     /// Gives the time from the heal until the fleet had settled.
     pub fn run(&mut self) -> Result<Duration, Violation> {
         for host in 0..self.fleet.hosts.len() {
-            let late =
-                if self.rng.random_ratio(1, 6) { self.pace.1 } else { Duration::from_secs(1) };
+            let late = if self.rng.random_ratio(1, 6) {
+                self.longest_fault
+            } else {
+                Duration::from_secs(1)
+            };
             self.remedies.push((late.mul_f64(self.rng.random()), Remedy::Start(host)));
         }
         self.work(Duration::from_secs(2))?;
@@ -102,15 +108,15 @@ impl Trial {
         while self.fleet.audit().position() == 0 && self.fleet.now() < patience {
             self.work(LOOK_EVERY)?;
         }
-        let ends_at =
-            self.fleet.now() + (self.pace.0 * 8).max(self.pace.1).max(Duration::from_secs(20));
+        let ends_at = self.fleet.now()
+            + (self.between_faults * 8).max(self.longest_fault).max(Duration::from_secs(20));
         while self.fleet.now() < ends_at {
-            let gap = self.pace.0.mul_f64(self.rng.random_range(0.0..2.0));
+            let gap = self.between_faults.mul_f64(self.rng.random_range(0.0..2.0));
             self.work_until_eventful(gap)?;
             let fault = self.faults[self.rng.random_range(0..self.faults.len())];
             self.inflict(fault);
         }
-        let last = self.pace.1.mul_f64(self.rng.random::<f64>().powi(2));
+        let last = self.longest_fault.mul_f64(self.rng.random::<f64>().powi(2));
         self.work(last)?;
 
         self.tell("all is mended".into());

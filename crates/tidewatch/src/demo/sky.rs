@@ -2,8 +2,7 @@
 //! firewall and no root.
 //!
 //! Each node has a *dish* here, and the roster lists the dish in place of the node. What one node
-//! sends to another's dish is passed on from the sender's own dish, so answers come back this way
-//! too.
+//! sends to another's dish is passed on from the sender's own dish, so answers return this way.
 
 use std::collections::BTreeSet;
 use std::io;

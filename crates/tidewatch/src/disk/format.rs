@@ -61,9 +61,8 @@ impl Salt {
         Salt(word(file, SALT_AT).unwrap_or_default())
     }
 
-    /// A file that is put to use only once all of it is durable, so none of it can be torn.
-    /// It is written a record at a time, since it may be a third of all that the node has in
-    /// memory.
+    /// A file that is put to use only once all of it is durable, so none of it can be torn. It is
+    /// written a record at a time, since it may be a third of the node's memory.
     pub fn write_whole_file(
         self,
         identity: Identity,

@@ -51,7 +51,7 @@ fn doors(node: &Node, state: State, next: &PublicKey) -> Vec<SocketAddr> {
     if state == State::Live && roster.by_key(next).is_none() {
         return Vec::new();
     }
-    let others = roster.iter().filter(|&(id, _)| id != node.me() && roster.active(id).is_some());
+    let others = roster.all_active().filter(|&(id, _)| id != node.me());
     others.filter_map(|(_, member)| member.address).collect()
 }
 

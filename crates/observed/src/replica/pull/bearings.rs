@@ -94,7 +94,7 @@ impl Bearings {
         let heard_half = self.witnesses.len() * 2 >= neighbours.len().max(1)
             || roster.weight_of(&self.witnesses) + roster.weight(me) >= roster.quorum();
         let has_waited = heard_all && still > WITNESS_WAIT || heard_half && still > STALL_MAX;
-        let others = roster.iter().filter(|&(id, _)| id != me && roster.active(id).is_some());
+        let others = roster.all_active().filter(|&(id, _)| id != me);
         if met && (self.witnesses.len() >= others.take(WITNESSES).count() || has_waited) {
             (self.caught_up, self.owed) = (true, BTreeMap::new());
         }

@@ -3,8 +3,7 @@
 //! A *lead* is a reason to think that a neighbour holds more of an author than we do. Authors with
 //! leads take turns at the window, one request to a turn, so a large one holds up no other. The
 //! turn goes to the author that has waited longest, and the waiting outlasts links. A link that is
-//! too thin or too brief to bring everything therefore comes round to every author before any
-//! twice.
+//! too thin or too brief to bring everything thus comes round to every author before any twice.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

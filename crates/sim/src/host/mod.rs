@@ -1,0 +1,266 @@
+//! One machine: a node's process, and the disk, clock and link that outlive it.
+//!
+//! A host touches nothing outside itself while it runs. What it sends and what it has to report
+//! wait in its outboxes, so hosts can run side by side.
+
+mod running;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewatch_fleet::{Hash, Height, MemberId, Now, Signature, Timestamp};
+use tidewatch_ledger::Entry;
+use tidewatch_liars::{Character, Step};
+use tidewatch_node::{Capacity, Config, Node, Recovered, Status, TICK, first_record};
+use tidewatch_observed::{Chore, Receipt};
+
+use crate::disk::{Backup, Log, MemoryShelf};
+use crate::endpoint::{Endpoint, Packet};
+use crate::network::{Pipe, Profile, Traffic};
+
+/// What every host may read while it runs.
+pub(crate) struct World {
+    pub profile: Profile,
+    pub hosts_by_address: BTreeMap<SocketAddr, usize>,
+    pub flush_time: Duration,
+    pub tick: Duration,
+    pub watches_signatures: bool,
+}
+
+/// What the audit is told.
+pub(crate) enum Report {
+    Saved(Hash),
+    Written(Receipt),
+    Ordered(Arc<Entry>),
+    /// One of the host's own events went out.
+    Signed(Height, Signature),
+    Broke(String),
+}
+
+struct Process {
+    node: Node,
+    endpoint: Endpoint,
+    started_at: Duration,
+    tick_at: Duration,
+    measure_at: Duration,
+    paused: bool,
+}
+
+pub struct Host {
+    /// Its place in the fleet, which is also its member's unless it is a twin.
+    pub index: usize,
+    pub member: MemberId,
+    /// Used from the next start.
+    pub config: Config,
+    pub clock_skew_ms: i64,
+    /// Flushes fail, and lose what they covered.
+    pub disk_is_full: bool,
+    /// Added to every flush.
+    pub disk_lag: Duration,
+    /// Packets from these hosts never arrive here.
+    pub deaf_to: BTreeSet<usize>,
+    /// The chance of losing each packet that it sends, on top of the profile's.
+    pub loss: f64,
+    /// Added to the flight of each packet that it sends.
+    pub delay: Duration,
+    /// If there is a list, all work on the observed log is copied to it.
+    pub chores: Option<Vec<Chore>>,
+    /// Stands between the node and the world, as a liar does. But the node stays under the audit.
+    pub meddler: Option<Step>,
+
+    process: Option<Process>,
+    liar: Option<(Character, Step)>,
+    log: Log,
+    observed_log: Log,
+    shelf: MemoryShelf,
+    rng: ChaCha8Rng,
+    up: Pipe,
+    down: Pipe,
+    /// By arrival, and then in the order posted.
+    in_flight: BTreeMap<(Duration, u64), Packet>,
+    posted: u64,
+    /// Through the downlink, with when.
+    socket: VecDeque<(Duration, Packet)>,
+    last_signed: Option<Signature>,
+    /// The position of the last entry that the node announced.
+    announced: u64,
+    pub(crate) sent: Vec<(Duration, Packet)>,
+    pub(crate) reports: Vec<(Duration, Report)>,
+    /// The bytes that the node has sent, by the first byte of the message, which tells its kind.
+    pub(crate) bytes_by_kind: BTreeMap<u8, u64>,
+}
+
+impl Host {
+    /// Freshly initialised, and not yet started.
+    pub(crate) fn new(index: usize, member: MemberId, config: Config, seed: u64) -> Host {
+        let records = vec![first_record(&config.genesis, &config.key.public())];
+        Host {
+            index,
+            member,
+            clock_skew_ms: 0,
+            disk_is_full: false,
+            disk_lag: Duration::ZERO,
+            deaf_to: BTreeSet::new(),
+            loss: 0.0,
+            delay: Duration::ZERO,
+            chores: None,
+            meddler: None,
+            process: None,
+            liar: None,
+            log: Log::holding(Recovered { records, ..Recovered::default() }),
+            observed_log: Log::default(),
+            shelf: MemoryShelf::default(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            up: Pipe::new(config.capacity.up_bits_s),
+            down: Pipe::new(config.capacity.down_bits_s),
+            config,
+            in_flight: BTreeMap::new(),
+            posted: 0,
+            socket: VecDeque::new(),
+            last_signed: None,
+            announced: 0,
+            sent: Vec::new(),
+            reports: Vec::new(),
+            bytes_by_kind: BTreeMap::new(),
+        }
+    }
+
+    /// `None` unless it is running, and so could answer a client.
+    pub fn node(&self) -> Option<&Node> {
+        self.process.as_ref().filter(|process| !process.paused).map(|process| &process.node)
+    }
+
+    /// For a client that reads the archive, which may set off a fetch.
+    pub fn node_mut(&mut self) -> Option<&mut Node> {
+        self.process.as_mut().filter(|process| !process.paused).map(|process| &mut process.node)
+    }
+
+    pub fn status(&self, now: Duration) -> Option<Status> {
+        Some(self.node()?.status(self.clock(now)))
+    }
+
+    pub fn started_at(&self) -> Option<Duration> {
+        self.process.as_ref().map(|process| process.started_at)
+    }
+
+    /// Whether it has been cleared to vote since it started, with that safely on its disk.
+    pub fn is_cleared(&self) -> bool {
+        let votes = |process: &Process| process.node.status(Now::default()).voting;
+        self.log.flush_at.is_none()
+            && !self.disk_is_full
+            && self.process.as_ref().is_some_and(votes)
+    }
+
+    pub fn clock(&self, now: Duration) -> Now {
+        let Timestamp(true_time) = self.config.genesis.founded.after(now);
+        let wall = Timestamp(true_time.saturating_add_signed(self.clock_skew_ms));
+        Now { wall, uptime: now - self.started_at().unwrap_or(now) }
+    }
+
+    /// Up and down.
+    pub fn traffic(&self) -> (Traffic, Traffic) {
+        (self.up.traffic, self.down.traffic)
+    }
+
+    pub fn bytes_by_kind(&self) -> &BTreeMap<u8, u64> {
+        &self.bytes_by_kind
+    }
+
+    /// The decision log and the shelf.
+    pub fn disk_bytes(&self) -> (usize, usize) {
+        (self.log.bytes(), self.shelf.bytes())
+    }
+
+    /// Takes full effect from the next start.
+    pub fn set_capacity(&mut self, capacity: Capacity) {
+        self.config.capacity = capacity;
+        (self.up, self.down) = (Pipe::new(capacity.up_bits_s), Pipe::new(capacity.down_bits_s));
+    }
+
+    pub fn is_honest(&self) -> bool {
+        self.liar.is_none()
+    }
+
+    /// From now on, and across restarts, it plays `character` and the audit ignores it.
+    pub fn corrupt(&mut self, character: Character) {
+        self.liar = Some((character, character.play(&self.config, self.rng.random())));
+    }
+
+    /// Does nothing if the process is there already.
+    pub fn start(&mut self, now: Duration) {
+        if self.process.is_some() {
+            return;
+        }
+        if let Some((character, _)) = self.liar {
+            self.corrupt(character);
+        }
+        let config = Config { seed: self.rng.random(), ..self.config.clone() };
+        let endpoint = Endpoint::new(self.index, config.key.public());
+        let observed = self.observed_log.durable.records.clone();
+        let recovered = Recovered { observed, ..self.log.durable.clone() };
+        let shelf = Box::new(self.shelf.clone());
+        match Node::start(config, recovered, shelf, self.clock(now)) {
+            Ok(mut node) => {
+                // A replay of the log may order entries for the first time, and announces none.
+                let replayed = node.archive().page(self.announced, usize::MAX).unwrap_or_default();
+                self.reports
+                    .extend(replayed.into_iter().map(|it| (now, Report::Ordered(it.into()))));
+                let tick_at = now + TICK.mul_f64(self.rng.random());
+                let (started_at, measure_at) = (now, now);
+                self.process = Some(Process {
+                    node,
+                    endpoint,
+                    started_at,
+                    tick_at,
+                    measure_at,
+                    paused: false,
+                });
+            }
+            Err(error) => {
+                self.reports.push((now, Report::Broke(format!("it would not start: {error}"))))
+            }
+        }
+    }
+
+    /// A power cut: no peer is told, and unflushed writes may be lost.
+    pub fn crash(&mut self) {
+        self.process = None;
+        self.socket.clear();
+        self.log.crash(&mut self.rng);
+        self.observed_log.crash(&mut self.rng);
+        self.shelf.crash(&mut self.rng);
+    }
+
+    pub fn pause(&mut self, paused: bool) {
+        if let Some(process) = &mut self.process {
+            process.paused = paused;
+        }
+    }
+
+    pub fn back_up(&self) -> Backup {
+        Backup {
+            is_undetectable: false,
+            records: self.log.durable.records.clone(),
+            observed: self.observed_log.durable.records.clone(),
+            shelved: self.shelf.copy(),
+        }
+    }
+
+    pub(crate) fn replace_disk(
+        &mut self,
+        Backup { is_undetectable, records, observed, shelved }: Backup,
+    ) {
+        self.crash();
+        self.log = Log::holding(Recovered {
+            suspect: !records.is_empty() && !is_undetectable,
+            records,
+            observed: Vec::new(),
+        });
+        self.observed_log = Log::holding(Recovered { records: observed, ..Recovered::default() });
+        self.shelf = MemoryShelf::holding(shelved);
+    }
+}

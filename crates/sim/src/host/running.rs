@@ -1,0 +1,211 @@
+//! A host's loop, as the real runtime has it: packets and flushes in, and the node's effects out.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidewatch_fleet::{Hash, codec};
+use tidewatch_ledger::Request;
+use tidewatch_node::wire::Message;
+use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, Ticket};
+use tidewatch_observed::{Chore, Receipt, Update};
+
+use super::{Host, Process, Report, World};
+use crate::disk::Write;
+use crate::endpoint::Packet;
+use crate::network::Profile;
+
+const MEASURE_EVERY: Duration = Duration::from_millis(250);
+/// Streams hold back while the link has this much queued, as congestion control would make them.
+const CONGESTED: Duration = Duration::from_millis(200);
+/// What the kernel keeps for a paused process.
+const SOCKET_PACKETS_MAX: usize = 256;
+
+impl Host {
+    /// `None` if it is not running.
+    pub(crate) fn propose(
+        &mut self,
+        now: Duration,
+        request: Request,
+        world: &World,
+    ) -> Option<Result<Hash, ProposeError>> {
+        let (clock, mut effects) = (self.clock(now), Vec::new());
+        let process = self.process.as_mut().filter(|process| !process.paused)?;
+        let answer = process.node.propose(clock, request, None, &mut effects);
+        self.carry_out(now, effects, world);
+        Some(answer)
+    }
+
+    /// `None` if it is not running, or refuses them.
+    pub(crate) fn write(
+        &mut self,
+        now: Duration,
+        updates: &[Update],
+        world: &World,
+    ) -> Option<Receipt> {
+        let (clock, mut effects) = (self.clock(now), Vec::new());
+        let process = self.process.as_mut().filter(|process| !process.paused)?;
+        let answer = process.node.write(clock, updates, &mut effects);
+        self.carry_out(now, effects, world);
+        answer.ok()
+    }
+
+    pub(crate) fn post(&mut self, arrives_at: Duration, packet: Packet) {
+        self.posted += 1;
+        self.in_flight.insert((arrives_at, self.posted), packet);
+    }
+
+    pub(crate) fn run(&mut self, mut now: Duration, until: Duration, world: &World) {
+        loop {
+            let running = self.process.as_ref().filter(|process| !process.paused);
+            let tick_at = running.map_or(until, |process| process.tick_at);
+            let flush_at = self.log.flush_at.filter(|_| running.is_some()).unwrap_or(until);
+            now = now.max(tick_at.min(flush_at));
+            if now >= until {
+                return self.come_down(until);
+            }
+            self.come_down(now);
+            self.wake(now, world);
+        }
+    }
+
+    /// Passes the packets that have arrived through the downlink.
+    fn come_down(&mut self, now: Duration) {
+        while let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now) {
+            let ((arrived_at, _), packet) = first.remove_entry();
+            let has_room =
+                |process: &Process| !process.paused || self.socket.len() < SOCKET_PACKETS_MAX;
+            if !self.deaf_to.contains(&packet.from)
+                && let Some(through_at) = self.down.pass(arrived_at, packet.bytes())
+                && self.process.as_ref().is_some_and(has_room)
+            {
+                self.socket.push_back((through_at, packet));
+            }
+        }
+    }
+
+    /// One turn of the process's loop: all that has come in, and then a tick.
+    fn wake(&mut self, now: Duration, world: &World) {
+        let clock = self.clock(now);
+        let Some(Process { node, endpoint, tick_at, measure_at, .. }) = &mut self.process else {
+            return;
+        };
+        let (mut inputs, mut effects) = (Vec::new(), Vec::new());
+        while let Some((_, packet)) = self.socket.pop_front_if(|(through_at, _)| *through_at <= now)
+        {
+            endpoint.receive(now, packet, |key| node.admits(key), &mut inputs);
+        }
+        while self.log.flush_at.is_some_and(|flush_at| flush_at <= now) {
+            inputs.extend(self.log.finish_flush(self.disk_is_full).map(|ticket| {
+                match self.disk_is_full {
+                    true => Input::FlushFailed("no space left on device".into()),
+                    false => Input::Flushed(ticket),
+                }
+            }));
+        }
+        if self.observed_log.flush_at.is_some_and(|flush_at| flush_at <= now) {
+            self.observed_log.finish_flush(self.disk_is_full);
+            let failure = self.disk_is_full.then(|| "no space left on device".into());
+            inputs.push(Input::ObservedFlushed(failure.map_or(Ok(()), Err)));
+        }
+        if now >= *measure_at {
+            *measure_at = now + MEASURE_EVERY;
+            endpoint.measure(&mut inputs);
+        }
+        if now >= *tick_at {
+            *tick_at = now + world.tick;
+        }
+        for input in inputs.into_iter().chain([Input::Tick]) {
+            match self.liar.as_mut().map(|(_, step)| step).or(self.meddler.as_mut()) {
+                Some(step) => step(node, clock, input, &mut effects),
+                None => node.step(clock, input, &mut effects),
+            }
+        }
+        self.carry_out(now, effects, world);
+        self.transmit(now, &world.profile);
+    }
+
+    fn carry_out(&mut self, now: Duration, effects: Vec<Effect>, world: &World) {
+        for effect in effects {
+            if let Effect::Send { lane, bytes, .. } = &effect {
+                self.inspect(now, *lane, bytes, world);
+            }
+            if let (Effect::ObservedLog(chore), Some(chores)) = (&effect, &mut self.chores) {
+                chores.push(chore.clone());
+            }
+            let Some(Process { endpoint, .. }) = &mut self.process else { return };
+            match effect {
+                Effect::Dial { peer, key, address } => {
+                    if let Some(&host) = world.hosts_by_address.get(&address) {
+                        endpoint.dial(now, peer, key, host);
+                    }
+                }
+                Effect::HangUp(peer) => endpoint.hang_up(peer),
+                Effect::Send { peer, lane, bytes } => endpoint.send(peer, lane, bytes),
+                Effect::Append(record) => self.log.write(Write::Append(record)),
+                Effect::Rewrite(records) => {
+                    self.shelf.flush();
+                    self.log.write(Write::Rewrite(records));
+                }
+                Effect::Flush(ticket) => {
+                    let takes = world.flush_time.mul_f64(self.rng.random_range(0.5..1.5));
+                    self.log.write(Write::Flush { ticket, done_at: now + takes + self.disk_lag });
+                }
+                Effect::ObservedLog(Chore::Save(records)) => {
+                    records.into_iter().for_each(|it| self.observed_log.write(Write::Append(it)));
+                    let done_at = now + world.flush_time + self.disk_lag;
+                    self.observed_log.write(Write::Flush { ticket: Ticket::default(), done_at });
+                }
+                Effect::ObservedLog(Chore::Roll { opening, .. }) => {
+                    self.observed_log.write(Write::Rewrite(opening));
+                }
+                // A simulated disk keeps no closed segments to answer from.
+                Effect::Question(_) => {}
+                Effect::Written(receipt) => self.reports.push((now, Report::Written(receipt))),
+                Effect::Saved(id) => self.reports.push((now, Report::Saved(id))),
+                Effect::Ordered(entry) => {
+                    self.announced = entry.position;
+                    self.reports.push((now, Report::Ordered(entry)));
+                }
+                Effect::Stop(why) => {
+                    if !self.disk_is_full {
+                        self.reports.push((now, Report::Broke(format!("it stopped: {why}"))));
+                    }
+                    self.crash();
+                }
+            }
+        }
+    }
+
+    /// Looks at a message on its way out. A signature counts once it has left the machine.
+    fn inspect(&mut self, now: Duration, lane: Lane, bytes: &[u8], world: &World) {
+        *self.bytes_by_kind.entry(bytes.first().copied().unwrap_or(0)).or_default() +=
+            bytes.len() as u64;
+        if bytes.len() > MESSAGE_BYTES_MAX {
+            self.reports
+                .push((now, Report::Broke(format!("it sent {} bytes at once", bytes.len()))));
+        }
+        if world.watches_signatures
+            && lane == Lane::Express
+            && let Ok(Message::Events(bundle)) = codec::decode(bytes)
+        {
+            for own in bundle.unpack().map(|it| it.event).filter(|it| it.author == self.member) {
+                if self.last_signed.replace(own.signature) != Some(own.signature) {
+                    self.reports.push((now, Report::Signed(own.height, own.signature)));
+                }
+            }
+        }
+    }
+
+    fn transmit(&mut self, now: Duration, profile: &Profile) {
+        let Some(Process { endpoint, .. }) = &mut self.process else { return };
+        endpoint.flush(now, self.up.wait(now) > CONGESTED, |packet| {
+            if let Some(sent_at) = self.up.pass(now, packet.bytes())
+                && !self.rng.random_bool((profile.loss + self.loss).min(1.0))
+            {
+                let flight = profile.round_trip / 2 + profile.jitter.mul_f64(self.rng.random());
+                self.sent.push((sent_at + flight + self.delay, packet));
+            }
+            self.up.wait(now) > CONGESTED
+        });
+    }
+}
