@@ -22,6 +22,7 @@ pub mod run;
 pub mod scenario;
 mod system;
 mod timeline;
+pub mod traffic;
 
 /// As a moment, counted from the start of the load.
 pub type Seconds = f64;

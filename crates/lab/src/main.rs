@@ -283,6 +283,7 @@ impl Setup {
             seed: plan.seed,
             names: fleet.nodes.iter().map(|node| node.name.clone()).collect(),
             followers: plan.followers.clone(),
+            budget_kbit: scenario.budget_kbit,
             past: plan.past.clone(),
             phases: plan.phases.clone(),
             ..Record::default()

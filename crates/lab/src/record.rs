@@ -20,6 +20,7 @@ use crate::meter::Meter;
 use crate::net::{EmulatorTally, Profile};
 use crate::past::Past;
 use crate::scenario::Phase;
+use crate::traffic::Kbit;
 
 /// A few rounds, and the time between two looks at a node.
 const LEFTOVER_LAG_MAX: Seconds = 10.0;
@@ -33,6 +34,8 @@ pub struct Record {
     /// The nodes that are to follow by certificates, and so are never live.
     #[serde(default)]
     pub followers: Vec<usize>,
+    /// The traffic that no half minute may exceed.
+    pub budget_kbit: Option<Kbit>,
     pub past: Option<Past>,
     pub phases: Vec<Phase>,
     pub changes: Vec<Change>,

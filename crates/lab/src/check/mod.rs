@@ -16,6 +16,7 @@ pub(crate) mod tests;
 use serde::Serialize;
 
 use crate::timeline::Timeline;
+use crate::traffic::{HalfMinute, Kbit, half_minutes};
 
 const EXAMPLES_MAX: usize = 10;
 
@@ -39,7 +40,7 @@ impl Verdict {
 
 type Check = fn(&Timeline, &mut Verdict);
 
-const PROMISES: [(&str, Check); 17] = [
+const PROMISES: [(&str, Check); 18] = [
     ("saved updates survive", observed::saved_updates_survive),
     ("one observed state", observed::one_state),
     ("one order", order::one_order),
@@ -56,6 +57,7 @@ const PROMISES: [(&str, Check); 17] = [
     ("finality can be proven", order::finality_proofs_verify),
     ("backlogs end once", past::backlogs_end_once),
     ("the past is shared", past::the_past_is_shared),
+    ("traffic within its budget", traffic_is_within_budget),
     ("no crash or stray answer", no_surprises),
 ];
 
@@ -66,6 +68,17 @@ pub(crate) fn verdicts(timeline: &Timeline) -> Vec<Verdict> {
         verdict
     };
     PROMISES.map(judge).into()
+}
+
+fn traffic_is_within_budget(timeline: &Timeline, verdict: &mut Verdict) {
+    let Some(budget) = timeline.record.budget_kbit else { return };
+    for HalfMinute { from, kbit_out, kbit_in } in half_minutes(timeline.record) {
+        for (way, Kbit { mean, busiest }) in [("out", kbit_out), ("in", kbit_in)] {
+            verdict.expect(mean <= budget.mean && busiest <= budget.busiest, || {
+                format!("from {from} s, kbit/s {way} were {mean:.0}, and {busiest:.0} at most")
+            });
+        }
+    }
 }
 
 fn no_surprises(timeline: &Timeline, verdict: &mut Verdict) {

@@ -6,11 +6,13 @@ use serde_json::json;
 use super::verdicts;
 use crate::Seconds;
 use crate::fault::{Action, Fault};
-use crate::net::Direction;
+use crate::meter::{Meter, Usage};
+use crate::net::{Direction, Traffic};
 use crate::past::{Absence, Past};
 use crate::record::*;
 use crate::scenario::{Load, Phase};
 use crate::timeline::Timeline;
+use crate::traffic::Kbit;
 
 fn entry(position: u64, author: &str, decision: Decision) -> Entry {
     Entry {
@@ -379,4 +381,26 @@ fn a_backlog_that_is_lost_or_ordered_again_is_caught() {
         r.closing.statuses[3].1.as_mut().unwrap().pending = 1;
     });
     breaks("the past is shared", |r| aged(r, "backlog-3-0"));
+}
+
+#[test]
+fn a_flood_that_lasts_only_half_a_minute_is_caught() {
+    // Each node takes in its rate from 100 s to 130 s, and nothing before or after.
+    let flood = |record: &mut Record, kbit: [u64; 4]| {
+        let meter = |at: u64| {
+            let usage = |(node, kbit)| {
+                let bytes_in = kbit * 125 * (at.clamp(100, 130) - 100);
+                let traffic = Traffic { bytes_in, ..Traffic::default() };
+                Usage { node, traffic, ..Usage::default() }
+            };
+            let nodes = kbit.into_iter().enumerate().map(usage).collect();
+            Meter { at: at as Seconds, nodes, ..Meter::default() }
+        };
+        let meters = (0..=200).step_by(5).map(meter).collect();
+        record.machines = vec![Machine { emulator: Default::default(), meters }];
+        record.budget_kbit = Some(Kbit { mean: 1200.0, busiest: 1700.0 });
+    };
+    is_allowed(|r| flood(r, [1690, 1000, 1000, 1000]));
+    breaks("traffic within its budget", |r| flood(r, [1710, 0, 0, 0]));
+    breaks("traffic within its budget", |r| flood(r, [1210; 4]));
 }

@@ -19,6 +19,7 @@ use crate::lag::Lag;
 use crate::net::{EmulatorTally, LATE, Profile};
 use crate::record::{Fate, Record};
 use crate::timeline::Timeline;
+use crate::traffic::{self, Kbit};
 use absence::Aftermath;
 use cost::Cost;
 use waits::{Spread, Waits};
@@ -40,6 +41,8 @@ pub struct Report {
     founding_s: Option<Seconds>,
     settling_s: Option<Seconds>,
     aftermath: Option<Aftermath>,
+    /// Out and in.
+    worst_half_minute_kbit: [Option<Kbit>; 2],
     whole_run: Figures,
     phases: Vec<Figures>,
     over_time: Vec<Figures>,
@@ -85,7 +88,7 @@ struct Figures {
 impl Report {
     pub fn of(record: &Record) -> Self {
         let timeline = Timeline::of(record);
-        let waits = Waits::of(&timeline);
+        let (waits, half_minutes) = (Waits::of(&timeline), traffic::half_minutes(record));
         let figures = |name: &str, during| Figures::of(record, &waits, name, during);
         let end = record.phases.last().map_or(0.0, |phase| phase.to);
         let step = (end / POINTS_MAX / 4.0).ceil() * 4.0;
@@ -100,6 +103,10 @@ impl Report {
             founding_s: record.founding,
             settling_s: record.closing.settled_in,
             aftermath: Aftermath::of(&timeline, &waits),
+            worst_half_minute_kbit: [
+                traffic::worst(half_minutes.iter().map(|it| it.kbit_out)),
+                traffic::worst(half_minutes.iter().map(|it| it.kbit_in)),
+            ],
             whole_run: figures("all", 0.0..end),
             phases: record.phases.iter().map(|p| figures(&p.name, p.from..p.to)).collect(),
             over_time: starts.map(|from| figures("", from..end.min(from + step))).collect(),

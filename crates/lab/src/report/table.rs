@@ -114,6 +114,10 @@ impl Display for Report {
         )?;
         self.table(f, "p50/p99/max s", &WAITS)?;
         self.table(f, "mean/busiest", &COSTS)?;
+        if let [Some(out), Some(into)] = self.worst_half_minute_kbit {
+            let [out, into] = [out, into].map(|it| format!("{:.0}/{:.0}", it.mean, it.busiest));
+            writeln!(f, "in the worst half minutes, kbit out {out}, in {into}")?;
+        }
         if all.expulsion.count > 0 {
             writeln!(f, "liars expelled on each node in {} s", spread(&all.expulsion))?;
         }

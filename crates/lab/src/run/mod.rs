@@ -37,7 +37,7 @@ const FOUNDING_MAX: Duration = Duration::from_secs(120);
 /// Between the fleet's being live and the start of the load, for the watchers to connect.
 const LEAD_IN: Duration = Duration::from_secs(3);
 const PROGRESS_EVERY: Seconds = 10.0;
-const METERS_MAX: f64 = 150.0;
+const METERS_MAX: f64 = 400.0;
 /// How far from its planned time another machine may carry out a fault.
 const HOST_SLACK: Seconds = 2.0;
 

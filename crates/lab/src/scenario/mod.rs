@@ -16,6 +16,7 @@ use crate::Seconds;
 use crate::fault::{Action, Fault};
 use crate::net::{BurstLoss, Direction, Link, Profile};
 use crate::past::{Absence, Past};
+use crate::traffic::Kbit;
 use groups::{Groups, Size};
 
 #[derive(Debug, Deserialize)]
@@ -36,6 +37,8 @@ pub struct Scenario {
     links: Vec<OwnLink>,
     /// A group whose links are too thin to vote on.
     followers: Option<String>,
+    /// The traffic that no half minute may exceed.
+    pub budget_kbit: Option<Kbit>,
     past: Option<Backstory>,
     /// Each phase's `load` is laid over this, and this over [`Load::default`].
     #[serde(default)]
