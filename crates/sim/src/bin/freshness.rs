@@ -42,6 +42,8 @@ enum Story {
     Steady,
     /// 150 in 480 are cut off, and then return.
     Rejoin,
+    /// The same after days: every register has changed, and each of the 150 has a backlog.
+    LongAbsence,
     /// Ten times the updates for 30 s.
     Burst,
     /// A vessel is cut off, and then gets 20 s of link in each minute.
@@ -88,12 +90,16 @@ fn main() -> Result<(), Violation> {
     run.phase("steady", options.seconds / 2)?;
     match options.story {
         Story::Steady => {}
-        Story::Rejoin => {
+        Story::Rejoin | Story::LongAbsence => {
             let cut = nodes * 150 / 480;
             run.cut((0..cut).map(|it| it * nodes / cut).collect());
+            let is_long = matches!(options.story, Story::LongAbsence);
+            if is_long {
+                run.pile_up()?;
+            }
             run.phase("apart", options.apart)?;
             run.heal();
-            run.phase("rejoin", 60)?;
+            run.phase("rejoin", if is_long { 100 } else { 60 })?;
         }
         Story::Burst => {
             (run.plants.updates_per_second, run.plants.updates_per_batch) = (50_000.0, 100);
@@ -146,6 +152,18 @@ impl Run {
         self.fleet.cut(&island);
         island.iter().for_each(|&host| self.away[host] = self.fleet.now()..Duration::MAX);
         (self.island, self.is_cut) = (island, true);
+    }
+
+    /// What days apart leave to be exchanged, made in 20 s.
+    fn pile_up(&mut self) -> Result<(), Violation> {
+        for second in 0..20 {
+            (0..self.fleet.hosts.len()).for_each(|host| self.fleet.write(host, 30));
+            for (&host, number) in self.island.iter().flat_map(|host| [(host, 0), (host, 1)]) {
+                self.fleet.lock_out(host, &format!("B{host}-{second}-{number}"));
+            }
+            self.work(1)?;
+        }
+        Ok(())
     }
 
     fn heal(&mut self) {
