@@ -1,7 +1,7 @@
 //! What neighbours tell each other: changes only, so a steady mesh says nothing at all.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::MemberSet;
+use tidewatch_fleet::{Epoch, MemberSet};
 
 use crate::Capacity;
 
@@ -32,6 +32,8 @@ pub(crate) struct Terms {
     pub relaying: bool,
     /// It is about to hang up, and both ends should move their feeds first.
     pub leaving: bool,
+    /// Of the last roster that it can prove.
+    pub proven: Epoch,
 }
 
 /// The cost picks a route. The hops put an end to one that has become a loop.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{MemberId, MemberSet, Now, Roster};
+use tidewatch_fleet::{Epoch, MemberId, MemberSet, Now, Roster};
 
 use self::places::REPLACE_AFTER;
 use crate::dialer::Dialer;
@@ -48,6 +48,7 @@ pub enum Action {
 pub struct Mesh {
     me: MemberId,
     roster: Arc<Roster>,
+    proven: Epoch,
     capacity: Capacity,
     tuning: Tuning,
     relaying: bool,
@@ -89,6 +90,7 @@ impl Mesh {
         let mut mesh = Mesh {
             me,
             roster: roster.clone(),
+            proven: 0,
             capacity,
             tuning,
             relaying: true,

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::MemberSet;
+use tidewatch_fleet::{Epoch, MemberId, MemberSet};
 
 use super::{Action, Mesh};
 use crate::Message;
@@ -13,6 +13,20 @@ use crate::message::Terms;
 const ADVERTISE_EVERY: Duration = Duration::from_millis(400);
 
 impl Mesh {
+    /// The last roster that this node can prove. Neighbours are told at the very next tick, ahead
+    /// of anything that was heard under it.
+    pub fn set_proven(&mut self, epoch: Epoch) {
+        if std::mem::replace(&mut self.proven, epoch) != epoch {
+            self.work_at = Duration::ZERO;
+        }
+    }
+
+    /// Whether a neighbour says that it can prove a later roster than ours.
+    pub fn is_on_later_roster(&self, peer: MemberId) -> bool {
+        let terms = self.position(peer).and_then(|at| self.links[at].terms);
+        terms.is_some_and(|terms| terms.proven > self.roster.epoch)
+    }
+
     pub(super) fn tell_neighbours(&mut self, now: Duration, out: &mut Vec<Action>) {
         let advertising = now >= self.advertise_at;
         let changes =
@@ -29,12 +43,14 @@ impl Mesh {
                 surplus: self.surplus(link, count).map(|it| it.try_into().unwrap_or(u8::MAX)),
                 relaying: self.relaying,
                 leaving: link.leave_at.is_some(),
+                proven: self.proven,
             };
             let link = &mut self.links[at];
             let mut message = Message::default();
             let is_new = link.told_terms.is_none();
             message.routes = if is_new { self.routes.advertised() } else { changes.clone() };
-            if is_new || advertising && link.told_terms != Some(terms) {
+            let is_news = link.told_terms.is_none_or(|told| told.proven != terms.proven);
+            if is_news || advertising && link.told_terms != Some(terms) {
                 link.told_terms = Some(terms);
                 message.terms = Some(terms);
             }

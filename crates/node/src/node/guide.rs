@@ -5,15 +5,14 @@
 //! neighbour: it is asked for the next roster and nothing else, and each succession is checked from
 //! the one before. So an impostor learns this node's public key, and can waste its turn.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, Now, codec};
 
 use super::Node;
-use crate::archive::{Ask, Message as Archive};
-use crate::wire::{Message, Post};
-use crate::{Effect, Input, Lane};
+use crate::archive::Message as Archive;
+use crate::wire::Message;
+use crate::{Effect, Input};
 
 /// Stands for whoever answers at an address. No roster is long enough to give it to a member.
 pub const GUIDE: MemberId = MemberId(u16::MAX);
@@ -54,20 +53,15 @@ impl Node {
     }
 
     fn follow_guide(&mut self, now: Now, answer: Archive, out: &mut Vec<Effect>) {
-        let Archive::Succession(succession) = answer else { return self.dismiss_guide(out) };
-        let Ok(next) = succession.follow(&self.agreement.notary, self.latest_roster()) else {
-            return self.dismiss_guide(out);
-        };
-        self.archive.succeed(&succession);
-        self.joined = Arc::new(next);
-        self.mesh.set_roster(now, self.joined.clone());
-        self.ask_guide(now, out);
+        match answer {
+            Archive::Succession(it) if self.follow_succession(now, &it) => self.ask_guide(now, out),
+            _ => self.dismiss_guide(out),
+        }
     }
 
     fn ask_guide(&mut self, now: Now, out: &mut Vec<Effect>) {
         self.guided_until = Some(now.uptime + PATIENCE);
-        let ask = Message::Archive(Archive::Ask(Ask::Succession(self.latest_roster().epoch), 0));
-        Post { now, budget: &mut self.budget, out }.send(GUIDE, Lane::Control, &ask);
+        self.ask_for_succession(now, GUIDE, out);
     }
 
     fn dismiss_guide(&mut self, out: &mut Vec<Effect>) {

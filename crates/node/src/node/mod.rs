@@ -10,6 +10,7 @@ mod receiving;
 mod recovery;
 mod signing;
 mod status;
+mod vetting;
 mod vouching;
 mod witnessing;
 
@@ -29,6 +30,7 @@ use tidewatch_observed::Replica;
 
 use self::lag::{ADRIFT, Progress};
 use self::proposing::Proposals;
+use self::vetting::Vetting;
 use self::vouching::Vouching;
 use crate::agreement::Agreement;
 use crate::archive::{Archive, Backfill};
@@ -69,9 +71,10 @@ pub struct Node {
     rng: ChaCha8Rng,
     log: Log,
     archive: Archive,
-    /// The roster that it joined or was guided by, which is ahead of its ledger until it has
+    /// The roster that successions have led it to, which is ahead of its ledger until it has
     /// caught up.
     joined: Arc<Roster>,
+    vetting: Vetting,
     /// When to give up on the guide, while there is one.
     guided_until: Option<Duration>,
 
@@ -184,6 +187,7 @@ impl Node {
     }
 
     fn tick(&mut self, now: Now, out: &mut Vec<Effect>) {
+        self.vet_roster(now, out);
         self.tend_mesh(now, out);
         self.watch_guide(now, out);
         self.neighbours.survey(now.uptime, &self.mesh);

@@ -9,6 +9,7 @@ use super::Node;
 use super::lag::BEHIND_ROUNDS;
 use crate::Effect;
 use crate::agreement::Agreement;
+use crate::archive::Message as Archive;
 use crate::gossip::neighbours::leads;
 use crate::pool::shares::Usage;
 use crate::wire::{Message, Note, NoteId, Post, Summary};
@@ -36,6 +37,11 @@ impl Node {
                     self.gossip.subscribed(now.uptime, peer, &authors);
                 }
             }
+            Message::Archive(Archive::Succession(succession))
+                if succession.epoch() == self.latest_roster().epoch =>
+            {
+                self.receive_succession(now, peer, &succession)
+            }
             // A newcomer asks for the way in before it is anyone's neighbour.
             Message::Archive(message) => {
                 for entry in self.backfill.receive(now, &mut self.archive, peer, message) {
@@ -43,6 +49,7 @@ impl Node {
                 }
             }
             _ if !self.neighbours.members().contains(peer) => {}
+            _ if self.is_too_early_for(peer, &message) => {}
             Message::Events(bundle) => self.gossip.receive_events(
                 now.uptime,
                 peer,

@@ -55,6 +55,7 @@ impl Node {
             archive,
             backfill: Backfill::new(capacity),
             joined: roster.clone(),
+            vetting: Default::default(),
             guided_until: None,
             progress: Progress { frontier: agreement.frontier(), since: now.uptime },
             adrift_at: None,
@@ -80,6 +81,10 @@ impl Node {
         };
         let fence = node.replay(now, records);
         node.clearance = Clearance::at_start(Fence { suspect: fence.suspect || suspect, ..fence });
+        // It may hold observed state from under a later roster than its log has reached.
+        while let Some(succession) = node.archive.succession(node.latest_roster().epoch)
+            && node.follow_succession(now, &succession)
+        {}
         node.mesh.set_roster(now, node.latest_roster().clone());
         node.observed.set_roster(&node.latest_roster().clone());
         node.progress.frontier = node.agreement.frontier();

@@ -123,3 +123,34 @@ fn an_epoch_that_one_member_has_seen_end_ends_for_all() {
         assert_eq!(run(), Ok(()), "seed {seed}");
     });
 }
+
+/// Nodes on empty disks know only the founders, and so take a removed one for a neighbour.
+#[test]
+fn a_removed_member_hears_nothing_through_nodes_that_come_back_on_an_old_roster() -> Outcome {
+    let (mut fleet, _) = settled(10)?;
+    let (author, removed) = (0, 3);
+    let removal = Act::Remove { member: "p004".into() };
+    assert!(Stewards::default().propose(&mut fleet, author, removal));
+    fleet.run(seconds(20))?;
+    let known = |fleet: &Fleet| {
+        let node = fleet.hosts[removed].node().expect("the host is running");
+        let key = node.observed().view().get("p001/batches");
+        (node.pending().count(), node.ledger().position(), key.is_some())
+    };
+    let before = known(&fleet);
+    for life in 0..8 {
+        for host in [4 + life % 3, 7] {
+            fleet.replace_disk(host, Backup::default());
+            fleet.start(host);
+            fleet.run(Duration::from_millis(300 * life as u64))?;
+        }
+        for moment in 0..40 {
+            assert!(lock_out(&mut fleet, author, &format!("T{life}-{moment}")).is_ok());
+            fleet.write(author, 1);
+            fleet.run(Duration::from_millis(250))?;
+            assert_eq!(known(&fleet), before, "life {life}, moment {moment}");
+        }
+        fleet.settle(seconds(60))?;
+    }
+    Ok(())
+}
