@@ -17,7 +17,7 @@ enum Packet {
     Answer,
     Close,
     Heartbeat,
-    Message(Message),
+    Message(Box<Message>),
 }
 
 pub struct Fleet {
@@ -153,7 +153,12 @@ impl Fleet {
             }
             Action::Send(peer, message) => {
                 self.bytes_sent += codec::encoded_len(&message);
-                self.send(id, peer, self.connections[id.index()][&peer], Packet::Message(message));
+                self.send(
+                    id,
+                    peer,
+                    self.connections[id.index()][&peer],
+                    Packet::Message(message.into()),
+                );
             }
         }
     }
@@ -176,7 +181,7 @@ impl Fleet {
                 open.remove(&from);
                 mesh.disconnected(self.now, from);
             }
-            Packet::Message(message) => mesh.receive(self.now, from, message),
+            Packet::Message(message) => mesh.receive(self.now, from, *message),
             _ => mesh.heard(self.now, from),
         }
     }
