@@ -13,11 +13,11 @@ use tidewatch::folder::trial::{Addresses, Manifest};
 use tidewatch::mqtt::outbound::Bookmark;
 use tidewatch_fleet::{Genesis, MemberId, Notary, StartId, Timestamp, trial};
 use tidewatch_ledger::{
-    Act, Approved, Certificate, Decision, Ledger, Motion, Origin, Proposal, Refounding,
+    Act, Approved, Certificate, Decision, Ledger, Motion, Origin, Proposal, Refounding, Request,
 };
 
 use crate::json;
-use crate::rehearsal::{REHEARSAL, request};
+use crate::rehearsal::REHEARSAL;
 
 /// The first byte picks one.
 const NAMES: [&str; 11] = [
@@ -67,7 +67,8 @@ fn decide(genesis: &Genesis, decision: Decision) -> Ledger {
     let (mut ledger, notary) = (Ledger::found(genesis), Notary::new(genesis.fleet()));
     let origin = Origin { author: MemberId(0), start: StartId(0), sequence: 0 };
     let key = trial::member_key(0);
-    let proposal = Proposal::sign(&notary, &key, origin, Timestamp(1), request(decision));
+    let proposal =
+        Proposal::sign(&notary, &key, origin, Timestamp(1), Request::by("crew", decision));
     ledger.apply(&notary, Timestamp(1), [&proposal]);
     ledger.roster().validate().unwrap();
     ledger.checkpoint(Default::default());

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use tidewatch_fleet::{Hash, MemberId, Notary, StartId, Timestamp, codec};
-use tidewatch_ledger::{Approved, Decision, Ledger, Origin, Proposal, Vouch};
+use tidewatch_ledger::{Approved, Decision, Ledger, Origin, Proposal, Request, Vouch};
 
 use crate::files::motions;
-use crate::rehearsal::{LIAR, REHEARSAL, liars_fork, liars_proposal, request};
+use crate::rehearsal::{LIAR, REHEARSAL, liars_fork, liars_proposal};
 use crate::{join, split};
 
 /// Each frame is an agreed time and a proposal. The liar can lock out and dispatch, but never twice
@@ -37,7 +37,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         liars_proposal(
             Origin { author: LIAR, start: StartId(1), sequence },
             time,
-            &request(decision),
+            &Request::by("crew", decision),
         )
     };
     let [first, second] = ["T1", "T2"].map(|it| propose(Decision::Lockout { turbine: it.into() }));

@@ -99,7 +99,7 @@ impl Rehearsal {
                 }
                 if (step, index) == (EXPULSION_STEP, 0) {
                     it.take_proofs(node);
-                    let expulsion = request(Decision::Expel(Box::new(liars_fork())));
+                    let expulsion = Request::by("crew", Decision::Expel(Box::new(liars_fork())));
                     node.propose(now, expulsion, None, &mut out).expect("the evidence holds");
                 }
                 out.into_iter().for_each(|effect| it.carry_out(step, index, effect, &mut inboxes));
@@ -176,13 +176,10 @@ fn connected(peer: u16) -> Input {
     Input::Connected { peer: MemberId(peer), dialed: true }
 }
 
-pub fn request(decision: Decision) -> Request {
-    Request { decision, operator: "crew".into(), reason: None, expires_in: None }
-}
-
 fn work(node: &mut Node, now: Now, step: u32, out: &mut Vec<Effect>) {
     let decision = Decision::Lockout { turbine: format!("T{step}") };
-    node.propose(now, request(decision), None, out).expect("no node has heard of this turbine");
+    node.propose(now, Request::by("crew", decision), None, out)
+        .expect("no node has heard of this turbine");
     node.write(now, &updates(step), out).expect("the keys are shared");
 }
 

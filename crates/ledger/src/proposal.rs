@@ -84,6 +84,11 @@ pub enum Invalid {
 }
 
 impl Request {
+    /// With no reason and no expiry.
+    pub fn by(operator: &str, decision: Decision) -> Request {
+        Request { decision, operator: operator.into(), reason: None, expires_in: None }
+    }
+
     pub fn validate(&self) -> Result<(), Invalid> {
         if !(1..=NAME_BYTES_MAX).contains(&self.operator.len()) {
             return Err(Invalid::Operator);

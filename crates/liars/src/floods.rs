@@ -40,7 +40,7 @@ impl Lie for Stuffer {
     fn act(&mut self, stage: &mut Stage) {
         let decision =
             Decision::Lockout { turbine: format!("flood-{}-{}", stage.me().0, self.made) };
-        let request = Request { decision, operator: "liar".into(), reason: None, expires_in: None };
+        let request = Request::by("liar", decision);
         self.made += u64::from(stage.node.propose(stage.now, request, None, stage.out).is_ok());
     }
 }

@@ -110,12 +110,12 @@ impl Stage<'_> {
     pub fn propose(&self, start: u64, sequence: u64, decision: Decision) -> Arc<Proposal> {
         let origin = Origin { author: self.me(), start: StartId(start), sequence };
         let Config { notary, key, .. } = self.config;
-        Arc::new(Proposal::sign(notary, key, origin, self.now.wall, request(decision)))
+        Arc::new(Proposal::sign(notary, key, origin, self.now.wall, Request::by("liar", decision)))
     }
 
     /// Has the node propose in the honest way. A refusal is no matter.
     pub fn ask(&mut self, decision: Decision) {
-        let _ = self.node.propose(self.now, request(decision), None, self.out);
+        let _ = self.node.propose(self.now, Request::by("liar", decision), None, self.out);
     }
 
     fn run_node(&mut self, lie: &mut impl Lie) {
@@ -139,10 +139,6 @@ impl Stage<'_> {
         }
         self.out.extend(self.sends.extract_if(.., |(at, _)| *at <= now.uptime).map(|(_, it)| it));
     }
-}
-
-fn request(decision: Decision) -> Request {
-    Request { decision, operator: "liar".into(), reason: None, expires_in: None }
 }
 
 pub(crate) fn bundled(events: Vec<Traveller>) -> impl Iterator<Item = Message> {

@@ -24,7 +24,7 @@ fn lone_node() -> Node {
 fn a_repeat_is_told_of_the_failure_and_not_left_waiting_for_a_flush_that_will_never_come() {
     let (mut node, now, out) = (lone_node(), Now::default(), &mut Vec::new());
     let decision = Decision::Lockout { turbine: "T042".into() };
-    let request = Request { decision, operator: "ada".into(), reason: None, expires_in: None };
+    let request = Request::by("ada", decision);
     let key = Some("once".to_owned());
 
     node.propose(now, request.clone(), key.clone(), out).unwrap();

@@ -169,9 +169,7 @@ impl Fleet {
     }
 
     pub fn lock_out(&mut self, host: usize, turbine: &str) -> Option<Result<Hash, ProposeError>> {
-        let decision = Decision::Lockout { turbine: turbine.into() };
-        let operator = "crew".into();
-        self.propose(host, Request { decision, operator, reason: None, expires_in: None })
+        self.propose(host, Request::by("crew", Decision::Lockout { turbine: turbine.into() }))
     }
 
     /// Has a host write `readings` of its instruments, in a batch that the audit counts.

@@ -60,8 +60,7 @@ impl Stewards {
         let motion = Motion { act, reason: None, lapses };
         let approved = Approved::by(&fleet.notary, motion, &[steward_key(0), steward_key(1)]);
         let decision = Decision::Motion(Box::new(approved));
-        let request =
-            Request { decision, operator: "steward".into(), reason: None, expires_in: None };
+        let request = Request::by("steward", decision);
         matches!(fleet.propose(host, request), Some(Ok(_)))
     }
 

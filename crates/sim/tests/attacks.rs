@@ -25,7 +25,7 @@ fn live_fleet(members: usize) -> Result<Fleet, Violation> {
 }
 
 fn request(decision: Decision) -> Request {
-    Request { decision, operator: "ada".into(), reason: None, expires_in: None }
+    Request::by("ada", decision)
 }
 
 /// The member is down, and its key signs an event for each round, with so many bytes of cargo.

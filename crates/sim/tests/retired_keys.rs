@@ -114,8 +114,7 @@ fn an_accomplice_gets_in_only_what_it_vouches_for_and_only_once() -> Outcome {
         if is_vouched {
             let vouch = Vouch { member: run.author, retired_keys: 1, editions: vec![edition] };
             let decision = Decision::Vouch(vouch);
-            let request =
-                Request { decision, operator: "x".into(), reason: None, expires_in: None };
+            let request = Request::by("x", decision);
             fleet.propose(ACCOMPLICE, request).unwrap().unwrap();
             fleet.run(WHILE)?;
         }

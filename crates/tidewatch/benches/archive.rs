@@ -39,7 +39,7 @@ fn main() -> Result<()> {
             2 => Decision::Clear { dispatch: back(1) },
             _ => Decision::Release { lockout: back(3) },
         };
-        let request = Request { decision, operator: "ada".into(), reason: None, expires_in: None };
+        let request = Request::by("ada", decision);
         let (start, sequence) = (StartId(u64::MAX), sequences[author]);
         let origin = Origin { author: MemberId(author as u16), start, sequence };
         sequences[author] += 1;

@@ -108,7 +108,11 @@ impl Chronicle<'_> {
             let motion = Motion { act, reason: None, lapses: to.after(Duration::from_secs(3600)) };
             let approved = Approved::by(&cast.notary, motion, &cast.stewards);
             let origin = self.origin(authors[0], 1);
-            motions.push(cast.propose(origin, to, request(Decision::Motion(Box::new(approved)))));
+            motions.push(cast.propose(
+                origin,
+                to,
+                Request::by("trial", Decision::Motion(Box::new(approved))),
+            ));
         }
         let entries = self.ledger.apply(&cast.notary, to, &motions);
         entries.iter().for_each(|entry| self.archive.append(entry));
@@ -164,7 +168,7 @@ impl Chronicle<'_> {
         let lockout = |turbine, tag, expires_in| Request {
             reason: Some(tag),
             expires_in,
-            ..request(Decision::Lockout { turbine })
+            ..Request::by("trial", Decision::Lockout { turbine })
         };
         let parting = lockout(format!("{TURBINE_PREFIX}P{node}"), Past::parting_tag(node), None);
         let mut pending = vec![cast.propose(self.origin(member, 1), cast.cut, parting)];
@@ -206,7 +210,7 @@ impl Cast {
             self.propose(
                 Origin { sequence: first.sequence + step, ..first },
                 made,
-                request(decision),
+                Request::by("trial", decision),
             )
         };
         let (turbine, crew) = (format!("{TURBINE_PREFIX}T{}", number % TURBINES), number % 400);
@@ -217,8 +221,4 @@ impl Cast {
         let release = step(3, Decision::Release { lockout: lockout.id() });
         [lockout, dispatch, clear, release]
     }
-}
-
-fn request(decision: Decision) -> Request {
-    Request { decision, operator: "trial".into(), reason: None, expires_in: None }
 }

@@ -53,7 +53,7 @@ impl Fleet {
     pub fn sign_as(&self, author: u16, start: u64, sequence: u64, decision: Decision) -> Proposal {
         let origin = Origin { author: MemberId(author), start: StartId(start), sequence };
         let key = secret_of(&self.ledger.roster().members[usize::from(author)].key);
-        Proposal::sign(&self.notary, &key, origin, self.time, request(decision))
+        Proposal::sign(&self.notary, &key, origin, self.time, Request::by("ada", decision))
     }
 
     /// Orders the proposals under one head.
@@ -118,10 +118,6 @@ impl Fleet {
 
 fn secret_of(key: &tidewatch_fleet::PublicKey) -> SecretKey {
     (0..100).map(trial::member_key).find(|secret| secret.public() == *key).expect("a trial key")
-}
-
-pub fn request(decision: Decision) -> Request {
-    Request { decision, operator: "ada".into(), reason: None, expires_in: None }
 }
 
 pub fn lockout(turbine: &str) -> Decision {

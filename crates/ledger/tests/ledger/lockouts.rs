@@ -2,9 +2,9 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use tidewatch_fleet::{Hash, MemberId};
-use tidewatch_ledger::{Act, Decision, Invalid, Proposal, Refusal};
+use tidewatch_ledger::{Act, Decision, Invalid, Proposal, Refusal, Request};
 
-use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout, request};
+use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout};
 
 #[test]
 fn a_turbine_has_one_lockout_a_lockout_one_crew_and_a_crew_one_place() {
@@ -119,7 +119,7 @@ fn a_name_that_looks_like_another_is_the_same_or_invalid() {
     fleet.decide(1, lockout("T1")).unwrap();
 
     for turbine in ["", "T1 ", "T  1", "\u{422}1", "T\u{200b}1", "T\n1", &"T".repeat(65)] {
-        assert_eq!(request(lockout(turbine)).validate(), Err(Invalid::Name("turbine")));
+        assert_eq!(Request::by("ada", lockout(turbine)).validate(), Err(Invalid::Name("turbine")));
     }
 }
 

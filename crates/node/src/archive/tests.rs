@@ -65,7 +65,7 @@ fn history(length: u64) -> History {
         } else {
             Decision::Lockout { turbine: format!("T{sequence}") }
         };
-        let request = Request { decision, operator: "ada".into(), reason: None, expires_in: None };
+        let request = Request::by("ada", decision);
         let origin = Origin { author: MemberId(0), start: StartId(u64::MAX), sequence };
         let proposal = Proposal::sign(&notary, &key, origin, genesis.founded, request);
         entries.extend(ledger.apply(&notary, genesis.founded, [&proposal]));

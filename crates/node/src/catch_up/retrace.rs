@@ -119,8 +119,7 @@ mod tests {
         let (mut ledger, mut order, peer) = (base.clone(), Vec::new(), MemberId(0));
         for sequence in 0..70 {
             let decision = Decision::Lockout { turbine: format!("T{}", sequence % 50) };
-            let request =
-                Request { decision, operator: "ada".into(), reason: None, expires_in: None };
+            let request = Request::by("ada", decision);
             let origin = Origin { author: peer, start: StartId(1), sequence };
             let time = genesis.founded.after(Duration::from_secs(sequence / 5));
             let proposal = Proposal::sign(&notary, &trial::member_key(0), origin, time, request);

@@ -179,9 +179,7 @@ impl Node {
 
     /// For what the node proposes with no client asking.
     pub(super) fn propose_unasked(&mut self, now: Now, decision: Decision, out: &mut Vec<Effect>) {
-        let operator = "tidewatch".into();
-        let request = Request { decision, operator, reason: None, expires_in: None };
-        self.sign_proposal(now, request, None, out);
+        self.sign_proposal(now, Request::by("tidewatch", decision), None, out);
     }
 
     /// A passing start is forgotten as later ones come. That is safe only if this node knows

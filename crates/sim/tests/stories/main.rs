@@ -33,7 +33,7 @@ fn settled(members: usize) -> Result<(Fleet, Crews), Violation> {
 
 fn lock_out(fleet: &mut Fleet, host: usize, turbine: &str) -> Result<Hash, ProposeError> {
     let decision = Decision::Lockout { turbine: turbine.into() };
-    let request = Request { decision, operator: "ada".into(), reason: None, expires_in: None };
+    let request = Request::by("ada", decision);
     fleet.propose(host, request).expect("the host is running")
 }
 
