@@ -91,6 +91,9 @@ pub enum Lane {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
+/// The first byte of each key on the [`Shelf`] whose value no peer could give back.
+pub const IRREPLACEABLE: u8 = b'k';
+
 /// A sorted key-value store, durable by the next [`Effect::Rewrite`] at the latest.
 /// A damaged value reads as missing.
 pub trait Shelf: Send {

@@ -26,7 +26,9 @@ pub mod wire;
 mod witness;
 
 pub use agreement::cargo::{Cargo, Item};
-pub use io::{DATAGRAM_BYTES_MAX, Effect, Input, Lane, MESSAGE_BYTES_MAX, Shelf, TICK, Ticket};
+pub use io::{
+    DATAGRAM_BYTES_MAX, Effect, IRREPLACEABLE, Input, Lane, MESSAGE_BYTES_MAX, Shelf, TICK, Ticket,
+};
 pub use log::{Record, Recovered, StartError, first_record};
 pub use node::{Config, GUIDE, Known, Node, ProposeError, State, Status};
 pub use tidewatch_mesh::Capacity;

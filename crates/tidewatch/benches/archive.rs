@@ -4,7 +4,7 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use tidewatch::disk::Shelf;
+use tidewatch::disk::{SHELF, Shelves};
 use tidewatch_fleet::{Hash, Height, MemberId, Notary, Roster, StartId, Timestamp, codec, trial};
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Ledger, Motion, Origin, Proposal, Request, Succession,
@@ -17,7 +17,7 @@ const EPOCHS: usize = 10;
 
 fn main() -> Result<()> {
     let (genesis, dir) = (trial::genesis(&[1; MEMBERS]), tempfile::tempdir()?);
-    let (notary, path) = (Notary::new(genesis.fleet()), dir.path().join("shelf"));
+    let (notary, path) = (Notary::new(genesis.fleet()), dir.path().join(SHELF));
     let keys: Vec<_> = (0..MEMBERS).map(trial::member_key).collect();
     let certify = |ledger: &Ledger, roster: &Roster| {
         let checkpoint = ledger.checkpoint(Height { epoch: roster.epoch, round: 12 });
@@ -26,7 +26,7 @@ fn main() -> Result<()> {
         Certificate { checkpoint, attestations: attestations.collect() }
     };
 
-    let (mut ledger, shelf) = (Ledger::found(&genesis), Shelf::open(&path)?);
+    let (mut ledger, shelf) = (Ledger::found(&genesis), Shelves::open(dir.path(), false)?);
     let mut archive = Archive::open(Box::new(shelf.clone()), &genesis, notary.clone());
     let (mut sequences, mut entry_bytes, mut ids) = ([0; MEMBERS], 0, Vec::<Hash>::new());
     for number in 0..DECISIONS {
@@ -62,7 +62,8 @@ fn main() -> Result<()> {
     println!("ledger: {} bytes", codec::encoded_len(&ledger));
 
     let mut archive = timed("open", || {
-        Shelf::open(&path).map(|shelf| Archive::open(Box::new(shelf), &genesis, notary.clone()))
+        Shelves::open(dir.path(), false)
+            .map(|shelf| Archive::open(Box::new(shelf), &genesis, notary.clone()))
     })?;
     archive.anchor(ledger.order());
     timed("read a page of 200", || archive.page(500_000, 200))?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
-use tidewatch::disk::{DECISION_LOG, Log, SHELF, Shelf};
+use tidewatch::disk::{DECISION_LOG, Log, SHELF, Shelf, Shelves};
 use tidewatch_fleet::{Hash, Height, MemberId, Notary, SecretKey, StartId, Timestamp, codec};
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Ledger, Motion, Origin, Proposal, Request, Succession,
@@ -30,7 +30,7 @@ struct Chronicle<'a> {
     cast: &'a Cast,
     ledger: Ledger,
     archive: Archive,
-    shelf: Shelf,
+    shelf: Shelves,
     /// Each member's next.
     sequences: Vec<u64>,
     jobs: u64,
@@ -43,7 +43,7 @@ pub fn write(past: &Past, cast: &Cast, dark: &Side, others: &Side) -> Result<Led
     let first = others.here.iter().chain(&dark.here).next().map(|(_, data)| data.as_path());
     let scratch = first.map_or_else(tempfile::tempdir, tempfile::tempdir_in)?;
     let path = scratch.path().join(SHELF);
-    let (ledger, shelf) = (Ledger::found(&cast.genesis), Shelf::open(&path)?);
+    let (ledger, shelf) = (Ledger::found(&cast.genesis), Shelves::open(scratch.path(), false)?);
     let archive = Archive::open(Box::new(shelf.clone()), &cast.genesis, cast.notary.clone());
     let sequences = vec![0; past.nodes];
     let mut chronicle =

@@ -5,11 +5,11 @@ use serde::de::DeserializeOwned;
 use tidewatch_fleet::{Epoch, Hash, codec};
 use tidewatch_ledger::merkle::Subtree;
 
-use crate::Shelf;
+use crate::{IRREPLACEABLE, Shelf};
 
 /// Half a hash still can't be matched on purpose, and the order has millions of ids.
 const SHORT_HASH_BYTES: usize = 16;
-const IDEMPOTENCY: u8 = b'k';
+const IDEMPOTENCY: u8 = IRREPLACEABLE;
 const POSITION: u8 = b'p';
 
 #[derive(Clone, Copy)]

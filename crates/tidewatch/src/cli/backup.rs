@@ -1,8 +1,8 @@
 //! `tidewatch backup`: a copy of a node's folder that is safe to take while the node runs.
 //!
 //! A log only grows until it is replaced whole, so reading an open one gives a true prefix. The
-//! shelf is copied last, in one transaction, so it holds all that the logs' copies rely on. Put
-//! back, the copy is an old disk like any other: the node notices, and catches up before it votes.
+//! shelves are copied last, each in one transaction, so they hold all that the logs' copies rely on.
+//! Put back, the copy is an old disk like any other: the node notices, and catches up before it votes.
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -15,6 +15,8 @@ use anyhow::{Context, Result, ensure};
 use crate::disk::{self, Shelf};
 use crate::files;
 use crate::folder::Folder;
+
+const SHELVES: [&str; 2] = [disk::SHELF, disk::SPARE_SHELF];
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -46,9 +48,9 @@ pub fn command(Args { dir, to }: &Args) -> Result<ExitCode> {
 }
 
 fn copy(node: &Folder, backup: &Folder) -> Result<()> {
-    copy_all_but_the_shelf(node.path(), backup.path())?;
-    let (shelf, shelf_copy) = (node.data().join(disk::SHELF), backup.data().join(disk::SHELF));
-    if shelf.exists() {
+    copy_all_but_the_shelves(node.path(), backup.path())?;
+    for name in SHELVES.into_iter().filter(|name| node.data().join(name).exists()) {
+        let (shelf, shelf_copy) = (node.data().join(name), backup.data().join(name));
         Shelf::copy(&shelf, &shelf_copy)?;
         File::open(&shelf_copy)?.sync_all()?;
         files::flush_folder_of(&shelf_copy)?;
@@ -56,14 +58,14 @@ fn copy(node: &Folder, backup: &Folder) -> Result<()> {
     Ok(files::flush_folder_of(backup.path())?)
 }
 
-fn copy_all_but_the_shelf(from: &Path, to: &Path) -> io::Result<()> {
+fn copy_all_but_the_shelves(from: &Path, to: &Path) -> io::Result<()> {
     for entry in fs::read_dir(from)? {
         let name = entry?.file_name();
         let (from, to) = (from.join(&name), to.join(&name));
         if from.is_dir() {
             fs::create_dir(&to)?;
-            copy_all_but_the_shelf(&from, &to)?;
-        } else if !name.to_string_lossy().starts_with(disk::SHELF) {
+            copy_all_but_the_shelves(&from, &to)?;
+        } else if !SHELVES.iter().any(|shelf| name.to_string_lossy().starts_with(shelf)) {
             match fs::copy(&from, &to) {
                 Ok(_) => File::open(&to)?.sync_all()?,
                 // A draft that has since taken its final name.

@@ -6,6 +6,7 @@ mod log;
 mod room;
 mod segments;
 mod shelf;
+mod shelves;
 mod writer;
 
 use std::io;
@@ -15,12 +16,14 @@ pub use log::{Contents, Log};
 pub use room::has_room;
 pub use segments::{Retention, Segments};
 pub use shelf::Shelf;
+pub use shelves::Shelves;
 pub use writer::Writer;
 
 pub const DECISION_LOG: &str = "decisions.log";
 pub const OBSERVED_LOG: &str = "observed.log";
 pub const OBSERVED_HISTORY: &str = "observed-history";
 pub const SHELF: &str = "shelf.sqlite";
+pub const SPARE_SHELF: &str = "spare.sqlite";
 
 #[derive(Debug, thiserror::Error)]
 #[error("can't {action} {}: {cause}. {}", path.display(), self.advice())]

@@ -3,7 +3,7 @@
 //! A put only reaches memory, so the node's thread never waits for a write. Flushes run on other
 //! threads, over a connection of their own.
 //!
-//! Peers hold all that is here but idempotency keys, so damage is never fatal. SQLite has no
+//! Peers or the spare shelf hold all that is here, so damage is never fatal. SQLite has no
 //! checksums, so each value carries one, and a value that fails it reads as missing. A file too
 //! damaged to write to is set aside, and what can still be read of it moves to a new one.
 

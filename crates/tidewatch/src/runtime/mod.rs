@@ -2,14 +2,14 @@
 //! packets and writes.
 //!
 //! One thread owns the node and its links. It sleeps from tick to tick, and wakes early only for
-//! a client or a finished flush. It never waits for the disk, and has no locks but the shelf's.
+//! a client or a finished flush. It never waits for the disk, and has no locks but the shelves'.
 
 mod handle;
 
 use std::collections::VecDeque;
-use std::mem;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
+use std::{mem, thread};
 
 use anyhow::{Context, Result, anyhow};
 use tidewatch_fleet::{Hash, Notary, Now};
@@ -21,7 +21,7 @@ use tracing::{error, info, warn};
 
 pub use self::handle::{Handle, Stopped, WriteError};
 use crate::clock::Clock;
-use crate::disk::{self, Contents, DiskError, Log, Segments, Shelf, Writer};
+use crate::disk::{self, Contents, DiskError, Log, Segments, Shelves, Writer};
 use crate::folder::{Config, Folder};
 use crate::meters::Meters;
 use crate::transport::{Station, Transport};
@@ -46,7 +46,7 @@ pub struct Runtime {
     clock: Clock,
     transport: Transport,
     log: Writer<Ticket>,
-    shelf: Shelf,
+    shelves: Shelves,
     observed_log: Writer<()>,
     segments: Segments,
     inbox: mpsc::Receiver<Message>,
@@ -78,7 +78,9 @@ impl Runtime {
         })?;
 
         let clock = Clock::start();
-        let (node, log, observed_log, shelf) = recover(folder, config, clock.now())?;
+        let (node, log, observed_log, shelves) = recover(folder, config, clock.now())?;
+        let mending = shelves.clone();
+        thread::spawn(move || mending.mend());
 
         let (post, inbox) = mpsc::channel();
         let handle = Handle::new(post.clone(), meters);
@@ -96,7 +98,7 @@ impl Runtime {
             clock,
             transport,
             log,
-            shelf,
+            shelves,
             observed_log,
             segments: Segments::at(&folder.data()),
             inbox,
@@ -132,7 +134,7 @@ impl Runtime {
         self.transport.close(Instant::now());
         self.log.finish();
         self.observed_log.finish();
-        ending.and(self.shelf.flush().map_err(Into::into))
+        ending.and(self.shelves.flush().map_err(Into::into))
     }
 
     fn tick(&mut self) {
@@ -235,8 +237,8 @@ impl Runtime {
             Effect::Send { peer, lane, bytes } => self.transport.send(now, peer, lane, bytes),
             Effect::Append(record) => self.log.append(record),
             Effect::Rewrite(records) => {
-                let shelf = self.shelf.clone();
-                self.log.replace(records, move || shelf.flush());
+                let shelves = self.shelves.clone();
+                self.log.replace(records, move || shelves.flush());
             }
             Effect::Flush(ticket) => {
                 self.flushing.push_back(now);
@@ -272,16 +274,15 @@ impl Runtime {
 
 /// The node as its disk leaves it, with the decision log and the observed log.
 /// The caller holds the folder's lock.
-pub fn recover(folder: &Folder, config: &Config, now: Now) -> Result<(Node, Log, Log, Shelf)> {
+pub fn recover(folder: &Folder, config: &Config, now: Now) -> Result<(Node, Log, Log, Shelves)> {
     let config = node_config(folder, config)?;
     let (log, Contents { records, suspect }) = Log::open(&folder.data().join(disk::DECISION_LOG))?;
     let (observed_log, observed) = Log::open(&folder.data().join(disk::OBSERVED_LOG))?;
-    let open = if suspect || observed.suspect { Shelf::open_checked } else { Shelf::open };
-    let shelf = open(&folder.data().join(disk::SHELF))?;
+    let shelves = Shelves::open(&folder.data(), suspect || observed.suspect)?;
     let recovered = Recovered { records, suspect, observed: observed.records };
-    let node = Node::start(config, recovered, Box::new(shelf.clone()), now)
+    let node = Node::start(config, recovered, Box::new(shelves.clone()), now)
         .with_context(|| format!("can't start from {}", folder.path().display()))?;
-    Ok((node, log, observed_log, shelf))
+    Ok((node, log, observed_log, shelves))
 }
 
 /// What a node is started with, beside its disk.
@@ -296,18 +297,4 @@ pub fn node_config(folder: &Folder, config: &Config) -> Result<tidewatch_node::C
         tuning: Tuning::default(),
         seed: rand::random(),
     })
-}
-
-impl tidewatch_node::Shelf for Shelf {
-    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        Shelf::get(self, key)
-    }
-
-    fn put(&mut self, key: &[u8], value: &[u8]) {
-        Shelf::put(self, key, value);
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
-        Shelf::scan(self, from, to, limit)
-    }
 }

@@ -1,10 +1,12 @@
+use std::process::Command;
 use std::thread;
 
 use jiff::SignedDuration;
 use serde_json::{Value, json};
+use tidewatch::disk::SHELF;
 
 use crate::http::{Caller, time};
-use crate::support::{Fleet, lockout};
+use crate::support::{Fleet, eventually, lockout, output_of};
 
 #[test]
 fn a_lockout_runs_its_course_and_each_rule_refuses_with_its_reason() {
@@ -110,4 +112,21 @@ fn a_repeat_with_its_key_gives_the_same_decision_across_crashes() {
     assert_eq!(id_of_a_repeat(), first);
     // To answer this with the lockout of T1 would tell a crew that T2 is safe.
     node.propose(&lockout("T2")).problem(422, "idempotency_key_reused");
+}
+
+#[test]
+fn a_repeat_with_its_key_gives_the_same_decision_after_the_shelf_is_destroyed() {
+    let mut fleet = Fleet::live(4);
+    let node = Caller::operator(&fleet, 0).with("Idempotency-Key", "work order 17");
+    let first = node.outcome(&node.propose(&lockout("T1")).expect(202))["id"].clone();
+    Caller::operator(&fleet, 0).grant(json!({"kind": "release", "lockout": first}));
+    // A log that is a copy is rewritten at once, as any log is in time, and then lacks the key.
+    for harm in ["cp -a data copy; rm -r data; mv copy data", &format!("echo > data/{SHELF}")] {
+        fleet.stop(0);
+        output_of(Command::new("sh").args(["-ec", harm]).current_dir(fleet.folder(0)));
+        fleet.start(0);
+        fleet.await_state(0, "live");
+    }
+    let repeat = || Some(node.propose(&lockout("T1"))).filter(|answer| answer.status != 503);
+    assert_eq!(eventually("an answer", repeat).expect(202)["id"], first);
 }

@@ -16,7 +16,7 @@ use super::motion::Steward;
 use crate::api::Record;
 use crate::cli::print;
 use crate::client::Connection;
-use crate::disk::{self, Log, Shelf};
+use crate::disk::{self, Log, Shelves};
 use crate::files;
 use crate::folder::{self, Folder, Lock};
 use crate::{clock, runtime};
@@ -132,10 +132,10 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     let (draft, aside) = (folder.path().join("data.draft"), aside(folder, &old));
     let _ = fs::remove_dir_all(&draft);
     fs::create_dir(&draft).with_context(|| format!("can't create {}", draft.display()))?;
-    let shelf = Shelf::open(&draft.join(disk::SHELF))?;
-    let records = node.bequeath(base, &new, Box::new(shelf.clone()));
-    shelf.flush()?;
-    drop((shelf, node));
+    let shelves = Shelves::open(&draft, false)?;
+    let records = node.bequeath(base, &new, Box::new(shelves.clone()));
+    shelves.flush()?;
+    drop((shelves, node));
     Log::create(&draft.join(disk::DECISION_LOG), &records)?;
 
     swap(folder, &new, &draft, &aside).with_context(|| {
