@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, StartId, Timestamp, codec};
-use tidewatch_ledger::Entry;
-use tidewatch_node::archive::{self, Excerpt, Packed};
+use tidewatch_node::archive::{self, Excerpt, Packed, Stretch};
 use tidewatch_node::wire::{Bundle, Message, Note, Parcel};
 use tidewatch_node::{Effect, GUIDE, Input, Item, Recovered};
 use tidewatch_observed::history::Query;
@@ -81,8 +80,8 @@ fn packed(frame: &[u8]) -> Option<Vec<u8>> {
             Message::Archive(archive::Message::Excerpt(Packed::of(&excerpt)))
         }
         [STRETCH, rest @ ..] => {
-            let (after, entries): (u64, Vec<Entry>) = codec::decode(rest).ok()?;
-            Message::Stretch(after, Packed::of(&entries))
+            let (after, stretch): (u64, Stretch) = codec::decode(rest).ok()?;
+            Message::Stretch(after, Packed::of(&stretch))
         }
         _ => return None,
     };
@@ -198,8 +197,8 @@ fn as_the_liars(bytes: &[u8]) -> Vec<Vec<u8>> {
             return vec![codec::encode(&(EXCERPT, excerpt))];
         }
         Message::Stretch(after, packed) => {
-            let entries: Vec<Entry> = packed.unpack().expect("it is honest");
-            return vec![codec::encode(&(STRETCH, after, entries))];
+            let stretch: Stretch = packed.unpack().expect("it is honest");
+            return vec![codec::encode(&(STRETCH, after, stretch))];
         }
         _ => {}
     }

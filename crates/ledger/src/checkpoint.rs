@@ -14,7 +14,8 @@ use tidewatch_fleet::{
 
 use crate::Ledger;
 
-const PIECE_BYTES: RangeInclusive<usize> = 2048..=16_384;
+/// But for the last, which may be shorter.
+pub const PIECE_BYTES: RangeInclusive<usize> = 2048..=16_384;
 /// Past the least length, a piece ends after about one byte in two to the power of this.
 const PIECE_END_BITS: u32 = 12;
 

@@ -19,7 +19,7 @@ mod succession;
 mod vouches;
 mod watermarks;
 
-pub use checkpoint::{Certificate, CertificateError, Checkpoint};
+pub use checkpoint::{Certificate, CertificateError, Checkpoint, PIECE_BYTES};
 pub use ledger::{Entry, Ledger};
 pub use lockouts::{Dispatch, Lockout};
 pub use motion::{Act, Approval, Approved, Motion};

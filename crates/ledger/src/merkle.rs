@@ -89,8 +89,12 @@ impl Peaks {
 
     /// Appends a leaf, and returns the subtrees that it completes, from the leaf up.
     pub fn push(&mut self, leaf: Hash) -> Vec<(Subtree, Hash)> {
-        self.size += 1;
-        let (mut subtree, mut hash) = (Subtree::leaf(self.size), leaf);
+        self.graft(Subtree::leaf(self.size + 1), leaf)
+    }
+
+    /// The same for any subtree that begins where this tree ends.
+    fn graft(&mut self, mut subtree: Subtree, mut hash: Hash) -> Vec<(Subtree, Hash)> {
+        self.size += 1 << subtree.level;
         let mut completed = vec![(subtree, hash)];
         while subtree.index % 2 == 1
             && let Some(left) = self.peaks.pop()
@@ -146,5 +150,47 @@ impl Inclusion {
         let mut peaks = self.other_peaks.clone();
         peaks.insert(place, climb.fold(leaf, |hash, (at, &sibling)| at.join(hash, sibling)));
         Some(root_of(&peaks))
+    }
+}
+
+/// The hashes that lead from a tree to the root of a larger one, and so show that it begins with the
+/// same entries. It is RFC 9162's consistency proof, less what the smaller tree's peaks give.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequel {
+    /// To the right of the climb from the last entry up to its peak in the larger tree.
+    siblings: Vec<Hash>,
+    /// The root of the peaks after that one, if there are any.
+    rest: Option<Hash>,
+}
+
+impl Sequel {
+    /// From a tree of `size` entries, which is from 1 to `larger`.
+    pub fn gather(
+        size: u64,
+        larger: u64,
+        hash_of: impl Fn(Subtree) -> Option<Hash>,
+    ) -> Option<Sequel> {
+        let later = Subtree::peaks(larger).filter(|peak| *peak.positions().start() > size);
+        let later: Vec<_> = later.map(&hash_of).collect::<Option<_>>()?;
+        Some(Sequel {
+            siblings: Sequel::climb(size, larger).map(&hash_of).collect::<Option<_>>()?,
+            rest: (!later.is_empty()).then(|| root_of(&later)),
+        })
+    }
+
+    /// The root of a tree of `larger` entries that begins with `tree`, if this is of that shape.
+    pub fn root(&self, tree: &Peaks, larger: u64) -> Option<Hash> {
+        let (mut grown, mut siblings) = (tree.clone(), self.siblings.iter());
+        for subtree in Sequel::climb(tree.size, larger) {
+            grown.graft(subtree, *siblings.next()?);
+        }
+        let is_of_shape = siblings.next().is_none() && self.rest.is_some() == (grown.size < larger);
+        grown.peaks.extend(self.rest);
+        is_of_shape.then(|| grown.root())
+    }
+
+    fn climb(size: u64, larger: u64) -> impl Iterator<Item = Subtree> {
+        let siblings = Subtree::leaf(size).lineage(larger).map(Subtree::sibling);
+        siblings.filter(move |sibling| sibling.index % 2 == 1 && sibling.is_within(larger))
     }
 }

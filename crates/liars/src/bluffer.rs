@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::{Hash, Height, MemberId};
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet};
 use tidewatch_node::Lane;
 use tidewatch_node::wire::{CertificateOffer, Message, Summary};
 
@@ -18,6 +18,8 @@ const TRICKLE: Duration = Duration::from_secs(2);
 pub(crate) struct Bluffer {
     /// When each neighbour may have its next piece.
     fed_until: BTreeMap<MemberId, Duration>,
+    /// Those that were last offered a false ledger.
+    misled: MemberSet,
 }
 
 impl Lie for Bluffer {
@@ -36,18 +38,21 @@ impl Lie for Bluffer {
                     following: false,
                 })
             }
-            Message::OfferCertificate(offer) => Message::OfferCertificate(falsify(stage, offer)),
-            Message::Piece(_) => return self.trickle(stage, peer, &message),
+            Message::OfferCertificate(offer) => {
+                Message::OfferCertificate(self.falsify(stage, peer, offer))
+            }
+            Message::Slice(..) => return self.trickle(stage, peer, &message),
             message => message,
         };
         stage.send(peer, lane, &message);
     }
 
     fn hear(&mut self, stage: &mut Stage, peer: MemberId, message: Message) {
-        if let Message::WantPiece(wanted) = message
-            && let Some(piece) = false_pieces().find(|piece| Hash::of_bytes(piece) == wanted)
+        if let Message::WantSlice(slice) = message
+            && self.misled.contains(peer)
+            && let Some(piece) = false_pieces().nth(slice.piece)
         {
-            self.trickle(stage, peer, &Message::Piece(piece));
+            self.trickle(stage, peer, &Message::Slice(slice, piece));
         }
         stage.hear_after(Duration::ZERO, peer, &message);
     }
@@ -61,18 +66,27 @@ impl Bluffer {
             stage.send_after(*until - now, peer, Lane::Bulk, piece);
         }
     }
-}
 
-/// A false checkpoint under true signatures, a true one over a false ledger, or the truth slowly.
-fn falsify(stage: &mut Stage, mut offer: Box<CertificateOffer>) -> Box<CertificateOffer> {
-    if let Some((certificate, hashes)) = &mut offer.latest {
-        match stage.rng.random_range(0..4) {
-            0 => certificate.checkpoint.position += 1,
-            1 => {}
-            _ => *hashes = false_pieces().map(|piece| Hash::of_bytes(&piece)).collect(),
+    /// A false checkpoint under true signatures, a true one over a false ledger, or the truth slowly.
+    fn falsify(
+        &mut self,
+        stage: &mut Stage,
+        peer: MemberId,
+        mut offer: Box<CertificateOffer>,
+    ) -> Box<CertificateOffer> {
+        self.misled.remove(peer);
+        if let Some((certificate, hashes)) = &mut offer.latest {
+            match stage.rng.random_range(0..4) {
+                0 => certificate.checkpoint.position += 1,
+                1 => {}
+                _ => {
+                    *hashes = false_pieces().map(|piece| Hash::of_bytes(&piece)).collect();
+                    self.misled.insert(peer);
+                }
+            }
         }
+        offer
     }
-    offer
 }
 
 fn false_pieces() -> impl Iterator<Item = Vec<u8>> {

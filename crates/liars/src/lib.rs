@@ -9,6 +9,7 @@ mod bluffer;
 mod floods;
 mod forkers;
 mod garbler;
+mod misleader;
 mod relays;
 mod stage;
 mod streams;
@@ -66,6 +67,8 @@ pub enum Character {
     Garbage,
     /// Straddles, and makes every event a bid, so that the order must wait for each of its slots.
     Heckle,
+    /// Falsifies, withholds or dribbles its answers to those who are catching up.
+    Mislead,
 }
 
 impl Character {
@@ -100,6 +103,7 @@ impl Character {
             Character::ConnectionFlood => staged(floods::Connections, config, seed),
             Character::Garbage => staged(garbler::Garbler, config, seed),
             Character::Heckle => staged(timing::Heckler::default(), config, seed),
+            Character::Mislead => staged(misleader::Misleader::default(), config, seed),
         }
     }
 }

@@ -8,6 +8,7 @@ use tidewatch_ledger::{Certificate, Origin, Proposal, Succession};
 use tidewatch_mesh::{Budget, Class, SHARED_PACKET_OVERHEAD_BYTES};
 
 pub use crate::agreement::cargo::Marker;
+pub use crate::archive::Span;
 pub use crate::gossip::{Bundle, Parcel, Traveller};
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 pub use crate::witness::Prints;
@@ -25,8 +26,10 @@ pub enum Message {
     /// Asks for the latest certificate, and for the way to it from this epoch's roster.
     WantCertificate(Epoch),
     OfferCertificate(Box<CertificateOffer>),
-    WantPiece(Hash),
-    Piece(Vec<u8>),
+    /// Also asks that this ledger be kept, which is all that a slice of no bytes does.
+    WantSlice(Slice),
+    /// Short at the end of the piece, and empty if the ledger is gone.
+    Slice(Slice, Vec<u8>),
     Mesh(tidewatch_mesh::Message),
     Archive(crate::archive::Message),
     Observed(tidewatch_observed::Message),
@@ -36,8 +39,9 @@ pub enum Message {
     Claims(Vec<SignedClaim>),
     /// A proposal that was asked for, and has been pending too long to be hurried on.
     Backlog(Arc<Proposal>),
-    /// So many entries after this position, from which to work out a certified ledger.
-    WantStretch(u64, u8),
+    /// Entries from which to work out a certified ledger,
+    WantStretch(Span),
+    /// and the answer, with the position that it follows.
     Stretch(u64, crate::archive::Packed),
 }
 
@@ -80,6 +84,15 @@ pub struct CertificateOffer {
     pub successions: Vec<Succession>,
     /// With the hashes of its ledger's pieces. Absent if more successions must come first.
     pub latest: Option<(Certificate, Vec<Hash>)>,
+}
+
+/// Some bytes of one piece of the ledger that was certified at a height.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    pub height: Height,
+    pub piece: usize,
+    pub from: usize,
+    pub bytes: usize,
 }
 
 impl Want {

@@ -12,6 +12,7 @@ mod index;
 mod packed;
 mod proofs;
 mod store;
+mod stretch;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -32,6 +33,7 @@ use self::index::Unfiled;
 pub use self::packed::Packed;
 pub use self::proofs::Unproven;
 use self::store::{Key, Store};
+pub use self::stretch::{Span, Stretch};
 use crate::Shelf;
 use crate::witness::Keepsakes;
 
@@ -180,11 +182,6 @@ impl Archive {
             self.want(reached + 1..last + 1);
         }
         if entries.is_empty() { Err(Missing) } else { Ok(entries) }
-    }
-
-    /// The `count` entries that follow `after`, if all are here.
-    pub(crate) fn stretch(&self, after: u64, count: u64) -> Option<Vec<Entry>> {
-        (1..=count).map(|step| self.entry_at(after.checked_add(step)?)).collect()
     }
 
     /// How many entries of the order are not here.

@@ -281,7 +281,8 @@ impl Node {
         };
         let post = &mut Post { now, budget: &mut self.budget, out };
         // First, or one returning neighbour's rounds would keep another from starting.
-        self.catch_up.serve(&self.agreement, &self.archive, &self.neighbours, &mut self.rng, post);
+        let server = &mut self.catch_up.server;
+        server.serve(&self.agreement, &self.archive, &self.neighbours, &mut self.rng, post);
         let served = self.gossip.send(&self.agreement, &self.pool, &around, &mut self.rng, post);
         let summary = Summary {
             frontier: self.agreement.frontier(),

@@ -83,7 +83,7 @@ impl Node {
                 self.gossip.receive_offer(peer, ids.into_iter().filter(is_lacking), post);
             }
             Message::WantNotes(ids) => self.gossip.receive_wanted_notes(peer, ids),
-            Message::WantCertificate(from) => self.catch_up.certificate_wanted(peer, from),
+            Message::WantCertificate(from) => self.catch_up.server.certificate_wanted(peer, from),
             Message::OfferCertificate(offer) => {
                 let passed = self.catch_up.receive_offer(
                     now.uptime,
@@ -101,16 +101,14 @@ impl Node {
                 self.keepsakes.answer(peer, prints, &self.agreement, &self.archive, post);
             }
             Message::Claims(claims) => self.receive_claims(now, peer, claims),
-            Message::WantPiece(hash) => self.catch_up.piece_wanted(peer, hash),
-            Message::WantStretch(after, count) => self.catch_up.stretch_wanted(peer, after, count),
-            Message::Stretch(after, packed) => self.catch_up.receive_stretch(
-                now.uptime,
-                peer,
-                after,
-                &packed,
-                &self.agreement.notary,
-            ),
-            Message::Piece(piece) => self.catch_up.receive_piece(now.uptime, piece),
+            Message::WantStretch(span) => self.catch_up.server.stretch_wanted(peer, span),
+            Message::Stretch(after, packed) => {
+                self.catch_up.receive_stretch(now.uptime, peer, after, &packed);
+            }
+            Message::WantSlice(slice) => {
+                self.catch_up.server.slice_wanted(peer, slice, &self.agreement);
+            }
+            Message::Slice(slice, bytes) => self.catch_up.receive_slice(peer, slice, bytes),
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod cuts;
 mod disks;
+mod misled;
 mod poor_links;
 mod rosters;
 
@@ -10,10 +11,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewatch_fleet::{Hash, SecretKey, codec};
+use tidewatch_fleet::{Hash, Height, SecretKey, codec};
 use tidewatch_ledger::{Act, Decision, Refusal, Request};
 use tidewatch_liars::Character;
-use tidewatch_node::wire::Message;
+use tidewatch_node::wire::{Message, Slice};
 use tidewatch_node::{Capacity, Effect, Known, ProposeError, Record, State, Status};
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Stewards, Violation};
 
@@ -47,6 +48,12 @@ fn verdict(fleet: &Fleet, host: usize, id: Hash) -> Option<Result<(), Refusal>> 
         Known::Ordered(entry) => Some(entry.refusal.map_or(Ok(()), Err)),
         Known::Pending(_) => None,
     }
+}
+
+fn ledger_bytes_sent(fleet: &Fleet) -> u64 {
+    let any = Slice { height: Height::default(), piece: 0, from: 0, bytes: 0 };
+    let kind = codec::encode(&Message::Slice(any, Vec::new()))[0];
+    fleet.hosts.iter().filter_map(|host| host.bytes_by_kind().get(&kind)).sum()
 }
 
 #[test]

@@ -108,16 +108,12 @@ fn a_follower_works_a_large_ledger_out_and_does_not_fetch_it_again() -> Outcome 
     fleet.start(15);
     crews.work(&mut fleet, seconds(30))?;
 
-    let piece = codec::encode(&Message::Piece(Vec::new()))[0];
-    let pieces_sent = |fleet: &Fleet| -> u64 {
-        fleet.hosts.iter().filter_map(|host| host.bytes_by_kind().get(&piece)).sum()
-    };
-    let (before, due) = (pieces_sent(&fleet), fleet.audit().position());
+    let (before, due) = (ledger_bytes_sent(&fleet), fleet.audit().position());
     crews.work(&mut fleet, seconds(45))?;
     let Status { position, following, history_missing, .. } = status(&fleet, 15);
     assert!(following && position > due, "at {position} of {due}");
     assert_eq!(history_missing.0, 0);
-    assert_eq!(pieces_sent(&fleet), before);
+    assert_eq!(ledger_bytes_sent(&fleet), before);
     Ok(())
 }
 
@@ -167,7 +163,7 @@ fn a_follower_fetches_a_ledger_larger_than_one_neighbours_allowance() -> Outcome
     fleet.start(27);
     while status(&fleet, 27).position < 4400 {
         crews.work(&mut fleet, seconds(1))?;
-        assert!(fleet.now() < began + floor * 5, "{:?}", status(&fleet, 27).fetching);
+        assert!(fleet.now() < began + floor * 2, "{:?}", status(&fleet, 27).fetching);
     }
     Ok(())
 }

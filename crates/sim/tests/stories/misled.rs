@@ -1,0 +1,77 @@
+//! Catching up beside neighbours that falsify, withhold or dribble their answers.
+
+use super::*;
+
+const VESSEL: usize = 15;
+const THIN: Capacity = Capacity { up_bits_s: 32_000, down_bits_s: 64_000 };
+/// A misleader's way goes by its number.
+const FALSIFIER: usize = 3;
+const DRIBBLER: usize = 4;
+const STALLER: usize = 5;
+
+/// Its ledger takes the thin link over half a minute.
+fn with_a_large_ledger() -> Result<(Fleet, Crews), Violation> {
+    let layout = Layout { watches_signatures: false, ..Layout::new(16, Profile::GEO) };
+    let mut fleet = Fleet::started(layout, 1);
+    fleet.settle(seconds(40))?;
+    for turbine in 0..3200 {
+        lock_out(&mut fleet, turbine % 14, &format!("T{turbine:060}")).unwrap();
+    }
+    fleet.run(seconds(1))?;
+    fleet.settle(seconds(120))?;
+    Ok((fleet, Crews::new(200, 40, 1)))
+}
+
+#[test]
+fn a_follower_keeps_its_minute_and_fetches_no_ledger_beside_misleaders() -> Outcome {
+    [&[FALSIFIER][..], &[FALSIFIER, DRIBBLER, STALLER, 6, 7]].into_par_iter().try_for_each(
+        |liars| {
+            let (mut fleet, mut crews) = with_a_large_ledger()?;
+            liars.iter().for_each(|&liar| fleet.hosts[liar].corrupt(Character::Mislead));
+            fleet.hosts[VESSEL].crash();
+            fleet.hosts[VESSEL].set_capacity(THIN);
+            crews.work(&mut fleet, seconds(20))?;
+            fleet.start(VESSEL);
+
+            let mut due = Vec::new();
+            for turn in 0..15 {
+                let ours = lock_out(&mut fleet, VESSEL, &format!("V{turn}")).unwrap();
+                due.push((fleet.audit().position(), ours));
+                // These fall all over the ledger, and so change most of its pieces.
+                for turbine in (turn..3200).step_by(100) {
+                    lock_out(&mut fleet, 0, &format!("T{turbine:060}a")).unwrap();
+                }
+                crews.work(&mut fleet, seconds(10))?;
+                if let Some(&(position, ours)) = due.iter().nth_back(5) {
+                    let reached = status(&fleet, VESSEL).position;
+                    assert!(reached >= position, "{liars:?}: at {reached} of {position}");
+                    assert_eq!(verdict(&fleet, VESSEL, ours), Some(Ok(())), "{liars:?}");
+                }
+            }
+            assert!(status(&fleet, VESSEL).following);
+            assert_eq!(ledger_bytes_sent(&fleet), 0, "{liars:?}");
+            Ok(())
+        },
+    )
+}
+
+/// By the time that it hears the honest, they have let go of the ledger that the liar offered.
+#[test]
+fn an_empty_disk_that_hears_a_misleader_first_is_whole_a_minute_after_it_hears_the_rest() -> Outcome
+{
+    [FALSIFIER, DRIBBLER, STALLER].into_par_iter().try_for_each(|first| {
+        let (mut fleet, mut crews) = with_a_large_ledger()?;
+        (3..8).for_each(|liar| fleet.hosts[liar].corrupt(Character::Mislead));
+        crews.work(&mut fleet, seconds(10))?;
+        fleet.replace_disk(VESSEL, Backup::default());
+        fleet.hosts[VESSEL].deaf_to = (0..VESSEL).filter(|&host| host != first).collect();
+        fleet.start(VESSEL);
+        crews.work(&mut fleet, seconds(25))?;
+        fleet.heal();
+
+        crews.work(&mut fleet, seconds(60))?;
+        let Status { state, history_missing, .. } = status(&fleet, VESSEL);
+        assert_eq!((state, history_missing.0), (State::Live, 0), "{first}");
+        fleet.settle(seconds(60)).map(drop)
+    })
+}
