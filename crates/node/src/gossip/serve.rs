@@ -125,3 +125,74 @@ fn answer(
         _ => true,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tidewatch_fleet::{Notary, Now, StartId, Timestamp, codec, trial};
+    use tidewatch_ledger::{Decision, Origin, Proposal, Request};
+    use tidewatch_mesh::{Budget, Capacity};
+    use tidewatch_order::Admitted;
+
+    use super::*;
+    use crate::Effect;
+    use crate::agreement::cargo::{Item, Marker};
+
+    const HONEST: MemberId = MemberId(0);
+    const FORKER: MemberId = MemberId(1);
+    const BRANCHES: u8 = 6;
+
+    fn sign(agreement: &mut Agreement, author: MemberId, cargo: Cargo) -> Admitted<Cargo> {
+        let Agreement { dag, notary, .. } = agreement;
+        let key = trial::member_key(author.index());
+        let (event, hint) = dag.sign(notary, (author, &key), dag.frontier(), Timestamp(0), cargo);
+        dag.restore(&event, &hint).unwrap()
+    }
+
+    /// The forker fills its first slot with branches, and its expulsion ends the epoch.
+    fn after_a_fork() -> Agreement {
+        let genesis = trial::genesis(&[9, 1]);
+        let mut agreement = Agreement::found(Notary::new(genesis.fleet()), &genesis);
+        let mut expulsion = Cargo::new();
+        for branch in 0..BRANCHES {
+            let cargo = vec![Item::Marker(Marker([branch; 12]))];
+            if let Admitted::Fork(_, proof) = sign(&mut agreement, FORKER, cargo) {
+                let origin = Origin { author: HONEST, start: StartId(1), sequence: 0 };
+                let (request, key) =
+                    (Request::by("ada", Decision::Expel(proof)), trial::member_key(0));
+                let proposal =
+                    Proposal::sign(&agreement.notary, &key, origin, genesis.founded, request);
+                expulsion = vec![Item::Proposal(proposal.into())];
+            }
+        }
+        for _ in 0..20 {
+            sign(&mut agreement, HONEST, std::mem::take(&mut expulsion));
+            while agreement.decide().is_some() {}
+        }
+        assert_eq!(agreement.roster().epoch, 1);
+        agreement
+    }
+
+    #[test]
+    fn whoever_keeps_asking_for_a_slot_of_an_ended_epoch_gets_every_branch_two_at_a_time() {
+        let (agreement, mut served) = (after_a_fork(), BTreeSet::new());
+        for second in 1..=40 {
+            let now = Now { uptime: Duration::from_secs(second), ..Now::default() };
+            let budget = &mut Budget::new(Capacity { up_bits_s: 1 << 21, down_bits_s: 1 << 21 });
+            let (mut server, mut out, authors) = (Server::default(), Vec::new(), [FORKER]);
+            let authors = authors.into_iter().collect();
+            let want = Want::Events { height: Height::default(), authors, digests: true };
+            server.accept(now.uptime, FORKER, want);
+            server.serve(HONEST, &agreement, &mut Post { now, budget, out: &mut out });
+
+            let [Effect::Send { bytes, .. }] = &out[..] else { panic!("{out:?}") };
+            let Ok(Message::Events(bundle)) = codec::decode(bytes) else { panic!("{out:?}") };
+            let branches =
+                Vec::from_iter(bundle.unpack().into_iter().map(|it| it.event.signature.0));
+            assert_eq!(branches.len(), BRANCHES_SERVED);
+            served.extend(branches);
+        }
+        assert_eq!(served.len(), usize::from(BRANCHES));
+    }
+}

@@ -126,3 +126,25 @@ fn a_liars_routes_add_nothing_to_the_margin() -> Outcome {
     }
     Ok(())
 }
+
+/// A new epoch has no round yet to show who signs.
+#[test]
+fn the_margin_neither_takes_a_liars_word_nor_vanishes_as_an_epoch_begins() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    fleet.hosts[15].crash();
+    fleet.hosts[15].corrupt(Character::Withhold);
+    fleet.start(15);
+    fleet.hosts[1..4].iter_mut().for_each(|host| host.crash());
+    crews.work(&mut fleet, seconds(40))?;
+    let act = Act::Weight { member: "p002".into(), weight: 0 };
+    assert!(Stewards::default().propose(&mut fleet, 0, act));
+    let until = fleet.now() + seconds(30);
+    while fleet.now() < until {
+        fleet.step()?;
+        let Status { reachable_weight, needed_weight, epoch, round, .. } = status(&fleet, 0);
+        let is_right = (needed_weight..=13).contains(&reachable_weight);
+        assert!(is_right, "{reachable_weight} in reach in round {round} of epoch {epoch}");
+    }
+    assert_eq!(status(&fleet, 0).epoch, 1);
+    Ok(())
+}

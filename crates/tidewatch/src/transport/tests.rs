@@ -32,9 +32,12 @@ fn end_at(index: usize, address: SocketAddr, fleet: Hash) -> End {
     let key = &trial::member_key(index);
     let station = Station { address, answers: true, fleet, key, capacity };
     let meters = Arc::<Meters>::default();
+    // A process that another test is starting holds a copy of each socket for a moment.
+    let wait = |_: &_| std::thread::sleep(TICK);
+    let bind = |_| Transport::bind(&station, meters.clone()).inspect_err(wait).ok();
     End {
         index,
-        transport: Transport::bind(&station, meters.clone()).unwrap(),
+        transport: (0..1000).find_map(bind).expect("the address is free"),
         meters,
         seen: vec![],
     }

@@ -72,3 +72,17 @@ fn the_package_holds_one_working_program_and_confined_services() {
         );
     }
 }
+
+#[test]
+fn removing_or_purging_the_package_leaves_the_nodes_key() {
+    // The scripts are the real ones, so all that they could touch is covered over first.
+    let script = "
+        for folder in /var /run /etc; do mount -t tmpfs none $folder; done
+        mkdir -p /var/lib/tidewatch; echo secret >/var/lib/tidewatch/node.key
+        sh prerm remove; sh postrm remove; sh postrm purge
+        cat /var/lib/tidewatch/node.key";
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-ec", script]);
+    // The folder is entered before anything is mounted over the way to it.
+    assert_eq!(output_of(command.current_dir(repository().join("deploy/debian"))).trim(), "secret");
+}
