@@ -44,7 +44,8 @@ def plant(bugs):
         if text.count(bug["find"]) != 1:
             moved.append(name)
             continue
-        changed = bug["plant"].replace("BUG", f'tidewatch_fleet::is_planted("{name}")')
+        in_rust, in_shell = f'tidewatch_fleet::is_planted("{name}")', f'[ "${{TIDEWATCH_PLANTED-}}" = {name} ]'
+        changed = bug["plant"].replace("BUG", in_rust if path.suffix == ".rs" else in_shell)
         path.write_text(text.replace(bug["find"], changed.replace("SAME", bug["find"])))
     if moved:
         sys.exit(f"the code has moved from under these bugs: {', '.join(moved)}")
