@@ -188,8 +188,7 @@ mod tests {
 
             let [Effect::Send { bytes, .. }] = &out[..] else { panic!("{out:?}") };
             let Ok(Message::Events(bundle)) = codec::decode(bytes) else { panic!("{out:?}") };
-            let branches =
-                Vec::from_iter(bundle.unpack().into_iter().map(|it| it.event.signature.0));
+            let branches = Vec::from_iter(bundle.unpack().map(|it| it.event.signature.0));
             assert_eq!(branches.len(), BRANCHES_SERVED);
             served.extend(branches);
         }
