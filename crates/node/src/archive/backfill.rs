@@ -161,6 +161,11 @@ impl Backfill {
         self.throttle.make_way_for(bytes);
     }
 
+    /// Whether an answer that is on its way may be one that somebody is waiting for.
+    pub fn is_awaiting(&self) -> bool {
+        self.neighbours.values().flat_map(|it| &it.asked).any(|(ask, _)| ask.is_urgent())
+    }
+
     /// What a client waits for goes on regardless.
     pub fn set_yielding(&mut self, is_yielding: bool) {
         self.throttle.is_yielding = is_yielding;

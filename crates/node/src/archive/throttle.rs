@@ -10,10 +10,12 @@ use crate::meter::Meter;
 
 /// In percent of the downlink: how full the sweep may make it,
 const FILL: u64 = 70;
-/// the most that it may take, which is also the pace of what a client waits for,
+/// the most that it may take,
 const SHARE_MAX: u64 = 38;
 /// and the least, so that a neighbour's flood can't stop it.
 const SHARE_MIN: u64 = 5;
+/// The least for what a client waits for.
+const SHARE_AWAITED: u64 = 15;
 /// Its share while the node has more pressing things to catch up on.
 const SHARE_YIELDING: u64 = 1;
 
@@ -51,7 +53,7 @@ impl Throttle {
     pub fn may_ask(&mut self, now: Duration, is_awaited: bool) -> bool {
         self.others.tick(now);
         let bits_s = match (is_awaited, self.is_yielding) {
-            (true, _) => self.percent(SHARE_MAX),
+            (true, _) => self.bits_s().max(self.percent(SHARE_AWAITED)),
             (false, true) => self.percent(SHARE_YIELDING),
             (false, false) => self.bits_s(),
         };

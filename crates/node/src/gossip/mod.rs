@@ -92,6 +92,8 @@ pub(crate) struct Surroundings<'a> {
     pub in_the_past: bool,
     /// This node is keeping up by certificates, and wants no events.
     pub following: bool,
+    /// Observed state is catching up, and the backlog makes way for it.
+    pub is_pulling: bool,
 }
 
 impl Surroundings<'_> {
@@ -357,7 +359,7 @@ impl Gossip {
             }
         }
         self.server.serve(self.me, agreement, post);
-        self.offers.send(self.me, pool, around.neighbours, post);
+        self.offers.send(self.me, pool, around, post);
         served
     }
 

@@ -8,7 +8,7 @@ use tidewatch_fleet::{MemberId, StartId};
 use tidewatch_ledger::Origin;
 use tidewatch_mesh::Class;
 
-use super::neighbours::Neighbours;
+use super::Surroundings;
 use crate::Lane;
 use crate::pool::{FRESH, Pool, Turn};
 use crate::wire::{Message, Note, NoteId, Post};
@@ -17,6 +17,8 @@ const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 const IDS_MAX: usize = 128;
 /// In each offer. A node's neighbours then bring it about 100 kbit/s of backlog at most.
 const BACKLOG_IDS_MAX: usize = 2;
+/// Between offers of backlog, while it makes way.
+const BACKLOG_INTERVAL_MAX: Duration = Duration::from_secs(4);
 /// A neighbour may have lacked the room or the roster for a note when it was first offered.
 const START_OVER: Duration = Duration::from_secs(60);
 /// For each neighbour.
@@ -37,6 +39,7 @@ struct Link {
     offered: Option<Turn>,
     start_over_at: Duration,
     backlog_offered: Option<Origin>,
+    backlog_offered_at: Duration,
     wanted: VecDeque<NoteId>,
 }
 
@@ -63,8 +66,8 @@ impl Offers {
         }
     }
 
-    pub fn send(&mut self, me: MemberId, pool: &Pool, neighbours: &Neighbours, post: &mut Post) {
-        let now = post.now.uptime;
+    pub fn send(&mut self, me: MemberId, pool: &Pool, around: &Surroundings, post: &mut Post) {
+        let (now, neighbours) = (post.now.uptime, around.neighbours);
         let offering = now >= self.due;
         if offering {
             self.due = now + OFFER_INTERVAL;
@@ -89,7 +92,7 @@ impl Offers {
             }
             let is_following = neighbours.summary(peer).is_some_and(|it| it.following);
             if offering && !is_following && post.has_room(Class::DecisionCatchUp) {
-                link.offer((me, peer), pool, post);
+                link.offer((me, peer), pool, around.is_pulling, post);
             }
         }
     }
@@ -107,11 +110,21 @@ impl Link {
         next
     }
 
-    fn offer(&mut self, (me, peer): (MemberId, MemberId), pool: &Pool, post: &mut Post) {
+    fn offer(
+        &mut self,
+        (me, peer): (MemberId, MemberId),
+        pool: &Pool,
+        is_pulling: bool,
+        post: &mut Post,
+    ) {
         let now = post.now.uptime;
         let turns: Vec<Turn> = pool.overdue(now, self.offered).take(IDS_MAX).collect();
         self.offered = turns.last().copied().or(self.offered);
-        let backlog = self.next_backlog(me, pool).into_iter().map(NoteId::Proposal);
+        let mut backlog = Vec::new();
+        if !is_pulling || now >= self.backlog_offered_at + BACKLOG_INTERVAL_MAX {
+            (backlog, self.backlog_offered_at) = (self.next_backlog(me, pool), now);
+        }
+        let backlog = backlog.into_iter().map(NoteId::Proposal);
         let mut ids: Vec<_> = turns.iter().map(|&(_, id)| id).chain(backlog).collect();
         ids.retain(|id| match id {
             NoteId::Proposal(Origin { author, .. }) => *author == me || pool.is_welcome(*author),

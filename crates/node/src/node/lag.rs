@@ -67,7 +67,7 @@ impl Node {
                 && (self.is_behind() || (was_adrift && self.is_any_ahead(frontier, 1) && is_old())))
     }
 
-    fn is_any_ahead(&self, ours: Height, by_over: Round) -> bool {
+    pub(super) fn is_any_ahead(&self, ours: Height, by_over: Round) -> bool {
         let mut neighbours = self.neighbours.responsive(&self.mesh);
         neighbours.any(|(_, theirs)| leads(theirs.frontier, ours, by_over))
     }

@@ -101,6 +101,7 @@ pub struct Node {
     catch_up: CatchUp,
     backfill: Backfill,
     observed: Replica,
+    ahead_of_history: Meter,
     ahead_of_pulls: Meter,
     vouching: Vouching,
 }
@@ -176,13 +177,20 @@ impl Node {
         &self.mesh
     }
 
-    /// History makes way for all else, and pulls of observed state for all but history.
+    /// History makes way for all else, and pulls of observed state for all but the history that
+    /// nobody is waiting for.
     fn count(&mut self, message: &Message, bytes: usize) {
+        let is_ahead_of_pulls = match message {
+            Message::Archive(_) => self.backfill.is_awaiting(),
+            Message::Observed(tidewatch_observed::Message::Reply(..)) => false,
+            _ => true,
+        };
+        if is_ahead_of_pulls {
+            self.ahead_of_pulls.count(bytes);
+        }
         if !matches!(message, Message::Archive(_)) {
+            self.ahead_of_history.count(bytes);
             self.backfill.make_way_for(bytes);
-            if !matches!(message, Message::Observed(tidewatch_observed::Message::Reply(..))) {
-                self.ahead_of_pulls.count(bytes);
-            }
         }
     }
 
@@ -272,6 +280,7 @@ impl Node {
             in_the_past: self.is_in_the_past(now),
             round_on_link: Tuning::round_on_link(self.capacity, members),
             following,
+            is_pulling: self.observed.is_catching_up(),
             mesh: &self.mesh,
             neighbours: &self.neighbours,
             typical_frontier: self.neighbours.typical().frontier,

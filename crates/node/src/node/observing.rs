@@ -18,6 +18,7 @@ struct Links<'a> {
     behind: bool,
     following: bool,
     taken_bits_s: u64,
+    sustained_bits_s: u64,
 }
 
 impl Routes for Links<'_> {
@@ -59,6 +60,10 @@ impl Routes for Links<'_> {
 
     fn taken_bits_s(&self) -> u64 {
         self.taken_bits_s
+    }
+
+    fn sustained_bits_s(&self) -> u64 {
+        self.sustained_bits_s
     }
 }
 
@@ -110,6 +115,7 @@ impl Node {
             false => self.is_behind() || self.is_rejoining(now),
         };
         let mut outputs = Vec::new();
+        self.ahead_of_history.tick(now.uptime);
         self.ahead_of_pulls.tick(now.uptime);
         let links = Links {
             mesh: &self.mesh,
@@ -117,6 +123,7 @@ impl Node {
             behind,
             following: self.following.is_on(),
             taken_bits_s: self.ahead_of_pulls.bits_s(),
+            sustained_bits_s: self.ahead_of_history.sustained_bits_s(),
         };
         self.observed.tick(now, &links, &mut self.budget, &mut outputs);
         self.pass_on(now, outputs, out);

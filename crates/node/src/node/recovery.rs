@@ -49,6 +49,7 @@ impl Node {
             log: Log::found(bytes, suspect),
             keepsakes: archive.keepsakes(),
             recollection: None,
+            ahead_of_history: Default::default(),
             ahead_of_pulls: Default::default(),
             accusations: Default::default(),
             vouching: Default::default(),

@@ -8,6 +8,7 @@ use tidewatch_fleet::{Height, MemberId, Now, Round};
 use tidewatch_order::{Admitted, Dag, Hint, Pace, Unverified, likely_heads};
 
 use super::Node;
+use super::lag::BEHIND_ROUNDS;
 use crate::agreement::cargo;
 use crate::gossip::neighbours::leads;
 use crate::tuning::{LIGHT_ROUND_MAX, Tuning};
@@ -164,9 +165,11 @@ impl Node {
         if stalled && (awaits_succession || !self.neighbours.members().is_empty()) {
             let (notary, dag) = (&self.agreement.notary, &self.agreement.dag);
             // Until there are routes to a quorum, a call could neither spread fast nor succeed.
-            let in_reach =
-                || dag.roster().weight_of(&self.mesh.reachable()) >= dag.roster().quorum();
-            let calling = (self.clearance.may_call_roll() && in_reach()).then_some(from);
+            let in_reach = dag.roster().weight_of(&self.mesh.reachable()) >= dag.roster().quorum();
+            let is_anyone_ahead = self.is_any_ahead(self.progress.frontier, BEHIND_ROUNDS);
+            let may_call = self.clearance.may_call_roll()
+                && self.roll_call.is_worth_calling(now.uptime, in_reach, is_anyone_ahead);
+            let calling = may_call.then_some(from);
             let (checkpoints, me) = (&self.agreement.checkpoints, (self.me, &self.key));
             let attest = || awaits_succession.then(|| checkpoints.attestation(notary, me))?;
             if let Some(word) =

@@ -37,6 +37,8 @@ const WORD_BURST: u32 = 6;
 const RECALL_GATHERS: u32 = 4;
 /// After a quorum has answered, for the rest to, and for any forgotten event to find its way back.
 const STRAGGLERS_WAIT: Duration = Duration::from_secs(4);
+/// Long enough to have begun catching up with a neighbour that is truly ahead.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(20);
 /// Between words, for each voter: a big fleet's answers go in fewer, fuller words.
 const GATHER_PER_VOTER: Duration = Duration::from_millis(6);
 const GATHER_MIN: Duration = Duration::from_millis(200);
@@ -133,6 +135,8 @@ pub(crate) struct RollCall {
     /// For each member that has answered, the height below which it may hold our events.
     answers: BTreeMap<MemberId, Height>,
     quorum_at: Option<Duration>,
+    /// Since when there have been routes to a quorum.
+    in_reach_since: Option<Duration>,
 }
 
 impl RollCall {
@@ -150,6 +154,7 @@ impl RollCall {
             reread_at: Duration::ZERO,
             answers: BTreeMap::new(),
             quorum_at: None,
+            in_reach_since: None,
         }
     }
 
@@ -208,6 +213,13 @@ impl RollCall {
             }
         }
         (answers, crowds)
+    }
+
+    /// An island that returns to a running fleet would flood it with calls that nobody answers. But
+    /// a neighbour that says it is ahead may be lying, so that only puts the call off.
+    pub fn is_worth_calling(&mut self, now: Duration, in_reach: bool, is_behind: bool) -> bool {
+        self.in_reach_since = in_reach.then(|| self.in_reach_since.unwrap_or(now));
+        self.in_reach_since.is_some_and(|since| !is_behind || now >= since + CATCH_UP_WAIT)
     }
 
     /// The next word to spread, if one is due. A caller gives the height it would sign from.
@@ -286,6 +298,15 @@ mod tests {
     use tidewatch_fleet::trial;
 
     use super::*;
+
+    #[test]
+    fn a_neighbour_that_says_it_is_ahead_puts_a_call_off_but_not_for_ever() {
+        let (mut roll_call, at) = (RollCall::new(MemberId(0), [7; 4], 0), Duration::from_secs(100));
+        assert!(!roll_call.is_worth_calling(Duration::ZERO, false, false));
+        assert!(roll_call.is_worth_calling(at, true, false));
+        assert!(!roll_call.is_worth_calling(at, true, true));
+        assert!(roll_call.is_worth_calling(at + CATCH_UP_WAIT, true, true));
+    }
 
     #[test]
     fn a_member_that_may_hold_an_event_which_the_disk_lacks_does_not_count() {

@@ -26,9 +26,9 @@ const RESERVED_BYTES: usize = 256;
 const ORDERED_ROUNDS: Round = REACH_ROUNDS + 1;
 /// After this long, candidates have had their chance, and the author carries a proposal itself.
 const NEGLECTED: Duration = Duration::from_secs(3);
-/// About 11 kB, a quarter of what a round of 480 takes anyway. Their entries are half of what a
-/// follower's link can bring in that time.
-const BACKLOG_PER_ROUND: usize = 80;
+/// About 7 kB, a sixth of what a round of 480 takes anyway. It comes just when observed state needs
+/// the same room, and a follower must fetch every entry of it.
+const BACKLOG_PER_ROUND: usize = 48;
 const BACKLOG_OWN_MAX: usize = 12;
 /// A carrier's event must not be late, so it should still fit a datagram.
 const BACKLOG_OTHERS_MAX: usize = 4;

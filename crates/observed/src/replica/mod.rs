@@ -41,6 +41,7 @@ use self::pen::Pen;
 use self::pull::bearings::Bearings;
 use self::pull::catch_up::CatchUp;
 use self::pull::dead_ends::DeadEnds;
+use self::pull::headroom::Headroom;
 use self::pull::serve::Server;
 use self::push::deputy::Deputy;
 use self::push::feeds::Feeds;
@@ -78,8 +79,10 @@ pub trait Routes {
     fn decisions_are_behind(&self) -> bool;
     /// This node casts no votes, so a full downlink delays nobody else.
     fn is_following(&self) -> bool;
-    /// What decisions and pushes have lately taken of the downlink.
+    /// What all that goes ahead of pulls has lately taken of the downlink.
     fn taken_bits_s(&self) -> u64;
+    /// What all that and pulls have taken of it over the last half minute.
+    fn sustained_bits_s(&self) -> u64;
 }
 
 #[derive(Debug, Clone)]
@@ -155,6 +158,7 @@ pub struct Replica {
     outbox: Outbox,
     ration: Ration,
     catch_up: CatchUp,
+    headroom: Headroom,
     dead_ends: DeadEnds,
     server: Server,
     enquiries: Enquiries,
@@ -202,6 +206,7 @@ impl Replica {
             outbox: Outbox::new(up_bytes_s),
             ration: Ration::new(down_bytes_s * PUSHED_SHARE),
             catch_up: CatchUp::new(rng.random(), down_bytes_s),
+            headroom: Headroom::new(down_bytes_s),
             dead_ends: DeadEnds::default(),
             server: Server::default(),
             enquiries: Enquiries::default(),

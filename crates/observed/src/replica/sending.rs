@@ -14,18 +14,6 @@ use super::pull::probe;
 use super::push::outbox::{PUSHED_DOWN_BITS_S_MIN, takes_pushes};
 use super::{Output, Replica, Routes};
 
-/// Of the downlink, for pushed runs and catch-up together. With a quarter for decisions and a tenth
-/// for the transport, that leaves slack.
-const OBSERVED_SHARE: f64 = 0.57;
-/// Decisions need more of the link as the fleet grows, and catch-up gives that up.
-const DECISIONS_SHARE_PER_MEMBER: f64 = 0.00015;
-/// What catch-up keeps while decisions have catching up of their own to do.
-const YIELDING_SHARE: f64 = 0.15;
-/// How full pulls may make the downlink. Shares alone miss the pushes that come too early to use.
-const FILL: f64 = 0.7;
-/// A follower is pushed nothing, and needs its whole link for a few seconds after each certificate.
-const FOLLOWER_FILL: f64 = 0.9;
-const FOLLOWER_YIELDING_SHARE: f64 = 0.05;
 /// On a full uplink. Any other neighbour can give a reply, but only the feed gives a push.
 const PUSHED_BYTES_PER_REPLY_BYTE: usize = 4;
 /// Of the uplink: the most that is sent without room in the budget.
@@ -39,6 +27,11 @@ const PROBE_SHARE: f64 = 0.125;
 const BUSY_AUTHORS: usize = 32;
 
 impl Replica {
+    /// It has so much to fetch that whatever can wait should.
+    pub fn is_catching_up(&self) -> bool {
+        self.catch_up.behind().len() >= BUSY_AUTHORS
+    }
+
     /// `beat` says that this tick began one.
     pub(super) fn send(
         &mut self,
@@ -118,38 +111,20 @@ impl Replica {
         send: impl FnMut(MemberId, Message),
     ) {
         self.catch_up.window.crowded = self.feeds.crowded(now);
-        let useless = match self.catch_up.behind().len() < BUSY_AUTHORS {
-            true => MemberSet::new(),
-            false => self.catch_up.long_behind(now, self.cadence.quiet * 2),
+        let useless = match self.is_catching_up() {
+            true => self.catch_up.long_behind(now, self.cadence.quiet * 2),
+            false => MemberSet::new(),
         };
         self.feeds.mute(now, &useless, routes, send);
     }
 
-    fn pull_bytes_s(&self, routes: &impl Routes) -> f64 {
-        let part = |share: f64| self.down_bytes_s * share;
-        let left_of = |fill: f64| part(fill) - routes.taken_bits_s() as f64 / 8.0;
-        let is_yielding = routes.decisions_are_behind();
-        if routes.is_following() {
-            let spare = if is_yielding { 0.0 } else { left_of(FOLLOWER_FILL) };
-            return spare.max(part(FOLLOWER_YIELDING_SHARE));
-        }
-        let least = part(YIELDING_SHARE);
-        if is_yielding {
-            // A brief link may be over before decisions have caught up, so none of it should idle.
-            return left_of(FILL).clamp(least, 2.0 * least);
-        }
-        // A node back from a cut has yet to measure the pushes that it is about to get.
-        let share = OBSERVED_SHARE - DECISIONS_SHARE_PER_MEMBER * self.roster.members.len() as f64;
-        left_of(FILL).min(part(share) - self.ration.total_bytes_s().max(least)).max(least)
-    }
-
     fn pull(&mut self, now: Now, routes: &impl Routes, mut send: impl FnMut(MemberId, Message)) {
-        let bytes_s = self.pull_bytes_s(routes);
+        let idle = !self.is_catching_up();
+        let bytes_s = self.headroom.bytes_s(idle, self.ration.total_bytes_s(), routes);
         self.catch_up.window.credit(now.uptime, bytes_s);
         self.catch_up.window.thin =
             self.neighbours.iter().filter(|&peer| !takes_pushes(peer, routes)).collect();
 
-        let idle = self.catch_up.behind().len() < BUSY_AUTHORS;
         let eager = !self.unprobed.is_empty() && (idle || self.bearings.wants_witnesses());
         let wait = if eager { self.cadence.beat / 2 } else { self.cadence.probe };
         // On a thin link the answers alone could use up the window, and nothing would be fetched.

@@ -101,6 +101,28 @@ fn catch_up_from_many_neighbours_stays_within_the_downlink() {
 }
 
 #[test]
+fn pulls_take_what_is_left_under_the_ceiling_and_a_trickle_if_nothing_is() {
+    let pulled_kbit = |was_away, taken_kbit: u64, sustained_kbit: u64| {
+        let mut network = Network::ring(41, &[]);
+        (1..41).for_each(|index| network.write(index, &noise(index, 2000, 34, 0)));
+        network.run(5.0);
+        network.link((1..41).map(|index| (0, index)).collect());
+        let paths = &mut network.nodes[0].paths;
+        (paths.taken_bits_s, paths.sustained_bits_s) = (taken_kbit * 1000, sustained_kbit * 1000);
+        paths.decisions_are_behind = was_away;
+        network.run(15.0);
+        network.nodes[0].arrived.range(10..20).map(|(_, bytes)| bytes).sum::<usize>() / 1250
+    };
+    let at_most = |kbit: usize, pulled| assert!((kbit / 2..=kbit).contains(&pulled), "{pulled}");
+    at_most(260, pulled_kbit(false, 700, 700));
+    at_most(100, pulled_kbit(false, 1500, 700));
+    at_most(100, pulled_kbit(false, 700, 1000));
+    at_most(620, pulled_kbit(true, 700, 1000));
+    at_most(420, pulled_kbit(true, 1500, 1000));
+    at_most(100, pulled_kbit(true, 700, 1400));
+}
+
+#[test]
 fn a_node_that_is_behind_knows_about_how_long_it_will_be() {
     let mut network = Network::ring(100, &[1, 10]);
     let thin = tidewatch_mesh::Capacity { up_bits_s: 64_000, down_bits_s: 128_000 };

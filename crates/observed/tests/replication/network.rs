@@ -29,6 +29,9 @@ pub struct Paths {
     capacities: BTreeMap<usize, Capacity>,
     feeds: BTreeMap<MemberId, MemberId>,
     subscribers: BTreeMap<MemberId, Vec<MemberId>>,
+    pub decisions_are_behind: bool,
+    pub taken_bits_s: u64,
+    pub sustained_bits_s: u64,
 }
 
 impl Routes for Paths {
@@ -54,13 +57,16 @@ impl Routes for Paths {
         false
     }
     fn decisions_are_behind(&self) -> bool {
-        false
+        self.decisions_are_behind
     }
     fn is_following(&self) -> bool {
         false
     }
+    fn sustained_bits_s(&self) -> u64 {
+        self.sustained_bits_s
+    }
     fn taken_bits_s(&self) -> u64 {
-        0
+        self.taken_bits_s
     }
 }
 
@@ -97,7 +103,7 @@ pub struct Node {
     /// Real time spent in the replica, in all and in its longest tick. Only benchmarks look.
     pub busy: Duration,
     pub longest_tick: Duration,
-    paths: Paths,
+    pub paths: Paths,
     budget: Budget,
     /// What the disk will have done by the next tick.
     flushing: Vec<Chore>,

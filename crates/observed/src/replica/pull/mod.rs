@@ -5,6 +5,7 @@ pub mod assembly;
 pub mod bearings;
 pub mod catch_up;
 pub mod dead_ends;
+pub mod headroom;
 pub mod probe;
 pub mod serve;
 pub mod window;
