@@ -30,6 +30,10 @@ const NEGLECTED: Duration = Duration::from_secs(3);
 /// the same room, and a follower must fetch every entry of it.
 const BACKLOG_PER_ROUND: usize = 48;
 const BACKLOG_OWN_MAX: usize = 12;
+/// A round that takes several times this long gets as many times the places, up to a limit. Or
+/// liars that slow the rounds would keep a backlog pending for minutes, on links that stand idle.
+const USUAL_ROUND: Duration = Duration::from_millis(1250);
+const SLOWNESS_MAX: usize = 4;
 /// A carrier's event must not be late, so it should still fit a datagram.
 const BACKLOG_OTHERS_MAX: usize = 4;
 
@@ -126,7 +130,7 @@ impl Voter {
         let (backlog, fresh) =
             waiting.into_iter().partition(|proposal| pool.backlog().contains(&proposal.origin()));
         let fresh = in_turns(fresh, Proposal::made).take_while(is_in_time);
-        let chosen = fresh.chain(backlog_to_carry((me, round), backlog, pool));
+        let chosen = fresh.chain(backlog_to_carry((me, round), dag, backlog, pool));
         cargo.extend(chosen.map(Item::Proposal).take_while(fits));
         if cargo::proposals(&cargo).any(is_worth_a_bid) {
             cargo.push(Item::Bid);
@@ -176,17 +180,27 @@ fn in_turns<Rank: Ord>(
 /// carriers add a little of anyone's, for the sake of authors that don't vote or never came back.
 fn backlog_to_carry(
     (me, round): (MemberId, Round),
+    dag: &Dag<Cargo>,
     waiting: Vec<&Arc<Proposal>>,
     pool: &Pool,
 ) -> impl Iterator<Item = Arc<Proposal>> {
     let authors = MemberSet::from_iter(pool.backlog().iter().map(|origin| origin.author));
     let share = backlog_share(authors.len().max(1), round as usize + me.index());
+    let share = share * slowness(dag, round);
     let (own, others) = waiting.into_iter().partition(|proposal| proposal.author() == me);
     // Drawn afresh in each round, so that liars' endless backlogs can't keep the front.
     let luck = move |author: MemberId| (author, Hash::of("backlog", &(me, round, author)));
     let luck: BTreeMap<_, _> = authors.iter().map(luck).collect();
     let others = in_turns(others, move |proposal| luck[&proposal.author()]);
     in_turns(own, Proposal::made).take(share).chain(others.take(BACKLOG_OTHERS_MAX))
+}
+
+/// By the quicker of the last two rounds, so that one stall is not followed by a heavy round.
+fn slowness(dag: &Dag<Cargo>, round: Round) -> usize {
+    let made = |back| dag.time_of(round.checked_sub(back)?);
+    let took = |back| Some(made(back)?.since(made(back + 1)?));
+    let took = took(1).min(took(2)).unwrap_or_default();
+    (took.div_duration_f32(USUAL_ROUND) as usize).clamp(1, SLOWNESS_MAX)
 }
 
 /// Places seldom divide evenly, so authors take turns at those left over.

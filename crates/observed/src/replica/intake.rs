@@ -123,8 +123,10 @@ impl Replica {
                 if manifest.author == author =>
             {
                 self.catch_up.answered(author, settled);
+                // First, so that an edition which proves to be a dead end is no lead.
+                let whole = self.take_manifest(now, peer, *manifest, out);
                 self.follow(peer, vec![(author, marks)]);
-                self.take_manifest(peer, *manifest, out)
+                whole
             }
             (Errand::Want(author), _) => {
                 self.catch_up.window.doubt(peer);
@@ -160,6 +162,7 @@ impl Replica {
 
     fn take_manifest(
         &mut self,
+        now: Duration,
         peer: MemberId,
         manifest: Manifest,
         out: &mut Vec<Output>,
@@ -176,7 +179,7 @@ impl Replica {
             self.dead_ends.insert(author, seal.mark());
             return None;
         }
-        self.catch_up.assemble(peer, manifest, seal.content, holding)
+        self.catch_up.assemble(now, peer, manifest, seal.content, holding)
     }
 
     fn take_assembly(&mut self, now: Duration, Assembly { peer, manifest, pages, .. }: Assembly) {

@@ -1,6 +1,7 @@
 //! Authors and relays that lie.
 
 use tidewatch_fleet::{StartId, Timestamp, trial};
+use tidewatch_mesh::Capacity;
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
 use tidewatch_observed::state::edition::{Edition, Mark};
@@ -203,4 +204,37 @@ fn of_too_many_branches_all_nodes_keep_the_same_eight() {
     network.link(vec![(1, 2), (2, 3), (3, 4)]);
     network.settle(|node| node != 0, 120);
     assert_eq!(network.read(1, "fleet/n"), counter(5 * 3 + 3 * 2));
+}
+
+/// Node 0 has a thin downlink, and nobody has a link yet. Each of `authors` has written 200 kB.
+fn with_large_states(members: usize, authors: std::ops::Range<usize>) -> Network {
+    let mut network = Network::ring(members, &[]);
+    network.capacities.insert(0, Capacity { up_bits_s: 2_000_000, down_bits_s: 128_000 });
+    network.restart(0);
+    authors.for_each(|index| network.write(index, &noise(index, 10_000, 60, 0)));
+    network
+}
+
+/// It says that it is thin, so it is asked for one part at a time.
+#[test]
+fn a_neighbour_that_dribbles_a_state_is_left_for_one_that_does_not() {
+    let mut network = with_large_states(3, 1..2);
+    network.link(vec![(0, 1)]);
+    network.settle(|node| node < 2, 60);
+    network.nodes[0].dribbles = true;
+    network.link(vec![(0, 2)]);
+    network.run(5.0);
+    network.link(vec![(0, 2), (1, 2)]);
+    network.settle(all, 30);
+}
+
+#[test]
+fn a_few_large_states_do_not_keep_the_rest_from_a_thin_link() {
+    let mut network = with_large_states(8, 1..7);
+    network.write(7, &[set("p008/r", 1)]);
+    network.link((1..7).map(|index| (0, index)).collect());
+    network.run(10.0);
+    network.link((1..8).map(|index| (0, index)).collect());
+    network.run(30.0);
+    assert_eq!(network.read(0, "p008/r"), register(1));
 }

@@ -14,13 +14,14 @@ use tidewatch_mesh::{Budget, Capacity, Class};
 use tidewatch_observed::history::{self, Bookmark, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
-    Chore, Config, Content, Message, Output, Receipt, Replica, Routes, Update, WriteError,
+    Chore, Config, Content, Message, Output, Receipt, Replica, Reply, Routes, Update, WriteError,
 };
 
 pub const TICK: Duration = Duration::from_millis(20);
 const DELAY: Duration = Duration::from_millis(300);
 const LINK: Capacity = Capacity { up_bits_s: 2_000_000, down_bits_s: 2_000_000 };
 /// What is left of a vessel's 512 kbit/s once decisions have had their part.
+const DRIBBLE: Duration = Duration::from_secs(11);
 pub const VESSEL: Capacity = Capacity { up_bits_s: 400_000, ..LINK };
 
 #[derive(Default)]
@@ -47,8 +48,8 @@ impl Routes for Paths {
     fn up_bits_s(&self, peer: MemberId) -> u64 {
         self.capacities.get(&peer.index()).unwrap_or(&LINK).up_bits_s
     }
-    fn down_bits_s(&self, _: MemberId) -> u64 {
-        LINK.down_bits_s
+    fn down_bits_s(&self, peer: MemberId) -> u64 {
+        self.capacities.get(&peer.index()).unwrap_or(&LINK).down_bits_s
     }
     fn is_congested(&self, _: MemberId) -> bool {
         false
@@ -93,6 +94,8 @@ pub struct Node {
     pub names_deputy: Option<MemberId>,
     /// When it last pushed anything of its own.
     pub pushed_at: Duration,
+    /// It sends pages only just before they would be given up on.
+    pub dribbles: bool,
     /// It sends nothing at all.
     pub is_mute: bool,
     /// Decisions take the whole of its budget.
@@ -219,7 +222,11 @@ impl Network {
     }
 
     pub fn inject(&mut self, from: usize, to: usize, message: &Message) {
-        self.in_flight.push_back((self.uptime + DELAY, from, to, codec::encode(message)));
+        let is_held =
+            self.nodes[from].dribbles && matches!(message, Message::Reply(_, Reply::Bytes(_)));
+        let due = self.uptime + if is_held { DRIBBLE } else { DELAY };
+        let at = self.in_flight.partition_point(|earlier| earlier.0 <= due);
+        self.in_flight.insert(at, (due, from, to, codec::encode(message)));
     }
 
     pub fn read(&self, index: usize, key: &str) -> Option<Content> {
@@ -299,6 +306,7 @@ impl Network {
             withholds: false,
             names_deputy: None,
             pushed_at: Duration::ZERO,
+            dribbles: false,
             is_mute: false,
             is_swamped: false,
             disk_is_stuck: false,

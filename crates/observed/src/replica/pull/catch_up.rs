@@ -27,6 +27,9 @@ const TRIES_FOR_STRIDES: u8 = 6;
 /// Authors whose pages are fetched at once through a narrow window. If all took turns, each one's
 /// pages would change, or the offer lapse, before its next, and none would ever be whole.
 const NARROW_MAX: usize = 4;
+/// An assembly holds such a place, and a slow neighbour holds an assembly, for only so long.
+/// Otherwise a flooder's endless state, or a liar's dribbling, would keep the rest out.
+const ASSEMBLY_TURN: Duration = Duration::from_secs(15);
 /// An urgent author goes out of turn no more often, so that a flood of them leaves the rest some.
 const URGENT_EVERY: Duration = Duration::from_secs(2);
 /// The cost of an author is averaged over about this many.
@@ -77,6 +80,7 @@ struct Pursuit {
     tries: u8,
     more_bytes: usize,
     assembly: Option<Assembly>,
+    assembly_turn_ends: Duration,
     /// From assemblies that were cut short.
     pages: BTreeMap<PageId, Page>,
 }
@@ -166,7 +170,9 @@ impl CatchUp {
         }
         self.retire(now, neighbours);
         let is_narrow = self.window.is_narrow();
-        let assemblies = self.pursuits.values().filter(|it| it.assembly.is_some()).count();
+        self.pursuits.values_mut().for_each(|it| it.leave_dribbler(now, &mut self.window));
+        let has_place = |it: &&Pursuit| it.assembly.is_some() && now < it.assembly_turn_ends;
+        let assemblies = self.pursuits.values().filter(has_place).count();
         let may_begin = !is_narrow || assemblies < NARROW_MAX;
         let mut free = self.window.with_room(neighbours);
         let due = self.pursuits.iter().filter(|&(&author, it)| {
@@ -177,7 +183,8 @@ impl CatchUp {
         let turns = due.map(|(&author, it)| {
             let admitted_at = self.admitted_at.get(&author).copied().unwrap_or_default();
             let is_pressing = match it.assembly {
-                Some(_) => is_narrow,
+                // After its turn, often enough that the offer does not lapse.
+                Some(_) => is_narrow && (has_place(&it) || now >= it.turn_at + ASSEMBLY_TURN),
                 None => now >= it.turn_at + URGENT_EVERY && is_urgent(author),
             };
             (!is_pressing, it.turn_at.max(admitted_at), author)
@@ -240,6 +247,7 @@ impl CatchUp {
     /// Begins on a manifest whose signature holds. Gives it back at once if we have every page.
     pub fn assemble(
         &mut self,
+        now: Duration,
         peer: MemberId,
         manifest: Manifest,
         content: Hash,
@@ -250,6 +258,7 @@ impl CatchUp {
         let mut held = holding.pages();
         held.append(&mut pursuit.pages);
         pursuit.assembly = Some(Assembly::new(peer, manifest, content, held));
+        pursuit.assembly_turn_ends = now + ASSEMBLY_TURN;
         // The neighbour keeps the edition for us only for so long.
         pursuit.turn_at = Duration::ZERO;
         pursuit.assembly.take_if(|assembly| assembly.is_whole())
@@ -264,6 +273,10 @@ impl CatchUp {
         if brought.len() != bytes || !assembly.receive(offset, brought) {
             pursuit.abandon_assembly();
             self.window.doubt(peer);
+        } else {
+            let is_next =
+                |it: &_| matches!(*it, Errand::Fetch { content: of, .. } if of == content);
+            self.window.wait_afresh(is_next);
         }
         pursuit.assembly.take_if(|assembly| assembly.is_whole())
     }
@@ -366,6 +379,19 @@ impl Pursuit {
         let patch_bytes_max = window.whole_bytes_max() as u32;
         let footing = nearest.map(|it| it.footing());
         (Means::Strides { footing, bytes, patch_bytes_max }, likely)
+    }
+
+    /// The pages that it did bring are kept for the next neighbour.
+    fn leave_dribbler(&mut self, now: Duration, window: &mut Window<Errand>) {
+        let is_quick = |peer| !window.is_slow(peer) && !window.doubts(peer);
+        if let Some(&Assembly { peer, .. }) = self.assembly.as_ref()
+            && now >= self.assembly_turn_ends
+            && window.is_slow(peer)
+            && self.leads.iter().any(|&(other, _)| is_quick(other))
+        {
+            self.abandon_assembly();
+            window.doubt(peer);
+        }
     }
 
     fn abandon_assembly(&mut self) {

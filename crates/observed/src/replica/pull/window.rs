@@ -31,6 +31,7 @@ pub struct Asked<T> {
     pub errand: T,
     bytes: usize,
     at: Duration,
+    give_up_at: Duration,
 }
 
 #[derive(Debug)]
@@ -127,7 +128,10 @@ impl<T> Window<T> {
     pub fn ask(&mut self, now: Duration, peer: MemberId, bytes: usize, errand: T) -> RequestId {
         self.credit_bytes -= bytes as f64;
         self.next_id = self.next_id.wrapping_add(1);
-        self.asked.insert(self.next_id, Asked { peer, errand, bytes, at: now });
+        self.asked.insert(
+            self.next_id,
+            Asked { peer, errand, bytes, at: now, give_up_at: now + PATIENCE },
+        );
         self.next_id
     }
 
@@ -142,9 +146,16 @@ impl<T> Window<T> {
         Some(asked.errand)
     }
 
+    /// These were waiting behind a reply that has now come, so they have not been ignored.
+    pub fn wait_afresh(&mut self, was_behind: impl Fn(&T) -> bool) {
+        for asked in self.asked.values_mut().filter(|asked| was_behind(&asked.errand)) {
+            asked.give_up_at = self.credited_at + PATIENCE;
+        }
+    }
+
     /// Gives up on the requests that are overdue, or whose neighbour is `gone`.
     pub fn abandon(&mut self, now: Duration, gone: Option<MemberId>) -> Vec<Asked<T>> {
-        let lost = |_: &_, it: &mut Asked<T>| gone == Some(it.peer) || now > it.at + PATIENCE;
+        let lost = |_: &_, it: &mut Asked<T>| gone == Some(it.peer) || now > it.give_up_at;
         let lost: Vec<_> = self.asked.extract_if(.., lost).map(|(_, asked)| asked).collect();
         self.doubted.extend(lost.iter().map(|asked| asked.peer));
         lost
