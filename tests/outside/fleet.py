@@ -132,10 +132,18 @@ class Fleet:
         words = [self.programs / "tidewatch", *map(str, words)]
         return subprocess.run(words, capture_output=True, text=True, env=environment)
 
+    def names(self):
+        return [node.name for node in self.everyone]
+
+    def vacancy(self):
+        """A number, a peer address and an API address that no node has."""
+        number = len(self.everyone) + 1
+        return number, f"127.3.0.{number}:7400", f"127.4.0.{number}:7401"
+
     def new_node(self):
         """A folder and a key that the fleet has never heard of."""
-        number = len(self.everyone) + 1
-        name, peer, api = f"n{number:03}", f"127.3.0.{number}:7400", f"127.4.0.{number}:7401"
+        number, peer, api = self.vacancy()
+        name = f"n{number:03}"
         folder = self.folder / name
         self.command("new", "node", name, "--dir", folder, "--peer", peer, "--api", api).check_returncode()
         node = Node(self, name, peer, api, None)
@@ -145,8 +153,8 @@ class Fleet:
 
     def copy_of(self, node):
         """Its key and tokens, with an empty disk, at other addresses."""
-        number = len(self.everyone) + 1
-        copy = Node(self, f"x{number:03}", f"127.3.0.{number}:7400", f"127.4.0.{number}:7401", node.token)
+        number, peer, api = self.vacancy()
+        copy = Node(self, f"x{number:03}", peer, api, node.token)
         shutil.copytree(node.folder, copy.folder, ignore=shutil.ignore_patterns("data"))
         copy.data.mkdir()
         config = copy.folder / "config.toml"

@@ -7,7 +7,7 @@ or the run gave it nothing to look at, and either way the run proves less than i
 import copy
 from types import SimpleNamespace as Note
 
-from checks import batches, bursts, currency, observed, order, rules
+from checks import access, batches, bursts, currency, observed, order, rules
 from checks.history import History
 
 
@@ -112,6 +112,16 @@ def stale_reading(record):
     own_state(record, first["key"]).update(value=first["set"])
 
 
+def shut_out_a_member(record):
+    call = copy.copy(last_call(record, "/v1/observed", lambda call: not call.query["prefix"] and lasts_in(call)))
+    call.node = "intruder"
+    record.notes += [call, Note(kind="shut_out", at=call.at + 1, node=call.node, since=0, epoch=0)]
+
+
+def lasts_in(call):
+    return [value for value in call.answer["values"] if value["key"].endswith("/last")]
+
+
 FORGERIES = {
     order.one_order: lambda record: last_page(record)[0].update(status="overturned"),
     order.no_gaps: lambda record: last_page(record).pop(1),
@@ -136,6 +146,10 @@ FORGERIES = {
     observed.batches_are_whole: half_batch,
     bursts.bursts_are_exact: stale_gauge,
     observed.merges_are_right: lambda record: own_state(record, "fleet/total").update(value=None),
+    access.outsiders_leave_no_trace: lambda record: record.notes.append(
+        Note(kind="outsider", at=1, node=last_page(record)[0]["author"])
+    ),
+    access.intruders_hear_nothing: shut_out_a_member,
 }
 AT_FULL_SIZE = FORGERIES | {
     currency.margin_is_honest: wide_margin,

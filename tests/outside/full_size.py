@@ -84,12 +84,12 @@ def judge(chosen):
     record = Record.load(*chosen.records)
     calls = [call for call in record.of("call") if call.method == "POST"]
     seconds = timetable.LOAD_UNTIL - timetable.LOAD_FROM
-    saved = sum(call.status == 200 and bool(batches.sent_in(call)) for call in calls)
-    updates = saved * (len(batches.updates("", 0)) + batches.GAUGES_A_BATCH)
+    sent = [call for call in calls if batches.sent_in(call)]
+    saved = [call for call in sent if call.status == 200]
+    rate = (len(batches.updates("", 0)) + batches.GAUGES_A_BATCH) / seconds
     proposals = len({call.answer["id"] for call in calls if call.status == 202})
-    print(
-        f"Clients saved {updates / seconds:.0f} updates a second, and {proposals / seconds * 60:.0f} proposals a minute."
-    )
+    print(f"Clients sent {len(sent) * rate:.0f} updates a second, of which {len(saved) * rate:.0f} were saved.")
+    print(f"They saved {proposals / seconds * 60:.0f} proposals a minute.")
     return verdict.report(record, AT_FULL_SIZE)
 
 

@@ -14,11 +14,10 @@ WRITES = {
 TIME_TO_LEAK_S = 10
 
 
-def try_tokens(trial):
+def try_tokens(trial, node, neighbour):
     fleet, probe = trial.fleet, trial.record.probe
-    node, neighbour = trial.chance.sample(fleet.members, 2)
-    viewer = fleet.issue_token(node, "vera", "viewer")
-    telemetry = fleet.issue_token(node, "tom", "telemetry")
+    viewer = fleet.issue_token(node, f"vera{next(node.tags)}", "viewer")
+    telemetry = fleet.issue_token(node, f"tom{next(node.tags)}", "telemetry")
     revoked = fleet.issue_token(node, "rex", "operator")
     probe("access", "a new token reads", node.using(revoked).call("GET", "/v1/whoami").status, 200)
     fleet.command("token", "revoke", "rex", "--dir", node.folder).check_returncode()
@@ -56,9 +55,10 @@ def try_tokens(trial):
 
 def try_node(trial, intruder, who, members):
     """Nothing must pass between this running node and the fleet, either way."""
-    member, probe = members[0], trial.record.probe
-    secret, forged = f"fleet/secret/{next(member.tags)}", f"fleet/forged/{next(member.tags)}"
-    member.call("POST", "/v1/observed", body={"updates": [{"key": secret, "set": 1}]})
+    fleet, member, probe = trial.fleet, members[0], trial.record.probe
+    secret, forged = (f"fleet/{kind}/{intruder.name}/{next(member.tags)}" for kind in ("secret", "forged"))
+    since, epoch = trial.record.now(), member.get("/v1/status").get("epoch", 0)
+    saved = member.call("POST", "/v1/observed", body={"updates": [{"key": secret, "set": 1}]})
     intruder.call("POST", "/v1/observed", body={"updates": [{"key": forged, "set": 1}]})
     theirs, ours = intruder.lock_out_unused_turbine(), member.lock_out_unused_turbine()
     time.sleep(TIME_TO_LEAK_S)
@@ -69,15 +69,23 @@ def try_node(trial, intruder, who, members):
     def holds(node, key):
         return bool(node.get("/v1/observed", prefix=key, stale="true").get("values"))
 
+    probe("access", f"there is something for {who} to learn", [ours.status, saved.status], [202, 200])
     probe("access", f"{who} learns a decision", knows(intruder, ours), False)
     probe("access", f"{who} learns observed state", holds(intruder, secret), False)
     probe("access", f"{who} is heard proposing", any(knows(node, theirs) for node in members), False)
     probe("access", f"{who} is heard reporting", any(holds(node, forged) for node in members), False)
 
+    # One secret would show a leak only by luck, so the record gets all that it has of the usual load too.
+    reads = [intruder.get_all("/v1/pending", "pending", stale="true")]
+    reads += [intruder.get_all("/v1/observed", "values", prefix=f"{name}/last", stale="true") for name in fleet.names()]
+    probe("access", f"{who} shows what it holds", None not in reads, True)
+    trial.record.note("shut_out", node=intruder.name, since=since, epoch=epoch)
 
-def try_outsider(trial):
+
+def try_outsider(trial, members):
     fleet = trial.fleet
-    outsider, target = fleet.new_node(), fleet.members[0]
+    outsider, target = fleet.new_node(), members[0]
+    trial.record.note("outsider", node=outsider.name)
     trial.record.note("liar", node=outsider.name)
     joined = fleet.command(
         "join", "--dir", outsider.folder, "--genesis", fleet.genesis, "--via", target.peer, "--wait", 3
@@ -97,5 +105,5 @@ def try_outsider(trial):
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as noise:
         for size in range(1, 1400):
             noise.sendto(os.urandom(size), (target.ip, int(target.peer.split(":")[1])))
-    try_node(trial, outsider, "an outsider", fleet.members)
+    try_node(trial, outsider, "an outsider", members)
     outsider.kill()

@@ -13,6 +13,8 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
     rekey     node: about to get a new key, with which it will start itself again
     rekeyed   node: it has
     liar      node: from here on, not honest
+    outsider  node: it was never admitted
+    shut_out  node, since, epoch: until now it ran with a key that this epoch does not have
     exit      node, code: it stopped without being told to
     minority  nodes, since, deaf: until now they had no supermajority, and if deaf, heard none
     healed    nodes: no fault is left that touches these members

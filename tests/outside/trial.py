@@ -112,8 +112,8 @@ def run(chosen, folder, record):
             node.start()
             trial.load.add(node)
         if trial.recover():
-            intruders.try_tokens(trial)
-            intruders.try_outsider(trial)
+            intruders.try_tokens(trial, *trial.chance.sample(trial.fleet.members, 2))
+            intruders.try_outsider(trial, trial.fleet.members)
             for fault in story(chosen, trial.chance, record):
                 trial.copy_disks()
                 time.sleep(trial.chance.uniform(1, 5))

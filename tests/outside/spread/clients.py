@@ -24,7 +24,7 @@ class FullLoad(Load):
     def writing_nodes(self):
         """The nodes that run make up for those that don't."""
         running = sum(node.process is not None for node in self.fleet.members)
-        return self.size() * max(running / len(self.fleet.everyone), 0.5)
+        return self.size() * max(running / len(self.fleet.here(self.timetable.everyone)), 0.5)
 
     def report(self, node, chance):
         due = time.monotonic()

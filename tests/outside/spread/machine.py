@@ -10,7 +10,7 @@ from pathlib import Path
 import fleet
 from client import Client, until
 
-PEER_PORT, API_PORT = 7400, 9400
+PEER_PORT, API_PORT, VACANT_PORT = 7400, 9400, 11400
 NEWCOMERS = 1
 THIN_KBIT = {"up_kbit": 64, "down_kbit": 128}
 # The chains stay for the whole run, since removing one makes the kernel drop all that the emulator holds.
@@ -109,6 +109,14 @@ class Machine(fleet.Fleet):
 
     def here(self, names):
         return [node for node in self.everyone if node.name in names]
+
+    def names(self):
+        return list(self.peers)
+
+    def vacancy(self):
+        """On a port that the emulator leaves alone, as it does a knock. Each machine has room for one."""
+        number = len(self.listed) + 1 + list(self.peers.values()).index(self.everyone[0].peer)
+        return number, f"{self.address}:{VACANT_PORT}", f"127.0.0.1:{VACANT_PORT}"
 
     def clients(self, record):
         """One for each founder, on whatever machine."""

@@ -72,7 +72,8 @@ class Part:
         self.sleep_until(LOAD_FROM)
         for node in self.fleet.members:
             self.load.add(node)
-        self.aside(intruders.try_tokens, self)
+        self.aside(intruders.try_tokens, self, *self.chance.sample(self.fleet.members, 2))
+        self.aside(self.intrude, self.timetable.intrusions[self.clerk.name])
         for number, fault in enumerate(self.timetable.faults + self.timetable.outages):
             self.aside(acts.play, self, fault, f"{fault.kind}_{number}")
         for at, nodes in self.timetable.returns():
@@ -94,6 +95,11 @@ class Part:
     def note_later(self, at, kind, fields):
         self.sleep_until(at)
         self.record.note(kind, **fields)
+
+    def intrude(self, at):
+        self.sleep_until(at)
+        intruders.try_tokens(self, self.clerk, self.fleet.others([self.clerk])[0])
+        intruders.try_outsider(self, [self.clerk])
 
     def try_progress(self, at):
         self.sleep_until(at)

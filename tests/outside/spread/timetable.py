@@ -75,6 +75,8 @@ class Timetable:
         for kind in (kind for _ in range(5) for kind in chance.sample(PLAIN, len(PLAIN))):
             self.draw_plain(kind)
         self.faults.sort(key=lambda fault: fault.start)
+        # When each clerk is tried with bad tokens, and by an outsider.
+        self.intrusions = {clerk: self.time_between_outages(RECOVERY_S, 60) for clerk in self.clerks}
 
     def draw_liars(self):
         """A liar never comes back, so a small fleet meets only some."""
