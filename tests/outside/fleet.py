@@ -58,6 +58,7 @@ class Node(Client):
         self.process = None
 
     def pause(self):
+        self.record.note("pause", node=self.name)
         self.process.send_signal(signal.SIGSTOP)
 
     def threads(self):
@@ -72,6 +73,7 @@ class Node(Client):
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)
+        self.record.note("resume", node=self.name)
 
     def set_clock(self, ahead_s):
         """It takes effect if the node was started after the first call."""

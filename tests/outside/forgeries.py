@@ -153,6 +153,7 @@ FORGERIES = {
 }
 AT_FULL_SIZE = FORGERIES | {
     currency.margin_is_honest: wide_margin,
+    currency.nobody_hangs: lambda record: setattr(last_call(record, "/v1/status"), "status", None),
     currency.followers_keep_up: lagging_follower,
     observed.gauges_are_right: stale_reading,
 }

@@ -6,6 +6,8 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
     call      node, sent, method, path, query, body, status (None with no answer), answer
     start     node: about to be started
     kill      node: about to be killed
+    pause     node: about to be paused
+    resume    node: it has been resumed
     forget    node: what it alone held may be lost (a lost, old or damaged disk, or a removal)
     skew      node: its clock is about to be set wrong
     fill      node: its disk is about to be full, or to fail

@@ -8,6 +8,7 @@ from .history import where
 NOTICE_S = 30
 REJOIN_S = 120
 FOLLOW_S = 60
+START_S = 5
 
 
 def claims_to_be_current(history):
@@ -121,6 +122,16 @@ def writes_are_taken(history):
             }
             if not excused.get(call.answer["code"]):
                 yield f"{where(call)} turns away a write: {call.answer}"
+
+
+def nobody_hangs(history):
+    """From 5 s after its start, a running node answers every write and every call for its status."""
+    for call in history.calls:
+        if call.status is None and (call.method == "POST" or call.path == "/v1/status"):
+            node, at = call.node, call.at
+            starts_itself = history.is_changing_key(node, at) or history.is_mending(node, at)
+            if history.ran(node, call.sent - START_S, at) and not starts_itself and not history.is_lying(node, at):
+                yield f"{where(call)} has left {call.method} {call.path} unanswered for {at - call.sent:.1f} s"
 
 
 def nobody_crashes(history):

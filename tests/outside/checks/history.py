@@ -40,7 +40,7 @@ class History:
         self.notes, self.times = defaultdict(list), defaultdict(list)
         for note in record.notes:
             self.notes[note.kind].append(note)
-            if note.kind in ("start", "kill", "forget", "skew", "fill", "mended", "rekey", "rekeyed", "liar"):
+            if note.kind != "call" and hasattr(note, "node"):
                 self.times[note.kind, note.node].append(note.at)
         self.wall = self.of("run")[0].wall
         endings = self.of("ended")
@@ -96,6 +96,16 @@ class History:
         """How far any client had seen the order reach."""
         index = bisect.bisect(self.instants, at)
         return self.furthest[index - 1] if index else 0
+
+    def ran(self, node, since, until):
+        """It had been started or resumed before that time, and was neither killed nor paused in it."""
+
+        def last(*kinds, by):
+            return max((at for kind in kinds for at in self.times[kind, node] if at <= by), default=-math.inf)
+
+        return last("start", by=since) > last("kill", by=until) and last("start", "resume", by=since) > last(
+            "pause", by=until
+        )
 
     def is_full(self, node, at):
         """From when its disk was filled until it was mended, or else until its next start."""
