@@ -153,8 +153,8 @@ impl Inclusion {
     }
 }
 
-/// The hashes that lead from a tree to the root of a larger one, and so show that it begins with the
-/// same entries. It is RFC 9162's consistency proof, less what the smaller tree's peaks give.
+/// The hashes that lead from a tree to the root of a larger one, and so show that it begins with
+/// the same entries. It is RFC 9162's consistency proof, less what the smaller tree's peaks give.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sequel {
     /// To the right of the climb from the last entry up to its peak in the larger tree.

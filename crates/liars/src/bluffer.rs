@@ -67,7 +67,7 @@ impl Bluffer {
         }
     }
 
-    /// A false checkpoint under true signatures, a true one over a false ledger, or the truth slowly.
+    /// A false checkpoint under true signatures, a true one with a false ledger, or slow truth.
     fn falsify(
         &mut self,
         stage: &mut Stage,

@@ -1,6 +1,6 @@
 //! A member that is honest about where it is, so that those who are behind ask it for help.
 //!
-//! It votes and relays like any other. Only its answers are bad, each misleader's in one of three ways.
+//! It votes and relays like any other. Only its answers are bad, in one of three ways.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -156,9 +156,9 @@ impl Backfill {
         outcome.unwrap_or_default()
     }
 
-    /// Something other than an answer has come down the link.
-    pub fn make_way_for(&mut self, bytes: usize) {
-        self.throttle.make_way_for(bytes);
+    /// For what all but answers have lately taken of the downlink.
+    pub fn make_way_for(&mut self, bits_s: u64) {
+        self.throttle.others_bits_s = bits_s;
     }
 
     /// Whether an answer that is on its way may be one that somebody is waiting for.

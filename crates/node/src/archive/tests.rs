@@ -138,7 +138,7 @@ fn run(peers: &mut [Peer], mut done: impl FnMut(&mut [Peer]) -> bool) -> Duratio
             let others = everyone.iter().filter(|&other| other != from).collect();
             let out = &mut Vec::new();
             let post = &mut Post { now, budget: &mut peer.budget, out };
-            peer.backfill.make_way_for(peer.other_bits_s as usize / 400);
+            peer.backfill.make_way_for(peer.other_bits_s);
             peer.backfill.tick(&mut peer.archive, &others, post);
             for effect in out {
                 let Effect::Send { peer: to, bytes, .. } = effect else { unreachable!() };

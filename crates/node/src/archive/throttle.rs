@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use crate::TICK;
-use crate::meter::Meter;
 
 /// In percent of the downlink: how full the sweep may make it,
 const FILL: u64 = 70;
@@ -21,7 +20,8 @@ const SHARE_YIELDING: u64 = 1;
 
 pub(super) struct Throttle {
     down_bits_s: u64,
-    others: Meter,
+    /// What all but answers have lately taken of it.
+    pub others_bits_s: u64,
     pub is_yielding: bool,
     /// The bytes that are asked for and not yet paid for by time.
     owed_bytes: u64,
@@ -32,26 +32,20 @@ impl Throttle {
     pub fn new(down_bits_s: u64) -> Throttle {
         Throttle {
             down_bits_s,
-            others: Meter::default(),
+            others_bits_s: 0,
             is_yielding: false,
             owed_bytes: 0,
             paid_at: Duration::ZERO,
         }
     }
 
-    /// Something other than an answer has come down the link.
-    pub fn make_way_for(&mut self, bytes: usize) {
-        self.others.count(bytes);
-    }
-
     /// The rate that the sweep may have.
     pub fn bits_s(&self) -> u64 {
-        let spare = self.percent(FILL).saturating_sub(self.others.bits_s());
+        let spare = self.percent(FILL).saturating_sub(self.others_bits_s);
         spare.clamp(self.percent(SHARE_MIN), self.percent(SHARE_MAX))
     }
 
     pub fn may_ask(&mut self, now: Duration, is_awaited: bool) -> bool {
-        self.others.tick(now);
         let bits_s = match (is_awaited, self.is_yielding) {
             (true, _) => self.bits_s().max(self.percent(SHARE_AWAITED)),
             (false, true) => self.percent(SHARE_YIELDING),

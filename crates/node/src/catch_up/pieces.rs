@@ -1,9 +1,10 @@
 //! Fetching the pieces of a certified ledger from several neighbours at once.
 //!
-//! Each piece comes whole from one neighbour, so a false one shows who lied. It comes in slices, the
-//! next asked for when the last is here, since a whole piece would overflow a thin link's modem. A
-//! neighbour that is late goes on with its piece, but holds no place among those in flight and is
-//! given no other. So a liar can't slow the rest, and nothing is lost when it is our link that is slow.
+//! Each piece comes whole from one neighbour, so a false one shows who lied. It comes in slices,
+//! the next asked for when the last is here, since a whole piece would overflow a thin link's
+//! modem. A neighbour that is late goes on with its piece, but holds no place among those in flight
+//! and is given no other. So a liar can't slow the rest, and nothing is lost when it is our link
+//! that is slow.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

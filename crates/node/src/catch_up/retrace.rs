@@ -150,16 +150,15 @@ mod tests {
 
     use super::*;
 
-    /// Whether the guess is the certified ledger, and how many entries are vouched for, once each of
-    /// the neighbours has answered for every stretch.
+    /// Whether the guess is the certified ledger, and how many entries are vouched for, once each
+    /// of the neighbours has answered for every stretch.
     fn retraced_by_way_of(neighbours: &[fn(&mut Vec<Entry>)]) -> (bool, usize) {
         let genesis = trial::genesis(&[1]);
         let (notary, base) = (Notary::new(genesis.fleet()), Ledger::found(&genesis));
         let (mut ledger, mut order, author) = (base.clone(), Vec::new(), MemberId(0));
         for sequence in 0..70 {
             let decision = Decision::Lockout { turbine: format!("T{}", sequence % 50) };
-            let request =
-                Request { decision, operator: "ada".into(), reason: None, expires_in: None };
+            let request = Request::by("ada", decision);
             let origin = Origin { author, start: StartId(1), sequence };
             let time = genesis.founded.after(Duration::from_secs(sequence / 5));
             let proposal = Proposal::sign(&notary, &trial::member_key(0), origin, time, request);

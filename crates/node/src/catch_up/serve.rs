@@ -24,7 +24,7 @@ use crate::wire::{CertificateOffer, Message, Post, Slice, Span};
 #[derive(Default)]
 pub(crate) struct Server {
     askers: BTreeMap<MemberId, Asker>,
-    latest: Option<Arc<Pieces>>,
+    latest: Option<Arc<CutLedger>>,
 }
 
 #[derive(Default)]
@@ -32,10 +32,10 @@ struct Asker {
     wants_certificate: Option<Epoch>,
     wants_slices: VecDeque<Slice>,
     wants_stretches: VecDeque<Span>,
-    kept: Option<Arc<Pieces>>,
+    kept: Option<Arc<CutLedger>>,
 }
 
-struct Pieces {
+struct CutLedger {
     height: Height,
     pieces: Vec<(Hash, Vec<u8>)>,
 }
@@ -54,7 +54,7 @@ impl Server {
         if let Some(certified) = agreement.certified()
             && certified.certificate.checkpoint.height == slice.height
         {
-            asker.kept = Some(Pieces::of(certified, &mut self.latest));
+            asker.kept = Some(CutLedger::of(certified, &mut self.latest));
         }
         if slice.bytes > 0 && asker.wants_slices.len() < IN_FLIGHT_MAX {
             asker.wants_slices.push_back(slice);
@@ -90,20 +90,20 @@ impl Server {
             });
             let Some((&peer, asker)) = waiting.choose(rng) else { return };
             if let Some(from) = asker.wants_certificate.take() {
-                let ledger = asker.kept.insert(Pieces::of(certified, &mut self.latest));
+                let ledger = asker.kept.insert(CutLedger::of(certified, &mut self.latest));
                 post.answer(peer, Lane::Bulk, &offer(from, certified, ledger, archive));
             } else if let Some(span) = asker.wants_stretches.pop_front() {
                 let stretch = Packed::of(&archive.stretch(span).unwrap_or_default());
                 post.answer(peer, Lane::Bulk, &Message::Stretch(span.after, stretch));
             } else if let Some(slice) = asker.wants_slices.pop_front() {
-                let bytes = asker.kept.as_ref().and_then(|kept| kept.cut(slice));
+                let bytes = asker.kept.as_ref().and_then(|kept| kept.bytes(slice));
                 post.answer(peer, Lane::Bulk, &Message::Slice(slice, bytes.unwrap_or_default()));
             }
         }
     }
 }
 
-fn offer(from: Epoch, certified: &Certified, ledger: &Pieces, archive: &Archive) -> Message {
+fn offer(from: Epoch, certified: &Certified, ledger: &CutLedger, archive: &Archive) -> Message {
     let epochs = (from..ledger.height.epoch).take(SUCCESSIONS_MAX);
     let successions: Vec<_> = epochs.map_while(|epoch| archive.succession(epoch)).collect();
     let is_complete = from.saturating_add(successions.len() as Epoch) == ledger.height.epoch;
@@ -120,16 +120,16 @@ impl Asker {
     }
 }
 
-impl Pieces {
+impl CutLedger {
     /// Cuts the ledger up only if that is not what was `last` cut.
-    fn of(certified: &Certified, last: &mut Option<Arc<Pieces>>) -> Arc<Pieces> {
+    fn of(certified: &Certified, last: &mut Option<Arc<CutLedger>>) -> Arc<CutLedger> {
         let height = certified.certificate.checkpoint.height;
         last.take_if(|last| last.height != height);
-        let cut = || Arc::new(Pieces { height, pieces: certified.ledger.pieces() });
+        let cut = || Arc::new(CutLedger { height, pieces: certified.ledger.pieces() });
         last.get_or_insert_with(cut).clone()
     }
 
-    fn cut(&self, slice: Slice) -> Option<Vec<u8>> {
+    fn bytes(&self, slice: Slice) -> Option<Vec<u8>> {
         let (_, piece) = self.pieces.get(slice.piece).filter(|_| self.height == slice.height)?;
         let rest = piece.get(slice.from..)?;
         Some(rest[..rest.len().min(slice.bytes)].to_vec())

@@ -190,11 +190,12 @@ impl Node {
         }
         if !matches!(message, Message::Archive(_)) {
             self.ahead_of_history.count(bytes);
-            self.backfill.make_way_for(bytes);
         }
     }
 
     fn tick(&mut self, now: Now, out: &mut Vec<Effect>) {
+        self.ahead_of_history.tick(now.uptime);
+        self.ahead_of_pulls.tick(now.uptime);
         self.vet_roster(now, out);
         self.tend_mesh(now, out);
         self.watch_guide(now, out);
@@ -305,6 +306,7 @@ impl Node {
         if self.backfill.is_time_to_look(now.uptime) {
             self.proposals.resolve_known(&self.agreement.ledger, &mut self.archive);
         }
+        self.backfill.make_way_for(self.ahead_of_history.bits_s());
         self.backfill.set_yielding(!following && is_rejoining);
         self.backfill.tick(&mut self.archive, &holders, post);
     }

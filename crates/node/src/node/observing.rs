@@ -115,8 +115,7 @@ impl Node {
             false => self.is_behind() || self.is_rejoining(now),
         };
         let mut outputs = Vec::new();
-        self.ahead_of_history.tick(now.uptime);
-        self.ahead_of_pulls.tick(now.uptime);
+
         let links = Links {
             mesh: &self.mesh,
             neighbours: &self.neighbours,

@@ -1,8 +1,9 @@
 //! `tidewatch backup`: a copy of a node's folder that is safe to take while the node runs.
 //!
 //! A log only grows until it is replaced whole, so reading an open one gives a true prefix. The
-//! shelves are copied last, each in one transaction, so they hold all that the logs' copies rely on.
-//! Put back, the copy is an old disk like any other: the node notices, and catches up before it votes.
+//! shelves are copied last, each in one transaction, so they hold all that the logs' copies rely
+//! on. Put back, the copy is an old disk like any other: the node notices, and catches up before it
+//! votes.
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -12,6 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 
+use super::print;
 use crate::disk::{self, Shelf};
 use crate::files;
 use crate::folder::Folder;
@@ -42,8 +44,8 @@ pub fn command(Args { dir, to }: &Args) -> Result<ExitCode> {
         .with_context(|| format!("can't create {}, which must not exist yet", to.display()))?;
     copy(&node, &backup)
         .with_context(|| format!("the backup in {} is incomplete", to.display()))?;
-    println!("Backed up {} to {}.", dir.display(), to.display());
-    println!("To restore it, stop the node and put this folder in its place. Never run both.");
+    print::line(format!("Backed up {} to {}.", dir.display(), to.display()));
+    print::line("To restore it, stop the node and put this folder in its place. Never run both.");
     Ok(ExitCode::SUCCESS)
 }
 

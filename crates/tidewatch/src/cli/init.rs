@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use tidewatch_fleet::MEMBERS_MAX;
 
+use super::print;
 use crate::files;
 use crate::folder::trial::{self, Addresses, Rates};
 
@@ -39,11 +40,14 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         args.nodes
     );
     let manifest = trial::fleet(&args.dir, &addresses, args.vessels, args.rates)?;
-    println!(
+    print::line(format!(
         "Wrote a fleet of {} to {}. Start each node like this:",
         args.nodes,
         args.dir.display()
-    );
-    println!("  tidewatch run --dir {}", args.dir.join(&manifest.nodes[0].dir).display());
+    ));
+    print::line(format!(
+        "  tidewatch run --dir {}",
+        args.dir.join(&manifest.nodes[0].dir).display()
+    ));
     Ok(ExitCode::SUCCESS)
 }

@@ -30,7 +30,7 @@ impl Shelves {
         self.main.flush().and_then(|()| self.spare.flush())
     }
 
-    /// Gives each what only the other still holds. It reads every such value, so it may take seconds.
+    /// Gives each what only the other still holds. It reads them all, and may take seconds.
     pub fn mend(&self) {
         for (from, to) in [(&self.spare, &self.main), (&self.main, &self.spare)] {
             let mut next = vec![IRREPLACEABLE];

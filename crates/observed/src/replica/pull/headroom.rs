@@ -46,9 +46,10 @@ impl Headroom {
             return spare.max(own(FOLLOWER_FLOOR));
         }
         let reckoned = |share: f64| self.down_bytes_s.max(LINK_BYTES_S_MIN) * share;
-        let ceiling = reckoned(if self.was_away { FILL_AWAY } else { FILL });
+        let (fill, floor) = if self.was_away { (FILL_AWAY, FLOOR_AWAY) } else { (FILL, FLOOR) };
+        let ceiling = reckoned(fill);
         let least = |share: f64| reckoned(share).min(own(FLOOR_AWAY));
-        // Replies come late and in bunches, and decisions in bursts. What they overshot is paid back.
+        // Replies and decisions come in bursts. What they overshot is paid back.
         if routes.sustained_bits_s() as f64 / 8.0 >= ceiling {
             return least(FLOOR);
         }
@@ -56,10 +57,6 @@ impl Headroom {
             true => own(2.0 * FLOOR_AWAY),
             false => own(OBSERVED_SHARE) - pushed_bytes_s.max(own(FLOOR_AWAY)),
         };
-        (ceiling.min(own(FILL_MAX)) - taken).min(most).max(least(if self.was_away {
-            FLOOR_AWAY
-        } else {
-            FLOOR
-        }))
+        (ceiling.min(own(FILL_MAX)) - taken).min(most).max(least(floor))
     }
 }
