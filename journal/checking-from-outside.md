@@ -217,11 +217,10 @@ every forker was convicted and no honest member was.
 - **A repeat was refused as its own rival.** A node started on a damaged disk, and saved a lockout with its key. Half a
   minute later a write met the damage in its shelf, and what was salvaged seems to have lacked that key. The repeat got 409, naming
   the first request's own id. After a release it would have been a second lockout. Since d3d58ef a node whose logs
-  show damage checks its shelf before it writes to it. Damage to the shelf alone can still lose keys.
+  show damage checks its shelf before it writes to it. Keys are now [kept twice](a-plain-log-and-a-shelf.md#what-no-peer-holds) as well.
 - **A removed member heard one pending proposal**, 20 s after its removal. 25 nodes were then catching up from older
-  rosters, and there were liars about; the record does not show who told it. A node can't act on a removal that it has not
-  heard of, so the document now says less. But one that is behind could be made to relay nothing, and is not. The probe is
-  unchanged, and that seed still fails it.
+  rosters, and there were liars about; the record does not show who told it. At first we made the document say less, and the seed
+  failed the probe again. [The system is now mended](the-roster-before-all-else.md), and the promise is back.
 
 The check had faults of its own. The emulator dropped a new key's knock, which comes from another port, so in the
 rehearsal no key could be replaced. Removing a firewall chain at each heal made the kernel drop every packet in

@@ -120,7 +120,7 @@ other branch, so to them nothing was missing, and without the first member and t
 that gap down above and left it, since no seed had shown it. It took 100,000. Now a node that has made no round for 30 s, while a
 neighbour is in a later epoch, asks for the slots that it holds too (9980dbe). A liar could use three branches, so the answer
 draws two at random and the asker lets them in (2429d62). With very many branches that may take many tries, 30 s apart. The
-seed is kept as a test, and another holds the third branch. Nothing tests the draw.
+seed is kept as a test, and others hold the third branch and the draw.
 
 **A large state never spread**, and that needs no liar. A vessel alone held a megabyte of another author's, and eight
 neighbours each asked for 16 pieces at once. Each gave up after 12 s, and the vessel spent its link on answering requests that

@@ -129,9 +129,12 @@ fn an_epoch_that_one_member_has_seen_end_ends_for_all() {
 fn a_removed_member_hears_nothing_through_nodes_that_come_back_on_an_old_roster() -> Outcome {
     let (mut fleet, _) = settled(10)?;
     let (author, removed) = (0, 3);
-    let removal = Act::Remove { member: "p004".into() };
-    assert!(Stewards::default().propose(&mut fleet, author, removal));
-    fleet.run(seconds(20))?;
+    // Each roster before the removal keeps them a round trip longer from learning of it.
+    let changes = [2, 1, 2, 1].map(|weight| Act::Weight { member: "p002".into(), weight });
+    for act in changes.into_iter().chain([Act::Remove { member: "p004".into() }]) {
+        assert!(Stewards::default().propose(&mut fleet, author, act));
+        fleet.run(seconds(20))?;
+    }
     let known = |fleet: &Fleet| {
         let node = fleet.hosts[removed].node().expect("the host is running");
         let key = node.observed().view().get("p001/batches");
