@@ -130,10 +130,10 @@ fn a_liars_routes_add_nothing_to_the_margin() -> Outcome {
 /// A new epoch has no round yet to show who signs.
 #[test]
 fn the_margin_neither_takes_a_liars_word_nor_vanishes_as_an_epoch_begins() -> Outcome {
-    let (mut fleet, mut crews) = settled(16)?;
-    fleet.hosts[15].crash();
-    fleet.hosts[15].corrupt(Character::Withhold);
-    fleet.start(15);
+    let (mut fleet, mut crews) = settled(25)?;
+    fleet.hosts[24].crash();
+    fleet.hosts[24].corrupt(Character::Withhold);
+    fleet.start(24);
     fleet.hosts[1..4].iter_mut().for_each(|host| host.crash());
     crews.work(&mut fleet, seconds(40))?;
     let act = Act::Weight { member: "p002".into(), weight: 0 };
@@ -142,7 +142,7 @@ fn the_margin_neither_takes_a_liars_word_nor_vanishes_as_an_epoch_begins() -> Ou
     while fleet.now() < until {
         fleet.step()?;
         let Status { reachable_weight, needed_weight, epoch, round, .. } = status(&fleet, 0);
-        let is_right = (needed_weight..=13).contains(&reachable_weight);
+        let is_right = (needed_weight..=22).contains(&reachable_weight);
         assert!(is_right, "{reachable_weight} in reach in round {round} of epoch {epoch}");
     }
     assert_eq!(status(&fleet, 0).epoch, 1);
