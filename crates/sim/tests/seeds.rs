@@ -15,8 +15,7 @@ fn the_promises_hold_under_drawn_faults() {
 }
 
 /// One member saw the epoch end by a twin's event, and the rest held only the other branch of that
-/// slot. A seed's story shifts with the code, so `tests/planted` checks that this one still tells
-/// it.
+/// slot. A seed's story shifts with the code, so the stories hold each step of the cure as well.
 #[test]
 fn an_epoch_that_ended_by_one_branch_of_a_fork_ends_for_those_that_hold_the_other() {
     let drawn_from = Character::all().split(|&it| it == Character::Mislead).next().unwrap();

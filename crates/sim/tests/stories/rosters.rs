@@ -1,5 +1,11 @@
 //! Members and keys that change, at the worst moments.
 
+use std::sync::mpsc;
+
+use tidewatch_fleet::Height;
+use tidewatch_node::Input;
+use tidewatch_node::wire::Want;
+
 use super::*;
 
 #[test]
@@ -155,5 +161,37 @@ fn a_removed_member_hears_nothing_through_nodes_that_come_back_on_an_old_roster(
         }
         fleet.settle(seconds(60))?;
     }
+    Ok(())
+}
+
+/// The epoch may have ended by another branch of a slot, which nothing here cites. Only one trial
+/// in 100,000 comes to that, so here a neighbour just says that it has seen the end.
+#[test]
+fn a_node_that_can_not_see_an_epoch_end_asks_again_for_the_slots_that_it_holds() -> Outcome {
+    let (mut fleet, _) = settled(4)?;
+    fleet.run(seconds(10))?;
+    fleet.hosts[2..].iter_mut().for_each(|host| host.crash());
+    fleet.run(seconds(10))?;
+    let (tell, wants) = mpsc::channel();
+    fleet.hosts[0].meddler = Some(Box::new(move |node, now, mut input, out| {
+        if let Input::Received { bytes, .. } = &mut input
+            && let Ok(Message::Summary(mut summary)) = codec::decode(bytes)
+        {
+            summary.frontier = Height { epoch: 1, round: 0 };
+            *bytes = codec::encode(&Message::Summary(summary));
+        }
+        node.step(now, input, out);
+        for effect in out.iter() {
+            if let Effect::Send { bytes, .. } = effect
+                && let Ok(Message::Want(Want::Events { height, authors, .. })) =
+                    codec::decode(bytes)
+            {
+                tell.send((height.round, authors)).unwrap();
+            }
+        }
+    }));
+    fleet.run(seconds(60))?;
+    let whole = status(&fleet, 0).round - 2;
+    assert!(wants.try_iter().any(|(round, authors)| round == whole && authors.len() == 4));
     Ok(())
 }
