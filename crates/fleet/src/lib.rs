@@ -1,5 +1,6 @@
 //! Who is in a fleet, what they weigh, and how they sign. Every other crate builds on this one.
 
+mod batch;
 mod bytes;
 pub mod codec;
 mod equivocation;

@@ -4,10 +4,10 @@
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
-use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
+use ed25519_zebra::VerificationKey;
 use serde::{Deserialize, Serialize};
 
+use crate::batch::{Keyring, Signed};
 use crate::{Hash, PublicKey, SecretKey, Signature};
 
 /// A larger batch outgrows the processor's cache, and one forgery spoils more of it.
@@ -38,18 +38,19 @@ pub struct Statement {
 #[derive(Debug, Clone)]
 pub struct Notary {
     fleet: Hash,
+    keyring: Arc<Mutex<Keyring>>,
     verified: Option<Arc<Mutex<HashSet<Statement>>>>,
 }
 
 impl Notary {
     pub fn new(fleet: Hash) -> Notary {
-        Notary { fleet, verified: None }
+        Notary { fleet, keyring: Arc::default(), verified: None }
     }
 
     /// A notary whose clones share what they have verified, so that a fleet simulated in one
     /// process checks each signature once and not once for each node.
     pub fn remembering(fleet: Hash) -> Notary {
-        Notary { fleet, verified: Some(Arc::default()) }
+        Notary { verified: Some(Arc::default()), ..Notary::new(fleet) }
     }
 
     pub fn fleet(&self) -> Hash {
@@ -92,18 +93,13 @@ impl Notary {
     }
 
     fn verify_together(&self, statements: &[Statement]) -> bool {
-        let mut batch = batch::Verifier::new();
-        for statement in statements {
-            let message = self.message(statement.purpose, statement.digest);
-            batch.queue((
-                VerificationKeyBytes::from(statement.key.0),
-                statement.signature.0.into(),
-                &message,
-            ));
-        }
-        // A forger must not know the batch's coefficients before it picks its signatures.
-        // Drawing them from a hash of the whole batch ensures that with no source of randomness.
-        batch.verify(ChaCha20Rng::from_seed(Hash::of("batch", statements).0)).is_ok()
+        let signed = |&Statement { key, purpose, digest, signature }| Signed {
+            key,
+            message: self.message(purpose, digest),
+            signature,
+        };
+        let batch: Vec<_> = statements.iter().map(signed).collect();
+        self.keyring.lock().expect("no holder of this lock panics").all_hold(&batch)
     }
 
     fn message(&self, purpose: Purpose, digest: Hash) -> Vec<u8> {
