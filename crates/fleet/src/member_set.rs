@@ -23,11 +23,13 @@ impl MemberSet {
         MemberSet { words: SmallVec::new_const() }
     }
 
+    #[inline]
     pub fn contains(&self, id: MemberId) -> bool {
-        self.word(id.index() / 64) >> (id.index() % 64) & 1 == 1
+        self.words.get(id.index() / 64).is_some_and(|word| word >> (id.index() % 64) & 1 == 1)
     }
 
     /// Whether the member is new to the set.
+    #[inline]
     pub fn insert(&mut self, id: MemberId) -> bool {
         let (at, new) = (id.index() / 64, !self.contains(id));
         if at >= self.words.len() {
@@ -60,6 +62,12 @@ impl MemberSet {
             && self.words.iter().zip(&other.words).all(|(ours, theirs)| ours & !theirs == 0)
     }
 
+    /// How many are in both.
+    pub fn overlap(&self, other: &MemberSet) -> usize {
+        let both = self.words.iter().zip(&other.words).map(|(ours, theirs)| ours & theirs);
+        both.map(|word| word.count_ones() as usize).sum()
+    }
+
     pub fn union(&self, other: &MemberSet) -> MemberSet {
         self.combine(other, |ours, theirs| ours | theirs)
     }
@@ -85,14 +93,12 @@ impl MemberSet {
         })
     }
 
-    fn word(&self, at: usize) -> u64 {
-        self.words.get(at).copied().unwrap_or(0)
-    }
-
     fn combine(&self, other: &MemberSet, op: impl Fn(u64, u64) -> u64) -> MemberSet {
-        let len = self.words.len().max(other.words.len());
-        let mut set =
-            MemberSet { words: (0..len).map(|at| op(self.word(at), other.word(at))).collect() };
+        let mut set = MemberSet { words: smallvec![0; self.words.len().max(other.words.len())] };
+        let (ours, theirs) = (self.words.as_slice(), other.words.as_slice());
+        for (at, word) in set.words.iter_mut().enumerate() {
+            *word = op(*ours.get(at).unwrap_or(&0), *theirs.get(at).unwrap_or(&0));
+        }
         set.trim();
         set
     }

@@ -10,8 +10,11 @@ use serde::{Deserialize, Serialize};
 use crate::batch::{Keyring, Signed};
 use crate::{Hash, PublicKey, SecretKey, Signature};
 
-/// A larger batch outgrows the processor's cache, and one forgery spoils more of it.
-const BATCH_MAX: usize = 32;
+/// The curve library makes a table for each of a batch's points, of which this gives 63. More
+/// outgrow the processor's cache, and one forgery spoils more of them.
+const BATCH_MAX: usize = 31;
+/// From here on it has a method with no tables, which is cheaper still.
+const GREAT_BATCH_MIN: usize = 95;
 
 /// New purposes go at the end: the position is part of what is signed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,10 +79,16 @@ impl Notary {
 
     /// One verdict for each statement, at about half the cost of `verify` when all of them hold.
     pub fn verify_each(&self, statements: &[Statement]) -> Vec<bool> {
+        let hold_together = |batch: &[_], least| {
+            batch.len() >= least && self.verified.is_none() && self.verify_together(batch)
+        };
+        if hold_together(statements, GREAT_BATCH_MIN) {
+            return vec![true; statements.len()];
+        }
         let mut verdicts = Vec::with_capacity(statements.len());
-        for batch in statements.chunks(BATCH_MAX) {
-            let all_hold =
-                batch.len() > 1 && self.verified.is_none() && self.verify_together(batch);
+        let batches = statements.len().div_ceil(BATCH_MAX).max(1);
+        for batch in statements.chunks(statements.len().div_ceil(batches).max(1)) {
+            let all_hold = hold_together(batch, 2);
             verdicts.extend(batch.iter().map(|statement| all_hold || self.verify(statement)));
         }
         verdicts
@@ -134,10 +143,14 @@ mod tests {
     #[test]
     fn one_forgery_in_a_batch_is_singled_out() {
         for notary in [Notary::new(Hash::ZERO), Notary::remembering(Hash::ZERO)] {
-            let mut statements = [1, 2, 3].map(|seed| signed(&notary, seed));
-            assert_eq!(notary.verify_each(&statements), [true; 3]);
-            statements[1].digest = Hash::ZERO;
-            assert_eq!(notary.verify_each(&statements), [true, false, true]);
+            for count in [3, BATCH_MAX + 1, GREAT_BATCH_MIN] {
+                let mut statements: Vec<_> =
+                    (0..count).map(|at| signed(&notary, at as u8)).collect();
+                let mut verdicts = vec![true; count];
+                assert_eq!(notary.verify_each(&statements), verdicts);
+                (statements[1].digest, verdicts[1]) = (Hash::ZERO, false);
+                assert_eq!(notary.verify_each(&statements), verdicts);
+            }
         }
     }
 }

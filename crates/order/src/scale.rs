@@ -22,9 +22,7 @@ impl Scale {
     }
 
     pub fn is_quorum(&self, members: &MemberSet) -> bool {
-        let part = |(bit, having): &(Weight, MemberSet)| {
-            bit * members.intersection(having).len() as Weight
-        };
+        let part = |(bit, having): &(Weight, MemberSet)| bit * members.overlap(having) as Weight;
         self.bits.iter().map(part).sum::<Weight>() >= self.quorum
     }
 }
