@@ -14,6 +14,9 @@ use tidewatch_order::{Hint, Unverified};
 
 use crate::Step;
 
+/// Fifty a second, which sets the pace of every flood.
+const ACTS_A_TICK: u128 = TICK.as_millis() / 20;
+
 /// What a character does differently. Left alone, each method is honest.
 pub(crate) trait Lie: Send + 'static {
     /// A peer has sent this.
@@ -29,7 +32,7 @@ pub(crate) trait Lie: Send + 'static {
     /// The node has signed this event, or taken it into its DAG.
     fn learn(&mut self, _: &mut Stage, _: Unverified<Cargo>, _: Hint) {}
 
-    /// Called once every [`TICK`].
+    /// Called [`ACTS_A_TICK`] times in every [`TICK`].
     fn act(&mut self, _: &mut Stage) {}
 }
 
@@ -51,7 +54,7 @@ pub(crate) fn staged(mut lie: impl Lie, config: &Config, seed: u64) -> Step {
         let stage = &mut Stage { node, now, rng, out, config, inputs, sends };
         if input == Input::Tick && now.uptime.abs_diff(acted_at) >= TICK * 9 / 10 {
             acted_at = now.uptime;
-            lie.act(stage);
+            (0..ACTS_A_TICK).for_each(|_| lie.act(stage));
         }
         match input {
             Input::Received { peer, bytes } => {

@@ -14,7 +14,7 @@ use tidewatch_observed::{Action, Update, Value, compose};
 
 use crate::stage::{Lie, Stage, side};
 
-/// Of the ticks, so about once a second.
+/// Of its acts, so about once a second.
 const WRITE_ONE_IN: u32 = 50;
 /// Packed, and sent to every neighbour, about all that the flooder's link can carry.
 const FLOOD_UPDATES: u64 = 600;

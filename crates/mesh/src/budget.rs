@@ -23,7 +23,7 @@ pub const OWN_PACKET_OVERHEAD_BYTES: usize = 100;
 const RATE_PERCENT: u64 = 72;
 /// A round's events come in a burst, which should not wait for tokens.
 const DEPTH: Duration = Duration::from_millis(600);
-/// Longer than a tick, so that the lowest class alone can fill an idle link.
+/// Two are longer than a tick, so that any class but history can fill an idle link alone.
 const LAYER: Duration = Duration::from_millis(25);
 /// On the thinnest link a layer still holds a packet.
 const LAYER_BYTES_MIN: f64 = 1200.0;

@@ -9,8 +9,9 @@ use tidewatch_fleet::{Hash, MemberId, PublicKey};
 use tidewatch_ledger::Entry;
 use tidewatch_observed::{Chore, Question, Receipt};
 
-/// Working in ticks lets signatures be checked in batches and messages share packets.
-pub const TICK: Duration = Duration::from_millis(20);
+/// Working in ticks lets signatures be checked in batches and messages share packets. Each finds
+/// the processor's caches cold, so ticks half as long cost a sixth more CPU.
+pub const TICK: Duration = Duration::from_millis(40);
 
 /// What fits one QUIC datagram on any path.
 pub const DATAGRAM_BYTES_MAX: usize = 1100;

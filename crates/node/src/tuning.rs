@@ -5,6 +5,8 @@ use std::time::Duration;
 use tidewatch_mesh::Capacity;
 use tidewatch_order::Pace;
 
+use crate::TICK;
+
 /// An event on the wire, with its share of a bundle and of a packet.
 const EVENT_BYTES: u64 = 96;
 /// Summaries, and the headers of packets that are far from full, for one round.
@@ -21,6 +23,9 @@ const HEARTBEAT: Duration = Duration::from_secs(3);
 /// A round that takes longer than this on the link is *heavy*. Sending it twice would delay more
 /// than a repair does, and so many of its events are late that bids would hold up the order.
 pub(crate) const LIGHT_ROUND_MAX: Duration = Duration::from_millis(250);
+/// Heavy rounds are held back by their bytes and not by the network, so they have the time to
+/// fill their packets.
+const HEAVY_LINGER_FACTOR: f32 = 3.0;
 
 #[derive(Debug, Clone)]
 pub struct Tuning {
@@ -80,6 +85,12 @@ impl Tuning {
 
     pub(crate) fn round_on_link(capacity: Capacity, members: usize) -> Duration {
         Duration::from_millis(round_bits(members) * 1000 / capacity.down_bits_s.max(1))
+    }
+
+    /// From the tick that brought an event, for which it has waited already.
+    pub(crate) fn linger(&self, round_trip: Duration, round_on_link: Duration) -> Duration {
+        let factor = if round_on_link > LIGHT_ROUND_MAX { HEAVY_LINGER_FACTOR } else { 1.0 };
+        round_trip.mul_f32(self.linger_share * factor).saturating_sub(TICK)
     }
 
     pub(crate) fn pace(&self, capacity: Capacity, signers: usize, busy: bool) -> Pace {

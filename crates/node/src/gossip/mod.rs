@@ -343,7 +343,8 @@ impl Gossip {
             && around.round_on_link <= LIGHT_ROUND_MAX
             && (is_thin || around.mesh.is_shaken());
 
-        let served = self.relay.flush(around.round_trip.mul_f32(self.tuning.linger_share), post);
+        let served =
+            self.relay.flush(self.tuning.linger(around.round_trip, around.round_on_link), post);
         if !around.following {
             self.canvass.forget_below(agreement.at(dag.floor()));
             for (first, want) in self.repair.wants(now, self.me, dag, &self.inbox, around, rng) {

@@ -77,16 +77,16 @@ impl Shares {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::TICK;
 
+    const STEP: Duration = Duration::from_millis(20);
     const PROPOSAL_BYTES: usize = 130;
 
-    /// How many of each author's are taken in a minute, if it sends one every so many ticks.
+    /// How many of each author's are taken in a minute, if it sends one every so many steps.
     fn taken(every: &[u32]) -> Vec<usize> {
         let (mut shares, mut taken) = (Shares::default(), vec![0; every.len()]);
-        for tick in 0..3000 {
-            shares.drain(TICK * tick);
-            for at in (0..every.len()).filter(|&at| tick % every[at] == 0) {
+        for step in 0..3000 {
+            shares.drain(STEP * step);
+            for at in (0..every.len()).filter(|&at| step % every[at] == 0) {
                 let (author, usage) = (MemberId(at as u16), shares.usage(MemberId(at as u16)));
                 taken[at] += usize::from(usage < Usage::Over);
                 if usage < Usage::FarOver {
@@ -109,7 +109,7 @@ mod tests {
         let most = 60.0 * BYTES_S + 159.0 * BURST_BYTES_MIN * 1.1;
         for every in [10, 50, 100, 120, 150] {
             let bytes = taken(&[every; 159]).iter().sum::<usize>() * PROPOSAL_BYTES;
-            assert!((bytes as f64) < most, "one in {every} ticks: {bytes}");
+            assert!((bytes as f64) < most, "one in {every} steps: {bytes}");
         }
     }
 

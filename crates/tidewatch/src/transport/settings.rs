@@ -14,7 +14,7 @@ use tidewatch_mesh::Capacity;
 
 /// How long an acknowledgement may wait for data to ride on. A lost last packet is noticed that
 /// much later. QUIC cuts it to the round trip on a faster path.
-pub const ACK_DELAY_MAX: Duration = Duration::from_millis(250);
+pub const ACK_DELAY_MAX: Duration = Duration::from_millis(300);
 /// Neighbours speak every second, so this much silence is a dead link.
 const IDLE_MAX: Duration = Duration::from_secs(15);
 /// The first retransmission comes after three times this: just over a geostationary round trip.

@@ -8,7 +8,7 @@ use quinn_proto::Incoming;
 use super::link::{Link, Stage};
 use super::{Transport, tls};
 
-const HANDSHAKES_A_TICK_MAX: usize = 8;
+const HANDSHAKES_A_TICK_MAX: usize = 16;
 /// Past this many strangers, a new one must first show that its address is its own.
 pub(super) const STRANGERS_UNCHECKED_MAX: usize = 32;
 /// Then no address may hold more than this many, and all together no more than `STRANGERS_MAX`.

@@ -4,11 +4,12 @@
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidewatch_fleet::trial;
-use tidewatch_node::{MESSAGE_BYTES_MAX, TICK};
+use tidewatch_node::MESSAGE_BYTES_MAX;
 
 use super::*;
 
 const MEMBERS: usize = 4;
+const STEP: Duration = Duration::from_millis(20);
 
 #[derive(Debug, PartialEq)]
 enum Seen {
@@ -33,7 +34,7 @@ fn end_at(index: usize, address: SocketAddr, fleet: Hash) -> End {
     let station = Station { address, answers: true, fleet, key, capacity };
     let meters = Arc::<Meters>::default();
     // A process that another test is starting holds a copy of each socket for a moment.
-    let wait = |_: &_| std::thread::sleep(TICK);
+    let wait = |_: &_| std::thread::sleep(STEP);
     let bind = |_| Transport::bind(&station, meters.clone()).inspect_err(wait).ok();
     End {
         index,
@@ -94,7 +95,7 @@ fn step(now: &mut Instant, by: Duration, ends: &mut [&mut End]) {
 }
 
 fn run(now: &mut Instant, seconds: u32, ends: &mut [&mut End]) {
-    (0..seconds * 50).for_each(|_| step(now, TICK, ends));
+    (0..seconds * 50).for_each(|_| step(now, STEP, ends));
 }
 
 fn linked_pair() -> (Instant, End, End) {
@@ -121,7 +122,7 @@ fn an_ordered_lane_delivers_everything_in_order_through_loss() {
     messages().for_each(|message| a.transport.send(now, id(1), Lane::Bulk, message));
     for _ in 0..200 {
         b.drop_a_packet();
-        (0..3).for_each(|_| step(&mut now, TICK, &mut [&mut a, &mut b]));
+        (0..3).for_each(|_| step(&mut now, STEP, &mut [&mut a, &mut b]));
     }
     assert!(b.take().into_iter().eq(messages().map(|message| Heard(0, message))));
 }
@@ -130,7 +131,7 @@ fn an_ordered_lane_delivers_everything_in_order_through_loss() {
 fn decisions_overtake_a_backlog_of_bulk() {
     let (mut now, mut a, mut b) = linked_pair();
     (0..8).for_each(|_| a.transport.send(now, id(1), Lane::Bulk, vec![0; MESSAGE_BYTES_MAX]));
-    step(&mut now, TICK, &mut [&mut a, &mut b]);
+    step(&mut now, STEP, &mut [&mut a, &mut b]);
     for (lane, length) in [(Lane::Control, 3), (Lane::Express, 5000), (Lane::Express, 1100)] {
         a.transport.send(now, id(1), lane, vec![1; length]);
     }
@@ -149,9 +150,9 @@ fn acknowledgements_ride_on_data() {
         for _ in 0..100 {
             a.transport.send(now, id(1), Lane::Express, vec![0; 300]);
             a.transport.send(now, id(1), Lane::Observed, vec![0; 300]);
-            step(&mut now, 5 * TICK, &mut [a, b]);
+            step(&mut now, 5 * STEP, &mut [a, b]);
             b.transport.send(now, id(0), Lane::Express, vec![0; 300]);
-            step(&mut now, 5 * TICK, &mut [a, b]);
+            step(&mut now, 5 * STEP, &mut [a, b]);
         }
         a.meters.packets_sent.get() - before
     };
@@ -164,7 +165,7 @@ fn dials_that_cross_leave_one_link_whatever_their_timing() {
     for (head_start, swapped) in (0..4).flat_map(|ticks| [(ticks, false), (ticks, true)]) {
         let (mut now, mut a, mut b) = (Instant::now(), end(swapped.into()), end((!swapped).into()));
         a.dial(now, &b);
-        (0..head_start).for_each(|_| step(&mut now, TICK, &mut [&mut a, &mut b]));
+        (0..head_start).for_each(|_| step(&mut now, STEP, &mut [&mut a, &mut b]));
         b.dial(now, &a);
         run(&mut now, 5, &mut [&mut a, &mut b]);
         let last = (a.take().pop().unwrap(), b.take().pop().unwrap());
@@ -218,7 +219,7 @@ fn a_non_member_is_never_heard() {
     for _ in 0..50 {
         outsider.receive(now);
         outsider.transport.send(now, id(1), Lane::Express, b"let me in".into());
-        step(&mut now, TICK, &mut [&mut outsider, &mut b]);
+        step(&mut now, STEP, &mut [&mut outsider, &mut b]);
     }
     assert_eq!((outsider.take(), b.take()), (vec![Dialed(1), Lost(1)], vec![]));
 }
@@ -265,7 +266,7 @@ fn a_flood_of_handshakes_is_bounded_and_a_member_still_gets_through() {
         if wave == 25 {
             a.dial(now, &b);
         }
-        step(&mut now, TICK, &mut [&mut a, &mut b]);
+        step(&mut now, STEP, &mut [&mut a, &mut b]);
     }
     assert_eq!(b.take(), [Answered(0)]);
     assert_eq!(b.transport.links.len(), strangers::STRANGERS_UNCHECKED_MAX + 1);
@@ -277,7 +278,7 @@ fn noise_and_mangled_copies_of_real_packets_disturb_no_link() {
     let (mut caller, vandal) = (end(2), std::net::UdpSocket::bind("127.0.0.4:0").unwrap());
     caller.dial(now, &b);
     a.transport.send(now, id(1), Lane::Express, vec![0; 200]);
-    step(&mut now, TICK, &mut [&mut a, &mut caller]);
+    step(&mut now, STEP, &mut [&mut a, &mut caller]);
     let overheard: Vec<_> = std::iter::from_fn(|| b.transport.socket.receive()).collect();
     assert!(overheard.len() >= 2);
 
@@ -293,7 +294,7 @@ fn noise_and_mangled_copies_of_real_packets_disturb_no_link() {
             }
             vandal.send_to(&bytes, b.address()).unwrap();
         }
-        step(&mut now, TICK, &mut [&mut a, &mut b]);
+        step(&mut now, STEP, &mut [&mut a, &mut b]);
     }
     assert_they_talk(&mut now, &mut a, &mut b);
 }
@@ -304,7 +305,7 @@ fn what_is_said_on_a_link_can_not_be_read_from_its_packets() {
     for lane in [Lane::Express, Lane::Control] {
         let (mut now, mut a, b) = linked_pair();
         a.transport.send(now, id(1), lane, secret.repeat(20));
-        step(&mut now, TICK, &mut [&mut a]);
+        step(&mut now, STEP, &mut [&mut a]);
         let mut overheard = Vec::new();
         while let Some((_, packet)) = b.transport.socket.receive() {
             overheard.extend_from_slice(&packet);
