@@ -100,12 +100,9 @@ impl<C: Serialize + Clone> Dag<C> {
         if !self.scale.is_quorum(&event.cites) {
             return Err(Unfit::Malformed);
         }
-        let known = self.layer(round).and_then(|layer| layer.digests.get(&event.cites)).copied();
         let reading = |variants: Vec<_>| Reading {
             event,
-            digest: known
-                .filter(|_| variants.is_empty())
-                .unwrap_or_else(|| below.digest(&event.cites, &variants)),
+            digest: below.digest(&event.cites, &variants),
             variants,
         };
         Ok(choices(below, &event.cites, hint)?.into_iter().map(reading).collect())

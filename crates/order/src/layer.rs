@@ -1,6 +1,6 @@
 //! The events of one round. A *slot* is one author's place in it, and holds several if it forked.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Weight};
@@ -25,8 +25,6 @@ pub(crate) struct Layer<C> {
     first: Vec<u32>,
     first_hashes: Vec<Hash>,
     later: BTreeMap<MemberId, Vec<usize>>,
-    /// The parents' digests of its events that cite no variant. Many cite the very same parents.
-    pub digests: HashMap<MemberSet, Hash>,
 }
 
 impl<C> Layer<C> {
@@ -38,7 +36,6 @@ impl<C> Layer<C> {
             first: vec![0; members],
             first_hashes: vec![Hash::ZERO; members],
             later: BTreeMap::new(),
-            digests: HashMap::new(),
         }
     }
 
@@ -50,9 +47,6 @@ impl<C> Layer<C> {
             self.weight += weight;
         } else {
             self.later.entry(author).or_default().push(index);
-        }
-        if vertex.variants.is_empty() {
-            self.digests.insert(vertex.event.cites.clone(), vertex.event.parents_digest());
         }
         self.vertices.push(vertex);
     }

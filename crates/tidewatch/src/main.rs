@@ -71,8 +71,7 @@ enum FleetCommand {
 
 fn main() -> ExitCode {
     // Otherwise what each new segment of the log frees stays ours for seconds: 7 MB at the peak.
-    // With no delay at all, each batch of signatures would fault its tables in afresh.
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 100);
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     mimalloc::option_set(mimalloc::sys::mi_option_page_full_retain, 0);
     let outcome = match Cli::parse().command {
         Command::Run(args) => run::command(&args),
