@@ -52,7 +52,7 @@ pub struct Summary {
     pub certified: Height,
     /// A marker that it would like carried.
     pub marker: Option<Marker>,
-    /// It has no use for events, nor for offers of notes.
+    /// It has no use for events or notes.
     pub following: bool,
 }
 
@@ -93,6 +93,14 @@ pub struct Slice {
     pub piece: usize,
     pub from: usize,
     pub bytes: usize,
+}
+
+impl Message {
+    /// Whether it is of a kind that flows to every node unasked.
+    pub(crate) fn is_push(&self) -> bool {
+        use tidewatch_observed::Message::Push;
+        matches!(self, Message::Events(_) | Message::Note(_) | Message::Observed(Push { .. }))
+    }
 }
 
 impl Want {

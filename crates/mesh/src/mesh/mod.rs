@@ -71,6 +71,7 @@ pub struct Mesh {
     returns: Returns,
     hang_ups: MemberSet,
     displaced_for: BTreeMap<MemberId, Duration>,
+    banished_until: BTreeMap<MemberId, Duration>,
 
     work_at: Duration,
     advertise_at: Duration,
@@ -110,6 +111,7 @@ impl Mesh {
             returns: Returns::default(),
             hang_ups: MemberSet::new(),
             displaced_for: BTreeMap::new(),
+            banished_until: BTreeMap::new(),
             work_at: Duration::ZERO,
             advertise_at: Duration::ZERO,
             review_at: Duration::ZERO,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_fleet::{MemberId, MemberSet, Now};
 
 use super::{Action, LEAVE_NOTICE, Mesh};
 use crate::dialer::Outlook;
@@ -27,8 +27,21 @@ const SHED_SURPLUS_MIN: usize = 3;
 const DISPLACE_EVERY: Duration = Duration::from_secs(2);
 /// and for any one caller this often, so that liars can neither hold every place nor churn them.
 const DISPLACE_FOR_ONE_EVERY: Duration = Duration::from_secs(600);
+const BANISHED_FOR: Duration = Duration::from_secs(300);
 
 impl Mesh {
+    /// Hangs up on a neighbour, and for some minutes neither calls it nor takes its calls.
+    /// That holds only while we take no feeds, since a vote may be needed by way of anyone.
+    pub fn banish(&mut self, now: Now, peer: MemberId) {
+        self.banished_until.insert(peer, now.uptime + BANISHED_FOR);
+        self.hang_up(now.uptime, peer);
+    }
+
+    fn banished(&self, now: Duration) -> MemberSet {
+        let in_force = self.banished_until.iter().filter(|it| !self.subscribing && now < *it.1);
+        in_force.map(|(&peer, _)| peer).collect()
+    }
+
     fn target(&self) -> usize {
         let usual = self.tuning.target(self.capacity, self.others);
         // Others draw us as often as we draw them.
@@ -94,6 +107,9 @@ impl Mesh {
     }
 
     pub(super) fn make_room(&mut self, now: Duration, peer: MemberId, dialed: bool) -> bool {
+        if self.banished(now).contains(peer) {
+            return false;
+        }
         if self.links.len() < self.links_max() {
             return true;
         }
@@ -155,7 +171,7 @@ impl Mesh {
             if called && self.others > self.tuning.degree { short.div_ceil(3) } else { short };
         let outlook = Outlook {
             roster: &self.roster,
-            dialable: &self.dialable,
+            dialable: &self.dialable.difference(&self.banished(now)),
             linked: &self.linked(),
             reached: self.routes.reached(),
             returned: (self.returns.members(), self.returners_share()),

@@ -9,10 +9,14 @@
 //!
 //! No formula says just which links can carry the DAG, since that turns on the load and the round
 //! trip as well. So a link near the line tries, and follows if it has not caught up in time.
+//!
+//! Neighbours push nothing to a follower. One that goes on doing so could fill its link, and is
+//! hung up on.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::Height;
+use tidewatch_fleet::{Height, MemberId};
 
 use crate::tuning::Width;
 
@@ -22,6 +26,11 @@ const STALL: Duration = Duration::from_secs(20);
 const ATTEMPT: Duration = Duration::from_secs(60);
 /// The failure may have been the fault of a bad moment.
 const ATTEMPT_EVERY: Duration = Duration::from_secs(1800);
+/// For neighbours to hear that this node follows.
+const NOTICE: Duration = Duration::from_secs(5);
+/// A new neighbour hears of it a moment late. So each may push 1 kB a second, and 12 kB at once.
+const PUSH_PER_BYTE: Duration = Duration::from_millis(1);
+const PUSHED_AHEAD_MAX: Duration = Duration::from_secs(12);
 
 #[derive(Default)]
 pub(crate) struct Following {
@@ -29,12 +38,23 @@ pub(crate) struct Following {
     fleet: (Height, Duration),
     /// When this node was last current, or had no moving fleet to catch up with.
     attempt_began: Duration,
-    is_on: bool,
+    on_since: Option<Duration>,
+    /// Until when each neighbour has used up what it may push.
+    pushed_until: BTreeMap<MemberId, Duration>,
 }
 
 impl Following {
     pub fn is_on(&self) -> bool {
-        self.is_on
+        self.on_since.is_some()
+    }
+
+    /// Counts a push, and says whether its sender has gone too far.
+    pub fn is_flooded_by(&mut self, now: Duration, peer: MemberId, bytes: usize) -> bool {
+        self.on_since.is_some_and(|since| now > since + NOTICE) && {
+            let until = self.pushed_until.entry(peer).or_default();
+            *until = now.max(*until) + PUSH_PER_BYTE * bytes as u32;
+            *until > now + PUSHED_AHEAD_MAX
+        }
     }
 
     pub fn update(
@@ -58,6 +78,7 @@ impl Following {
             Width::Doubtful => now >= self.attempt_began + ATTEMPT,
             Width::Wide => false,
         };
-        self.is_on = cannot_keep_up && is_behind && is_moving;
+        let is_on = cannot_keep_up && is_behind && is_moving;
+        self.on_since = self.on_since.or(Some(now)).filter(|_| is_on);
     }
 }

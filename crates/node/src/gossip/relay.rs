@@ -46,7 +46,7 @@ struct Queue {
     notes: VecDeque<(Note, Care)>,
     since: Duration,
     urgent: bool,
-    /// Even its neighbours' own events would take a good part of its link.
+    /// Even its neighbours' own events and notes would take a good part of its link.
     is_following: bool,
 }
 
@@ -97,7 +97,10 @@ impl Relay {
     }
 
     pub fn push_note(&mut self, peer: MemberId, note: &Note, care: Care) {
-        if let Some(queue) = self.links.get_mut(&peer).filter(|queue| queue.notes.len() < QUEUE_MAX)
+        if let Some(queue) = self
+            .links
+            .get_mut(&peer)
+            .filter(|queue| queue.notes.len() < QUEUE_MAX && !queue.is_following)
         {
             queue.notes.push_back((note.clone(), care));
         }

@@ -129,6 +129,11 @@ impl Node {
             Input::Received { peer, bytes } => match codec::decode(&bytes) {
                 Ok(message) => {
                     self.count(&message, bytes.len());
+                    if message.is_push()
+                        && self.following.is_flooded_by(now.uptime, peer, bytes.len())
+                    {
+                        self.mesh.banish(now, peer);
+                    }
                     self.receive(now, peer, message, out)
                 }
                 Err(error) => tracing::debug!(%peer, %error, "refused a message"),

@@ -29,11 +29,12 @@ const NEGLECTED: Duration = Duration::from_secs(3);
 /// About 7 kB, a sixth of what a round of 480 takes anyway. It comes just when observed state needs
 /// the same room, and a follower must fetch every entry of it.
 const BACKLOG_PER_ROUND: usize = 48;
-const BACKLOG_OWN_MAX: usize = 12;
-/// A round that takes several times this long gets as many times the places, up to a limit. Or
+/// No author gets more than one in so many of them.
+const BACKLOG_AUTHORS_MIN: usize = 4;
+/// A round that takes longer than this has more places in proportion, up to a limit. Otherwise
 /// liars that slow the rounds would keep a backlog pending for minutes, on links that stand idle.
 const USUAL_ROUND: Duration = Duration::from_millis(1250);
-const SLOWNESS_MAX: usize = 4;
+const SLOWNESS_MAX: f32 = 6.0;
 /// A carrier's event must not be late, so it should still fit a datagram.
 const BACKLOG_OTHERS_MAX: usize = 4;
 
@@ -185,8 +186,11 @@ fn backlog_to_carry(
     pool: &Pool,
 ) -> impl Iterator<Item = Arc<Proposal>> {
     let authors = MemberSet::from_iter(pool.backlog().iter().map(|origin| origin.author));
-    let share = backlog_share(authors.len().max(1), round as usize + me.index());
-    let share = share * slowness(dag, round);
+    let share = backlog_share(
+        backlog_places(dag, round),
+        authors.len().max(1),
+        round as usize + me.index(),
+    );
     let (own, others) = waiting.into_iter().partition(|proposal| proposal.author() == me);
     // Drawn afresh in each round, so that liars' endless backlogs can't keep the front.
     let luck = move |author: MemberId| (author, Hash::of("backlog", &(me, round, author)));
@@ -196,17 +200,18 @@ fn backlog_to_carry(
 }
 
 /// By the quicker of the last two rounds, so that one stall is not followed by a heavy round.
-fn slowness(dag: &Dag<Cargo>, round: Round) -> usize {
+fn backlog_places(dag: &Dag<Cargo>, round: Round) -> usize {
     let made = |back| dag.time_of(round.checked_sub(back)?);
     let took = |back| Some(made(back)?.since(made(back + 1)?));
     let took = took(1).min(took(2)).unwrap_or_default();
-    (took.div_duration_f32(USUAL_ROUND) as usize).clamp(1, SLOWNESS_MAX)
+    let slowness = took.div_duration_f32(USUAL_ROUND).clamp(1.0, SLOWNESS_MAX);
+    (BACKLOG_PER_ROUND as f32 * slowness) as usize
 }
 
 /// Places seldom divide evenly, so authors take turns at those left over.
-fn backlog_share(authors: usize, turn: usize) -> usize {
-    let has_extra = turn % authors * BACKLOG_PER_ROUND % authors < BACKLOG_PER_ROUND % authors;
-    (BACKLOG_PER_ROUND / authors + usize::from(has_extra)).min(BACKLOG_OWN_MAX)
+fn backlog_share(places: usize, authors: usize, turn: usize) -> usize {
+    let has_extra = turn % authors * places % authors < places % authors;
+    (places / authors + usize::from(has_extra)).min(places / BACKLOG_AUTHORS_MIN)
 }
 
 #[cfg(test)]
@@ -216,7 +221,8 @@ mod tests {
     #[test]
     fn however_many_authors_have_a_backlog_they_share_the_same_places_and_none_waits_long() {
         for authors in 7..=1000 {
-            let shares: Vec<_> = (0..authors).map(|turn| backlog_share(authors, turn)).collect();
+            let shares: Vec<_> =
+                (0..authors).map(|turn| backlog_share(BACKLOG_PER_ROUND, authors, turn)).collect();
             assert_eq!(shares.iter().sum::<usize>(), BACKLOG_PER_ROUND);
             let longest_wait = shares.split(|&share| share > 0).map(<[_]>::len).max().unwrap();
             assert!(longest_wait <= authors / BACKLOG_PER_ROUND);

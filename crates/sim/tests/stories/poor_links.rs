@@ -167,3 +167,33 @@ fn a_follower_fetches_a_ledger_larger_than_one_neighbours_allowance() -> Outcome
     }
     Ok(())
 }
+
+/// The first two push more than its link can bring, and the third fills the order.
+#[test]
+fn a_follower_keeps_its_minute_with_three_flooders_for_neighbours() -> Outcome {
+    let mut layout = Layout { watches_signatures: false, ..Layout::new(42, Profile::GEO) };
+    layout.tuning.mesh.degree = 6;
+    let (mut fleet, mut crews) = (Fleet::found(layout, 1), Crews::new(200, 40, 1));
+    fleet.hosts[41].set_capacity(Capacity { up_bits_s: 64_000, down_bits_s: 128_000 });
+    (0..41).for_each(|host| fleet.start(host));
+    crews.work(&mut fleet, seconds(25))?;
+    fleet.start(41);
+    crews.work(&mut fleet, seconds(15))?;
+    let neighbours = fleet.hosts[41].node().unwrap().mesh().neighbours().clone();
+    let floods = [Character::ProposalFlood, Character::ProposalFlood, Character::CargoFlood];
+    assert!(neighbours.len() > floods.len());
+    neighbours
+        .iter()
+        .zip(floods)
+        .for_each(|(liar, flood)| fleet.hosts[liar.index()].corrupt(flood));
+
+    for minute in 0..2 {
+        let ours = lock_out(&mut fleet, 41, &format!("V{minute}")).unwrap();
+        let due = fleet.audit().position();
+        crews.work(&mut fleet, seconds(60))?;
+        let Status { position, following, .. } = status(&fleet, 41);
+        assert!(following && position >= due, "at {position} of {due}");
+        assert_eq!(verdict(&fleet, 41, ours), Some(Ok(())));
+    }
+    Ok(())
+}
