@@ -50,6 +50,9 @@ use crate::wire::{Message, Post, Summary};
 use crate::witness::{Accusations, Keepsakes, Recollection};
 use crate::{Effect, Input, Lane, Tuning};
 
+/// History waits for observed state only this long after a return, since a liar can invent gaps.
+const OBSERVED_FIRST: Duration = Duration::from_secs(120);
+
 #[derive(Debug, Clone)]
 pub struct Config {
     pub genesis: Genesis,
@@ -312,7 +315,9 @@ impl Node {
             self.proposals.resolve_known(&self.agreement.ledger, &mut self.archive);
         }
         self.backfill.make_way_for(self.ahead_of_history.bits_s());
-        self.backfill.set_yielding(!following && is_rejoining);
+        let is_lately_back = self.adrift_at.is_some_and(|at| now.uptime < at + OBSERVED_FIRST);
+        let is_pressed = is_rejoining || is_lately_back && self.observed.is_catching_up();
+        self.backfill.set_yielding(!following && is_pressed);
         self.backfill.tick(&mut self.archive, &holders, post);
     }
 }

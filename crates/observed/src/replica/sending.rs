@@ -10,6 +10,7 @@ use tidewatch_mesh::{Budget, Class, OWN_PACKET_OVERHEAD_BYTES};
 
 use super::message::{Message, Request};
 use super::pull::catch_up::Errand;
+use super::pull::headroom::Load;
 use super::pull::probe;
 use super::push::outbox::{PUSHED_DOWN_BITS_S_MIN, takes_pushes};
 use super::{Output, Replica, Routes};
@@ -119,13 +120,21 @@ impl Replica {
     }
 
     fn pull(&mut self, now: Now, routes: &impl Routes, mut send: impl FnMut(MemberId, Message)) {
-        let idle = !self.is_catching_up();
-        let bytes_s = self.headroom.bytes_s(idle, self.ration.total_bytes_s(), routes);
+        let load = Load {
+            is_following: routes.is_following(),
+            is_yielding: routes.decisions_are_behind(),
+            is_catching_up: self.is_catching_up(),
+            pushed_bytes_s: self.ration.total_bytes_s(),
+            taken_bytes_s: routes.taken_bits_s() as f64 / 8.0,
+            sustained_bytes_s: routes.sustained_bits_s() as f64 / 8.0,
+        };
+        let bytes_s = self.headroom.bytes_s(now.uptime, load);
         self.catch_up.window.credit(now.uptime, bytes_s);
         self.catch_up.window.thin =
             self.neighbours.iter().filter(|&peer| !takes_pushes(peer, routes)).collect();
 
-        let eager = !self.unprobed.is_empty() && (idle || self.bearings.wants_witnesses());
+        let eager =
+            !self.unprobed.is_empty() && (!load.is_catching_up || self.bearings.wants_witnesses());
         let wait = if eager { self.cadence.beat / 2 } else { self.cadence.probe };
         // On a thin link the answers alone could use up the window, and nothing would be fetched.
         let claims_bytes = self.catch_up.behind().len() * CLAIM_BYTES;

@@ -118,7 +118,8 @@ fn pulls_take_what_is_left_under_the_ceiling_and_a_trickle_if_nothing_is() {
     at_most(100, pulled_kbit(false, 1500, 700));
     at_most(100, pulled_kbit(false, 700, 1000));
     at_most(620, pulled_kbit(true, 700, 1000));
-    at_most(420, pulled_kbit(true, 1500, 1000));
+    at_most(420, pulled_kbit(true, 1200, 1000));
+    at_most(100, pulled_kbit(true, 1700, 1000));
     at_most(100, pulled_kbit(true, 700, 1400));
 }
 
