@@ -94,5 +94,6 @@ Time to final also gained from other changes in between, so this run can't show 
   45 s at the median, so the p99 age in that return was 42 s (real, one run, between 116100f and 2daabf9).
   We did not measure the age in faults at 1,000.
 - **The mean traffic is not bounded by construction.** Pushes are, but pulls keep 15% of the downlink whatever decisions take.
+  [They have since been given a ceiling](a-ceiling-on-the-downlink.md).
 - **Steady bytes did not fall.** Columns would save about an eighth of a run, on paper, and every node would have to unpack
   and repack each one to check its hash. We did not build that.

@@ -84,14 +84,14 @@ a proposal, trusting that gossip has put it in every pool, and the backlog was i
 be fetched again, whole, hop by hop, and whoever cited it held up the next round.
 
 Now a proposal that has been held for 20 s is *backlog*. It travels whole, its authors share about 96 places a
-round ([now 80](following-by-certificates.md#a-backlog-is-nearly-all-that-the-link-can-carry)), and it is offered two ids at a time. Carriers add four of anyone's, drawn by lot, for authors that are gone.
+round ([then 80](following-by-certificates.md#a-backlog-is-nearly-all-that-the-link-can-carry), [now 48](a-ceiling-on-the-downlink.md)), and it is offered two ids at a time. Carriers add four of anyone's, drawn by lot, for authors that are gone.
 
 | Real processes, same seed | Fresh p50 / p99 | Backlog done | kbit/s out | Dropped at downlinks |
 |---|---|---|---|---|
 | Mentioned, as much as fits (d80b2c1); invalid, the lab lagged 0.2 s | 15.3 / 21.6 s | 181 s | 1,375 | 14,027 |
 | Whole, a little at a time (e88cd3d) | 4.0 / 7.2 s | 207 s | 861 | 0 |
 
-The price is that a backlog drains at about 70 a second. The most that 150 nodes can hold would take over half an hour.
+The price is that a backlog drained at about 70 a second, and now does at 40. The most that 150 nodes can hold would take an hour.
 
 That is not enough for a *young* backlog. Simulated at 480, with 6,000 proposals made 30 to 50 s before the heal
 (`measure --cut 150 --seconds 50 --backlog 40`), the p99 during the return was 22 s, against 6.6 s with none.
