@@ -2,7 +2,7 @@
 //! in another fleet or passed off as another kind of statement.
 
 use std::collections::HashSet;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use ed25519_zebra::VerificationKey;
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,8 @@ use crate::{Hash, PublicKey, SecretKey, Signature};
 const BATCH_MAX: usize = 31;
 /// From here on it has a method with no tables, which is cheaper still.
 const GREAT_BATCH_MIN: usize = 95;
+/// A minute or more of the heaviest burst of proposals, in half a megabyte.
+const REMEMBERED_MAX: usize = 3500;
 
 /// New purposes go at the end: the position is part of what is signed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,19 +43,28 @@ pub struct Statement {
 #[derive(Debug, Clone)]
 pub struct Notary {
     fleet: Hash,
-    keyring: Arc<Mutex<Keyring>>,
-    verified: Option<Arc<Mutex<HashSet<Statement>>>>,
+    memory: Arc<Mutex<Memory>>,
+    /// A whole fleet shares the memory, so it forgets nothing, and serves in place of batches.
+    is_shared: bool,
+}
+
+#[derive(Debug, Default)]
+struct Memory {
+    keyring: Keyring,
+    /// What has been verified alone, the newer half first. A proposal is checked when it arrives,
+    /// and again when it is judged.
+    verified: [HashSet<Statement>; 2],
 }
 
 impl Notary {
     pub fn new(fleet: Hash) -> Notary {
-        Notary { fleet, keyring: Arc::default(), verified: None }
+        Notary { fleet, memory: Arc::default(), is_shared: false }
     }
 
-    /// A notary whose clones share what they have verified, so that a fleet simulated in one
+    /// A notary whose clones share all that they have verified, so that a fleet simulated in one
     /// process checks each signature once and not once for each node.
     pub fn remembering(fleet: Hash) -> Notary {
-        Notary { verified: Some(Arc::default()), ..Notary::new(fleet) }
+        Notary { is_shared: true, ..Notary::new(fleet) }
     }
 
     pub fn fleet(&self) -> Hash {
@@ -65,33 +76,39 @@ impl Notary {
     }
 
     pub fn verify(&self, statement: &Statement) -> bool {
-        let Some(verified) = &self.verified else { return self.verify_afresh(statement) };
-        let verified = || verified.lock().expect("no holder of this lock panics");
-        if verified().contains(statement) {
+        if self.memory().verified.iter().any(|half| half.contains(statement)) {
             return true;
         }
         let holds = self.verify_afresh(statement);
         if holds {
-            verified().insert(*statement);
+            let [newer, older] = &mut self.memory().verified;
+            if newer.len() >= REMEMBERED_MAX / 2 && !self.is_shared {
+                *older = std::mem::take(newer);
+            }
+            newer.insert(*statement);
         }
         holds
     }
 
-    /// One verdict for each statement, at about half the cost of `verify` when all of them hold.
+    /// One verdict for each statement, at a third of the cost of `verify` when all of them hold.
     pub fn verify_each(&self, statements: &[Statement]) -> Vec<bool> {
-        let hold_together = |batch: &[_], least| {
-            batch.len() >= least && self.verified.is_none() && self.verify_together(batch)
-        };
-        if hold_together(statements, GREAT_BATCH_MIN) {
+        if self.is_shared || statements.len() < 2 {
+            return statements.iter().map(|statement| self.verify(statement)).collect();
+        }
+        if statements.len() >= GREAT_BATCH_MIN && self.verify_together(statements) {
             return vec![true; statements.len()];
         }
         let mut verdicts = Vec::with_capacity(statements.len());
-        let batches = statements.len().div_ceil(BATCH_MAX).max(1);
-        for batch in statements.chunks(statements.len().div_ceil(batches).max(1)) {
-            let all_hold = hold_together(batch, 2);
-            verdicts.extend(batch.iter().map(|statement| all_hold || self.verify(statement)));
+        let batches = statements.len().div_ceil(BATCH_MAX);
+        for batch in statements.chunks(statements.len().div_ceil(batches)) {
+            let all_hold = self.verify_together(batch);
+            verdicts.extend(batch.iter().map(|it| all_hold || self.verify_afresh(it)));
         }
         verdicts
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("no holder of this lock panics")
     }
 
     fn verify_afresh(&self, statement: &Statement) -> bool {
@@ -108,7 +125,7 @@ impl Notary {
             signature,
         };
         let batch: Vec<_> = statements.iter().map(signed).collect();
-        self.keyring.lock().expect("no holder of this lock panics").all_hold(&batch)
+        self.memory().keyring.all_hold(&batch)
     }
 
     fn message(&self, purpose: Purpose, digest: Hash) -> Vec<u8> {
@@ -138,6 +155,17 @@ mod tests {
         assert!(notary.verify(&statement));
         assert!(!notary.verify(&Statement { purpose: Purpose::Proposal, ..statement }));
         assert!(!Notary::new(Hash([1; 32])).verify(&statement));
+    }
+
+    #[test]
+    fn what_is_remembered_is_bounded() {
+        let (notary, key) = (Notary::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
+        for serial in 0..=REMEMBERED_MAX {
+            let digest = Hash::of("test", &serial);
+            let signature = notary.sign(&key, Purpose::Event, digest);
+            assert!(notary.verify(&Statement { digest, signature, ..signed(&notary, 1) }));
+        }
+        assert!(notary.memory().verified.iter().map(HashSet::len).sum::<usize>() <= REMEMBERED_MAX);
     }
 
     #[test]
