@@ -83,14 +83,7 @@ impl View {
     }
 
     pub fn get(&self, key: &str) -> Option<Reading> {
-        let editions = if key.starts_with(SHARED) {
-            &self.editions
-        } else {
-            let owner = self.roster.by_name(key.split_once('/')?.0)?;
-            let from = self.editions.partition_point(|edition| edition.author < owner);
-            &self.editions[from..self.editions.partition_point(|edition| edition.author <= owner)]
-        };
-        let authors = editions.chunk_by(|a, b| a.author == b.author);
+        let authors = self.editions_under(key).chunk_by(|a, b| a.author == b.author);
         let cells = authors.filter_map(|branches| Some((branches[0].author, cell(branches, key)?)));
         read(key, &cells.collect::<Vec<_>>())
     }
@@ -98,7 +91,7 @@ impl View {
     /// The first `limit` keys that start with `prefix` and sort after `after`.
     pub fn keys(&self, prefix: &str, after: &str, limit: usize) -> BTreeSet<&str> {
         let mut keys = BTreeSet::new();
-        for edition in &self.editions {
+        for edition in self.editions_under(prefix) {
             let candidates = edition.contribution.keys.keys_from(prefix.max(after));
             for key in candidates.take_while(|key| key.starts_with(prefix)) {
                 if keys.len() == limit && keys.last().is_none_or(|last| key > *last) {
@@ -114,6 +107,16 @@ impl View {
 
     pub fn scan(&self, prefix: &str, after: &str, limit: usize) -> Vec<Reading> {
         self.keys(prefix, after, limit).into_iter().filter_map(|key| self.get(key)).collect()
+    }
+
+    /// Those that can have a key that starts with `prefix`.
+    fn editions_under(&self, prefix: &str) -> &[Arc<Edition>] {
+        let Some((name, _)) = prefix.split_once('/').filter(|_| !prefix.starts_with(SHARED)) else {
+            return &self.editions;
+        };
+        let Some(owner) = self.roster.by_name(name) else { return &[] };
+        let from = self.editions.partition_point(|edition| edition.author < owner);
+        &self.editions[from..self.editions.partition_point(|edition| edition.author <= owner)]
     }
 }
 

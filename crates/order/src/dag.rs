@@ -240,8 +240,9 @@ impl<C> Dag<C> {
     pub(crate) fn time_below(&self, round: Round, index: usize) -> Timestamp {
         let layers = self.layer(round).zip(self.layer(round - 1));
         let time = layers.and_then(|(layer, below)| {
-            let parents = below.parents_of_all([&layer.vertices[index]].into_iter());
-            self.median_time(parents.into_iter().map(|parent| &below.vertices[parent].event))
+            let Vertex { event, variants } = &layer.vertices[index];
+            let parent = |author| &below.vertices[below.cited(author, variants)].event;
+            self.median_time(event.cites.iter().map(parent))
         });
         time.expect("an event above the floor has parents")
     }
@@ -253,7 +254,7 @@ impl<C> Dag<C> {
     ) -> Option<Timestamp> {
         let mut clocks: Vec<_> =
             events.map(|event| (event.time, self.roster.weight(event.author))).collect();
-        clocks.sort_unstable();
+        clocks.sort_unstable_by_key(|&(time, _)| time);
         let (total, mut below) = (clocks.iter().map(|(_, weight)| weight).sum::<Weight>(), 0);
         let middle = clocks.into_iter().find(|(_, weight)| {
             below += weight;

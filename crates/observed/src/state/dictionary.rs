@@ -1,6 +1,7 @@
 //! An author's keys, in the order of their first use. It only grows, and it outlives restarts.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::Flaw;
@@ -115,6 +116,8 @@ pub struct Dictionary {
     ends: Vec<u32>,
     /// Slots in the order of their keys.
     sorted: Vec<Slot>,
+    /// Where the shared keys are in that. A write to one looks it up in every author's dictionary.
+    shared: Range<usize>,
 }
 
 impl Dictionary {
@@ -191,7 +194,8 @@ impl Dictionary {
     }
 
     fn rank(&self, key: &str) -> usize {
-        self.sorted.partition_point(|&slot| self.key(slot) < key)
+        let among = if key.starts_with(SHARED) { self.shared.clone() } else { 0..self.len() };
+        among.start + self.sorted[among].partition_point(|&slot| self.key(slot) < key)
     }
 
     /// Adds keys to everything but the pages.
@@ -225,7 +229,15 @@ impl Dictionary {
             copied = rank;
         }
         sorted.extend(&self.sorted[copied..]);
-        Ok(Dictionary { pages: self.pages.clone(), text, ends, sorted })
+        let start = self.shared.start + keys.iter().filter(|key| key.as_str() < SHARED).count();
+        let count = self.shared.len() + keys.iter().filter(|key| key.starts_with(SHARED)).count();
+        Ok(Dictionary {
+            pages: self.pages.clone(),
+            text,
+            ends,
+            sorted,
+            shared: start..start + count,
+        })
     }
 }
 
@@ -246,4 +258,30 @@ fn read_pages(pages: &[Page]) -> Result<Vec<String>, Flaw> {
         }
     }
     Ok(keys)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const KEY: &str = "(a/|fleet|fleet/|fleet0/|z/)[a-c]{1,2}";
+
+    proptest! {
+        #[test]
+        fn keys_on_either_side_of_the_shared_ones_are_found_in_order(
+            keys in prop::collection::hash_set(KEY, 0..30),
+            sought in KEY,
+        ) {
+            let keys: Vec<String> = keys.into_iter().collect();
+            let grow = |known: Dictionary, new| known.with(Owner::Checked, new).unwrap();
+            let dictionary = keys.chunks(4).fold(Dictionary::default(), grow);
+            let slot = keys.iter().position(|key| *key == sought);
+            prop_assert_eq!(dictionary.slot(&sought), slot.map(|it| it as Slot));
+            let mut later: Vec<_> = keys.iter().filter(|key| **key >= sought).collect();
+            later.sort();
+            prop_assert!(dictionary.keys_from(&sought).eq(later));
+        }
+    }
 }
