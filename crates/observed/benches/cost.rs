@@ -127,16 +127,16 @@ fn steady(network: &mut Network, load: &mut Load) {
     (network.nodes[0].busy, network.nodes[0].longest_tick) = Default::default();
     let mut ages = Vec::new();
     let mut unseen = Vec::new();
-    for tick in 0..MEASURED_S * 50 {
+    for tick in 0..MEASURED_S * 25 {
         let (from, to) = [(); 2].map(|()| network.rng.random_range(0..network.nodes.len())).into();
-        if tick < (MEASURED_S - 10) * 50 {
+        if tick < (MEASURED_S - 10) * 25 {
             let key = format!("p{:03}/T00/signal{}", from + 1, tick % 7);
             let update = load.update(from, tick as usize % 7, &mut network.rng);
             network.try_write(from, &[update]).expect("the load is valid");
             unseen.push((to, key, network.now().wall));
         }
         load.tick(network);
-        if tick % 5 == 0 {
+        if tick % 2 == 0 {
             unseen.retain(|(to, key, written)| {
                 let seen = network.nodes[*to]
                     .replica

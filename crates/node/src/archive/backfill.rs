@@ -23,7 +23,9 @@ use crate::Lane;
 use crate::wire::{self, Post};
 
 /// With one neighbour at once. Five neighbours can then fill the sweep's share of a geo link.
-const QUESTIONS_MAX: usize = 4;
+const QUESTIONS_MAX: usize = 5;
+/// On a faster link, this is what bounds the CPU that the sweep takes at both ends.
+const QUESTIONS_A_TICK_MAX: usize = 2;
 /// Urgent answers go ahead of observed state, so a liar may get no more of the link by asking.
 const URGENT_SHARE: u64 = 8;
 /// What pacing expects an entry to weigh, until answers have shown.
@@ -187,7 +189,7 @@ impl Backfill {
 
     pub fn tick(&mut self, archive: &mut Archive, neighbours: &MemberSet, post: &mut Post) {
         self.scrub(post.now, archive);
-        self.ask(archive, neighbours, post);
+        (0..QUESTIONS_A_TICK_MAX).for_each(|_| self.ask(archive, neighbours, post));
         while let Some(at) = self.next_to_answer(post)
             && let Some((peer, ask, steps)) = self.questions.remove(at)
         {

@@ -9,11 +9,10 @@ use tidewatch_ledger::{
 use tidewatch_mesh::{Budget, Capacity};
 
 use super::*;
-use crate::Effect;
 use crate::wire::{self, Post};
+use crate::{Effect, TICK};
 
 const LINK: Capacity = Capacity { up_bits_s: 2_000_000, down_bits_s: 2_000_000 };
-const TICK: Duration = Duration::from_millis(20);
 const ONE_WAY: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Default)]

@@ -19,6 +19,8 @@ use super::{Output, Replica, Routes};
 const PUSHED_BYTES_PER_REPLY_BYTE: usize = 4;
 /// Of the uplink: the most that is sent without room in the budget.
 const TRICKLE_SHARE: f64 = 0.04;
+/// Longer than a tick, or the trickle would lose the time from each turn to the next tick.
+const TRICKLE_SAVED_MAX: Duration = Duration::from_millis(100);
 const UNMATCHED_BYTES_MAX: isize = 8 << 10;
 /// What a probe may bring back for each author that it compares exactly.
 const CLAIM_BYTES: usize = 32;
@@ -77,12 +79,12 @@ impl Replica {
             self.pushed_bytes_unmatched = unmatched.min(UNMATCHED_BYTES_MAX);
             send(budget, peer, Class::Observed, message);
         }
-        if now.uptime >= self.trickle_at
+        while now.uptime >= self.trickle_at
             && let Some((peer, message)) =
                 self.outbox.next_overdue(now.uptime, self.me, &self.store, routes)
         {
             let bytes = codec::encoded_len(&message) + OWN_PACKET_OVERHEAD_BYTES;
-            self.trickle_at = now.uptime
+            self.trickle_at = self.trickle_at.max(now.uptime.saturating_sub(TRICKLE_SAVED_MAX))
                 + Duration::from_secs_f64(bytes as f64 / (self.up_bytes_s * TRICKLE_SHARE));
             send(budget, peer, Class::Observed, message);
         }

@@ -17,7 +17,8 @@ use tidewatch_observed::{
     Chore, Config, Content, Message, Output, Receipt, Replica, Reply, Routes, Update, WriteError,
 };
 
-pub const TICK: Duration = Duration::from_millis(20);
+/// As in a node.
+pub const TICK: Duration = Duration::from_millis(40);
 const DELAY: Duration = Duration::from_millis(300);
 const LINK: Capacity = Capacity { up_bits_s: 2_000_000, down_bits_s: 2_000_000 };
 /// What is left of a vessel's 512 kbit/s once decisions have had their part.
@@ -118,6 +119,8 @@ pub struct Network {
     pub notary: Notary,
     pub rng: ChaCha8Rng,
     pub uptime: Duration,
+    /// What the last `run` left over, short of a tick.
+    owed: Duration,
     /// Of those whose links are not the usual, from their next start.
     pub capacities: BTreeMap<usize, Capacity>,
     links: Vec<(usize, usize)>,
@@ -136,6 +139,7 @@ impl Network {
             notary,
             rng: ChaCha8Rng::seed_from_u64(seed),
             uptime: Duration::ZERO,
+            owed: Duration::ZERO,
             capacities: BTreeMap::new(),
             links: Vec::new(),
             in_flight: VecDeque::new(),
@@ -234,7 +238,11 @@ impl Network {
     }
 
     pub fn run(&mut self, seconds: f64) {
-        (0..(seconds / TICK.as_secs_f64()) as usize).for_each(|_| self.tick());
+        self.owed += Duration::from_secs_f64(seconds);
+        while let Some(rest) = self.owed.checked_sub(TICK) {
+            self.owed = rest;
+            self.tick();
+        }
     }
 
     /// Runs until the nodes `among` have one digest, and gives the seconds that it took.
