@@ -238,3 +238,14 @@ fn a_few_large_states_do_not_keep_the_rest_from_a_thin_link() {
     network.run(30.0);
     assert_eq!(network.read(0, "p008/r"), register(1));
 }
+
+#[test]
+fn neighbours_that_never_answer_do_not_keep_a_node_from_catching_up() {
+    let mut network = Network::ring(13, &[]);
+    network.write(1, &[set("p002/r", 1)]);
+    (2..5).for_each(|liar| network.nodes[liar].is_mute = true);
+    network.link((1..5).map(|index| (0, index)).collect());
+    network.run(90.0);
+    assert_eq!(network.read(0, "p002/r"), register(1));
+    assert!(network.nodes[0].replica.progress().has_caught_up);
+}

@@ -5,6 +5,7 @@
 //! the link then drops: the next manifest, from any neighbour, needs only what is still missing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId};
 
@@ -12,6 +13,13 @@ use super::serve::FETCH_PAGES_MAX;
 use crate::replica::message::Request;
 use crate::state::edition::Manifest;
 use crate::state::page::{Page, PageId};
+
+/// An assembly may go before others, and a dribbler may keep it, for only so long. Otherwise a
+/// flooder's endless state, or a liar's slowness, would keep the rest out.
+pub const TURN: Duration = Duration::from_secs(15);
+/// A third of what a vessel gives each of three askers. To leave one that is merely busy would
+/// waste all that it was about to send.
+const DRIBBLE_BYTES_S: f64 = 4000.0;
 
 #[derive(Debug)]
 pub struct Assembly {
@@ -26,10 +34,12 @@ pub struct Assembly {
     /// In bytes of the missing pages, from when the assembly began.
     asked: usize,
     received: usize,
+    began: Duration,
 }
 
 impl Assembly {
     pub fn new(
+        now: Duration,
         peer: MemberId,
         manifest: Manifest,
         content: Hash,
@@ -46,11 +56,30 @@ impl Assembly {
             }
         }
         let partial = Vec::new();
-        Assembly { peer, manifest, content, pages, missing, partial, asked: 0, received: 0 }
+        Assembly {
+            peer,
+            manifest,
+            content,
+            pages,
+            missing,
+            partial,
+            asked: 0,
+            received: 0,
+            began: now,
+        }
     }
 
     pub fn is_whole(&self) -> bool {
         self.missing.is_empty()
+    }
+
+    pub fn is_in_its_turn(&self, now: Duration) -> bool {
+        now < self.began + TURN
+    }
+
+    pub fn is_dribbling(&self, now: Duration) -> bool {
+        !self.is_in_its_turn(now)
+            && (self.received as f64) < DRIBBLE_BYTES_S * (now - self.began).as_secs_f64()
     }
 
     /// The next request, with the offset and the length of what it asks for.

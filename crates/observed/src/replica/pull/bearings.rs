@@ -93,7 +93,10 @@ impl Bearings {
         // In a small fleet the rest may all be liars that never answer.
         let heard_half = self.witnesses.len() * 2 >= neighbours.len().max(1)
             || roster.weight_of(&self.witnesses) + roster.weight(me) >= roster.quorum();
-        let has_waited = heard_all && still > WITNESS_WAIT || heard_half && still > STALL_MAX;
+        // So may most of any node's neighbours, and to say nothing must not keep it from its work.
+        let has_waited = heard_all && still > WITNESS_WAIT
+            || heard_half && still > STALL_MAX
+            || !self.witnesses.is_empty() && still > 2 * STALL_MAX;
         let others = roster.all_active().filter(|&(id, _)| id != me);
         if met && (self.witnesses.len() >= others.take(WITNESSES).count() || has_waited) {
             (self.caught_up, self.owed) = (true, BTreeMap::new());

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, MemberSet};
 
-use super::assembly::Assembly;
+use super::assembly::{Assembly, TURN};
 use super::window::Window;
 use crate::replica::message::{Means, Message, More, REPLY_BYTES_MAX, Request};
 use crate::replica::push::ration::Ration;
@@ -27,9 +27,6 @@ const TRIES_FOR_STRIDES: u8 = 6;
 /// Authors whose pages are fetched at once through a narrow window. If all took turns, each one's
 /// pages would change, or the offer lapse, before its next, and none would ever be whole.
 const NARROW_MAX: usize = 4;
-/// An assembly holds such a place, and a slow neighbour holds an assembly, for only so long.
-/// Otherwise a flooder's endless state, or a liar's dribbling, would keep the rest out.
-const ASSEMBLY_TURN: Duration = Duration::from_secs(15);
 /// An urgent author goes out of turn no more often, so that a flood of them leaves the rest some.
 const URGENT_EVERY: Duration = Duration::from_secs(2);
 /// The cost of an author is averaged over about this many.
@@ -80,7 +77,6 @@ struct Pursuit {
     tries: u8,
     more_bytes: usize,
     assembly: Option<Assembly>,
-    assembly_turn_ends: Duration,
     /// From assemblies that were cut short.
     pages: BTreeMap<PageId, Page>,
 }
@@ -171,7 +167,8 @@ impl CatchUp {
         self.retire(now, neighbours);
         let is_narrow = self.window.is_narrow();
         self.pursuits.values_mut().for_each(|it| it.leave_dribbler(now, &mut self.window));
-        let has_place = |it: &&Pursuit| it.assembly.is_some() && now < it.assembly_turn_ends;
+        let has_place =
+            |it: &&Pursuit| it.assembly.as_ref().is_some_and(|it| it.is_in_its_turn(now));
         let assemblies = self.pursuits.values().filter(has_place).count();
         let may_begin = !is_narrow || assemblies < NARROW_MAX;
         let mut free = self.window.with_room(neighbours);
@@ -184,7 +181,7 @@ impl CatchUp {
             let admitted_at = self.admitted_at.get(&author).copied().unwrap_or_default();
             let is_pressing = match it.assembly {
                 // After its turn, often enough that the offer does not lapse.
-                Some(_) => is_narrow && (has_place(&it) || now >= it.turn_at + ASSEMBLY_TURN),
+                Some(_) => is_narrow && (has_place(&it) || now >= it.turn_at + TURN),
                 None => now >= it.turn_at + URGENT_EVERY && is_urgent(author),
             };
             (!is_pressing, it.turn_at.max(admitted_at), author)
@@ -257,8 +254,7 @@ impl CatchUp {
         let pursuit = self.pursuits.get_mut(&author)?;
         let mut held = holding.pages();
         held.append(&mut pursuit.pages);
-        pursuit.assembly = Some(Assembly::new(peer, manifest, content, held));
-        pursuit.assembly_turn_ends = now + ASSEMBLY_TURN;
+        pursuit.assembly = Some(Assembly::new(now, peer, manifest, content, held));
         // The neighbour keeps the edition for us only for so long.
         pursuit.turn_at = Duration::ZERO;
         pursuit.assembly.take_if(|assembly| assembly.is_whole())
@@ -384,8 +380,8 @@ impl Pursuit {
     /// The pages that it did bring are kept for the next neighbour.
     fn leave_dribbler(&mut self, now: Duration, window: &mut Window<Errand>) {
         let is_quick = |peer| !window.is_slow(peer) && !window.doubts(peer);
-        if let Some(&Assembly { peer, .. }) = self.assembly.as_ref()
-            && now >= self.assembly_turn_ends
+        if let Some(&Assembly { peer, .. }) =
+            self.assembly.as_ref().filter(|it| it.is_dribbling(now))
             && window.is_slow(peer)
             && self.leads.iter().any(|&(other, _)| is_quick(other))
         {
