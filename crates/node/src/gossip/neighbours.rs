@@ -23,6 +23,10 @@ const VOTERS_MARKER_SHOWN_TO: usize = 6;
 /// A certificate this many rounds above our head is quicker to jump to than to reach.
 const JUMP_ROUNDS: u64 = 6;
 
+/// A node that wakes from a pause measures the pause on every link. It would wait that long again
+/// before it repeated a question.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(4);
+
 const SURVEY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -97,7 +101,7 @@ impl Neighbours {
             let round_trip = median(self.members.iter().filter_map(|peer| mesh.round_trip(peer)));
             self.typical = Typical {
                 frontier: frontier.unwrap_or_default(),
-                round_trip: round_trip.unwrap_or(ROUND_TRIP_GUESS),
+                round_trip: round_trip.unwrap_or(ROUND_TRIP_GUESS).min(ROUND_TRIP_MAX),
             };
         }
     }
