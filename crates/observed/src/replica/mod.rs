@@ -381,8 +381,8 @@ impl Replica {
         self.server.expire(now);
         self.enquiries.expire(now);
         self.catch_up.abandon(now, None);
-        let (fleet, behind) = ((self.me, &*self.roster), self.catch_up.behind());
-        self.bearings.review(now, fleet, &self.neighbours, behind, &self.store);
+        let fleet = (self.me, &*self.roster);
+        self.bearings.review(now, fleet, &self.neighbours, &self.catch_up, &self.store);
     }
 
     /// One flush at a time. Our own writes start one at once, and what was received rides along.

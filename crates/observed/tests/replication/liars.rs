@@ -249,3 +249,22 @@ fn neighbours_that_never_answer_do_not_keep_a_node_from_catching_up() {
     assert_eq!(network.read(0, "p002/r"), register(1));
     assert!(network.nodes[0].replica.progress().has_caught_up);
 }
+
+#[test]
+fn a_witness_that_goes_on_claiming_what_it_never_gives_does_not_hold_up_a_start() {
+    let mut network = Network::ring(2, &[]);
+    network.write(1, &[set("p002/r", 1)]);
+    network.run(3.0);
+    network.link(vec![(0, 1)]);
+    while network.nodes[0].replica.progress().authors_behind == 0 {
+        network.tick();
+    }
+    network.nodes[1].is_mute = true;
+    let mark = Mark { place: Place { start: START, sequence: 99 }, tag: [0; 16] };
+    for _ in 0..60 {
+        let news = vec![(id(1), vec![mark])];
+        network.inject(1, 0, &Message::Push { strides: Vec::new(), news, is_crowded: false });
+        network.run(1.0);
+    }
+    assert!(network.nodes[0].replica.progress().has_caught_up);
+}

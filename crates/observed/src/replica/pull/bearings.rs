@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet, Roster, Timestamp};
 
-use super::catch_up::Lead;
+use super::catch_up::{CatchUp, Lead};
 use crate::replica::message::Claimed;
 use crate::replica::store::Store;
 use crate::state::lineage::Place;
@@ -65,13 +65,12 @@ impl Bearings {
         }
     }
 
-    /// `behind` is whom we are fetching.
     pub fn review(
         &mut self,
         now: Duration,
         (me, roster): (MemberId, &Roster),
         neighbours: &MemberSet,
-        behind: &MemberSet,
+        pulls: &CatchUp,
         store: &Store,
     ) {
         if self.caught_up {
@@ -87,7 +86,10 @@ impl Bearings {
             self.witnesses.remove(witness);
         }
         let still = now - *self.moved_at.get_or_insert(now);
-        let fetching = self.owed.keys().any(|(author, _)| behind.contains(*author));
+        // A witness that fails to make its claim good earns it no longer wait.
+        let fetching = self.owed.keys().any(|&(author, witness)| {
+            pulls.behind().contains(author) && !pulls.window.doubts(witness)
+        });
         let met = self.owed.is_empty() || still > if fetching { 4 * STALL_MAX } else { STALL_MAX };
         let heard_all = !neighbours.is_empty() && neighbours.is_subset(&self.witnesses);
         // In a small fleet the rest may all be liars that never answer.
