@@ -82,11 +82,11 @@ impl Pieces {
         self.attempts.retain(|attempt| attempt.peer != peer);
     }
 
-    /// Has a few of those whose latest ledger this is keep it, before they move on.
+    /// Has a few of those who have had this ledger keep it, before they let it go.
     pub fn find_holders(&mut self, asking: &mut Asking<impl Rng>) {
         let wanted = (self.in_flight_max * HOLDERS_EACH).saturating_sub(self.holders.len());
-        let level = asking.claiming(|height| height == self.height);
-        let others = level.difference(&self.holders).difference(&self.failed);
+        let able = asking.claiming(|height| height >= self.height);
+        let others = able.difference(&self.holders).difference(&self.failed);
         for peer in others.iter().choose_multiple(asking.rng, wanted) {
             self.holders.insert(peer);
             let nothing = Slice { height: self.height, piece: 0, from: 0, bytes: 0 };

@@ -4,11 +4,12 @@
 //! offered, or last asked about, is kept for it until it has caught up.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Epoch, Hash, Height, MemberId};
+use tidewatch_ledger::Ledger;
 use tidewatch_mesh::Class;
 
 use super::SUCCESSIONS_MAX;
@@ -21,10 +22,14 @@ use crate::archive::{Archive, Packed};
 use crate::gossip::neighbours::Neighbours;
 use crate::wire::{CertificateOffer, Message, Post, Slice, Span};
 
+/// A certificate may be out of date before its asker has had time to find who holds its ledger.
+const RECENT_MAX: usize = 2;
+
 #[derive(Default)]
 pub(crate) struct Server {
     askers: BTreeMap<MemberId, Asker>,
-    latest: Option<Arc<CutLedger>>,
+    /// Newest first.
+    recent: VecDeque<Arc<CutLedger>>,
 }
 
 #[derive(Default)]
@@ -37,7 +42,9 @@ struct Asker {
 
 struct CutLedger {
     height: Height,
-    pieces: Vec<(Hash, Vec<u8>)>,
+    whole: Arc<Ledger>,
+    /// Most ledgers are never asked for.
+    pieces: OnceLock<Vec<(Hash, Vec<u8>)>>,
 }
 
 impl Server {
@@ -49,12 +56,10 @@ impl Server {
         self.askers.entry(peer).or_default().wants_certificate = Some(from);
     }
 
-    pub fn slice_wanted(&mut self, peer: MemberId, slice: Slice, agreement: &Agreement) {
+    pub fn slice_wanted(&mut self, peer: MemberId, slice: Slice) {
         let asker = self.askers.entry(peer).or_default();
-        if let Some(certified) = agreement.certified()
-            && certified.certificate.checkpoint.height == slice.height
-        {
-            asker.kept = Some(CutLedger::of(certified, &mut self.latest));
+        if let Some(ledger) = self.recent.iter().find(|it| it.height == slice.height) {
+            asker.kept = Some(ledger.clone());
         }
         if slice.bytes > 0 && asker.wants_slices.len() < IN_FLIGHT_MAX {
             asker.wants_slices.push_back(slice);
@@ -78,7 +83,11 @@ impl Server {
     ) {
         let Some(certified) = agreement.certified() else { return };
         let height = certified.certificate.checkpoint.height;
-        self.latest.take_if(|latest| latest.height != height);
+        if self.recent.front().is_none_or(|latest| latest.height != height) {
+            let (whole, pieces) = (certified.ledger.clone(), OnceLock::new());
+            self.recent.push_front(Arc::new(CutLedger { height, whole, pieces }));
+            self.recent.truncate(RECENT_MAX);
+        }
         self.askers.retain(|&peer, _| {
             neighbours.summary(peer).is_none_or(|summary| summary.certified < height)
         });
@@ -90,7 +99,7 @@ impl Server {
             });
             let Some((&peer, asker)) = waiting.choose(rng) else { return };
             if let Some(from) = asker.wants_certificate.take() {
-                let ledger = asker.kept.insert(CutLedger::of(certified, &mut self.latest));
+                let ledger = asker.kept.insert(self.recent[0].clone());
                 post.answer(peer, Lane::Bulk, &offer(from, certified, ledger, archive));
             } else if let Some(span) = asker.wants_stretches.pop_front() {
                 let stretch = Packed::of(&archive.stretch(span).unwrap_or_default());
@@ -107,7 +116,7 @@ fn offer(from: Epoch, certified: &Certified, ledger: &CutLedger, archive: &Archi
     let epochs = (from..ledger.height.epoch).take(SUCCESSIONS_MAX);
     let successions: Vec<_> = epochs.map_while(|epoch| archive.succession(epoch)).collect();
     let is_complete = from.saturating_add(successions.len() as Epoch) == ledger.height.epoch;
-    let hashes = ledger.pieces.iter().map(|&(hash, _)| hash).collect();
+    let hashes = ledger.pieces().iter().map(|&(hash, _)| hash).collect();
     let latest = is_complete.then(|| (certified.certificate.clone(), hashes));
     Message::OfferCertificate(Box::new(CertificateOffer { successions, latest }))
 }
@@ -121,16 +130,12 @@ impl Asker {
 }
 
 impl CutLedger {
-    /// Cuts the ledger up only if that is not what was `last` cut.
-    fn of(certified: &Certified, last: &mut Option<Arc<CutLedger>>) -> Arc<CutLedger> {
-        let height = certified.certificate.checkpoint.height;
-        last.take_if(|last| last.height != height);
-        let cut = || Arc::new(CutLedger { height, pieces: certified.ledger.pieces() });
-        last.get_or_insert_with(cut).clone()
+    fn pieces(&self) -> &[(Hash, Vec<u8>)] {
+        self.pieces.get_or_init(|| self.whole.pieces())
     }
 
     fn bytes(&self, slice: Slice) -> Option<Vec<u8>> {
-        let (_, piece) = self.pieces.get(slice.piece).filter(|_| self.height == slice.height)?;
+        let (_, piece) = (self.height == slice.height).then(|| self.pieces())?.get(slice.piece)?;
         let rest = piece.get(slice.from..)?;
         Some(rest[..rest.len().min(slice.bytes)].to_vec())
     }

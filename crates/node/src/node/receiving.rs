@@ -105,9 +105,7 @@ impl Node {
             Message::Stretch(after, packed) => {
                 self.catch_up.receive_stretch(now.uptime, peer, after, &packed);
             }
-            Message::WantSlice(slice) => {
-                self.catch_up.server.slice_wanted(peer, slice, &self.agreement);
-            }
+            Message::WantSlice(slice) => self.catch_up.server.slice_wanted(peer, slice),
             Message::Slice(slice, bytes) => self.catch_up.receive_slice(peer, slice, bytes),
         }
     }
