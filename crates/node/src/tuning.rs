@@ -101,6 +101,7 @@ impl Tuning {
         Pace {
             period: Duration::from_millis(bits * 1000 / bits_s).max(least),
             grace_share: self.grace_share,
+            mended_at: None,
         }
     }
 }

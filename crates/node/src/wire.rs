@@ -110,6 +110,15 @@ impl Want {
         | Want::Variant { height, .. }) = self;
         *height
     }
+
+    pub fn authors(&self) -> MemberSet {
+        match self {
+            Want::Events { authors, .. } => authors.clone(),
+            Want::Parents { author, .. } | Want::Variant { author, .. } => {
+                MemberSet::from_iter([*author])
+            }
+        }
+    }
 }
 
 impl Note {

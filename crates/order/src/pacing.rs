@@ -6,7 +6,8 @@
 //!   a quorum cites it, and any of them may be a bid. So a member waits a *grace* for all whom it
 //!   heard the round before. The grace is a share of the time that quorums have been taking, which
 //!   fits it to any link. It lasts up to a whole transit if those who are missing have the
-//!   *casting vote* in an election, since a close one costs everyone from two rounds to five.
+//!   *casting vote* in an election, since a close one costs everyone from two rounds to five. If a
+//!   cut has torn the round, the grace lasts until it has been *mended*.
 //! - The *period* has passed, which is what bounds the bytes.
 
 use std::time::Duration;
@@ -32,6 +33,19 @@ pub struct Pace {
     pub period: Duration,
     /// The grace, as a share of the time from signing to holding a quorum.
     pub grace_share: f32,
+    /// If much of the round below has had to be asked for, when the answers will be in.
+    pub mended_at: Option<Duration>,
+}
+
+impl Pace {
+    fn is_grace_over(&self, now: Duration, waited: Duration, transit: Duration) -> bool {
+        let grace = transit.mul_f32(self.grace_share);
+        match self.mended_at {
+            // Answers come close together, and whoever is missing after them is dark.
+            Some(mended_at) => now >= mended_at && waited >= grace / 3,
+            None => waited >= grace,
+        }
+    }
 }
 
 /// Times are on the caller's monotonic clock.
@@ -62,7 +76,7 @@ impl Pacer {
         let is_complete = || {
             let (transit, missing) = (self.transit(), missing(dag, round));
             missing.is_empty()
-                || waited >= transit.mul_f32(pace.grace_share)
+                || pace.is_grace_over(now, waited, transit)
                     && (waited >= transit || !has_casting_vote(dag, round, &missing, &is_bid))
         };
         let is_time = has_begun(dag, round) || (now >= self.rested_at(pace) && is_complete());

@@ -56,6 +56,15 @@ impl Canvass {
         self.owed = self.owed.split_off(&(floor, MemberId(0), MemberId(0)));
     }
 
+    /// `peer` is being sent this want.
+    pub fn note(&mut self, peer: MemberId, want: &Want) {
+        let asked = self.asked.entry((want.height(), peer)).or_default();
+        *asked = asked.union(&want.authors());
+        if let &Want::Variant { height, author, .. } = want {
+            *self.owed.entry((height, author, peer)).or_default() += 1;
+        }
+    }
+
     /// Everyone to send a want to, given repair's choice. When links are full, answers are late
     /// rather than withheld, and more of them would make it worse.
     pub fn widen(
@@ -67,12 +76,7 @@ impl Canvass {
         around: &Surroundings,
         rng: &mut impl Rng,
     ) -> Vec<MemberId> {
-        let (height, authors) = match want {
-            Want::Events { height, authors, .. } => (*height, authors.clone()),
-            &Want::Parents { height, author } | &Want::Variant { height, author, .. } => {
-                (height, MemberSet::from_iter([author]))
-            }
-        };
+        let (height, authors) = (want.height(), want.authors());
         let mut earlier = self.asked.range((height, MemberId(0))..=(height, MemberId(u16::MAX)));
         let is_retry = earlier.any(|(_, asked)| !asked.intersection(&authors).is_empty());
         let is_proven = |peer| self.proven_until.get(&peer).is_some_and(|&until| now < until);
@@ -87,13 +91,7 @@ impl Canvass {
             holders.sort_by_key(|&peer| (!is_proven(peer), frontier(peer) <= Some(height)));
             peers.extend(holders.into_iter().take(others));
         }
-        for &peer in &peers {
-            let asked = self.asked.entry((height, peer)).or_default();
-            *asked = asked.union(&authors);
-            if let &Want::Variant { author, .. } = want {
-                *self.owed.entry((height, author, peer)).or_default() += 1;
-            }
-        }
+        peers.iter().for_each(|&peer| self.note(peer, want));
         peers
     }
 }

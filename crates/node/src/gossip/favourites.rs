@@ -14,7 +14,7 @@ use crate::{Cargo, Item};
 /// A round's worth at ten times the usual load.
 const BIDS_MAX: usize = 40;
 /// Two proposals whole, or dozens mentioned.
-const BID_BYTES_MAX: usize = 512;
+pub(super) const BID_BYTES_MAX: usize = 512;
 const ROUNDS_KEPT: usize = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -1,8 +1,9 @@
 //! Getting every event and note to every node, mostly once.
 //!
 //! The mesh gives each author one feed, and traffic is pushed along those (`relay`). What that
-//! misses is pulled from any neighbour (`repair`, `serve`, `offers`). Routes decide how soon an
-//! event reaches the DAG, and nothing else: it is the same signed event whichever way it came.
+//! misses is pulled from any neighbour (`repair`, `serve`, `offers`), or from several at once
+//! after a cut (`tear`). Routes decide how soon an event reaches the DAG, and nothing else: it is
+//! the same signed event whichever way it came.
 
 mod arrears;
 mod bundle;
@@ -15,6 +16,8 @@ mod relay;
 mod repair;
 mod replay;
 mod serve;
+mod surroundings;
+mod tear;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +25,8 @@ use std::time::Duration;
 pub use bundle::{Bundle, Parcel, Traveller};
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{Height, MemberId, MemberSet, Now};
+pub(crate) use surroundings::Surroundings;
+use tidewatch_fleet::{Height, MemberId, MemberSet, Now, Round};
 use tidewatch_mesh::{Class, Mesh};
 use tidewatch_order::{Admitted, Dag, Event, Hint, Unverified};
 
@@ -30,12 +34,13 @@ use self::arrears::Arrears;
 use self::canvass::Canvass;
 use self::favourites::{Favourite, Favourites};
 use self::inbox::{Arrival, Inbox};
-use self::neighbours::{Neighbours, is_worth_a_jump, leads};
+use self::neighbours::leads;
 use self::offers::Offers;
 use self::relay::{Care, Relay};
 use self::repair::Repair;
 use self::replay::Replay;
 use self::serve::Server;
+use self::tear::{Mending, Tears};
 use crate::agreement::Agreement;
 use crate::agreement::cargo::LIGHT_BYTES_MAX;
 use crate::pool::Pool;
@@ -43,16 +48,13 @@ use crate::tuning::LIGHT_ROUND_MAX;
 use crate::wire::{Message, Note, NoteId, Post, Want};
 use crate::{Cargo, Lane, Tuning};
 
-/// A link thinner than this is asked for repairs only when no other can be.
-const THIN_BITS_S: u64 = 1_000_000;
-
 /// While an election drags on, a late member signs all the rounds that it missed, and its
 /// neighbours cite the top one. If the rest were not pushed too, everyone would have to ask.
 const LATE_ROUNDS: u64 = 7;
 /// A neighbour's summary can be this many rounds old.
 const EARLY_ROUNDS: u64 = 4;
 
-/// One neighbour in this many gets a likely head unasked.
+/// One neighbour in this many gets a likely head unasked, or a bid of a torn round.
 const SPARE_COPY_EVERY: usize = 3;
 
 /// Each of them that holds the other does the same, once, so this reaches nearly everyone.
@@ -64,6 +66,7 @@ pub(crate) struct Gossip {
     inbox: Inbox,
     relay: Relay,
     repair: Repair,
+    tears: Tears,
     replay: Replay,
     canvass: Canvass,
     arrears: Arrears,
@@ -76,54 +79,6 @@ pub(crate) struct Gossip {
     fleet_frontier: Height,
 }
 
-/// The neighbourhood, as of this tick.
-pub(crate) struct Surroundings<'a> {
-    pub mesh: &'a Mesh,
-    pub neighbours: &'a Neighbours,
-    pub head: Height,
-    pub typical_frontier: Height,
-    pub round_trip: Duration,
-    /// The least time that a round is taking.
-    pub period: Duration,
-    pub straggler_wait: Duration,
-    /// How long one round of the whole fleet takes on this node's link.
-    pub round_on_link: Duration,
-    /// The rounds at hand are old, even if most neighbours are no further.
-    pub in_the_past: bool,
-    /// This node is keeping up by certificates, and wants no events.
-    pub following: bool,
-    /// Observed state is catching up, and the backlog makes way for it.
-    pub is_pulling: bool,
-}
-
-impl Surroundings<'_> {
-    fn is_thin(&self, peer: MemberId) -> bool {
-        self.mesh.capacity(peer).is_some_and(|capacity| capacity.up_bits_s < THIN_BITS_S)
-    }
-
-    /// The neighbours worth asking that claim a frontier of at least `height`.
-    pub fn holders(&self, height: Height) -> Vec<MemberId> {
-        let holders =
-            self.neighbours.responsive(self.mesh).filter(|(_, summary)| summary.frontier >= height);
-        let is_thin = |&peer: &MemberId| self.is_thin(peer);
-        let (thin, others): (Vec<_>, Vec<_>) = holders.map(|(peer, _)| peer).partition(is_thin);
-        // With few to choose from, the few may be liars.
-        if others.len() > thin.len() { others } else { [others, thin].concat() }
-    }
-
-    /// The holders to catch up from. One that has a certificate to jump to is asked for that
-    /// instead: its rounds would be thrown away, and would hold up the certificate meanwhile.
-    fn suppliers(&self, height: Height) -> Vec<MemberId> {
-        let mut holders = self.holders(height);
-        holders.retain(|&peer| {
-            self.neighbours
-                .summary(peer)
-                .is_some_and(|it| !is_worth_a_jump(it.certified, self.head))
-        });
-        holders
-    }
-}
-
 impl Gossip {
     pub fn new(me: MemberId, tuning: Tuning) -> Gossip {
         Gossip {
@@ -132,6 +87,7 @@ impl Gossip {
             inbox: Inbox::default(),
             relay: Relay::default(),
             repair: Repair::default(),
+            tears: Tears::default(),
             replay: Replay::default(),
             canvass: Canvass::default(),
             arrears: Arrears::default(),
@@ -153,8 +109,18 @@ impl Gossip {
         }
     }
 
-    pub fn subscribed(&mut self, now: Duration, peer: MemberId, authors: &MemberSet) {
-        for traveller in self.replay.for_subscriber(now, peer, authors) {
+    pub fn subscribed(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        authors: &MemberSet,
+        dag: &Dag<Cargo>,
+    ) {
+        // The subscriber is about as far on as we are, and needs the round that we are waiting for.
+        let has_signed = dag.authors(dag.frontier()).contains(self.me);
+        let round = dag.frontier().saturating_sub(Round::from(!has_signed));
+        let needed = Height { epoch: dag.roster().epoch, round };
+        for traveller in self.replay.for_subscriber(now, peer, authors, needed) {
             self.relay.push_event(now, peer, &traveller, Care::default());
         }
     }
@@ -252,6 +218,11 @@ impl Gossip {
         admitted.into_iter().map(|(_, admitted)| admitted).collect()
     }
 
+    /// When the answers for this round will be in, if it was torn.
+    pub fn mended_at(&self, height: Height) -> Option<Duration> {
+        self.tears.answered_at(height)
+    }
+
     /// Blames the feeds that have not brought, in all this time, what others did.
     pub fn blame_feeds(&mut self, now: Now, patience: Duration, mesh: &mut Mesh) {
         for (author, feed) in self.arrears.write_off(now.uptime, patience) {
@@ -339,14 +310,20 @@ impl Gossip {
             < roster.total_weight() as f32 * self.tuning.echo_margin;
         let is_level =
             !around.in_the_past && !leads(around.typical_frontier, agreement.frontier(), 1);
-        self.thin_margin = is_level
-            && around.round_on_link <= LIGHT_ROUND_MAX
-            && (is_thin || around.mesh.is_shaken());
+        let is_light = around.round_on_link <= LIGHT_ROUND_MAX;
+        self.thin_margin = is_level && is_light && (is_thin || around.mesh.is_shaken());
 
-        let served =
-            self.relay.flush(self.tuning.linger(around.round_trip, around.round_on_link), post);
+        // With few to spare, a round waits for its longest route, and not for its period.
+        let linger = match self.thin_margin {
+            true => Duration::ZERO,
+            false => self.tuning.linger(around.round_trip, around.round_on_link),
+        };
+        let served = self.relay.flush(linger, post);
         if !around.following {
             self.canvass.forget_below(agreement.at(dag.floor()));
+            if is_level && is_light {
+                self.mend_tears(dag, around, rng, post);
+            }
             for (first, want) in self.repair.wants(now, self.me, dag, &self.inbox, around, rng) {
                 let is_congested = !post.has_room(Class::DecisionCatchUp);
                 for peer in self.canvass.widen(now, first, &want, is_congested, around, rng) {
@@ -364,6 +341,24 @@ impl Gossip {
         served
     }
 
+    fn mend_tears(
+        &mut self,
+        dag: &Dag<Cargo>,
+        around: &Surroundings,
+        rng: &mut impl Rng,
+        post: &mut Post,
+    ) {
+        let now = post.now.uptime;
+        let Mending { wants, bids } = self.tears.mend(now, self.me, dag, &self.inbox, around, rng);
+        for (peer, want) in wants {
+            self.canvass.note(peer, &want);
+            post.send(peer, Lane::Express, &Message::Want(want));
+        }
+        for (peer, bid) in bids {
+            self.relay.push_event(now, peer, &bid, Care { urgent: true, twice: false });
+        }
+    }
+
     fn push(
         &mut self,
         now: Duration,
@@ -375,7 +370,9 @@ impl Gossip {
         self.replay.relayed(now, traveller);
         let favourite = self.favourites.admit(traveller, dag, self.tuning.carriers);
         let care = self.care(favourite);
-        for &peer in mesh.subscribers(traveller.event.author).iter().filter(|&&peer| peer != from) {
+        // After a cut, the silent would take a third of the uplink until they were hung up on.
+        let is_listening = |&&peer: &&MemberId| peer != from && mesh.responsive().contains(peer);
+        for &peer in mesh.subscribers(traveller.event.author).iter().filter(is_listening) {
             // No round is waiting for a neighbour that is still catching up.
             let twice = care.twice && mesh.is_relaying(peer);
             self.relay.push_event(now, peer, traveller, Care { twice, ..care });

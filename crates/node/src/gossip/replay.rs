@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_fleet::{Height, MemberId, MemberSet};
 
 use super::Traveller;
 
@@ -36,12 +36,13 @@ impl Replay {
         self.relayed[author].push_front((now, traveller.clone()));
     }
 
-    /// What to send a peer that has just subscribed to these authors.
+    /// What to send a peer that has just subscribed to these authors, from the `needed` round on.
     pub fn for_subscriber(
         &mut self,
         now: Duration,
         peer: MemberId,
         authors: &MemberSet,
+        needed: Height,
     ) -> Vec<Arc<Traveller>> {
         if now >= self.forget_at {
             (self.replayed, self.forget_at) = (BTreeMap::new(), now + RECENT);
@@ -49,6 +50,9 @@ impl Replay {
         let replayed = self.replayed.entry(peer).or_default();
         let fresh = authors.iter().filter(|&author| replayed.insert(author));
         let events = fresh.filter_map(|author| self.relayed.get(author.index())).flatten();
-        events.filter(|(at, _)| now < *at + RECENT).map(|(_, it)| it.clone()).collect()
+        events
+            .filter(|(at, it)| now < *at + RECENT && it.event.height >= needed)
+            .map(|(_, it)| it.clone())
+            .collect()
     }
 }

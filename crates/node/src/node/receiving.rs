@@ -34,7 +34,7 @@ impl Node {
                     !leads(self.agreement.frontier(), theirs.frontier, BEHIND_ROUNDS)
                 };
                 if lost_feed && self.neighbours.summary(peer).is_some_and(is_level) {
-                    self.gossip.subscribed(now.uptime, peer, &authors);
+                    self.gossip.subscribed(now.uptime, peer, &authors, &self.agreement.dag);
                 }
             }
             Message::Archive(Archive::Succession(succession))

@@ -58,6 +58,8 @@ impl Node {
         if self.returning.sits_out((now.uptime, self.progress.since), self.me, dag, round) {
             return;
         }
+        let below = round.checked_sub(1).map(|below| self.agreement.at(below));
+        let pace = Pace { mended_at: below.and_then(|below| self.gossip.mended_at(below)), ..pace };
         if !self.voter.pacer.is_time_to_sign(now.uptime, dag, round, pace, cargo::is_bid) {
             return;
         }
