@@ -17,6 +17,7 @@ mod repair;
 mod replay;
 mod serve;
 mod surroundings;
+mod survey;
 mod tear;
 
 use std::sync::Arc;

@@ -22,7 +22,7 @@ pub use proposing::{Known, ProposeError};
 use rand_chacha::ChaCha8Rng;
 pub use status::{State, Status};
 use tidewatch_fleet::{
-    Genesis, Height, MemberId, Notary, Now, PublicKey, Roster, SecretKey, codec,
+    Genesis, Height, MemberId, MemberSet, Notary, Now, PublicKey, Roster, SecretKey, codec,
 };
 use tidewatch_ledger::{Ledger, Succession};
 use tidewatch_mesh::{Action, Budget, Capacity, Mesh};
@@ -271,15 +271,8 @@ impl Node {
         self.following.update(now.uptime, fleet, width, behind, current);
         let following = self.following.is_on();
         let is_rejoining = behind || self.is_rejoining(now);
-        if behind || now.uptime > self.progress.since + ADRIFT {
-            self.adrift_at = Some(now.uptime);
-        }
-        // A node that was adrift must not draw traffic until it has proved to be back in step.
-        let is_founding = self.agreement.head() == Height::default() && !behind;
-        self.mesh.set_relaying(self.adrift_at <= self.freshness.proven() || is_founding);
-        self.mesh.set_subscribing(!following);
+        self.tell_mesh(now, behind);
         self.budget.share_among(self.neighbours.members().len());
-        self.mesh.set_starved(!following && self.freshness.is_starved(now.uptime));
         let round_trip = self.neighbours.typical().round_trip;
         let period = self.pace().period;
         self.gossip.blame_feeds(now, period.max(round_trip), &mut self.mesh);
@@ -311,13 +304,37 @@ impl Node {
         let holders = around.holders(Height::default()).into_iter().collect();
         self.catch_up.ask(&self.agreement, &around, &mut self.rng, post);
         self.neighbours.summarise(summary, voting, &served, post);
+        self.fetch_history(now, &holders, is_rejoining, out);
+    }
+
+    /// Says what traffic this node is fit for.
+    fn tell_mesh(&mut self, now: Now, behind: bool) {
+        let following = self.following.is_on();
+        if behind || now.uptime > self.progress.since + ADRIFT {
+            self.adrift_at = Some(now.uptime);
+        }
+        // A node that was adrift must not draw traffic until it has proved to be back in step.
+        let is_founding = self.agreement.head() == Height::default() && !behind;
+        self.mesh.set_relaying(self.adrift_at <= self.freshness.proven() || is_founding);
+        self.mesh.set_subscribing(!following);
+        self.mesh.set_starved(!following && self.freshness.is_starved(now.uptime));
+    }
+
+    fn fetch_history(
+        &mut self,
+        now: Now,
+        holders: &MemberSet,
+        is_rejoining: bool,
+        out: &mut Vec<Effect>,
+    ) {
         if self.backfill.is_time_to_look(now.uptime) {
             self.proposals.resolve_known(&self.agreement.ledger, &mut self.archive);
         }
         self.backfill.make_way_for(self.ahead_of_history.bits_s());
         let is_lately_back = self.adrift_at.is_some_and(|at| now.uptime < at + OBSERVED_FIRST);
         let is_pressed = is_rejoining || is_lately_back && self.observed.is_catching_up();
-        self.backfill.set_yielding(!following && is_pressed);
-        self.backfill.tick(&mut self.archive, &holders, post);
+        self.backfill.set_yielding(!self.following.is_on() && is_pressed);
+        let post = &mut Post { now, budget: &mut self.budget, out };
+        self.backfill.tick(&mut self.archive, holders, post);
     }
 }
