@@ -83,9 +83,8 @@ of a ledger that lasted over 80 s. In the simulator, a ledger of 700 kB never ar
 - After a few seconds without a piece the follower started over, by when nearly every piece had changed.
 
 We were sure that the allowance was the whole cause, and lifting it for followers alone changed nothing that we could see.
-With all three mended (e2f4a1f) that ledger takes 152 s, where the link could do it in 57. We suspect that a piece overflows
-the modem's buffer, and did not get to slicing them. **One lying neighbour can still spoil each guess**, and with a
-large ledger a follower then misses its minute. It is never wrong.
+With all three mended (e2f4a1f) that ledger takes 152 s, where the link could do it in 57. One lying neighbour could also spoil each guess.
+[A liar wastes only its turn](a-liar-wastes-only-its-turn.md) mends both.
 
 ## Where the line is
 

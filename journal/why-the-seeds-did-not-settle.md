@@ -141,3 +141,27 @@ Afterwards 33007548 (an update flooder) failed among 18,000 at f33b70b, and 4450
 2429d62. They settled 21 and 27 s after the liars stopped, and we did not trace them. The second is the worse: an honest
 member still had 34 proposals pending. Before these searches, 6700937 failed because a newcomer took over 100 s to fetch a flooder's
 state, and held its reads meanwhile.
+
+## The flooders were not the cause
+
+We traced four of those seeds by printing every node's traffic, and in each the links were mostly **idle**. We had thought that
+a flood crowded the honest out. It only made something large, and then one of our own limits held that back.
+
+| Seeds | Cause | Fixed in | Pinned |
+|---|---|---|---|
+| 33007548, 6700937 | A holder of a large state counted those that it had refused among its askers, so it served only its deputy, which often wanted nothing. Askers also gave up on parts that were queued behind others. | 156a5c3 | no |
+| 44500334, 14523286, 23008530 | Honest bursts had left a backlog of 700 to 2,000, which got so many places *a round*. With liars on double hops a round took four seconds. Places now go by time. | 156a5c3, dbe1d06 | no |
+
+The vessel with a megabyte and 28 askers now takes 318 s, where it took 696. 33007548 and 44500334 then settled in 79 and 103 s.
+**14523286 and 23008530 still failed**: with 6 to 8% loss on double hops, and liars of several kinds, their rounds take five
+seconds and there are too few of them in two minutes. 6700937 failed by 3 s, for a newcomer that was admitted a minute late
+and had 1.4 MB to fetch from a vessel. A seed's story shifts with the code, so none of these is kept as a test.
+
+A search with only the worst liars, which also printed every seed that took over a minute, found more than the failures had.
+
+| Seed | Cause | Fixed in | Pinned |
+|---|---|---|---|
+| 70002760, no liar, 113 s | A node woke from a long pause, measured that as its round trip, and waited as long to repeat a question. It now takes 22 s. | 6fced4b | no |
+| 70006232 | Most of a node's neighbours never answered, so it never called its observed state current. | 88da121 | yes |
+| 108002325 | A witness claimed a branch and sent false pages for it, which held reads for two minutes. | 1239419 | yes |
+| 71001384 | Three liars that delay, at 8% loss on double hops, made idle rounds take six seconds, so never were all nodes live at once. | Not fixed | |
