@@ -32,6 +32,8 @@ pub(crate) enum Write {
 pub(crate) struct Log {
     pub durable: Recovered,
     unflushed: VecDeque<Write>,
+    /// What the first flush to fail covered. As in the real log, nothing is written after that.
+    failed: Option<VecDeque<Write>>,
     /// When the earliest unanswered flush ends.
     pub flush_at: Option<Duration>,
 }
@@ -48,16 +50,20 @@ impl Log {
         self.unflushed.push_back(write);
     }
 
-    /// Ends the earliest flush. If it `fails`, what it covered is lost.
+    /// Ends the earliest flush. If it `fails`, what it covered is left to chance in the next crash.
     pub fn finish_flush(&mut self, fails: bool) -> Option<Ticket> {
+        let mut unsaved = VecDeque::new();
         let ticket = loop {
             match self.unflushed.pop_front() {
                 None => break None,
                 Some(Write::Flush { ticket, .. }) => break Some(ticket),
                 Some(write) if !fails => self.apply(write),
-                Some(_) => {}
+                Some(write) => unsaved.push_back(write),
             }
         };
+        if fails {
+            self.failed.get_or_insert(unsaved);
+        }
         self.flush_at = self.unflushed.iter().find_map(|write| match write {
             Write::Flush { done_at, .. } => Some(*done_at),
             _ => None,
@@ -67,8 +73,10 @@ impl Log {
 
     /// Half of all crashes lose every unflushed write, and the rest keep some from the front.
     pub fn crash(&mut self, rng: &mut impl Rng) {
-        let kept = if rng.random() { 0 } else { rng.random_range(0..=self.unflushed.len()) };
-        std::mem::take(&mut self.unflushed).into_iter().take(kept).for_each(|it| self.apply(it));
+        let unflushed = std::mem::take(&mut self.unflushed);
+        let unflushed = self.failed.take().unwrap_or(unflushed);
+        let kept = if rng.random() { 0 } else { rng.random_range(0..=unflushed.len()) };
+        unflushed.into_iter().take(kept).for_each(|it| self.apply(it));
         self.flush_at = None;
     }
 
