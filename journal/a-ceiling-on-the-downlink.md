@@ -53,7 +53,7 @@ the two ceilings, had 1,093 / 1,435 and an update age of 9.9 s, against 9.3 to 1
 ## What went wrong
 
 1. **We blamed offers for the roll call**, and had current nodes decline offered words. Nothing changed: the words were being pushed.
-   Putting the call off about halves them. Nodes that have no neighbour across the old cut yet still call.
+   Putting the call off cuts them by two fifths. Nodes that have no neighbour across the old cut yet still call.
 2. **Paying back let history jump the queue.** When pulls fell to their trickle, history saw a free link and took it.
 3. **The brief link lost at both ends.** Rounds fill nearly all of its 20 s. With 15% for pulls on top, its modem dropped
    packets and it was not level in time, and yet 15% was too little to finish. Now decisions have the link for the first 100 s,
