@@ -55,11 +55,13 @@ impl Clients {
         let mut digest = None;
         notes.situation.serving().into_iter().all(|node| {
             notes.latest[node].as_ref().is_some_and(
-                |Status { state, position, observed_digest, .. }| {
+                |Status { state, position, observed_digest, pending, .. }| {
                     (*state == State::Live || notes.record.followers.contains(&node))
                         && is_level(*position)
                         && is_level(notes.streamed[node])
                         && notes.open[node] == 0
+                        // No client waits for the backlog of a past.
+                        && (notes.record.past.is_none() || *pending == 0)
                         && digest.get_or_insert(observed_digest) == &observed_digest
                 },
             )
