@@ -23,9 +23,11 @@ const HEARTBEAT: Duration = Duration::from_secs(3);
 /// A round that takes longer than this on the link is *heavy*. Sending it twice would delay more
 /// than a repair does, and so many of its events are late that bids would hold up the order.
 pub(crate) const LIGHT_ROUND_MAX: Duration = Duration::from_millis(250);
-/// Heavy rounds are held back by their bytes and not by the network, so they have the time to
-/// fill their packets.
-const HEAVY_LINGER_FACTOR: f32 = 3.0;
+/// A round needs under two round trips. If its period is longer, events use one part in this many
+/// of the difference to fill their packets,
+const SPARE_TIME_ONE_IN: u32 = 8;
+/// but no more than this.
+const SPARE_LINGER_MAX: Duration = Duration::from_millis(120);
 
 #[derive(Debug, Clone)]
 pub struct Tuning {
@@ -88,9 +90,9 @@ impl Tuning {
     }
 
     /// From the tick that brought an event, for which it has waited already.
-    pub(crate) fn linger(&self, round_trip: Duration, round_on_link: Duration) -> Duration {
-        let factor = if round_on_link > LIGHT_ROUND_MAX { HEAVY_LINGER_FACTOR } else { 1.0 };
-        round_trip.mul_f32(self.linger_share * factor).saturating_sub(TICK)
+    pub(crate) fn linger(&self, round_trip: Duration, period: Duration) -> Duration {
+        let spare = period.saturating_sub(round_trip * 2) / SPARE_TIME_ONE_IN;
+        (round_trip.mul_f32(self.linger_share) + spare.min(SPARE_LINGER_MAX)).saturating_sub(TICK)
     }
 
     pub(crate) fn pace(&self, capacity: Capacity, signers: usize, busy: bool) -> Pace {

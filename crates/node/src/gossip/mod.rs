@@ -317,7 +317,7 @@ impl Gossip {
         // With few to spare, a round waits for its longest route, and not for its period.
         let linger = match self.thin_margin {
             true => Duration::ZERO,
-            false => self.tuning.linger(around.round_trip, around.round_on_link),
+            false => self.tuning.linger(around.round_trip, around.period),
         };
         let served = self.relay.flush(linger, post);
         if !around.following {
