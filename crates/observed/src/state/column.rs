@@ -40,7 +40,8 @@ pub fn unpack(count: usize, from: &mut Unpack) -> Result<Vec<i64>, Flaw> {
     }
     let (median, width) = (from.int()?, u32::from(from.byte()?));
     let mut bits = Reader { from, waiting: 0, count: 0 };
-    let number = |_| {
+    let mut numbers = Vec::with_capacity(count.min(bits.from.0.len() * 8));
+    for _ in 0..count {
         let mut length = width;
         while length <= u64::BITS && bits.take(1)? == 1 {
             length += 1;
@@ -50,9 +51,9 @@ pub fn unpack(count: usize, from: &mut Unpack) -> Result<Vec<i64>, Flaw> {
             _ if length == width => bits.take(width)?,
             _ => 1 << (length - 1) | bits.take(length - 1)?,
         };
-        Ok(median.wrapping_add(unzigzag(distance)))
-    };
-    (0..count).map(number).collect()
+        numbers.push(median.wrapping_add(unzigzag(distance)));
+    }
+    Ok(numbers)
 }
 
 fn length(distance: u64) -> u32 {

@@ -13,6 +13,8 @@
 //! are form    = a number's tag, or the complement of another body's length
 //! ```
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Signature, StartId, Timestamp};
 
@@ -221,49 +223,55 @@ fn unpack_count(from: &mut Unpack, effort: &mut Effort) -> Result<usize, Flaw> {
     Ok(count)
 }
 
-/// Each cell as it lies in a page, in the order of their slots.
-fn unpack_cells(mut from: Unpack, effort: &mut Effort) -> Result<Vec<(usize, Vec<u8>)>, Flaw> {
+/// Each cell as it lies in a page, end to end in the order of their slots.
+struct Cells {
+    bytes: Vec<u8>,
+    slots: Vec<(usize, Range<usize>)>,
+}
+
+fn unpack_cells(mut from: Unpack, effort: &mut Effort) -> Result<Cells, Flaw> {
     let writes = unpack_writes(&mut from, effort)?;
     let count = unpack_count(&mut from, effort)?;
     let mut next_column = || column::unpack(count, &mut from);
     let (passed, written, forms) = (next_column()?, next_column()?, next_column()?);
     let numbers = forms.iter().filter(|&&form| form >= 0).count();
     let mut numbers = column::unpack(numbers, &mut from)?.into_iter();
-    let mut next_slot = 0usize;
+    let (mut next_slot, mut bytes) = (0usize, Vec::with_capacity(16 * count));
     let cell = |((passed, written), form): ((i64, i64), i64)| {
         let slot = next_slot.checked_add(passed.try_into().ok()?)?;
         next_slot = slot.checked_add(1)?;
-        let mut cell = Vec::with_capacity(24);
-        cell.extend_from_slice(writes.get(usize::try_from(written).ok()?)?);
+        let start = bytes.len();
+        bytes.extend_from_slice(writes.get(usize::try_from(written).ok()?)?);
         if let Ok(len) = usize::try_from(!form) {
-            cell.extend_from_slice(from.0.split_off(..len)?);
+            bytes.extend_from_slice(from.0.split_off(..len)?);
         } else {
-            cell.push(form.try_into().ok()?);
-            cell.int(numbers.next()?);
+            bytes.push(form.try_into().ok()?);
+            bytes.int(numbers.next()?);
         }
-        Some((slot, cell))
+        Some((slot, start..bytes.len()))
     };
-    let cells: Option<_> = passed.into_iter().zip(written).zip(forms).map(cell).collect();
-    cells.filter(|_| from.is_empty()).ok_or(Flaw::Malformed)
+    let slots: Option<_> = passed.into_iter().zip(written).zip(forms).map(cell).collect();
+    Ok(Cells { slots: slots.filter(|_| from.is_empty()).ok_or(Flaw::Malformed)?, bytes })
 }
 
 fn replace_cells(
     next: &mut Contribution,
-    cells: Vec<(usize, Vec<u8>)>,
+    Cells { bytes, slots }: Cells,
     effort: &mut Effort,
 ) -> Result<(), Flaw> {
-    if cells.last().is_some_and(|(slot, _)| *slot >= next.keys.len()) {
+    if slots.last().is_some_and(|(slot, _)| *slot >= next.keys.len()) {
         return Err(Flaw::Malformed);
     }
-    for changed in cells.chunk_by(|a, b| a.0 / CELLS_PER_PAGE == b.0 / CELLS_PER_PAGE) {
+    let mut page = Vec::with_capacity(2048);
+    for changed in slots.chunk_by(|a, b| a.0 / CELLS_PER_PAGE == b.0 / CELLS_PER_PAGE) {
         let at = changed[0].0 / CELLS_PER_PAGE;
         let old = &next.cells[at];
         effort.spend(old.bytes().len())?;
         let mut cells: Vec<_> = packed_cells(Some(old)).take(CELLS_PER_PAGE).collect();
-        changed.iter().for_each(|(slot, cell)| cells[slot % CELLS_PER_PAGE] = cell);
+        changed.iter().for_each(|(slot, at)| cells[slot % CELLS_PER_PAGE] = &bytes[at.clone()]);
         // A fold leaves out the absent cells at a page's end.
         while cells.pop_if(|cell| cell.is_empty()).is_some() {}
-        let mut page = Vec::with_capacity(2048);
+        page.clear();
         cells.iter().for_each(|cell| page.chunk(cell));
         next.cells[at] = Page::new(&page);
     }
