@@ -116,10 +116,17 @@ impl<'a> Timeline<'a> {
         let readings = self.record.readings.iter().filter(|reading| reading.node == node);
         let shown: HashMap<_, _> =
             readings.flat_map(|it| &it.seen).rev().map(|&(at, entry)| (entry, at)).collect();
-        let entries = self.first_seen.iter().enumerate();
+        let awaited = self.awaited().unwrap_or(u64::MAX);
+        let is_due = |&(entry, _): &(usize, _)| self.record.entries[entry].position <= awaited;
+        let entries = self.first_seen.iter().enumerate().filter(is_due);
         let entries =
             entries.filter_map(|(entry, first)| Some(((*first)?, shown.get(&entry).copied())));
         entries.filter(|&(first, _)| self.may_follow(node, first)).collect()
+    }
+
+    /// How far every node must have got at the close, if liars may have left the order growing.
+    pub fn awaited(&self) -> Option<u64> {
+        (!self.liars.is_empty()).then(|| self.record.awaited(self.record.closing.at, &self.liars))
     }
 
     /// Whether the node is connected for all of [`FOLLOW_MAX`] from this time.

@@ -64,10 +64,7 @@ pub fn one_order(timeline: &Timeline, verdict: &mut Verdict) {
     let length = record.base() + the_order(timeline).len() as u64;
     let highest = by_position.keys().max().map_or(record.base(), |&highest| highest);
     verdict.expect(length == highest, || format!("no node would show position {}", length + 1));
-    let awaited = match timeline.liars.is_empty() {
-        true => highest,
-        false => record.awaited(record.closing.at, &timeline.liars),
-    };
+    let awaited = timeline.awaited().unwrap_or(highest);
     let is_level = |position| position == awaited || (awaited < highest && position > awaited);
     for (node, status) in &record.closing.statuses {
         let position = status.as_ref().map(|status| status.position);

@@ -311,11 +311,15 @@ fn a_node_may_end_without_a_liars_latest_entries_and_without_no_others() {
             r.closing.statuses.remove(2);
             order(r, entry(5, author, lockout("T5")));
             (r.closing.at, r.closing.statuses[0].1) = (at, Some(status(State::Live, 4)));
+            r.followers = vec![0];
+            r.readings[0].seen.pop();
         }
     };
     is_allowed(ends_behind("c", 195.0));
-    breaks("one order", ends_behind("c", 201.0));
-    breaks("one order", ends_behind("b", 195.0));
+    for promise in ["one order", "followers keep up"] {
+        breaks(promise, ends_behind("c", 201.0));
+        breaks(promise, ends_behind("b", 195.0));
+    }
 }
 
 #[test]
