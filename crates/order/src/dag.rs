@@ -182,7 +182,7 @@ impl<C: Serialize + Clone> Dag<C> {
             .iter()
             .map(|forker| (forker, hash_of(forker)))
             .collect();
-        let height = Height { epoch: self.roster.epoch, round };
+        let height = self.at(round);
         let mut event =
             Unverified { height, author, time, cites, cargo, signature: Signature([0; 64]) };
         event.signature = notary.sign(key, Purpose::Event, event.claim(digest).claim.digest());
@@ -193,6 +193,10 @@ impl<C: Serialize + Clone> Dag<C> {
 impl<C> Dag<C> {
     pub fn roster(&self) -> &Arc<Roster> {
         &self.roster
+    }
+
+    pub fn at(&self, round: Round) -> Height {
+        Height { epoch: self.roster.epoch, round }
     }
 
     pub fn floor(&self) -> Round {

@@ -102,7 +102,7 @@ impl Pacer {
     }
 
     fn observe<C>(&mut self, now: Duration, dag: &Dag<C>) {
-        let frontier = Height { epoch: dag.roster().epoch, round: dag.frontier() };
+        let frontier = dag.at(dag.frontier());
         if frontier == self.reached.0 {
             return;
         }

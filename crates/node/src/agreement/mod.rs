@@ -63,7 +63,7 @@ impl Agreement {
     }
 
     pub fn at(&self, round: u64) -> Height {
-        Height { epoch: self.roster().epoch, round }
+        self.dag.at(round)
     }
 
     pub fn certified(&self) -> Option<&Certified> {

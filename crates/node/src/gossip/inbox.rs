@@ -146,15 +146,14 @@ impl Inbox {
                 self.discredit_rivals(now, event);
             }
         }
-        let at = |round| Height { epoch: dag.roster().epoch, round };
-        let (floor, ahead) = (at(dag.floor()), (at(dag.frontier() + 1), MemberId(0)));
+        let (floor, ahead) = (dag.at(dag.floor()), (dag.at(dag.frontier() + 1), MemberId(0)));
         self.sweep(..ahead, |height, waiting| {
             let since = waiting.obstacle.as_ref().map(|&(_, since)| since);
             waiting.done || height < floor || since.is_some_and(|since| now > since + KEEP)
         });
         if now >= self.look_ahead_at {
             self.look_ahead_at = now + LOOK_AHEAD_EVERY;
-            self.look_ahead(now, at(dag.frontier() + 2), pool);
+            self.look_ahead(now, dag.at(dag.frontier() + 2), pool);
             self.sweep(.., |_, waiting| now > waiting.arrived + KEEP_AHEAD);
         }
         admitted
@@ -180,7 +179,7 @@ impl Inbox {
         pool: &Pool,
         round: Round,
     ) -> Vec<(Arrival, Admitted<Cargo>)> {
-        let height = Height { epoch: dag.roster().epoch, round };
+        let height = dag.at(round);
         let misread = Obstacle::Misread {
             branches: round.checked_sub(1).map_or(0, |below| dag.branches(below)),
         };

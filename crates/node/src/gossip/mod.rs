@@ -120,7 +120,7 @@ impl Gossip {
         // The subscriber is about as far on as we are, and needs the round that we are waiting for.
         let has_signed = dag.authors(dag.frontier()).contains(self.me);
         let round = dag.frontier().saturating_sub(Round::from(!has_signed));
-        let needed = Height { epoch: dag.roster().epoch, round };
+        let needed = dag.at(round);
         for traveller in self.replay.for_subscriber(now, peer, authors, needed) {
             self.relay.push_event(now, peer, &traveller, Care::default());
         }

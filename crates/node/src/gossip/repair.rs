@@ -69,11 +69,10 @@ impl Repair {
             return Vec::new();
         }
         self.surveyed_at = now;
-        let at = |round| Height { epoch: dag.roster().epoch, round };
-        let frontier = at(dag.frontier());
+        let frontier = dag.at(dag.frontier());
         if frontier != self.frontier.0 {
             self.frontier = (frontier, now);
-            self.rounds = self.rounds.split_off(&at(dag.floor()));
+            self.rounds = self.rounds.split_off(&dag.at(dag.floor()));
         }
         let stalled = now > self.frontier.1 + around.period + around.round_trip * 2 + ANSWER_SLACK
             || dag.frontier() == dag.floor();
@@ -97,7 +96,7 @@ impl Repair {
             false => Vec::new(),
         };
         for round in dag.floor()..horizon {
-            let height = at(round);
+            let height = dag.at(round);
             let asked = self.rounds.entry(height).or_default();
             asked.authors.retain(|(again, _)| now < *again);
             if round < frontier.round && !finished.is_empty() {
@@ -114,7 +113,7 @@ impl Repair {
                 );
             }
             if round + 1 < frontier.round
-                && inbox.round(height).chain(inbox.round(at(round + 1))).next().is_none()
+                && inbox.round(height).chain(inbox.round(dag.at(round + 1))).next().is_none()
             {
                 continue;
             }
@@ -132,13 +131,13 @@ impl Repair {
                 survey.blindly(
                     height,
                     &dag.roster().voters(),
-                    around.suppliers(at(round + 2)),
+                    around.suppliers(dag.at(round + 2)),
                     asked,
                     &mut covered,
                 );
             }
             if round == frontier.round && stalled {
-                let ahead = around.holders(at(round + 1));
+                let ahead = around.holders(dag.at(round + 1));
                 let peers = if ahead.is_empty() || survey.rng.random() {
                     around.holders(height)
                 } else {
@@ -158,18 +157,17 @@ impl Repair {
     }
 
     fn horizon(&mut self, now: Duration, dag: &Dag<Cargo>, around: &Surroundings) -> Round {
-        let at = |round| Height { epoch: dag.roster().epoch, round };
         let window = (WINDOW_EVENTS / dag.roster().members.len()).clamp(2, WINDOW_ROUNDS_MAX);
         let least = dag.frontier() + window as Round;
         let next_due = now + around.round_on_link.div_f32(FETCH_SHARE);
         let (horizon, due) = &mut self.horizon;
-        if *horizon < at(least) {
-            (*horizon, *due) = (at(least), next_due);
+        if *horizon < dag.at(least) {
+            (*horizon, *due) = (dag.at(least), next_due);
         } else if now >= *due
             && horizon.round < least + AHEAD_ROUNDS
-            && !around.suppliers(at(horizon.round + 2)).is_empty()
+            && !around.suppliers(dag.at(horizon.round + 2)).is_empty()
         {
-            (*horizon, *due) = (at(horizon.round + 1), next_due);
+            (*horizon, *due) = (dag.at(horizon.round + 1), next_due);
         }
         horizon.round
     }

@@ -135,7 +135,7 @@ impl Tears {
         dag: &Dag<Cargo>,
         round_trip: Duration,
     ) -> Option<Height> {
-        let frontier = Height { epoch: dag.roster().epoch, round: dag.frontier() };
+        let frontier = dag.at(dag.frontier());
         let below = Height { round: frontier.round.saturating_sub(1), ..frontier };
         if self.watched < below {
             (self.watched, self.due) = (frontier, None);
@@ -162,7 +162,7 @@ impl Tear {
         dag: &Dag<Cargo>,
         round_trip: Duration,
     ) -> bool {
-        if self.next() != (Height { epoch: dag.roster().epoch, round: dag.frontier() }) {
+        if self.next() != dag.at(dag.frontier()) {
             return false;
         }
         if self.ahead == Ahead::Unsigned && dag.authors(dag.frontier()).contains(me) {

@@ -261,7 +261,7 @@ impl RollCall {
             author: self.me,
             serial: self.serial,
             call,
-            floor: Height { epoch: dag.roster().epoch, round: dag.floor() },
+            floor: dag.at(dag.floor()),
             answers,
             crowds,
             attestation,

@@ -154,7 +154,7 @@ pub(crate) struct Recollection {
 impl Recollection {
     pub fn of(now: Duration, dag: &Dag<Cargo>) -> Option<Recollection> {
         let last = (0..=dag.frontier()).rev().take(ROUNDS_RECALLED as usize);
-        let recall = |round| (Height { epoch: dag.roster().epoch, round }, claims(dag, round));
+        let recall = |round| (dag.at(round), claims(dag, round));
         let rounds: Vec<_> = last.map(recall).filter(|(_, claims)| !claims.is_empty()).collect();
         (!rounds.is_empty()).then(|| Recollection {
             roster: dag.roster().clone(),
