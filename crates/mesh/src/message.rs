@@ -32,7 +32,9 @@ pub(crate) struct Terms {
     pub relaying: bool,
     /// It is about to hang up, and both ends should move their feeds first.
     pub leaving: bool,
-    /// Of the last roster that it can prove.
+    /// Of the last roster that it knows,
+    pub known: Epoch,
+    /// and of the last that it can prove.
     pub proven: Epoch,
 }
 

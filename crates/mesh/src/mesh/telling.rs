@@ -13,12 +13,15 @@ use crate::message::Terms;
 const ADVERTISE_EVERY: Duration = Duration::from_millis(400);
 
 impl Mesh {
-    /// The last roster that this node can prove. Neighbours are told at the very next tick, ahead
-    /// of anything that was heard under it.
+    /// The last roster that this node can prove.
     pub fn set_proven(&mut self, epoch: Epoch) {
-        if std::mem::replace(&mut self.proven, epoch) != epoch {
-            self.work_at = Duration::ZERO;
-        }
+        self.proven = epoch;
+    }
+
+    /// Whether a neighbour has yet to say that it knows that roster.
+    pub fn is_on_older_roster(&self, peer: MemberId) -> bool {
+        let terms = self.position(peer).and_then(|at| self.links[at].terms);
+        terms.map_or(0, |terms| terms.known) < self.proven
     }
 
     /// Whether a neighbour says that it can prove a later roster than ours.
@@ -43,13 +46,14 @@ impl Mesh {
                 surplus: self.surplus(link, count).map(|it| it.try_into().unwrap_or(u8::MAX)),
                 relaying: self.relaying,
                 leaving: link.leave_at.is_some(),
+                known: self.roster.epoch,
                 proven: self.proven,
             };
             let link = &mut self.links[at];
             let mut message = Message::default();
             let is_new = link.told_terms.is_none();
             message.routes = if is_new { self.routes.advertised() } else { changes.clone() };
-            let is_news = link.told_terms.is_none_or(|told| told.proven != terms.proven);
+            let is_news = link.told_terms.is_none_or(|told| told.known != terms.known);
             if is_news || advertising && link.told_terms != Some(terms) {
                 link.told_terms = Some(terms);
                 message.terms = Some(terms);

@@ -111,6 +111,7 @@ pub struct Node {
 
 impl Node {
     pub fn step(&mut self, now: Now, input: Input, out: &mut Vec<Effect>) {
+        let first = out.len();
         self.freshness.step(now.uptime);
         self.mend_log(out);
         match input {
@@ -155,6 +156,7 @@ impl Node {
             Input::ObservedFlushed(Err(reason)) => self.observed.flush_failed(reason),
             Input::FlushFailed(reason) => self.log.failure = Some(reason),
         }
+        self.withhold(first, out);
     }
 
     /// Who a key is, if it may link to this node.

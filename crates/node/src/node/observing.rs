@@ -89,9 +89,10 @@ impl Node {
         out: &mut Vec<Effect>,
         call: impl FnOnce(&mut Replica, &mut Vec<Output>) -> T,
     ) -> T {
-        let mut outputs = Vec::new();
+        let (first, mut outputs) = (out.len(), Vec::new());
         let answer = call(&mut self.observed, &mut outputs);
         self.pass_on(now, outputs, out);
+        self.withhold(first, out);
         answer
     }
 

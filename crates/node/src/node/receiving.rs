@@ -49,7 +49,6 @@ impl Node {
                 }
             }
             _ if !self.neighbours.members().contains(peer) => {}
-            _ if self.is_too_early_for(peer, &message) => {}
             Message::Events(bundle) => self.gossip.receive_events(
                 now.uptime,
                 peer,

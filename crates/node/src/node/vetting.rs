@@ -1,20 +1,21 @@
-//! Learning who the members are before hearing anything that only members may.
+//! Telling a neighbour who the members are before anything that only members may hear.
 //!
 //! A node that comes back on an old roster takes a removed member for a neighbour, and would pass
 //! on to it whatever it heard. It can't keep quiet until it is sure of its roster, since on an
-//! island or in a cold start it never will be. So each node states the last roster that it can
-//! prove, and from a neighbour that states a later one than it knows, a node takes no events, notes
-//! or observed state. It asks for the successions, and hangs up on whoever they remove.
+//! island or in a cold start it never will be. So a node sends no events, notes or observed state
+//! to a neighbour until that says that it knows the last roster which this node can prove. The
+//! neighbour asks for the successions, and hangs up on whoever they remove.
 //!
-//! What was said under one roster therefore flows only through nodes that know it. A liar that
-//! states a roster which it can't prove is merely not listened to.
+//! What was said under one roster therefore flows only through nodes that know it, whichever
+//! packets are lost. A liar that states a roster which it can't prove is merely asked for it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{MemberId, MemberSet, Now};
+use tidewatch_fleet::{MemberId, MemberSet, Now, codec};
 use tidewatch_ledger::Succession;
+use tidewatch_observed::Message as Observed;
 
 use super::Node;
 use crate::archive::{Ask, Message as Archive};
@@ -32,13 +33,13 @@ pub(super) struct Vetting {
 }
 
 impl Node {
-    pub(super) fn is_too_early_for(&self, peer: MemberId, message: &Message) -> bool {
-        let is_passed_on = match message {
-            Message::Events(_) | Message::Note(_) | Message::Backlog(_) => true,
-            Message::Observed(it) => !matches!(it, tidewatch_observed::Message::Mute(_)),
-            _ => false,
+    /// Takes back, of the effects from `first` on, what a neighbour may not yet be told.
+    pub(super) fn withhold(&self, first: usize, out: &mut Vec<Effect>) {
+        let is_too_early = |effect: &mut Effect| {
+            matches!(effect, Effect::Send { peer, bytes, .. }
+                if self.mesh.is_on_older_roster(*peer) && codec::decode(bytes).is_ok_and(is_passed_on))
         };
-        is_passed_on && self.mesh.is_on_later_roster(peer)
+        out.extract_if(first.., is_too_early).for_each(drop);
     }
 
     pub(super) fn vet_roster(&mut self, now: Now, out: &mut Vec<Effect>) {
@@ -75,5 +76,13 @@ impl Node {
         self.mesh.set_roster(now, self.joined.clone());
         self.follow_mesh(now);
         true
+    }
+}
+
+fn is_passed_on(message: Message) -> bool {
+    match message {
+        Message::Events(_) | Message::Note(_) | Message::Backlog(_) => true,
+        Message::Observed(it) => !matches!(it, Observed::Mute(_) | Observed::Request(..)),
+        _ => false,
     }
 }
