@@ -133,7 +133,21 @@ fn an_epoch_that_one_member_has_seen_end_ends_for_all() {
 /// Nodes on empty disks know only the founders, and so take a removed one for a neighbour.
 #[test]
 fn a_removed_member_hears_nothing_through_nodes_that_come_back_on_an_old_roster() -> Outcome {
-    let (mut fleet, _) = settled(10)?;
+    return_to_a_removed_member(settled(10)?.0)
+}
+
+/// One that has just learned the roster must not count on its next packet to warn the others.
+#[test]
+fn a_removed_member_hears_nothing_whichever_packets_are_lost() -> Outcome {
+    (0..12).into_par_iter().try_for_each(|seed| {
+        let mut fleet = Fleet::started(Layout::new(10, Profile::GEO), seed);
+        fleet.settle(seconds(40))?;
+        fleet.hosts[4..8].iter_mut().for_each(|host| host.loss = 0.15);
+        return_to_a_removed_member(fleet)
+    })
+}
+
+fn return_to_a_removed_member(mut fleet: Fleet) -> Outcome {
     let (author, removed) = (0, 3);
     // Each roster before the removal keeps them a round trip longer from learning of it.
     let changes = [2, 1, 2, 1].map(|weight| Act::Weight { member: "p002".into(), weight });
