@@ -37,7 +37,6 @@ const FAVOUR_PER_BYTE: Duration = Duration::from_micros(125);
 /// An edition of this size takes a vessel many seconds to send. With more than a few askers at
 /// once, each would give up before its turn came round, and none would ever get it.
 const LARGE_BYTES: usize = 256 << 10;
-const LARGE_ASKERS_MAX: usize = 2;
 /// One that has fetched nothing for so long has finished or given up, and makes way for the next.
 const LARGE_IDLE: Duration = Duration::from_secs(4);
 pub const FETCH_PAGES_MAX: usize = 512;
@@ -49,8 +48,9 @@ struct Asker {
     offers: VecDeque<(Arc<Edition>, Duration)>,
     /// Until when its patches have used up its share of the CPU.
     worked_until: Duration,
-    /// Until when it counts as fetching a large edition.
+    /// Until when it counts as fetching a large edition, and which.
     large_until: Duration,
+    large_content: Option<Hash>,
 }
 
 #[derive(Debug, Default)]
@@ -112,18 +112,19 @@ impl Server {
                     let bytes = bytes_promised(&reply);
                     let is_large = bytes > LARGE_BYTES;
                     let others = large_askers - usize::from(now < asker.large_until);
-                    let is_scarce = is_large && others >= LARGE_ASKERS_MAX;
+                    let is_scarce = is_large && others >= deputy.large_askers_max();
                     if !deputy.grants(now, peer, (author, is_scarce), bytes) {
                         return Reply::Busy(store.claimed(author).to_vec());
                     }
                     if is_large {
                         asker.large_until = now + LARGE_IDLE;
+                        asker.large_content = asker.offers.back().map(|it| it.0.seal.content);
                     }
                     reply
                 })
             }
             Request::Fetch { content, pages, skip, bytes } => {
-                if now < asker.large_until {
+                if asker.large_content == Some(content) {
                     asker.large_until = now + LARGE_IDLE;
                 }
                 asker.read(now, content, &pages, skip as usize, bytes as usize).map(Reply::Bytes)

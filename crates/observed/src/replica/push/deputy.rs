@@ -23,6 +23,8 @@ const TERM: Duration = Duration::from_secs(10);
 const TERM_MAX: Duration = Duration::from_secs(60);
 /// Of the terms go to a neighbour that was refused, for which we may be the only source.
 const REFUSED_ONE_IN: u32 = 4;
+/// Of the uplink, for each. One that is served quickly soon serves the rest.
+const LARGE_ASKER_BITS_S: u64 = 500_000;
 /// Answers to others may run this far ahead of their share.
 const ANSWERS_AHEAD: Duration = Duration::from_secs(1);
 
@@ -108,6 +110,11 @@ impl Deputy {
         }
         self.answered_until = until.min(now + TERM);
         true
+    }
+
+    /// How many may fetch a large edition at once, beside the deputy.
+    pub fn large_askers_max(&self) -> usize {
+        (self.up_bits_s / LARGE_ASKER_BITS_S).max(1) as usize
     }
 
     /// What an answer takes of its share of the uplink.
