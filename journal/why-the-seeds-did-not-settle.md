@@ -152,7 +152,7 @@ a flood crowded the honest out. It only made something large, and then one of ou
 | 33007548, 6700937 | A holder of a large state counted those that it had refused among its askers, so it served only its deputy, which often wanted nothing. Askers also gave up on parts that were queued behind others. | 156a5c3 | no |
 | 44500334, 14523286, 23008530 | Honest bursts had left a backlog of 700 to 2,000, which got so many places *a round*. With liars on double hops a round took four seconds. Places now go by time. | 156a5c3, dbe1d06 | no |
 
-The vessel with a megabyte and 28 askers now takes 318 s, where it took 696. 33007548 and 44500334 then settled in 79 and 103 s.
+The vessel with a megabyte and 28 askers then took 318 s, where it took 696. 33007548 and 44500334 then settled in 79 and 103 s.
 **14523286 and 23008530 still failed**: with 6 to 8% loss on double hops, and liars of several kinds, their rounds take five
 seconds and there are too few of them in two minutes. 6700937 failed by 3 s, for a newcomer that was admitted a minute late
 and had 1.4 MB to fetch from a vessel. A seed's story shifts with the code, so none of these is kept as a test.
@@ -164,4 +164,6 @@ A search with only the worst liars, which also printed every seed that took over
 | 70002760, no liar, 113 s | A node woke from a long pause, measured that as its round trip, and waited as long to repeat a question. It now takes 22 s. | 6fced4b | no |
 | 70006232 | Most of a node's neighbours never answered, so it never called its observed state current. | 88da121 | yes |
 | 108002325 | A witness claimed a branch and sent false pages for it, which held reads for two minutes. | 1239419 | yes |
+| 205503442 | Five fetched a megabyte each from one vessel, while a platform turned askers away. How many may ask now goes by the uplink. It settles in 111 s, and the vessel with 28 askers in 250. | e040e7f | no |
+| 205605573 | At 8% loss on double hops, one request for runs at a time brings about what a flooder writes. It failed at dbe1d06, and is now outrun. | Not fixed | |
 | 71001384 | Three liars that delay, at 8% loss on double hops, made idle rounds take six seconds, so never were all nodes live at once. | Not fixed | |
