@@ -197,3 +197,18 @@ fn a_follower_keeps_its_minute_with_three_flooders_for_neighbours() -> Outcome {
     }
     Ok(())
 }
+
+/// Nobody waits for this author's events, so others must carry its burst. By its clock the
+/// proposals never grew old, and they took them for a flood again and again.
+#[test]
+fn a_burst_is_ordered_though_its_author_is_never_cited_and_its_clock_is_ahead() -> Outcome {
+    let mut fleet =
+        Fleet::started(Layout { weights: vec![5, 2], ..Layout::new(2, Profile::GEO) }, 1);
+    fleet.settle(seconds(40))?;
+    fleet.hosts[1].clock_skew_ms = 86_400_000;
+    for turbine in 0..200 {
+        assert!(lock_out(&mut fleet, 1, &format!("T{turbine}")).is_ok());
+    }
+    fleet.run(seconds(1))?;
+    fleet.settle(seconds(120)).map(drop)
+}
