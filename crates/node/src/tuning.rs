@@ -14,7 +14,7 @@ const ROUND_OVERHEAD_BITS: u64 = 64_000;
 /// A wider link that is slow to catch up has met congestion, and the fleet will want its vote.
 const DOUBTFUL_BITS_S: u64 = 512_000;
 /// However fast the link, rounds above this would cost more CPU and traffic than a node may use.
-const ROUND_BITS_S_MAX: u64 = 550_000;
+const ROUND_BITS_S_MAX: u64 = 500_000;
 /// Each round costs every node a flush.
 const PERIOD_MIN: Duration = Duration::from_millis(250);
 /// An idle fleet still makes rounds, since they are how a node knows that it is current.
@@ -25,7 +25,7 @@ const HEARTBEAT: Duration = Duration::from_secs(3);
 pub(crate) const LIGHT_ROUND_MAX: Duration = Duration::from_millis(250);
 /// A round needs under two round trips. If its period is longer, events use one part in this many
 /// of the difference to fill their packets,
-const SPARE_TIME_ONE_IN: u32 = 8;
+const SPARE_TIME_ONE_IN: u32 = 7;
 /// but no more than this.
 const SPARE_LINGER_MAX: Duration = Duration::from_millis(120);
 
