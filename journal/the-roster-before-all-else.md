@@ -11,27 +11,26 @@ author's observed state as well, which the probe had missed by luck. No liar is 
 
 ## The options
 
-Only the last was built.
+Only the last two were built.
 
 - **A node that is not sure of its roster passes nothing on.** It is never sure on an island or in a cold start. But that is just
   when proposals must spread, so that rivals are refused, and when roll calls must.
 - **It passes nothing on while some neighbour claims a later roster.** Then one liar can silence it.
 - **The fleet refuses a link to a node on an older roster.** A follower is on an older one after every change, and would lose all its
   links each time. So would a third of the fleet, as it returned.
-- **It takes nothing from a neighbour that claims a later roster**, until it has the successions. A liar gains only that it is not
-  listened to, and what a node never heard it can't pass on.
+- **It takes nothing from a neighbour that claims a later roster**, until it has the successions (2f43014). The story passed, and so
+  did the seed at full size. We knew of one race, and took it for too rare to matter: a node that has just learned the roster tells its
+  neighbours on a stream, and relays in datagrams, which can overtake that. Within the hour an unrelated change made the story itself fail.
+  With 15% loss on three empty disks, it leaked in 6 of 40 simulated runs.
+- **It is sent nothing until it says that it knows the sender's roster** (b79bb16). A lost packet now only prolongs the silence. None of the
+  same 40 runs leaked, and a lossy story is kept.
 
-The claim is a number in the terms that open each link, so nothing can arrive ahead of it, and on one roster it costs a byte. It
-is of the last roster that the node can *prove*. One that has only seen an epoch end can't yet hand over the succession, and
-its neighbours would stop hearing it just when they need its events to see that end too.
-
-The story now passes. So did 24 seeds of a harder one, with three empty disks at a time behind up to three rosters.
+Both claims are numbers in the terms that open each link, and on one roster they cost a byte each. A sender goes by the last roster that it
+can *prove*. One that has only seen an epoch end can't yet hand over the succession, and its neighbours need its events to see that end too.
 
 ## What is left
 
 - Between a removal's being final and its being certified, a node that has yet to see it may still pass things on.
 - Nodes that no informed node can reach share their own writes with the removed member. Nothing can tell them apart from an
   island on which nobody was removed, where promise 4 needs them to.
-- On a link that is already open, a new claim travels on a stream and events in datagrams. If just that packet is lost, a neighbour
-  that is also behind takes a round trip's worth.
 - A returning node fetches some successions twice, since the ledger's download asks for them too.
