@@ -38,8 +38,8 @@ run, and nothing off the worst moment of a cut.** The worst single case is worse
 goes to an arbiter and some proposals take 10 s, where the slowest without bids took 8.0.
 
 [Real processes](../docs/performance.md) at 480 agree. The steady p99 went from 4.9 s to 4.3, and the benchmark's p99 is not surely
-better. The first 30 s after 150 are *killed* got worse, from 6.9 s to between 8.2 and 9.3. The mesh changed at the same time, and we
-have not found which is to blame.
+better. The first 30 s after 150 are *killed* got worse, from 6.9 s to between 8.2 and 9.3. We later found the likely cause in the scenario, which
+killed nine more just as that phase ended.
 
 ## What we got wrong on the way
 

@@ -67,7 +67,8 @@ a trial of their own. Rerouting at once had been tried alone and taken out (comm
 ## What is left
 
 The cut still costs the proposals in flight about 3 s: a second to notice, a round trip to reroute, and
-often a close election. This is what sets the p99 of the benchmark.
+often a close election. This is what sets the p99 of the benchmark. [Mending the torn round](mending-the-torn-round.md)
+later won part of it back.
 
 ## On real processes, with telemetry
 
