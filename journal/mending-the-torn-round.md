@@ -43,8 +43,9 @@ of about 370 proposals, made within 7 s of the cut. "Slowest" is the mean of eac
 The last change shows no gain at the cut. We kept it because it takes 0.2 s off the median for as long as the cut lasts.
 
 On real processes under full load, two fleets of 480 on six machines each were cut five times. The slowest proposal around each
-cut took **5.7, 7.4, 7.9, 6.0 and 5.7 s** with mending, and **8.6, 9.0, 8.9, 7.0 and 6.2 s** without. That was before the spare bids. The
-heals were equally quick, and no round in steady running was taken for torn. [performance.md](../docs/performance.md) has the final figures.
+cut took **5.7, 7.4, 7.9, 6.0 and 5.7 s** with mending, and **8.6, 9.0, 8.9, 7.0 and 6.2 s** without. That was before the spare bids. With
+them, ten more cuts gave 8.3, 5.7, 5.3, 5.6, 5.1, 5.7, 6.8, 7.0, 7.5 and 5.3 s. So the mean fell from 7.9 s to 6.2, and a bad cut is still possible. The heals were about as quick
+with mending as without. Among 80 nodes that we watched, none took a round of steady running for torn, though up to half did so once at each heal. [performance.md](../docs/performance.md) has the final figures.
 
 ## What we got wrong on the way
 
@@ -62,6 +63,8 @@ None of these was committed.
   copies only when the link had room changed nothing either. Those rounds simply take three hops.
 - **We expected the asking to save the bids.** It leaves one event in a hundred missing, and with nine to spare a bid can bear that. Yet bids were missed
   by 10 to 45 of 330. We think that they came but could not be read, their proposals having been lost on the same dead feeds. Copies sent whole cured it.
+- **Letting a node pull more telemetry just after a cut** was tried in five of those ten cuts. The oldest update was 5.1 to 11.9 s old with it, and 6.3 to 10.4
+  without. In the 38 s after a heal from these short cuts, the p99 age was 7.6 to 14.5 s with it and 9.4 to 16.0 without.
 
 ## Not built
 
