@@ -91,7 +91,7 @@ impl Node {
             self.voter.loaded = self.voter.loaded.max(event.height);
         }
         for proposal in cargo::proposals(&event.cargo) {
-            // One that is dated ahead would be fresh whenever it came, and never get backlog's turn.
+            // One dated ahead would be fresh whenever it came, and never get backlog's turn.
             match now.wall.since(proposal.made()).max(proposal.made().since(now.wall)) > FRESH {
                 true => self.receive_backlog(now, proposal.clone()),
                 false => self.receive_note(now, event.author, Note::Proposal(proposal.clone())),
