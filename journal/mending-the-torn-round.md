@@ -64,7 +64,7 @@ None of these was committed.
 - **We expected the asking to save the bids.** It leaves one event in a hundred missing, and with nine to spare a bid can bear that. Yet bids were missed
   by 10 to 45 of 330. We think that they came but could not be read, their proposals having been lost on the same dead feeds. Copies sent whole cured it.
 - **Letting a node pull more telemetry just after a cut** was tried in five of those ten cuts. The oldest update was 5.1 to 11.9 s old with it, and 6.3 to 10.4
-  without. In the 38 s after a heal from these short cuts, the p99 age was 7.6 to 14.5 s with it and 9.4 to 16.0 without.
+  without. In the half minute after a heal from these short cuts, the p99 age was 7.6 to 14.5 s with it and 9.4 to 16.0 without.
 
 ## Not built
 
