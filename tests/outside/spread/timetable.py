@@ -27,7 +27,7 @@ PLAIN = "kill", "crash_loop", "pause", "skew", "full_disk", "failing_flush", *CU
 FORKERS = "fork", "fork-bomb", "fork-stream"
 FLOODERS = "proposal-flood", "cargo-flood", "update-flood"
 LIARS = *FORKERS, *FLOODERS, "twin", "silence", "withhold", "delay", "forge", "censor", "straddle"
-LIARS += "false-clock", "bluff", "request-flood", "connection-flood", "garbage", "heckle"
+LIARS += "false-clock", "bluff", "request-flood", "connection-flood", "garbage", "heckle", "mislead"
 
 
 @dataclass
