@@ -11,9 +11,12 @@ use tidewatch_mesh::Class;
 use super::Surroundings;
 use crate::Lane;
 use crate::pool::{FRESH, Pool, Turn};
+use crate::tuning::LIGHT_ROUND_MAX;
 use crate::wire::{Message, Note, NoteId, Post};
 
 const OFFER_INTERVAL: Duration = Duration::from_millis(500);
+/// In heavy rounds a proposal waits this much longer for a carrier, so all would seem overdue.
+const HEAVY_ROUND_WAIT: Duration = Duration::from_secs(2);
 const IDS_MAX: usize = 128;
 /// In each offer. A node's neighbours then bring it about 100 kbit/s of backlog at most.
 const BACKLOG_IDS_MAX: usize = 2;
@@ -92,7 +95,7 @@ impl Offers {
             }
             let is_following = neighbours.summary(peer).is_some_and(|it| it.following);
             if offering && !is_following && post.has_room(Class::DecisionCatchUp) {
-                link.offer((me, peer), pool, around.is_pulling, post);
+                link.offer((me, peer), pool, around, post);
             }
         }
     }
@@ -114,14 +117,16 @@ impl Link {
         &mut self,
         (me, peer): (MemberId, MemberId),
         pool: &Pool,
-        is_pulling: bool,
+        around: &Surroundings,
         post: &mut Post,
     ) {
         let now = post.now.uptime;
-        let turns: Vec<Turn> = pool.overdue(now, self.offered).take(IDS_MAX).collect();
+        let is_slow = around.round_on_link > LIGHT_ROUND_MAX && !around.following;
+        let cutoff = if is_slow { now.saturating_sub(HEAVY_ROUND_WAIT) } else { now };
+        let turns: Vec<Turn> = pool.overdue(cutoff, self.offered).take(IDS_MAX).collect();
         self.offered = turns.last().copied().or(self.offered);
         let mut backlog = Vec::new();
-        if !is_pulling || now >= self.backlog_offered_at + BACKLOG_INTERVAL_MAX {
+        if !around.is_pulling || now >= self.backlog_offered_at + BACKLOG_INTERVAL_MAX {
             (backlog, self.backlog_offered_at) = (self.next_backlog(me, pool), now);
         }
         let backlog = backlog.into_iter().map(NoteId::Proposal);
