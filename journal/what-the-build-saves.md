@@ -37,7 +37,7 @@ Signatures, in µs each, the best of 300 tries on one core:
 - **AVX-512 for signatures**, picked at run time, so the program stays portable. It needs the flag in
   `.cargo/config.toml`, which a `RUSTFLAGS` variable overrides. Without AVX-512 the newer library was up
   to a quarter slower than the old, which is a cost to platforms with older processors.
-- **The 20 ms tick stays.** 30 ms saves 8%, but adds 5 ms on average to every hop of every round.
+- **The 20 ms tick stayed.** 30 ms saves 8%, but adds 5 ms on average to every hop of every round. It [is now 40](where-the-cpu-goes.md).
 - **No fat LTO.** It adds little to one codegen unit, and linking one program took 159 s on the busy machine.
 - **One codegen unit.** It saves up to a tenth, for slower release builds.
 
