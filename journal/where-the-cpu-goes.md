@@ -41,7 +41,7 @@ gathers them just as well. So the linger gave up what the tick took.
 | The same as they rejoin | 3.53 / 4.99 | 3.59 / 5.97 | 3.67 / 6.54 |
 
 The last two rows are one seed each, and their p99 is nearly the worst proposal. Real nodes at 480 gave 3.6 / 4.4 s in steady running,
-against a p99 of 4.3 to 4.4 before. The price is 2 to 4% more bytes with decisions alone, up to 480 members, and about 0.1 s on leo.
+against a p99 of 4.3 to 4.4 before. The price is 2 to 6% more bytes with decisions alone, up to 480 members, and 0.1 s in a simulated 120 on leo.
 
 **Keys kept unpacked save 9%.** The library unpacks each key again for every batch, so `fleet/src/batch.rs` has the batch equation itself,
 on the same curve library. We had once said that we would sooner pay. What makes it bearable is that it can only say "all hold".
@@ -92,7 +92,7 @@ easier. They now act twice in a tick.
 
 ## What is left
 
-- **The busiest node** takes eleven times the mean of its clients' writes, and 0.049 to 0.057 of a core in steady running.
+- **The busiest node** takes eleven times the mean of its clients' writes, and 0.049 to 0.053 of a core in steady running.
 - **A burst of updates** took 0.045 to 0.050, depending on the machines.
 - **A return after three days** also serves and stores the whole order. In an aged fleet of 64, that was about 0.01 of a core, spread over SQLite, hashing and deflate. Only a slower sweep would
   remove much of it.
