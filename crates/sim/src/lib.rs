@@ -31,3 +31,6 @@ pub use network::{Pipe, Profile, Traffic};
 pub use plants::{Plants, Probe};
 pub use stewards::Stewards;
 pub use trial::Trial;
+
+/// Reconnected, a node reaches the final order within this long.
+pub const PROMISED: std::time::Duration = std::time::Duration::from_secs(120);

@@ -11,11 +11,10 @@ use tidewatch_node::archive::{Ask, Message as Archive};
 use tidewatch_node::wire::{Bundle, Marker, Message, Traveller};
 use tidewatch_node::{Effect, GUIDE, Input, Item, Record, State};
 use tidewatch_order::{Hint, ranking};
-use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Stewards, Violation};
+use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 type Outcome = Result<(), Violation>;
 
-const PROMISED: Duration = Duration::from_secs(120);
 const WHILE: Duration = Duration::from_secs(30);
 
 fn live_fleet(members: usize) -> Result<Fleet, Violation> {

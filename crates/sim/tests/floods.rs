@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use tidewatch_liars::Character;
-use tidewatch_sim::{Fleet, Layout, Profile, Violation};
+use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Violation};
 
-const PROMISED: Duration = Duration::from_secs(120);
 const SECOND: Duration = Duration::from_secs(1);
 
 fn live_fleet(nodes: usize, seed: u64) -> Result<Fleet, Violation> {

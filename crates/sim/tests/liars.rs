@@ -9,9 +9,8 @@ use rayon::prelude::*;
 use tidewatch_fleet::{Hash, MemberId, Standing};
 use tidewatch_ledger::Entry;
 use tidewatch_liars::Character;
-use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Violation, events_logged};
+use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Violation, events_logged};
 
-const PROMISED: Duration = Duration::from_secs(120);
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn live_fleet(weights: &[u32]) -> Result<Fleet, Violation> {

@@ -11,7 +11,7 @@ use tidewatch_observed::state::dictionary::Owner;
 use tidewatch_observed::state::edition::Edition;
 use tidewatch_observed::state::run::Run;
 use tidewatch_observed::{Action, Content, Message, Update, compose};
-use tidewatch_sim::{Backup, Fleet, Layout, Profile, Stewards, Violation};
+use tidewatch_sim::{Backup, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 type Outcome = Result<(), Violation>;
 
@@ -21,7 +21,6 @@ const AUTHOR: usize = 0;
 const ACCOMPLICE: usize = 1;
 const HONEST: std::ops::Range<usize> = 2..MEMBERS;
 const WHILE: Duration = Duration::from_secs(30);
-const PROMISED: Duration = Duration::from_secs(120);
 
 /// The author has written one batch, which everyone holds.
 fn fleet() -> Result<Fleet, Violation> {

@@ -10,9 +10,8 @@ use std::time::{Duration, Instant};
 use clap::{Parser, ValueEnum};
 use tidewatch_node::State;
 use tidewatch_sim::figures::{rates, spread};
-use tidewatch_sim::{Crews, Fleet, Layout, Plants, Probe, Profile, Traffic, Violation};
+use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Plants, Probe, Profile, Traffic, Violation};
 
-const SETTLE_LIMIT: Duration = Duration::from_secs(120);
 /// An update that takes longer is a miss, and counts as this.
 const PATIENCE: Duration = Duration::from_secs(60);
 const STEP: Duration = Duration::from_millis(100);
@@ -85,7 +84,7 @@ fn main() -> Result<(), Violation> {
     if options.busy_vessel {
         run.plants.busiest_first.sort_by_key(|&host| host != nodes - 1);
     }
-    run.fleet.settle(SETTLE_LIMIT)?;
+    run.fleet.settle(PROMISED)?;
     run.phase("first", options.seconds / 2)?;
     run.phase("steady", options.seconds / 2)?;
     match options.story {

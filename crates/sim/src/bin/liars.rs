@@ -8,9 +8,8 @@ use std::time::Duration;
 use clap::Parser;
 use tidewatch_liars::Character;
 use tidewatch_node::State;
-use tidewatch_sim::{Backup, Crews, Fleet, Layout, Profile, Violation};
+use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
-const SETTLE_LIMIT: Duration = Duration::from_secs(120);
 const SECOND: Duration = Duration::from_secs(1);
 const WATCH_SECONDS: u64 = 5;
 
@@ -47,7 +46,7 @@ fn measure(options: &Options, character: Character) -> Result<String, Violation>
     let Options { nodes, liars, seconds, seed, .. } = *options;
     let layout = Layout { parallel: true, ..Layout::new(nodes, Profile::GEO) };
     let (mut fleet, mut crews) = (Fleet::started(layout, seed), Crews::new(200, nodes * 2, seed));
-    fleet.settle(SETTLE_LIMIT)?;
+    fleet.settle(PROMISED)?;
     crews.work(&mut fleet, 20 * SECOND)?;
 
     // As in the lab, a node restarts to become a liar, and is stopped when the timing ends.
@@ -109,7 +108,7 @@ fn catch_up(fleet: &mut Fleet, crews: &mut Crews) -> Result<Option<u32>, Violati
     let position = fleet.audit().position();
     fleet.replace_disk(0, Backup::default());
     fleet.start(0);
-    for second in 1..=SETTLE_LIMIT.as_secs() as u32 {
+    for second in 1..=PROMISED.as_secs() as u32 {
         crews.work(fleet, SECOND)?;
         let status = fleet.hosts[0].status(fleet.now());
         if status.is_some_and(|it| it.state == State::Live || it.position >= position) {

@@ -8,9 +8,7 @@ use std::time::{Duration, Instant};
 use clap::{Parser, ValueEnum};
 use tidewatch_node::{Capacity, State, Tuning};
 use tidewatch_sim::figures::{rates, spread};
-use tidewatch_sim::{Crews, Fleet, Layout, Profile, Traffic, Violation};
-
-const SETTLE_LIMIT: Duration = Duration::from_secs(120);
+use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Traffic, Violation};
 
 /// Measures a simulated fleet. RAYON_NUM_THREADS limits the cores used, and changes no figure.
 #[derive(Parser)]
@@ -149,7 +147,7 @@ fn main() -> Result<(), Violation> {
     let phase = Duration::from_secs(options.seconds);
     let mut fleet = Fleet::started(options.layout(), options.seed);
     let mut crews = Crews::new(options.decisions_per_minute, options.nodes * 2, options.seed);
-    println!("all were live and voting {:.1?} after founding", fleet.settle(SETTLE_LIMIT)?);
+    println!("all were live and voting {:.1?} after founding", fleet.settle(PROMISED)?);
     crews.work(&mut fleet, Duration::from_secs(options.warm_up))?;
 
     // Spread evenly, so that the island has its share of vessels.

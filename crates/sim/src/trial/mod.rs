@@ -22,10 +22,7 @@ use self::chase::Chase;
 use self::examination::examine;
 use self::faults::{FAULTS, Fault, Remedy};
 use crate::tally::Tally;
-use crate::{Backup, Crews, Fleet, Host, Layout, Profile, Stewards, Violation};
-
-/// The promise: reconnected, a node reaches the final order within two minutes.
-const SETTLE_LIMIT: Duration = Duration::from_secs(120);
+use crate::{Backup, Crews, Fleet, Host, Layout, PROMISED, Profile, Stewards, Violation};
 
 const LOOK_EVERY: Duration = Duration::from_millis(300);
 
@@ -135,7 +132,7 @@ impl Trial {
         self.tell("settled, and the crews go back to work".into());
         self.crews.work(&mut self.fleet, Duration::from_secs(1))?;
         self.settle(&BTreeSet::new())?;
-        examine(&mut self.fleet, SETTLE_LIMIT)?;
+        examine(&mut self.fleet, PROMISED)?;
         self.converge_without_liars()?;
         Ok(settled_in)
     }
@@ -152,19 +149,19 @@ impl Trial {
         loop {
             let awaited = self.stewards.welcome(&mut self.fleet, dark);
             let awaited = awaited.map(|host| format!("nobody can prove the roster to host {host}"));
-            if self.fleet.now() >= began + SETTLE_LIMIT / 2 && awaited.is_none() {
+            if self.fleet.now() >= began + PROMISED / 2 && awaited.is_none() {
                 let chase = chase.get_or_insert_with(|| Chase::begin(&self.fleet, dark));
                 has_kept_up = has_kept_up || chase.is_won(&self.fleet, dark);
             }
             match awaited.or_else(|| self.fleet.unsettled(dark)) {
                 None => return Ok(self.fleet.now() - began),
-                Some(_) if self.fleet.now() >= began + SETTLE_LIMIT && has_kept_up => {
+                Some(_) if self.fleet.now() >= began + PROMISED && has_kept_up => {
                     self.was_outrun = true;
-                    return Ok(SETTLE_LIMIT);
+                    return Ok(PROMISED);
                 }
-                Some(why) if self.fleet.now() >= began + SETTLE_LIMIT => {
+                Some(why) if self.fleet.now() >= began + PROMISED => {
                     let why = why + &self.without_liars(dark)?;
-                    return Err(Violation::Stuck { limit: SETTLE_LIMIT, why });
+                    return Err(Violation::Stuck { limit: PROMISED, why });
                 }
                 Some(_) => self.fleet.run(LOOK_EVERY)?,
             }
@@ -174,14 +171,14 @@ impl Trial {
     /// Once nobody writes, the digests must be equal, whatever the liars had written.
     fn converge_without_liars(&mut self) -> Result<(), Violation> {
         self.fleet.hosts.iter_mut().filter(|host| !host.is_honest()).for_each(Host::crash);
-        let until = self.fleet.now() + SETTLE_LIMIT;
+        let until = self.fleet.now() + PROMISED;
         loop {
             let members = self.fleet.hosts.iter().filter(|it| self.fleet.audit().answers_for(it));
             match Tally::disagreement(members, &MemberSet::new()) {
                 None => return Ok(()),
                 Some(why) if self.fleet.now() >= until => {
                     let why = why + ", with the liars stopped";
-                    return Err(Violation::Stuck { limit: SETTLE_LIMIT, why });
+                    return Err(Violation::Stuck { limit: PROMISED, why });
                 }
                 Some(_) => self.fleet.run(LOOK_EVERY)?,
             }
@@ -197,7 +194,7 @@ impl Trial {
         self.fleet.hosts.iter_mut().filter(|host| !host.is_honest()).for_each(Host::crash);
         let began = self.fleet.now();
         while self.fleet.unsettled(dark).is_some() {
-            if self.fleet.now() >= began + SETTLE_LIMIT {
+            if self.fleet.now() >= began + PROMISED {
                 return Ok(". Nor did it once the liars were stopped".into());
             }
             self.fleet.run(LOOK_EVERY)?;
