@@ -30,7 +30,7 @@ A vouch or a replay leaves no entry, so a member can still make the guess differ
 
 ## One rule for whom to ask
 
-We began with a list of offences and a rest for each, as the sweep of history has. But on a thin link an honest answer is
+We first thought of a list of offences and a rest for each, as the sweep of history has. But on a thin link an honest answer is
 often late, and a rule that shuts the late out can shut out everyone. So nobody is shut out. Each question counts against a
 neighbour until it gives an answer that is true and prompt, and the next goes to one with the fewest (`doubts.rs`).
 
@@ -74,5 +74,20 @@ The story for that was first written at 64 kbit/s, where it failed: one member t
 second, which is nearly all of such a link. We had halved the link and not the flood. It now has the link that is promised, and
 two pushers.
 
-**What remains.** A follower must fetch every entry, and its link carries about 120 a second. Two members that fill their
+## On real processes
+
+`misled` has 120 nodes on geo under full load, of which 30 mislead. Six return from a minute's cut and three on empty disks, three
+vessels follow on 128 kbit/s, and at the end three more members flood. One run each:
+
+| | Followers behind, p50 / worst | Their own verdicts, worst | Last of the nine live |
+|---|---|---|---|
+| Just before b976cc4 | 15 / 23 s | 25 s | 12.5 s |
+| 6d2f0a7 | 15 / 26 s | 26 s | 11.9 s |
+
+The lab called the first run broken. It had closed 8 s after some of the dead flooders' leftovers were ordered, and blamed a follower
+for lacking them. It now excuses there what it did for every other node (94f9a79). We did not play this on the old code.
+
+## What remains
+
+A follower must fetch every entry, and its link carries 140 a second at the very most. Two members that fill their
 events leave it within 20 s. Many more outrun it until they are removed. And a liar can dress its flood as answers.

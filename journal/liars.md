@@ -171,6 +171,42 @@ Several are worse than in the table before, most of all `fork-bomb` (16.4 s ther
 gave up on updates). The machines differ as well as the code, and we have not told the two apart. After `update-flood` the
 fleet took 137 s to settle. A second run of it, at f33b70b, gave 9.4 / 15.6 s and settled in 140 s.
 
+### All twenty
+
+At 6d2f0a7, on 8-core machines, one run each. Every run was valid, every promise held, and no proposal was missed.
+`mislead` is new, and attacks [those who are catching up](a-liar-wastes-only-its-turn.md).
+
+| Character | p50 / p99 s | All 39 expelled everywhere, s | p99 age of an update, s | kbit/s out | MB, busiest | Seed |
+|---|---|---|---|---|---|---|
+| false-clock | 3.3 / 5.5 |  | 2.8 | 662 | 40 | 251039761 |
+| mislead | 3.3 / 5.6 |  | 6.2 | 653 | 40 | 358010970 |
+| silence | 4.1 / 5.9 |  | 3.1 | 641 | 40 | 542971812 |
+| straddle | 3.7 / 6.5 |  | 3.2 | 653 | 40 | 356957625 |
+| garbage | 4.1 / 7.9 |  | 7.0 | 788 | 44 | 755033700 |
+| fork-stream | 3.5 / 8.8 | 60 | 3.7 | 759 | 41 | 128158147 |
+| proposal-flood | 4.2 / 8.9 |  | 11.3 | 902 | 45 | 122220046 |
+| heckle | 6.0 / 10.9 |  | 3.2 | 874 | 45 | 1013191531 |
+| connection-flood | 5.7 / 11.6 |  | 4.4 | 999 | 43 | 751770676 |
+| update-flood | 7.5 / 11.6 |  | 39.3 | 909 | 59 | 539586873 |
+| withhold | 8.6 / 14.7 |  | 16.9 | 638 | 42 | 1004499411 |
+| bluff | 3.9 / 15.5 |  | 3.3 | 856 | 41 | 575066177 |
+| twin | 4.7 / 15.7 |  | 4.8 | 999 | 43 | 317260355 |
+| delay | 8.8 / 17.7 |  | 16.9 | 659 | 42 | 471249573 |
+| request-flood | 5.9 / 17.7 |  | 24.0 | 1654 | 45 | 946218351 |
+| forge | 12.8 / 19.7 |  | 29.7 | 913 | 42 | 755410424 |
+| fork | 5.3 / 27.1 | 40 | 9.3 | 795 | 44 | 214873196 |
+| cargo-flood | 9.1 / 32.1 |  | 37.3 | 1052 | 72 | 926505343 |
+| censor | 13.1 / 34.2 |  | 2.9 | 708 | 41 | 789208048 |
+| fork-bomb | 9.9 / 51.6 | 69 | 20.2 | 809 | 45 | 713509320 |
+
+All are under the minute, but **the tail is worse again**: `fork-bomb` was 31.7 s, `censor` 18.6, `cargo-flood` 24.5, `fork` 19.3 and
+`twin` 7.4. With one run each we can't tell how much of that is chance. After `update-flood` the fleet took 189 s to settle, where it took 137.
+
+We had blamed the bids for `fork-bomb`, and in the simulator they are not the cause. Two seeds gave 26.5 and 25.1 s. With no bids while a
+forker is known they gave 29.6 and 22.7, over the first 45 s. The time goes in the first four rounds, of five seconds each, before any
+expulsion can be ordered. In the real run the order all but stood still for 40 s, and for part of that no node said `live`. Under
+`cargo-flood` the simulated links carry 800 kbit/s of events alone, and a round takes two seconds. We mended neither.
+
 ## What was wrong, and what we did
 
 **A forgery was worth more than silence.** Events are relayed before they are checked, on the theory
