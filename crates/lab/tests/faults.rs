@@ -6,28 +6,34 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use serde_json::Value;
+use tempfile::TempDir;
 
 const LAB: &str = env!("CARGO_BIN_EXE_tidewatch-lab");
-const SCENARIO: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
+const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
 /// The promises held, but the machine was too busy for the figures to count.
 const INVALID: i32 = 3;
 
-fn lab(nodes: usize, out: &Path) -> Command {
-    let mut lab = Command::new(LAB);
-    lab.args(["run", SCENARIO, "--nodes", &nodes.to_string(), "--out"]).arg(out);
+fn lab(scenario: &str, nodes: usize, out: &Path) -> Command {
+    let (mut lab, scenario) = (Command::new(LAB), format!("{SCENARIOS}/{scenario}.toml"));
+    lab.args(["run", &scenario, "--nodes", &nodes.to_string(), "--out"]).arg(out);
     lab
+}
+
+/// Gives what the lab said, and its report. A run that breaks a promise keeps its folder.
+fn keeps_every_promise(scenario: &str, nodes: usize) -> (String, Value) {
+    let out = TempDir::with_prefix_in(scenario, env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
+    let run = lab(scenario, nodes, &out).output().unwrap();
+    let said = String::from_utf8_lossy(&[run.stderr, run.stdout].concat()).into_owned();
+    assert!(matches!(run.status.code(), Some(0 | INVALID)), "{said}");
+    let report = serde_json::from_slice(&fs::read(out.join("report.json")).unwrap()).unwrap();
+    fs::remove_dir_all(out).unwrap();
+    (said, report)
 }
 
 #[test]
 fn every_promise_holds_through_a_cut_crashes_and_bad_disks() {
     let cores = thread::available_parallelism().map_or(2, usize::from);
-    let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join("smoke");
-    let run = lab(cores.clamp(7, 31), &out).output().unwrap();
-    let said = String::from_utf8_lossy(&[run.stderr, run.stdout].concat()).into_owned();
-    assert!(matches!(run.status.code(), Some(0 | INVALID)), "{said}");
-
-    let report: Value =
-        serde_json::from_slice(&fs::read(out.join("report.json")).unwrap()).unwrap();
+    let (said, report) = keeps_every_promise("smoke", cores.clamp(7, 31));
     let examined = |promise: &str| {
         let mut verdicts = report["verdicts"].as_array().unwrap().iter();
         verdicts.find(|verdict| verdict["promise"] == promise).unwrap()["examined"]
@@ -41,17 +47,13 @@ fn every_promise_holds_through_a_cut_crashes_and_bad_disks() {
 
 #[test]
 fn an_aged_fleet_comes_together_again_and_judges_its_backlog_once() {
-    let scenario = SCENARIO.replace("smoke", "smoke-aged");
-    let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join("smoke-aged");
-    let run = Command::new(LAB).args(["run", &scenario, "--out"]).arg(&out).output().unwrap();
-    let said = String::from_utf8_lossy(&[run.stderr, run.stdout].concat()).into_owned();
-    assert!(matches!(run.status.code(), Some(0 | INVALID)), "{said}");
+    let (said, _) = keeps_every_promise("smoke-aged", 10);
     assert!(said.contains("after the heal, backlog ordered"), "{said}");
 }
 
 #[test]
 fn killing_the_lab_leaves_nothing_running() {
-    let out = tempfile::tempdir().unwrap();
+    let out = TempDir::new().unwrap();
     let running = || {
         let commands = fs::read_dir("/proc").unwrap().flatten().map(|p| p.path().join("cmdline"));
         let commands = commands.filter_map(|path| fs::read_to_string(path).ok());
@@ -63,7 +65,7 @@ fn killing_the_lab_leaves_nothing_running() {
             holds()
         })
     };
-    let mut lab = lab(10, out.path()).stderr(Stdio::null()).spawn().unwrap();
+    let mut lab = lab("smoke", 10, out.path()).stderr(Stdio::null()).spawn().unwrap();
     let started = eventually(&|| running() > 10);
     lab.kill().unwrap();
     lab.wait().unwrap();
