@@ -21,3 +21,9 @@ fn an_epoch_that_ended_by_one_branch_of_a_fork_ends_for_those_that_hold_the_othe
     let drawn_from = Character::all().split(|&it| it == Character::Mislead).next().unwrap();
     Trial::new(23_021_340, drawn_from).run().unwrap();
 }
+
+/// Three platforms lost or damaged their disks in turn, and one entry was left on the vessel alone.
+#[test]
+fn history_that_only_a_vessel_holds_is_fetched_from_it() {
+    Trial::new(505_422_755, Character::all()).run().unwrap();
+}

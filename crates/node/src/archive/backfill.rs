@@ -182,6 +182,12 @@ impl Backfill {
         is_time
     }
 
+    /// Whether each of these has lacked what it was asked for, down to single entries.
+    pub fn has_exhausted(&self, peers: &MemberSet) -> bool {
+        let misses = |peer| self.neighbours.get(&peer).map_or(0, |it| it.misses);
+        peers.iter().all(|peer| misses(peer) == EXCERPT_LEVEL_MAX)
+    }
+
     /// At the pace of our questions, if the neighbours keep up.
     pub fn time_to_fetch(&self, entries: u64) -> Duration {
         time_for(entries * self.entry_bytes, self.throttle.bits_s())

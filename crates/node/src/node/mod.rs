@@ -337,6 +337,9 @@ impl Node {
         let is_pressed = is_rejoining || is_lately_back && self.observed.is_catching_up();
         self.backfill.set_yielding(!self.following.is_on() && is_pressed);
         let post = &mut Post { now, budget: &mut self.budget, out };
+        // Thin links are spared, unless what is missing may be nowhere else.
+        let is_at_a_loss = !holders.is_empty() && self.backfill.has_exhausted(holders);
+        let holders = if is_at_a_loss { self.mesh.responsive() } else { holders };
         self.backfill.tick(&mut self.archive, holders, post);
     }
 }
