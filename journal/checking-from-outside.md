@@ -191,9 +191,10 @@ which makes that 43 MB, and a check looks at each different list once. Judging t
 **It can fail at this size.** Each check that held was given its forgery of the 480-node record, and objected to it.
 Several also failed for real.
 
-Each run had 69 to 81 faults besides the split and the restart, every liar that there was, about 4,900 updates a second saved and 240 to
-250 proposals a minute. Each seed was fresh, but for the last: it plays the second's faults on the code that mends
-what they found.
+Each run had 69 to 84 faults besides the split and the restart, about 4,900 updates a second saved of 5,100 sent, and 240 to
+250 proposals a minute. Each seed was fresh, but for 587954041, whose faults were played again on code that was meant to mend
+what they found. No run was repeated on the same code. Each had every liar that there was, but for `mislead` in the replays: a longer list of
+liars changes every draw, so those take `timetable.py` as it was at 2ef86c4.
 
 | Commit | Seed | Returns, and the slowest | What did not hold |
 |---|---|---|---|
@@ -202,6 +203,11 @@ what they found.
 | 2fba273 | 222895228 | 926, 50 s | The follower, by 11 s. One alarm of the check's own. |
 | d3d58ef | 287007551 | 970, 46 s | Nothing: all 33 checks and probes held. |
 | d3d58ef | 587954041 again | 1,042, 42 s | The removed member heard a proposal again. |
+| d3d58ef, with [sharper checks](#three-things-that-it-would-have-missed) | 437321139 | 973, 40 s | The removed member heard 27 writes. |
+| a049b1b | 587954041 again | 1,042, 35 s | Nothing: all 36 held. |
+| cfa91b5 | 198337113 | 1,092, 37 s | Nothing. |
+| 6d2f0a7 | 587954041 again | 1,042, 31 s | Nothing. |
+| 6d2f0a7 | 642556693 | 989, 39 s | Nothing. |
 
 In all of them there was one order, no rule was broken, no saved update or proposal was lost, all states ended equal,
 every forker was convicted and no honest member was.
@@ -227,13 +233,38 @@ rehearsal no key could be replaced. Removing a firewall chain at each heal made 
 flight, some 300,000 on each machine in the first run. And a node that starts afresh once its full disk has room says
 `stopping` for a moment, as documented. That is now excused in the 30 s after the room is made, and only then.
 
-The small check, with all 30 faults and the attempts to get in, was clean each time:
+### Three things that it would have missed
+
+We read the interface and the documents again, and held each promise against what the check could really see.
+
+- **The probe of a removed member had one secret.** The leak came and went, so one proposal in ten seconds showed it by luck,
+  and a clean run proved little. That probe stays. But the record now gets the intruder's pending proposals and its latest batch of each author. Of the
+  3,000 writes of those seconds, it may have none that was made at a node which knew of the removal. On the unmended code it had 27.
+- **No outsider tried the full-size fleet**, and tokens were tried only before the first fault. Each machine now does both amid
+  the faults, and no member may ever show anything of an outsider's.
+- **A node that hung would have passed.** A write with no answer counted as one that may have been saved, and no check asked
+  why. At full size, a node that is running and not paused must now answer every write and every call for its status. None had failed to.
+
+Even so, the clean runs at a049b1b and cfa91b5 were of a first fix that [still leaked](the-roster-before-all-else.md) when the right packet
+was lost. The simulator showed that, at 15% loss. Ten seconds at half a percent did not, so this check can't be the only one.
+
+### The small fleets
+
+These had all 30 faults, and the attempts to get in:
 
 | Commit | Seed | Nodes | Seconds | Calls | Batches saved | Slowest return |
 |---|---|---|---|---|---|---|
 | 2fba273 | 816114708 | 13 | 810 | 167,449 | 48,540 | 9 s |
 | 2fba273 | 747537491 | 8 | 728 | 116,701 | 45,169 | 10 s |
 | d3d58ef | 727343602 | 13 | 797 | 166,667 | 48,305 | 8 s |
+| d3d58ef | 664468459 | 10 | 789 | 137,630 | 46,543 | 8 s |
+| a049b1b | 862117256 | 13 | 808 | 164,628 | 47,910 | 24 s |
+| cfa91b5 | 502193692 | 8 | 796 | 128,477 | 49,275 | 9 s |
+| 6d2f0a7 | 493614242 | 13 | 831 | 167,705 | 48,988 | 11 s |
+| 6d2f0a7 | 996990203 | 8 | 763 | 125,946 | 48,181 | 10 s |
+
+All were clean but the one at cfa91b5. Other work filled the machine's own disk for 15 s of it, and the nodes turned away 810 writes as
+`disk_failed`. The check had filled no disk, so it objected. All else held, and nothing that was saved was lost.
 
 ## An hour's soak
 
@@ -279,9 +310,21 @@ limit raised, or a wait made longer.
 | An unset clock's proposal must be final, where it had to be `outdated`. This check no longer excuses that verdict. | Stricter. |
 | The lab's followers propose, and their scenarios settle in 180 or 300 s, where they had 900. Three phases of `targets` last longer. | Stricter. |
 
+And a third time from 8dcad79 on, with the shipped code that changed. No limit of a test that had landed was raised.
+
+| Change | Verdict |
+|---|---|
+| The node's tick went from 20 to 40 ms, and the tests of replication and of the archive still stepped at 20. | **They had stopped testing the program.** At 40 ms two failed, both for real, and the node was fixed (f2b7ec6). The transport's tests keep 20 ms, which is also their network's delay. |
+| The large ledger's story is back at twice its link's least time. | Stricter. The longer tick exposed a race, and the node was fixed (b976cc4). |
+| In a lab run, a follower may end without a liar's entries of the last 10 s (94f9a79). | **Looser**, and the checker was wrong: a follower is promised a minute. Its test fails an honest entry, or an older one. |
+| The simulator's log writes nothing after a failed flush (e791809). A seed had stalled on a hole in one. | The simulator was wrong: the real writer stops at its first failure. Part of the failed flush may now survive, which is harder. |
+| A new story of a follower among flooders failed at 64 kbit/s, and landed at 128. A new bound on pulls was guessed at 320 kbit/s, read 323, and landed at 420. | Both drafts asked for what nothing promises. The story has the promised link and minute, and a unit test has the exact rate. |
+| `targets` has 30 s between its two kills, and `three-days-dark` three more minutes for history. | Easier on the figure for the first kill, but the added phase is reported too. History is promised in an hour, and gets under half. |
+| The lab keeps its load up while nodes are stopped, times a proposal to the last node, checks traffic in every half minute, and waits for an aged backlog. | Stricter. |
+
 ## What it does not reach
 
 Absences last about a minute, and it cuts no power. At full size there is one liar of each kind, and not a third of
-the fleet. Bursts, stolen keys and the outsider are played only in the small fleet, and a knock with a new key passes
+the fleet. Bursts and stolen keys are played only in the small fleet. An outsider's packets, and a knock with a new key, pass
 with no delay. A follower's observed state is not compared with the rest. Days away, a thousand nodes and a retired
 key with an accomplice are the lab's and the simulator's.
