@@ -149,8 +149,8 @@ a flood crowded the honest out. It only made something large, and then one of ou
 
 | Seeds | Cause | Fixed in | Pinned |
 |---|---|---|---|
-| 33007548, 6700937 | A holder of a large state counted those that it had refused among its askers, so it served only its deputy, which often wanted nothing. Askers also gave up on parts that were queued behind others. | 156a5c3 | no |
-| 44500334, 14523286, 23008530 | Honest bursts had left a backlog of 700 to 2,000, which got so many places *a round*. With liars on double hops a round took four seconds. Places now go by time. | 156a5c3, dbe1d06 | no |
+| 33007548, 6700937 | A holder of a large state counted those that it had refused among its askers, so it served only its deputy, which often wanted nothing. Askers also gave up on parts that were queued behind others. | 156a5c3 | yes |
+| 44500334, 14523286, 23008530 | Honest bursts had left a backlog of 700 to 2,000, which got so many places *a round*. With liars on double hops a round took four seconds. Places now go by time. | 156a5c3, dbe1d06 | yes |
 
 The vessel with a megabyte and 28 askers then took 318 s, where it took 696. 33007548 and 44500334 then settled in 79 and 103 s.
 **14523286 and 23008530 still failed**: with 6 to 8% loss on double hops, and liars of several kinds, their rounds take five
@@ -161,9 +161,46 @@ A search with only the worst liars, which also printed every seed that took over
 
 | Seed | Cause | Fixed in | Pinned |
 |---|---|---|---|
-| 70002760, no liar, 113 s | A node woke from a long pause, measured that as its round trip, and waited as long to repeat a question. It now takes 22 s. | 6fced4b | no |
+| 70002760, no liar, 113 s | A node woke from a long pause, measured that as its round trip, and waited as long to repeat a question. It now takes 22 s. | 6fced4b | yes |
 | 70006232 | Most of a node's neighbours never answered, so it never called its observed state current. | 88da121 | yes |
 | 108002325 | A witness claimed a branch and sent false pages for it, which held reads for two minutes. | 1239419 | yes |
 | 205503442 | Five fetched a megabyte each from one vessel, while a platform turned askers away. How many may ask now goes by the uplink. It settles in 111 s, and the vessel with 28 askers in 250. | e040e7f | no |
 | 205605573 | At 8% loss on double hops, one request for runs at a time brings about what a flooder writes. It failed at dbe1d06, and is now outrun. | Not fixed | |
 | 71001384 | Three liars that delay, at 8% loss on double hops, made idle rounds take six seconds, so never were all nodes live at once. | Not fixed | |
+
+## A quarter of a million more
+
+Each search drew fresh seeds, and none broke a rule of safety. A seed that may have liars does not always draw one.
+
+| Commit | With liars | Without | Did not settle in 120 s |
+|---|---|---|---|
+| cfa91b5 | 20,000 | 2,000 | 1 |
+| dbe1d06 | 36,000 | 4,000 | 4 |
+| b976cc4 | 32,000 | 4,000 | 4 |
+| 2ca28bd | 20,000 | 4,000 | 2 |
+| 6d2f0a7 | 108,000 | 20,000 | 10 |
+
+Three of these would never have settled, and none of the three was a flooder's doing.
+
+- **A burst that stayed pending for good** (305302110). Its author's events were never cited, so others had to carry it. They leave a
+  flood of *fresh* proposals to its author, and carry it once it is backlog. But this author's clock was ahead, so each proposal
+  looked fresh whenever it came, and was dropped as a flood whenever it aged. A date far ahead now counts as old (305dd90). Of 72
+  variants with two members, 61 stalled before and none after.
+- **An entry that only a vessel held** (505422755). Three platforms of four members lost or damaged their disks in turn. To spare thin
+  links, history was asked of them only when there were few others. Now they are also asked once every other has lacked it (4da0bb1).
+- **A disk that can't exist** (205507510). The simulator dropped the records of a failed flush, and kept later ones through a crash. So a
+  node found an event of its own without a parent, which was a forker's branch that nobody else had kept. It could neither send that
+  event nor sign another. The real log writes nothing after a failure, so we changed the simulator (e791809), which may now also keep part of the
+  failed flush. We did not let a node take a hole as proof that an event was never sent: a wrong guess there signs twice.
+
+The other nine at 6d2f0a7 were slow, and are not mended.
+
+| Seeds | Cause | Settled |
+|---|---|---|
+| 505310632, 505514897, 505522743, 505601697 | Four to seven changes of roster had queued up, and were ordered one by one after the heal. Newcomers and new keys were still starting late in the two minutes. | 0.3 to 81 s after the liars stopped |
+| 505414474, 505503439 | The honest trailed an update flooder's own state. | 17 and 41 s after |
+| 505309102 | A node that had started held its reads, for a branch of a forked stream that was claimed and did not come. | 4 s after |
+| 505552062, 505553859, no liars | A backlog on double hops: over 3,000 with no vote to spare, and some hundreds from a member without a vote. Every honest node that could be was live. | In 167 and 139 s |
+
+In an earlier seed like the first row's (405503980), each new key stalled a fleet that needed its vote for half a minute. A bluffer was there, and a neighbour's
+claim to be ahead puts a roll call off for 20 s. The slowest of all was 305603966, where a flooder's megabytes took 183 s to reach everyone after it had stopped.

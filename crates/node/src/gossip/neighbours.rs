@@ -136,3 +136,27 @@ pub(crate) fn leads(theirs: Height, ours: Height, rounds: u64) -> bool {
 pub(crate) fn is_worth_a_jump(certified: Height, head: Height) -> bool {
     leads(certified, head, JUMP_ROUNDS)
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::{Now, trial};
+    use tidewatch_mesh::Capacity;
+
+    use super::*;
+
+    #[test]
+    fn a_pause_is_not_taken_for_the_round_trip() {
+        let (roster, peer) = (trial::genesis(&[1, 1]).roster().into(), MemberId(1));
+        let capacity = Capacity { up_bits_s: 2_000_000, down_bits_s: 2_000_000 };
+        let mut mesh = Mesh::new(MemberId(0), roster, capacity, Default::default(), 0);
+        mesh.connected(Now::default(), peer, true);
+        let typical = |measured| {
+            let mut neighbours = Neighbours::default();
+            neighbours.insert(peer);
+            mesh.measured(peer, Duration::from_secs(measured));
+            neighbours.survey(Duration::ZERO, &mesh);
+            neighbours.typical().round_trip
+        };
+        assert_eq!([2, 100].map(typical), [Duration::from_secs(2), ROUND_TRIP_MAX]);
+    }
+}

@@ -216,7 +216,29 @@ fn backlog_share(places: usize, authors: usize, turn: usize) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use tidewatch_fleet::{Notary, Timestamp, trial};
+
     use super::*;
+
+    /// After rounds of a lone member that took so many milliseconds each.
+    fn places_after(took: [u64; 3]) -> usize {
+        let (genesis, key) = (trial::genesis(&[1]), trial::member_key(0));
+        let (notary, mut time) = (Notary::new(genesis.fleet()), Timestamp(0));
+        let mut dag = Dag::new(genesis.roster().into(), 0);
+        for took in took {
+            time.0 += took;
+            let (event, hint) =
+                dag.sign(&notary, (MemberId(0), &key), dag.frontier(), time, vec![]);
+            dag.restore(&event, &hint).unwrap();
+        }
+        backlog_places(&dag, dag.frontier())
+    }
+
+    #[test]
+    fn slow_rounds_carry_as_much_backlog_a_second_but_one_stall_earns_no_more() {
+        let places = [[1000; 3], [2500; 3], [60_000; 3], [1000, 1000, 60_000]].map(places_after);
+        assert_eq!(places, [1, 2, SLOWNESS_MAX as usize, 1].map(|times| times * BACKLOG_PER_ROUND));
+    }
 
     #[test]
     fn however_many_authors_have_a_backlog_they_share_the_same_places_and_none_waits_long() {

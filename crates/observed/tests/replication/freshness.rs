@@ -213,5 +213,6 @@ fn a_large_state_that_only_a_vessel_holds_reaches_all_who_ask_at_once() {
     }
     network.settle(|node| node < 2, 120);
     network.link((2..30).map(|asker| (1, asker)).chain((3..30).map(|it| (2, it))).collect());
-    network.settle(|node| node > 0, 1800);
+    // It takes 250 s, and took 700 while those who had been refused counted as being served.
+    network.settle(|node| node > 0, 400);
 }
