@@ -202,6 +202,16 @@ At 6d2f0a7, on 8-core machines, one run each. Every run was valid, every promise
 All are under the minute, but **the tail is worse again**: `fork-bomb` was 31.7 s, `censor` 18.6, `cargo-flood` 24.5, `fork` 19.3 and
 `twin` 7.4. With one run each we can't tell how much of that is chance. After `update-flood` the fleet took 189 s to settle, where it took 137.
 
+The simulator puts most of it down to chance. These are p99s in seconds, for three seeds of a minute each. Only `fork-bomb` is clearly worse.
+
+| Simulated | 8dcad79 | 6d2f0a7 |
+|---|---|---|
+| `fork-bomb` | 18.4, 18.9, 22.6 | 26.2, 23.1, 22.6 |
+| `censor` | 19.8, 24.6, 17.4 | 24.6, 16.0, 19.6 |
+| `cargo-flood` | 14.1, 18.3, 24.0 | 12.2, 16.1, 13.1 |
+| `fork` | 15.6, 13.6, 12.6 | 17.4, 16.4, 12.2 |
+| `twin` | 9.2, 10.5, 8.5 | 7.7, 6.8, 7.6 |
+
 We had blamed the bids for `fork-bomb`, and in the simulator they are not the cause. Two seeds gave 26.5 and 25.1 s. With no bids while a
 forker is known they gave 29.6 and 22.7, over the first 45 s. The time goes in the first four rounds, of five seconds each, before any
 expulsion can be ordered. In the real run the order all but stood still for 40 s, and for part of that no node said `live`. Under
