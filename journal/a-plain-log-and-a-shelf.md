@@ -96,3 +96,7 @@ starting. Of 3,965 proposals and 203,008 batches that were acknowledged, none wa
 made one complaint: a node's position fell from 1,279 to 1,276. That was across a power cut, while it said `catching_up`, which
 the checker allows when it knows of the cut. As a control we turned `fsync` into nothing and cut the power once. The checker
 then found 307 saved proposals and 61,311 values wrong or gone, so the test can fail.
+
+And again at 6d2f0a7, in the same way but without the control. In 360 s the power failed for one machine, and then four times for
+all four, once a second after they had started. Of 3,350 proposals and 169,467 batches that were acknowledged, none was lost, and the
+checker made no complaint.
