@@ -46,8 +46,9 @@ holder is pulling. A node puts off its roll call for 20 s if a neighbour claims 
 | Short past, two ceilings (never committed) | 1,147 / 1,546 | 94 s | 40 s | 74 s, not in four turns |
 | Short past, and paying back, and 48 places (ed58426) | 1,135 / 1,529 | 98 s | 52 s | **134 s**, 208 s with its link left up |
 | Full past, and history waits, and turns (860b036) | 1,119 / 1,488 | 102 s | 51 s | 76 s, 198 s |
+| The whole run (6d2f0a7) | 1,101 / 1,468 | 103 s | 45 s | 77 s, 194 s |
 
-The last three were stopped early, with no time to settle, so they show only these figures. An ordinary rejoin after 90 s apart, with
+The three before the last were stopped early, with no time to settle, so they show only these figures. An ordinary rejoin after 90 s apart, with
 the two ceilings, had 1,093 / 1,435 and an update age of 9.9 s, against 9.3 to 11.5 before.
 
 ## What went wrong

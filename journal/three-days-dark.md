@@ -38,28 +38,30 @@ from 480 nodes**, where certificates and rounds are many times larger.
 An earlier run on the overloaded machine took 10 s to answer status. Start-up is nearly all the replay of the open
 observed log: 0.8 s of CPU for a full one.
 
-At full size, on several machines, one run each. The last two were valid, lasted 24 minutes, and had a vessel on a brief
-link and one on a thin link as well. The one at 01ad8e5 **broke a promise**: the thin vessel's minute. The last broke none.
+At full size, on several machines, one run each. The last three were valid, lasted 24 to 27 minutes, and had a vessel on a brief
+link and one on a thin link as well. The one at 01ad8e5 **broke a promise**: the thin vessel's minute. The last two broke none,
+but only the very last was checked for its traffic.
 
-| 480 nodes, 149 returning | Goal | 8acb267 | 01ad8e5 | 2fba273 |
-|---|---|---|---|---|
-| Every returning node on a steady link live | 120 s | 30 s | 32 s | 25 s |
-| p99 to final in the next two minutes, at the proposer | 10 s | 9.6 s | 7.1 s | 6.4 s |
-| at other nodes, the returned included | | **18.8 s** | 7.0 s | 6.3 s |
-| among those who stayed (their slowest of all) | 10 s | | 6.7 s (8.2 s) | 5.8 s (6.8 s) |
-| The backlog of 6,000 ordered once each | | 121 s | 112 s | 133 s |
-| Every node on a steady link holds every author's observed state | 5 min | 210 s | 117 s | 68 s |
-| The whole order is local | 1 h | **72 min**, forecast | 21 min | 19 min |
-| A restarted node answers status | 5 s | 3.2 s | 3.3 s | 3.9 s |
-| Traffic out in those two minutes, mean / busiest | 1.2 / 1.7 Mbit/s | **1.21** / 1.54 | 1.18 / 1.45 | 1.13 / 1.43 |
-| Memory at its peak, mean / most | 80 MB | | **91** / 99 | 70 / 79 |
-| CPU in those two minutes | 0.05 | | **0.053** | **0.069** |
-| The vessel with 20 s of link a minute is live | | | 77 s | 18 s |
-| and holds every author's observed state | 5 min | | **343 s** | 195 s, in its fourth turn |
-| The vessel on 128 kbit/s shows each entry | 60 s | | **86 s** | 35 s |
-| and knows its own verdicts | 60 s | | it made none | 33 s, of 106 |
-| and holds every author's observed state | 5 min | | **22 min** | 171 s |
-| All digests agree, after writes stop | 180 s | 8 s | **233 s** | 69 s |
+| 480 nodes, 149 returning | Goal | 8acb267 | 01ad8e5 | 2fba273 | 6d2f0a7 |
+|---|---|---|---|---|---|
+| Every returning node on a steady link live | 120 s | 30 s | 32 s | 25 s | 26 s |
+| p99 to final in the next two minutes, at the proposer | 10 s | 9.6 s | 7.1 s | 6.4 s | 5.9 s |
+| at other nodes, the returned included | | **18.8 s** | 7.0 s | 6.3 s | 8.8 s, at the last |
+| among those who stayed (their slowest of all) | 10 s | | 6.7 s (8.2 s) | 5.8 s (6.8 s) | 5.9 s (6.4 s) |
+| The backlog of 6,000 ordered once each | | 121 s | 112 s | 133 s | 181 s |
+| Every node on a steady link holds every author's observed state | 5 min | 210 s | 117 s | 68 s | 103 s |
+| The whole order is local | 1 h | **72 min**, forecast | 21 min | 19 min | 19 min |
+| A restarted node answers status | 5 s | 3.2 s | 3.3 s | 3.9 s | 3.3 s |
+| Traffic out in those two minutes, mean / busiest | 1.2 / 1.7 Mbit/s | **1.21** / 1.54 | 1.18 / 1.45 | 1.13 / 1.43 | 1.07 / 1.39 |
+| and in the worst half minute, either way | 1.2 / 1.7 Mbit/s | | | **1.25 / 1.81** | 1.10 / 1.47 |
+| Memory at its peak, mean / most | 80 MB | | **91** / 99 | 70 / 79 | 72 / **82** |
+| CPU in those two minutes | 0.05 | | **0.053** | **0.069** | **0.055** |
+| The vessel with 20 s of link a minute is live | | | 77 s | 18 s | 77 s |
+| and holds every author's observed state | 5 min | | **343 s** | 195 s, in its fourth turn | 194 s, in its fourth turn |
+| The vessel on 128 kbit/s shows each entry | 60 s | | **86 s** | 35 s | 34 s |
+| and knows its own verdicts | 60 s | | it made none | 33 s, of 106 | 39 s |
+| and holds every author's observed state | 5 min | | **22 min** | 171 s | 171 s |
+| All digests agree, after writes stop | 180 s | 8 s | **233 s** | 69 s | 68 s |
 
 What changed is in [the cost of a return](coming-back-without-a-stir.md), [the gap in the order](filling-the-gap-in-the-order.md#within-the-hour),
 [following](following-by-certificates.md) and [whose turn it is](whose-turn-it-is.md), though rounds and telemetry were
@@ -68,13 +70,18 @@ brief vessel was live only in its second turn, and one node peaked at 82 MB.
 
 The last run's figures need these beside them:
 
-- **Traffic still has no slack over short spans.** Taken 28 s at a time, the mean was 1.25 Mbit/s once, just after the heal.
-  One downlink carried 1.81 in the span in which three nodes restarted. We think that it was one of those, and did not confirm it.
-- **The CPU is over its limit.** The machines were slower than for the run before, but we have no run on equal ones.
-- The p99 age of an update was 30 s during the return, and 5 s after it.
+- **The p99 age of an update was 45 s during the return**, and 5 s after it. It was 30 s at 2fba273. That is the price of
+  [keeping to the budget in every half minute](a-ceiling-on-the-downlink.md).
+- **The CPU is a tenth over its limit** in the return, and at it afterwards. The busiest node took 0.082.
+- The brief vessel was live only in its second turn. In its first, the rest are catching up through the same neighbours.
+- On several machines the lab counts a restart from 2 s before it was planned, so the true wait is shorter.
 - *Holding every author's state* means all that was written in the three days. On the two poor links what is written
   since is up to one pass old, which is two or three minutes.
 - The brief vessel's link stays up after five minutes, and it fetched nearly all its history after that, by 22 minutes.
+
+We also read one returning node's status throughout, on 25 real processes at 6d2f0a7. With 87 s of history to go it foretold
+70, and came closer as it went. For observed state it said 10 s at most when over 50 remained: it goes by what an author
+has lately cost, and in so small a fleet a few large authors come last.
 
 ## The backlog did crowd out fresh proposals
 
@@ -92,6 +99,7 @@ round ([then 80](following-by-certificates.md#a-backlog-is-nearly-all-that-the-l
 | Whole, a little at a time (e88cd3d) | 4.0 / 7.2 s | 207 s | 861 | 0 |
 
 The price is that a backlog drained at about 70 a second, and now does at 40. The most that 150 nodes can hold would take an hour.
+At 6d2f0a7 the same scenario took 303 s, with fresh proposals at 3.0 / 4.3 s.
 
 That is not enough for a *young* backlog. Simulated at 480, with 6,000 proposals made 30 to 50 s before the heal
 (`measure --cut 150 --seconds 50 --backlog 40`), the p99 during the return was 22 s, against 6.6 s with none.
@@ -124,18 +132,18 @@ their own verdicts within 19.0 s. Their observed state matched the fleet's 11 mi
 
 ## All 72 hours
 
-Simulated at 2fba273: `cargo run --release -p tidewatch-lab --example absence`. Seven nodes, two
-of them cut off, make 861,927 decisions and 12 changes of roster. Each reports ten readings a second. Nodes tick
-every 100 ms and not 20. Observed history is in real files, with retention cut to one day, and two for a node's own.
+Simulated at 6d2f0a7: `cargo run --release -p tidewatch-lab --example absence`. Seven nodes, two
+of them cut off, make 862,711 decisions and 12 changes of roster. Each reports ten readings a second. Nodes tick
+every 100 ms and not 40. Observed history is in real files, with retention cut to one day, and two for a node's own.
 
 ![Memory and disk over 72 hours](../docs/absence.svg)
 
-Memory stayed between 0.3 and 0.6 MB, which is the node's own heap without transport, API or SQLite. The decision
+Memory stayed between 0.4 and 0.6 MB, which is the node's own heap without transport, API or SQLite. The decision
 log stayed under 0.6 MB, and observed history levelled off once retention took hold. Only the order grows, by 167
 bytes a decision. We expected to find a leak, and found none.
 
-The two were live 16 s after the heal, and their backlogs of 241 and 276 were judged after 25 s. They held the whole
-order after 46 minutes. Our first such run took 76, which missed the hour, since a node had only one question out to each
+The two were live 8 s after the heal, and their backlogs of 249 and 240 were judged after 18 s. They held the whole
+order after 23 minutes. Our first such run took 76, which missed the hour, since a node had only one question out to each
 neighbour. [That has changed](filling-the-gap-in-the-order.md#within-the-hour).
 
 ## A limit that we raised
