@@ -128,7 +128,9 @@ program that plants them, and there are three times as many. Its first run caugh
 - A quorum one short in the DAG got past the random histories, whose weights are 2 and 3. We had named the wrong test: a
   drawn DAG catches it.
 
-At d3d58ef all 78 were caught, each by every test named for it.
+At d3d58ef all 78 were caught, each by every test named for it, and at f0729db all 99. Four of the new ones got through at first.
+Two stories were too small or too young for the bug to show: a node's neighbours alone made a quorum, and one succession came before anything
+could leak. And a key that was planted to be kept once was copied by the mending at the next start.
 
 ## Patches, deputies and retired keys
 

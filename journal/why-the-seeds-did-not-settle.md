@@ -202,5 +202,18 @@ The other nine at 6d2f0a7 were slow, and are not mended.
 | 505309102 | A node that had started held its reads, for a branch of a forked stream that was claimed and did not come. | 4 s after |
 | 505552062, 505553859, no liars | A backlog on double hops: over 3,000 with no vote to spare, and some hundreds from a member without a vote. Every honest node that could be was live. | In 167 and 139 s |
 
-In an earlier seed like the first row's (405503980), each new key stalled a fleet that needed its vote for half a minute. A bluffer was there, and a neighbour's
+The 120,000 seeds at 2fba273 had 8 failures, so the rate is about what it was. In an earlier seed like the first row's (405503980), each new key stalled a fleet that needed its vote for half a minute. A bluffer was there, and a neighbour's
 claim to be ahead puts a roll call off for 20 s. The slowest of all was 305603966, where a flooder's megabytes took 183 s to reach everyone after it had stopped.
+
+## The last search
+
+At f0729db, 104,000 fresh seeds with liars and 16,000 without. None broke a rule of safety, 20 were outrun, and 7 failed. They are not mended.
+
+| Seeds | Cause | Once the liars stopped |
+|---|---|---|
+| 618306033, 618402280, 618404737 | A small fleet needed the vote of a member whose key was replaced, and a bluffer put off its roll call. | 8 to 11 s |
+| 618006476, 618308420 | The honest trailed an update flooder's own state. | 35 and 227 s |
+| 618309286, 618406976 | A backlog of many hundreds was still being ordered. Not traced further. | 7 and 41 s |
+
+The first row is of our own making. The 20 s that a call waits (ed58426) keeps a returning island from flooding a running fleet, and any one
+neighbour can set it off. With no wait, those three settle in 49 to 91 s.
