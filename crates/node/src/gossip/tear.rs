@@ -179,8 +179,9 @@ impl Tear {
 impl Shortfalls {
     /// In a fleet that is out of step every round looks torn, and waiting would keep it so.
     const USUAL_MAX: f32 = 0.1;
-    /// Above the usual. A lost packet is about half of this.
-    const TEAR_MIN: f32 = 0.08;
+    /// Above the usual. Lost packets and late signers can make a sixth, and whoever waits on that
+    /// makes others late in turn.
+    const TEAR_MIN: f32 = 0.2;
 
     /// The usual is the worst but one, so a cut may tear two rounds running and no more.
     fn is_tear(&mut self, shortfall: f32) -> bool {
@@ -265,5 +266,6 @@ mod tests {
     fn only_a_sudden_shortfall_is_a_tear_and_a_lasting_one_soon_is_not() {
         assert_eq!(verdicts(&[0.4, 0.0, 0.0, 0.0, 0.0, 0.05, 0.3, 0.5, 0.4, 0.4]), "......TT..");
         assert_eq!(verdicts(&[0.15, 0.15, 0.15, 0.15, 0.15, 0.15, 0.5]), ".......");
+        assert_eq!(verdicts(&[0.0, 0.0, 0.0, 0.0, 0.0, 0.17]), "......");
     }
 }
