@@ -14,4 +14,4 @@ as it is now. Start with [the protocol](the-protocol.md).
 | Liars | [What they broke](liars.md), [a share for each author](a-share-for-each-author.md), [wasting only their own turn](a-liar-wastes-only-its-turn.md) |
 | The program | [The log and the shelf](a-plain-log-and-a-shelf.md), [the API](an-api-that-keeps-no-copies.md), [the console](a-console-whose-trust-runs-out.md), [the MQTT bridge](a-bridge-that-keeps-no-queue.md), [the demo's links](cutting-the-demo-without-root.md), [what the build saves](what-the-build-saves.md), [where the CPU goes](where-the-cpu-goes.md), [time to fill a packet](time-to-fill-a-packet.md) |
 | Checking | [Model-checking the rule](checking-the-rule.md), [the simulator](a-simulator-that-steps-in-windows.md), [seeds that did not settle](why-the-seeds-did-not-settle.md), [from outside](checking-from-outside.md), [fuzzing](fuzzing-past-the-signatures.md), [following the operator's guide](following-the-guide.md) |
-| Measuring | [The baseline](baseline.md), [the link emulator](link-emulator.md), [the lab's checker](lab-checker.md) |
+| Measuring | [The baseline](baseline.md), [the link emulator](link-emulator.md), [the lab's checker](lab-checker.md), [what the lab measured wrongly](measuring-the-targets.md) |

@@ -12,16 +12,16 @@ cargo run --release --manifest-path compare/Cargo.toml -- --members 64 aleph --r
 cargo run --release --manifest-path compare/Cargo.toml -- --members 64 tidewatch
 ```
 
-| Members | `aleph-bft`, best tuning: p50 s | p99 s, each seed | kbit/s out | Tidewatch (2fba273): p50 s | p99 s, each seed | kbit/s out |
+| Members | `aleph-bft`, best tuning: p50 s | p99 s, each seed | kbit/s out | Tidewatch (6d2f0a7): p50 s | p99 s, each seed | kbit/s out |
 |---|---|---|---|---|---|---|
-| 16 | 1.8 | 2.66, 2.80, 2.76 | **94** | **1.4** | **1.97, 1.89, 2.07** | 99 |
-| 64 | **2.6** | 3.73, 3.75, 3.69 | 462 | 2.9 | **3.50, 3.55, 3.38** | **134** |
-| 250 | 5.6 | 6.79, 6.77 | 1,940 | **3.2** | **3.67, 3.74, 3.70** | **265** |
-| 480 | 18.5 | 22.64 | 2,000 | **3.6** | **4.12, 4.17, 4.09** | **392** |
+| 16 | 1.8 | 2.66, 2.80, 2.76 | **94** | **1.5** | **2.01, 2.06, 2.06** | 99 |
+| 64 | **2.6** | **3.73, 3.75, 3.69** | 462 | 2.9 | 4.01, 3.71, 3.76 | **135** |
+| 250 | 5.6 | 6.79, 6.77 | 1,940 | **3.3** | **5.01, 4.19, 4.14** | **301** |
+| 480 | 18.5 | 22.64 | 2,000 | **3.6** | **4.25, 4.23, 4.23** | **410** |
 
-**Where it wins.** At 64 members its median is a third of a second quicker. It sends straight to everyone, one
+**Where it wins.** At 64 members its median is a third of a second quicker, and its p99 no worse. It sends straight to everyone, one
 hop, where Tidewatch relays over two, and pays three and a half times the bytes for that. At 16 it sends a little less.
-Against the older 505f7f5, on links of its own, it also won the p99 at 64, by 3.5 s to 4.1.
+Tidewatch was quicker at 2fba273, before it [mended torn rounds](mending-the-torn-round.md#what-it-costs-elsewhere): its p99 was 3.4 to 3.6 s at 64, and 3.7 at 250.
 
 **Where it stops.** Each unit goes to every member and lists every member, so a round costs each
 link the square of the fleet. The link is full by 250, with nothing left for observed state, and at

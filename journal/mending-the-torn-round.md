@@ -66,6 +66,20 @@ None of these was committed.
 - **Letting a node pull more telemetry just after a cut** was tried in five of those ten cuts. The oldest update was 5.1 to 11.9 s old with it, and 6.3 to 10.4
   without. In the half minute after a heal from these short cuts, the p99 age was 7.6 to 14.5 s with it and 9.4 to 16.0 without.
 
+## What it costs elsewhere
+
+All our trials were at 480 on geo. The final runs showed that other fleets had got slower, with no cut at all. The comparison's
+simulated fleet of 250 (`compare/`, decisions alone, three seeds) puts it down to this change:
+
+| | p99 to final, s | kbit/s out |
+|---|---|---|
+| Before (b976cc4) | 3.74, 3.76, 3.81 | 279, 276, 276 |
+| With it (4ccdfac) | 4.50, 4.53, 4.49 | 311, 299, 304 |
+
+On real processes, between 2fba273 and 6d2f0a7, the worst p99 went from 3.8 s to 4.4 at 120 nodes, from 3.9 to 4.3 at 250, and from 7.6 to 12.4 at 480
+on geo2. We did not bisect those. Our guess is that healthy rounds are taken for torn where they come in a less even wave. All are well within their limits,
+so we kept the gain at 480, and this is not mended.
+
 ## Not built
 
 **Erasure coding.** Each node could send its neighbours random sums of the events that it holds, and any 150 of those would fill any 150 gaps,
