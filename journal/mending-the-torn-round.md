@@ -66,7 +66,7 @@ None of these was committed.
 - **Letting a node pull more telemetry just after a cut** was tried in five of those ten cuts. The oldest update was 5.1 to 11.9 s old with it, and 6.3 to 10.4
   without. In the half minute after a heal from these short cuts, the p99 age was 7.6 to 14.5 s with it and 9.4 to 16.0 without.
 
-## What it costs elsewhere
+## What it cost elsewhere
 
 All our trials were at 480 on geo. The final runs showed that other fleets had got slower, with no cut at all. The comparison's
 simulated fleet of 250 (`compare/`, decisions alone, three seeds) puts it down to this change:
@@ -77,8 +77,19 @@ simulated fleet of 250 (`compare/`, decisions alone, three seeds) puts it down t
 | With it (4ccdfac) | 4.50, 4.53, 4.49 | 311, 299, 304 |
 
 On real processes, between 2fba273 and 6d2f0a7, the worst p99 went from 3.8 s to 4.4 at 120 nodes, from 3.9 to 4.3 at 250, and from 7.6 to 12.4 at 480
-on geo2. We did not bisect those. Our guess is that healthy rounds are taken for torn where they come in a less even wave. All are well within their limits,
-so we kept the gain at 480, and this is not mended.
+on geo2. 
+It was the false alarm again, in a milder form. A round was torn if it lacked 8% more than usual, and among 250 a few lost packets and late signers make that. A
+handful of nodes waited, a hundred found the next round short, and so on until they were all disarmed, about once in twelve rounds. A real cut takes a quarter or more, so the
+threshold is now 20% (c82a6f3). Simulated at 250, with two seeds:
+
+| Threshold | p99 to final, s | kbit/s out |
+|---|---|---|
+| 8% | 6.37, 4.48 | 319, 314 |
+| **20%** | 3.80, 3.85 | 296, 294 |
+| Never | 3.80, 3.85 | 296, 294 |
+
+At 480, the slowest proposals of six simulated cuts then took 5.6 to 8.2 s, and 6.7 on average, as before. [The real runs](../docs/performance.md) are few.
+A round that a cut only grazes is no longer mended. We should have tried a second size from the start.
 
 ## Not built
 
