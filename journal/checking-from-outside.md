@@ -321,6 +321,7 @@ And a third time from 8dcad79 on, with the shipped code that changed. No limit o
 | In a lab run, a follower may end without a liar's entries of the last 10 s (94f9a79). | **Looser**, and the checker was wrong: a follower is promised a minute. Its test fails an honest entry, or an older one. |
 | The simulator's log writes nothing after a failed flush (e791809). A seed had stalled on a hole in one. | The simulator was wrong: the real writer stops at its first failure. Part of the failed flush may now survive, which is harder. |
 | A new story of a follower among flooders failed at 64 kbit/s, and landed at 128. A new bound on pulls was guessed at 320 kbit/s, read 323, and landed at 420. | Both drafts asked for what nothing promises. The story has the promised link and minute, and a unit test has the exact rate. |
+| A new story of an empty disk among misleaders first had 90 s of load, and wanted the fleet settled at 120. It landed with 60 s of load. | It still wants that by 120 s. It has less load, but the node must now be live and whole at 60 s, while the load is on. |
 | `targets` has 30 s between its two kills, and `three-days-dark` three more minutes for history. | Easier on the figure for the first kill, but the added phase is reported too. History is promised in an hour, and gets under half. |
 | The lab keeps its load up while nodes are stopped, times a proposal to the last node, checks traffic in every half minute, and waits for an aged backlog. | Stricter. |
 
