@@ -210,6 +210,7 @@ liars changes every draw, so those take `timetable.py` as it was at 2ef86c4.
 | cfa91b5 | 198337113 | 1,092, 37 s | Nothing. |
 | 6d2f0a7 | 587954041 again | 1,042, 31 s | Nothing. |
 | 6d2f0a7 | 642556693 | 989, 39 s | Nothing. |
+| f0729db | 348947022 | 953, 39 s | Nothing. |
 
 In all of them there was one order, no rule was broken, no saved update or proposal was lost, all states ended equal,
 every forker was convicted and no honest member was.
@@ -264,6 +265,7 @@ These had all 30 faults, and the attempts to get in:
 | cfa91b5 | 502193692 | 8 | 796 | 128,477 | 49,275 | 9 s |
 | 6d2f0a7 | 493614242 | 13 | 831 | 167,705 | 48,988 | 11 s |
 | 6d2f0a7 | 996990203 | 8 | 763 | 125,946 | 48,181 | 10 s |
+| f0729db | 10837057 | 13 | 822 | 175,668 | 50,800 | 9 s |
 
 All were clean but the one at cfa91b5. Other work filled the machine's own disk for 15 s of it, and the nodes turned away 810 writes as
 `disk_failed`. The check had filled no disk, so it objected. All else held, and nothing that was saved was lost.
@@ -323,7 +325,7 @@ And a third time from 8dcad79 on, with the shipped code that changed. No limit o
 | A new story of a follower among flooders failed at 64 kbit/s, and landed at 128. A new bound on pulls was guessed at 320 kbit/s, read 323, and landed at 420. | Both drafts asked for what nothing promises. The story has the promised link and minute, and a unit test has the exact rate. |
 | A new story of an empty disk among misleaders first had 90 s of load, and wanted the fleet settled at 120. It landed with 60 s of load. | It still wants that by 120 s. It has less load, but the node must now be live and whole at 60 s, while the load is on. |
 | `targets` has 30 s between its two kills, and `three-days-dark` three more minutes for history. | Easier on the figure for the first kill, but the added phase is reported too. History is promised in an hour, and gets under half. |
-| The lab keeps its load up while nodes are stopped, times a proposal to the last node, checks traffic in every half minute, and waits for an aged backlog. | Stricter. |
+| The lab keeps its load up while nodes are stopped, times a proposal to the last node, checks traffic in every half minute, and waits for an aged backlog. A large state must reach 28 askers in 400 s, where it had 1,800. | Stricter. |
 
 ## What it does not reach
 
