@@ -12,16 +12,16 @@ cargo run --release --manifest-path compare/Cargo.toml -- --members 64 aleph --r
 cargo run --release --manifest-path compare/Cargo.toml -- --members 64 tidewatch
 ```
 
-| Members | `aleph-bft`, best tuning: p50 s | p99 s, each seed | kbit/s out | Tidewatch (6d2f0a7): p50 s | p99 s, each seed | kbit/s out |
+| Members | `aleph-bft`, best tuning: p50 s | p99 s, each seed | kbit/s out | Tidewatch (c82a6f3): p50 s | p99 s, each seed | kbit/s out |
 |---|---|---|---|---|---|---|
 | 16 | 1.8 | 2.66, 2.80, 2.76 | **94** | **1.5** | **2.01, 2.06, 2.06** | 99 |
-| 64 | **2.6** | **3.73, 3.75, 3.69** | 462 | 2.9 | 4.01, 3.71, 3.76 | **135** |
-| 250 | 5.6 | 6.79, 6.77 | 1,940 | **3.3** | **5.01, 4.19, 4.14** | **301** |
-| 480 | 18.5 | 22.64 | 2,000 | **3.6** | **4.25, 4.23, 4.23** | **410** |
+| 64 | **2.6** | **3.73, 3.75, 3.69** | 462 | 2.9 | 3.65, 3.71, 3.89 | **134** |
+| 250 | 5.6 | 6.79, 6.77 | 1,940 | **3.2** | **3.83, 3.93, 3.79** | **279** |
+| 480 | 18.5 | 22.64 | 2,000 | **3.6** | **4.19, 4.19, 4.22** | **411** |
 
 **Where it wins.** At 64 members its median is a third of a second quicker, and its p99 no worse. It sends straight to everyone, one
 hop, where Tidewatch relays over two, and pays three and a half times the bytes for that. At 16 it sends a little less.
-Tidewatch was quicker at 2fba273, before it [mended torn rounds](mending-the-torn-round.md#what-it-costs-elsewhere): its p99 was 3.4 to 3.6 s at 64, and 3.7 at 250.
+Tidewatch's p99 was 3.4 to 3.6 s at 64 at 2fba273. At 6d2f0a7, with [false alarms](mending-the-torn-round.md), it was up to 4.0 s there, and 5.0 at 250.
 
 **Where it stops.** Each unit goes to every member and lists every member, so a round costs each
 link the square of the fleet. The link is full by 250, with nothing left for observed state, and at
