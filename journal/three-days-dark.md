@@ -146,6 +146,15 @@ The two were live 8 s after the heal, and their backlogs of 249 and 240 were jud
 order after 23 minutes. Our first such run took 76, which missed the hour, since a node had only one question out to each
 neighbour. [That has changed](filling-the-gap-in-the-order.md#within-the-hour).
 
+## Two things that the large run does not show
+
+Both are one run on real processes.
+
+- **Returning nodes serve each other.** In `returners-serve.toml`, three of 30 nodes come back and can reach only six that returned 25 s before them.
+  They went from position 29 to those six's 324 within 5 s.
+- **Retention bounds the disk.** Six nodes took 40,000 updates a second, with history held to 20 MB and their own to 10. Every 40 s, the mean folder
+  was 15, 31, 43, 43, 48, 48 and 47 MB.
+
 ## A limit that we raised
 
 When the thin vessel joined `three-days-dark.toml`, it did not agree with the fleet within the 180 s allowed for
