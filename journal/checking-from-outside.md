@@ -211,6 +211,7 @@ liars changes every draw, so those take `timetable.py` as it was at 2ef86c4.
 | 6d2f0a7 | 587954041 again | 1,042, 31 s | Nothing. |
 | 6d2f0a7 | 642556693 | 989, 39 s | Nothing. |
 | f0729db | 348947022 | 953, 39 s | Nothing. |
+| c82a6f3 | 308972394 | 1,014, 44 s | One probe of 1,478 got no answer, to [a read that may be held back](#a-read-that-was-held-back). |
 
 In all of them there was one order, no rule was broken, no saved update or proposal was lost, all states ended equal,
 every forker was convicted and no honest member was.
@@ -251,6 +252,17 @@ We read the interface and the documents again, and held each promise against wha
 Even so, the clean runs at a049b1b and cfa91b5 were of a first fix that [still leaked](the-roster-before-all-else.md) when the right packet
 was lost. The simulator showed that, at 15% loss. Ten seconds at half a percent did not, so this check can't be the only one.
 
+### A read that was held back
+
+The last run, at c82a6f3, failed one probe. After its refused writes, the probe of tokens reads their key and wants it empty. It asked p415
+120 s after the whole fleet's restart had brought that node back, and gave up after 10 s. The node had been live for 74 s, but its status said that
+its observed state had not caught up, and went on saying so until 149 s after its start. [The documents](../docs/api.md#when-a-node-answers)
+say that such a read is held back, for up to five minutes. We did not trace why it took so long here. A liar's claim can cost two minutes.
+
+So the probe was wrong, from when we moved it in among the faults. What it looks for did not happen: a key is never deleted, and that one is in
+no read of the record, which ends with the whole state of every honest voter. The probe now reads with `stale=true`, and still wants an answer
+and an empty one. The full size was not played again, so that run stands at 35 of 36. Its code differs from f0729db's by one constant.
+
 ### The small fleets
 
 These had all 30 faults, and the attempts to get in:
@@ -266,6 +278,7 @@ These had all 30 faults, and the attempts to get in:
 | 6d2f0a7 | 493614242 | 13 | 831 | 167,705 | 48,988 | 11 s |
 | 6d2f0a7 | 996990203 | 8 | 763 | 125,946 | 48,181 | 10 s |
 | f0729db | 10837057 | 13 | 822 | 175,668 | 50,800 | 9 s |
+| c82a6f3 | 374317260 | 13 | 803 | 165,199 | 47,879 | 6 s |
 
 All were clean but the one at cfa91b5. Other work filled the machine's own disk for 15 s of it, and the nodes turned away 810 writes as
 `disk_failed`. The check had filled no disk, so it objected. All else held, and nothing that was saved was lost.

@@ -50,7 +50,9 @@ def try_tokens(trial, node, neighbour):
             node.call("POST", "/v1/observed", body={"updates": updates}).status,
             403,
         )
-    probe("access", "none of those writes applied", node.get("/v1/observed", prefix="fleet/intruder").get("values"), [])
+    # After a start, a plain read may be held back for minutes. A stale one shows the node's own writes at once.
+    shown = node.get("/v1/observed", prefix="fleet/intruder", stale="true").get("values")
+    probe("access", "none of those writes applied", shown, [])
 
 
 def try_node(trial, intruder, who, members):
