@@ -155,6 +155,13 @@ Both are one run on real processes.
 - **Retention bounds the disk.** Six nodes took 40,000 updates a second, with history held to 20 MB and their own to 10. Every 40 s, the mean folder
   was 15, 31, 43, 43, 48, 48 and 47 MB.
 
+## What is still short
+
+- The hour for the whole order was measured on the 148 ordinary links and the brief one. It was not measured on the 128 kbit/s link, which
+  is unlikely to meet it: the others took 19 minutes on links fifteen times as wide.
+- Status's estimate for observed state is far too hopeful. Among 25 real nodes it said 10 s at most, with over 50 to go.
+- That old traffic does not make a node live is tested only in one process.
+
 ## A limit that we raised
 
 When the thin vessel joined `three-days-dark.toml`, it did not agree with the fleet within the 180 s allowed for
