@@ -1,20 +1,33 @@
 //! A phone's signature, as WebAuthn has it made, in a form that every node can check for ever.
 //!
 //! An authenticator signs its own data and the hash of the browser's. Most of both is known to
-//! whoever checks: the domain's hash, and the challenge. So only the rest travels, and the signed
-//! bytes are put together again, as in the standard's *limited verification algorithm*. Nothing is
-//! parsed, no clock is read and no counter kept, so every node reaches the same verdict.
+//! whoever checks: the domain's hash, and the challenge. So only the rest travels. The answer is
+//! put together again and judged by `webauthn-rs`, which is given our challenge and no stored
+//! counter, and reads no clock, so every node reaches the same verdict.
+//!
+//! Those verdicts are part of the rules. The tests pin them, and an upgrade of the library that
+//! changes one needs a new version of the rules.
+
+use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use p256::ecdsa::signature::Verifier;
 use p256::ecdsa::{self, VerifyingKey};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use sha2::{Digest, Sha256};
 use tidewatch_fleet::{Hash, Signature};
+use url::Url;
+use webauthn_rs_core::WebauthnCore;
+use webauthn_rs_core::internals::AuthenticatorData;
+use webauthn_rs_core::proto::{
+    AttestationFormat, Authentication, AuthenticationState, AuthenticatorAssertionResponseRaw,
+    COSEKey, CollectedClientData, Credential, PublicKeyCredential, UserVerificationPolicy,
+};
 
-/// The flags for "a person is present" and "it was unlocked by them".
-pub(crate) const PRESENT_AND_VERIFIED: u8 = 0b101;
+#[cfg(test)]
+mod tests;
+
 /// An origin, and the filler that some browsers add now and then.
 const REST_BYTES_MAX: usize = 300;
 
@@ -32,6 +45,24 @@ impl Passkey {
 
     pub fn point(&self) -> Vec<u8> {
         [&[2 + u8::from(self.0)], &self.1[..]].concat()
+    }
+
+    /// As if just registered: the ledger keeps nothing of a passkey but its key.
+    fn credential(&self, backup_eligible: bool) -> Option<Credential> {
+        let key = p256::PublicKey::from_sec1_bytes(&self.point()).ok()?;
+        Some(Credential {
+            cred_id: Vec::new(),
+            cred: COSEKey::try_from(&key).ok()?,
+            counter: 0,
+            transports: None,
+            user_verified: true,
+            backup_eligible,
+            backup_state: false,
+            registration_policy: UserVerificationPolicy::Required,
+            extensions: Default::default(),
+            attestation: Default::default(),
+            attestation_format: AttestationFormat::None,
+        })
     }
 }
 
@@ -63,29 +94,76 @@ impl Assertion {
     }
 
     pub(crate) fn holds(&self, key: &Passkey, domain: &str, challenge: Hash) -> bool {
-        let client_data = opening(challenge) + &self.rest;
-        let (domain_hash, client_hash) = (Sha256::digest(domain), Sha256::digest(client_data));
-        let signed = [&domain_hash[..], &self.flags_and_counter, &client_hash[..]].concat();
-        let verdict = VerifyingKey::from_sec1_bytes(&key.point())
-            .and_then(|key| key.verify(&signed, &ecdsa::Signature::from_slice(&self.signature.0)?));
-        self.flags_and_counter[0] & PRESENT_AND_VERIFIED == PRESENT_AND_VERIFIED
-            && self.is_from(domain)
-            && verdict.is_ok()
+        self.rest.len() <= REST_BYTES_MAX && self.verify(key, domain, challenge).is_some()
     }
 
-    /// Whether a page at or under `domain` asked for it, and not from within another's frame.
-    fn is_from(&self, domain: &str) -> bool {
-        let Some((origin, after)) = self.rest.split_once('"') else { return false };
-        let Some((scheme, place)) = origin.split_once("://") else { return false };
-        let host = place.split(':').next().and_then(|host| host.strip_suffix(domain));
-        host.is_some_and(|front| front.is_empty() || front.ends_with('.'))
-            && (scheme == "https" || domain.rsplit('.').next() == Some("localhost"))
-            && !after.starts_with(r#","crossOrigin":true"#)
-            && self.rest.len() <= REST_BYTES_MAX
+    fn verify(&self, key: &Passkey, domain: &str, challenge: Hash) -> Option<()> {
+        let answer = self.unpack(domain, challenge)?;
+        let AuthenticatorAssertionResponseRaw { authenticator_data, client_data_json, .. } =
+            &answer.response;
+        let flags = AuthenticatorData::<Authentication>::try_from(&authenticator_data[..]).ok()?;
+        let credential = key.credential(flags.backup_eligible)?;
+        relying_party(domain)?
+            .authenticate_single_credential(&answer, &ceremony(challenge)?, &credential)
+            .ok()?;
+        // The library refuses a page within another's frame only when a key is registered.
+        let client: CollectedClientData = serde_json::from_slice(client_data_json).ok()?;
+        (client.cross_origin != Some(true) && self.spells_plainly(&client.origin, domain))
+            .then_some(())
+    }
+
+    fn unpack(&self, domain: &str, challenge: Hash) -> Option<PublicKeyCredential> {
+        let signature = ecdsa::Signature::from_slice(&self.signature.0).ok()?;
+        Some(PublicKeyCredential {
+            id: String::new(),
+            raw_id: Vec::new(),
+            response: AuthenticatorAssertionResponseRaw {
+                authenticator_data: [&Sha256::digest(domain)[..], &self.flags_and_counter].concat(),
+                client_data_json: (opening(challenge) + &self.rest).into(),
+                signature: signature.to_der().as_bytes().into(),
+                user_handle: None,
+            },
+            extensions: Default::default(),
+            type_: "public-key".into(),
+        })
+    }
+
+    /// Whether the origin is written as a browser writes it, with no international label but the
+    /// domain's own. How anything else is read depends on Unicode's tables, which change between
+    /// releases, so a key's owner could sign something on which two nodes would differ.
+    fn spells_plainly(&self, origin: &Url, domain: &str) -> bool {
+        let origin = origin.origin().ascii_serialization();
+        self.rest.strip_prefix(&origin).is_some_and(|after| after.starts_with('"'))
+            && origin.matches("xn--").count() == domain.matches("xn--").count()
     }
 }
 
-/// The standard fixes these bytes, so that they can be checked without a parser.
+/// Admits secure pages at or under `domain`, on any port. To a browser, `localhost` is secure.
+fn relying_party(domain: &str) -> Option<WebauthnCore> {
+    let is_local = domain.rsplit('.').next() == Some("localhost");
+    let schemes = ["https"].into_iter().chain(is_local.then_some("http"));
+    let origins = schemes.map(|scheme| Url::parse(&format!("{scheme}://{domain}")).ok());
+    let (origins, subdomains, any_port) = (origins.collect::<Option<_>>()?, Some(true), Some(true));
+    // The timeout is only a hint for the browser.
+    let (name, timeout) = ("Tidewatch", Duration::ZERO);
+    Some(WebauthnCore::new_unsafe_experts_only(
+        name, domain, origins, timeout, subdomains, any_port,
+    ))
+}
+
+/// What the library would have saved had it drawn the challenge itself, which is the only way to
+/// give it one. Ours is the hash of a request, and the ledger sees to it that it is used only once.
+fn ceremony(challenge: Hash) -> Option<AuthenticationState> {
+    let saved = json!({
+        "challenge": BASE64_URL_SAFE_NO_PAD.encode(challenge.0),
+        "policy": UserVerificationPolicy::Required,
+        "credentials": [],
+        "allow_backup_eligible_upgrade": false,
+    });
+    serde_json::from_value(saved).ok()
+}
+
+/// The standard fixes these bytes, so they need not travel.
 pub(crate) fn opening(challenge: Hash) -> String {
     let challenge = BASE64_URL_SAFE_NO_PAD.encode(challenge.0);
     format!(r#"{{"type":"webauthn.get","challenge":"{challenge}","origin":""#)

@@ -5,12 +5,15 @@ use p256::ecdsa::{Signature, SigningKey};
 use sha2::{Digest, Sha256};
 use tidewatch_fleet::Hash;
 
-use crate::passkey::{PRESENT_AND_VERIFIED, opening};
+use crate::passkey::opening;
 use crate::{
     Amendment, Assertion, Crew, Passkey, Person, PersonalKey, PersonalSignature, Role, Turbine,
 };
 
 pub const DOMAIN: &str = "fleet.example";
+
+/// The flags for "a person is present" and "it was unlocked by them".
+const PRESENT_AND_VERIFIED: u8 = 0b101;
 
 /// A person's passkey, and the browser around it.
 pub struct Phone(SigningKey);

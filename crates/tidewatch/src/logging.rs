@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-/// QUIC and OPC UA warn of things that any stranger can cause.
-const LOG_FILTER: &str = "info,quinn_proto=error,opcua=off";
+/// QUIC, OPC UA and WebAuthn warn of things that any stranger or liar can cause.
+const LOG_FILTER: &str = "info,quinn_proto=error,opcua=off,webauthn_rs_core=off";
 
 pub fn start() -> Result<()> {
     let filter = env::var("TIDEWATCH_LOG").unwrap_or_else(|_| LOG_FILTER.into());

@@ -58,7 +58,7 @@ impl Replay {
         receipt: Receipt<Want>,
         packed: &Packed,
     ) -> Vec<(Receipt<Want>, Verdict)> {
-        let is_whole = |stretch: &Stretch| stretch.entries.len() == span.count.into();
+        let is_whole = |stretch: &Stretch| stretch.entries.len() == usize::from(span.count);
         let Some(stretch) = packed.unpack().filter(is_whole) else {
             return vec![(receipt, Verdict::False)];
         };
