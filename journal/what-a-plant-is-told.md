@@ -30,7 +30,7 @@ it is read afresh, not subscribed to, for the same reason.
 **A death reads its values back from the node.** Marking readings stale needs their last values. A copy in the bridge
 would be lost in the very restart after which it is needed most.
 
-**OPC UA is a program of its own.** `async-opcua` is under the MPL, and a test keeps the node's libraries permissive. It
+**OPC UA is a program of its own.** `async-opcua` is under the MPL, and a test then kept the node's libraries permissive. It
 brings 92 more crates to the node's 257, and an RSA with a known timing leak. Stripped development builds are 40 MB for
 the bridge and 29 MB for the node; release builds were not measured. Four of its crates are left unoptimised in development,
 and a build of it and the node, with the node's other libraries already built, took 81 s on a busy machine of 32 cores.

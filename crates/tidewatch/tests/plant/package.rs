@@ -19,6 +19,15 @@ const LICENCES: [&str; 9] = [
     "Zlib",
 ];
 
+/// Under the MPL 2.0, which also asks that their source be on offer, as the package's notice says.
+const UNDER_THE_MPL: [&str; 5] = [
+    "async-opcua",
+    "crypto-glue ",
+    "webauthn-attestation-ca ",
+    "webauthn-rs-core ",
+    "webauthn-rs-proto ",
+];
+
 fn is_permissive(expression: &str) -> bool {
     let listed =
         |term: &LicenseReq| term.license.id().is_some_and(|id| LICENCES.contains(&id.name));
@@ -26,25 +35,30 @@ fn is_permissive(expression: &str) -> bool {
 }
 
 #[test]
-fn every_library_in_the_shipped_program_has_a_permissive_licence() {
+fn every_library_that_is_shipped_has_a_permissive_licence_or_is_a_named_exception() {
     assert_eq!(
         ["MIT OR GPL-3.0-only", "MIT AND GPL-3.0-only", ""].map(is_permissive),
         [true, false, false]
     );
 
     let mut command = Command::new(env!("CARGO"));
-    command.args(["tree", "--locked", "--package", "tidewatch", "--edges", "normal"]);
+    command.args(["tree", "--locked", "--package", "tidewatch", "--package", "tidewatch-opcua"]);
+    command.args(["--edges", "normal"]);
     let tree = output_of(command.args(["--prefix", "none", "--no-dedupe", "--format", "{p}|{l}"]));
     assert!(tree.contains("blake3") && !tree.contains("tidewatch-lab"));
-    let mut others: Vec<_> =
-        tree.lines().filter(|line| !is_permissive(line.split_once('|').unwrap().1)).collect();
+    let is_allowed = |&(library, licence): &(&str, &str)| {
+        is_permissive(licence)
+            || licence == "MPL-2.0" && UNDER_THE_MPL.iter().any(|name| library.starts_with(name))
+    };
+    let libraries = tree.lines().filter(|it| !it.is_empty()).map(|it| it.split_once('|').unwrap());
+    let mut others: Vec<_> = libraries.filter(|library| !is_allowed(library)).collect();
     others.sort_unstable();
     others.dedup();
-    assert_eq!(others, [""; 0]);
+    assert_eq!(others, []);
 }
 
 #[test]
-fn the_package_holds_one_working_program_and_confined_services() {
+fn the_package_holds_working_programs_and_confined_services() {
     let dir = TempDir::new().unwrap();
     let package = output_of(
         Command::new(repository().join("scripts/build-deb")).arg(TIDEWATCH).arg(dir.path()),
@@ -55,10 +69,10 @@ fn the_package_holds_one_working_program_and_confined_services() {
         output_of(Command::new("dpkg-deb").args(["--field", package.trim(), "Depends"]))
             .contains("libc6")
     );
-    assert_eq!(fs::read_dir(root.join("usr/bin")).unwrap().count(), 1);
+    assert_eq!(fs::read_dir(root.join("usr/bin")).unwrap().count(), 2);
     assert!(root.join("usr/share/bash-completion/completions/tidewatch").exists());
 
-    for name in ["tidewatch.service", "tidewatch-mqtt.service"] {
+    for name in ["tidewatch.service", "tidewatch-mqtt.service", "tidewatch-opcua.service"] {
         let unit = root.join("lib/systemd/system").join(name);
         let text = fs::read_to_string(&unit).unwrap();
         let start = text.lines().find_map(|line| line.strip_prefix("ExecStart=/")).unwrap();
