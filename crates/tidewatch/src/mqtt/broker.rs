@@ -60,7 +60,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn for_node(&self, name: &str) -> Result<Broker> {
+    pub fn for_bridge(&self, bridge: &str) -> Result<Broker> {
         let (host, port) = (self.broker.rsplit_once(':'))
             .and_then(|(host, port)| Some((host.into(), port.parse().ok()?)))
             .with_context(|| format!("--broker is HOST:PORT, not {:?}", self.broker))?;
@@ -70,7 +70,8 @@ impl Settings {
         };
         let password = self.broker_password.clone().unwrap_or_default();
         let login = self.broker_user.clone().map(|user| (user, password));
-        Ok(Broker { host, port, transport, login, version: self.mqtt_version, node: name.into() })
+        let (version, bridge) = (self.mqtt_version, bridge.into());
+        Ok(Broker { host, port, transport, login, version, bridge })
     }
 }
 
@@ -80,7 +81,7 @@ pub struct Broker {
     pub transport: Transport,
     pub login: Option<(String, String)>,
     version: Version,
-    node: String,
+    bridge: String,
 }
 
 /// What the broker does once a connection has ended.
@@ -98,7 +99,7 @@ pub enum Afterwards<'a> {
 impl Broker {
     /// `purpose` tells this connection from the bridge's others.
     pub fn connect(&self, purpose: &str, afterwards: Afterwards) -> Result<Session> {
-        let id = format!("tidewatch-{}-{purpose}", self.node);
+        let id = format!("tidewatch-{}-{purpose}", self.bridge);
         let (requests, events) = match self.version {
             Version::V5 => v5::connect(self, id, afterwards),
             Version::V3 => v3::connect(self, id, afterwards),

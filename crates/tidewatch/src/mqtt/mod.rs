@@ -13,11 +13,14 @@ mod turbines;
 mod v3;
 mod v5;
 
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use tidewatch_fleet::Hash;
 
 use self::mapping::Mapping;
 use self::outbound::Bookmark;
@@ -58,6 +61,9 @@ pub struct Args {
     /// A turbine for --state and --isolation, in place of this platform's own. May be repeated.
     #[arg(long, env = "TIDEWATCH_MQTT_TURBINES", value_name = "NAME", value_delimiter = ',')]
     turbine: Vec<String>,
+    /// Tells this bridge from its node's others. The broker queues messages under it, so keep it.
+    #[arg(long, env = "TIDEWATCH_MQTT_NAME", value_parser = level)]
+    name: Option<String>,
     #[command(flatten)]
     broker: broker::Settings,
     #[command(flatten)]
@@ -79,19 +85,30 @@ fn level(text: &str) -> Result<String> {
     topic(text)
 }
 
+/// Two bridges of one name would share a session at the broker, and each would acknowledge and drop
+/// what was meant for the other. An abstract socket is a lock that needs no folder in common.
+fn claim_name(fleet: Hash, bridge: &str) -> Result<UnixDatagram> {
+    let lock = SocketAddr::from_abstract_name(Hash::of("bridge", &(fleet, bridge)).to_string())?;
+    UnixDatagram::bind_addr(&lock).with_context(|| {
+        format!("the bridge {bridge} is running already. Give this one a --name of its own")
+    })
+}
+
 pub fn command(args: &Args) -> Result<ExitCode> {
     crate::logging::start()?;
     let node = &args.connection.client()?;
     let writes = !args.map.is_empty() || !args.sparkplug.is_empty() || args.isolation.is_some();
     let served = bridge::wait_for(node, writes)?;
     let name = &served.name;
-    let broker = &args.broker.for_node(name)?;
+    let bridge = args.name.as_ref().map_or(name.clone(), |own| format!("{name}.{own}"));
+    let broker = &args.broker.for_bridge(&bridge)?;
     for mapping in &args.map {
         mapping.check(name)?;
         for own in [&args.publish, &args.state, &args.isolation].into_iter().flatten() {
             ensure!(!mapping.covers(own), "{own} is not for readings, and --map covers it");
         }
     }
+    let _name = claim_name(served.fleet, &bridge)?;
     let outbound = match (&args.publish, &args.bookmark) {
         (Some(topic), Some(path)) => Some((topic, Bookmark::open(path, served.fleet)?)),
         _ => None,

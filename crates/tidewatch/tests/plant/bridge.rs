@@ -213,6 +213,26 @@ fn a_long_backlog_is_saved_though_the_broker_sends_it_all_at_once(plant: Plant) 
 }
 
 #[test]
+fn a_second_bridge_needs_a_name_of_its_own_and_then_neither_takes_the_others_messages() {
+    let plant = Plant::new();
+    let _broker = plant.broker("");
+    let first = plant.bridge();
+    let mut twin = plant.bridge_for(&["--map", "weather/=p001/"]);
+    twin.prints("--name");
+    assert!(!twin.child.wait().unwrap().success());
+
+    let named = || plant.bridge_for(&["--map", "weather/=p001/", "--name", "weather"]);
+    named().prints("subscribed");
+    plant.publish("weather/wind", "17");
+    plant.publish("scada/state", "true");
+    until("the first's message", || plant.value("p001/state") == true);
+    let _second = named();
+    until("the message that waited for the second", || plant.value("p001/wind") == 17);
+    assert_eq!(first.lines_with("subscribed").len(), 1);
+    assert_eq!(plant.value("p001/mqtt/malformed"), Value::Null);
+}
+
+#[test]
 fn final_decisions_are_published_in_order_through_restarts_and_refusals() {
     let mut plant = Plant::new();
     let broker = plant.broker("");
