@@ -81,7 +81,12 @@ enum Ending {
 
 /// Replaces this process with a new run of the same command, and so returns only if that fails.
 fn start_afresh() -> io::Result<()> {
-    Err(Command::new(env::current_exe()?).args(env::args_os().skip(1)).exec())
+    // If an upgrade has replaced the file, the kernel still has this release. It is for whoever
+    // installs the next one to say when that starts.
+    let program = env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
+    let mut arguments = env::args_os();
+    Err(command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec())
 }
 
 /// A node does not carry on after a failed write, for its memory is then ahead of its disk. It

@@ -75,6 +75,25 @@ fn a_disk_that_is_lost_under_a_running_node_saves_nothing_more_until_it_has_a_ne
 }
 
 #[test]
+fn a_node_whose_program_was_replaced_starts_afresh_as_the_release_that_it_is() {
+    let mut fleet = Fleet::found(1);
+    let program = fleet.dir.path().join("tidewatch");
+    // Copied by another process: while this one had the file open, so would any that it started.
+    output_of(Command::new("cp").arg(TIDEWATCH).arg(&program));
+    fleet.start_with(0, Command::new(&program));
+    fs::remove_file(&program).unwrap();
+    fs::write(&program, "another release").unwrap();
+
+    for starts in [2, 3] {
+        fleet.await_state(0, "live");
+        fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+        let update = json!({"updates": [{"key": "fleet/unsaved", "set": 1}]});
+        let _ = fleet.client(0).post::<Value>("/v1/observed", &update);
+        until("another start", || fleet.process(0).lines_with("started").len() == starts);
+    }
+}
+
+#[test]
 fn an_old_disk() {
     recovers_from(take_a_copy, |fleet| shell(fleet, "rm -r data; mv old data"));
 }
