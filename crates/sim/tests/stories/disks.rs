@@ -77,6 +77,13 @@ fn a_proposal_from_an_empty_disk_with_an_unset_clock_is_ordered_after_many_start
         fleet.run(seconds(40))?;
         assert_eq!((verdict(&fleet, 0, id), status(&fleet, 0).pending), (Some(Ok(())), 0));
     }
+    // Cut off, it no longer knows the fleet's time, and dates its proposal by its own clock.
+    fleet.cut(&BTreeSet::from([0]));
+    fleet.run(seconds(60))?;
+    let id = lock_out(&mut fleet, 0, "Once it is cut off").unwrap();
+    fleet.heal();
+    fleet.run(seconds(120))?;
+    assert_eq!((verdict(&fleet, 0, id), status(&fleet, 0).pending), (Some(Ok(())), 0));
     Ok(())
 }
 

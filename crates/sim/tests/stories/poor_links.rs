@@ -216,6 +216,9 @@ fn a_burst_is_ordered_though_its_author_is_never_cited_and_its_clock_is_ahead() 
         Fleet::started(Layout { weights: vec![5, 2], ..Layout::new(2, Profile::GEO) }, 1);
     fleet.settle(seconds(40))?;
     fleet.hosts[1].clock_skew_ms = 86_400_000;
+    // A live node would see that its clock is wrong, and use the fleet's time.
+    fleet.hosts[1].crash();
+    fleet.start(1);
     for turbine in 0..200 {
         assert!(lock_out(&mut fleet, 1, &format!("T{turbine}")).is_ok());
     }

@@ -26,6 +26,8 @@ impl Run {
 fn command(fleet: &Fleet, line: &str) -> Command {
     let mut command = Command::new(TIDEWATCH);
     command.args(line.split(' ')).current_dir(&fleet.dir).env_clear().env("TIDEWATCH_FLEET", ".");
+    // How `tests/planted` turns a bug on.
+    command.envs(std::env::vars().filter(|(name, _)| name == "TIDEWATCH_PLANTED"));
     command
 }
 
