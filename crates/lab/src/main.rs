@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
 use tidewatch::folder::Folder;
 use tidewatch_lab::fleet::{Fleet, Program};
-use tidewatch_lab::net::namespace::{self, Lifeline, Network};
-use tidewatch_lab::net::{Profile, lend_links};
+use tidewatch_lab::net::namespace::{self, Network, ParentPipe};
+use tidewatch_lab::net::{Profile, emulate_alone};
 use tidewatch_lab::next_release;
 use tidewatch_lab::record::Record;
 use tidewatch_lab::report::Report;
@@ -153,7 +153,9 @@ fn main() -> ExitCode {
         Command::Load { spread, no_hosts } => {
             confined(Network::Shared, |life| spread.play(Part::Clients { hosts: !no_hosts }, life))
         }
-        Command::Links { list, machine } => lend_links(&list, machine).map(|()| ExitCode::SUCCESS),
+        Command::Links { list, machine } => {
+            emulate_alone(&list, machine).map(|()| ExitCode::SUCCESS)
+        }
     };
     done.unwrap_or_else(|error| {
         eprintln!("tidewatch-lab: {error:#}");
@@ -163,16 +165,16 @@ fn main() -> ExitCode {
 
 fn confined(
     network: Network,
-    work: impl FnOnce(&Lifeline) -> Result<ExitCode>,
+    work: impl FnOnce(&ParentPipe) -> Result<ExitCode>,
 ) -> Result<ExitCode> {
     if namespace::is_inside() {
-        return work(&Lifeline::grasp());
+        return work(&ParentPipe::watch());
     }
     let status = namespace::enter(network, env::args_os().skip(1))?;
     Ok(status.code().and_then(|code| u8::try_from(code).ok()).unwrap_or(COULD_NOT_RUN).into())
 }
 
-fn run(setup: &Setup, keep: bool, lifeline: &Lifeline) -> Result<ExitCode> {
+fn run(setup: &Setup, keep: bool, parent: &ParentPipe) -> Result<ExitCode> {
     namespace::raise_loopback()?;
     let (scenario, program) = (setup.scenario()?, Program::find(setup.tidewatch.clone())?);
     let plan = setup.plan(&scenario, &vec![0; scenario.nodes], rand::random::<u32>().into())?;
@@ -185,7 +187,7 @@ fn run(setup: &Setup, keep: bool, lifeline: &Lifeline) -> Result<ExitCode> {
         Fleet::found(&program, &dir, &plan.links, scenario.vessels(), scenario.register, &[])?;
     plan.past.iter().try_for_each(|past| past.write(&dir, |_| true))?;
     let run =
-        Run { program: &program, fleet: &fleet, plan: &plan, lifeline, logs: &out.join("logs") };
+        Run { program: &program, fleet: &fleet, plan: &plan, parent, logs: &out.join("logs") };
     let record = run.play(Part::Everything, setup.heading(&scenario, &plan, &fleet));
     if !keep {
         fs::remove_dir_all(&dir)?;
@@ -220,18 +222,13 @@ fn age(setup: &Setup, dir: &Path, machine: IpAddr) -> Result<ExitCode> {
 }
 
 impl Spread {
-    fn play(&self, part: Part, lifeline: &Lifeline) -> Result<ExitCode> {
+    fn play(&self, part: Part, parent: &ParentPipe) -> Result<ExitCode> {
         let (setup, fleet) = (&self.setup, Fleet::read(&self.fleet)?);
         let (mut scenario, program) = (setup.scenario()?, Program::find(setup.tidewatch.clone())?);
         scenario.nodes = fleet.nodes.len();
         let (plan, out) = (setup.plan(&scenario, &fleet.machines(), 0)?, setup.out()?);
-        let run = Run {
-            program: &program,
-            fleet: &fleet,
-            plan: &plan,
-            lifeline,
-            logs: &out.join("logs"),
-        };
+        let run =
+            Run { program: &program, fleet: &fleet, plan: &plan, parent, logs: &out.join("logs") };
         let record = run.play(part, setup.heading(&scenario, &plan, &fleet))?;
         if let Part::Host(_) = part {
             return Ok(ExitCode::SUCCESS);

@@ -115,7 +115,7 @@ fn witnessed(timeline: &Timeline) -> Vec<Vec<(usize, Seconds, Seconds)>> {
         else {
             continue;
         };
-        // Any later beat ends a timed probe, and one from a new disk says nothing of this batch.
+        // Any later heartbeat ends a timed probe, and one from a new disk says nothing of this batch.
         if probe.timed && starts_on_a_new_disk(timeline, node, scheduled, seen) {
             continue;
         }

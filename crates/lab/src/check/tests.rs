@@ -208,7 +208,7 @@ fn an_update_may_go_with_its_disk_only_if_no_other_node_held_it() {
         r.probes.push(Probe { batch: 2, observer: 0, seen: Some(119.0), timed: false });
     });
 
-    // Once the author is back, a timed probe may have been ended by a beat from its new disk.
+    // Once the author is back, a timed probe may have been ended by a heartbeat from its new disk.
     let lose_and_find = |r: &mut Record, seen, timed| {
         lose(r, 120.0, Action::LoseDisk);
         r.probes.push(Probe { batch: 2, observer: 0, seen: Some(seen), timed });

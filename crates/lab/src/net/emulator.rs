@@ -59,13 +59,13 @@ impl EmulatorTally {
 }
 
 pub struct Emulator {
-    sky: Arc<Sky>,
+    shared: Arc<Shared>,
     threads: Vec<JoinHandle<io::Result<(EmulatorTally, LagMeter)>>>,
 }
 
 impl Emulator {
     pub fn start(stations: &[Station], addressing: Addressing, seed: u64) -> Result<Self> {
-        let sky = Arc::new(Sky::new(stations, addressing, seed));
+        let shared = Arc::new(Shared::new(stations, addressing, seed));
         let here = stations.iter().filter(|station| station.here).count();
         let mut threads = Vec::new();
         for index in 0..here.div_ceil(STATIONS_PER_THREAD) as u16 {
@@ -73,7 +73,7 @@ impl Emulator {
                 Queues::bind(index * QUEUES_PER_THREAD..(index + 1) * QUEUES_PER_THREAD)
                     .context("cannot bind a netfilter queue: the kernel needs nfnetlink_queue")?;
             let forwarder = Forwarder {
-                sky: sky.clone(),
+                shared: shared.clone(),
                 queues,
                 held: BinaryHeap::new(),
                 tally: EmulatorTally::default(),
@@ -81,7 +81,7 @@ impl Emulator {
             };
             threads.push(thread::Builder::new().name("emulator".into()).spawn(|| forwarder.run())?);
         }
-        Ok(Self { sky, threads })
+        Ok(Self { shared, threads })
     }
 
     /// It serves the netfilter queues numbered from zero up to this.
@@ -90,21 +90,21 @@ impl Emulator {
     }
 
     pub fn fade(&self, station: usize, weather: Weather) {
-        self.sky.modem(station).fade(self.sky.now(), weather);
+        self.shared.modem(station).fade(self.shared.now(), weather);
     }
 
     /// Lag counts from now on. Before the load begins it can spoil no figure.
     pub fn measure_lag(&self) {
-        self.sky.measuring.store(true, Relaxed);
+        self.shared.measuring.store(true, Relaxed);
     }
 
     /// How many packets so far may have been [`LATE`].
     pub fn late_packets(&self) -> u64 {
-        self.sky.late_packets.load(Relaxed)
+        self.shared.late_packets.load(Relaxed)
     }
 
     pub fn stop(self) -> Result<EmulatorTally> {
-        self.sky.stopping.store(true, Relaxed);
+        self.shared.stopping.store(true, Relaxed);
         let (mut total, mut lag) = (EmulatorTally::default(), LagMeter::default());
         for thread in self.threads {
             let (tally, meter) = thread.join().map_err(|_| anyhow!("the emulator panicked"))??;
@@ -120,7 +120,7 @@ impl Emulator {
 }
 
 /// What all threads share.
-struct Sky {
+struct Shared {
     started: Instant,
     addressing: Addressing,
     by_address: HashMap<SocketAddrV4, usize>,
@@ -131,7 +131,7 @@ struct Sky {
     stopping: AtomicBool,
 }
 
-impl Sky {
+impl Shared {
     fn new(stations: &[Station], addressing: Addressing, seed: u64) -> Self {
         let mut seeds = ChaCha8Rng::seed_from_u64(seed);
         let modem = |station: &Station| Mutex::new(Modem::new(station.link, seeds.random()));
@@ -172,7 +172,7 @@ struct Held {
 }
 
 struct Forwarder {
-    sky: Arc<Sky>,
+    shared: Arc<Shared>,
     queues: Queues,
     held: BinaryHeap<Reverse<Held>>,
     tally: EmulatorTally,
@@ -183,11 +183,11 @@ impl Forwarder {
     fn run(mut self) -> io::Result<(EmulatorTally, LagMeter)> {
         system::favour_this_thread();
         system::never_keep_this_thread_waiting();
-        let mut drained_at = self.sky.now();
-        while !self.sky.stopping.load(Relaxed) {
+        let mut drained_at = self.shared.now();
+        while !self.shared.stopping.load(Relaxed) {
             let drained = self.read(drained_at)?;
             if drained {
-                drained_at = self.sky.now();
+                drained_at = self.shared.now();
             }
             self.release()?;
             if drained {
@@ -216,41 +216,44 @@ impl Forwarder {
     }
 
     fn launch(&mut self, packet: &Packet, drained_at: Duration) -> Option<Held> {
-        let now = self.sky.now();
-        let to = self.sky.station(packet.to)?;
-        let from = self.sky.station(packet.from)?;
+        let now = self.shared.now();
+        let to = self.shared.station(packet.to)?;
+        let from = self.shared.station(packet.from)?;
         let mut due = now;
-        if self.sky.here[from] {
-            let sent = self.sky.modem(from).send(now, packet.bytes.into());
+        if self.shared.here[from] {
+            let sent = self.shared.modem(from).send(now, packet.bytes.into());
             due = sent.map_err(|why| self.tally.note(why, |tally| &mut tally.up_full)).ok()?;
         }
-        if self.sky.here[to] {
-            due += [from, to].map(|end| self.sky.modem(end).delay()).into_iter().sum();
+        if self.shared.here[to] {
+            due += [from, to].map(|end| self.shared.modem(end).delay()).into_iter().sum();
         }
         Some(Held {
             due,
             ticket: packet.ticket,
-            flying_to: self.sky.here[to].then_some(to),
+            flying_to: self.shared.here[to].then_some(to),
             bytes: packet.bytes,
             unread: now - drained_at,
         })
     }
 
     fn release(&mut self) -> io::Result<()> {
-        let now = self.sky.now();
+        let now = self.shared.now();
         while self.held.peek().is_some_and(|Reverse(held)| held.due <= now) {
             let Some(Reverse(held)) = self.held.pop() else { break };
-            match held.flying_to.map(|to| self.sky.modem(to).receive(held.due, held.bytes.into())) {
+            match held
+                .flying_to
+                .map(|to| self.shared.modem(to).receive(held.due, held.bytes.into()))
+            {
                 Some(Ok(due)) => self.held.push(Reverse(Held { due, flying_to: None, ..held })),
                 Some(Err(why)) => {
                     self.tally.note(why, |tally| &mut tally.down_full);
                     self.queues.judge(held.ticket, Verdict::Drop)?;
                 }
                 None => {
-                    if self.sky.measuring.load(Relaxed) {
-                        let late = held.unread + self.sky.now() - held.due;
+                    if self.shared.measuring.load(Relaxed) {
+                        let late = held.unread + self.shared.now() - held.due;
                         if late > LATE {
-                            self.sky.late_packets.fetch_add(1, Relaxed);
+                            self.shared.late_packets.fetch_add(1, Relaxed);
                         }
                         self.lag.note(late);
                     }

@@ -5,15 +5,15 @@
 
 mod emulator;
 mod firewall;
-mod lending;
 pub mod namespace;
 mod queue;
+mod standalone;
 
 use std::net::SocketAddrV4;
 
 pub use emulator::{Emulator, EmulatorTally, LATE};
 pub use firewall::{Direction, Firewall, Traffic};
-pub use lending::lend_links;
+pub use standalone::emulate_alone;
 pub use tidewatch_weather::{Link, Profile, Weather};
 
 /// One node, as the network sees it.

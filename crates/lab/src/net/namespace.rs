@@ -52,15 +52,15 @@ pub fn raise_loopback() -> Result<()> {
     IP.run(&["link", "set", "lo", "up", "mtu", "1500", "gso_max_segs", "1"], "").map(drop)
 }
 
-/// Holds for as long as the process that called [`enter`] lives.
-pub struct Lifeline(JoinHandle<io::Result<usize>>);
+/// Open for as long as the process that called [`enter`] lives.
+pub struct ParentPipe(JoinHandle<io::Result<usize>>);
 
-impl Lifeline {
-    pub fn grasp() -> Self {
+impl ParentPipe {
+    pub fn watch() -> Self {
         Self(thread::spawn(|| io::stdin().read(&mut [0])))
     }
 
-    pub fn holds(&self) -> bool {
+    pub fn is_open(&self) -> bool {
         !self.0.is_finished()
     }
 }

@@ -14,7 +14,7 @@ use tidewatch_ledger::{
 use tidewatch_node::archive::Archive;
 use tidewatch_node::{Record, first_record};
 
-use super::{Cast, DECISIONS_WHILE_WHOLE, Past, Side, TURBINE_PREFIX, share};
+use super::{DECISIONS_WHILE_WHOLE, Past, Side, Signers, TURBINE_PREFIX, share};
 
 /// A lockout, a dispatch, a clear and a release.
 const JOB_STEPS: u64 = 4;
@@ -26,8 +26,8 @@ const BACKLOG_GRANTED_ONE_IN: usize = 10;
 const BACKLOG_EXPIRY: Duration = Duration::from_secs(600);
 const START: StartId = StartId(1);
 
-struct Chronicle<'a> {
-    cast: &'a Cast,
+struct OrderBuilder<'a> {
+    signers: &'a Signers,
     ledger: Ledger,
     archive: Archive,
     database: Databases,
@@ -39,46 +39,47 @@ struct Chronicle<'a> {
 }
 
 /// Gives the ledger of the side that stayed connected.
-pub fn write(past: &Past, cast: &Cast, dark: &Side, others: &Side) -> Result<Ledger> {
+pub fn write(past: &Past, signers: &Signers, dark: &Side, others: &Side) -> Result<Ledger> {
     let first = others.here.iter().chain(&dark.here).next().map(|(_, data)| data.as_path());
     let scratch = first.map_or_else(tempfile::tempdir, tempfile::tempdir_in)?;
     let path = scratch.path().join(DATABASE);
     let (ledger, database) =
-        (Ledger::found(&cast.genesis), Databases::open(scratch.path(), false)?);
-    let archive = Archive::open(Box::new(database.clone()), &cast.genesis, cast.crypto.clone());
+        (Ledger::found(&signers.genesis), Databases::open(scratch.path(), false)?);
+    let archive =
+        Archive::open(Box::new(database.clone()), &signers.genesis, signers.crypto.clone());
     let sequences = vec![0; past.nodes];
-    let mut chronicle =
-        Chronicle { cast, ledger, archive, database, sequences, jobs: 0, certificate: None };
+    let mut builder =
+        OrderBuilder { signers, ledger, archive, database, sequences, jobs: 0, certificate: None };
 
     let everyone = [dark.members.as_slice(), &others.members].concat();
-    chronicle.epoch(&everyone, DECISIONS_WHILE_WHOLE, (cast.began, cast.cut), false)?;
-    chronicle.database.flush()?;
+    builder.epoch(&everyone, DECISIONS_WHILE_WHOLE, (signers.began, signers.cut), false)?;
+    builder.database.flush()?;
     let mut parting = Vec::new();
     for &member in &dark.members {
-        let pending = chronicle.pending(past, member);
+        let pending = builder.pending(past, member);
         if let Some((_, data)) = dark.here.iter().find(|(id, _)| *id == member) {
             Database::copy(&path, &data.join(DATABASE))?;
-            Log::create(&data.join(DECISION_LOG), &chronicle.log(member, &pending))?;
+            Log::create(&data.join(DECISION_LOG), &builder.log(member, &pending))?;
         }
         parting.extend(pending.into_iter().take(1));
     }
 
-    chronicle.order(&cast.crypto, &parting);
+    builder.order(&signers.crypto, &parting);
     let epochs = past.absence.roster_changes;
     ensure!(epochs > 0, "the past must end with a change of roster");
     let mut length = DECISIONS_WHILE_WHOLE;
     for epoch in 0..epochs {
         length += share(past.absence.decisions, epochs as usize, epoch as usize);
-        let during = (cast.during_cut(epoch, epochs), cast.during_cut(epoch + 1, epochs));
-        chronicle.epoch(&others.members, length, during, epoch + 1 == epochs)?;
+        let during = (signers.during_cut(epoch, epochs), signers.during_cut(epoch + 1, epochs));
+        builder.epoch(&others.members, length, during, epoch + 1 == epochs)?;
     }
-    chronicle.database.flush()?;
+    builder.database.flush()?;
     for (member, data) in &others.here {
-        Log::create(&data.join(DECISION_LOG), &chronicle.log(*member, &[]))?;
+        Log::create(&data.join(DECISION_LOG), &builder.log(*member, &[]))?;
     }
     // Once it is closed, the database is one file.
-    let ledger = chronicle.ledger.clone();
-    drop(chronicle);
+    let ledger = builder.ledger.clone();
+    drop(builder);
     others
         .here
         .par_iter()
@@ -86,7 +87,7 @@ pub fn write(past: &Past, cast: &Cast, dark: &Side, others: &Side) -> Result<Led
     Ok(ledger)
 }
 
-impl Chronicle<'_> {
+impl OrderBuilder<'_> {
     /// Has `authors` work until the order has this `length`, and end with a change of roster. In
     /// each, a guest vessel that never starts gives its place to the next, unless it is the `last`.
     fn epoch(
@@ -96,9 +97,10 @@ impl Chronicle<'_> {
         (from, to): (Timestamp, Timestamp),
         last: bool,
     ) -> Result<()> {
-        let (cast, before) = (self.cast, self.ledger.roster().clone());
+        let (signers, before) = (self.signers, self.ledger.roster().clone());
         let guest = |epoch: u64| format!("guest{epoch}");
-        let key = SecretKey::from_seed(Hash::of("guest", &(cast.crypto.fleet(), before.epoch)).0);
+        let key =
+            SecretKey::from_seed(Hash::of("guest", &(signers.crypto.fleet(), before.epoch)).0);
         let admission = Act::Admit {
             member: guest(before.epoch),
             keys: key.publics().into(),
@@ -116,15 +118,15 @@ impl Chronicle<'_> {
             let via = before.members[authors[0].index()].name.clone();
             let motion =
                 Motion { act, via, reason: None, lapses: to.after(Duration::from_secs(3600)) };
-            let approved = Approved::by(&cast.crypto, motion, &cast.stewards);
+            let approved = Approved::by(&signers.crypto, motion, &signers.stewards);
             let origin = self.origin(authors[0], 1);
-            motions.push(cast.propose(
+            motions.push(signers.propose(
                 origin,
                 to,
                 Request::by("trial", Decision::Motion(Box::new(approved))),
             ));
         }
-        let entries = self.ledger.apply(&cast.crypto, to, &motions);
+        let entries = self.ledger.apply(&signers.crypto, to, &motions);
         entries.iter().for_each(|entry| self.archive.append(entry));
         ensure!(
             entries.iter().all(|it| it.refusal.is_none()),
@@ -134,9 +136,9 @@ impl Chronicle<'_> {
 
         let round = to.since(from).as_secs();
         let checkpoint = self.ledger.checkpoint(Height { epoch: before.epoch, round });
-        let with_key = |&member: &MemberId| (member, cast.key(member).clone());
+        let with_key = |&member: &MemberId| (member, signers.key(member).clone());
         let attesters = authors.iter().take(before.honest_minimum() as usize);
-        let certificate = Certificate::by(&cast.crypto, checkpoint, attesters.map(with_key));
+        let certificate = Certificate::by(&signers.crypto, checkpoint, attesters.map(with_key));
         self.archive.succeed(&Succession::new(certificate.clone(), &before, self.ledger.roster()));
         self.certificate = Some(certificate);
         Ok(())
@@ -144,7 +146,7 @@ impl Chronicle<'_> {
 
     /// Orders this many steps of whole jobs. The last job may be left half done.
     fn work(&mut self, authors: &[MemberId], steps: u64, (from, to): (Timestamp, Timestamp)) {
-        let (cast, jobs) = (self.cast, steps.div_ceil(JOB_STEPS));
+        let (signers, jobs) = (self.signers, steps.div_ceil(JOB_STEPS));
         for first in (0..jobs).step_by(JOBS_AT_ONCE as usize) {
             let plan = |job: u64| {
                 self.jobs += 1;
@@ -153,9 +155,10 @@ impl Chronicle<'_> {
             };
             let plans: Vec<_> = (first..jobs.min(first + JOBS_AT_ONCE)).map(plan).collect();
             // The ledger checks one signature at a time. This has them checked side by side first.
-            let (crypto, roster) = (Crypto::simulated(cast.crypto.fleet()), self.ledger.roster());
+            let (crypto, roster) =
+                (Crypto::simulated(signers.crypto.fleet()), self.ledger.roster());
             let mut proposals: Vec<_> = (plans.into_par_iter())
-                .flat_map_iter(|(origin, made, number)| cast.job(origin, made, number))
+                .flat_map_iter(|(origin, made, number)| signers.job(origin, made, number))
                 .filter(|proposal| proposal.verify(&crypto, roster))
                 .collect();
             proposals.truncate((steps - first * JOB_STEPS) as usize);
@@ -173,19 +176,19 @@ impl Chronicle<'_> {
 
     /// What a dark member has pending: first the proposal that got out, and then its backlog.
     fn pending(&mut self, past: &Past, member: MemberId) -> Vec<Proposal> {
-        let (cast, node) = (self.cast, member.index());
+        let (signers, node) = (self.signers, member.index());
         let lockout = |turbine, tag, expires_in| Request {
             reason: Some(tag),
             expires_in,
             ..Request::by("trial", Decision::Lockout { turbine })
         };
         let parting = lockout(format!("{TURBINE_PREFIX}P{node}"), Past::parting_tag(node), None);
-        let mut pending = vec![cast.propose(self.origin(member, 1), cast.cut, parting)];
+        let mut pending = vec![signers.propose(self.origin(member, 1), signers.cut, parting)];
         for (number, tag) in past.backlog_tags(node).enumerate() {
-            let made = cast.during_cut(number as u64, past.absence.backlog_each + 1);
+            let made = signers.during_cut(number as u64, past.absence.backlog_each + 1);
             let expiry = (number % BACKLOG_GRANTED_ONE_IN > 0).then_some(BACKLOG_EXPIRY);
             let request = lockout(format!("B{node}x{number}"), tag, expiry);
-            pending.push(cast.propose(self.origin(member, 1), made, request));
+            pending.push(signers.propose(self.origin(member, 1), made, request));
         }
         pending
     }
@@ -204,12 +207,12 @@ impl Chronicle<'_> {
         };
         let base = |certificate| Record::Base(Box::new(certificate), Arc::new(self.ledger.clone()));
         let records = pending.iter().map(proposed).chain(self.certificate.clone().map(base));
-        let first = first_record(&self.cast.genesis, &self.cast.key(member).public());
+        let first = first_record(&self.signers.genesis, &self.signers.key(member).public());
         [first].into_iter().chain(records.map(|record| codec::encode(&record))).collect()
     }
 }
 
-impl Cast {
+impl Signers {
     fn propose(&self, origin: Origin, made: Timestamp, request: Request) -> Proposal {
         Proposal::sign(&self.crypto, self.key(origin.author), origin, made, request)
     }

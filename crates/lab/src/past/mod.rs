@@ -67,7 +67,7 @@ pub struct Past {
 }
 
 /// The members and stewards, who act the past out.
-struct Cast {
+struct Signers {
     genesis: Genesis,
     crypto: Crypto,
     keys: Vec<SecretKey>,
@@ -112,7 +112,7 @@ impl Past {
         let genesis = folder::read_genesis(&dir.join(&manifest.genesis))?;
         let cut = Timestamp(genesis.founded.0 - self.absence.hours * 3_600_000);
         let stewards = manifest.stewards.iter().map(|key| folder::read_key(&dir.join(key)));
-        let cast = Cast {
+        let signers = Signers {
             crypto: Crypto::new(genesis.fleet()),
             keys: folders.iter().map(Folder::key).collect::<Result<_>>()?,
             stewards: stewards.collect::<Result<_>>()?,
@@ -135,10 +135,10 @@ impl Past {
         let tell = |what: &str| eprintln!("{:5.0} s  {what}", began.elapsed().as_secs_f64());
         std::thread::scope(|scope| {
             let observed = scope.spawn(|| {
-                updates::write(self, &cast, &dark, &others)
+                updates::write(self, &signers, &dark, &others)
                     .map(|()| tell(&format!("signed {} observed batches", self.batches())))
             });
-            let ledger = decisions::write(self, &cast, &dark, &others)?;
+            let ledger = decisions::write(self, &signers, &dark, &others)?;
             let (position, epoch, hash) =
                 (ledger.position(), ledger.roster().epoch, ledger.order_hash());
             tell(&format!("ordered {position} decisions, to epoch {epoch} and hash {hash}"));
@@ -149,7 +149,7 @@ impl Past {
     }
 }
 
-impl Cast {
+impl Signers {
     fn key(&self, member: MemberId) -> &SecretKey {
         &self.keys[member.index()]
     }

@@ -22,7 +22,7 @@ use tidewatch_observed::state::snapshot::Snapshot;
 use tidewatch_observed::state::vector;
 use tidewatch_observed::{Action, BATCH_UPDATES_MAX, Update, Value, compose, record};
 
-use super::{BATCHES_KEY, Cast, Past, Side, share};
+use super::{BATCHES_KEY, Past, Side, Signers, share};
 
 const FLEET_KEYS: usize = 150_000;
 const READINGS_PER_BATCH: usize = 4;
@@ -30,7 +30,7 @@ const READINGS_PER_BATCH: usize = 4;
 const BATCHES_PER_SEGMENT: u64 = 60_000;
 
 struct Author<'a> {
-    cast: &'a Cast,
+    signers: &'a Signers,
     id: MemberId,
     keys: Vec<String>,
     random: ChaCha8Rng,
@@ -38,28 +38,28 @@ struct Author<'a> {
     snapshot: Option<Snapshot>,
 }
 
-pub fn write(past: &Past, cast: &Cast, dark: &Side, others: &Side) -> Result<()> {
+pub fn write(past: &Past, signers: &Signers, dark: &Side, others: &Side) -> Result<()> {
     let keys_each = (FLEET_KEYS / past.nodes).min(BATCH_UPDATES_MAX - 1);
     let sides = [(dark, past.absence.dark_batches), (others, past.absence.other_batches)];
     for (side, batches) in sides.into_iter().filter(|(side, _)| !side.here.is_empty()) {
         let ids = (0..past.nodes as u16).into_par_iter().map(MemberId);
-        let mut authors: Vec<_> = ids.map(|id| Author::new(cast, id, keys_each)).collect();
-        let sweep = |author: &mut Author| author.sign(cast.began, 0..keys_each);
+        let mut authors: Vec<_> = ids.map(|id| Author::new(signers, id, keys_each)).collect();
+        let sweep = |author: &mut Author| author.sign(signers.began, 0..keys_each);
         let mut runs: Vec<_> = authors.par_iter_mut().map(sweep).collect::<Result<_>>()?;
-        let (mut opened, mut records) = (cast.began, vec![opening(cast.began, 0)]);
+        let (mut opened, mut records) = (signers.began, vec![opening(signers.began, 0)]);
 
         let segments = batches.div_ceil(BATCHES_PER_SEGMENT);
         for segment in 0..segments {
             records.append(&mut runs);
             close(side, opened, &records)?;
-            opened = cast.during_cut(segment, segments);
+            opened = signers.during_cut(segment, segments);
             let snapshots = authors.iter().flat_map(|author| &author.snapshot);
             records = vec![opening(opened, authors.len())];
             records.extend(snapshots.map(|snapshot| record::snapshot(snapshot, &BTreeMap::new())));
 
             let (batches, span) = (
                 share(batches, segments as usize, segment as usize),
-                cast.during_cut(segment + 1, segments).since(opened),
+                signers.during_cut(segment + 1, segments).since(opened),
             );
             let report = |author: &mut Author| -> Result<Vec<_>> {
                 let place = side.members.iter().position(|&member| member == author.id);
@@ -95,10 +95,10 @@ fn close(side: &Side, opened: Timestamp, records: &[Vec<u8>]) -> Result<()> {
 }
 
 impl<'a> Author<'a> {
-    fn new(cast: &'a Cast, id: MemberId, keys: usize) -> Self {
-        let name = &cast.genesis.members[id.index()].name;
+    fn new(signers: &'a Signers, id: MemberId, keys: usize) -> Self {
+        let name = &signers.genesis.members[id.index()].name;
         let keys = (0..keys).map(|key| format!("{name}/past/signal{key}")).collect();
-        Self { cast, id, keys, random: ChaCha8Rng::seed_from_u64(id.0.into()), snapshot: None }
+        Self { signers, id, keys, random: ChaCha8Rng::seed_from_u64(id.0.into()), snapshot: None }
     }
 
     fn report(&mut self, time: Timestamp) -> Result<Vec<u8>> {
@@ -108,7 +108,7 @@ impl<'a> Author<'a> {
 
     /// Signs one batch that sets these keys, and gives its record.
     fn sign(&mut self, time: Timestamp, keys: std::ops::Range<usize>) -> Result<Vec<u8>> {
-        let (cast, author, none) = (self.cast, self.id, Contribution::default());
+        let (signers, author, none) = (self.signers, self.id, Contribution::default());
         let reading = |key: &String| {
             let value = f64::from(self.random.random_range(0..36_000)) / 100.0;
             Update { key: key.clone(), action: Action::Set(Value::Float(value)) }
@@ -117,11 +117,11 @@ impl<'a> Author<'a> {
         let updates: Vec<_> = self.keys[keys].iter().map(reading).chain([count]).collect();
 
         let tip = self.snapshot.as_ref().map_or(&none, Snapshot::contribution);
-        let name = &cast.genesis.members[author.index()].name;
+        let name = &signers.genesis.members[author.index()].name;
         let batches = compose((author, name), tip, time, &updates, |_| Vec::new())?.pack();
-        let start = vector::stream(&cast.key(author).public(), 1);
+        let start = vector::stream(&signers.key(author).public(), 1);
         let next = tip.fold(Owner::Checked, start, &batches)?;
-        let snapshot = Snapshot::sign(&cast.crypto, cast.key(author), author, start, next);
+        let snapshot = Snapshot::sign(&signers.crypto, signers.key(author), author, start, next);
         let (after, signature) = (snapshot.seal.place.sequence - 1, snapshot.seal.signature);
         let run = Run { author, start, after, count: 1, parent: None, batches, signature };
         Ok(record::run(&Arc::new(run), self.snapshot.insert(snapshot)))

@@ -11,7 +11,7 @@ use crate::fault::Action;
 use crate::timeline::{REJOIN_MAX, Timeline};
 
 #[derive(Serialize)]
-pub struct Aftermath {
+pub struct AbsenceFigures {
     /// To final among those who stayed, in the two minutes after the first heal,
     stayers_at_first: Spread,
     /// and from then on.
@@ -39,7 +39,7 @@ struct Recovery {
     history_at_this_pace: Spread,
 }
 
-impl Aftermath {
+impl AbsenceFigures {
     pub fn of(timeline: &Timeline, waits: &Waits) -> Option<Self> {
         let (record, past) = (timeline.record, timeline.record.past.as_ref()?);
         let changes = |action| record.changes.iter().filter(move |it| it.fault.action == action);
@@ -101,7 +101,7 @@ impl Aftermath {
     }
 }
 
-impl Display for Aftermath {
+impl Display for AbsenceFigures {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let mut line = |what: &str, waits: &Spread| match *waits {
             Spread { count: 0, .. } => Ok(()),

@@ -10,22 +10,22 @@ use crate::meter::{Meter, Usage};
 use crate::record::{Record, State};
 
 #[derive(Clone, Copy, Default, Serialize)]
-pub struct Among {
+pub struct MeanAndBusiest {
     pub mean: f64,
     pub busiest: f64,
 }
 
 #[derive(Serialize)]
 pub struct Cost {
-    pub kbit_out: Among,
-    pub kbit_in: Among,
-    pub packets_out_per_s: Among,
-    pub packets_in_per_s: Among,
-    pub connections: Among,
-    pub cores: Among,
-    pub memory_mb: Among,
-    pub disk_mb: Among,
-    pub disk_written_kb_per_s: Among,
+    pub kbit_out: MeanAndBusiest,
+    pub kbit_in: MeanAndBusiest,
+    pub packets_out_per_s: MeanAndBusiest,
+    pub packets_in_per_s: MeanAndBusiest,
+    pub connections: MeanAndBusiest,
+    pub cores: MeanAndBusiest,
+    pub memory_mb: MeanAndBusiest,
+    pub disk_mb: MeanAndBusiest,
+    pub disk_written_kb_per_s: MeanAndBusiest,
     pub live_nodes: f64,
     /// Of all packets, those with which the emulator may have been late.
     pub late_percent: f64,
@@ -36,7 +36,7 @@ pub struct Cost {
     pub socket_drops_per_s: f64,
 }
 
-impl Among {
+impl MeanAndBusiest {
     fn of(values: impl ExactSizeIterator<Item = f64>) -> Self {
         let count = values.len() as f64;
         values.fold(Self::default(), |so_far, value| Self {
@@ -74,7 +74,7 @@ impl Cost {
             }
         }
         let rate = |total: fn(&Usage) -> f64| {
-            Among::of(steps.values().map(|steps| {
+            MeanAndBusiest::of(steps.values().map(|steps| {
                 let gained =
                     steps.iter().map(|(_, before, after)| (total(after) - total(before)).max(0.0));
                 gained.sum::<f64>() / steps.iter().map(|step| step.0).sum::<f64>()
@@ -84,7 +84,7 @@ impl Cost {
             let peak_mb = |steps: &Vec<(_, _, &Usage)>| {
                 steps.iter().map(|step| level(step.2)).max().unwrap_or(0) as f64 / 1e6
             };
-            Among::of(steps.values().map(peak_mb))
+            MeanAndBusiest::of(steps.values().map(peak_mb))
         };
         let of_machines = |total: fn(&Meter) -> f64| {
             let rates = record.machines.iter().filter_map(|machine| {
@@ -99,7 +99,9 @@ impl Cost {
         for sample in record.statuses.iter().filter(|sample| during.contains(&sample.answered)) {
             statuses.entry(sample.node).or_default().push(&sample.answer);
         }
-        let peers = statuses.values().map(|all| Among::of(all.iter().map(|s| s.peers.into())).mean);
+        let peers = statuses
+            .values()
+            .map(|all| MeanAndBusiest::of(all.iter().map(|s| s.peers.into())).mean);
         let last = statuses.values().filter_map(|all| all.last());
         let packets_in_per_s = rate(|usage| usage.traffic.packets_in as f64);
         let packets_per_s = (packets_in_per_s.mean * steps.len() as f64).max(1.0);
@@ -109,7 +111,7 @@ impl Cost {
             kbit_in: rate(|usage| usage.traffic.bytes_in as f64 / 125.0),
             packets_out_per_s: rate(|usage| usage.traffic.packets_out as f64),
             packets_in_per_s,
-            connections: Among::of(peers),
+            connections: MeanAndBusiest::of(peers),
             cores: rate(|usage| usage.cpu),
             memory_mb: peak(|usage| usage.resident_bytes),
             disk_mb: peak(|usage| usage.stored_bytes),

@@ -20,7 +20,7 @@ use crate::net::{EmulatorTally, LATE, Profile};
 use crate::record::{Fate, Record};
 use crate::timeline::Timeline;
 use crate::traffic::{self, Kbit};
-use absence::Aftermath;
+use absence::AbsenceFigures;
 use cost::Cost;
 use waits::{Spread, Waits};
 
@@ -40,7 +40,7 @@ pub struct Report {
     verdicts: Vec<Verdict>,
     founding_s: Option<Seconds>,
     settling_s: Option<Seconds>,
-    aftermath: Option<Aftermath>,
+    aftermath: Option<AbsenceFigures>,
     /// Out and in.
     worst_half_minute_kbit: [Option<Kbit>; 2],
     whole_run: Figures,
@@ -102,7 +102,7 @@ impl Report {
             verdicts: check::verdicts(&timeline),
             founding_s: record.founding,
             settling_s: record.closing.settled_in,
-            aftermath: Aftermath::of(&timeline, &waits),
+            aftermath: AbsenceFigures::of(&timeline, &waits),
             worst_half_minute_kbit: [
                 traffic::worst(half_minutes.iter().map(|it| it.kbit_out)),
                 traffic::worst(half_minutes.iter().map(|it| it.kbit_in)),

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::cost::Among;
+use super::cost::MeanAndBusiest;
 use super::waits::Spread;
 use super::{Figures, Report};
 use crate::Seconds;
@@ -45,7 +45,7 @@ pub fn spread(spread: &Spread) -> String {
     if spread.missed > 0 { figures + "+" } else { figures }
 }
 
-fn among(among: Among, decimals: usize) -> String {
+fn among(among: MeanAndBusiest, decimals: usize) -> String {
     format!("{:.decimals$}/{:.decimals$}", among.mean, among.busiest)
 }
 

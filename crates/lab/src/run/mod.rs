@@ -3,10 +3,10 @@
 //!
 //! On one machine a run has both the nodes and their clients. Across several, each machine hosts
 //! some nodes and one has the clients. All work out the same plan, and the hosts take their
-//! cues from the clients' machine.
+//! instructions from the clients' machine.
 
 mod clients;
-mod cues;
+mod control;
 mod stage;
 mod stewards;
 
@@ -22,13 +22,13 @@ use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
 use self::clients::{Api, Clients, Clock};
-use self::cues::{Conductor, Cue, Hosts};
+use self::control::{Coordinator, Hosts, Instruction};
 use self::stage::Stage;
 use crate::Seconds;
 use crate::fault::{Action, Condition, Fault, Life, Situation};
 use crate::fleet::{Fleet, Program};
 use crate::net::Weather;
-use crate::net::namespace::Lifeline;
+use crate::net::namespace::ParentPipe;
 use crate::record::{Change, Record, State};
 use crate::scenario::Plan;
 use crate::system;
@@ -57,7 +57,7 @@ pub struct Run<'a> {
     pub program: &'a Program,
     pub fleet: &'a Fleet,
     pub plan: &'a Plan,
-    pub lifeline: &'a Lifeline,
+    pub parent: &'a ParentPipe,
     pub logs: &'a Path,
 }
 
@@ -72,8 +72,8 @@ impl Run<'_> {
             .build()?;
         let api = Arc::new(Api::new(self.fleet.clone())?);
         let stage = |machine| Stage::start(self.program, self.fleet, self.plan, machine, self.logs);
-        let (wanted, name) = (|| self.lifeline.holds(), self.name(&record));
-        let (mut hosts, mut conductor) = (None, None);
+        let (wanted, name) = (|| self.parent.is_open(), self.name(&record));
+        let (mut hosts, mut coordinator) = (None, None);
         let stage = match part {
             Part::Everything => {
                 let began = Instant::now();
@@ -82,38 +82,37 @@ impl Run<'_> {
                 Some(stage)
             }
             Part::Host(machine) => {
-                let conductor = conductor.insert(Conductor::expect(machine, &name, wanted)?);
-                conductor.await_cue(Cue::StartNodes, wanted)?;
+                let coordinator = coordinator.insert(Coordinator::expect(machine, &name, wanted)?);
+                coordinator.await_instruction(Instruction::StartNodes, wanted)?;
                 let stage = stage(Some(machine.into()))?;
-                conductor.await_cue(Cue::BeginLoad, wanted)?;
+                coordinator.await_instruction(Instruction::BeginLoad, wanted)?;
                 Some(stage)
             }
             Part::Clients { hosts: hosted } => {
                 let machines = self.fleet.nodes.iter().map(|node| *node.peer.ip());
                 let machines = machines.filter(|_| hosted).collect();
                 let hosts = hosts.insert(Hosts::gather(machines, &name, wanted)?);
-                hosts.cue(Cue::StartNodes)?;
+                hosts.instruction(Instruction::StartNodes)?;
                 record.founding = self.await_founding(&runtime, &api, None, Instant::now())?;
-                hosts.cue(Cue::BeginLoad)?;
+                hosts.instruction(Instruction::BeginLoad)?;
                 None
             }
         };
         let clock = Clock { zero: Instant::now() + LEAD_IN };
-        let clients = conductor.is_none().then(|| {
+        let clients = coordinator.is_none().then(|| {
             let _inside = runtime.enter();
             Clients::start(api, clock, self.plan, std::mem::take(&mut record))
         });
 
         let situation = Situation::calm(self.fleet.nodes.len());
-        let mut director =
-            Director { run: self, runtime, clock, stage, clients, situation, record };
-        director.direct(conductor.as_mut())?;
-        let mut record = director.finish()?;
+        let mut runner = Runner { run: self, runtime, clock, stage, clients, situation, record };
+        runner.direct(coordinator.as_mut())?;
+        let mut record = runner.finish()?;
         if let Some(hosts) = hosts {
             hosts.dismiss(&mut record);
         }
-        if let Some(conductor) = conductor {
-            conductor.hand_in(&record)?;
+        if let Some(coordinator) = coordinator {
+            coordinator.send_record(&record)?;
         }
         Ok(record)
     }
@@ -136,7 +135,7 @@ impl Run<'_> {
         eprintln!("Started {nodes} nodes. Waiting for them to be live.");
         loop {
             thread::sleep(Duration::from_secs(1));
-            ensure!(self.lifeline.holds(), "interrupted");
+            ensure!(self.parent.is_open(), "interrupted");
             if let Some(crash) = stage.as_mut().and_then(|stage| stage.crashes().pop()) {
                 bail!("{crash}");
             }
@@ -164,7 +163,7 @@ impl Run<'_> {
     }
 }
 
-struct Director<'a> {
+struct Runner<'a> {
     run: &'a Run<'a>,
     runtime: Runtime,
     clock: Clock,
@@ -191,15 +190,15 @@ impl Every {
     }
 }
 
-impl Director<'_> {
-    fn direct(&mut self, mut conductor: Option<&mut Conductor>) -> Result<()> {
+impl Runner<'_> {
+    fn direct(&mut self, mut coordinator: Option<&mut Coordinator>) -> Result<()> {
         let plan = self.run.plan;
         let end = plan.seconds();
         let mut faults = plan.faults.iter().peekable();
         let mut meter = Every { period: (end / METERS_MAX).ceil().max(2.0), next: 0.0 };
         let mut progress = Every { period: PROGRESS_EVERY, next: 0.0 };
         let mut restored = false;
-        while self.run.lifeline.holds() {
+        while self.run.parent.is_open() {
             let now = self.clock.now();
             while let Some((at, fault)) = faults.next_if(|(at, _)| *at <= now) {
                 self.apply(*at, fault)?;
@@ -229,7 +228,7 @@ impl Director<'_> {
                     return Ok(());
                 }
             }
-            if conductor.as_mut().is_some_and(|conductor| conductor.is_done()) {
+            if coordinator.as_mut().is_some_and(|coordinator| coordinator.is_done()) {
                 ensure!(restored, "the load ended early");
                 return Ok(());
             }

@@ -43,12 +43,12 @@ pub struct Scenario {
     followers: Option<String>,
     /// The traffic that no half minute may exceed.
     pub budget_kbit: Option<Kbit>,
-    past: Option<Backstory>,
+    past: Option<PastSpec>,
     /// Each phase's `load` is laid over this, and this over [`Load::default`].
     #[serde(default)]
     load: toml::Table,
     #[serde(rename = "phase")]
-    phases: Vec<Scene>,
+    phases: Vec<PhaseSpec>,
 }
 
 fn five_minutes() -> Seconds {
@@ -93,7 +93,7 @@ impl Default for Load {
 
 /// The fleet is aged before the run, and begins it with the group `dark` still cut off.
 #[derive(Debug, Deserialize)]
-struct Backstory {
+struct PastSpec {
     dark: String,
     #[serde(flatten)]
     absence: toml::Table,
@@ -114,13 +114,13 @@ struct OwnLink {
 /// A phase, as the file has it.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Scene {
+struct PhaseSpec {
     name: String,
     seconds: Seconds,
     #[serde(default)]
     load: toml::Table,
     #[serde(default)]
-    faults: Vec<Step>,
+    faults: Vec<FaultSpec>,
     random_fault_every: Option<Seconds>,
     random_fade_every: Option<Seconds>,
 }
@@ -128,7 +128,7 @@ struct Scene {
 /// A fault, as the file has it.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Step {
+struct FaultSpec {
     #[serde(rename = "do")]
     verb: String,
     #[serde(default)]
@@ -195,27 +195,27 @@ impl Scenario {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let groups = Groups::draw(&self.groups, machines, self.vessels(), &mut random)?;
         let (mut phases, mut faults, mut from) = (Vec::new(), Vec::new(), 0.0);
-        for scene in &self.phases {
-            let context = || format!("in the phase `{}`", scene.name);
-            ensure!(scene.seconds > 0.0, "the phase `{}` must last some seconds", scene.name);
-            let to = from + scene.seconds;
-            for step in &scene.faults {
+        for spec in &self.phases {
+            let context = || format!("in the phase `{}`", spec.name);
+            ensure!(spec.seconds > 0.0, "the phase `{}` must last some seconds", spec.name);
+            let to = from + spec.seconds;
+            for step in &spec.faults {
                 faults.extend(step.faults(&groups, from, to).with_context(context)?);
             }
-            if let Some(every) = scene.random_fault_every {
+            if let Some(every) = spec.random_fault_every {
                 ensure!(every > 0.0, "`random_fault_every` must be above zero");
                 let nodes = groups.others();
                 faults.extend(random_faults::draw(nodes, from..to, every, &mut random));
             }
-            if let Some(every) = scene.random_fade_every {
+            if let Some(every) = spec.random_fade_every {
                 ensure!(every > 0.0, "`random_fade_every` must be above zero");
                 let nodes = groups.others();
                 faults.extend(random_faults::draw_fades(nodes, from..to, every, &mut random));
             }
-            let load = self.load.clone().into_iter().chain(scene.load.clone());
+            let load = self.load.clone().into_iter().chain(spec.load.clone());
             let load: Load = toml::Table::from_iter(load).try_into().with_context(context)?;
             ensure!(load.updates_per_batch > 0, "`updates_per_batch` must be above zero");
-            phases.push(Phase { name: scene.name.clone(), from, to, load });
+            phases.push(Phase { name: spec.name.clone(), from, to, load });
             from = to;
         }
         ensure!(!phases.is_empty(), "a scenario needs a phase");
@@ -267,7 +267,7 @@ impl Scenario {
     }
 }
 
-impl Backstory {
+impl PastSpec {
     fn plan(&self, nodes: usize, groups: &Groups) -> Result<Past> {
         let absence: Absence = self.absence.clone().try_into().context("in `past`")?;
         ensure!(absence.hours > 0 && absence.decisions > 0, "a past needs hours and decisions");
@@ -275,7 +275,7 @@ impl Backstory {
     }
 }
 
-impl Step {
+impl FaultSpec {
     fn action(&self) -> Result<Action> {
         Ok(match self.verb.as_str() {
             "cut" => Action::Cut(self.direction),

@@ -89,8 +89,8 @@ pub async fn work(mut arrivals: Arrivals) {
             if let Decision::Dispatch { crew, .. } = &mut decision {
                 *crew = clients.named("C", random.random_range(0..CREWS));
             }
-            let errand = Errand::new(&clients, node, decision.clone(), scheduled);
-            tokio::spawn(errand.run(job.clone(), ready.clone()));
+            let proposer = Proposer::new(&clients, node, decision.clone(), scheduled);
+            tokio::spawn(proposer.run(job.clone(), ready.clone()));
         }
     }
 }
@@ -105,15 +105,15 @@ pub async fn work_on_a_thin_link(mut arrivals: Arrivals, follower: usize) {
                 true => clients.named("T", arrivals.random.random_range(0..TURBINES)),
                 false => clients.named("F", arrivals.random.random::<u32>() as usize),
             };
-            let errand =
-                Errand::new(&clients, follower, Decision::Lockout { turbine }, arrivals.at);
-            tokio::spawn(errand.run(None, ready.clone()));
+            let proposer =
+                Proposer::new(&clients, follower, Decision::Lockout { turbine }, arrivals.at);
+            tokio::spawn(proposer.run(None, ready.clone()));
         }
     }
 }
 
 /// One client with one proposal.
-struct Errand {
+struct Proposer {
     clients: Arc<Clients>,
     index: usize,
     proposal: Proposal,
@@ -136,7 +136,7 @@ struct Problem {
     code: String,
 }
 
-impl Errand {
+impl Proposer {
     fn new(clients: &Arc<Clients>, node: usize, decision: Decision, scheduled: Seconds) -> Self {
         let mut notes = clients.notes();
         let index = notes.record.proposals.len();
@@ -153,7 +153,7 @@ impl Errand {
             job.unwrap_or(Job { person: trial::person(self.index % PEOPLE), ..Job::default() });
         let node = self.proposal.node;
         self.clients.note_sending(self.proposal.scheduled);
-        let outcome = self.see_through(&job.person).await;
+        let outcome = self.await_outcome(&job.person).await;
         self.clients.notes().open[node] -= 1;
 
         let Some(Entry { id, decision, status: Outcome::Final, .. }) = outcome else { return };
@@ -181,13 +181,13 @@ impl Errand {
         let _ = ready.send(FollowUp { node, job, decision });
     }
 
-    async fn see_through(&self, person: &str) -> Option<Entry> {
+    async fn await_outcome(&self, person: &str) -> Option<Entry> {
         let clients = &self.clients;
-        let answer = self.persist(|| self.propose(person)).await?;
+        let answer = self.retry(|| self.propose(person)).await?;
         clients.notes().record.proposals[self.index].answer =
             Some((clients.clock.now(), answer.clone()));
         let Answer::Saved { id } = answer else { return None };
-        let entry = self.persist(|| self.outcome(&id)).await?;
+        let entry = self.retry(|| self.outcome(&id)).await?;
         let mut notes = clients.notes();
         let settled = (clients.clock.now(), notes.intern(entry.clone()));
         notes.record.proposals[self.index].settled = Some(settled);
@@ -195,10 +195,7 @@ impl Errand {
     }
 
     /// Tries again through any restart, but not once the node has lost what it knew of us.
-    async fn persist<T, F: Future<Output = Option<T>>>(
-        &self,
-        attempt: impl Fn() -> F,
-    ) -> Option<T> {
+    async fn retry<T, F: Future<Output = Option<T>>>(&self, attempt: impl Fn() -> F) -> Option<T> {
         loop {
             let condition = self.clients.notes().situation.nodes[self.proposal.node].clone();
             if condition.disks_lost != self.disks_lost || condition.lying {

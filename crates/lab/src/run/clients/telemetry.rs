@@ -1,6 +1,6 @@
 //! Plants reporting: batches of readings, counts and alarms, and probes for how fast they spread.
 //!
-//! Each batch ends by setting its node's *beat* to the batch's own number. Reading the beat at
+//! Each batch ends by setting its node's *heartbeat* to the batch's own number. Reading the heartbeat at
 //! another node then tells how much of this node's stream has arrived there.
 
 use std::collections::HashMap;
@@ -55,7 +55,7 @@ pub async fn report(mut arrivals: Arrivals) {
             .collect();
         // Only this task adds batches, so the number will still be right below.
         let index = clients.notes().record.batches.len();
-        updates.push((clients.beat_key(node), Update::Set(index as f64)));
+        updates.push((clients.heartbeat_key(node), Update::Set(index as f64)));
 
         let mut notes = clients.notes();
         let mut key_index = |key: &String| {
@@ -133,7 +133,7 @@ impl Clients {
             for &observer in others.choose_multiple(&mut rand::rng(), WITNESSES_MAX) {
                 let clients = self.clone();
                 asking.spawn(async move {
-                    let batch = clients.beat(author, observer).await?;
+                    let batch = clients.heartbeat(author, observer).await?;
                     Some(Probe { batch, observer, seen: Some(clients.clock.now()), timed: false })
                 });
             }
@@ -164,8 +164,9 @@ impl Clients {
     /// Polls more slowly as the batch ages, so an age is overstated by 0.1 s or a twentieth.
     async fn probe(&self, batch: usize, author: usize, observer: usize, scheduled: Seconds) {
         self.notes().open[observer] += 1;
-        let (beat, seen) = loop {
-            let arrived = self.beat(author, observer).await.filter(|&beat| beat >= batch);
+        let (heartbeat, seen) = loop {
+            let arrived =
+                self.heartbeat(author, observer).await.filter(|&heartbeat| heartbeat >= batch);
             let now = self.clock.now();
             if arrived.is_some() || now - scheduled > Probe::PATIENCE {
                 break (arrived, arrived.and(Some(now)));
@@ -175,19 +176,19 @@ impl Clients {
         let mut notes = self.notes();
         notes.open[observer] -= 1;
         notes.record.probes.push(Probe { batch, observer, seen, timed: true });
-        // Across the loss of a disk, only the beat that was found tells what the observer holds.
-        if let Some(batch) = beat.filter(|_| notes.situation.nodes[author].disks_lost > 0) {
+        // Across the loss of a disk, only the heartbeat that was found tells what the observer holds.
+        if let Some(batch) = heartbeat.filter(|_| notes.situation.nodes[author].disks_lost > 0) {
             notes.record.probes.push(Probe { batch, observer, seen, timed: false });
         }
     }
 
-    async fn beat(&self, author: usize, observer: usize) -> Option<usize> {
-        let path = format!("observed?stale=true&prefix={}", self.beat_key(author));
+    async fn heartbeat(&self, author: usize, observer: usize) -> Option<usize> {
+        let path = format!("observed?stale=true&prefix={}", self.heartbeat_key(author));
         let page: Page = self.get(observer, &path).await?;
         Some(page.values.first()?.value.as_f64()? as usize)
     }
 
-    fn beat_key(&self, node: usize) -> String {
+    fn heartbeat_key(&self, node: usize) -> String {
         format!("{}/{}/beat", self.name(node), self.label)
     }
 }

@@ -1,9 +1,9 @@
 //! Keeps the machines of one run in step.
 //!
-//! Each works out the same plan for itself, so the machine with the load has only three cues to
-//! give the hosts: start your nodes, the load begins, and it is over. A host answers the last with
-//! its record. It takes cues only from a caller that names its own run, so runs can be queued on
-//! every machine, and each begins as soon as all of its machines are free.
+//! Each works out the same plan for itself, so the machine with the load has only three
+//! instructions for the hosts: start your nodes, the load begins, and it is over. A host answers the
+//! last with its record. It listens only to a caller that names its own run, so runs can be queued
+//! on every machine, and each begins as soon as all of its machines are free.
 
 use std::collections::BTreeSet;
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
@@ -22,11 +22,11 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 const GREETING_MAX: Duration = Duration::from_secs(5);
 /// For a host to stop its nodes and send its record.
 const PARTING_MAX: Duration = Duration::from_secs(60);
-/// How long a host listens for a cue before it sees to its other work.
+/// How long a host listens for an instruction before it sees to its other work.
 const LISTEN_FOR: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy)]
-pub enum Cue {
+pub enum Instruction {
     StartNodes,
     BeginLoad,
 }
@@ -57,9 +57,11 @@ impl Hosts {
         machines.into_iter().map(meet).collect::<Result<_>>().map(Self)
     }
 
-    pub fn cue(&mut self, cue: Cue) -> Result<()> {
+    pub fn instruction(&mut self, instruction: Instruction) -> Result<()> {
         self.0.iter_mut().try_for_each(|(machine, stream)| {
-            stream.write_all(&[cue as u8]).with_context(|| format!("lost the host {machine}"))
+            stream
+                .write_all(&[instruction as u8])
+                .with_context(|| format!("lost the host {machine}"))
         })
     }
 
@@ -83,9 +85,9 @@ impl Hosts {
 }
 
 /// The load's machine, as a host sees it.
-pub struct Conductor(TcpStream);
+pub struct Coordinator(TcpStream);
 
-impl Conductor {
+impl Coordinator {
     /// Waits at `machine` for the load of `run` to call, for as long as it is `wanted`.
     pub fn expect(machine: Ipv4Addr, run: &str, wanted: impl Fn() -> bool) -> Result<Self> {
         let listener = TcpListener::bind((machine, PORT))
@@ -110,12 +112,16 @@ impl Conductor {
         })
     }
 
-    pub fn await_cue(&mut self, cue: Cue, wanted: impl Fn() -> bool) -> Result<()> {
+    pub fn await_instruction(
+        &mut self,
+        instruction: Instruction,
+        wanted: impl Fn() -> bool,
+    ) -> Result<()> {
         while wanted() {
             match self.listen() {
                 Heard::Nothing => {}
-                Heard::Cue(heard) if heard == cue as u8 => return Ok(()),
-                Heard::Cue(_) | Heard::End => bail!("the load gave up before it began"),
+                Heard::Instruction(heard) if heard == instruction as u8 => return Ok(()),
+                Heard::Instruction(_) | Heard::End => bail!("the load gave up before it began"),
             }
         }
         bail!("interrupted")
@@ -125,7 +131,7 @@ impl Conductor {
         matches!(self.listen(), Heard::End)
     }
 
-    pub fn hand_in(self, record: &Record) -> Result<()> {
+    pub fn send_record(self, record: &Record) -> Result<()> {
         let mut stream = BufWriter::new(self.0);
         serde_json::to_writer(&mut stream, record)?;
         Ok(stream.flush()?)
@@ -134,7 +140,7 @@ impl Conductor {
     fn listen(&mut self) -> Heard {
         let mut byte = [0];
         match self.0.read_exact(&mut byte) {
-            Ok(()) => Heard::Cue(byte[0]),
+            Ok(()) => Heard::Instruction(byte[0]),
             Err(error) if error.kind() == ErrorKind::WouldBlock => Heard::Nothing,
             Err(_) => Heard::End,
         }
@@ -143,7 +149,7 @@ impl Conductor {
 
 enum Heard {
     Nothing,
-    Cue(u8),
+    Instruction(u8),
     End,
 }
 
@@ -169,23 +175,23 @@ mod tests {
         let (a, b) = rand::random();
         let [faithful, silent] = [1, 2].map(|last| Ipv4Addr::new(127, a, b, last));
         let host = |machine| {
-            let mut conductor = Conductor::expect(machine, "ours", || true).unwrap();
-            conductor.await_cue(Cue::StartNodes, || true).unwrap();
-            while !conductor.is_done() {}
-            conductor
+            let mut coordinator = Coordinator::expect(machine, "ours", || true).unwrap();
+            coordinator.await_instruction(Instruction::StartNodes, || true).unwrap();
+            while !coordinator.is_done() {}
+            coordinator
         };
         let machines = vec![Machine { meters: vec![], emulator: Default::default() }];
         let seen = Record { machines, surprises: vec!["a crash".into()], ..Record::default() };
         let mut record = Record::default();
         thread::scope(|scope| {
-            scope.spawn(|| host(faithful).hand_in(&seen).unwrap());
+            scope.spawn(|| host(faithful).send_record(&seen).unwrap());
             scope.spawn(|| drop(host(silent)));
             let tries = Cell::new(0);
             let a_few_times = || tries.replace(tries.get() + 1) < 4;
             assert!(Hosts::gather([faithful].into(), "our", a_few_times).is_err());
 
             let mut hosts = Hosts::gather([faithful, silent].into(), "ours", || true).unwrap();
-            hosts.cue(Cue::StartNodes).unwrap();
+            hosts.instruction(Instruction::StartNodes).unwrap();
             hosts.dismiss(&mut record);
         });
         assert_eq!((record.machines.len(), record.surprises), (1, seen.surprises));

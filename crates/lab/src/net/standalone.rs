@@ -26,7 +26,7 @@ struct Fade {
 }
 
 /// Prints a line once the links are up, and the emulator's tally when standard input ends.
-pub fn lend_links(list: &Path, machine: Ipv4Addr) -> Result<()> {
+pub fn emulate_alone(list: &Path, machine: Ipv4Addr) -> Result<()> {
     let read = || anyhow::Ok(serde_json::from_slice::<Vec<Listed>>(&fs::read(list)?)?);
     let listed = read().with_context(|| format!("cannot read {}", list.display()))?;
     ensure!(listed.iter().all(|n| n.up_kbit > 0 && n.down_kbit > 0), "a rate must be above zero");
