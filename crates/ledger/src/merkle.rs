@@ -52,7 +52,7 @@ impl Subtree {
     }
 
     /// Itself and its ancestors, up to its peak in a tree of `size` entries.
-    pub fn lineage(self, size: u64) -> impl Iterator<Item = Subtree> {
+    pub fn ancestors(self, size: u64) -> impl Iterator<Item = Subtree> {
         std::iter::successors(Some(self), |below| Some(below.parent()))
             .take_while(move |subtree| subtree.is_within(size))
     }
@@ -89,11 +89,11 @@ impl Peaks {
 
     /// Appends a leaf, and returns the subtrees that it completes, from the leaf up.
     pub fn push(&mut self, leaf: Hash) -> Vec<(Subtree, Hash)> {
-        self.graft(Subtree::leaf(self.size + 1), leaf)
+        self.push_subtree(Subtree::leaf(self.size + 1), leaf)
     }
 
     /// The same for any subtree that begins where this tree ends.
-    fn graft(&mut self, mut subtree: Subtree, mut hash: Hash) -> Vec<(Subtree, Hash)> {
+    fn push_subtree(&mut self, mut subtree: Subtree, mut hash: Hash) -> Vec<(Subtree, Hash)> {
         self.size += 1 << subtree.level;
         let mut completed = vec![(subtree, hash)];
         while subtree.index % 2 == 1
@@ -127,7 +127,7 @@ impl Inclusion {
         size: u64,
         hash_of: impl Fn(Subtree) -> Result<Hash, E>,
     ) -> Result<Inclusion, E> {
-        let siblings = Subtree::leaf(position).lineage(size).map(Subtree::sibling);
+        let siblings = Subtree::leaf(position).ancestors(size).map(Subtree::sibling);
         let siblings = siblings.filter(|sibling| sibling.is_within(size));
         let others = Subtree::peaks(size).filter(|peak| !peak.positions().contains(&position));
         Ok(Inclusion {
@@ -146,7 +146,7 @@ impl Inclusion {
         {
             return None;
         }
-        let climb = Subtree::leaf(position).lineage(size).zip(&self.siblings);
+        let climb = Subtree::leaf(position).ancestors(size).zip(&self.siblings);
         let mut peaks = self.other_peaks.clone();
         peaks.insert(place, climb.fold(leaf, |hash, (at, &sibling)| at.join(hash, sibling)));
         Some(root_of(&peaks))
@@ -182,7 +182,7 @@ impl Sequel {
     pub fn root(&self, tree: &Peaks, larger: u64) -> Option<Hash> {
         let (mut grown, mut siblings) = (tree.clone(), self.siblings.iter());
         for subtree in Sequel::climb(tree.size, larger) {
-            grown.graft(subtree, *siblings.next()?);
+            grown.push_subtree(subtree, *siblings.next()?);
         }
         let is_of_shape = siblings.next().is_none() && self.rest.is_some() == (grown.size < larger);
         grown.peaks.extend(self.rest);
@@ -190,7 +190,7 @@ impl Sequel {
     }
 
     fn climb(size: u64, larger: u64) -> impl Iterator<Item = Subtree> {
-        let siblings = Subtree::leaf(size).lineage(larger).map(Subtree::sibling);
+        let siblings = Subtree::leaf(size).ancestors(larger).map(Subtree::sibling);
         siblings.filter(move |sibling| sibling.index % 2 == 1 && sibling.is_within(larger))
     }
 }

@@ -121,21 +121,21 @@ pub struct Register {
     people: BTreeMap<String, Person>,
     domain: Option<String>,
     #[serde(skip)]
-    pub(crate) piece_hashes: Memo,
+    pub(crate) piece_hashes: Cache,
 }
 
 /// What was computed from one register. A copy is made to be changed, so it starts afresh.
 #[derive(Debug, Default, Eq)]
-pub(crate) struct Memo(pub OnceLock<Vec<Hash>>);
+pub(crate) struct Cache(pub OnceLock<Vec<Hash>>);
 
-impl Clone for Memo {
-    fn clone(&self) -> Memo {
-        Memo::default()
+impl Clone for Cache {
+    fn clone(&self) -> Cache {
+        Cache::default()
     }
 }
 
-impl PartialEq for Memo {
-    fn eq(&self, _: &Memo) -> bool {
+impl PartialEq for Cache {
+    fn eq(&self, _: &Cache) -> bool {
         true
     }
 }
@@ -202,7 +202,7 @@ impl Register {
             crews: edited(&self.crews, crews, &amendment.remove_crews, |it| &it.name)?,
             people: edited(&self.people, &people, &amendment.remove_people, |it| &it.name)?,
             domain: amendment.domain.clone().or_else(|| self.domain.clone()),
-            piece_hashes: Memo::default(),
+            piece_hashes: Cache::default(),
         };
         next.check_people().map(|()| next)
     }

@@ -15,7 +15,7 @@ use tidewatch_fleet::{
 
 use crate::event::print;
 use crate::layer::Layer;
-use crate::scale::Scale;
+use crate::weights::WeightTable;
 use crate::{Body, Event, Hint, Print, Reading, parents_digest};
 
 /// Each guess costs a digest. This many cover three forkers with no hint at all.
@@ -26,7 +26,7 @@ const NEWCOMER_ROUNDS_MAX: usize = 6;
 #[derive(Clone)]
 pub struct Dag<P> {
     roster: Arc<Roster>,
-    scale: Scale,
+    weights: WeightTable,
     voters: MemberSet,
     floor: Round,
     /// The round of the first layer. Those below the floor are kept only for peers that lag.
@@ -54,7 +54,7 @@ pub enum Unfit {
 impl<P: Serialize + Clone> Dag<P> {
     pub fn new(roster: Arc<Roster>, floor: Round) -> Dag<P> {
         Dag {
-            scale: Scale::of(&roster),
+            weights: WeightTable::of(&roster),
             voters: roster.voters(),
             roster,
             floor,
@@ -67,7 +67,7 @@ impl<P: Serialize + Clone> Dag<P> {
     /// Breaks the rule, so that a model check can show that it would notice.
     #[cfg(feature = "flaws")]
     pub fn weaken_quorum(&mut self) {
-        self.scale.quorum -= 1;
+        self.weights.quorum -= 1;
     }
 
     /// Finds the parents that give `body` this hash.
@@ -86,7 +86,7 @@ impl<P: Serialize + Clone> Dag<P> {
         } else {
             let below = self.layer(round - 1).filter(|below| body.cites.is_subset(&below.authors));
             let below = below.ok_or(Unfit::NeedsParents)?;
-            if !self.scale.is_quorum(&body.cites) {
+            if !self.weights.is_quorum(&body.cites) {
                 return Err(Unfit::Malformed);
             }
             let choices = choices(below, (hash, &body.cites), hint)?.into_iter();
@@ -162,7 +162,7 @@ impl<P> Dag<P> {
 
     /// The lowest round that has no quorum yet. No event can be signed above it.
     pub fn frontier(&self) -> Round {
-        let top = self.layers.iter().rposition(|layer| layer.weight >= self.scale.quorum);
+        let top = self.layers.iter().rposition(|layer| layer.weight >= self.weights.quorum);
         self.oldest + top.map_or(0, |depth| depth as Round + 1)
     }
 
@@ -187,12 +187,12 @@ impl<P> Dag<P> {
     }
 
     pub fn is_quorum(&self, members: &MemberSet) -> bool {
-        self.scale.is_quorum(members)
+        self.weights.is_quorum(members)
     }
 
     /// Whether they weigh more than liars can.
     pub fn has_honest_member(&self, members: &MemberSet) -> bool {
-        self.scale.weigh(members) >= self.scale.honest_minimum
+        self.weights.weigh(members) >= self.weights.honest_minimum
     }
 
     pub fn weight(&self, round: Round) -> Weight {
@@ -306,7 +306,7 @@ impl<P> Dag<P> {
         let mut cites = authors.difference(&self.forkers).difference(&newcomers);
         for doubted in [&newcomers, &self.forkers] {
             for author in authors.intersection(doubted).iter() {
-                if !self.scale.is_quorum(&cites) {
+                if !self.weights.is_quorum(&cites) {
                     cites.insert(author);
                 }
             }
@@ -342,8 +342,8 @@ impl<P> Dag<P> {
         }
     }
 
-    pub(crate) fn scale(&self) -> &Scale {
-        &self.scale
+    pub(crate) fn weights(&self) -> &WeightTable {
+        &self.weights
     }
 
     pub(crate) fn layer(&self, round: Round) -> Option<&Layer<P>> {

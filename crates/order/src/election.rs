@@ -72,7 +72,7 @@ impl Election {
             let mut sides = self.count(dag, distance)?.sides.iter();
             sides
                 .find(|(vote, side)| {
-                    vote.is_some() == elects && dag.scale().is_quorum(&side.authors)
+                    vote.is_some() == elects && dag.weights().is_quorum(&side.authors)
                 })
                 .map(|(vote, _)| *vote)
         })
@@ -83,7 +83,7 @@ impl Election {
     pub fn rules_out<P>(&mut self, dag: &Dag<P>, candidate: usize) -> bool {
         let sides = self.count(dag, 1).into_iter().flat_map(|ballots| &ballots.sides);
         let against = sides.filter(|&(&vote, _)| vote != Some(candidate));
-        dag.scale()
+        dag.weights()
             .is_quorum(&against.fold(MemberSet::new(), |all, (_, it)| all.union(&it.authors)))
     }
 
@@ -127,7 +127,7 @@ impl Election {
         parents.sides.keys().copied().flatten().find(|&candidate| {
             let backers = parents.backers(candidate, voter);
             match distance {
-                2 => dag.scale().is_quorum(&backers),
+                2 => dag.weights().is_quorum(&backers),
                 4 => backers == *cites,
                 _ => !backers.is_empty(),
             }

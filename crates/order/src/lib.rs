@@ -12,8 +12,8 @@ mod heads;
 mod layer;
 mod pacing;
 mod ranking;
-mod scale;
 mod signatures;
+mod weights;
 mod winners;
 
 pub use dag::{Dag, Unfit};

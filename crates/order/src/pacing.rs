@@ -106,7 +106,7 @@ impl Pacer {
 
 /// Liars alone can't weigh this much, so honest members have moved on and waiting is over.
 fn has_begun<P>(dag: &Dag<P>, round: Round) -> bool {
-    dag.weight(round) >= dag.scale().honest_minimum
+    dag.weight(round) >= dag.weights().honest_minimum
 }
 
 /// Who is not in the round below, and was expected in it.

@@ -197,7 +197,7 @@ impl Ledger {
         act.grant().map(|grant| work.check_grant(grant)).transpose()?;
         let change = match act {
             Act::Handover { grant, to } if work.register.is_some() => {
-                work.lockouts.hand_over(grant.id, work.heir(to)?)
+                work.lockouts.hand_over(grant.id, work.grantee(to)?)
             }
             Act::Handover { grant, to } => {
                 work.lockouts.hand_over(grant.id, Owner::Token(self.membership.active(to)?, None))

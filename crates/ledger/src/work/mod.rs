@@ -136,9 +136,9 @@ impl Work {
                 lockouts.lock_on(*lockout, Lock { id, person, since: time })
             }
             Decision::LockOff { lock } => lockouts.lock_off(*lock),
-            Decision::Handover { grant, to } => lockouts.hand_over(*grant, self.heir(to)?),
+            Decision::Handover { grant, to } => lockouts.hand_over(*grant, self.grantee(to)?),
             Decision::Override(order) => {
-                lockouts.overrule(order, order.to.as_ref().map(|to| self.heir(to)).transpose()?)
+                lockouts.overrule(order, order.to.as_ref().map(|to| self.grantee(to)).transpose()?)
             }
             &Decision::Isolation { lockout, isolated } => {
                 lockouts.hear(lockout, Isolation { isolated, by: author, said: made })
@@ -188,7 +188,7 @@ impl Work {
     }
 
     /// Someone who may be given a lockout or a dispatch, and could then end it.
-    pub fn heir(&self, name: &str) -> Result<Owner, Refusal> {
+    pub fn grantee(&self, name: &str) -> Result<Owner, Refusal> {
         let person = self.register()?.person(name)?;
         let is_fit = person.role >= Role::Supervisor && person.key.is_some();
         is_fit.then(|| Owner::Person(person.name.clone())).ok_or(Refusal::NotSupervisor)

@@ -154,7 +154,7 @@ fn subtrees_from_the_end(mut range: Range<u64>) -> impl Iterator<Item = Subtree>
 fn widest(position: u64, within: &Range<u64>) -> Subtree {
     let leaf = Subtree::leaf(position);
     let fits = |it: &Subtree| it.level <= EXCERPT_LEVEL_MAX && positions(*it).start >= within.start;
-    leaf.lineage(within.end - 1).take_while(fits).last().unwrap_or(leaf)
+    leaf.ancestors(within.end - 1).take_while(fits).last().unwrap_or(leaf)
 }
 
 fn positions(subtree: Subtree) -> Range<u64> {

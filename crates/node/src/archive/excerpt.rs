@@ -51,7 +51,7 @@ impl Archive {
 
     fn siblings(&self, subtree: Subtree) -> impl Iterator<Item = Subtree> {
         let size = self.order.size();
-        subtree.lineage(size).map(Subtree::sibling).filter(move |sibling| sibling.is_within(size))
+        subtree.ancestors(size).map(Subtree::sibling).filter(move |sibling| sibling.is_within(size))
     }
 
     pub(super) fn excerpt(&self, subtree: Subtree, steps: u8) -> Option<Excerpt> {
@@ -75,7 +75,7 @@ impl Archive {
         let (mut learned, mut proven) = (Vec::new(), None);
         let mut hash = hash_entries(subtree, &excerpt.entries, &mut learned);
         // Going on past the first trusted hash restores any above it that were damaged.
-        for (step, at) in subtree.lineage(size).enumerate() {
+        for (step, at) in subtree.ancestors(size).enumerate() {
             match self.hash_of(at) {
                 Some(trusted) if trusted == hash => proven = Some(learned.len()),
                 Some(_) => return Err(Rejection::False),

@@ -15,8 +15,8 @@ use tidewatch_ledger::{Ledger, Lockout};
 use tidewatch_node::Node;
 use utoipa::ToSchema;
 
-use super::currency::{Staleness, Tense};
 use super::extract::{Json, Query};
+use super::freshness::{Staleness, Tense};
 use super::record::name;
 use super::{Api, HEARTBEAT, Problem, Time};
 
@@ -25,7 +25,7 @@ const DARK_AFTER: Duration = HEARTBEAT.saturating_mul(2);
 
 /// When this node last heard each member, since it started.
 #[derive(Default)]
-pub struct Hearing(Mutex<Heard>);
+pub struct LastHeard(Mutex<Heard>);
 
 #[derive(Default)]
 struct Heard {
@@ -43,7 +43,7 @@ pub struct Contact {
     pub last_heard: Option<Time>,
 }
 
-impl Hearing {
+impl LastHeard {
     fn heard(&self) -> MutexGuard<'_, Heard> {
         self.0.lock().expect("no holder of this lock panics")
     }
@@ -126,12 +126,12 @@ pub async fn alarms(
     .await
 }
 
-pub(super) fn standing(node: &Node, hearing: &Hearing, now: Now) -> Vec<Alarm> {
+pub(super) fn standing(node: &Node, hearing: &LastHeard, now: Now) -> Vec<Alarm> {
     let (ledger, time) = (node.ledger(), node.fleet_time(now));
     ledger.lockouts().flat_map(|lockout| raised(ledger, lockout, hearing, time)).collect()
 }
 
-fn raised(ledger: &Ledger, lockout: &Lockout, hearing: &Hearing, time: Timestamp) -> Vec<Alarm> {
+fn raised(ledger: &Ledger, lockout: &Lockout, hearing: &LastHeard, time: Timestamp) -> Vec<Alarm> {
     let Lockout { turbine, dispatch, locks, isolation, .. } = lockout;
     let alarm = |kind, since, vessel, detail| {
         let (aboard, turbine) = (lockout.aboard(), turbine.clone());

@@ -13,8 +13,8 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
 use super::access::Operator;
-use super::currency::{Staleness, Tense};
 use super::extract::{Json, Path, Query};
+use super::freshness::{Staleness, Tense};
 use super::register::explain;
 use super::short_id::ShortId;
 use super::{Api, Asked, Outcome, PAGE_RECORDS_MAX, PendingPage, Problem, RECHECK, Record};
@@ -93,7 +93,7 @@ impl From<WriteError> for Problem {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub struct Patience {
+pub struct Wait {
     /// Hold the answer back for up to this many seconds (300 at most), while the decision is
     /// pending or has not reached this node.
     wait: Option<f64>,
@@ -102,13 +102,13 @@ pub struct Patience {
 /// A decision's record.
 #[utoipa::path(
     get, path = "/v1/decisions/{id}", tag = "decisions",
-    params(("id" = String, Path), Patience, Staleness),
+    params(("id" = String, Path), Wait, Staleness),
     responses((status = OK, body = Record)),
 )]
 pub async fn decision(
     State(api): State<Api>,
     Path(id): Path<ShortId>,
-    Query(Patience { wait }): Query<Patience>,
+    Query(Wait { wait }): Query<Wait>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Record>, Problem> {
     let wait = wait.unwrap_or(0.0).clamp(f64::MIN, WAIT_MAX.as_secs_f64());

@@ -18,9 +18,9 @@ use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
 use super::access::Operator;
-use super::currency::{Staleness, Tense};
 use super::decisions::idempotency_key;
 use super::extract::{Json, Path, Query};
+use super::freshness::{Staleness, Tense};
 use super::register::explain;
 use super::short_id::ShortId;
 use super::{Api, Asked, Problem, Time};

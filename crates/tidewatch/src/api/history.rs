@@ -16,8 +16,8 @@ use tokio::time::sleep;
 use tracing::warn;
 use utoipa::IntoParams;
 
-use super::currency::Staleness;
 use super::extract::{Json, Query};
+use super::freshness::Staleness;
 use super::record::name;
 use super::{Api, Gap, History, PastUpdate, Problem, Time, observed};
 use crate::disk::{Retention, Segments};
@@ -32,14 +32,14 @@ const REST_SHARE: u32 = 4;
 
 /// What the readers of history and its expiry have in common.
 #[derive(Default)]
-pub struct Keeping {
+pub struct Shared {
     /// Readers wait here, so that expiry waits for one of them at most.
     queue: Arc<Mutex<()>>,
     files: Arc<Mutex<()>>,
     is_closed: AtomicBool,
 }
 
-impl Keeping {
+impl Shared {
     /// More updates would take the room that is kept for decisions.
     pub fn is_closed(&self) -> bool {
         self.is_closed.load(Ordering::Relaxed)
@@ -128,7 +128,7 @@ pub(super) async fn query(
     author: Option<&str>,
     (from, to): (Timestamp, Timestamp),
 ) -> Result<(history::Query, Arc<Roster>), Problem> {
-    observed::await_currency(api, staleness).await?;
+    observed::await_freshness(api, staleness).await?;
     let roster = api.node.with(|node, _, _| node.latest_roster().clone()).await?;
     let owner = key.split_once('/').map_or("", |(owner, _)| owner);
     let unknown = |name| Problem::not_found(format!("no member is called {name:?}"));

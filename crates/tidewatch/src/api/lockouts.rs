@@ -10,10 +10,10 @@ use tidewatch_node::Node;
 use utoipa::ToSchema;
 
 use super::access::Reporter;
-use super::alarms::{Contact, Hearing};
-use super::currency::{Staleness, Tense};
+use super::alarms::{Contact, LastHeard};
 use super::decisions::submit;
 use super::extract::{Json, Path, Query};
+use super::freshness::{Staleness, Tense};
 use super::record::name;
 use super::register::explain;
 use super::short_id::ShortId;
@@ -234,7 +234,7 @@ pub async fn situation(
 
 fn whereabouts(
     ledger: &Ledger,
-    hearing: &Hearing,
+    hearing: &LastHeard,
     name: &str,
     aboard: bool,
 ) -> Option<Whereabouts> {

@@ -55,44 +55,44 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     let (observed, cells, has_failed) = observed.await?;
     let handle = api.node.clone();
     let read = api.node.with(move |node, now, _| {
-        (Sheet::of(node, now, has_failed), need_to_upgrade(node, handle.meters()).is_some())
+        (Scrape::of(node, now, has_failed), need_to_upgrade(node, handle.meters()).is_some())
     });
-    let (mut sheet, is_outdated) = read.await?;
-    sheet.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
+    let (mut scrape, is_outdated) = read.await?;
+    scrape.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
     let hearing = api.hearing.clone();
     let alarms =
         api.node.with(move |node, now, _| alarms::standing(node, &hearing, now).len()).await?;
-    sheet.gauge("alarms", "Alarms that stand for crews, as /v1/alarms lists them", alarms as f64);
-    sheet.add_observed(observed, cells);
-    sheet.add_meters(api.node.meters());
+    scrape.gauge("alarms", "Alarms that stand for crews, as /v1/alarms lists them", alarms as f64);
+    scrape.add_observed(observed, cells);
+    scrape.add_meters(api.node.meters());
     if let Ok((free, size)) = api.folder.room().bytes() {
-        sheet.gauge("disk_free_bytes", "Space left for the node's data", free as f64);
-        sheet.gauge("disk_size_bytes", "The size of the disk that holds the data", size as f64);
+        scrape.gauge("disk_free_bytes", "Space left for the node's data", free as f64);
+        scrape.gauge("disk_size_bytes", "The size of the disk that holds the data", size as f64);
     }
-    sheet.choice(
+    scrape.choice(
         "build",
         "The version that is running",
         "version",
         [(release::running().name, true)],
     );
     let help = "From signing to a place in the order, for this node's own proposals";
-    sheet.0.register("time_to_order_seconds", help, api.time_to_order);
+    scrape.0.register("time_to_order_seconds", help, api.time_to_order);
 
     let mut text = String::new();
-    prometheus_text::encode(&mut text, &sheet.0).expect("a string takes any text");
+    prometheus_text::encode(&mut text, &scrape.0).expect("a string takes any text");
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }
 
 /// One scrape's values.
-struct Sheet(Registry);
+struct Scrape(Registry);
 
-impl Sheet {
-    fn of(node: &Node, now: Now, observed_disk_failed: bool) -> Sheet {
-        let mut sheet = Sheet(Registry::with_prefix("tidewatch"));
+impl Scrape {
+    fn of(node: &Node, now: Now, observed_disk_failed: bool) -> Scrape {
+        let mut scrape = Scrape(Registry::with_prefix("tidewatch"));
         let (status, ledger) = (node.status(now), node.ledger());
         let states = [NodeState::CatchingUp, NodeState::Live, NodeState::Isolated];
         let states = states.map(|state| (state.word(), state == status.state.into()));
-        sheet.choice("state", "1 for the state that the node is in", "state", states);
+        scrape.choice("state", "1 for the state that the node is in", "state", states);
         let is_member = status.standing == Standing::Active;
         for (name, help, value) in [
             (
@@ -123,13 +123,13 @@ impl Sheet {
             ("lockouts", "Live lockouts that the node knows of", ledger.lockouts().count() as u64),
             ("equivocations", "Equivocations proven", ledger.convictions() as u64),
         ] {
-            sheet.gauge(name, help, value as f64);
+            scrape.gauge(name, help, value as f64);
         }
-        sheet.add_link(&status.link);
+        scrape.add_link(&status.link);
         let lead = (now.wall.0 as f64 - ledger.agreed_time().0 as f64) / 1000.;
         let help = "The node's clock less agreed time. A few rounds, while it is live";
-        sheet.gauge("clock_lead_seconds", help, lead);
-        sheet
+        scrape.gauge("clock_lead_seconds", help, lead);
+        scrape
     }
 
     fn add_link(&mut self, link: &Reading) {

@@ -10,10 +10,10 @@ mod asked;
 mod body;
 mod connections;
 mod console;
-pub mod currency;
 mod decisions;
 mod drafts;
 pub mod extract;
+pub mod freshness;
 mod history;
 mod limits;
 mod listen;
@@ -22,13 +22,13 @@ mod metrics;
 mod observed;
 mod order;
 mod permits;
-mod present;
 mod problem;
 mod proofs;
 mod record;
 mod register;
 mod search;
 mod short_id;
+mod status;
 mod time;
 mod trend;
 mod unions;
@@ -84,10 +84,10 @@ pub struct Api {
     folder: Folder,
     tokens: Tokens,
     time_to_order: Histogram,
-    history: Arc<history::Keeping>,
+    history: Arc<history::Shared>,
     limits: Arc<limits::Limits>,
     drafts: Arc<drafts::Drafts>,
-    hearing: Arc<alarms::Hearing>,
+    hearing: Arc<alarms::LastHeard>,
 }
 
 /// Answers clients until the future is dropped.
@@ -118,8 +118,8 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
 
 fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::default()
-        .routes(routes!(present::status))
-        .routes(routes!(present::whoami))
+        .routes(routes!(status::status))
+        .routes(routes!(status::whoami))
         .routes(routes!(lockouts::lockouts))
         .routes(routes!(lockouts::situation))
         .routes(routes!(lockouts::isolation))
@@ -130,7 +130,7 @@ fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(drafts::create, drafts::open))
         .routes(routes!(drafts::draft))
         .routes(routes!(drafts::sign))
-        .routes(routes!(present::members))
+        .routes(routes!(status::members))
         .routes(routes!(proofs::finality))
         .routes(routes!(proofs::equivocations))
         .routes(routes!(proofs::checkpoint))

@@ -19,9 +19,9 @@ use tokio::time::sleep;
 use utoipa::IntoParams;
 
 use super::access::{Reporter, authenticate};
-use super::currency::{Staleness, Tense};
 use super::decisions::idempotency_key;
 use super::extract::{Json, Query};
+use super::freshness::{Staleness, Tense};
 use super::{Api, Batch, HEARTBEAT, Problem, Reading, Readings, Saved, limits};
 
 const PAGE_VALUES_MAX: usize = 2000;
@@ -105,7 +105,7 @@ pub async fn read(
     Query(staleness): Query<Staleness>,
 ) -> Result<Response, Problem> {
     let after = last_key(after.as_deref().unwrap_or_default())?;
-    await_currency(&api, staleness).await?;
+    await_freshness(&api, staleness).await?;
     let page = api.node.telemetry().with(move |replica, _, _| {
         Json(page(&replica.view(), key.as_deref(), &prefix, &after)).into_response()
     });
@@ -133,7 +133,7 @@ fn last_key(next: &str) -> Result<String, Problem> {
 
 /// A node that has just started may be on an old disk. It is live once it has the order, since no
 /// lockout should wait for telemetry. So here a live node may have to answer late.
-pub(super) async fn await_currency(api: &Api, staleness: Staleness) -> Result<(), Problem> {
+pub(super) async fn await_freshness(api: &Api, staleness: Staleness) -> Result<(), Problem> {
     let began = Instant::now();
     loop {
         let state = api.read(Tense::Past, staleness, |_, status, _| Ok(status.state)).await?;
@@ -184,7 +184,7 @@ pub async fn stream(
     let bad_id = || Problem::invalid("to resume, give the id of an event of this stream");
     let cursor =
         resumed.or(after.as_deref()).map(|id| parse_id(id).ok_or_else(bad_id)).transpose()?;
-    await_currency(&api, staleness).await?;
+    await_freshness(&api, staleness).await?;
 
     // The first look is made before the answer, so that nothing written after it is missed.
     let (first, cursor) = changes(&api, &prefix, cursor).await?;

@@ -14,8 +14,8 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::access::authenticate;
-use super::currency::{Staleness, Tense};
 use super::extract::{Json, Query};
+use super::freshness::{Staleness, Tense};
 use super::{Api, Filter, HEARTBEAT, OrderPage, PAGE_RECORDS_MAX, Problem, RECHECK, Record};
 
 #[derive(Deserialize, IntoParams)]

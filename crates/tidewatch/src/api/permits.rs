@@ -8,8 +8,8 @@ use tidewatch_fleet::{Hash, SumKey};
 use tidewatch_ledger::{self as ledger, Proof};
 use utoipa::ToSchema;
 
-use super::currency::{Staleness, Tense};
 use super::extract::{Json, Path, Query};
+use super::freshness::{Staleness, Tense};
 use super::{Api, Problem, Time, lockouts, proofs};
 use crate::permit;
 

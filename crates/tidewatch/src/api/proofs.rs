@@ -11,8 +11,8 @@ use tidewatch_node::archive::{Missing, Unproven};
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
-use super::currency::{Staleness, Tense};
 use super::extract::{Json, Path, Query};
+use super::freshness::{Staleness, Tense};
 use super::short_id::ShortId;
 use super::{Api, Problem, RECHECK};
 

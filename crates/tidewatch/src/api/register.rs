@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tidewatch_ledger::{self as ledger, Amendment, MalformedKey, Refusal, Role, canonical};
 use utoipa::ToSchema;
 
-use super::currency::{Staleness, Tense};
 use super::extract::{Json, Query};
+use super::freshness::{Staleness, Tense};
 use super::record::name;
 use super::{Api, Problem, Time};
 

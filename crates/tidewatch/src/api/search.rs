@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use tidewatch_ledger::is_same_name;
 use utoipa::IntoParams;
 
-use super::currency::{Staleness, Tense};
 use super::extract::Query;
+use super::freshness::{Staleness, Tense};
 use super::order::whole_page;
 use super::{Api, OrderPage, Outcome, PAGE_RECORDS_MAX, Problem, Record, Subject, Time};
 

@@ -13,8 +13,8 @@ use tidewatch_observed::trend;
 use tokio::time::timeout_at;
 use utoipa::{IntoParams, ToSchema};
 
-use super::currency::Staleness;
 use super::extract::{Json, Query};
+use super::freshness::Staleness;
 use super::{Api, Problem, Time, history};
 use crate::clock;
 

@@ -26,10 +26,10 @@ const REMIND_EVERY: Duration = Duration::from_secs(60);
 /// Waits for the node. One that is down will be back, but one that refuses the token won't change
 /// its mind.
 pub fn wait_for(node: &Client, will_write: bool) -> Result<Status> {
-    let mut trouble = Trouble::of("starting");
+    let mut backoff = Backoff::of("starting");
     let status = loop {
         match node.get("/v1/status") {
-            Err(error @ ClientError::NoAnswer { .. }) => trouble.sit_out(error.into()),
+            Err(error @ ClientError::NoAnswer { .. }) => backoff.back_off(error.into()),
             answer => break answer?,
         }
     };
@@ -40,25 +40,25 @@ pub fn wait_for(node: &Client, will_write: bool) -> Result<Status> {
 
 /// Starts `run` afresh after every failure.
 pub fn for_ever(what: &str, mut run: impl FnMut() -> Result<Infallible>) -> ! {
-    let mut trouble = Trouble::of(what);
+    let mut backoff = Backoff::of(what);
     loop {
         let Err(error) = run();
-        trouble.sit_out(error);
+        backoff.back_off(error);
     }
 }
 
 /// Failures that should pass. A lasting one is logged only once a minute.
-struct Trouble<'a> {
+struct Backoff<'a> {
     what: &'a str,
     told: Option<(String, Instant)>,
 }
 
-impl Trouble<'_> {
-    fn of(what: &str) -> Trouble<'_> {
-        Trouble { what, told: None }
+impl Backoff<'_> {
+    fn of(what: &str) -> Backoff<'_> {
+        Backoff { what, told: None }
     }
 
-    fn sit_out(&mut self, error: anyhow::Error) {
+    fn back_off(&mut self, error: anyhow::Error) {
         let error = format!("{error:#}");
         let is_news = |(last, at): &(_, Instant)| *last != error || at.elapsed() >= REMIND_EVERY;
         if self.told.as_ref().is_none_or(is_news) {

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::Trouble;
+use super::Backoff;
 use crate::api::{Kind, Quality, Reading, Readings, Saved, Update};
 use crate::client::{Client, ClientError};
 
@@ -127,11 +127,11 @@ impl Writer {
 }
 
 fn persist<T>(mut attempt: impl FnMut() -> Result<T, ClientError>) -> T {
-    let mut trouble = Trouble::of("saving");
+    let mut backoff = Backoff::of("saving");
     loop {
         match attempt() {
             Ok(answer) => return answer,
-            Err(error) => trouble.sit_out(error.into()),
+            Err(error) => backoff.back_off(error.into()),
         }
     }
 }

@@ -40,14 +40,14 @@ pub enum Command {
         #[command(flatten)]
         keys: Keys,
         #[command(flatten)]
-        patience: Patience,
+        patience: Wait,
     },
     /// Wait for a decision that was proposed earlier.
     #[command(after_help = EXIT_CODES)]
     Wait {
         id: String,
         #[command(flatten)]
-        patience: Patience,
+        patience: Wait,
     },
 }
 
@@ -77,11 +77,11 @@ pub struct Terms {
     #[command(flatten)]
     keys: Keys,
     #[command(flatten)]
-    patience: Patience,
+    patience: Wait,
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Patience {
+pub struct Wait {
     /// How long to wait for it to be final. Giving up does not withdraw it.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
@@ -188,7 +188,7 @@ fn send<T: DeserializeOwned>(
     bail!("{advice}")
 }
 
-impl Patience {
+impl Wait {
     fn refused(&self, problem: &Problem) -> ExitCode {
         match self.common.json {
             true => print::json(problem),

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 
 use super::fleet::Fleet;
 use super::say;
-use super::scenes::Telling;
+use super::scenes::Narration;
 use crate::api::Changes;
 use crate::folder::register::Source;
 
@@ -80,22 +80,22 @@ pub fn register() -> Result<Option<Changes>> {
     Source { register: Some(dir.path().into()), domain: Some("localhost".into()) }.read()
 }
 
-pub fn board(fleet: &Fleet) -> Result<Telling> {
+pub fn board(fleet: &Fleet) -> Result<Narration> {
     play(fleet, BOARDING)
 }
 
-pub fn relieve(fleet: &Fleet) -> Result<Telling> {
+pub fn relieve(fleet: &Fleet) -> Result<Narration> {
     play(fleet, RELIEF)
 }
 
-pub fn lose_vessel(fleet: &Fleet) -> Result<Telling> {
+pub fn lose_vessel(fleet: &Fleet) -> Result<Narration> {
     let telling = play(fleet, DARK)?;
     let vessel = fleet.index_of("v001")?;
     fleet.sky.island().insert(vessel);
     Ok(telling)
 }
 
-fn play(fleet: &Fleet, steps: &'static [Step]) -> Result<Telling> {
+fn play(fleet: &Fleet, steps: &'static [Step]) -> Result<Narration> {
     ensure!(
         fleet.dir.join("people").exists(),
         "that needs a demo that was started with --register"

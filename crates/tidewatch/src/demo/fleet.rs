@@ -104,7 +104,7 @@ impl Fleet {
     }
 
     /// A sentence about a node that has ended by itself, if there is a new one.
-    pub fn casualty(&mut self) -> Option<String> {
+    pub fn crash(&mut self) -> Option<String> {
         let ended = |child: &mut Child| child.try_wait().is_ok_and(|status| status.is_some());
         let index = self.processes.iter_mut().position(|slot| slot.take_if(ended).is_some())?;
         self.keep_logs = true;
@@ -157,7 +157,7 @@ fn spawn(program: &Path, arguments: &[&str], node_dir: &Path) -> Result<Child> {
     let log = File::options().create(true).append(true).open(log_path(node_dir))?;
     let mut command = Command::new(program);
     command.args(arguments).arg("--dir").arg(node_dir);
-    // In a group of its own it misses the terminal's Ctrl-C, which would look like a casualty.
+    // In a group of its own it misses the terminal's Ctrl-C, which would look like a crash.
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
     // Even if the demo is killed, its nodes end with it.
     // SAFETY: the hook makes one system call, and neither allocates nor locks.

@@ -20,7 +20,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use self::fleet::Fleet;
-use self::scenes::Telling;
+use self::scenes::Narration;
 use crate::api::NodeState;
 
 /// What Enter plays, in turn, and how each is announced.
@@ -110,7 +110,7 @@ struct Demo {
     /// What is left of the story.
     story: &'static [(&'static str, &'static str)],
     /// The story's scene in progress. The next is offered once it has been told.
-    scene: Option<Telling>,
+    scene: Option<Narration>,
     /// Whether the story goes on without waiting for Enter.
     playing: bool,
     races: u32,
@@ -131,9 +131,9 @@ impl Demo {
     }
 
     fn check(&mut self) -> Result<()> {
-        match (self.fleet.casualty(), self.starting) {
-            (Some(casualty), Some(_)) => bail!(casualty),
-            (Some(casualty), None) => say(casualty),
+        match (self.fleet.crash(), self.starting) {
+            (Some(crash), Some(_)) => bail!(crash),
+            (Some(crash), None) => say(crash),
             (None, Some(since)) if self.fleet.nodes.iter().all(|node| node.is(NodeState::Live)) => {
                 say(format!("All are live after {:.1} s.", since.elapsed().as_secs_f64()));
                 let key = self.fleet.dir.join("people/sam.key");
@@ -144,7 +144,7 @@ impl Demo {
                 });
                 say("Or type here:\n");
                 say(HELP);
-                (self.starting, self.scene) = (None, Some(Telling::new()));
+                (self.starting, self.scene) = (None, Some(Narration::new()));
             }
             (None, _) => {}
         }
@@ -175,7 +175,7 @@ impl Demo {
         }
     }
 
-    fn obey(&mut self, command: &str) -> Telling {
+    fn obey(&mut self, command: &str) -> Narration {
         let started = match command.split_whitespace().collect::<Vec<_>>()[..] {
             ["board"] => day::board(&self.fleet),
             ["relieve"] => day::relieve(&self.fleet),
@@ -196,7 +196,7 @@ impl Demo {
         };
         started.unwrap_or_else(|error| {
             say(format!("Sorry, {error:#}"));
-            Telling::new()
+            Narration::new()
         })
     }
 }

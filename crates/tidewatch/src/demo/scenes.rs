@@ -15,18 +15,18 @@ use crate::client::ClientError;
 const POLL: Duration = Duration::from_millis(250);
 
 /// The threads that are still telling a scene.
-pub type Telling = Vec<JoinHandle<()>>;
+pub type Narration = Vec<JoinHandle<()>>;
 
 /// Two control rooms ask for one turbine at the same moment. One is at the first node, and the
 /// other across the cut, if there is one.
-pub fn race(fleet: &Fleet, number: u32) -> Telling {
+pub fn race(fleet: &Fleet, number: u32) -> Narration {
     let island = fleet.sky.island().clone();
     let across = (1..fleet.nodes.len()).find(|node| island.contains(node) != island.contains(&0));
     let rivals = [0, across.unwrap_or(1)].map(|index| fleet.nodes[index].clone());
     let turbine = format!("T{}", 100 + number);
     let [one, other] = [rivals[0].name(), rivals[1].name()];
     say(format!("{one} and {other} both want to send a crew to {turbine}."));
-    let mut telling = Telling::new();
+    let mut telling = Narration::new();
     for (node, letter) in rivals.into_iter().zip(["A", "B"]) {
         let (turbine, crew) = (turbine.clone(), format!("{letter}{number}"));
         telling.push(thread::spawn(move || {
@@ -73,7 +73,7 @@ fn decide(node: &Node, words: &str, decision: &Value) -> Option<Record> {
 }
 
 /// With no names, it cuts off the last quarter of the fleet, which the rest can do without.
-pub fn cut(fleet: &Fleet, names: &[&str]) -> Result<Telling> {
+pub fn cut(fleet: &Fleet, names: &[&str]) -> Result<Narration> {
     let size = fleet.nodes.len();
     let chosen: Vec<usize> = match names {
         [] => (size - size / 4..size).collect(),
@@ -94,7 +94,7 @@ pub fn cut(fleet: &Fleet, names: &[&str]) -> Result<Telling> {
     Ok(vec![teller])
 }
 
-pub fn heal(fleet: &Fleet) -> Result<Telling> {
+pub fn heal(fleet: &Fleet) -> Result<Narration> {
     let (returning, started) = (island(fleet), Instant::now());
     ensure!(!returning.is_empty(), "nobody is cut off");
     fleet.sky.island().clear();
@@ -107,7 +107,7 @@ pub fn heal(fleet: &Fleet) -> Result<Telling> {
     Ok(vec![teller])
 }
 
-pub fn fork(fleet: &mut Fleet, name: &str) -> Result<Telling> {
+pub fn fork(fleet: &mut Fleet, name: &str) -> Result<Narration> {
     let index = fleet.index_of(name)?;
     fleet.subvert(index)?;
     say(format!("A liar now has the key of {name}, and tells different peers different things."));
@@ -133,7 +133,7 @@ pub fn fork(fleet: &mut Fleet, name: &str) -> Result<Telling> {
     Ok(vec![teller])
 }
 
-pub fn status(fleet: &Fleet) -> Telling {
+pub fn status(fleet: &Fleet) -> Narration {
     for node in &fleet.nodes {
         let standing = node.status().map_or("no answer".into(), |status| {
             let (state, position) = (status.state.word(), status.position);
@@ -141,7 +141,7 @@ pub fn status(fleet: &Fleet) -> Telling {
         });
         say(format!("  {}  {standing}  {}", node.name(), node.console()));
     }
-    Telling::new()
+    Narration::new()
 }
 
 fn island(fleet: &Fleet) -> Vec<Node> {

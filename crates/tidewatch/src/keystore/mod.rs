@@ -22,7 +22,7 @@ const PASSPHRASE_CHARACTERS_MIN: usize = 12;
 
 /// Where a new key is to be kept, as a command line gives it.
 #[derive(Debug, clap::Args)]
-pub struct Keeping {
+pub struct KeyStorage {
     /// Make the key inside a hardware token, through this library. The file then only names it.
     #[arg(long, value_name = "LIBRARY", requires = "token_label")]
     pkcs11: Option<PathBuf>,
@@ -31,7 +31,7 @@ pub struct Keeping {
     token_label: Option<String>,
 }
 
-impl Keeping {
+impl KeyStorage {
     /// Makes a key, and writes its file at `path`, with the public half beside it.
     pub fn create(&self, path: &Path) -> Result<PublicKey> {
         ensure!(!path.exists(), "{} exists, and was left as it is", path.display());

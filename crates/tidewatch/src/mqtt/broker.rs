@@ -85,7 +85,7 @@ pub struct Broker {
 }
 
 /// What the broker does once a connection has ended.
-pub enum Afterwards<'a> {
+pub enum OnDisconnect<'a> {
     Forget,
     /// It keeps the subscriptions and queues their messages, however long the bridge is away.
     Queue,
@@ -98,11 +98,11 @@ pub enum Afterwards<'a> {
 
 impl Broker {
     /// `purpose` tells this connection from the bridge's others.
-    pub fn connect(&self, purpose: &str, afterwards: Afterwards) -> Result<Session> {
+    pub fn connect(&self, purpose: &str, on_disconnect: OnDisconnect) -> Result<Session> {
         let id = format!("tidewatch-{}-{purpose}", self.bridge);
         let (requests, events) = match self.version {
-            Version::V5 => v5::connect(self, id, afterwards),
-            Version::V3 => v3::connect(self, id, afterwards),
+            Version::V5 => v5::connect(self, id, on_disconnect),
+            Version::V3 => v3::connect(self, id, on_disconnect),
         };
         let (sender, packets) = mpsc::sync_channel(IN_FLIGHT_MAX);
         let in_use = Arc::new(());

@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use super::broker::{Afterwards, Broker, Delivery, Message};
+use super::broker::{Broker, Delivery, Message, OnDisconnect};
 use super::mapping::{self, Mapping};
 use super::sparkplug::Group;
 use crate::bridge::{Change, Writer};
 
 pub fn save_messages(writer: &Writer, broker: &Broker, map: &[Mapping]) -> Result<Infallible> {
-    let session = broker.connect("in", Afterwards::Queue)?;
+    let session = broker.connect("in", OnDisconnect::Queue)?;
     session.requests.subscribe(map.iter().map(Mapping::filter).collect())?;
     loop {
         let messages = session.messages(Duration::MAX)?;
@@ -33,7 +33,7 @@ pub fn save_messages(writer: &Writer, broker: &Broker, map: &[Mapping]) -> Resul
 pub fn follow_group(writer: &Writer, broker: &Broker, node: &str, id: &str) -> Result<Infallible> {
     let mut group = Group::new(node, id);
     writer.apply([Change::Gone(group.keys.clone())]);
-    let session = broker.connect(&format!("sparkplug-{id}"), Afterwards::Forget)?;
+    let session = broker.connect(&format!("sparkplug-{id}"), OnDisconnect::Forget)?;
     session.requests.subscribe(vec![group.filter()])?;
     let saved = writer.read(&group.keys);
     let edges: BTreeSet<_> =

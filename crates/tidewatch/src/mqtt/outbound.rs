@@ -12,7 +12,7 @@ use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Hash;
 
-use super::broker::{Afterwards, Broker, Delivery};
+use super::broker::{Broker, Delivery, OnDisconnect};
 use crate::api::{Outcome, Record};
 use crate::client::Client;
 use crate::files;
@@ -32,7 +32,7 @@ pub fn run(
     bookmark: &mut Bookmark,
 ) -> Result<Infallible> {
     let order = node.stream(bookmark.place.position)?;
-    let session = broker.connect("out", Afterwards::Forget)?;
+    let session = broker.connect("out", OnDisconnect::Forget)?;
     for record in order {
         let record = record?;
         if let (Outcome::Final, Some(position)) = (record.status, record.position) {

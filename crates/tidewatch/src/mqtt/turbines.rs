@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::canonical;
 
-use super::broker::{Afterwards, Broker, Delivery, KEEP_ALIVE, Message};
+use super::broker::{Broker, Delivery, KEEP_ALIVE, Message, OnDisconnect};
 use crate::api::Time;
 use crate::bridge::{IsolationWord, LOOK_EVERY, TurbineState, Watch, Writer};
 
@@ -35,8 +35,8 @@ pub fn publish_state(
 ) -> Result<Infallible> {
     let topic = &format!("{prefix}{turbine}");
     let will = Notice { state: &TurbineState::unknown(turbine), valid_until: None };
-    let afterwards = Afterwards::Retain { topic, payload: serde_json::to_vec(&will)? };
-    let session = broker.connect(&format!("state-{}", canonical(turbine)), afterwards)?;
+    let on_disconnect = OnDisconnect::Retain { topic, payload: serde_json::to_vec(&will)? };
+    let session = broker.connect(&format!("state-{}", canonical(turbine)), on_disconnect)?;
     loop {
         let (state, said) = (&watch.state(turbine), Instant::now());
         let notice = Notice { state, valid_until: Some(Time(jiff::Timestamp::now() + STATE_LIFE)) };
@@ -77,7 +77,7 @@ impl Isolations {
     ) -> Result<Infallible> {
         // It may have been taken back since the last connection.
         self.heard.retain(|_, word| !word.isolated);
-        let session = broker.connect("isolation", Afterwards::Forget)?;
+        let session = broker.connect("isolation", OnDisconnect::Forget)?;
         session.requests.subscribe(vec![format!("{prefix}#")])?;
         loop {
             let messages = session.messages(LOOK_EVERY)?;

@@ -4,11 +4,15 @@ use anyhow::Result;
 use rumqttc::{Client, Event, Incoming, LastWill, MqttOptions, Publish, QoS, SubscribeFilter};
 
 use super::broker::{
-    Afterwards, Broker, Delivery, Events, KEEP_ALIVE, Message, PACKET_BYTES_MAX, Packet,
+    Broker, Delivery, Events, KEEP_ALIVE, Message, OnDisconnect, PACKET_BYTES_MAX, Packet,
     REQUESTS_MAX, Requests,
 };
 
-pub fn connect(broker: &Broker, id: String, afterwards: Afterwards) -> (Box<dyn Requests>, Events) {
+pub fn connect(
+    broker: &Broker,
+    id: String,
+    on_disconnect: OnDisconnect,
+) -> (Box<dyn Requests>, Events) {
     let mut options = MqttOptions::new(id, &broker.host, broker.port);
     options
         .set_transport(broker.transport.clone())
@@ -18,10 +22,10 @@ pub fn connect(broker: &Broker, id: String, afterwards: Afterwards) -> (Box<dyn 
     if let Some((user, password)) = &broker.login {
         options.set_credentials(user, password);
     }
-    match afterwards {
-        Afterwards::Forget => options.set_clean_session(true),
-        Afterwards::Queue => options.set_clean_session(false),
-        Afterwards::Retain { topic, payload } => {
+    match on_disconnect {
+        OnDisconnect::Forget => options.set_clean_session(true),
+        OnDisconnect::Queue => options.set_clean_session(false),
+        OnDisconnect::Retain { topic, payload } => {
             options.set_last_will(LastWill::new(topic, payload, QoS::AtLeastOnce, true))
         }
     };

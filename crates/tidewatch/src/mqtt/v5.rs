@@ -8,11 +8,15 @@ use rumqttc::v5::mqttbytes::v5::{
 use rumqttc::v5::{Client, Event, Incoming, MqttOptions};
 
 use super::broker::{
-    Afterwards, Broker, Delivery, Events, IN_FLIGHT_MAX, KEEP_ALIVE, Message, PACKET_BYTES_MAX,
+    Broker, Delivery, Events, IN_FLIGHT_MAX, KEEP_ALIVE, Message, OnDisconnect, PACKET_BYTES_MAX,
     Packet, REQUESTS_MAX, Requests,
 };
 
-pub fn connect(broker: &Broker, id: String, afterwards: Afterwards) -> (Box<dyn Requests>, Events) {
+pub fn connect(
+    broker: &Broker,
+    id: String,
+    on_disconnect: OnDisconnect,
+) -> (Box<dyn Requests>, Events) {
     let mut options = MqttOptions::new(id, &broker.host, broker.port);
     let mut network = options.network_options();
     network.set_tcp_nodelay(true);
@@ -27,12 +31,12 @@ pub fn connect(broker: &Broker, id: String, afterwards: Afterwards) -> (Box<dyn 
     if let Some((user, password)) = &broker.login {
         options.set_credentials(user, password);
     }
-    match afterwards {
-        Afterwards::Forget => options.set_clean_start(true),
-        Afterwards::Queue => {
+    match on_disconnect {
+        OnDisconnect::Forget => options.set_clean_start(true),
+        OnDisconnect::Queue => {
             options.set_clean_start(false).set_session_expiry_interval(Some(u32::MAX))
         }
-        Afterwards::Retain { topic, payload } => {
+        OnDisconnect::Retain { topic, payload } => {
             options.set_last_will(LastWill::new(topic, payload, QoS::AtLeastOnce, true, None))
         }
     };

@@ -2,7 +2,7 @@
 //!
 //! A node can't count on seeing its own rotation ordered: peers that see it first hang up on the
 //! old key. A readmitted node was shut out long before. So a node that has a next key and is not
-//! live knocks with it, and switches only when a certified roster names it.
+//! live dials with it, and switches only when a certified roster names it.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -22,7 +22,7 @@ use crate::runtime::Handle;
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Long enough for a handshake and a succession over a satellite, on a bad day.
-const KNOCK_PATIENCE: Duration = Duration::from_secs(8);
+const DIAL_TIME_MAX: Duration = Duration::from_secs(8);
 
 /// Returns once the chain that names the next key is saved.
 pub async fn await_next_key(folder: &Folder, node: &Handle) {
@@ -30,24 +30,25 @@ pub async fn await_next_key(folder: &Folder, node: &Handle) {
         tokio::time::sleep(LOOK_EVERY).await;
         let Ok(next) = folder::read_key(&folder.next_key_path()) else { continue };
         let public = next.public();
-        let doors = node.with(move |node, now, _| doors(node, node.state(now), &public)).await;
-        let Some(&via) = doors.unwrap_or_default().choose(&mut rand::rng()) else { continue };
+        let addresses =
+            node.with(move |node, now, _| addresses(node, node.state(now), &public)).await;
+        let Some(&via) = addresses.unwrap_or_default().choose(&mut rand::rng()) else { continue };
         let folder = folder.clone();
-        let knock = move || {
+        let fetch_chain = move || {
             let genesis = folder.genesis()?;
             let (mut chain, crypto) = (folder.chain(&genesis)?, Crypto::new(genesis.fleet()));
-            chain::fetch(&mut chain, &crypto, &folder.config()?, &next, via, KNOCK_PATIENCE)?;
+            chain::fetch(&mut chain, &crypto, &folder.config()?, &next, via, DIAL_TIME_MAX)?;
             folder.save_chain(&chain)
         };
-        match tokio::task::spawn_blocking(knock).await {
+        match tokio::task::spawn_blocking(fetch_chain).await {
             Ok(Ok(())) => return,
             outcome => debug!("the next key is not in use yet: {outcome:?}"),
         }
     }
 }
 
-/// Where to knock, if there is any reason to.
-fn doors(node: &Node, state: State, next: &PublicKey) -> Vec<SocketAddr> {
+/// Where to dial, if there is any reason to.
+fn addresses(node: &Node, state: State, next: &PublicKey) -> Vec<SocketAddr> {
     let roster = node.latest_roster();
     if state == State::Live && roster.by_key(next).is_none() {
         return Vec::new();

@@ -18,7 +18,7 @@ const UNSENT_BYTES_MAX: usize = 16 * MESSAGE_BYTES_MAX;
 const UNFINISHED_BYTES_MAX: usize = 8 * MESSAGE_BYTES_MAX;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum Breach {
+pub enum Violation {
     #[error("it sent too long a message")]
     Oversized,
     #[error("it began too many long messages at once")]
@@ -84,7 +84,7 @@ impl Lanes {
     }
 
     /// Gives QUIC as much of what is released as its windows allow, and says whether it took any.
-    pub fn write(&mut self, connection: &mut Connection) -> Result<bool, Breach> {
+    pub fn write(&mut self, connection: &mut Connection) -> Result<bool, Violation> {
         let before = self.unsent_bytes;
         if before == 0 {
             return Ok(false);
@@ -95,7 +95,7 @@ impl Lanes {
                 let written = match stream.write(&front[..front.len().min(*released_bytes)]) {
                     Ok(written) => written,
                     Err(WriteError::Blocked) => break,
-                    Err(_) => return Err(Breach::NotReading),
+                    Err(_) => return Err(Violation::NotReading),
                 };
                 front.advance(written);
                 queue.pop_front_if(|front| front.is_empty());
@@ -103,12 +103,12 @@ impl Lanes {
                 self.unsent_bytes -= written;
             }
             if *lane == Lane::Express && queue.is_empty() {
-                stream.finish().map_err(|_| Breach::NotReading)?;
+                stream.finish().map_err(|_| Violation::NotReading)?;
             }
         }
         self.outgoing.retain(|it| it.lane != Lane::Express || !it.queue.is_empty());
         if self.unsent_bytes > UNSENT_BYTES_MAX {
-            return Err(Breach::NotReading);
+            return Err(Violation::NotReading);
         }
         Ok(self.unsent_bytes < before)
     }
@@ -119,7 +119,7 @@ impl Lanes {
         connection: &mut Connection,
         stream: StreamId,
         mut deliver: impl FnMut(Vec<u8>),
-    ) -> Result<usize, Breach> {
+    ) -> Result<usize, Violation> {
         let mut bytes = self.unfinished.remove(&stream).unwrap_or_default();
         let held = bytes.len();
         let mut source = connection.recv_stream(stream);
@@ -141,7 +141,7 @@ impl Lanes {
             let rest = if rest.len() < bytes.len() { rest.into() } else { bytes };
             self.unfinished.insert(stream, rest);
             if self.unfinished.values().map(Vec::len).sum::<usize>() > UNFINISHED_BYTES_MAX {
-                return Err(Breach::Hoarding);
+                return Err(Violation::Hoarding);
             }
         }
         Ok(new)
@@ -157,11 +157,11 @@ impl Outgoing {
 }
 
 /// Takes one message off the front of `bytes`, if a whole one is there.
-pub fn next_message<'a>(bytes: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Breach> {
+pub fn next_message<'a>(bytes: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Violation> {
     let mut body = *bytes;
     let Ok(length) = VarInt::decode(&mut body).map(VarInt::into_inner) else { return Ok(None) };
     if length > MESSAGE_BYTES_MAX as u64 {
-        return Err(Breach::Oversized);
+        return Err(Violation::Oversized);
     }
     let Some(message) = body.get(..length as usize) else { return Ok(None) };
     body.advance(message.len());

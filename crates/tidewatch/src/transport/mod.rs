@@ -33,7 +33,7 @@ use tidewatch_mesh::{Caps, Release, Shaper};
 use tidewatch_node::{Input, Lane, TICK};
 use tracing::debug;
 
-use self::lanes::{Breach, Lanes};
+use self::lanes::{Lanes, Violation};
 use self::link::{Link, Stage};
 use self::socket::{Packet, Socket, bytes_on_link};
 use self::tls::Tls;
@@ -275,7 +275,7 @@ impl Transport {
         now: Instant,
         handle: ConnectionHandle,
         admits: impl Fn(&PublicKey) -> Option<MemberId>,
-    ) -> Result<(), Breach> {
+    ) -> Result<(), Violation> {
         while let Some(event) = self.link(handle).connection.poll() {
             match event {
                 Event::Connected => self.introduce(now, handle, &admits),
@@ -296,7 +296,7 @@ impl Transport {
         Ok(())
     }
 
-    fn deliver(&mut self, handle: ConnectionHandle, event: Event) -> Result<(), Breach> {
+    fn deliver(&mut self, handle: ConnectionHandle, event: Event) -> Result<(), Violation> {
         let Some(Link { connection, stage: Stage::Linked(peer, lanes), wire, .. }) =
             self.links.get_mut(&handle)
         else {

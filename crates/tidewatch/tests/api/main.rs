@@ -5,9 +5,9 @@
 
 mod access;
 mod commands;
-mod currency;
 mod decisions;
 mod formats;
+mod freshness;
 mod greed;
 mod http;
 mod monitoring;

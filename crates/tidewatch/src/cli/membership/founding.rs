@@ -15,7 +15,7 @@ use crate::files;
 use crate::folder::register::{self, Source};
 use crate::folder::trial::Rates;
 use crate::folder::{self, Config, Folder};
-use crate::keystore::Keeping;
+use crate::keystore::KeyStorage;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum NewCommand {
@@ -26,14 +26,14 @@ pub enum NewCommand {
         /// The key's file, which is encrypted. Its public half goes beside it, as FILE.pub.
         file: PathBuf,
         #[command(flatten)]
-        keeping: Keeping,
+        storage: KeyStorage,
     },
     /// Make a person's key, for the register or for an enrolment.
     Person {
         /// The key's file, which is encrypted. Its public half goes beside it, as FILE.pub.
         file: PathBuf,
         #[command(flatten)]
-        keeping: Keeping,
+        storage: KeyStorage,
     },
     /// Make a node's next key. The node switches to it once a motion names it.
     Key {
@@ -122,12 +122,12 @@ pub fn read_card(path: &Path) -> Result<Member> {
 pub fn new(command: &NewCommand) -> Result<ExitCode> {
     match command {
         NewCommand::Node(node) => new_node(node)?,
-        NewCommand::Steward { file, keeping } => {
-            let public = keeping.create(file)?;
+        NewCommand::Steward { file, storage } => {
+            let public = storage.create(file)?;
             print::line(format!("Keep {} offline. Its public half is {public}", file.display()));
         }
-        NewCommand::Person { file, keeping } => {
-            let public = keeping.create(file)?;
+        NewCommand::Person { file, storage } => {
+            let public = storage.create(file)?;
             print::line(format!(
                 "Keep {} to yourself. Its public half is {public}",
                 file.display()

@@ -3,8 +3,8 @@
 use axum::Extension;
 use axum::extract::State;
 
-use super::currency::{Staleness, Tense};
 use super::extract::{Json, Query};
+use super::freshness::{Staleness, Tense};
 use super::{Api, Behind, Identity, Member, Members, NodeState, Problem, Status, Weights};
 use crate::folder::tokens::Bearer;
 use crate::release;

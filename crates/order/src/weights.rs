@@ -3,22 +3,22 @@
 use tidewatch_fleet::{MemberSet, Roster, Weight};
 
 #[derive(Clone)]
-pub(crate) struct Scale {
+pub(crate) struct WeightTable {
     pub quorum: Weight,
     pub honest_minimum: Weight,
     /// For each power of two, the members whose weight has that bit.
     bits: Vec<(Weight, MemberSet)>,
 }
 
-impl Scale {
-    pub fn of(roster: &Roster) -> Scale {
+impl WeightTable {
+    pub fn of(roster: &Roster) -> WeightTable {
         let having = |bit: Weight| {
             roster.voters().iter().filter(|&id| roster.weight(id) & bit != 0).collect()
         };
         let mut bits: Vec<(Weight, MemberSet)> =
             (0..u32::BITS).map(|power| (1 << power, having(1 << power))).collect();
         bits.retain(|(_, members)| !members.is_empty());
-        Scale { quorum: roster.quorum(), honest_minimum: roster.honest_minimum(), bits }
+        WeightTable { quorum: roster.quorum(), honest_minimum: roster.honest_minimum(), bits }
     }
 
     pub fn is_quorum(&self, members: &MemberSet) -> bool {
