@@ -27,6 +27,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [One verdict, and nothing unverified](one-verdict.md)
 - [Second halves, old keys and short deadlines](second-halves.md)
 - [Locks that belong to people](locks-that-belong-to-people.md)
+- [Who checks a passkey](who-checks-a-passkey.md)
 - [Stewards approve every change of roster](stewards-approve-every-change.md)
 - [The roster before all else](the-roster-before-all-else.md)
 - [What `live` means, at its two edges](what-live-means.md)

@@ -24,10 +24,7 @@ The signature also covers the turbine's *name*. Otherwise a node could give "rel
 
 ## Passkeys
 
-We wanted `webauthn-rs`. It is under the MPL, which the shipped program does not take, and brings some 130 crates into the one crate whose every
-verdict must be the same on all nodes for ever. It is also built around a challenge that it draws itself. So the curve is
-`p256`'s, which it uses too, and the framing is the standard's *limited verification algorithm*: the signed bytes are put together, and
-not parsed. It is some forty lines of our own, which a reviewer should read.
+[A library checks them](who-checks-a-passkey.md). The signed bytes are put together again from what travels, as in the standard's *limited verification algorithm*.
 
 That lets the known parts stay behind. A clear takes 116 bytes with a token, 205 with a key file and 264 with a passkey, whose three fields
 alone are 252 as the browser gives them. Judging one takes 0.3 ms.
