@@ -7,6 +7,8 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 use tidewatch::client::ClientError;
+use tidewatch::disk::Room;
+use tidewatch_fleet::MemberId;
 
 use crate::load::Load;
 use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout, until};
@@ -44,6 +46,14 @@ impl SmallDisk {
     fn fill(&self, name: &str) {
         let mut file = File::create(self.data.join(name)).unwrap();
         io::copy(&mut io::repeat(1).take(u64::MAX), &mut file).unwrap_err();
+    }
+
+    /// Until the first node has begun to give up history, and so has noted what others hold of it.
+    fn fill_with_history(&self, fleet: &Fleet) {
+        until("the disk to fill with history", || {
+            (0..20).for_each(|_| _ = report(fleet, 0));
+            self.segments("own") > 0
+        });
     }
 
     fn segments(&self, kind: &str) -> usize {
@@ -93,6 +103,19 @@ fn history_gives_way_and_lockouts_never_stop() {
 }
 
 #[test]
+fn the_fleets_history_goes_before_a_nodes_own() {
+    let (fleet, disk) = fleet_that_needs_a_small_disk();
+    let first = json!({"updates": [{"key": "p001/first", "set": 1}]});
+    fleet.client(0).post::<Value>("/v1/observed", &first).unwrap();
+    for _ in 0..2 * DISK_MB * 5 {
+        until("a batch to be saved", || report(&fleet, 1).is_ok());
+    }
+    let past: Value = fleet.client(0).get("/v1/observed/history?key=p001/first").unwrap();
+    assert_eq!((&past["updates"][0]["update"], &past["gaps"]), (&first["updates"][0], &json!([])));
+    assert!(disk.segments("own") > 0, "the disk was never short");
+}
+
+#[test]
 fn history_that_no_other_node_holds_is_kept_and_telemetry_stops_before_lockouts_do() {
     let mut fleet = Fleet::found(1);
     let disk = SmallDisk::under(&fleet, 0);
@@ -114,11 +137,7 @@ fn history_that_no_other_node_holds_is_kept_and_telemetry_stops_before_lockouts_
 fn a_node_whose_disk_something_else_has_filled_makes_room_unaided() {
     let (mut fleet, disk) = fleet_that_needs_a_small_disk();
     let load = Load::on(&fleet);
-    // Until it has begun to give up history, and so has noted what others hold of it.
-    until("the disk to fill with history", || {
-        (0..20).for_each(|_| _ = report(&fleet, 0));
-        disk.segments("own") > 0
-    });
+    disk.fill_with_history(&fleet);
 
     disk.fill("while-it-runs");
     load.makes_progress();
@@ -129,4 +148,23 @@ fn a_node_whose_disk_something_else_has_filled_makes_room_unaided() {
     fleet.start(3);
     fleet.await_state(0, "live");
     load.check(&fleet);
+}
+
+/// A clean stop removes the database's working files, so a start has to make them again.
+#[test]
+fn a_disk_that_is_full_to_the_last_byte_is_cleared_without_writing_to_it() {
+    let (mut fleet, disk) = fleet_that_needs_a_small_disk();
+    disk.fill_with_history(&fleet);
+    fleet.stop(0);
+
+    disk.fill("before-retention");
+    let room = Room::at(&disk.data);
+    room.make(MemberId(0)).unwrap();
+    assert!(!room.is_short());
+
+    disk.fill("before-a-start");
+    disk.start(&mut fleet, 0);
+    fleet.start(3);
+    fleet.await_state(0, "live");
+    assert_eq!(decide(&fleet.client(0), lockout("T1"))["status"], "final");
 }
