@@ -56,6 +56,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 ## Observed state
 
 - [Every signature is a snapshot](every-signature-is-a-snapshot.md)
+- [A mark has a rank](a-mark-has-a-rank.md)
 - [Send only the keys that changed](send-only-the-keys-that-changed.md). *Partly superseded.* Patches stand. Deputies gave way to [a cursor, and no queue](a-cursor-and-no-queue.md).
 - [A cursor, and no queue](a-cursor-and-no-queue.md)
 - [Telemetry on its own thread](telemetry-on-its-own-thread.md)

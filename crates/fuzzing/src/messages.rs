@@ -102,7 +102,7 @@ fn sealed(frame: &[u8]) -> Option<Vec<u8>> {
 /// since the node asks in its own time.
 fn offers() -> Vec<Vec<u8>> {
     let (_, snapshot) = snapshots::stream(1).pop().expect("it has runs");
-    let marks = vec![snapshot.seal.mark()];
+    let marks = vec![snapshot.mark()];
     let deltas = Patch::to(&snapshot, None).map(Delta::from).into_iter().collect();
     let pages: Vec<_> = snapshot.contribution().pages().map(|page| page.bytes()).collect();
     let (positions, bytes) = ((0..pages.len() as u32).collect(), pages.concat());

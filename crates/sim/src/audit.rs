@@ -37,6 +37,8 @@ pub enum Violation {
     LiveOnOldState { host: usize, position: u64, due: u64, since: &'static str },
     #[error("host {host} counts {count} batches of its own, but it saved {saved} and took {taken}")]
     Miscounted { host: usize, count: i128, saved: i128, taken: i128 },
+    #[error("host {0} calls its observed state current, and has heard from nobody")]
+    CurrentUnheard(usize),
     #[error("honest host {host} broke: {how}")]
     Broke { host: usize, how: String },
     #[error("a node panicked: {0}")]

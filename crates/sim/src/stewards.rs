@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::trial::{self, steward_key};
-use tidewatch_fleet::{MemberId, SecretKey};
+use tidewatch_fleet::{Epoch, MemberId, SecretKey};
 use tidewatch_ledger::{Act, Approved, Decision, Motion, Request};
 
 use crate::{Fleet, Profile};
@@ -15,8 +15,15 @@ const MOTION_LIFE: Duration = Duration::from_secs(7 * 86_400);
 
 #[derive(Default)]
 pub struct Stewards {
-    /// Hosts, and the keys that they are to run with once the roster has them.
-    waiting: Vec<(usize, SecretKey)>,
+    waiting: Vec<Waiting>,
+}
+
+/// A host, and the key that it is to run with once the roster has it.
+struct Waiting {
+    host: usize,
+    key: SecretKey,
+    /// The first epoch in which the roster was seen to have it.
+    named_in: Option<Epoch>,
 }
 
 impl Stewards {
@@ -25,7 +32,7 @@ impl Stewards {
         let index = fleet.hosts.len();
         let (member, key) = (trial::member(index, weight), trial::member_key(index));
         fleet.add_host(MemberId(u16::MAX), key.clone(), Profile::GEO.platform);
-        self.waiting.push((index, key));
+        self.waiting.push(Waiting { host: index, key, named_in: None });
         let address = member.address.filter(|_| !is_vessel);
         Act::Admit { keys: member.keys().into(), member: member.name, weight, address }
     }
@@ -33,7 +40,7 @@ impl Stewards {
     pub fn rotation(&mut self, founder: usize, key: SecretKey) -> Act {
         let act =
             Act::Rotate { member: trial::member(founder, 0).name, keys: key.publics().into() };
-        self.waiting.push((founder, key));
+        self.waiting.push(Waiting { host: founder, key, named_in: None });
         act
     }
 
@@ -70,13 +77,16 @@ impl Stewards {
     /// not `dark`. Gives a host that is still waiting for such a proof.
     pub fn welcome(&mut self, fleet: &mut Fleet, dark: &BTreeSet<usize>) -> Option<usize> {
         let (roster, mut awaited) = (fleet.audit().roster().clone(), None);
-        self.waiting.retain(|(index, key)| {
+        self.waiting.retain_mut(|Waiting { host: index, key, named_in }| {
             let Some(member) = roster.by_key(&key.public()) else { return true };
-            let members =
-                fleet.hosts.iter_mut().filter(|it| it.is_honest() && !dark.contains(&it.index));
-            let mut archives = members.filter_map(|host| host.archive());
-            let Some(successions) = archives.find_map(|it| it.successions(roster.epoch).ok())
-            else {
+            let prove = |epoch| {
+                let members =
+                    fleet.hosts.iter_mut().filter(|it| it.is_honest() && !dark.contains(&it.index));
+                members.filter_map(|host| host.archive()).find_map(|it| it.successions(epoch).ok())
+            };
+            // The latest roster may have no certificate until this very host attests to it.
+            let epochs = *named_in.get_or_insert(roster.epoch)..=roster.epoch;
+            let Some(successions) = epochs.rev().find_map(prove) else {
                 awaited = Some(*index);
                 return true;
             };

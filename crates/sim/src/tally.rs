@@ -13,7 +13,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidewatch_fleet::MemberSet;
 use tidewatch_node::Node;
-use tidewatch_observed::{Action, Content, Receipt, Update, Value};
+use tidewatch_observed::{Action, Content, Progress, Receipt, Update, Value};
 use tidewatch_workload::{Instruments, Mix};
 
 use crate::{Host, Violation, plants};
@@ -95,6 +95,13 @@ impl Tally {
     }
 
     pub fn check(&self, host: &Host) -> Result<(), Violation> {
+        if let Some((node, replica)) = host.node().zip(host.replica())
+            && node.latest_roster().epoch == 0
+            && node.latest_roster().members.len() > 1
+            && let Progress { has_caught_up: true, received_bytes: 0, .. } = replica.progress()
+        {
+            return Err(Violation::CurrentUnheard(host.index));
+        }
         let (Some((node, replica)), Some(&Count { taken, saved, has_leaked, ref serials, .. })) =
             (host.node().zip(host.replica()), self.0.get(&host.index))
         else {
@@ -119,13 +126,15 @@ impl Tally {
         hosts: impl Iterator<Item = &'a Host>,
         excused: &MemberSet,
     ) -> Option<String> {
-        let mut first = None;
-        hosts.filter_map(|host| Some((host.index, host.replica()?))).find_map(|(host, it)| {
+        let (hosts, mut first) = (Vec::from_iter(hosts), None);
+        hosts.iter().filter_map(|host| Some((host.index, host.replica()?))).find_map(|(host, it)| {
             let (view, progress) = (it.view(), it.progress());
+            // Its only peer is dark or lies. Until that answers, it can't tell that its disk is not old.
+            let must_wait = hosts.len() == 1 && progress.witnesses == 0;
             let ours: Vec<_> = view.roots().filter(|it| !excused.contains(it.0)).collect();
             let (theirs, digest) = &*first.get_or_insert_with(|| (ours.clone(), view.digest()));
             let differs = ours != *theirs || excused.is_empty() && view.digest() != *digest;
-            (differs || !progress.has_caught_up).then(|| {
+            (differs || !progress.has_caught_up && !must_wait).then(|| {
                 let [ours, theirs] = [&ours, theirs].map(BTreeSet::from_iter);
                 let authors = ours.symmetric_difference(&theirs).map(|(author, _)| author.0);
                 let authors = BTreeSet::from_iter(authors);

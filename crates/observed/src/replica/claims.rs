@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_fleet::{Hash, MemberId, MemberSet};
 
 use crate::state::holding::{Holding, MARKS_MAX};
 use crate::state::snapshot::Mark;
@@ -24,7 +24,7 @@ pub struct Claims {
     /// Snapshots that were fetched and added nothing, the latest first. A mark does not show that
     /// its snapshot lost a fork, would be crowded out, or lacks a vouch. We ask for one branch at a
     /// time, so it would be asked for again and again, and hide those behind it.
-    useless: BTreeMap<MemberId, VecDeque<Mark>>,
+    useless: BTreeMap<MemberId, VecDeque<Hash>>,
 }
 
 impl Claims {
@@ -45,10 +45,9 @@ impl Claims {
         let Some(useless) = self.useless.get(&author) else { return holding.lacking(marks) };
         // A branch that we hold must stay among the marks. Or it would pass for one that the peer
         // lacks, which could supersede the peer's others.
-        let held = holding.marks();
-        let useless: Vec<_> = useless.iter().copied().filter(|it| !held.contains(it)).collect();
-        let marks: Vec<_> = marks.iter().copied().filter(|it| !useless.contains(it)).collect();
-        holding.lacking(&marks)
+        let is_useless = |mark: &Mark| useless.iter().any(|&content| mark.names(content));
+        let marks = marks.iter().copied().filter(|it| holding.holds(it) || !is_useless(it));
+        holding.lacking(&Vec::from_iter(marks))
     }
 
     /// It replaces that peer's last. With `since`, a push may yet bring the same.
@@ -89,10 +88,10 @@ impl Claims {
         self.retain(author, |_, marks| holding.lacking(marks).is_some());
     }
 
-    pub fn note_useless(&mut self, author: MemberId, mark: Mark, holding: &Holding) {
+    pub fn note_useless(&mut self, author: MemberId, content: Hash, holding: &Holding) {
         let useless = self.useless.entry(author).or_default();
-        if !useless.contains(&mark) {
-            useless.push_front(mark);
+        if !useless.contains(&content) {
+            useless.push_front(content);
             useless.truncate(MARKS_MAX);
         }
         let claimants = self.get(author).into_iter().flat_map(|claim| &claim.by_peer);
@@ -141,8 +140,8 @@ mod tests {
         let (held, other) = (snapshot(&[(1, 21)]), snapshot(&[(1, 12), (2, 2)]));
         let (mut claims, mut holding) = (Claims::default(), Holding::default());
         holding.admit(&held, None);
-        claims.note_useless(held.author, held.seal.mark(), &holding);
-        let theirs = [held.seal.mark(), other.seal.mark()];
+        claims.note_useless(held.author, held.seal.content, &holding);
+        let theirs = [held.mark(), other.mark()];
         assert_eq!(claims.lacking(held.author, &theirs, &holding), Some(other.seal.place));
     }
 }

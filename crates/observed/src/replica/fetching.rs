@@ -111,7 +111,7 @@ impl Sources<Want> for Holders<'_> {
                 };
                 let claims = self.claims.get(span.author).filter(|_| assembly.is_whole_pages(span));
                 let claims = claims.into_iter().flat_map(|claim| &claim.by_peer);
-                let same = claims.filter(|(_, marks)| marks.contains(&assembly.seal.mark()));
+                let same = claims.filter(|(_, marks)| marks.iter().any(|it| it.names(assembly.seal.content)));
                 same.map(|(&peer, _)| peer).chain([assembly.peer]).collect()
             }
         };
@@ -227,6 +227,9 @@ impl Replica {
             true => self.claims.withdraw(author, peer),
             // There may be more: another branch, or the runs that did not fit.
             false if is_good => self.note_claim((author, marks), peer, Some(now.uptime)),
+            // No push overtook them. They may stop short of what another branch of ours takes in, and
+            // would do so every time.
+            false if was_quiet && receipt.is_some() => _ = self.claims.need_pages.insert(author),
             false => {}
         }
         self.settle(receipt, if is_good { Verdict::Good } else { Verdict::Lacking });
@@ -253,7 +256,7 @@ impl Replica {
         self.note_claim((author, marks), peer, None);
         let holding = self.store.holding(author);
         if holding.supersedes(&manifest.vector, seal.content) || self.shuts_out(author, &seal) {
-            self.claims.note_useless(author, seal.mark(), holding);
+            self.claims.note_useless(author, seal.content, holding);
             return self.settle(receipt, Verdict::Lacking);
         }
         let mut held = holding.pages();

@@ -224,7 +224,7 @@ impl Replica {
     /// The delta's sender claims a snapshot that the delta does not give us. We don't know its
     /// hash, but any mark that is not ours will do to ask for it.
     fn want_pages(&mut self, Arrival { peer, delta, .. }: &Arrival) {
-        let (author, mark) = (delta.author(), Mark { place: delta.end(), tag: Default::default() });
+        let (author, mark) = (delta.author(), Mark::unknown(delta.end()));
         self.note_claim((author, vec![mark]), *peer, None);
         self.claims.need_pages.insert(author);
     }
@@ -248,7 +248,7 @@ impl Replica {
                     self.feeds.admitted(now, author, false);
                 }
             }
-            Err(_) => self.claims.note_useless(author, seal.mark(), holding),
+            Err(_) => self.claims.note_useless(author, seal.content, holding),
         }
         self.charge_effort(now, author, (manifest.keys.len() - same) * KEY_PAGE_EFFORT);
     }
@@ -277,7 +277,7 @@ impl Replica {
             self.claims.need_pages.insert(author);
         }
         if !is_new {
-            self.claims.note_useless(author, snapshot.seal.mark(), holding);
+            self.claims.note_useless(author, snapshot.seal.content, holding);
             return false;
         }
         if self.claims.get(author).is_some() {

@@ -109,6 +109,8 @@ pub enum Chore {
 pub struct Progress {
     /// It has held, since it started, all that its first neighbours claimed.
     pub has_caught_up: bool,
+    /// Until then, how many neighbours have told it what they hold. With none, it waits for ever.
+    pub witnesses: usize,
     pub authors_behind: usize,
     pub time_to_fetch: Duration,
     pub flushes: u64,
@@ -348,6 +350,7 @@ impl Replica {
         let (flushes, flushes_owed) = (self.store.flushes, self.store.flushes_owed());
         Progress {
             has_caught_up,
+            witnesses: self.readiness.witnesses(),
             authors_behind: behind.len(),
             time_to_fetch: self.cadence.time_for(behind.len() * self.author_bytes),
             flushes,

@@ -53,6 +53,10 @@ impl Readiness {
         self.has_caught_up
     }
 
+    pub fn witnesses(&self) -> usize {
+        self.witnesses.len()
+    }
+
     /// Those of these neighbours that it would help to hear from, and whether that is urgent.
     pub fn unheard(&self, neighbours: &MemberSet) -> (MemberSet, bool) {
         let heard = self.witnesses.iter().map(|it| it.peer).collect();

@@ -69,7 +69,7 @@ impl Holding {
     }
 
     pub fn marks(&self) -> Vec<Mark> {
-        self.branches.iter().map(|branch| branch.seal.mark()).collect()
+        self.branches.iter().map(|branch| branch.mark()).collect()
     }
 
     pub fn footings(&self) -> Vec<Footing> {
@@ -109,19 +109,26 @@ impl Holding {
         Some(Evidence::Chain(trail.fork(run, key, seal, to)?.into()))
     }
 
+    pub fn holds(&self, mark: &Mark) -> bool {
+        self.branches.iter().any(|ours| mark.names(ours.seal.content))
+    }
+
     /// Which of a neighbour's branches, given by their marks, may hold something that we don't.
     ///
-    /// A mark does not show a version vector, and a liar's later snapshot need not take in its
-    /// earlier one. But then the neighbour will come to hold both, which shows that neither
-    /// supersedes.
+    /// A mark does not show a version vector, so we pass over one that a branch which only we hold
+    /// *seems* to supersede, by reaching its place and outranking it. With a liar's that may be
+    /// wrong. But of the branches that two nodes don't share, the highest in rank is never passed
+    /// over, and nothing that they hold supersedes it. So they come to share it, and then the next.
     pub fn lacking(&self, theirs: &[Mark]) -> Option<Place> {
-        let only_ours = || self.branches.iter().filter(|ours| !theirs.contains(&ours.seal.mark()));
-        let lacking = theirs.iter().find(|&mark| {
-            let held = self.branches.iter().any(|ours| ours.seal.mark() == *mark);
-            let disputed = self.seal_at(mark.place).is_some_and(|seal| seal.mark() != *mark);
-            !held && (disputed || !only_ours().any(|ours| ours.vector().covers(mark.place)))
-        });
-        lacking.map(|mark| mark.place)
+        let is_theirs = |ours: &Snapshot| theirs.iter().any(|mark| mark.names(ours.seal.content));
+        let seems_superseded = |mark: &Mark| {
+            let mut only_ours = self.branches.iter().filter(|ours| !is_theirs(ours));
+            only_ours.any(|it| it.vector().covers(mark.place) && it.mark().rank() > mark.rank())
+        };
+        let is_disputed =
+            |mark: &Mark| self.seal_at(mark.place).is_some_and(|seal| !mark.names(seal.content));
+        let mut unheld = theirs.iter().filter(|mark| !self.holds(mark));
+        unheld.find(|mark| is_disputed(mark) || !seems_superseded(mark)).map(|mark| mark.place)
     }
 
     /// What `run` can be folded into.
@@ -170,7 +177,7 @@ impl Holding {
         let mut replaced: Vec<_> = self.branches.extract_if(.., superseded).collect();
         self.branches.push(snapshot.clone());
         self.branches
-            .sort_by_key(|it| (it.key(), Reverse((it.vector().batches(), it.seal.content))));
+            .sort_by_key(|it| (it.key(), Reverse(it.mark().rank())));
         let of_its_key =
             (0..self.branches.len()).filter(|&at| self.branches[at].key() == snapshot.key());
         if let Some(surplus) = of_its_key.into_iter().nth(BRANCHES_MAX) {

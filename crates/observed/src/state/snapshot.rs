@@ -30,14 +30,29 @@ pub struct Seal {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub place: Place,
+    /// How many batches it takes in from the author's other streams.
+    pub inherited: u64,
     pub tag: [u8; 16],
 }
 
-impl Seal {
-    pub fn mark(&self) -> Mark {
-        Mark { place: self.place, tag: *self.content.0.first_chunk().expect("a hash is 32 bytes") }
+impl Mark {
+    /// For a snapshot of which only the place is known.
+    pub fn unknown(place: Place) -> Mark {
+        Mark { place, inherited: 0, tag: Default::default() }
     }
 
+    /// The place does not matter, since a liar can seal one content in any of its streams.
+    pub fn names(&self, content: Hash) -> bool {
+        content.0.starts_with(&self.tag)
+    }
+
+    /// A total order, in which a snapshot is above all that it supersedes.
+    pub fn rank(&self) -> impl Ord + use<> {
+        (self.place.sequence.saturating_add(self.inherited), self.tag)
+    }
+}
+
+impl Seal {
     pub fn signed_claim(&self, author: MemberId) -> SignedClaim {
         let place = (self.place.start.0, self.place.sequence);
         let content = hash_chain::content(self.chain, self.content);
@@ -100,6 +115,12 @@ impl Snapshot {
 
     pub fn contribution(&self) -> &Contribution {
         &self.contribution
+    }
+
+    pub fn mark(&self) -> Mark {
+        let tag = *self.seal.content.0.first_chunk().expect("a hash is 32 bytes");
+        let place = self.seal.place;
+ Mark { place, inherited: self.vector().batches() - place.sequence, tag }
     }
 
     pub(crate) fn key(&self) -> KeyId {

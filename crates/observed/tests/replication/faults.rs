@@ -321,3 +321,28 @@ fn a_node_that_missed_a_few_runs_of_a_busy_author_overtakes_it() {
     let behind = (0..120).filter(|step| network.read(2, &format!("p001/{step}/0")).is_none());
     assert!(behind.clone().count() <= 2, "it lacks {:?}", Vec::from_iter(behind));
 }
+
+/// The only runs that fit a reply are those that the other branch has taken in.
+#[test]
+fn a_large_lost_branch_reaches_a_node_that_holds_its_beginning_in_another() {
+    let mut network = Network::ring(3, &[]);
+    let write = |network: &mut Network, batch: u32| {
+        let mut noise = || Value::Text((0..100).map(|_| network.rng.random_range('a'..='z')).collect());
+        let update = |key| Update { key: format!("p001/{batch}/{key}"), action: Action::Set(noise()) };
+        let updates: Vec<_> = (0..400).map(update).collect();
+        network.write(0, &updates);
+        network.run(10.0);
+    };
+    network.link(vec![(0, 1)]);
+    write(&mut network, 1);
+    let old = network.nodes[0].disk.clone();
+    (2..=3).for_each(|batch| write(&mut network, batch));
+    network.link(vec![(0, 2)]);
+    network.restart_on(0, old);
+    network.write(0, &[set("p001/r", 1)]);
+    network.settle(|node| node != 1, 20);
+
+    network.link(vec![(1, 2)]);
+    network.settle(|node| node != 0, 30);
+    assert!(network.read(2, "p001/3/399").is_some() && network.read(1, "p001/r").is_some());
+}

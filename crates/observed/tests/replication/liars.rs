@@ -1,14 +1,19 @@
 //! Authors and relays that lie.
 
-use tidewatch_fleet::{Evidence, StartId, Timestamp, trial};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tidewatch_fleet::{Crypto, Evidence, Hash, StartId, Timestamp, trial};
 use tidewatch_mesh::Capacity;
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
 use tidewatch_observed::state::holding::BRANCHES_MAX;
 use tidewatch_observed::state::run::Run;
-use tidewatch_observed::state::snapshot::{Mark, Snapshot};
-use tidewatch_observed::state::vector::{self, Place};
-use tidewatch_observed::{Message, compose};
+use tidewatch_observed::state::snapshot::{Manifest, Mark, Snapshot};
+use tidewatch_observed::state::vector::{self, Place, VersionVector};
+use tidewatch_observed::{Message, compose, record};
 
 use super::network::{Disk, Network, id};
 use super::*;
@@ -161,7 +166,7 @@ fn false_claims_do_not_keep_a_node_from_catching_up() {
     network.write(0, &[set("p001/r", 1)]);
     network.settle(all, 5);
     network.restart_on(2, Disk::default());
-    let mark = Mark { place: Place { start: stream(7), sequence: 99 }, tag: [0; 16] };
+    let mark = Mark::unknown(Place { start: stream(7), sequence: 99 });
     for _ in 0..100 {
         network.inject(
             1,
@@ -330,11 +335,62 @@ fn a_witness_that_goes_on_claiming_what_it_never_gives_does_not_hold_up_a_start(
         network.tick();
     }
     network.nodes[1].is_mute = true;
-    let mark = Mark { place: Place { start: stream(7), sequence: 99 }, tag: [0; 16] };
+    let mark = Mark::unknown(Place { start: stream(7), sequence: 99 });
     for _ in 0..60 {
         let news = vec![(id(1), vec![mark])];
         network.inject(1, 0, &Message::Push { deltas: Vec::new(), news });
         network.run(1.0);
     }
     assert!(network.nodes[0].replica.progress().has_caught_up);
+}
+
+/// A snapshot of member 0's that claims these places, and is sealed in the first. Its cells differ
+/// with `amount`.
+fn claiming(network: &Network, places: &[(u64, u64)], amount: i64) -> Snapshot {
+    let (key, updates) = (trial::member_key(0), [add("p001/n", amount)]);
+    let (_, model) = next_run(network, (0, "p001"), &Contribution::default(), 0, &updates);
+    let pages = model.pages().map(|page| (page.id(), page.clone())).collect();
+    let places = places.iter().map(|&(number, sequence)| Place { start: stream(number), sequence });
+    let vector = VersionVector::of(places.collect()).unwrap();
+    let start = vector.places()[0].start;
+    let model = Snapshot::sign(&network.crypto, &key, id(0), stream(7), model).manifest();
+    let lie = Manifest { start, vector, ..model }.assemble(Owner::Checked, &pages, &Arc::default());
+    Snapshot::sign(&network.crypto, &key, id(0), start, lie.unwrap().contribution().clone())
+}
+
+fn give(network: &mut Network, node: usize, snapshots: &[Snapshot]) {
+    let log = snapshots.iter().map(|it| record::snapshot(it, &BTreeMap::new())).collect();
+    network.restart_on(node, Disk { log, ..Disk::default() });
+}
+
+#[test]
+fn two_snapshots_that_each_reach_the_place_of_the_other_both_spread() {
+    let mut network = Network::ring(3, &[]);
+    for (node, places) in [(1, [(1, 5), (2, 5), (3, 1)]), (2, [(2, 5), (1, 5), (4, 1)])] {
+        let snapshot = claiming(&network, &places, node as i64);
+        give(&mut network, node, &[snapshot]);
+    }
+    network.link(vec![(1, 2)]);
+    network.settle(|node| node != 0, 20);
+    assert_eq!(network.nodes[1].replica.view().roots().count(), 2);
+}
+
+#[test]
+fn whatever_version_vectors_a_liar_has_left_on_each_disk_all_end_with_the_same() {
+    for seed in 0..100 {
+        let mut network = Network::new(4, Crypto::simulated(Hash::ZERO), seed);
+        let mut rng = network.rng.clone();
+        for node in 1..4 {
+            let count = rng.random_range(1..=BRANCHES_MAX);
+            let draw = |_| {
+                let mut places = [1, 2, 3, 4, 5].map(|number| (number, rng.random_range(1..=3)));
+                places.shuffle(&mut rng);
+                claiming(&network, &places[..rng.random_range(2..=5)], rng.random_range(1..=3))
+            };
+            let snapshots: Vec<_> = (0..count).map(draw).collect();
+            give(&mut network, node, &snapshots);
+        }
+        network.link(vec![(1, 2), (2, 3)]);
+        network.settle(|node| node != 0, 100);
+    }
 }
