@@ -127,19 +127,21 @@ impl Tally {
         excused: &MemberSet,
     ) -> Option<String> {
         let (hosts, mut first) = (Vec::from_iter(hosts), None);
-        hosts.iter().filter_map(|host| Some((host.index, host.replica()?))).find_map(|(host, it)| {
-            let (view, progress) = (it.view(), it.progress());
-            // Its only peer is dark or lies. Until that answers, it can't tell that its disk is not old.
-            let must_wait = hosts.len() == 1 && progress.witnesses == 0;
-            let ours: Vec<_> = view.roots().filter(|it| !excused.contains(it.0)).collect();
-            let (theirs, digest) = &*first.get_or_insert_with(|| (ours.clone(), view.digest()));
-            let differs = ours != *theirs || excused.is_empty() && view.digest() != *digest;
-            (differs || !progress.has_caught_up && !must_wait).then(|| {
-                let [ours, theirs] = [&ours, theirs].map(BTreeSet::from_iter);
-                let authors = ours.symmetric_difference(&theirs).map(|(author, _)| author.0);
-                let authors = BTreeSet::from_iter(authors);
-                format!("host {host} differs on authors {authors:?}, and has {progress:?}")
-            })
-        })
+        hosts.iter().filter_map(|host| Some((host.index, host.replica()?))).find_map(
+            |(host, it)| {
+                let (view, progress) = (it.view(), it.progress());
+                // Its only peer is dark or lies. Until that answers, it can't tell that its disk is not old.
+                let must_wait = hosts.len() == 1 && progress.witnesses == 0;
+                let ours: Vec<_> = view.roots().filter(|it| !excused.contains(it.0)).collect();
+                let (theirs, digest) = &*first.get_or_insert_with(|| (ours.clone(), view.digest()));
+                let differs = ours != *theirs || excused.is_empty() && view.digest() != *digest;
+                (differs || !progress.has_caught_up && !must_wait).then(|| {
+                    let [ours, theirs] = [&ours, theirs].map(BTreeSet::from_iter);
+                    let authors = ours.symmetric_difference(&theirs).map(|(author, _)| author.0);
+                    let authors = BTreeSet::from_iter(authors);
+                    format!("host {host} differs on authors {authors:?}, and has {progress:?}")
+                })
+            },
+        )
     }
 }

@@ -111,7 +111,8 @@ impl Sources<Want> for Holders<'_> {
                 };
                 let claims = self.claims.get(span.author).filter(|_| assembly.is_whole_pages(span));
                 let claims = claims.into_iter().flat_map(|claim| &claim.by_peer);
-                let same = claims.filter(|(_, marks)| marks.iter().any(|it| it.names(assembly.seal.content)));
+                let same = claims
+                    .filter(|(_, marks)| marks.iter().any(|it| it.names(assembly.seal.content)));
                 same.map(|(&peer, _)| peer).chain([assembly.peer]).collect()
             }
         };

@@ -176,8 +176,7 @@ impl Holding {
             |old: &mut Arc<Snapshot>| supersedes(snapshot, old.vector(), old.seal.content);
         let mut replaced: Vec<_> = self.branches.extract_if(.., superseded).collect();
         self.branches.push(snapshot.clone());
-        self.branches
-            .sort_by_key(|it| (it.key(), Reverse(it.mark().rank())));
+        self.branches.sort_by_key(|it| (it.key(), Reverse(it.mark().rank())));
         let of_its_key =
             (0..self.branches.len()).filter(|&at| self.branches[at].key() == snapshot.key());
         if let Some(surplus) = of_its_key.into_iter().nth(BRANCHES_MAX) {

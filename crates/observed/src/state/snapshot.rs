@@ -120,7 +120,7 @@ impl Snapshot {
     pub fn mark(&self) -> Mark {
         let tag = *self.seal.content.0.first_chunk().expect("a hash is 32 bytes");
         let place = self.seal.place;
- Mark { place, inherited: self.vector().batches() - place.sequence, tag }
+        Mark { place, inherited: self.vector().batches() - place.sequence, tag }
     }
 
     pub(crate) fn key(&self) -> KeyId {

@@ -327,8 +327,10 @@ fn a_node_that_missed_a_few_runs_of_a_busy_author_overtakes_it() {
 fn a_large_lost_branch_reaches_a_node_that_holds_its_beginning_in_another() {
     let mut network = Network::ring(3, &[]);
     let write = |network: &mut Network, batch: u32| {
-        let mut noise = || Value::Text((0..100).map(|_| network.rng.random_range('a'..='z')).collect());
-        let update = |key| Update { key: format!("p001/{batch}/{key}"), action: Action::Set(noise()) };
+        let mut noise =
+            || Value::Text((0..100).map(|_| network.rng.random_range('a'..='z')).collect());
+        let update =
+            |key| Update { key: format!("p001/{batch}/{key}"), action: Action::Set(noise()) };
         let updates: Vec<_> = (0..400).map(update).collect();
         network.write(0, &updates);
         network.run(10.0);
