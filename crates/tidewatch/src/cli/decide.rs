@@ -40,14 +40,14 @@ pub enum Command {
         #[command(flatten)]
         keys: Keys,
         #[command(flatten)]
-        patience: Wait,
+        waiter: Waiter,
     },
     /// Wait for a decision that was proposed earlier.
     #[command(after_help = EXIT_CODES)]
     Wait {
         id: String,
         #[command(flatten)]
-        patience: Wait,
+        waiter: Waiter,
     },
 }
 
@@ -77,11 +77,11 @@ pub struct Terms {
     #[command(flatten)]
     keys: Keys,
     #[command(flatten)]
-    patience: Wait,
+    waiter: Waiter,
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Wait {
+pub struct Waiter {
     /// How long to wait for it to be final. Giving up does not withdraw it.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
@@ -91,9 +91,9 @@ pub struct Wait {
 
 pub fn command(command: &Command) -> Result<ExitCode> {
     match command {
-        Command::Sign { draft: None, patience, .. } => {
+        Command::Sign { draft: None, waiter, .. } => {
             let OpenDrafts { drafts } =
-                patience.common.connection.client()?.get("/v1/drafts?stale=true")?;
+                waiter.common.connection.client()?.get("/v1/drafts?stale=true")?;
             let row = |it: Draft| {
                 [
                     print::short(it.id),
@@ -105,22 +105,22 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             print::table(["DRAFT", "SIGNED BY", "NEEDS", "WHAT"], drafts.into_iter().map(row));
             Ok(ExitCode::SUCCESS)
         }
-        Command::Sign { draft: Some(id), yes, keys, patience } => {
-            let client = patience.common.connection.client()?;
+        Command::Sign { draft: Some(id), yes, keys, waiter } => {
+            let client = waiter.common.connection.client()?;
             let draft: Draft =
                 client.get(&format!("/v1/drafts/{}?stale=true", print::segment(id)))?;
             let challenge = draft.request.challenge(draft.fleet, draft.via);
             ensure!(print::is_start_of(id, challenge), "the node gave another draft than {id}");
-            patience.show(&client, &draft)?;
+            waiter.show(&client, &draft)?;
             ensure!(*yes || confirms()?, "nothing was signed");
             let signers = keys.open(&client)?;
             ensure!(!signers.is_empty(), "give --key");
-            patience.sign(&client, draft, &signers)
+            waiter.sign(&client, draft, &signers)
         }
-        Command::Wait { id, patience } => {
-            let client = patience.common.connection.client()?;
+        Command::Wait { id, waiter } => {
+            let client = waiter.common.connection.client()?;
             let path = format!("/v1/decisions/{}?stale=true", print::segment(id));
-            patience.follow(&client, client.get(&path)?)
+            waiter.follow(&client, client.get(&path)?)
         }
     }
 }
@@ -138,7 +138,7 @@ impl Terms {
         &self,
         ask: impl FnOnce(&Client, Option<&str>) -> Result<Ask>,
     ) -> Result<ExitCode> {
-        let (patience, client) = (&self.patience, self.patience.common.connection.client()?);
+        let (waiter, client) = (&self.waiter, self.waiter.common.connection.client()?);
         // Finds a node that is down while it is still certain that nothing was sent.
         client.get::<Value>("/v1/whoami").context("nothing was proposed")?;
         let signers = self.keys.open(&client).context("nothing was proposed")?;
@@ -154,20 +154,20 @@ impl Terms {
 
         if signers.is_empty() {
             return match send(|| client.propose(&body, &key), &advice)? {
-                Ok(record) => patience.follow(&client, record),
-                Err(refusal) => Ok(patience.refused(&refusal)),
+                Ok(record) => waiter.follow(&client, record),
+                Err(refusal) => Ok(waiter.refused(&refusal)),
             };
         }
         let draft = match send(|| client.draft(&body, &key), &advice)? {
             Ok(draft) => draft,
-            Err(refusal) => return Ok(patience.refused(&refusal)),
+            Err(refusal) => return Ok(waiter.refused(&refusal)),
         };
         ensure!(
             signing::is_faithful(&draft.request, &body, turbine.as_deref()),
             "the node drafted something else than was asked for. Nothing was signed. REPORT THIS, and use another node"
         );
-        patience.show(&client, &draft)?;
-        patience.sign(&client, draft, &signers)
+        waiter.show(&client, &draft)?;
+        waiter.sign(&client, draft, &signers)
     }
 }
 
@@ -188,7 +188,7 @@ fn send<T: DeserializeOwned>(
     bail!("{advice}")
 }
 
-impl Wait {
+impl Waiter {
     fn refused(&self, problem: &Problem) -> ExitCode {
         match self.common.json {
             true => print::json(problem),

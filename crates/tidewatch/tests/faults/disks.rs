@@ -84,12 +84,13 @@ fn a_node_whose_program_was_replaced_starts_afresh_as_the_release_that_it_is() {
     fs::remove_file(&program).unwrap();
     fs::write(&program, "another release").unwrap();
 
+    let (folder, update) = (fleet.folder(0), json!({"updates": [{"key": "p001/n", "add": 1}]}));
     for starts in [2, 3] {
-        fleet.await_state(0, "live");
-        fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
-        let update = json!({"updates": [{"key": "fleet/unsaved", "set": 1}]});
-        let _ = fleet.client(0).post::<Value>("/v1/observed", &update);
-        until("another start", || fleet.process(0).lines_with("started").len() == starts);
+        fs::rename(folder.join("data"), folder.join(format!("gone-{starts}"))).unwrap();
+        until("another start", || {
+            let _ = fleet.client(0).post::<Value>("/v1/observed", &update);
+            fleet.process(0).lines_with("started").len() == starts
+        });
     }
 }
 
