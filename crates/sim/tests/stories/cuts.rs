@@ -152,12 +152,17 @@ fn the_margin_neither_takes_a_liars_word_nor_vanishes_as_an_epoch_begins() -> Ou
     crews.work(&mut fleet, seconds(40))?;
     let act = Act::Weight { member: "p002".into(), weight: 0 };
     assert!(Stewards::default().propose(&mut fleet, 0, act));
+    // The first node's neighbours are a quorum by themselves, and this one's are not.
+    let loneliest = (4..24).min_by_key(|&host| status(&fleet, host).peers).unwrap();
+    assert!(status(&fleet, loneliest).peers < 15);
     let until = fleet.now() + seconds(30);
     while fleet.now() < until {
         fleet.step()?;
-        let Status { reachable_weight, needed_weight, epoch, round, .. } = status(&fleet, 0);
-        let is_right = (needed_weight..=22).contains(&reachable_weight);
-        assert!(is_right, "{reachable_weight} in reach in round {round} of epoch {epoch}");
+        for host in [0, loneliest] {
+            let Status { reachable_weight, needed_weight, epoch, round, .. } = status(&fleet, host);
+            let is_right = (needed_weight..=22).contains(&reachable_weight);
+            assert!(is_right, "{reachable_weight} in reach in round {round} of epoch {epoch}");
+        }
     }
     assert_eq!(status(&fleet, 0).epoch, 1);
     Ok(())

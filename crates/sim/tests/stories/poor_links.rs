@@ -268,3 +268,23 @@ fn the_slowest_of_a_faded_third_rest_and_all_of_them_stay_live() -> Outcome {
     assert!((needed_weight..52).contains(&signing_weight), "{signing_weight}");
     Ok(())
 }
+
+#[test]
+fn a_follower_hangs_up_on_a_neighbour_that_goes_on_pushing() -> Outcome {
+    let mut layout = Layout::new(16, Profile::GEO);
+    layout.tuning.mesh.degree = 6;
+    let (mut fleet, mut crews) = (Fleet::found(layout, 1), Crews::new(200, 40, 1));
+    fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 40_000 });
+    (0..16).for_each(|host| fleet.start(host));
+    crews.work(&mut fleet, seconds(60))?;
+    assert!(status(&fleet, 15).following);
+
+    let neighbours = |fleet: &Fleet| fleet.hosts[15].node().unwrap().mesh().neighbours().clone();
+    let flooder = neighbours(&fleet).iter().next().unwrap();
+    fleet.hosts[flooder.index()].corrupt(Character::ProposalFlood);
+    for _ in 0..3 {
+        crews.work(&mut fleet, seconds(15))?;
+        assert!(!neighbours(&fleet).contains(flooder));
+    }
+    Ok(())
+}

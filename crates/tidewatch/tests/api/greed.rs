@@ -45,6 +45,13 @@ fn crews_carry_on(fleet: &Fleet) {
     }
 }
 
+#[track_caller]
+fn await_turned_away(fleet: &Fleet, token: &str) {
+    until("the token to have its share", || {
+        Caller::outsider(fleet, 0).bearing(token).get("/v1/status").status == 429
+    });
+}
+
 fn peak_memory_mb(fleet: &Fleet) -> u64 {
     let status = fs::read_to_string(format!("/proc/{}/status", fleet.process(0).child.id()));
     let status = status.unwrap();
@@ -59,6 +66,9 @@ fn clients_with_no_token_do_not_keep_a_crew_out() {
     for request in ["", "GET / HTTP/1.1\r\n", &get("/v1/status", "guess"), &busy] {
         let _held = hold(&fleet, CONNECTIONS, request);
         crews_carry_on(&fleet);
+        let open =
+            fs::read_dir(format!("/proc/{}/fd", fleet.process(0).child.id())).unwrap().count();
+        assert!(open < CONNECTIONS / 2, "they hold {open} of the node's descriptors");
     }
 }
 
@@ -69,9 +79,7 @@ fn a_token_that_takes_every_connection_it_can_does_not_keep_a_crew_out() {
     let long_wait = format!("/v1/decisions/{}?wait=300", "0".repeat(64));
     for path in [&long_wait, "/v1/order/stream"] {
         let _held = hold(&fleet, CONNECTIONS, &get(path, &viewer));
-        until("the token to have its share", || {
-            Caller::outsider(&fleet, 0).bearing(&viewer).get("/v1/status").status == 429
-        });
+        await_turned_away(&fleet, &viewer);
         crews_carry_on(&fleet);
     }
 }
@@ -99,6 +107,8 @@ fn a_token_that_never_reads_or_never_finishes_sending_takes_only_its_share_of_me
     let head = head.replace("\r\n\r\n", "\r\nContent-Length: 1000000\r\n\r\n");
     let bodies = hold(&fleet, 400, &(head + &" ".repeat(999_999)));
     pages.iter().for_each(|connection| _ = connection.peek(&mut [0]));
+    // None has its share of connections, so it is for memory that each is turned away.
+    tokens.iter().for_each(|token| await_turned_away(&fleet, token));
     crews_carry_on(&fleet);
 
     let grown = peak_memory_mb(&fleet) - before;

@@ -40,7 +40,9 @@ fn no_link_in_a_nodes_folder_leads_root_to_another_file() {
         let (victim, trap) = (fleet.dir.path().join("victim"), fleet.folder(0).join(trap));
         let _ = fs::remove_file(&trap);
         symlink(&victim, &trap).unwrap();
-        run(&fleet, command);
+        let printed = run(&fleet, command).printed;
+        let was_stopped = printed.contains("Permission denied");
+        assert!(was_stopped || !command.starts_with("token"), "`{command}` opened it: {printed}");
         assert_eq!(fs::metadata(&victim).unwrap().uid(), 0, "`{command}` gave the file away");
         assert_eq!(fs::read_to_string(&victim).unwrap(), SECRET, "`{command}` wrote to it");
         assert!(!fleet.dir.path().join("out/backup/bait").exists(), "`{command}` copied it");

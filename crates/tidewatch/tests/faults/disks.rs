@@ -89,7 +89,7 @@ fn a_node_whose_program_was_replaced_starts_afresh_as_the_release_that_it_is() {
         fs::rename(folder.join("data"), folder.join(format!("gone-{starts}"))).unwrap();
         until("another start", || {
             let _ = fleet.client(0).post::<Value>("/v1/observed", &update);
-            fleet.process(0).lines_with("started").len() == starts
+            fleet.process(0).lines_with("started, with").len() == starts
         });
     }
 }

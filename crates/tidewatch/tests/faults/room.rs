@@ -7,8 +7,8 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 use tidewatch::client::ClientError;
-use tidewatch::disk::Room;
-use tidewatch_fleet::MemberId;
+use tidewatch::disk::{Room, Segments};
+use tidewatch_fleet::{MemberId, Timestamp};
 
 use crate::load::Load;
 use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout, until};
@@ -46,14 +46,6 @@ impl SmallDisk {
     fn fill(&self, name: &str) {
         let mut file = File::create(self.data.join(name)).unwrap();
         io::copy(&mut io::repeat(1).take(u64::MAX), &mut file).unwrap_err();
-    }
-
-    /// Until the first node has begun to give up history, and so has noted what others hold of it.
-    fn fill_with_history(&self, fleet: &Fleet) {
-        until("the disk to fill with history", || {
-            (0..20).for_each(|_| _ = report(fleet, 0));
-            self.segments("own") > 0
-        });
     }
 
     fn segments(&self, kind: &str) -> usize {
@@ -103,19 +95,6 @@ fn history_gives_way_and_lockouts_never_stop() {
 }
 
 #[test]
-fn the_fleets_history_goes_before_a_nodes_own() {
-    let (fleet, disk) = fleet_that_needs_a_small_disk();
-    let first = json!({"updates": [{"key": "p001/first", "set": 1}]});
-    fleet.client(0).post::<Value>("/v1/observed", &first).unwrap();
-    for _ in 0..2 * DISK_MB * 5 {
-        until("a batch to be saved", || report(&fleet, 1).is_ok());
-    }
-    let past: Value = fleet.client(0).get("/v1/observed/history?key=p001/first").unwrap();
-    assert_eq!((&past["updates"][0]["update"], &past["gaps"]), (&first["updates"][0], &json!([])));
-    assert!(disk.segments("own") > 0, "the disk was never short");
-}
-
-#[test]
 fn history_that_no_other_node_holds_is_kept_and_telemetry_stops_before_lockouts_do() {
     let mut fleet = Fleet::found(1);
     let disk = SmallDisk::under(&fleet, 0);
@@ -137,7 +116,11 @@ fn history_that_no_other_node_holds_is_kept_and_telemetry_stops_before_lockouts_
 fn a_node_whose_disk_something_else_has_filled_makes_room_unaided() {
     let (mut fleet, disk) = fleet_that_needs_a_small_disk();
     let load = Load::on(&fleet);
-    disk.fill_with_history(&fleet);
+    // Until it has begun to give up history, and so has noted what others hold of it.
+    until("the disk to fill with history", || {
+        (0..20).for_each(|_| _ = report(&fleet, 0));
+        disk.segments("own") > 0
+    });
 
     disk.fill("while-it-runs");
     load.makes_progress();
@@ -150,21 +133,43 @@ fn a_node_whose_disk_something_else_has_filled_makes_room_unaided() {
     load.check(&fleet);
 }
 
-/// A clean stop removes the database's working files, so a start has to make them again.
+/// A stopped node whose disk is over half full of history, all of which it may give up.
+fn stopped_with_history() -> (Fleet, SmallDisk) {
+    let mut fleet = Fleet::found(1);
+    let disk = SmallDisk::under(&fleet, 0);
+    disk.start(&mut fleet, 0);
+    until("eight segments", || {
+        (0..20).for_each(|_| _ = report(&fleet, 0));
+        disk.segments("log") >= 8
+    });
+    fleet.stop(0);
+    Segments::at(&disk.data).note_shared(Timestamp(u64::MAX)).unwrap();
+    (fleet, disk)
+}
+
+#[test]
+fn the_fleets_history_goes_before_a_nodes_own() {
+    let (_fleet, disk) = stopped_with_history();
+    let (room, whole) = (Room::at(&disk.data), disk.segments("log"));
+    let (free, _) = room.bytes().unwrap();
+    fs::write(disk.data.join("other"), vec![1; free as usize - (1 << 20)]).unwrap();
+    // To any other member, all of this is the fleet's. It keeps its own part of every segment.
+    room.make(MemberId(1)).unwrap();
+    assert!(!room.is_short() && disk.segments("own") > 0);
+    assert_eq!(disk.segments("own") + disk.segments("log"), whole);
+}
+
 #[test]
 fn a_disk_that_is_full_to_the_last_byte_is_cleared_without_writing_to_it() {
-    let (mut fleet, disk) = fleet_that_needs_a_small_disk();
-    disk.fill_with_history(&fleet);
-    fleet.stop(0);
-
+    let (mut fleet, disk) = stopped_with_history();
     disk.fill("before-retention");
     let room = Room::at(&disk.data);
     room.make(MemberId(0)).unwrap();
     assert!(!room.is_short());
 
+    // A clean stop removes the database's working files, so a start has to make them again.
     disk.fill("before-a-start");
     disk.start(&mut fleet, 0);
-    fleet.start(3);
     fleet.await_state(0, "live");
     assert_eq!(decide(&fleet.client(0), lockout("T1"))["status"], "final");
 }
