@@ -111,8 +111,7 @@ impl Node {
         }
         for unverified in payload::proposals(&event.payload) {
             if let Some(proposal) = self.verify_if_new(now, unverified) {
-                // One dated ahead would be fresh whenever it came, and never get backlog's turn.
-                match now.wall.since(proposal.made()).max(proposal.made().since(now.wall)) > FRESH {
+                match now.wall.since(proposal.made()) > FRESH {
                     true => self.take_backlog(now, proposal),
                     false => self.take_fresh(now, None, proposal),
                 }
