@@ -156,24 +156,24 @@ impl Inclusion {
 /// The hashes that lead from a tree to the root of a larger one, and so show that it begins with
 /// the same entries. It is RFC 9162's consistency proof, less what the smaller tree's peaks give.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sequel {
+pub struct ConsistencyProof {
     /// To the right of the climb from the last entry up to its peak in the larger tree.
     siblings: Vec<Hash>,
     /// The root of the peaks after that one, if there are any.
     rest: Option<Hash>,
 }
 
-impl Sequel {
+impl ConsistencyProof {
     /// From a tree of `size` entries, which is from 1 to `larger`.
     pub fn gather(
         size: u64,
         larger: u64,
         hash_of: impl Fn(Subtree) -> Option<Hash>,
-    ) -> Option<Sequel> {
+    ) -> Option<ConsistencyProof> {
         let later = Subtree::peaks(larger).filter(|peak| *peak.positions().start() > size);
         let later: Vec<_> = later.map(&hash_of).collect::<Option<_>>()?;
-        Some(Sequel {
-            siblings: Sequel::climb(size, larger).map(&hash_of).collect::<Option<_>>()?,
+        Some(ConsistencyProof {
+            siblings: ConsistencyProof::climb(size, larger).map(&hash_of).collect::<Option<_>>()?,
             rest: (!later.is_empty()).then(|| root_of(&later)),
         })
     }
@@ -181,7 +181,7 @@ impl Sequel {
     /// The root of a tree of `larger` entries that begins with `tree`, if this is of that shape.
     pub fn root(&self, tree: &Peaks, larger: u64) -> Option<Hash> {
         let (mut grown, mut siblings) = (tree.clone(), self.siblings.iter());
-        for subtree in Sequel::climb(tree.size, larger) {
+        for subtree in ConsistencyProof::climb(tree.size, larger) {
             grown.push_subtree(subtree, *siblings.next()?);
         }
         let is_of_shape = siblings.next().is_none() && self.rest.is_some() == (grown.size < larger);

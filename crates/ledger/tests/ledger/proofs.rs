@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use serde_json::Value;
 use tidewatch_fleet::{EquivocationError, Hash, MemberId, trial};
-use tidewatch_ledger::merkle::{Inclusion, Peaks, Sequel, Subtree, branch};
+use tidewatch_ledger::merkle::{ConsistencyProof, Inclusion, Peaks, Subtree, branch};
 use tidewatch_ledger::{
     Act, Certificate, CertificateError, EquivocationProof, FinalityProof, Proof, ProofError,
 };
@@ -150,7 +150,8 @@ fn a_certificate_takes_more_than_a_third_counted_once_each() {
 }
 
 #[test]
-fn a_sequel_leads_to_a_later_root_from_the_order_that_came_before_it_and_from_no_other() {
+fn a_consistency_proof_leads_to_a_later_root_from_the_order_that_came_before_it_and_from_no_other()
+{
     let (mut trees, mut hashes) = (vec![Peaks::default()], BTreeMap::new());
     for size in 0..40 {
         let mut tree = trees[size].clone();
@@ -158,10 +159,11 @@ fn a_sequel_leads_to_a_later_root_from_the_order_that_came_before_it_and_from_no
         trees.push(tree);
     }
     for (larger, size) in (1..=40).flat_map(|larger| (1..=larger).map(move |size| (larger, size))) {
-        let sequel = Sequel::gather(size, larger, |at| hashes.get(&at).copied()).unwrap();
+        let consistency =
+            ConsistencyProof::gather(size, larger, |at| hashes.get(&at).copied()).unwrap();
         let (root, mut other) = (trees[larger as usize].root(), trees[size as usize - 1].clone());
         other.push(Hash::ZERO);
-        assert_eq!(sequel.root(&trees[size as usize], larger), Some(root));
-        assert_ne!(sequel.root(&other, larger), Some(root));
+        assert_eq!(consistency.root(&trees[size as usize], larger), Some(root));
+        assert_ne!(consistency.root(&other, larger), Some(root));
     }
 }

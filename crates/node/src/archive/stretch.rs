@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewatch_ledger::Entry;
-use tidewatch_ledger::merkle::Sequel;
+use tidewatch_ledger::merkle::ConsistencyProof;
 
 use super::Archive;
 
@@ -21,7 +21,7 @@ pub struct Span {
 pub struct Stretch {
     pub entries: Vec<Entry>,
     /// From the last of them to the end of that order.
-    pub sequel: Sequel,
+    pub consistency: ConsistencyProof,
 }
 
 impl Archive {
@@ -31,7 +31,7 @@ impl Archive {
         let end = after.checked_add(count.min(STRETCH_ENTRIES).into()).filter(is_held)?;
         Some(Stretch {
             entries: (after + 1..=end).map(|at| self.entry_at(at)).collect::<Option<_>>()?,
-            sequel: Sequel::gather(end, size, |subtree| self.hash_of(subtree))?,
+            consistency: ConsistencyProof::gather(end, size, |subtree| self.hash_of(subtree))?,
         })
     }
 }

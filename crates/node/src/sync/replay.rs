@@ -75,7 +75,7 @@ impl Replay {
     fn judge(&mut self, crypto: &Crypto, stretch: Stretch) -> Verdict {
         let mut order = self.order.clone();
         stretch.entries.iter().for_each(|entry| drop(order.push(entry.hash())));
-        if stretch.sequel.root(&order, self.goal.position) != Some(self.goal.order_hash) {
+        if stretch.consistency.root(&order, self.goal.position) != Some(self.goal.order_hash) {
             return Verdict::False;
         }
         for head in stretch.entries.chunk_by(|one, other| one.agreed_time == other.agreed_time) {
