@@ -16,7 +16,7 @@ use tidewatch_lab::record::Record;
 use tidewatch_lab::report::Report;
 use tidewatch_lab::run::{Part, Run};
 use tidewatch_lab::scenario::{Plan, Scenario};
-use tidewatch_liars::Character;
+use tidewatch_liars::{Character, Step};
 
 const BROKEN: u8 = 1;
 const COULD_NOT_RUN: u8 = 2;
@@ -51,6 +51,9 @@ enum Command {
         dir: PathBuf,
         #[arg(long = "as")]
         character: Character,
+        /// Is honest until its standard input ends, so that many can begin at one moment.
+        #[arg(long)]
+        on_cue: bool,
     },
     /// Acts as a made-up release that has new wire, disk and rules versions.
     NextRelease(next_release::Args),
@@ -143,7 +146,7 @@ fn main() -> ExitCode {
     let done = match Cli::parse().command {
         Command::Run { setup, keep } => confined(Network::Private, |life| run(&setup, keep, life)),
         Command::Report { record } => report_again(&record),
-        Command::Liar { dir, character } => lie(&Folder::new(dir), character),
+        Command::Liar { dir, character, on_cue } => lie(&Folder::new(dir), character, on_cue),
         Command::NextRelease(args) => next_release::command(&args),
         Command::Found { setup, fleet, machines } => found(&setup, &fleet, &machines),
         Command::Age { setup, fleet, machine } => age(&setup, &fleet, machine),
@@ -195,9 +198,15 @@ fn run(setup: &Setup, keep: bool, lifeline: &Lifeline) -> Result<ExitCode> {
     report(&record, &out)
 }
 
-fn lie(folder: &Folder, character: Character) -> Result<ExitCode> {
+fn lie(folder: &Folder, character: Character, on_cue: bool) -> Result<ExitCode> {
     let config = tidewatch::runtime::node_config(folder)?;
-    tidewatch::run::node(folder, character.play(&config, rand::random()))?;
+    let mut liar = character.play(&config, rand::random());
+    let cue = on_cue.then(|| std::thread::spawn(|| std::io::stdin().lines().count()));
+    let step: Step = Box::new(move |node, now, input, out| match &cue {
+        Some(cue) if !cue.is_finished() => node.step(now, input, out),
+        _ => liar(node, now, input, out),
+    });
+    tidewatch::run::node(folder, step)?;
     Ok(ExitCode::SUCCESS)
 }
 

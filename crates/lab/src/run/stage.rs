@@ -39,6 +39,9 @@ struct Actor {
     paused: bool,
     destroyed: bool,
     lie: Option<String>,
+    /// The first lie that the plan has for it. A restart would keep it from signing for a while,
+    /// so it runs as that liar from the start, and is honest until its cue.
+    cast_as: Option<String>,
     is_upgraded: bool,
     /// Only for nodes whose clocks the plan will skew, since it slows every look at the clock.
     libfaketime: Option<PathBuf>,
@@ -61,6 +64,10 @@ impl Stage {
             let skews =
                 |fault: &Fault| matches!(fault.action, Action::Skew(_)) && fault.hits(index);
             let skewed = plan.faults.iter().any(|(_, fault)| skews(fault));
+            let cast_as = plan.faults.iter().find_map(|(_, fault)| match &fault.action {
+                Action::Lie { manner, .. } if fault.hits(index) => Some(manner.clone()),
+                _ => None,
+            });
             let actor = Actor {
                 name: node.name.clone(),
                 dir: node.dir.clone(),
@@ -69,6 +76,7 @@ impl Stage {
                 paused: false,
                 destroyed: false,
                 lie: None,
+                cast_as,
                 is_upgraded: false,
                 libfaketime: skewed.then(system::libfaketime).transpose()?,
             };
@@ -106,7 +114,7 @@ impl Stage {
         }
         let mut hit: Vec<_> =
             self.actors.iter_mut().filter(|(node, _)| fault.hits(**node)).collect();
-        if fault.action.stops() {
+        if fault.action.stops() && !matches!(fault.action, Action::Lie { .. }) {
             // All stop together; waiting for each to die would let the rest run on.
             hit.iter().try_for_each(|(_, actor)| actor.signal(Signal::STOP))?;
         }
@@ -213,8 +221,12 @@ impl Actor {
             }
             Action::Skew(seconds) => self.skew(*seconds)?,
             Action::Lie { manner, .. } => {
-                self.kill()?;
-                self.lie = Some(manner.clone());
+                // Closing its input is the cue.
+                let cue = self.process.as_mut().and_then(|process| process.stdin.take());
+                if cue.is_none() || self.paused {
+                    self.kill()?;
+                }
+                (self.lie, self.cast_as) = (Some(manner.clone()), None);
                 self.start(program)?;
             }
         }
@@ -226,7 +238,8 @@ impl Actor {
             return Ok(());
         }
         let mut command = program.command();
-        match &self.lie {
+        let awaits_cue = self.cast_as.is_some() && !self.is_upgraded;
+        match self.lie.as_ref().or(self.cast_as.as_ref().filter(|_| awaits_cue)) {
             None if self.is_upgraded => {
                 command = Command::new(env::current_exe()?);
                 command.args(["next-release", "run"])
@@ -234,7 +247,7 @@ impl Actor {
             None => command.arg("run"),
             Some(manner) => {
                 command = Command::new(env::current_exe()?);
-                command.args(["liar", "--as", manner])
+                command.args(["liar", "--as", manner]).args(awaits_cue.then_some("--on-cue"))
             }
         };
         if let Some(library) = &self.libfaketime {
@@ -245,7 +258,7 @@ impl Actor {
         command
             .arg("--dir")
             .arg(&self.dir)
-            .stdin(Stdio::null())
+            .stdin(if awaits_cue { Stdio::piped() } else { Stdio::null() })
             .stdout(log.try_clone()?)
             .stderr(log);
         // A group of its own keeps the terminal's Ctrl-C from it.

@@ -27,6 +27,9 @@ struct Options {
     seconds: u32,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// The liars restart to begin, and so come back to signing over half a minute.
+    #[arg(long)]
+    restarted: bool,
     /// Prints how far the honest have got and what they send, every five seconds.
     #[arg(long)]
     watch: bool,
@@ -53,10 +56,12 @@ fn measure(options: &Options, character: Character) -> Result<String, Violation>
     fleet.settle(PROMISED)?;
     crews.work(&mut fleet, 20 * SECOND)?;
 
-    // As in the lab, a node restarts to become a liar, and is stopped when the timing ends.
+    // As in the lab, they all begin at one moment, and are stopped when the timing ends.
     let corrupted = || (1..=liars).map(|it| it * (nodes - 1) / liars);
     for liar in corrupted() {
-        fleet.hosts[liar].crash();
+        if options.restarted {
+            fleet.hosts[liar].crash();
+        }
         fleet.hosts[liar].corrupt(character);
         fleet.start(liar);
     }
