@@ -120,7 +120,7 @@ pub(crate) fn motions() -> Vec<Motion> {
         Act::Remove { member: member() },
         Act::Weight { member: member(), weight: 2 },
         Act::Address { member: member(), address },
-        Act::Rotate { member: member(), keys: keys() },
+        Act::Rotate { member: member(), keys: keys(), stolen: true },
         Act::Readmit { member: member(), keys: keys(), weight: 1 },
         Act::Rules { version: 2 },
         Act::Stewards(REHEARSAL.genesis.stewards.clone()),

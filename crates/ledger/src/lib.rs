@@ -38,7 +38,7 @@ pub use decision::{Aboard, Decision, Enclosed, Override};
 pub use entry::{Boarding, Entry, Leaf, Scope};
 pub use ledger::{CLOCK_ERROR_MAX, Ledger};
 pub use lockouts::{Dispatch, Isolation, Lock, Lockout, Owner};
-pub use membership::Expulsion;
+pub use membership::{Expulsion, LIABLE_FOR};
 pub use motion::{Act, Approval, Approved, Grant, Motion};
 pub use names::{canonical, is_same_name};
 pub use passkey::{Assertion, Passkey};

@@ -6,10 +6,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
-    Crypto, Evidence, Hash, Member, MemberId, MemberSet, Roster, Standing, Timestamp, Weight,
+    Crypto, Evidence, Hash, Member, MemberId, MemberSet, PublicKey, Roster, Standing, Timestamp, Weight,
 };
 
 use crate::{Act, Approval, Approved, Motion, Proposal, Readiness, Refusal};
@@ -17,6 +18,11 @@ use crate::{Act, Approval, Approved, Motion, Proposal, Readiness, Refusal};
 /// Of one member's motions that lacked approvals. An honest member has one only if the stewards
 /// were replaced while it was pending, and a liar must not grow the ledger without bound.
 const UNAPPROVED_MAX: usize = 16;
+
+/// A key that is replaced can convict its member for this much longer, so that it has no last moment
+/// in which to fork unpunished. Not for ever: nothing shows when a key signed, and whoever gathered
+/// old disks could expel the honest until liars were a third.
+pub const LIABLE_FOR: Duration = Duration::from_secs(600);
 
 /// Evidence, and those who lost their vote by it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +41,8 @@ pub(crate) struct Membership {
     pub discredited: MemberSet,
     /// The motions that were judged and have not yet lapsed.
     used: BTreeMap<Hash, Used>,
+    /// Replaced keys, each with the last agreed time at which it convicts.
+    liable: Vec<(MemberId, PublicKey, Timestamp)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +61,7 @@ impl Membership {
             expulsions: Vec::new(),
             discredited: MemberSet::new(),
             used: BTreeMap::new(),
+            liable: Vec::new(),
         }
     }
 
@@ -101,11 +110,12 @@ impl Membership {
     }
 
     /// The membership after `act`, in a head that began with the roster `before`.
-    pub fn amended(&self, act: &Act, before: &Roster) -> Result<Membership, Refusal> {
+    pub fn amended(&self, act: &Act, before: &Roster, time: Timestamp) -> Result<Membership, Refusal> {
         if act.keys().is_some_and(|keys| !keys.are_possessed()) {
             return Err(Refusal::UnsoundRoster);
         }
         let mut next = self.clone();
+        next.liable.retain(|&(.., until)| time <= until);
         let roster = Arc::make_mut(&mut next.roster);
         let members = &mut roster.members;
         match act {
@@ -121,12 +131,19 @@ impl Membership {
             Act::Address { member, address } => {
                 members[self.active(member)?.index()].address = *address;
             }
-            Act::Rotate { member, keys } => {
-                members[self.active(member)?.index()].rekey(**keys, before.epoch)
+            Act::Rotate { member, keys, stolen } => {
+                let id = self.active(member)?;
+                if *stolen {
+                    next.liable.retain(|&(of, ..)| of != id);
+                } else {
+                    next.liable.push((id, members[id.index()].key, time.after(LIABLE_FOR)));
+                }
+                members[id.index()].rekey(**keys, before.epoch)
             }
             Act::Readmit { member, keys, weight } => {
                 let id = self.roster.by_name(member).filter(|&id| self.roster.active(id).is_none());
                 let id = id.ok_or(Refusal::NotFormerMember)?;
+                next.liable.retain(|&(of, ..)| of != id);
                 let member = &mut members[id.index()];
                 member.rekey(**keys, before.epoch);
                 (member.standing, member.weight) = (Standing::Active, *weight);
@@ -156,17 +173,22 @@ impl Membership {
         Ok(next)
     }
 
-    /// Whom `evidence` would expel, if it holds. A key that was replaced convicts nobody: nothing
-    /// shows when it signed, and thieves of old keys could expel the honest until liars were a third.
-    pub fn convictable(&self, evidence: &Evidence) -> MemberSet {
+    /// The keys that can convict a member at `time`: its present one, and any that was just replaced.
+    pub fn liable_keys(&self, id: MemberId, time: Timestamp) -> impl Iterator<Item = PublicKey> {
+        let replaced = self.liable.iter().filter(move |&&(of, _, until)| of == id && time <= until);
+        self.roster.get(id).map(|it| it.key).into_iter().chain(replaced.map(|&(_, key, _)| key))
+    }
+
+    /// Whom `evidence` would expel at `time`, if it holds.
+    pub fn convictable(&self, evidence: &Evidence, time: Timestamp) -> MemberSet {
         if !evidence.is_known_to(&self.roster) {
             return MemberSet::new();
         }
         let mut weight_left = self.roster.total_weight();
         let is_convictable = |&id: &MemberId| {
-            let member = &self.roster.members[id.index()];
-            let is_convictable = member.standing != Standing::Expelled
-                && evidence.key_of(id, &self.roster) == Some(member.key)
+            let signed_with = evidence.key_of(id, &self.roster);
+            let is_convictable = self.roster.members[id.index()].standing != Standing::Expelled
+                && self.liable_keys(id, time).any(|key| Some(key) == signed_with)
                 // With no weight left, nothing could ever be ordered again.
                 && self.roster.weight(id) < weight_left;
             weight_left -= if is_convictable { self.roster.weight(id) } else { 0 };
@@ -182,16 +204,17 @@ impl Membership {
         crypto: &Crypto,
         accuser: MemberId,
         evidence: &[Evidence],
+        time: Timestamp,
     ) -> Result<Membership, Refusal> {
         if self.discredited.contains(accuser)
-            || evidence.iter().all(|it| self.convictable(it).is_empty())
+            || evidence.iter().all(|it| self.convictable(it, time).is_empty())
         {
             return Err(Refusal::NoConviction);
         }
         let mut next = self.clone();
         for evidence in evidence {
             evidence.verify(crypto, &self.roster).map_err(|_| Refusal::FalseEvidence)?;
-            let members = next.convictable(evidence);
+            let members = next.convictable(evidence, time);
             for id in members.iter() {
                 retire(
                     &mut Arc::make_mut(&mut next.roster).members[id.index()],

@@ -40,6 +40,8 @@ pub enum Act {
     Rotate {
         member: String,
         keys: Box<PublicKeys>,
+        /// The stewards' word that the old key is in other hands, and so may convict nobody.
+        stolen: bool,
     },
     /// Takes back a removed or expelled member, under a new key.
     Readmit {

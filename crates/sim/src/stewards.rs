@@ -31,8 +31,16 @@ impl Stewards {
     }
 
     pub fn rotation(&mut self, founder: usize, key: SecretKey) -> Act {
-        let act =
-            Act::Rotate { member: trial::member(founder, 0).name, keys: key.publics().into() };
+        self.new_key(founder, key, false)
+    }
+
+    pub fn rotation_after_theft(&mut self, founder: usize, key: SecretKey) -> Act {
+        self.new_key(founder, key, true)
+    }
+
+    fn new_key(&mut self, founder: usize, key: SecretKey, stolen: bool) -> Act {
+        let (member, keys) = (trial::member(founder, 0).name, key.publics().into());
+        let act = Act::Rotate { member, keys, stolen };
         self.waiting.push((founder, key));
         act
     }

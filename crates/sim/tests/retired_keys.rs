@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use tidewatch_fleet::{
     Evidence, Hash, Height, MemberId, Purpose, SecretKey, StartId, Timestamp, codec, trial,
 };
-use tidewatch_ledger::{Act, Decision, Origin, Proposal, Request, Vouch};
+use tidewatch_ledger::{Act, Decision, LIABLE_FOR, Origin, Proposal, Request, Vouch};
 use tidewatch_liars::Character;
 use tidewatch_node::{Input, wire};
 use tidewatch_observed::state::contribution::Contribution;
@@ -231,10 +231,16 @@ fn a_forked_stream_is_proven_wherever_its_sides_are_shown_and_up_to_a_thousand_b
 /// The audit fails as soon as an honest member is expelled.
 #[test]
 fn a_thief_of_a_retired_key_can_not_have_its_member_expelled() -> Outcome {
+    frame_after(Stewards::rotation_after_theft, Duration::ZERO)?;
+    frame_after(Stewards::rotation, LIABLE_FOR)
+}
+
+fn frame_after(rotation: fn(&mut Stewards, usize, SecretKey) -> Act, wait: Duration) -> Outcome {
     let (mut fleet, mut stewards) = (fleet()?, Stewards::default());
-    enact(&mut fleet, stewards.rotation(AUTHOR, SecretKey::from_seed([9; 32])))?;
+    enact(&mut fleet, rotation(&mut stewards, AUTHOR, SecretKey::from_seed([9; 32])))?;
     assert_eq!(stewards.welcome(&mut fleet, &BTreeSet::new()), None);
     fleet.settle(PROMISED)?;
+    fleet.run(wait)?;
 
     let (author, stolen) = (MemberId(AUTHOR as u16), trial::member_key(AUTHOR));
     let height = Height { epoch: 0, round: 1 };
@@ -250,6 +256,33 @@ fn a_thief_of_a_retired_key_can_not_have_its_member_expelled() -> Outcome {
     fleet.run(WHILE)?;
     fleet.settle(PROMISED)?;
     assert!(fleet.audit().roster().active(author).is_some());
+    Ok(())
+}
+
+/// Its second half comes to light only after the change: of an event, and of a proposal.
+#[test]
+fn a_forker_does_not_keep_its_vote_by_getting_a_new_key() -> Outcome {
+    for forks_an_event in [true, false] {
+        let (mut fleet, mut stewards) = (fleet()?, Stewards::default());
+        fleet.hosts[AUTHOR].is_captured = true;
+        let (author, key) = (MemberId(AUTHOR as u16), trial::member_key(AUTHOR));
+        let (crypto, made) = (fleet.crypto.clone(), fleet.hosts[2].clock(fleet.now()).wall);
+        let proposal = |turbine: &str| {
+            let origin = Origin { author, start: StartId(0), sequence: 0 };
+            let request = Request::by("forker", Decision::Lockout { turbine: turbine.into() });
+            wire::Message::Backlog((&Proposal::sign(&crypto, &key, origin, made, request)).into())
+        };
+        HONEST.for_each(|host| hand(&mut fleet, &proposal("T1"), host));
+        let height = Height { epoch: 0, round: fleet.hosts[2].status(fleet.now()).unwrap().round - 1 };
+        enact(&mut fleet, stewards.rotation(AUTHOR, SecretKey::from_seed([9; 32])))?;
+        assert_eq!(fleet.audit().roster().active(author).unwrap().former_keys.len(), 1);
+
+        let event = crypto.sign_sum(&key, author, Purpose::Event, height, Hash::ZERO).into_inner();
+        let event = wire::Message::Events(wire::Bundle { height, sums: vec![event], drafts: vec![] });
+        hand(&mut fleet, &if forks_an_event { event } else { proposal("T2") }, 2);
+        fleet.run(WHILE)?;
+        assert_eq!(fleet.audit().roster().active(author), None, "{forks_an_event}");
+    }
     Ok(())
 }
 

@@ -172,11 +172,11 @@ impl Ledger {
         match &case.request.decision {
             Decision::Expel(evidence) => self
                 .membership
-                .expelling(case.crypto, case.author, evidence)
+                .expelling(case.crypto, case.author, evidence, case.time)
                 .map(Effect::Membership),
             &Decision::Announce(rules) => Ok(Effect::Announce(rules)),
             Decision::Vouch(vouch) => Ok(Effect::Vouch(vouch.clone())),
-            Decision::Motion(approved) => self.enact(&approved.motion.act, case.roster),
+            Decision::Motion(approved) => self.enact(&approved.motion.act, case),
             Decision::Withdraw(_) => {
                 let enclosed = case.enclosed.ok_or(Refusal::NotWithdrawable)?;
                 // Its node could have had the same signatures ordered under another origin.
@@ -192,8 +192,8 @@ impl Ledger {
         }
     }
 
-    fn enact(&self, act: &Act, before: &Roster) -> Result<Effect, Refusal> {
-        let work = &self.work;
+    fn enact(&self, act: &Act, case: &Case) -> Result<Effect, Refusal> {
+        let (work, before) = (&self.work, case.roster);
         act.grant().map(|grant| work.check_grant(grant)).transpose()?;
         let change = match act {
             Act::Handover { grant, to } if work.register.is_some() => {
@@ -204,7 +204,7 @@ impl Ledger {
             }
             Act::Override { grant } => work.lockouts.end(grant.id),
             Act::Register(amendment) => return work.amend(amendment, before).map(Effect::Work),
-            act => return self.membership.amended(act, before).map(Effect::Membership),
+            act => return self.membership.amended(act, before, case.time).map(Effect::Membership),
         };
         change.map(work::Change::Lockouts).map(Effect::Work)
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::codec::{self, DecodeError};
 use tidewatch_fleet::{
-    Evidence, Genesis, Hash, Height, Inheritance, MemberId, MemberSet, Roster, Timestamp,
+    Evidence, Genesis, Hash, Height, Inheritance, MemberId, MemberSet, PublicKey, Roster, Timestamp,
 };
 
 use crate::membership::{Expulsion, Membership};
@@ -158,7 +158,12 @@ impl Ledger {
 
     /// Whom ordering this evidence would expel, if it holds. No signature is checked.
     pub fn convictable(&self, evidence: &Evidence) -> MemberSet {
-        self.membership.convictable(evidence)
+        self.membership.convictable(evidence, self.agreed_time)
+    }
+
+    /// Those by which a member can still be convicted.
+    pub fn liable_keys(&self, member: MemberId) -> impl Iterator<Item = PublicKey> {
+        self.membership.liable_keys(member, self.agreed_time)
     }
 
     /// How many times a member has been expelled.

@@ -104,7 +104,7 @@ fn sums_that_agree_convict_nobody_and_sums_at_the_limit_still_convict() {
 fn a_fork_is_proven_by_the_keys_of_its_epoch_and_convicts_while_they_are_in_use() {
     let mut fleet = Fleet::of(9);
     fleet.enact(admit(9, 1)).unwrap();
-    fleet.enact(Act::Rotate { member: "p010".into(), keys: keys(20) }).unwrap();
+    fleet.enact(Act::Rotate { member: "p010".into(), keys: keys(20), stolen: true }).unwrap();
     let (old, new) = (fork(&fleet, 1, 9, 9), fork(&fleet, 2, 9, 20));
     assert!(prove(&fleet, "p010", &old, 0).is_err() && prove(&fleet, "p010", &new, 1).is_err());
     assert!(prove(&fleet, "p010", &old, 1).is_ok() && prove(&fleet, "p010", &new, 2).is_ok());
@@ -126,7 +126,7 @@ fn false_evidence_is_checked_once_for_each_key_that_brings_it() {
     assert!(!expel(&mut fleet, 1, [true_one.clone(), framing]));
     assert!(!expel(&mut fleet, 1, [true_one.clone()]));
     assert_eq!(fleet.weights(), [1; 9]);
-    fleet.enact(Act::Rotate { member: "p002".into(), keys: keys(20) }).unwrap();
+    fleet.enact(Act::Rotate { member: "p002".into(), keys: keys(20), stolen: false }).unwrap();
     assert!(expel(&mut fleet, 1, [true_one]));
 }
 

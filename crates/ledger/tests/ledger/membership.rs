@@ -1,5 +1,7 @@
+use std::time::Duration;
+
 use tidewatch_fleet::{Hash, MemberId, Standing, Stewards, trial};
-use tidewatch_ledger::{Act, Decision, Refusal, Vouch};
+use tidewatch_ledger::{Act, Decision, LIABLE_FOR, Refusal, Vouch};
 
 use crate::fleet::{DAY, Fleet, admit, keys, lockout};
 
@@ -62,7 +64,7 @@ fn one_head_moves_at_most_a_third_of_the_weight_and_one_epoch() {
     assert_eq!(fleet.enact(admit(6, 3)), Err(Refusal::TooMuchWeight { moved: 3, allowed: 2 }));
     assert_eq!(fleet.ledger.roster().epoch, 0);
 
-    let rotate = Act::Rotate { member: "p002".into(), keys: keys(20) };
+    let rotate = Act::Rotate { member: "p002".into(), keys: keys(20), stolen: false };
     let together = [admit(6, 1), rotate, Act::Remove { member: "p003".into() }].map(|act| {
         let motion = fleet.motion(act, &[0, 1]);
         fleet.sign(0, motion)
@@ -75,7 +77,7 @@ fn one_head_moves_at_most_a_third_of_the_weight_and_one_epoch() {
 #[test]
 fn no_motion_leaves_a_fleet_that_could_never_decide_again() {
     let (mut fleet, member) = (Fleet::of(1), "p001".to_string());
-    let rotate = Act::Rotate { member: member.clone(), keys: keys(20) };
+    let rotate = Act::Rotate { member: member.clone(), keys: keys(20), stolen: false };
     for act in [rotate.clone(), weigh(&member, 0), Act::Address { member, address: None }] {
         assert_eq!(fleet.enact(act), Err(Refusal::UnsoundRoster));
     }
@@ -102,7 +104,7 @@ fn keys_enter_the_roster_only_with_proof_of_possession() {
     keys.sum_key = trial::member(0, 1).sum_key;
     for act in [
         Act::Admit { member: "p007".into(), keys: keys.clone(), weight: 1, address: None },
-        Act::Rotate { member: "p002".into(), keys: keys.clone() },
+        Act::Rotate { member: "p002".into(), keys: keys.clone(), stolen: false },
         Act::Readmit { member: "p006".into(), keys, weight: 1 },
     ] {
         assert_eq!(fleet.enact(act), Err(Refusal::UnsoundRoster));
@@ -113,7 +115,7 @@ fn keys_enter_the_roster_only_with_proof_of_possession() {
 fn a_retired_key_decides_nothing_and_its_proposals_can_be_signed_again() {
     let mut fleet = Fleet::of(6);
     let (pending, new_key) = (fleet.sign(1, lockout("T1")), trial::member_key(20));
-    fleet.enact(Act::Rotate { member: "p002".into(), keys: keys(20) }).unwrap();
+    fleet.enact(Act::Rotate { member: "p002".into(), keys: keys(20), stolen: false }).unwrap();
     assert_eq!(fleet.order(&[&pending]), []);
     let again = pending.clone().signed_with(&fleet.crypto, &new_key);
     assert_eq!(fleet.order(&[&again]), [Ok(pending.id())]);
@@ -140,10 +142,29 @@ fn a_liar_can_not_frame_a_member_with_its_own_fork() {
 }
 
 #[test]
-fn only_a_members_present_key_convicts_it() {
+fn a_replaced_key_convicts_for_ten_minutes_unless_the_stewards_forgive_it() {
+    let rotate = |key, stolen| Act::Rotate { member: "p006".into(), keys: keys(key), stolen };
+    let convicts = |acts: &[Act], after| {
+        let mut fleet = Fleet::of(6);
+        acts.iter().for_each(|act| _ = fleet.enact(act.clone()).unwrap());
+        fleet.wait(after);
+        let accusation = fleet.sign(0, expel(&fleet, 5, 5));
+        fleet.order(&[&accusation]);
+        fleet.weights()[5] == 0
+    };
+    let second = Duration::from_secs(1);
+    assert!(convicts(&[rotate(20, false), rotate(21, false)], LIABLE_FOR - 10 * second));
+    assert!(!convicts(&[rotate(20, false)], LIABLE_FOR + second));
+    assert!(!convicts(&[rotate(20, false), rotate(21, true)], second));
+    let readmit = Act::Readmit { member: "p006".into(), keys: keys(21), weight: 1 };
+    assert!(!convicts(&[rotate(20, false), Act::Remove { member: "p006".into() }, readmit], second));
+}
+
+#[test]
+fn a_key_that_was_replaced_as_stolen_or_by_a_readmission_convicts_nobody() {
     let mut fleet = Fleet::of(6);
     let member = "p006".to_string();
-    fleet.enact(Act::Rotate { member: member.clone(), keys: keys(20) }).unwrap();
+    fleet.enact(Act::Rotate { member: member.clone(), keys: keys(20), stolen: true }).unwrap();
     let by_retired_key = fleet.sign(0, expel(&fleet, 5, 5));
     assert_eq!((fleet.order(&[&by_retired_key]), fleet.weights()), (vec![], vec![1; 6]));
     fleet.decide(0, expel(&fleet, 5, 20)).unwrap();
@@ -173,6 +194,6 @@ fn each_member_has_one_say_for_each_retirement() {
 
     fleet.enact(Act::Readmit { member: "p006".into(), keys: keys(20), weight: 1 }).unwrap();
     assert!(!vouch(&mut fleet, 0, 1, 7), "readmission retires no further key");
-    fleet.enact(Act::Rotate { member: "p006".into(), keys: keys(21) }).unwrap();
+    fleet.enact(Act::Rotate { member: "p006".into(), keys: keys(21), stolen: false }).unwrap();
     assert!(!vouch(&mut fleet, 0, 1, 8) && vouch(&mut fleet, 0, 2, 9), "a late vouch costs no say");
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewatch_fleet::{
-    Equivocation, Evidence, Member, MemberId, MemberSet, Now, Purpose, SignedClaim, Sum,
+    Equivocation, Evidence, MemberId, MemberSet, Now, Purpose, SignedClaim, Sum,
 };
 use tidewatch_ledger::{Checkpoint, Decision, Entry, Ledger, Proposal, UnverifiedProposal};
 use tidewatch_order::{Signatures, floor_below};
@@ -78,11 +78,10 @@ impl Node {
     }
 
     pub(super) fn accuse_of_rivals(&mut self, now: Now, [first, second]: [SignedClaim; 2]) {
-        if first.claim != second.claim
-            && let Some(&Member { key, .. }) =
-                self.agreement.ledger.roster().get(first.claim.author)
-        {
-            self.accuse(now, Equivocation { key, first, second });
+        if first.claim != second.claim {
+            for key in Vec::from_iter(self.agreement.ledger.liable_keys(first.claim.author)) {
+                self.accuse(now, Equivocation { key, first, second });
+            }
         }
     }
 
@@ -142,7 +141,7 @@ impl Node {
         self.accusations.review(|evidence| ledger.convictable(evidence));
         let dropped = before.difference(self.accusations.accused());
         for member in dropped.iter().filter_map(|id| ledger.roster().active(id)) {
-            tracing::warn!(member.name, "equivocated under a key that has now been replaced");
+            tracing::warn!(member.name, "equivocated under a key that convicts no longer");
         }
         self.accusations.accused().iter().for_each(|member| dag.distrust(member));
         let is_needless = |proposal: &Proposal| {
@@ -173,6 +172,8 @@ impl Node {
         if !self.accusations.take_turn(now.uptime, self.me, self.agreement.roster()) {
             return;
         }
+        // A replaced key may have ceased to convict, with no change of roster.
+        self.review_accusations();
         let ledger = &self.agreement.ledger;
         let ours = self.expelled_by(self.proposals.open().filter(|it| !ledger.is_spent(it)));
         let bundle = self.accusations.bundle(now.uptime, &ours, &self.expelled_by(self.pending()));

@@ -149,7 +149,7 @@ impl Attack<'_> {
         }
         for &host in &self.plan.rotated {
             let key = SecretKey::from_seed(Hash::of("second key", &host).0);
-            let act = self.stewards.rotation(host, key);
+            let act = self.stewards.rotation_after_theft(host, key);
             self.stewards.propose(&mut self.fleet, host, act);
             self.fleet.run(SECOND)?;
             self.settle()?;

@@ -80,6 +80,9 @@ pub enum Drafted {
         /// The .pub file from `tidewatch new key`, or the card from `tidewatch new node`.
         #[arg(value_name = "KEY", value_parser = member_keys)]
         keys: Box<PublicKeys>,
+        /// The old key may be in other hands. Otherwise a fork by it expels for ten minutes more.
+        #[arg(long)]
+        stolen: bool,
     },
     /// Take back a removed or expelled member, under a new key.
     Readmit {
@@ -227,8 +230,8 @@ impl Drafted {
             Drafted::Address { ref member, address } => {
                 Act::Address { member: member.clone(), address }
             }
-            Drafted::Rotate { ref member, ref keys } => {
-                Act::Rotate { member: member.clone(), keys: keys.clone() }
+            Drafted::Rotate { ref member, ref keys, stolen } => {
+                Act::Rotate { member: member.clone(), keys: keys.clone(), stolen }
             }
             Drafted::Readmit { ref member, ref keys, weight } => {
                 Act::Readmit { member: member.clone(), keys: keys.clone(), weight }
@@ -272,7 +275,10 @@ pub fn in_words(act: &Act) -> String {
         Act::Remove { member } => format!("remove {member}"),
         Act::Weight { member, weight } => format!("give {member} the weight {weight}"),
         Act::Address { member, address } => format!("make {member} {}", reach(address)),
-        Act::Rotate { member, keys } => format!("replace the key of {member} with {}", keys.key),
+        Act::Rotate { member, keys, stolen } => {
+            let pardon = if *stolen { ", and forgive any fork by the old one, as stolen" } else { "" };
+            format!("replace the key of {member} with {}{pardon}", keys.key)
+        }
         Act::Readmit { member, keys, weight } => {
             format!("readmit {member} with weight {weight} and key {}", keys.key)
         }
