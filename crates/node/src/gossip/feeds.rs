@@ -55,7 +55,7 @@ impl Feeds {
         self.by_line.clear();
     }
 
-    pub fn shun(&mut self, now: Duration, relay: MemberId) {
+    fn shun(&mut self, now: Duration, relay: MemberId) {
         self.shunned_until.insert(relay, now + SHUNNED_FOR);
     }
 
@@ -140,7 +140,7 @@ impl Feeds {
                 self.shun(now, feed.relay);
             }
             let is_allowed =
-                |relay: &MemberId| *relay != me && !self.shunned_until.contains_key(relay);
+                |relay: &MemberId| *relay != me && !self.shunned_until.contains_key(relay) && !around.shunned.contains(*relay);
             let is_ready =
                 |relay: &MemberId| is_allowed(relay) && around.relays(*relay) == Some(true);
             let kept = current.as_ref().filter(|it| !is_gone(it) && is_allowed(&it.relay));

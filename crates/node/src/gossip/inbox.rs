@@ -182,9 +182,10 @@ impl Inbox {
         self.unchecked.iter().any(|arrival| arrival.source.was_asked)
     }
 
-    /// Checks the fewest sums that have all the news. Gives the sources of those that were false.
-    pub fn check(&mut self, crypto: &Crypto, dag: &Dag<Payload>, news: &mut News) -> Vec<Source> {
-        let mut culprits = Vec::<Source>::new();
+    /// Checks the fewest sums that have all the news. Gives the sources of those that were false,
+    /// each with whether the sum was of its own signature alone.
+    pub fn check(&mut self, crypto: &Crypto, dag: &Dag<Payload>, news: &mut News) -> Vec<(Source, bool)> {
+        let mut culprits = Vec::<(Source, bool)>::new();
         loop {
             let chosen = self.choose(dag.forkers());
             if chosen.is_empty() {
@@ -193,19 +194,29 @@ impl Inbox {
             let sums: Vec<_> = chosen.iter().map(|arrival| &arrival.sum).collect();
             let Verdicts { totals, false_at } = checking::check(crypto, dag.roster(), &sums);
             totals.into_iter().for_each(|total| self.add_checked(total, news));
-            for (at, Arrival { source, sum, .. }) in chosen.into_iter().enumerate() {
+            for (at, arrival) in chosen.into_iter().enumerate() {
                 match false_at.contains(&at) {
-                    true => culprits.push(source),
-                    false => self.terms.push(sum),
+                    true => culprits.push((arrival.source, arrival.is_own())),
+                    false => self.terms.push(arrival.sum),
                 }
             }
             self.unchecked
-                .retain(|arrival| culprits.iter().all(|it| it.peer != arrival.source.peer));
+                .retain(|arrival| culprits.iter().all(|it| it.0.peer != arrival.source.peer));
         }
         self.claimed = self.signatures.authors().clone();
         self.drafts.retain(|hash, _| self.unread.contains_key(hash));
         self.bytes.clear();
         culprits
+    }
+
+    /// Drops what a forger has said of others, and the claims that rested on it.
+    pub fn discard_relayed_by(&mut self, forger: MemberId) {
+        let before = self.unchecked.len();
+        self.unchecked.retain(|it| it.source.peer != forger || it.is_own());
+        if self.unchecked.len() < before {
+            let checked = self.signatures.authors().clone();
+            self.claimed = self.unchecked.iter().fold(checked, |all, it| all.union(&it.signers));
+        }
     }
 
     /// Takes out what is worth checking next: a cover of the new authors, or else one sum that
@@ -267,6 +278,10 @@ impl Inbox {
 }
 
 impl Arrival {
+    fn is_own(&self) -> bool {
+        self.sum.parts.len() == 1 && self.signers.iter().eq([self.source.peer])
+    }
+
     /// A line with one odd body costs no more than the rest, since that body must be checked anyway.
     fn cost(&self) -> usize {
         if self.source.was_asked { self.sum.parts.len() + 1 } else { 1 }

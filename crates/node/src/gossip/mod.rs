@@ -10,6 +10,7 @@ mod attestations;
 mod bundle;
 mod checking;
 mod feeds;
+mod forgers;
 mod forks;
 mod inbox;
 mod needs;
@@ -38,6 +39,7 @@ pub(crate) use timing::{Patience, Timing};
 
 use self::attestations::Attestations;
 use self::feeds::Feeds;
+use self::forgers::Forgers;
 use self::forks::Forks;
 use self::inbox::{Inbox, Source};
 use self::needs::{WINDOW_ROUNDS, is_tear};
@@ -55,8 +57,6 @@ const ROUNDS_KEPT: usize = 128;
 const NEXT_EPOCH_ROUNDS: Round = 4;
 /// Bounds the signature checks of one tick, unless a single round has more.
 const BODIES_PER_TICK_MAX: usize = 256;
-/// A false sum costs several checks to find, so its sender's are ignored for this long.
-const FORGER_IGNORED_FOR: Duration = Duration::from_secs(60);
 
 pub(crate) struct Gossip {
     me: MemberId,
@@ -71,10 +71,10 @@ pub(crate) struct Gossip {
     feeds: Feeds,
     forks: Forks,
     /// The forkers, unless there may be no quorum without them. Their events are had only if cited.
-    pub shunned: MemberSet,
+    shunned: MemberSet,
     repair: Repair,
     server: Server,
-    ignored_until: BTreeMap<MemberId, Duration>,
+    forgers: Forgers,
     /// Pushes, in order, each with whom it is for.
     outbox: Vec<(MemberSet, Message)>,
     /// Sums to send a second time, with when they first went. A member that loses one waits for it,
@@ -106,7 +106,7 @@ impl Gossip {
             shunned: MemberSet::new(),
             repair: Repair::default(),
             server: Server::default(),
-            ignored_until: BTreeMap::new(),
+            forgers: Forgers::default(),
             outbox: Vec::new(),
             echoes: Vec::new(),
             reached: Default::default(),
@@ -141,14 +141,15 @@ impl Gossip {
         dag: &Dag<Payload>,
         grid: &Grid,
     ) {
-        if !self.is_in_reach(bundle.height, dag) || self.is_ignored(now, peer) {
+        let is_own = bundle.sole_event_of(peer).is_some();
+        if !self.is_in_reach(bundle.height, dag) || self.forgers.refuses(now, peer, is_own) {
             return;
         }
         if self.shunned.contains(peer) {
             return;
         }
         // Each branch that is cited must be fetched by the whole fleet, so a forker gets no help.
-        if bundle.sole_event_of(peer).is_some() && !dag.forkers().contains(peer) {
+        if is_own && !dag.forkers().contains(peer) {
             let timing = self.timing;
             let gather =
                 |(relay, line): (&mut Relay, _)| relay.gather((now, timing), peer, &bundle, line);
@@ -165,7 +166,7 @@ impl Gossip {
         let mut is_straggler = false;
         if let [sum] = &bundle.sums[..]
             && bundle.height >= self.live
-            && bundle.sole_event_of(peer).is_none()
+            && !is_own
             && let Some(line) = self.feeds.credit(peer, sum, grid)
         {
             let members = grid.members(line);
@@ -200,10 +201,11 @@ impl Gossip {
     /// A member's own is also added to those of its line.
     pub fn receive_attestations(&mut self, now: Duration, peer: MemberId, sum: Sum, grid: &Grid) {
         let [(_, signers)] = &sum.parts[..] else { return };
-        if sum.purpose != Purpose::Attestation || self.is_ignored(now, peer) {
+        let is_own = signers.iter().eq([peer]);
+        if sum.purpose != Purpose::Attestation || self.forgers.refuses(now, peer, is_own) {
             return;
         }
-        if signers.iter().eq([peer]) {
+        if is_own {
             self.relays_for(peer, grid)
                 .for_each(|(relay, _)| relay.gather_attestation(peer, sum.clone()));
         }
@@ -265,7 +267,7 @@ impl Gossip {
         self.forks.update(self.live.epoch, dag.forkers().union(&dag.newcomers(self.live.round)));
         self.relay(now, timing, (crypto, dag), &mut news);
         let forgers = self.attestations.check(now, timing, (crypto, dag), &mut news.attestations);
-        forgers.iter().for_each(|forger| self.ignore(now, forger));
+        forgers.iter().for_each(|forger| self.catch_forger(now, forger, true));
 
         let epoch_end = Height { round: Round::MAX, ..self.live };
         let is_due = |(&height, inbox): (&Height, &Inbox)| {
@@ -294,10 +296,10 @@ impl Gossip {
                 false => inbox.forget_bodies(),
             }
         }
-        for (Source { peer, was_asked, .. }, height) in culprits {
+        for ((Source { peer, was_asked, .. }, was_own), height) in culprits {
             match was_asked {
-                true => self.repair.answered_falsely(peer, height),
-                false => self.ignore(now, peer),
+                true => self.repair.answered_falsely(now, peer, height),
+                false => self.catch_forger(now, peer, was_own),
             }
         }
         for height in &news.forked {
@@ -377,13 +379,14 @@ impl Gossip {
             || self.rounds.contains_key(&height)
     }
 
-    fn is_ignored(&self, now: Duration, peer: MemberId) -> bool {
-        self.ignored_until.get(&peer).is_some_and(|&until| now < until)
+    fn catch_forger(&mut self, now: Duration, peer: MemberId, was_own: bool) {
+        self.forgers.catch(now, peer, was_own);
+        self.rounds.values_mut().for_each(|inbox| inbox.discard_relayed_by(peer));
     }
 
-    fn ignore(&mut self, now: Duration, forger: MemberId) {
-        self.ignored_until.insert(forger, now + FORGER_IGNORED_FOR);
-        self.feeds.shun(now, forger);
+    /// Those that are to be no feed, and are asked only for what nobody else gives.
+    pub fn unreliable(&self) -> MemberSet {
+        self.shunned.union(&self.forgers.members())
     }
 
     /// This node's relays for the lines that `author` is in, with all their members.

@@ -27,6 +27,8 @@ const BRIEF_TRIES: u32 = 2;
 const SEARCH_EVERY: Duration = Duration::from_secs(20);
 /// Wants for the dark go unanswered by everyone, so no neighbour falls further behind than this.
 const UNANSWERED_MAX: usize = 4;
+/// After a false answer. An honest neighbour gives one now and then, so it is only asked last.
+const SUSPECT_FOR: Duration = Duration::from_secs(120);
 /// In each try. A node that is merely overloaded has hundreds of bodies that it has yet to read.
 const DOUBTED_MAX: usize = 32;
 /// In answer to a want for a known forker. It bounds how fast a fork bomb can grow the DAG.
@@ -37,6 +39,7 @@ pub(super) struct Repair {
     rounds: BTreeMap<Height, Asked>,
     /// For each neighbour, the wants that it has left unanswered in a row.
     unanswered: BTreeMap<MemberId, usize>,
+    suspect_until: BTreeMap<MemberId, Duration>,
 }
 
 #[derive(Default)]
@@ -86,6 +89,7 @@ struct Asking<'a, R> {
     around: &'a Surroundings<'a>,
     asked: &'a mut Asked,
     unanswered: &'a BTreeMap<MemberId, usize>,
+    suspects: &'a MemberSet,
     rng: &'a mut R,
     wants: Vec<(MemberId, Wanted, bool)>,
 }
@@ -102,12 +106,12 @@ impl Repair {
 
     /// It may have been honest: a short answer fails on a fork that is not known here, or on a term
     /// whose error another had cancelled. So the next try is thorough.
-    pub fn answered_falsely(&mut self, peer: MemberId, height: Height) {
+    pub fn answered_falsely(&mut self, now: Duration, peer: MemberId, height: Height) {
         let asked = self.rounds.entry(height).or_default();
         asked.peers.remove(&peer);
         asked.is_wary = true;
         asked.retry.tries = asked.retry.tries.max(BRIEF_TRIES);
-        self.unanswered.insert(peer, UNANSWERED_MAX);
+        self.suspect_until.insert(peer, now + SUSPECT_FOR);
     }
 
     pub fn answered_at(&self, height: Height) -> Option<Duration> {
@@ -124,11 +128,13 @@ impl Repair {
         while self.rounds.first_key_value().is_some_and(|(&it, _)| it < dag.at(dag.floor())) {
             self.rounds.pop_first();
         }
+        self.suspect_until.retain(|_, until| held.now < *until);
+        let suspects = &self.suspect_until.keys().copied().collect();
         for (round, needs) in needs::survey(held, around) {
             let (height, unanswered) = (dag.at(round), &self.unanswered);
             let asked = self.rounds.entry(height).or_default();
             let mut asking =
-                Asking { height, held, around, asked, unanswered, rng, wants: Vec::new() };
+                Asking { height, held, around, asked, unanswered, suspects, rng, wants: Vec::new() };
             asking.for_authors(&needs);
             asking.for_bodies(&needs);
             asking.for_branches(&needs);
@@ -331,7 +337,8 @@ impl<R: Rng> Asking<'_, R> {
     }
 
     fn unanswered(&self, peer: MemberId) -> usize {
-        self.unanswered.get(&peer).copied().unwrap_or(0)
+        let unanswered = self.unanswered.get(&peer).copied().unwrap_or(0);
+        if self.suspects.contains(peer) { UNANSWERED_MAX } else { unanswered }
     }
 
     /// A neighbour on a thin link is spared, until the others have failed more often.
@@ -341,7 +348,7 @@ impl<R: Rng> Asking<'_, R> {
 
     fn best_of(&self, members: &MemberSet) -> Option<MemberId> {
         let neighbours =
-            members.intersection(self.around.mesh.responsive()).difference(self.held.shunned);
+            members.intersection(self.around.mesh.responsive()).difference(&self.around.shunned);
         neighbours.iter().min_by_key(|&peer| self.doubt(peer))
     }
 
@@ -357,7 +364,7 @@ impl<R: Rng> Asking<'_, R> {
         peers.shuffle(self.rng);
         let relays = self.held.rounds.get(&height).map(|inbox| &inbox.relays);
         peers.sort_by_key(|&peer| {
-            (!relays.is_some_and(|it| it.contains(peer)), self.unanswered(peer))
+            (!relays.is_some_and(|it| it.contains(peer)) || self.suspects.contains(peer), self.unanswered(peer))
         });
         peers.truncate(count);
         if let Some(authors) = authors {

@@ -165,7 +165,7 @@ impl Gossip {
             for sum in attestations {
                 self.outbox.push((subscribers.clone(), Message::Attestations(Sum::clone(&sum))));
             }
-            forgers.iter().for_each(|forger| self.ignore(now, forger));
+            forgers.iter().for_each(|forger| self.catch_forger(now, forger, true));
         }
     }
 
@@ -261,6 +261,7 @@ impl Gossip {
         self.compare_forks(dag, around, rng, post);
         if now >= self.review_at {
             self.review_at = now + REVIEW_EVERY;
+            self.forgers.forgive(now);
             self.review_feeds(now, dag, around, rng);
         }
         if !around.following {

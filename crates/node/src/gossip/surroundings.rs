@@ -44,7 +44,7 @@ pub(crate) struct Standing {
     pub round_on_link: Duration,
     /// This node is keeping up by certificates, and wants no events.
     pub following: bool,
-    /// Proven forkers, which are relied on for nothing while the others are a quorum.
+    /// They are relied on for nothing: forgers, and proven forkers while the others are a quorum.
     pub shunned: MemberSet,
 }
 

@@ -281,7 +281,7 @@ impl Node {
             is_lean: self.mesh.is_lean(),
             is_narrow: self.mesh.is_lean() || self.mesh.is_faded(),
             following: self.following.is_on(),
-            shunned: self.gossip.shunned.clone(),
+            shunned: self.gossip.unreliable(),
         }
     }
 

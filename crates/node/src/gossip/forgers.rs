@@ -1,0 +1,47 @@
+//! Neighbours that have pushed a sum which does not hold. Only checked sums are pushed, so the
+//! fault is always theirs, and finding one among the true costs several checks.
+//!
+//! A false relay's own events are still taken. Its other relays may not have caught it, so to refuse
+//! them would have it cited by some members and not by others, and make every round rough.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberId, MemberSet};
+
+/// Not for ever: it may have had a damaged disk, or have been taken back from its captor.
+const DISTRUSTED_FOR: Duration = Duration::from_secs(3600);
+/// Shorter, since its vote may be needed.
+const IGNORED_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Forgers(BTreeMap<MemberId, Forger>);
+
+#[derive(Default)]
+struct Forger {
+    distrusted_until: Duration,
+    ignored_until: Duration,
+}
+
+impl Forgers {
+    /// `was_own` if the false sum listed only its sender.
+    pub fn catch(&mut self, now: Duration, peer: MemberId, was_own: bool) {
+        let forger = self.0.entry(peer).or_default();
+        forger.distrusted_until = now + DISTRUSTED_FOR;
+        if was_own {
+            forger.ignored_until = now + IGNORED_FOR;
+        }
+    }
+
+    pub fn forgive(&mut self, now: Duration) {
+        self.0.retain(|_, forger| now < forger.distrusted_until);
+    }
+
+    pub fn members(&self) -> MemberSet {
+        self.0.keys().copied().collect()
+    }
+
+    pub fn refuses(&self, now: Duration, peer: MemberId, is_own: bool) -> bool {
+        self.0.get(&peer).is_some_and(|forger| !is_own || now < forger.ignored_until)
+    }
+}
