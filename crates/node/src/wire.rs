@@ -9,17 +9,17 @@ use tidewatch_mesh::{Budget, Class, PACKET_OVERHEAD_BYTES};
 use tidewatch_observed::Envelope;
 
 pub use crate::agreement::payload::Marker;
-pub use crate::gossip::{Branch, Bundle, Comparison, Draft, PackedItem, Response};
+pub use crate::gossip::{Branch, Bundle, Comparison, Draft, PackedItem, Response, Rumour};
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 use crate::{Effect, Lane, sync};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// Unasked: the sender's own event, a line's sum, or a sum that no event cites.
+    /// The sender's own event, a line's sum, or a sum that no event cites. Each holds as it is.
     Events(Bundle),
     Want(Want),
     Response(Response),
-    /// The sender's own, or those of a line.
+    /// The sender's own, those of a line, or some to a checkpoint that differs from the sender's.
     Attestations(Sum),
     Summary(Summary),
     Note(Note),
@@ -34,6 +34,7 @@ pub enum Message {
     /// A proposal that was asked for, and has been pending too long to be hurried on.
     Backlog(UnverifiedProposal),
     Forks(Epoch, Comparison),
+    Orphans(Height, Rumour),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use tidewatch_fleet::{Hash, Height, MemberId, Purpose, Round, Standing, Timestamp, codec, trial};
+use tidewatch_ledger::{Checkpoint, Proof};
 use tidewatch_node::wire::{Bundle, Draft, Message};
 use tidewatch_node::{Input, Payload};
 use tidewatch_order::{Body, Hint, parents_digest};
@@ -86,7 +87,11 @@ impl Story {
 
     /// By the forker's link.
     fn show(&mut self, (_, event): &Event, hosts: impl IntoIterator<Item = usize>) {
-        let (now, bytes) = (self.fleet.now(), codec::encode(&Message::Events(event.clone())));
+        self.tell(&Message::Events(event.clone()), hosts);
+    }
+
+    fn tell(&mut self, message: &Message, hosts: impl IntoIterator<Item = usize>) {
+        let (now, bytes) = (self.fleet.now(), codec::encode(message));
         for host in hosts {
             let (clock, bytes) = (self.fleet.hosts[host].clock(now), bytes.clone());
             let node = self.fleet.hosts[host].node_mut().unwrap();
@@ -142,6 +147,46 @@ fn two_late_branches_that_nobody_cites_meet_though_each_was_shown_to_one_node() 
         let round = story.frontier() - 6;
         for (branch, half) in branches.into_iter().zip(HALVES) {
             story.show(&story.sign(HIDER, round, None, branch), [half.start]);
+        }
+        assert_eq!(story.expelled_in_the_end()?, expelled);
+    }
+    Ok(())
+}
+
+/// Each node is led to think that all the others have its branch too.
+#[test]
+fn two_late_branches_meet_though_liars_bring_each_twice_and_cite_it() -> Outcome {
+    let mut story = Story::begin()?;
+    let round = story.frontier() - 6;
+    for (branch, half) in [0, 1].into_iter().zip(HALVES) {
+        let event = story.sign(HIDER, round, None, branch);
+        for _ in 0..2 {
+            story.show(&event, [half.start]);
+            story.work(Duration::from_millis(900))?;
+        }
+        let child = story.sign(HIDER, round + 1 , Some(&event), 0);
+        story.show(&child, (branch == 0).then_some(half.start));
+    }
+    assert_eq!(story.expelled_in_the_end()?, [HIDER]);
+    Ok(())
+}
+
+/// Neither is sent by its signer, so no relay takes it up.
+#[test]
+fn two_attestations_meet_though_each_was_shown_to_one_node() -> Outcome {
+    for (lies, expelled) in [([false, false], vec![]), ([false, true], vec![HIDER])] {
+        let mut story = Story::begin()?;
+        let ledger = story.fleet.hosts[2].node().unwrap().ledger();
+        let granted = Vec::from_iter(ledger.lockouts().map(|it| it.id));
+        let archive = story.fleet.hosts[2].archive().unwrap();
+        let proof = granted.iter().find_map(|id| archive.prove_final(id).ok());
+        let Some(Proof::Finality(proof)) = proof else { panic!("nothing is certified") };
+        let checkpoint = proof.certificate.checkpoint;
+        for (lies, half) in lies.into_iter().zip(HALVES) {
+            let position = checkpoint.position + u64::from(lies);
+            let (crypto, key) = (&story.fleet.crypto, trial::member_key(HIDER.index()));
+            let attestation = Checkpoint { position, ..checkpoint }.attest(crypto, HIDER, &key);
+            story.tell(&Message::Attestations(attestation.into_inner()), [half.start]);
         }
         assert_eq!(story.expelled_in_the_end()?, expelled);
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Evidence, Height, MemberId, Purpose, Roster, Round, SecretKey,
+    CheckedSum, Crypto, Evidence, Height, MemberId, Purpose, Roster, Round, SecretKey, Sum,
 };
 use tidewatch_ledger::{Certificate, Ledger};
 
@@ -109,6 +109,11 @@ impl Checkpoints {
     /// Against those who have attested to two checkpoints at one height.
     pub fn take_evidence(&mut self) -> Vec<Evidence> {
         std::mem::take(&mut self.findings.evidence)
+    }
+
+    /// The next attestation to pass on that differs from this node's own.
+    pub fn take_dissent(&mut self) -> Option<(MemberId, Sum)> {
+        self.findings.dissents.pop_first()
     }
 
     /// The checkpoint that is next to be certified.

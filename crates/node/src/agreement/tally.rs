@@ -31,6 +31,9 @@ impl Heard {
 #[derive(Default)]
 pub(super) struct Findings {
     pub evidence: Vec<Evidence>,
+    /// Each member's latest attestation to a checkpoint that is not this node's. It is to be passed
+    /// on, since any other node may be the only one to hold the same member's to the true one.
+    pub dissents: BTreeMap<MemberId, Sum>,
     /// Of those who have sent a signature that does not hold.
     garblers: BTreeSet<SumKey>,
 }
@@ -72,6 +75,13 @@ impl Tally {
             return;
         }
         let heard = Arc::new(heard);
+        let dissents = heard.sum().parts.iter().filter(|&&(content, _)| content != self.digest);
+        let dissenter = dissents.flat_map(|(_, it)| it.iter()).find(|id| !self.firsts.contains_key(id));
+        if let Some(dissenter) = dissenter
+            && let Some(dissent) = self.check(crypto, &heard, findings)
+        {
+            findings.dissents.insert(dissenter, dissent.into_inner());
+        }
         self.compare(crypto, &heard, findings);
         // A sum can't be split, so one with another checkpoint in it is no use to a certificate.
         if heard.sum().parts.iter().any(|&(content, _)| content != self.digest) {

@@ -38,8 +38,8 @@ pub(super) struct Inbox {
     pub relays: MemberSet,
     /// The members of the rows whose sums have come, and of the columns.
     pub reported: [MemberSet; 2],
-    /// Those that came so by two paths, or that this node has passed on.
-    pub widely_known: MemberSet,
+    /// Those that have been offered as orphans, or found to be none.
+    pub offered: MemberSet,
     /// It peaks at a third of the weight, which neither liars nor a node's own lines amount to.
     pub burst: Burst,
     /// It peaks at a quorum.
@@ -105,7 +105,6 @@ impl Inbox {
         for sum in bundle.sums {
             let signers = sum.signers();
             if !source.was_asked {
-                self.widely_known = self.widely_known.union(&self.pushed.intersection(&signers));
                 self.pushed = self.pushed.union(&signers);
                 self.relays.extend((signers.len() > 1).then_some(source.peer));
             }

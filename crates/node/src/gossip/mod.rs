@@ -30,6 +30,8 @@ use std::time::Duration;
 pub use bundle::{Bundle, Draft, PackedItem};
 pub use forks::{Branch, Comparison};
 pub(crate) use inbox::News;
+pub(crate) use orphans::FAN_OUT as RUMOUR_FAN_OUT;
+pub use orphans::Rumour;
 pub use response::Response;
 pub(crate) use surroundings::{Standing, Surroundings};
 use tidewatch_fleet::{CheckedSum, Epoch, Height, MemberId, MemberSet, Purpose, Round, Sum};
@@ -43,6 +45,7 @@ use self::forgers::Forgers;
 use self::forks::Forks;
 use self::inbox::{Inbox, Source};
 use self::needs::{WINDOW_ROUNDS, is_tear};
+use self::orphans::Orphans;
 use self::relay::Relay;
 use self::repair::Repair;
 use self::serve::Server;
@@ -70,6 +73,7 @@ pub(crate) struct Gossip {
     attestations: Attestations,
     feeds: Feeds,
     forks: Forks,
+    orphans: Orphans,
     /// The forkers, unless there may be no quorum without them. Their events are had only if cited.
     shunned: MemberSet,
     repair: Repair,
@@ -103,6 +107,7 @@ impl Gossip {
             attestations: Attestations::default(),
             feeds: Feeds::default(),
             forks: Forks::default(),
+            orphans: Orphans::default(),
             shunned: MemberSet::new(),
             repair: Repair::default(),
             server: Server::default(),
@@ -220,6 +225,14 @@ impl Gossip {
 
     pub fn receive_comparison(&mut self, now: Duration, peer: MemberId, told: (Epoch, Comparison)) {
         self.forks.receive((now, self.timing), peer, told);
+    }
+
+    pub fn receive_rumour(&mut self, told @ (peer, height, _): (MemberId, Height, Rumour), dag: &Dag<Payload>) {
+        if self.is_in_reach(height, dag) {
+            let held = self.rounds.get(&height).map(|inbox| &inbox.signatures);
+            let reply = self.orphans.receive(told, held);
+            self.outbox.extend(reply.map(|want| (MemberSet::from_iter([peer]), want)));
+        }
     }
 
     pub fn set_subscribed(&mut self, peer: MemberId, lines: [bool; 2]) {

@@ -9,8 +9,9 @@ use tidewatch_mesh::{Class, Mesh};
 use tidewatch_order::{Dag, Hint, Reading};
 
 use super::needs::Holdings;
+use super::orphans::Orphans;
 use super::relay::{Haste, Summed};
-use super::{Bundle, Draft, Gossip, News, Surroundings, Timing, is_report, orphans, response};
+use super::{Bundle, Draft, Gossip, News, Surroundings, Timing, is_report, response};
 use crate::agreement::Agreement;
 use crate::agreement::payload::LIGHT_BYTES_MAX;
 use crate::pool::Pool;
@@ -152,7 +153,6 @@ impl Gossip {
                 if is_report(&sum, &members, dag) {
                     inbox.reported[line] = inbox.reported[line].union(&members);
                 }
-                inbox.widely_known = inbox.widely_known.union(&sum.signers());
                 let bundle = Bundle { height: sum.height, sums: vec![Sum::clone(&sum)], drafts };
                 // A check since they came may have dropped them, as signed by nobody.
                 bundle.drafts.iter().for_each(|it| inbox.add_draft(self.me, it.clone()));
@@ -245,7 +245,7 @@ impl Gossip {
             if let Some(round) = frontier.round.checked_sub(2).filter(|_| !around.is_behind) {
                 let signers = dag.authors(round).difference(dag.forkers());
                 self.feeds.judge(now, (dag.at(round), &signers), grid);
-                orphans::pass_on(self.me, dag, &mut self.rounds, around, rng, post);
+                Orphans::offer(self.me, agreement, &mut self.rounds, around, rng, post);
             }
         }
         let is_comparing = self.is_comparing(now, frontier.round);
@@ -284,6 +284,7 @@ impl Gossip {
         }
         let stands_for = around.period + around.timing.answer() * 2;
         self.server.serve(agreement, &self.rounds, stands_for, post);
+        self.orphans.answer(&self.rounds, post);
         sent
     }
 

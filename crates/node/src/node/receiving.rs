@@ -9,7 +9,7 @@ use super::Node;
 use crate::agreement::Agreement;
 use crate::pool::Verified;
 use crate::pool::shares::Usage;
-use crate::wire::{Message, Note, NoteId};
+use crate::wire::{Message, Note, NoteId, Rumour};
 use crate::{Effect, sync};
 
 impl Node {
@@ -58,6 +58,11 @@ impl Node {
             Message::Want(want) => self.gossip.receive_want(now.uptime, peer, want),
             Message::Forks(epoch, told) => {
                 self.gossip.receive_comparison(now.uptime, peer, (epoch, told))
+            }
+            // A lean link has no room for latecomers. What it holds, it still offers.
+            Message::Orphans(_, Rumour::Offer(_)) if self.mesh.is_lean() => {}
+            Message::Orphans(height, rumour) => {
+                self.gossip.receive_rumour((peer, height, rumour), &self.agreement.dag)
             }
             Message::Summary(summary) => {
                 self.gossip.set_subscribed(peer, summary.lines);

@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
+use rand::seq::IteratorRandom;
 use tidewatch_fleet::{
     Equivocation, Evidence, MemberId, MemberSet, Now, Purpose, SignedClaim, Sum,
 };
 use tidewatch_ledger::{Checkpoint, Decision, Entry, Ledger, Proposal, UnverifiedProposal};
+use tidewatch_mesh::Class;
 use tidewatch_order::{Signatures, floor_below};
 
 use super::Node;
-use crate::Effect;
 use crate::agreement::Agreement;
 use crate::archive::Task;
-use crate::wire::Post;
+use crate::gossip::RUMOUR_FAN_OUT;
+use crate::wire::{Message, Post};
+use crate::{Effect, Lane};
 
 /// About as many nodes speak at once, and an event may mention the proposal of any of them. Past
 /// that, an expulsion must convict someone new, which is all that limits a flood of their checks.
@@ -155,10 +158,16 @@ impl Node {
 
     pub(super) fn witness(&mut self, now: Now, out: &mut Vec<Effect>) {
         self.last_rounds.take_if(|last_rounds| last_rounds.is_over(now.uptime));
+        let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
         if let Some(last_rounds) = &mut self.last_rounds {
-            let post =
-                &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
             last_rounds.tell(self.mesh.responsive(), &mut self.rng, post);
+        }
+        if post.has_room(Class::History)
+            && let Some((member, dissent)) = self.agreement.checkpoints.take_dissent()
+            && !self.accusations.accused().contains(member)
+        {
+            let peers = self.mesh.responsive().iter().choose_multiple(&mut self.rng, RUMOUR_FAN_OUT);
+            post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(dissent));
         }
         let late = self.judged.take_late();
         out.extend((!late.is_empty()).then_some(Effect::Archive(Task::Compare(late))));
