@@ -22,6 +22,8 @@ use crate::{Body, Event, Hint, Print, Reading, parents_digest};
 const GUESSES_MAX: usize = 8;
 /// A member is new for a round for each known forker, since many take longer to tell everyone of.
 const NEWCOMER_ROUNDS_MAX: usize = 6;
+/// With fewer, a reader can guess which branches are meant, and nobody need wait.
+pub const MANY_FORKS: usize = 3;
 
 #[derive(Clone)]
 pub struct Dag<P> {
@@ -33,6 +35,8 @@ pub struct Dag<P> {
     oldest: Round,
     layers: VecDeque<Layer<P>>,
     forkers: MemberSet,
+    /// The frontier when they became many.
+    many_forkers_at: Option<Round>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -61,6 +65,7 @@ impl<P: Serialize + Clone> Dag<P> {
             oldest: floor,
             layers: VecDeque::new(),
             forkers: MemberSet::new(),
+            many_forkers_at: None,
         }
     }
 
@@ -261,17 +266,22 @@ impl<P> Dag<P> {
     /// Records that a member is proven to fork, even if no fork of it is held here.
     pub fn distrust(&mut self, forker: MemberId) {
         self.forkers.insert(forker);
+        if self.forkers.len() >= MANY_FORKS {
+            self.many_forkers_at = self.many_forkers_at.or(Some(self.frontier()));
+        }
     }
 
     pub fn forkers(&self) -> &MemberSet {
         &self.forkers
     }
 
-    /// Whether the other members have lately made a quorum by themselves.
+    /// Whether the other members have lately made a quorum by themselves, or have yet to try: while
+    /// the forkers' votes counted, others may have been resting.
     pub fn can_spare_forkers(&self) -> bool {
         let whole = self.last_whole_round();
         let sufficed = |round| self.is_quorum(&self.authors(round).difference(&self.forkers));
         (whole.saturating_sub(2)..=whole).any(sufficed)
+            || self.many_forkers_at.is_some_and(|round| whole < round)
     }
 
     /// Once there are forkers, those who were not in each of the last rounds, as far down as the rest

@@ -16,7 +16,7 @@ mod scale;
 mod signatures;
 mod winners;
 
-pub use dag::{Dag, Unfit};
+pub use dag::{Dag, MANY_FORKS, Unfit};
 pub use event::{Body, Event, Hint, Print, Reading, parents_digest};
 pub use heads::{Head, REACH_ROUNDS, floor_below};
 pub use pacing::{Pace, Pacer};

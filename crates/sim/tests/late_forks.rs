@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use tidewatch_fleet::{Hash, Height, MemberId, Purpose, Round, Standing, Timestamp, codec, trial};
-use tidewatch_ledger::{Checkpoint, Proof};
+use tidewatch_ledger::Proof;
 use tidewatch_node::wire::{Bundle, Draft, Message};
 use tidewatch_node::{Input, Payload};
 use tidewatch_order::{Body, Hint, parents_digest};
@@ -183,9 +183,10 @@ fn two_attestations_meet_though_each_was_shown_to_one_node() -> Outcome {
         let Some(Proof::Finality(proof)) = proof else { panic!("nothing is certified") };
         let checkpoint = proof.certificate.checkpoint;
         for (lies, half) in lies.into_iter().zip(HALVES) {
-            let position = checkpoint.position + u64::from(lies);
+            let mut checkpoint = checkpoint;
+            checkpoint.position += u64::from(lies);
             let (crypto, key) = (&story.fleet.crypto, trial::member_key(HIDER.index()));
-            let attestation = Checkpoint { position, ..checkpoint }.attest(crypto, HIDER, &key);
+            let attestation = checkpoint.attest(crypto, HIDER, &key);
             story.tell(&Message::Attestations(attestation.into_inner()), [half.start]);
         }
         assert_eq!(story.expelled_in_the_end()?, expelled);

@@ -153,7 +153,8 @@ fn a_replaced_key_convicts_for_ten_minutes_unless_the_stewards_forgive_it() {
         fleet.weights()[5] == 0
     };
     let second = Duration::from_secs(1);
-    assert!(convicts(&[rotate(20, false), rotate(21, false)], LIABLE_FOR - 10 * second));
+    assert!(convicts(&[rotate(20, false)], LIABLE_FOR));
+    assert!(convicts(&[rotate(20, false), rotate(21, false)], LIABLE_FOR / 2));
     assert!(!convicts(&[rotate(20, false)], LIABLE_FOR + second));
     assert!(!convicts(&[rotate(20, false), rotate(21, true)], second));
     let readmit = Act::Readmit { member: "p006".into(), keys: keys(21), weight: 1 };

@@ -4,10 +4,14 @@
 //! that one is dark, unwilling, or brings much less than the others do, another is dialed. Every
 //! author is in two lines, so one bad feed costs nothing meanwhile.
 //!
+//! The one that is dialed lies in two lines that lack a feed, if it can. It is then the fourth corner
+//! of a rectangle, and lacks this node's two lines for the same reason. So one link mends four
+//! feeds, where a link for each would overflow every node's places when a third of the relays fail.
+//!
 //! A narrow link takes only the rows or only the columns. A rough round comes in one burst, and
 //! both together would overflow its modem, which loses far more than the second path saves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
@@ -24,8 +28,8 @@ const FAILURES_MAX: f32 = 1.5;
 /// In round trips: for a dial that loses a packet, and for the first summary.
 const LINKING: u32 = 5;
 const SHUNNED_FOR: Duration = Duration::from_secs(120);
-/// A new link costs as much as half a round. Half of all feeds may be replaced at once, as a cut
-/// needs, and after that one this often.
+/// A new link costs as much as half a round. There may be one for a third of all feeds at once, as
+/// a cut needs, and after that one this often.
 const DIAL_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -120,6 +124,18 @@ impl Feeds {
         let starts_at = now + around.timing.round_trip() * LINKING;
         self.is_one_way = around.is_narrow;
         let is_taken = |line: &Line| !around.is_narrow || grid.direction(*line) == me.index() % 2;
+        before.retain(|line, _| grid.lines().contains(line));
+        let is_dialing = |feed: &&Feed| {
+            now < feed.starts_at && !around.neighbours.members().contains(feed.relay)
+        };
+        let is_stand_in = |(line, feed): &(&Line, &Feed)| grid.crossing(me, **line) != Some(feed.relay);
+        let stand_ins = before.iter().filter(is_stand_in).map(|(_, feed)| feed);
+        let mut dialing: MemberSet = stand_ins.filter(is_dialing).map(|it| it.relay).collect();
+        let has_failed = |feed: &Feed| {
+            around.relays(feed.relay) != Some(true) || self.shunned_until.contains_key(&feed.relay)
+        };
+        let failed = before.iter().filter(|(_, it)| has_failed(it) && !dialing.contains(it.relay));
+        let mut unfed: BTreeSet<Line> = failed.map(|(&line, _)| line).collect();
         for line in grid.lines().filter(is_taken) {
             // A narrow link relays nothing, and so needs a feed for its own line too.
             let Some(nearest) = grid.crossing(me, line).filter(|&it| it != me || around.is_narrow)
@@ -149,7 +165,8 @@ impl Feeds {
                 .filter(|nearest| signing.contains(*nearest) || kept.is_none())
                 .filter(|nearest| is_ready(nearest) || (current.is_none() && *nearest != me))
                 .or(kept.map(|feed| feed.relay))
-                .or_else(|| grid.relays(line).filter(is_ready).choose(rng));
+                .or_else(|| grid.relays(line).filter(is_ready).choose(rng))
+                .or_else(|| grid.relays(line).find(|it| dialing.contains(*it) && is_allowed(it)));
 
             let dials_ahead =
                 self.dials_spent_until.saturating_sub(now).div_duration_f32(DIAL_EVERY);
@@ -157,10 +174,14 @@ impl Feeds {
                 let is_new = *relay != nearest && !around.neighbours.members().contains(*relay);
                 is_new && signing.contains(*relay) && is_allowed(relay)
             };
-            let may_dial = linked.is_none() && dials_ahead < grid.lines().len() as f32 / 2.0;
-            let dialed =
-                may_dial.then(|| grid.relays(line).filter(is_worth_a_dial).choose(rng)).flatten();
-            if dialed.is_some() {
+            let may_dial = linked.is_none() && dials_ahead < grid.lines().len() as f32 / 3.0;
+            let mends_two =
+                |relay: &MemberId| grid.lines_of(*relay).all(|it| it == line || unfed.contains(&it));
+            let worthy = || grid.relays(line).filter(|it| may_dial && is_worth_a_dial(it));
+            let dialed = worthy().filter(mends_two).choose(rng).or_else(|| worthy().choose(rng));
+            if let Some(dialed) = dialed {
+                dialing.insert(dialed);
+                unfed.retain(|&it| grid.lines_of(dialed).all(|mended| mended != it));
                 self.dials_spent_until = self.dials_spent_until.max(now) + DIAL_EVERY;
             }
             let relay = linked.or(dialed).unwrap_or(nearest);
@@ -339,6 +360,17 @@ mod tests {
         rig.hear(NEAREST, true);
         rig.review();
         assert_eq!(rig.feed(ROW), NEAREST);
+    }
+
+    #[test]
+    fn one_dial_mends_a_row_and_a_column() {
+        let mut rig = Rig::new();
+        let failed = [1, 2, SIDE, 2 * SIDE].map(|it| MemberId(it as u16));
+        failed.into_iter().for_each(|peer| rig.hear(peer, false));
+        rig.review();
+        let relays: MemberSet = rig.feeds.relays().map(|(_, relay)| relay).collect();
+        assert!(failed.iter().all(|&it| !relays.contains(it)));
+        assert_eq!(relays.difference(rig.neighbours.members()).len(), 2);
     }
 
     #[test]

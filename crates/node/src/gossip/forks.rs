@@ -19,13 +19,16 @@ use tidewatch_fleet::{
     CheckedSum, Crypto, Epoch, Evidence, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round,
     Sum, SumSignature,
 };
+use tidewatch_order::MANY_FORKS;
 
 use super::Timing;
 
-/// With fewer, a reader can guess which branches are meant, and nobody need wait.
-const MANY_FORKS: usize = 3;
 /// In round trips, for each round. Or forkers that came out one by one would stop the fleet.
 const WAIT_MAX: u32 = 6;
+/// Each so many that are proven add a round trip to that, since many take longer to tell of.
+const PROVEN_PER_ROUND_TRIP: usize = 16;
+/// After the last news. Among many, the last few were seen by few, and come from further away.
+const LULL_ROUND_TRIPS: std::ops::Range<f32> = 1.5..3.0;
 /// Of one neighbour at a time: some 4 kB.
 const PAIRS_PER_WANT: usize = 24;
 /// From each neighbour: what it shows of its two lines, and an answer.
@@ -95,8 +98,9 @@ struct Peer {
 struct Wait {
     /// How many have been caught or asked about.
     suspects: usize,
+    proven: usize,
+    since: Option<Duration>,
     until: Duration,
-    limit: Option<Duration>,
 }
 
 /// A branch, with the neighbour that it came from.
@@ -261,7 +265,9 @@ impl Forks {
         self.caught = self.caught.union(new);
         let suspects = new.difference(&self.doubted).len();
         if suspects > 0 {
-            self.waits.entry(round).or_default().note(now, timing, suspects);
+            let wait = self.waits.entry(round).or_default();
+            wait.proven += suspects;
+            wait.note(now, timing, suspects);
         }
     }
 
@@ -340,9 +346,11 @@ impl Forks {
 impl Wait {
     /// From one forker's proof to the next's takes an offer, a want and an answer.
     fn note(&mut self, now: Duration, timing: Timing, suspects: usize) {
-        let limit = *self.limit.get_or_insert(now + timing.round_trip() * WAIT_MAX);
+        let more = (self.proven / PROVEN_PER_ROUND_TRIP) as u32;
+        let limit = *self.since.get_or_insert(now) + timing.round_trip() * (WAIT_MAX + more);
+        let lull = (LULL_ROUND_TRIPS.start + more as f32 / 2.0).min(LULL_ROUND_TRIPS.end);
         self.suspects += suspects;
-        self.until = limit.min(now + timing.round_trip() * 3 / 2);
+        self.until = limit.min(now + timing.round_trip().mul_f32(lull));
     }
 }
 
@@ -491,6 +499,19 @@ mod tests {
         rig.fork();
         rig.run(6);
         assert_eq!(rig.convicted_by(0), set(&FORKERS));
+    }
+
+    #[test]
+    fn many_forkers_are_waited_for_as_long_as_they_keep_coming_to_light() {
+        let mut rig = Rig::new(&[]);
+        for wave in 0..2 * WAIT_MAX as u16 {
+            let forkers = Vec::from_iter(wave * 12..(wave + 1) * 12);
+            rig.nodes[0].catch(rig.at, HEIGHT, &set(&forkers));
+            rig.run(2);
+            assert!(rig.waits(0));
+        }
+        rig.run(5);
+        assert!(!rig.waits(0));
     }
 
     #[test]

@@ -53,6 +53,8 @@ struct Asked {
     /// When the first want for the late should have been answered.
     answered_at: Option<Duration>,
     search_at: Duration,
+    /// When an answer was first found false.
+    misled_at: Option<Duration>,
     is_wary: bool,
     bodies: BTreeMap<Hash, Retry>,
     branches: BTreeMap<Hash, Retry>,
@@ -105,12 +107,12 @@ impl Repair {
     }
 
     /// It may have been honest: a short answer fails on a fork that is not known here, or on a term
-    /// whose error another had cancelled. So the next try is thorough.
+    /// whose error another had cancelled. So the next try is thorough, if the other answers
+    /// to this one leave anything to ask for.
     pub fn answered_falsely(&mut self, now: Duration, peer: MemberId, height: Height) {
         let asked = self.rounds.entry(height).or_default();
         asked.peers.remove(&peer);
-        asked.is_wary = true;
-        asked.retry.tries = asked.retry.tries.max(BRIEF_TRIES);
+        asked.misled_at.get_or_insert(now);
         self.suspect_until.insert(peer, now + SUSPECT_FOR);
     }
 
@@ -133,6 +135,9 @@ impl Repair {
         for (round, needs) in needs::survey(held, around) {
             let (height, unanswered) = (dag.at(round), &self.unanswered);
             let asked = self.rounds.entry(height).or_default();
+            if asked.misled_at.take_if(|at| held.now >= *at + around.timing.answer() / 2).is_some() {
+                (asked.is_wary, asked.retry.tries) = (true, asked.retry.tries.max(BRIEF_TRIES));
+            }
             let mut asking =
                 Asking { height, held, around, asked, unanswered, suspects, rng, wants: Vec::new() };
             asking.for_authors(&needs);

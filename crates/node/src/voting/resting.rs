@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{MemberId, Round, Weight};
-use tidewatch_order::Dag;
+use tidewatch_order::{Dag, MANY_FORKS};
 
 use crate::Payload;
 
@@ -73,6 +73,11 @@ impl Resting {
     ) -> bool {
         // An older round is signed only for an election that drags on, and needs every vote.
         if is_overdue || round < dag.frontier() || round < 4 {
+            return false;
+        }
+        // Until the forkers are expelled, nobody knows how many more votes will be lost.
+        if dag.forkers().len() >= MANY_FORKS && weather != Weather::Lean {
+            (self.until, self.is_spared, self.verdict) = (self.until.min(now), false, None);
             return false;
         }
         if let Some((_, skips)) = self.verdict.filter(|&(weighed, _)| weighed == round) {

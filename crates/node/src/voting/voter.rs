@@ -6,6 +6,7 @@
 //! either: an author carries what they have left, and any head orders that. They leave a flood to
 //! its author, since one proposal that failed to spread makes an event late.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -139,14 +140,14 @@ impl Voter {
 
         let mut bulky: Vec<_> = waiting.extract_if(.., |proposal| proposal.is_bulky()).collect();
         if !bulky.is_empty() {
-            // They take turns at the front, so that a liar's can't keep out one that convicts more.
+            // Whoever lacks one that is carried holds up the round, so the widest may do for all.
+            // Equals take turns, since a liar can cancel its own.
             let first = round as usize % bulky.len();
             bulky.rotate_left(first);
+            bulky.sort_by_cached_key(|proposal| Reverse(accused_by(proposal).len()));
             let (mut accused, mut room) = (MemberSet::new(), EXPULSION_BYTES_MAX);
             for proposal in bulky {
-                let Decision::Expel(evidence) = proposal.decision() else { continue };
-                let more =
-                    evidence.iter().fold(accused.clone(), |all, it| all.union(&it.accused()));
+                let more = accused.union(&accused_by(proposal));
                 if let Some(left) =
                     room.checked_sub(codec::encoded_len(proposal)).filter(|_| more != accused)
                 {
@@ -189,15 +190,18 @@ fn is_round_for_markers(dag: &Dag<Payload>, round: Round) -> bool {
     !(since..round).any(was_crowded)
 }
 
+fn accused_by(proposal: &Proposal) -> MemberSet {
+    let Decision::Expel(evidence) = proposal.decision() else { return MemberSet::new() };
+    evidence.iter().fold(MemberSet::new(), |all, it| all.union(&it.accused()))
+}
+
 /// The first expulsion ends the epoch. So it waits until all known `forkers` are in accusations that
 /// have had time to spread, and those that were found by different members still go together.
 fn are_expulsions_ripe(now: Duration, pool: &Pool, forkers: &MemberSet) -> bool {
     let (mut left, mut is_overdue) = (forkers.clone(), false);
     for (proposal, since) in pool.proposals() {
-        if let Decision::Expel(evidence) = proposal.decision()
-            && now >= since + EXPULSION_SPREADS
-        {
-            left = evidence.iter().fold(left, |left, it| left.difference(&it.accused()));
+        if matches!(proposal.decision(), Decision::Expel(_)) && now >= since + EXPULSION_SPREADS {
+            left = left.difference(&accused_by(proposal));
             is_overdue |= now >= since + EXPULSION_WAITS_MAX;
         }
     }
