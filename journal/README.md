@@ -26,6 +26,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Judging each proposal once, in bounded memory](judging-each-proposal-once.md)
 - [One verdict, and nothing unverified](one-verdict.md)
 - [Second halves, old keys and short deadlines](second-halves.md)
+- [Ten minutes for an old key](ten-minutes-for-an-old-key.md)
 - [Locks that belong to people](locks-that-belong-to-people.md)
 - [Stewards approve every change of roster](stewards-approve-every-change.md)
 - [The roster before all else](the-roster-before-all-else.md)

@@ -26,6 +26,8 @@ Two signatures for one place don't show when they were made. So one of two thing
 | Witnesses swear that they saw the fork first | Is expelled, if two thirds saw it | Does nothing | Not built. A third is too few, since one dark vessel could be shown a forgery and join the liars. And what two thirds have seen is about to be ordered anyway. |
 | **Only the present key convicts** | Keeps its vote | Does nothing | Chosen |
 
+We [later took the second rule after all](ten-minutes-for-an-old-key.md), with an exception for stolen keys. At the time we reasoned as follows.
+
 The two harms are not alike. A forker that stays is one of the third that the order withstands, it needs the stewards' approval each
 time, and its next fork convicts it. But each honest member that is expelled raises the liars' share, so under the first rule a drawer of old
 disks could break every promise. The change also removed the ledger's list of forgiven keys, and the adversary's one excuse.
