@@ -9,6 +9,7 @@
 //!   since a close one costs everyone from two rounds to five.
 //! - The *period* has passed, which is what bounds the bytes.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, MemberId, MemberSet, Round, Weight};
@@ -18,8 +19,10 @@ use crate::{Dag, likely_heads};
 /// Bounds what a stall can teach the pacer about the network.
 const TRANSIT_MAX: Duration = Duration::from_secs(4);
 /// How long to wait for a quorum without known forkers, if there has lately been one. Each branch
-/// that is cited must be fetched by half of the fleet, which costs far more than the wait.
-const FORKERS_GRACE: Duration = Duration::from_secs(20);
+/// that is cited must be fetched by half of the fleet, so each adds to the wait. But a member that
+/// has skipped the round will never come, and a few branches cost less than waiting long for it.
+const FORKERS_GRACE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(20);
+const GRACE_PER_FORKER: Duration = Duration::from_secs(1);
 /// The share of its lead or lag that a member gives up in each round.
 const PULL: f32 = 0.2;
 /// An election is close if it lacks no more than one part in this many of all weight. If more is
@@ -56,7 +59,7 @@ impl Pacer {
     ) -> bool {
         self.observe(now, dag);
         let waited = now.saturating_sub(self.reached.1);
-        if waited < FORKERS_GRACE && round == dag.frontier() && dag.awaits_sound_quorum() {
+        if round == dag.frontier() && dag.awaits_sound_quorum() && waited < forkers_grace(dag) {
             return false;
         }
         let is_complete = || {
@@ -102,6 +105,11 @@ impl Pacer {
         }
         self.reached = (frontier, now);
     }
+}
+
+fn forkers_grace<P>(dag: &Dag<P>) -> Duration {
+    let needed = dag.citable(dag.frontier()).overlap(dag.forkers());
+    (FORKERS_GRACE.start + GRACE_PER_FORKER * needed as u32).min(FORKERS_GRACE.end)
 }
 
 /// Liars alone can't weigh this much, so honest members have moved on and waiting is over.

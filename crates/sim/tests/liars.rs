@@ -94,6 +94,16 @@ fn a_third_that_fork_at_once_are_expelled_together_on_their_own_signatures() {
     assert!(longest < Some(21 * 100), "{longest:?} bytes");
 }
 
+/// Were a forger's own events refused by those who have caught it, no two bodies would be alike.
+#[test]
+fn relays_that_forge_are_soon_replaced_and_their_own_events_go_on_being_cited() {
+    let (mut fleet, mut crews) = (live_fleet(&[1; 64]).unwrap(), Crews::new(200, 100, 0));
+    (1..64).step_by(3).for_each(|liar| fleet.hosts[liar].corrupt(Character::Forge));
+    crews.work(&mut fleet, MINUTE * 2 / 3).unwrap();
+    let signing = fleet.hosts[0].status(fleet.now()).unwrap().signing_weight;
+    assert!(signing >= 56, "{signing} are signing");
+}
+
 fn slip_in(fleet: &mut Fleet, host: usize, liar: usize, turbine: &str) {
     slip_in_any(fleet, host, liar, Decision::Lockout { turbine: turbine.into() });
 }

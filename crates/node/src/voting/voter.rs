@@ -138,26 +138,31 @@ impl Voter {
         let below = carried_below(dag, me, round, pool);
         waiting.retain(|proposal| !below.contains(&proposal.origin()));
 
-        let mut bulky: Vec<_> = waiting.extract_if(.., |proposal| proposal.is_bulky()).collect();
-        if !bulky.is_empty() {
+        let mut room = payload::bytes_max(dag.roster(), round, me) - RESERVED_BYTES;
+        // They go first, backlog or not, or those left behind would take another change of roster.
+        let is_expulsion = |it: &mut &Arc<Proposal>| matches!(it.decision(), Decision::Expel(_));
+        let mut expulsions: Vec<_> = waiting.extract_if(.., is_expulsion).collect();
+        if !expulsions.is_empty() {
             // Whoever lacks one that is carried holds up the round, so the widest may do for all.
             // Equals take turns, since a liar can cancel its own.
-            let first = round as usize % bulky.len();
-            bulky.rotate_left(first);
-            bulky.sort_by_cached_key(|proposal| Reverse(accused_by(proposal).len()));
-            let (mut accused, mut room) = (MemberSet::new(), EXPULSION_BYTES_MAX);
-            for proposal in bulky {
-                let more = accused.union(&accused_by(proposal));
-                if let Some(left) =
-                    room.checked_sub(codec::encoded_len(proposal)).filter(|_| more != accused)
-                {
-                    (accused, room) = (more, left);
-                    payload.push(Item::Proposal(proposal.clone().into()));
+            let first = round as usize % expulsions.len();
+            expulsions.rotate_left(first);
+            expulsions.sort_by_cached_key(|proposal| Reverse(accused_by(proposal).len()));
+            let (mut accused, mut bulky_room) = (MemberSet::new(), EXPULSION_BYTES_MAX);
+            for proposal in expulsions {
+                let (more, item) =
+                    (accused.union(&accused_by(proposal)), Item::Proposal(proposal.clone().into()));
+                let (room, bytes) = match proposal.is_bulky() {
+                    true => (&mut bulky_room, codec::encoded_len(proposal)),
+                    false => (&mut room, codec::encoded_len(&item)),
+                };
+                if let Some(left) = room.checked_sub(bytes).filter(|_| more != accused) {
+                    (accused, *room) = (more, left);
+                    payload.push(item);
                 }
             }
         }
 
-        let mut room = payload::bytes_max(dag.roster(), round, me) - RESERVED_BYTES;
         let fits = |item: &Item| {
             room.checked_sub(codec::encoded_len(item)).map(|left| room = left).is_some()
         };

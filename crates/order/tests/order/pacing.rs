@@ -75,3 +75,22 @@ fn a_long_grace_is_waited_out_unless_the_round_is_whole() {
 fn a_whole_round_still_waits_out_the_period() {
     assert!((1950..=2000).contains(&wait(2000, 0..10)));
 }
+
+/// Two of the seven honest members were resting, and one of them has signed the latest round.
+#[test]
+fn fresh_forkers_are_cited_only_after_a_short_wait_for_those_who_were_resting() {
+    let mut history = History::new(&[1; 10]);
+    for round in 0..=LAST {
+        let parents: Vec<_> = round.checked_sub(1).map_or(vec![], |it| history.round(it).collect());
+        for author in if round == LAST { 1..10 } else { 2..10 } {
+            history.sign(MemberId(author), round, round, parents.clone());
+        }
+    }
+    let mut view = history.view(0, &Vec::from_iter(0..history.events.len()));
+    (7..10).for_each(|forker| view.dag.distrust(MemberId(forker)));
+    let (mut pacer, pace) = (Pacer::default(), Pace { period: Duration::ZERO, grace_until: Duration::ZERO });
+    let mut signs = |second: &u64| {
+        pacer.is_time_to_sign(Duration::from_secs(*second), &view.dag, (MemberId(2), LAST + 1), pace, |_| false)
+    };
+    assert_eq!((0..30).find(&mut signs), Some(4));
+}
