@@ -216,6 +216,9 @@ fn a_burst_is_ordered_though_its_author_is_never_cited_and_its_clock_is_ahead() 
         Fleet::started(Layout { weights: vec![5, 2], ..Layout::new(2, Profile::GEO) }, 1);
     fleet.settle(seconds(40))?;
     fleet.hosts[1].clock_skew_ms = 86_400_000;
+    // A live node would see that its clock is wrong, and use the fleet's time.
+    fleet.hosts[1].crash();
+    fleet.start(1);
     for turbine in 0..200 {
         assert!(lock_out(&mut fleet, 1, &format!("T{turbine}")).is_ok());
     }
@@ -263,5 +266,25 @@ fn the_slowest_of_a_faded_third_rest_and_all_of_them_stay_live() -> Outcome {
     }
     let Status { signing_weight, needed_weight, .. } = status(&fleet, 1);
     assert!((needed_weight..52).contains(&signing_weight), "{signing_weight}");
+    Ok(())
+}
+
+#[test]
+fn a_follower_hangs_up_on_a_neighbour_that_goes_on_pushing() -> Outcome {
+    let mut layout = Layout::new(16, Profile::GEO);
+    layout.tuning.mesh.degree = 6;
+    let (mut fleet, mut crews) = (Fleet::found(layout, 1), Crews::new(200, 40, 1));
+    fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 40_000 });
+    (0..16).for_each(|host| fleet.start(host));
+    crews.work(&mut fleet, seconds(60))?;
+    assert!(status(&fleet, 15).following);
+
+    let neighbours = |fleet: &Fleet| fleet.hosts[15].node().unwrap().mesh().neighbours().clone();
+    let flooder = neighbours(&fleet).iter().next().unwrap();
+    fleet.hosts[flooder.index()].corrupt(Character::ProposalFlood);
+    for _ in 0..3 {
+        crews.work(&mut fleet, seconds(15))?;
+        assert!(!neighbours(&fleet).contains(flooder));
+    }
     Ok(())
 }
