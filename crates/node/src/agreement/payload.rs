@@ -37,7 +37,13 @@ pub struct Attestation {
 impl Attestation {
     pub(crate) fn by(self, author: MemberId) -> Sum {
         let parts = vec![(self.checkpoint, MemberSet::from_iter([author]))];
-        Sum { purpose: Purpose::Attestation, height: self.height, parts, signature: self.signature }
+        Sum {
+            purpose: Purpose::Attestation,
+            height: self.height,
+            parts,
+            signature: self.signature,
+            singles: Default::default(),
+        }
     }
 }
 

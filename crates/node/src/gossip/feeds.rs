@@ -267,7 +267,13 @@ mod tests {
         fn credit(&mut self, relay: MemberId, line: Line) -> Option<Line> {
             let parts = vec![(Hash::ZERO, self.mesh.grid().members(line).clone())];
             let (height, signature) = (self.height, SumSignature([0; 48]));
-            let sum = Sum { purpose: Purpose::Event, height, parts, signature };
+            let sum = Sum {
+                purpose: Purpose::Event,
+                height,
+                parts,
+                signature,
+                singles: Default::default(),
+            };
             self.feeds.credit(relay, &sum, self.mesh.grid())
         }
 

@@ -17,7 +17,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     CheckedSum, Crypto, Epoch, Evidence, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round,
-    Sum, SumSignature,
+    Signature, Singles, Sum, SumSignature,
 };
 
 use super::Timing;
@@ -50,7 +50,14 @@ pub struct Branch {
     pub author: MemberId,
     pub round: Round,
     pub body: Hash,
-    pub signature: SumSignature,
+    pub signature: BranchSignature,
+}
+
+/// Whichever of an event's two its relay checked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BranchSignature {
+    Summed(SumSignature),
+    Single(Signature),
 }
 
 /// Of one epoch.
@@ -115,7 +122,11 @@ impl Forks {
     pub fn keep(&mut self, author: MemberId, own: &Sum) {
         let (Height { epoch, round }, body) = (own.height, own.parts[0].0);
         if epoch == self.epoch {
-            let branch = Branch { author, round, body, signature: own.signature };
+            let signature = match own.singles.get(&author) {
+                Some(&single) => BranchSignature::Single(single),
+                None => BranchSignature::Summed(own.signature),
+            };
+            let branch = Branch { author, round, body, signature };
             self.relayed.entry(round).or_default().insert(author, branch);
         }
         if self.relayed.len() > ROUNDS_KEPT {
@@ -348,11 +359,16 @@ impl Wait {
 
 impl Branch {
     fn as_sum(&self, epoch: Epoch) -> Sum {
+        let (signature, singles) = match self.signature {
+            BranchSignature::Summed(signature) => (signature, Singles::new()),
+            BranchSignature::Single(it) => (SumSignature::NONE, Singles::from([(self.author, it)])),
+        };
         Sum {
             purpose: Purpose::Event,
             height: Height { epoch, round: self.round },
             parts: vec![(self.body, MemberSet::from_iter([self.author]))],
-            signature: self.signature,
+            signature,
+            singles,
         }
     }
 }
@@ -483,7 +499,12 @@ mod tests {
         let mut rig = Rig::new(&[[0, 1], [0, 2]]);
         let branch = |author: u16, body: u8| {
             let signature = rig.signed(author, 0).signature;
-            Branch { author: MemberId(author), round: ROUND, body: Hash([body; 32]), signature }
+            Branch {
+                author: MemberId(author),
+                round: ROUND,
+                body: Hash([body; 32]),
+                signature: BranchSignature::Summed(signature),
+            }
         };
         let branches =
             [5, 7, 8].into_iter().flat_map(|it| [branch(it, 0), branch(it, 9)]).collect();

@@ -190,10 +190,12 @@ impl Inbox {
             if chosen.is_empty() {
                 break;
             }
-            let sums: Vec<_> = chosen.iter().map(|arrival| &arrival.sum).collect();
-            let Verdicts { totals, false_at } = checking::check(crypto, dag.roster(), &sums);
+            let news_of = |it: &Arrival| it.sum.only(&self.signatures.news_in(&it.sum));
+            let sums: Vec<_> = chosen.iter().map(news_of).collect();
+            let Verdicts { totals, false_at } =
+                checking::check(crypto, dag.roster(), &Vec::from_iter(&sums));
             totals.into_iter().for_each(|total| self.add_checked(total, news));
-            for (at, Arrival { source, sum, .. }) in chosen.into_iter().enumerate() {
+            for (at, (Arrival { source, .. }, sum)) in chosen.into_iter().zip(sums).enumerate() {
                 match false_at.contains(&at) {
                     true => culprits.push(source),
                     false => self.terms.push(sum),
@@ -267,9 +269,9 @@ impl Inbox {
 }
 
 impl Arrival {
-    /// A line with one odd body costs no more than the rest, since that body must be checked anyway.
+    /// A line with a few bodies costs no more than the rest, since those must be checked anyway.
     fn cost(&self) -> usize {
-        if self.source.was_asked { self.sum.parts.len() + 1 } else { 1 }
+        1 + self.sum.summed().count() / if self.source.was_asked { 1 } else { 4 }
     }
 }
 

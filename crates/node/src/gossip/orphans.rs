@@ -48,7 +48,8 @@ pub(super) fn pass_on(
         let sums = inbox.signatures.sums();
         let offers: Vec<_> = sums.iter().map(|sum| (sum.signers(), sum.parts.len())).collect();
         for at in checking::cover(orphans.difference(dag.forkers()), &offers) {
-            let bundle = Bundle { height, sums: vec![Sum::clone(&sums[at])], drafts: Vec::new() };
+            let bundle =
+                Bundle { height, sums: vec![Sum::only(&sums[at], &orphans)], drafts: Vec::new() };
             for peer in around.listeners().iter().choose_multiple(rng, FAN_OUT) {
                 post.send(peer, Lane::Bulk, &Message::Events(bundle.clone()));
             }

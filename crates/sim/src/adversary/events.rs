@@ -98,7 +98,8 @@ fn single(
         purpose: Purpose::Event,
         height,
         parts,
-        signature: SumSignature([0; 48]),
+        signature: SumSignature::NONE,
+        singles: Default::default(),
     })?;
     let body = body.with_payload(body.payload.iter().cloned().map(PackedItem::Whole).collect());
     Some(Bundle::single(sum, Draft { hash, body, hint }))
