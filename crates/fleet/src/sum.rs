@@ -191,6 +191,7 @@ impl Crypto {
         let is_fit =
             if total.purpose == Purpose::Event { is_one_each } else { total.singles.is_empty() };
         let holds = is_fit
+            && sums.iter().all(|sum| !sum.signers().is_empty())
             && Contents::of(&[&total]).is_within_limits()
             && self.summed_hold(roster, &total)?
             && self.singles_hold(roster, &total)?;

@@ -9,7 +9,7 @@ use tidewatch_mesh::{Budget, Class, PACKET_OVERHEAD_BYTES};
 use tidewatch_observed::Envelope;
 
 pub use crate::agreement::payload::Marker;
-pub use crate::gossip::{Branch, BranchSignature, Bundle, Comparison, Draft, PackedItem, Response};
+pub use crate::gossip::{Branch, Bundle, Comparison, Draft, PackedItem, Response};
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 use crate::{Effect, Lane, sync};
 

@@ -17,10 +17,10 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     CheckedSum, Crypto, Epoch, Evidence, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round,
-    Signature, Singles, Sum, SumSignature,
+    Singles, Sum, SumSignature,
 };
 
-use super::Timing;
+use super::{Timing, checking};
 
 /// With fewer, a reader can guess which branches are meant, and nobody need wait.
 const MANY_FORKS: usize = 3;
@@ -50,14 +50,7 @@ pub struct Branch {
     pub author: MemberId,
     pub round: Round,
     pub body: Hash,
-    pub signature: BranchSignature,
-}
-
-/// Whichever of an event's two its relay checked.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum BranchSignature {
-    Summed(SumSignature),
-    Single(Signature),
+    pub signature: SumSignature,
 }
 
 /// Of one epoch.
@@ -65,6 +58,8 @@ pub enum BranchSignature {
 pub(super) struct Forks {
     epoch: Epoch,
     relayed: BTreeMap<Round, BTreeMap<MemberId, Branch>>,
+    /// Those that were relayed as singles. Branches are summed, so their other signature is yet to be checked.
+    singles: BTreeMap<Round, MemberSet>,
     peers: BTreeMap<MemberId, Peer>,
     /// They have sent a false branch.
     discredited: MemberSet,
@@ -122,15 +117,28 @@ impl Forks {
     pub fn keep(&mut self, author: MemberId, own: &Sum) {
         let (Height { epoch, round }, body) = (own.height, own.parts[0].0);
         if epoch == self.epoch {
-            let signature = match own.singles.get(&author) {
-                Some(&single) => BranchSignature::Single(single),
-                None => BranchSignature::Summed(own.signature),
-            };
-            let branch = Branch { author, round, body, signature };
+            let branch = Branch { author, round, body, signature: own.signature };
             self.relayed.entry(round).or_default().insert(author, branch);
+            self.singles.entry(round).or_default().extend(own.singles.keys().copied());
         }
         if self.relayed.len() > ROUNDS_KEPT {
             self.relayed.pop_first();
+            self.singles.retain(|round, _| self.relayed.contains_key(round));
+        }
+    }
+
+    /// A neighbour that was shown a false branch would blame this node.
+    fn check_before_showing(&mut self, crypto: &Crypto, roster: &Roster) {
+        let to_show = self.peers.values().flat_map(|peer| &peer.to_show);
+        let mut is_single = |it: &&Branch| {
+            self.singles.get_mut(&it.round).is_some_and(|singles| singles.remove(it.author))
+        };
+        let branches = Vec::from_iter(to_show.filter(&mut is_single).copied());
+        let sums = Vec::from_iter(branches.iter().map(|branch| branch.as_sum(self.epoch)));
+        for at in checking::check(crypto, roster, &Vec::from_iter(&sums)).false_at {
+            let Branch { author, round, .. } = branches[at];
+            self.relayed.entry(round).or_default().remove(&author);
+            self.peers.values_mut().for_each(|peer| peer.to_show.retain(|it| *it != branches[at]));
         }
     }
 
@@ -190,6 +198,7 @@ impl Forks {
         crypto: &Crypto,
         roster: &Roster,
     ) -> Vec<Evidence> {
+        self.check_before_showing(crypto, roster);
         let mut evidence = Vec::new();
         if self.check_at.take_if(|at| now >= *at).is_none() {
             return evidence;
@@ -261,7 +270,7 @@ impl Forks {
             match (check(same), same[0].0) {
                 (Some(total), _) => totals.push(total),
                 (None, Some(from)) => _ = self.discredited.insert(from),
-                // Their errors cancelled in the line's total.
+                // One went as a single, or their errors cancelled in the line's total.
                 (None, None) => self.relayed.clear(),
             }
         }
@@ -359,16 +368,12 @@ impl Wait {
 
 impl Branch {
     fn as_sum(&self, epoch: Epoch) -> Sum {
-        let (signature, singles) = match self.signature {
-            BranchSignature::Summed(signature) => (signature, Singles::new()),
-            BranchSignature::Single(it) => (SumSignature::NONE, Singles::from([(self.author, it)])),
-        };
         Sum {
             purpose: Purpose::Event,
             height: Height { epoch, round: self.round },
             parts: vec![(self.body, MemberSet::from_iter([self.author]))],
-            signature,
-            singles,
+            signature: self.signature,
+            singles: Singles::new(),
         }
     }
 }
@@ -483,6 +488,18 @@ mod tests {
     }
 
     #[test]
+    fn a_single_with_a_false_spare_signature_does_not_discredit_its_relay() {
+        let mut rig = Rig::new(&[[0, 1], [0, 2]]);
+        rig.fork();
+        let (key, body) = (trial::member_key(7), Hash([1; 32]));
+        let own = rig.crypto.sign_event(&key, MemberId(7), HEIGHT, body).into_inner();
+        let own = Sum { signature: rig.signed(7, 9).signature, ..own };
+        rig.nodes[1].keep(MemberId(7), &own);
+        rig.run(12);
+        assert_eq!(rig.convicted_by(0), set(&[8, 9]));
+    }
+
+    #[test]
     fn a_false_offer_costs_one_wait_and_no_more() {
         let (mut rig, liar) = (Rig::new(&[[0, 9]]), MemberId(9));
         for (round, framed, waits) in [(ROUND, [1, 2, 3], true), (ROUND + 1, [4, 5, 6], false)] {
@@ -499,12 +516,7 @@ mod tests {
         let mut rig = Rig::new(&[[0, 1], [0, 2]]);
         let branch = |author: u16, body: u8| {
             let signature = rig.signed(author, 0).signature;
-            Branch {
-                author: MemberId(author),
-                round: ROUND,
-                body: Hash([body; 32]),
-                signature: BranchSignature::Summed(signature),
-            }
+            Branch { author: MemberId(author), round: ROUND, body: Hash([body; 32]), signature }
         };
         let branches =
             [5, 7, 8].into_iter().flat_map(|it| [branch(it, 0), branch(it, 9)]).collect();

@@ -27,7 +27,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use bundle::{Bundle, Draft, PackedItem};
-pub use forks::{Branch, BranchSignature, Comparison};
+pub use forks::{Branch, Comparison};
 pub(crate) use inbox::News;
 pub use response::Response;
 pub(crate) use surroundings::{Standing, Surroundings};

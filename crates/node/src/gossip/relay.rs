@@ -11,7 +11,9 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Crypto, Hash, Height, MemberId, MemberSet, Roster, Sum};
+use tidewatch_fleet::{
+    CheckedSum, Crypto, Hash, Height, MemberId, MemberSet, Roster, Singles, Sum,
+};
 
 use super::checking::{self, Verdicts};
 use super::timing::Timing;
@@ -23,11 +25,15 @@ const GATHERINGS_MAX: usize = 12;
 /// A body that is summed costs every node a pairing. However rough a round is, only some two dozen
 /// bodies have this many signers in one line.
 const SHARED_MIN: usize = 3;
+/// Fewer add little more to a sum than a packet's headers do.
+const SINGLES_WORTH_SUMMING: usize = 3;
 
 /// This node's work for one of its two lines.
 #[derive(Default)]
 pub(super) struct Relay {
     pub subscribers: MemberSet,
+    /// Those of them whose links have less to spare than their processors.
+    pub narrow: MemberSet,
     pub line: MemberSet,
     /// For the live round.
     pub haste: Haste,
@@ -69,6 +75,8 @@ pub(super) enum Haste {
 #[derive(Default)]
 pub(super) struct Summed {
     pub events: Vec<(CheckedSum, Vec<Draft>)>,
+    /// The same events with no singles, where that is much shorter and somebody needs it so.
+    pub compact: BTreeMap<Height, CheckedSum>,
     /// What those were made of, by author.
     pub terms: Vec<(MemberId, Sum)>,
     pub attestations: Vec<CheckedSum>,
@@ -164,6 +172,9 @@ impl Relay {
             sum_the_shared(&mut signed);
             if let Some(total) = add(crypto, roster, &signed, &mut summed.forgers) {
                 signed.retain(|(author, _)| !summed.forgers.contains(*author));
+                if total.singles.len() >= SINGLES_WORTH_SUMMING && !self.narrow.is_empty() {
+                    summed.compact.extend(compact(crypto, roster, &signed).map(|it| (height, it)));
+                }
                 summed.terms.extend(signed);
                 let mut hashes = BTreeSet::new();
                 drafts.retain(|(author, it)| {
@@ -231,6 +242,11 @@ fn sum_the_shared(events: &mut [(MemberId, Sum)]) {
             same.iter_mut().for_each(|(_, sum)| sum.singles.clear());
         }
     }
+}
+
+fn compact(crypto: &Crypto, roster: &Roster, events: &[(MemberId, Sum)]) -> Option<CheckedSum> {
+    let summed = |(_, sum): &(_, Sum)| Sum { singles: Singles::new(), ..sum.clone() };
+    crypto.check_sums(roster, &Vec::from_iter(&Vec::from_iter(events.iter().map(summed))))
 }
 
 fn add(
@@ -336,12 +352,15 @@ mod tests {
     }
 
     #[test]
-    fn only_bodies_that_several_share_cost_a_pairing() {
+    fn only_bodies_that_several_share_cost_a_pairing_except_on_a_narrow_link() {
         let mut rig = Rig::new();
+        rig.relay.narrow.insert(MemberId(LINE));
         for (author, body) in (0..LINE).zip([1, 2, 1, 3, 1, 2, 4, 1, 5]) {
             rig.take(author, &rig.event(author, at(0), body));
         }
-        let (sum, _) = rig.sum(Duration::ZERO, 0).events.remove(0);
+        let Summed { events, compact, .. } = rig.sum(Duration::ZERO, 0);
+        let (sum, compact) = (&events[0].0, &compact[&at(0)]);
+        assert!(compact.parts == sum.parts && compact.singles.is_empty());
         assert!(sum.summed().map(|(body, signers)| (body.0[0], signers.len())).eq([(1, 4)]));
         assert_eq!(sum.singles.len(), 5);
     }

@@ -9,7 +9,7 @@ use tidewatch_mesh::{Class, Mesh};
 use tidewatch_order::{Dag, Hint, Reading};
 
 use super::needs::Holdings;
-use super::relay::{Haste, Summed};
+use super::relay::{Haste, Relay, Summed};
 use super::{Bundle, Draft, Gossip, News, Surroundings, Timing, is_report, orphans, response};
 use crate::agreement::Agreement;
 use crate::agreement::payload::LIGHT_BYTES_MAX;
@@ -143,9 +143,11 @@ impl Gossip {
         for line in 0..self.relays.len() {
             let relay = &mut self.relays[line];
             relay.haste = haste;
-            let Summed { events, terms, attestations, forgers } =
+            let Summed { events, mut compact, terms, attestations, forgers } =
                 relay.sum(now, (self.live, timing), crypto, dag.roster());
             let (subscribers, members) = (relay.subscribers.clone(), relay.line.clone());
+            let narrow = subscribers.intersection(&relay.narrow);
+            let wide = subscribers.difference(&narrow);
             terms.iter().for_each(|(author, own)| self.forks.keep(*author, own));
             for (sum, drafts) in events {
                 let inbox = self.rounds.entry(sum.height).or_default();
@@ -158,9 +160,12 @@ impl Gossip {
                 bundle.drafts.iter().for_each(|it| inbox.add_draft(self.me, it.clone()));
                 inbox.add_checked(sum, news);
                 if bundle.height >= self.live && codec::encoded_len(&bundle) <= ECHO_BYTES_MAX {
-                    self.echoes.push((now, subscribers.clone(), bundle.clone()));
+                    self.echoes.push((now, wide.clone(), bundle.clone()));
                 }
-                self.outbox.push((subscribers.clone(), Message::Events(bundle)));
+                self.outbox.push((wide.clone(), Message::Events(bundle.clone())));
+                let compact = compact.remove(&bundle.height).map(|it| vec![it.into_inner()]);
+                let bundle = Bundle { sums: compact.unwrap_or(bundle.sums), ..bundle };
+                self.outbox.push((narrow.clone(), Message::Events(bundle)));
             }
             for sum in attestations {
                 self.outbox.push((subscribers.clone(), Message::Attestations(Sum::clone(&sum))));
@@ -231,8 +236,7 @@ impl Gossip {
         self.is_idle = around.period > around.timing.answer() * 2;
         // A tick later, and so in a packet of its own.
         for (_, peers, bundle) in self.echoes.extract_if(.., |(at, ..)| now >= *at + TICK / 2) {
-            let peers = peers.iter().filter(|&peer| around.has_room_for_echoes(peer));
-            self.outbox.push((peers.collect(), Message::Events(bundle)));
+            self.outbox.push((peers, Message::Events(bundle)));
         }
         let sent = self.flush(around, rng, post);
         let (frontier, grid) = (agreement.frontier(), around.mesh.grid());
@@ -262,6 +266,9 @@ impl Gossip {
         if now >= self.review_at {
             self.review_at = now + REVIEW_EVERY;
             self.review_feeds(now, dag, around, rng);
+            for Relay { subscribers, narrow, .. } in &mut self.relays {
+                *narrow = subscribers.iter().filter(|&it| around.has_narrow_downlink(it)).collect();
+            }
         }
         if !around.following {
             let below = dag.at(frontier.round.saturating_sub(1));

@@ -54,8 +54,8 @@ impl Surroundings<'_> {
         self.mesh.capacity(peer).is_some_and(|capacity| capacity.least_bits_s() < RELAY_BITS_S)
     }
 
-    pub(super) fn has_room_for_echoes(&self, peer: MemberId) -> bool {
-        self.mesh.capacity(peer).is_some_and(|capacity| capacity.down_bits_s >= RELAY_BITS_S)
+    pub(super) fn has_narrow_downlink(&self, peer: MemberId) -> bool {
+        self.mesh.capacity(peer).is_some_and(|capacity| capacity.down_bits_s < RELAY_BITS_S)
     }
 
     /// Whether a member says that it relays, if it is a neighbour and has been heard lately.
