@@ -264,8 +264,8 @@ impl Node {
     }
 
     fn timing(&self) -> Timing {
-        let pace = Tuning::pace(self.agreement.roster().members.len());
-        Timing::of(self.neighbours.typical().round_trip.max(pace), self.gossip.patience)
+        let least = Tuning::round_trip_min(self.agreement.roster().members.len());
+        Timing::of(self.neighbours.typical().round_trip.max(least), self.gossip.patience)
     }
 
     fn standing(&self) -> Standing {

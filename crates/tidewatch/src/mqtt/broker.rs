@@ -60,7 +60,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn for_node(&self, name: &str) -> Result<Broker> {
+    pub fn for_bridge(&self, bridge: &str) -> Result<Broker> {
         let (host, port) = (self.broker.rsplit_once(':'))
             .and_then(|(host, port)| Some((host.into(), port.parse().ok()?)))
             .with_context(|| format!("--broker is HOST:PORT, not {:?}", self.broker))?;
@@ -70,7 +70,8 @@ impl Settings {
         };
         let password = self.broker_password.clone().unwrap_or_default();
         let login = self.broker_user.clone().map(|user| (user, password));
-        Ok(Broker { host, port, transport, login, version: self.mqtt_version, node: name.into() })
+        let (version, bridge) = (self.mqtt_version, bridge.into());
+        Ok(Broker { host, port, transport, login, version, bridge })
     }
 }
 
@@ -80,11 +81,11 @@ pub struct Broker {
     pub transport: Transport,
     pub login: Option<(String, String)>,
     version: Version,
-    node: String,
+    bridge: String,
 }
 
 /// What the broker does once a connection has ended.
-pub enum Afterwards<'a> {
+pub enum OnDisconnect<'a> {
     Forget,
     /// It keeps the subscriptions and queues their messages, however long the bridge is away.
     Queue,
@@ -97,11 +98,11 @@ pub enum Afterwards<'a> {
 
 impl Broker {
     /// `purpose` tells this connection from the bridge's others.
-    pub fn connect(&self, purpose: &str, afterwards: Afterwards) -> Result<Session> {
-        let id = format!("tidewatch-{}-{purpose}", self.node);
+    pub fn connect(&self, purpose: &str, on_disconnect: OnDisconnect) -> Result<Session> {
+        let id = format!("tidewatch-{}-{purpose}", self.bridge);
         let (requests, events) = match self.version {
-            Version::V5 => v5::connect(self, id, afterwards),
-            Version::V3 => v3::connect(self, id, afterwards),
+            Version::V5 => v5::connect(self, id, on_disconnect),
+            Version::V3 => v3::connect(self, id, on_disconnect),
         };
         let (sender, packets) = mpsc::sync_channel(IN_FLIGHT_MAX);
         let in_use = Arc::new(());
