@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
-    Crypto, Evidence, Hash, Member, MemberId, MemberSet, PublicKey, Roster, Standing, Timestamp, Weight,
+    Crypto, Evidence, Hash, Member, MemberId, MemberSet, PublicKey, Roster, Standing, Timestamp,
+    Weight,
 };
 
 use crate::{Act, Approval, Approved, Motion, Proposal, Readiness, Refusal};
@@ -110,7 +111,12 @@ impl Membership {
     }
 
     /// The membership after `act`, in a head that began with the roster `before`.
-    pub fn amended(&self, act: &Act, before: &Roster, time: Timestamp) -> Result<Membership, Refusal> {
+    pub fn amended(
+        &self,
+        act: &Act,
+        before: &Roster,
+        time: Timestamp,
+    ) -> Result<Membership, Refusal> {
         if act.keys().is_some_and(|keys| !keys.are_possessed()) {
             return Err(Refusal::UnsoundRoster);
         }

@@ -81,7 +81,7 @@ impl<P: Serialize + Clone> Dag<P> {
         if epoch != self.roster.epoch || round < self.floor {
             return Err(Unfit::OutOfReach);
         }
-        if (round == 0) != body.cites.is_empty() {
+        if (round == 0) != body.cites.is_empty() || !body.cites.is_subset(&self.voters) {
             return Err(Unfit::Malformed);
         }
         let fits = |(digest, _): &(Hash, _)| body.hash(*digest) == hash;

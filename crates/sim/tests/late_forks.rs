@@ -164,7 +164,7 @@ fn two_late_branches_meet_though_liars_bring_each_twice_and_cite_it() -> Outcome
             story.show(&event, [half.start]);
             story.work(Duration::from_millis(900))?;
         }
-        let child = story.sign(HIDER, round + 1 , Some(&event), 0);
+        let child = story.sign(HIDER, round + 1, Some(&event), 0);
         story.show(&child, (branch == 0).then_some(half.start));
     }
     assert_eq!(story.expelled_in_the_end()?, [HIDER]);

@@ -273,12 +273,14 @@ fn a_forker_does_not_keep_its_vote_by_getting_a_new_key() -> Outcome {
             wire::Message::Backlog((&Proposal::sign(&crypto, &key, origin, made, request)).into())
         };
         HONEST.for_each(|host| hand(&mut fleet, &proposal("T1"), host));
-        let height = Height { epoch: 0, round: fleet.hosts[2].status(fleet.now()).unwrap().round - 1 };
+        let height =
+            Height { epoch: 0, round: fleet.hosts[2].status(fleet.now()).unwrap().round - 1 };
         enact(&mut fleet, stewards.rotation(AUTHOR, SecretKey::from_seed([9; 32])))?;
         assert_eq!(fleet.audit().roster().active(author).unwrap().former_keys.len(), 1);
 
         let event = crypto.sign_sum(&key, author, Purpose::Event, height, Hash::ZERO).into_inner();
-        let event = wire::Message::Events(wire::Bundle { height, sums: vec![event], drafts: vec![] });
+        let event =
+            wire::Message::Events(wire::Bundle { height, sums: vec![event], drafts: vec![] });
         hand(&mut fleet, &if forks_an_event { event } else { proposal("T2") }, 2);
         fleet.run(WHILE)?;
         assert_eq!(fleet.audit().roster().active(author), None, "{forks_an_event}");

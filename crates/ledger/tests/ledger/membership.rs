@@ -158,7 +158,10 @@ fn a_replaced_key_convicts_for_ten_minutes_unless_the_stewards_forgive_it() {
     assert!(!convicts(&[rotate(20, false)], LIABLE_FOR + second));
     assert!(!convicts(&[rotate(20, false), rotate(21, true)], second));
     let readmit = Act::Readmit { member: "p006".into(), keys: keys(21), weight: 1 };
-    assert!(!convicts(&[rotate(20, false), Act::Remove { member: "p006".into() }, readmit], second));
+    assert!(!convicts(
+        &[rotate(20, false), Act::Remove { member: "p006".into() }, readmit],
+        second
+    ));
 }
 
 #[test]

@@ -76,7 +76,8 @@ impl Tally {
         }
         let heard = Arc::new(heard);
         let dissents = heard.sum().parts.iter().filter(|&&(content, _)| content != self.digest);
-        let dissenter = dissents.flat_map(|(_, it)| it.iter()).find(|id| !self.firsts.contains_key(id));
+        let dissenter =
+            dissents.flat_map(|(_, it)| it.iter()).find(|id| !self.firsts.contains_key(id));
         if let Some(dissenter) = dissenter
             && let Some(dissent) = self.check(crypto, &heard, findings)
         {

@@ -59,7 +59,7 @@ impl Feeds {
         self.by_line.clear();
     }
 
-    fn shun(&mut self, now: Duration, relay: MemberId) {
+    pub fn shun(&mut self, now: Duration, relay: MemberId) {
         self.shunned_until.insert(relay, now + SHUNNED_FOR);
     }
 
@@ -128,7 +128,8 @@ impl Feeds {
         let is_dialing = |feed: &&Feed| {
             now < feed.starts_at && !around.neighbours.members().contains(feed.relay)
         };
-        let is_stand_in = |(line, feed): &(&Line, &Feed)| grid.crossing(me, **line) != Some(feed.relay);
+        let is_stand_in =
+            |(line, feed): &(&Line, &Feed)| grid.crossing(me, **line) != Some(feed.relay);
         let stand_ins = before.iter().filter(is_stand_in).map(|(_, feed)| feed);
         let mut dialing: MemberSet = stand_ins.filter(is_dialing).map(|it| it.relay).collect();
         let has_failed = |feed: &Feed| {
@@ -155,8 +156,11 @@ impl Feeds {
             if let Some(feed) = current.as_ref().filter(|it| it.relay != nearest && is_gone(it)) {
                 self.shun(now, feed.relay);
             }
-            let is_allowed =
-                |relay: &MemberId| *relay != me && !self.shunned_until.contains_key(relay) && !around.shunned.contains(*relay);
+            let is_allowed = |relay: &MemberId| {
+                *relay != me
+                    && !self.shunned_until.contains_key(relay)
+                    && !around.shunned.contains(*relay)
+            };
             let is_ready =
                 |relay: &MemberId| is_allowed(relay) && around.relays(*relay) == Some(true);
             let kept = current.as_ref().filter(|it| !is_gone(it) && is_allowed(&it.relay));
@@ -175,8 +179,9 @@ impl Feeds {
                 is_new && signing.contains(*relay) && is_allowed(relay)
             };
             let may_dial = linked.is_none() && dials_ahead < grid.lines().len() as f32 / 3.0;
-            let mends_two =
-                |relay: &MemberId| grid.lines_of(*relay).all(|it| it == line || unfed.contains(&it));
+            let mends_two = |relay: &MemberId| {
+                grid.lines_of(*relay).all(|it| it == line || unfed.contains(&it))
+            };
             let worthy = || grid.relays(line).filter(|it| may_dial && is_worth_a_dial(it));
             let dialed = worthy().filter(mends_two).choose(rng).or_else(|| worthy().choose(rng));
             if let Some(dialed) = dialed {

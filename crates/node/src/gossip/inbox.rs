@@ -23,6 +23,9 @@ use crate::pool::Pool;
 const BYTES_PER_PEER_MAX: usize = 4 << 20;
 /// The same for what was not asked for: a line with full payloads.
 const PUSHED_BYTES_PER_PEER_MAX: usize = 128 << 10;
+/// By so many must a neighbour's false drafts outnumber its true ones. A relay does not read what
+/// it passes on, so a few may be their authors' doing.
+const FALSE_DRAFTS_MIN: i32 = 3;
 
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -49,6 +52,8 @@ pub(super) struct Inbox {
     /// The bodies that have signers who are not yet in the DAG, with the sums that list them.
     unread: BTreeMap<Hash, Vec<Arc<CheckedSum>>>,
     bytes: BTreeMap<MemberId, usize>,
+    /// For each neighbour, its drafts that differed from the body once that was read, less the others.
+    false_drafts: BTreeMap<MemberId, i32>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -183,7 +188,12 @@ impl Inbox {
 
     /// Checks the fewest sums that have all the news. Gives the sources of those that were false,
     /// each with whether the sum was of its own signature alone.
-    pub fn check(&mut self, crypto: &Crypto, dag: &Dag<Payload>, news: &mut News) -> Vec<(Source, bool)> {
+    pub fn check(
+        &mut self,
+        crypto: &Crypto,
+        dag: &Dag<Payload>,
+        news: &mut News,
+    ) -> Vec<(Source, bool)> {
         let mut culprits = Vec::<(Source, bool)>::new();
         loop {
             let chosen = self.choose(dag.forkers());
@@ -212,12 +222,33 @@ impl Inbox {
 
     /// Drops what a forger has said of others, and the claims that rested on it.
     pub fn discard_relayed_by(&mut self, forger: MemberId) {
+        self.discard_drafts_of(forger);
         let before = self.unchecked.len();
         self.unchecked.retain(|it| it.source.peer != forger || it.is_own());
         if self.unchecked.len() < before {
             let checked = self.signatures.authors().clone();
             self.claimed = self.unchecked.iter().fold(checked, |all, it| all.union(&it.signers));
         }
+    }
+
+    /// A false draft seems to be waiting for its parents, where a missing one is asked for at once.
+    fn discard_drafts_of(&mut self, peer: MemberId) {
+        let is_own = |hash: &Hash| {
+            let mut unchecked = self.unchecked.iter().filter(|it| it.source.peer == peer);
+            self.signatures.signers_of(hash).contains(peer)
+                || unchecked.any(|it| it.is_own() && it.sum.parts[0].0 == *hash)
+        };
+        for (_, candidates) in self.drafts.iter_mut().filter(|(hash, _)| !is_own(hash)) {
+            candidates.retain(|candidate| candidate.from != peer);
+        }
+    }
+
+    /// The neighbours whose drafts have mostly been false. Their other ones are dropped.
+    pub fn take_misdrafters(&mut self) -> MemberSet {
+        let caught = self.false_drafts.extract_if(.., |_, count| *count >= FALSE_DRAFTS_MIN);
+        let caught: MemberSet = caught.map(|(peer, _)| peer).collect();
+        caught.iter().for_each(|peer| self.discard_drafts_of(peer));
+        caught
     }
 
     /// Takes out what is worth checking next: a cover of the new authors, or else one sum that
@@ -257,9 +288,12 @@ impl Inbox {
                 |author| is_light || payload::fits(&roster, round, author, &reading.payload);
             news.events.extend(sums.iter().flat_map(|sum| dag.admit(&reading, sum, may_carry)));
             if held.is_none() && news.events.len() > before {
-                news.bodies.push(reading);
+                news.bodies.push(reading.clone());
             }
-            self.drafts.remove(hash);
+            for Candidate { from, draft, .. } in self.drafts.remove(hash).into_iter().flatten() {
+                let is_true = draft.body.time == reading.time && draft.body.cites == reading.cites;
+                *self.false_drafts.entry(from).or_default() += if is_true { -1 } else { 1 };
+            }
             false
         });
     }

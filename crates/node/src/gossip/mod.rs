@@ -227,7 +227,11 @@ impl Gossip {
         self.forks.receive((now, self.timing), peer, told);
     }
 
-    pub fn receive_rumour(&mut self, told @ (peer, height, _): (MemberId, Height, Rumour), dag: &Dag<Payload>) {
+    pub fn receive_rumour(
+        &mut self,
+        told @ (peer, height, _): (MemberId, Height, Rumour),
+        dag: &Dag<Payload>,
+    ) {
         if self.is_in_reach(height, dag) {
             let held = self.rounds.get(&height).map(|inbox| &inbox.signatures);
             let reply = self.orphans.receive(told, held);
@@ -303,7 +307,12 @@ impl Gossip {
             }
             match height >= floor {
                 true if height.round <= dag.frontier() => {
-                    inbox.admit(height.round, dag, pool, &mut news)
+                    inbox.admit(height.round, dag, pool, &mut news);
+                    // A line that is mostly liars could have framed it, so it is only avoided.
+                    for peer in inbox.take_misdrafters().iter() {
+                        self.feeds.shun(now, peer);
+                        self.repair.suspect(now, peer);
+                    }
                 }
                 true => {}
                 false => inbox.forget_bodies(),

@@ -103,7 +103,8 @@ impl Orphans {
             }
             let offers: Vec<_> = sums.iter().map(|sum| (sum.signers(), sum.parts.len())).collect();
             for at in checking::cover(authors.clone(), &offers) {
-                let bundle = Bundle { height, sums: vec![Sum::only(&sums[at], authors)], drafts: vec![] };
+                let bundle =
+                    Bundle { height, sums: vec![Sum::only(&sums[at], authors)], drafts: vec![] };
                 post.answer(peer, Lane::Bulk, &Message::Events(bundle));
             }
             false
@@ -114,7 +115,8 @@ impl Orphans {
 /// Those of `authors` whose events in `round` may have been cited by liars alone.
 fn uncited(mut authors: MemberSet, round: Round, dag: &Dag<Payload>) -> MemberSet {
     if !authors.is_empty() && dag.has_honest_member(dag.authors(round + 1)) {
-        let by_all = dag.bodies(round + 1).fold(authors.clone(), |all, it| all.intersection(&it.cites));
+        let by_all =
+            dag.bodies(round + 1).fold(authors.clone(), |all, it| all.intersection(&it.cites));
         let is_uncited = |&author: &MemberId| !dag.has_honest_member(&dag.citing(round, author));
         authors = authors.difference(&by_all).iter().filter(is_uncited).collect();
     }

@@ -113,6 +113,10 @@ impl Repair {
         let asked = self.rounds.entry(height).or_default();
         asked.peers.remove(&peer);
         asked.misled_at.get_or_insert(now);
+        self.suspect(now, peer);
+    }
+
+    pub fn suspect(&mut self, now: Duration, peer: MemberId) {
         self.suspect_until.insert(peer, now + SUSPECT_FOR);
     }
 
@@ -135,11 +139,20 @@ impl Repair {
         for (round, needs) in needs::survey(held, around) {
             let (height, unanswered) = (dag.at(round), &self.unanswered);
             let asked = self.rounds.entry(height).or_default();
-            if asked.misled_at.take_if(|at| held.now >= *at + around.timing.answer() / 2).is_some() {
+            if asked.misled_at.take_if(|at| held.now >= *at + around.timing.answer() / 2).is_some()
+            {
                 (asked.is_wary, asked.retry.tries) = (true, asked.retry.tries.max(BRIEF_TRIES));
             }
-            let mut asking =
-                Asking { height, held, around, asked, unanswered, suspects, rng, wants: Vec::new() };
+            let mut asking = Asking {
+                height,
+                held,
+                around,
+                asked,
+                unanswered,
+                suspects,
+                rng,
+                wants: Vec::new(),
+            };
             asking.for_authors(&needs);
             asking.for_bodies(&needs);
             asking.for_branches(&needs);
@@ -369,7 +382,10 @@ impl<R: Rng> Asking<'_, R> {
         peers.shuffle(self.rng);
         let relays = self.held.rounds.get(&height).map(|inbox| &inbox.relays);
         peers.sort_by_key(|&peer| {
-            (!relays.is_some_and(|it| it.contains(peer)) || self.suspects.contains(peer), self.unanswered(peer))
+            (
+                !relays.is_some_and(|it| it.contains(peer)) || self.suspects.contains(peer),
+                self.unanswered(peer),
+            )
         });
         peers.truncate(count);
         if let Some(authors) = authors {

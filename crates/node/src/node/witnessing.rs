@@ -166,7 +166,8 @@ impl Node {
             && let Some((member, dissent)) = self.agreement.checkpoints.take_dissent()
             && !self.accusations.accused().contains(member)
         {
-            let peers = self.mesh.responsive().iter().choose_multiple(&mut self.rng, RUMOUR_FAN_OUT);
+            let peers =
+                self.mesh.responsive().iter().choose_multiple(&mut self.rng, RUMOUR_FAN_OUT);
             post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(dissent));
         }
         let late = self.judged.take_late();

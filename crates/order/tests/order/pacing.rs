@@ -88,9 +88,16 @@ fn fresh_forkers_are_cited_only_after_a_short_wait_for_those_who_were_resting() 
     }
     let mut view = history.view(0, &Vec::from_iter(0..history.events.len()));
     (7..10).for_each(|forker| view.dag.distrust(MemberId(forker)));
-    let (mut pacer, pace) = (Pacer::default(), Pace { period: Duration::ZERO, grace_until: Duration::ZERO });
+    let (mut pacer, pace) =
+        (Pacer::default(), Pace { period: Duration::ZERO, grace_until: Duration::ZERO });
     let mut signs = |second: &u64| {
-        pacer.is_time_to_sign(Duration::from_secs(*second), &view.dag, (MemberId(2), LAST + 1), pace, |_| false)
+        pacer.is_time_to_sign(
+            Duration::from_secs(*second),
+            &view.dag,
+            (MemberId(2), LAST + 1),
+            pace,
+            |_| false,
+        )
     };
     assert_eq!((0..30).find(&mut signs), Some(4));
 }

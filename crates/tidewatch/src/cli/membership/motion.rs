@@ -276,7 +276,8 @@ pub fn in_words(act: &Act) -> String {
         Act::Weight { member, weight } => format!("give {member} the weight {weight}"),
         Act::Address { member, address } => format!("make {member} {}", reach(address)),
         Act::Rotate { member, keys, stolen } => {
-            let pardon = if *stolen { ", and forgive any fork by the old one, as stolen" } else { "" };
+            let pardon =
+                if *stolen { ", and forgive any fork by the old one, as stolen" } else { "" };
             format!("replace the key of {member} with {}{pardon}", keys.key)
         }
         Act::Readmit { member, keys, weight } => {
