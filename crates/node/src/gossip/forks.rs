@@ -17,15 +17,18 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     CheckedSum, Crypto, Epoch, Evidence, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round,
-    Sum, SumSignature,
+    Singles, Sum, SumSignature,
 };
+use tidewatch_order::MANY_FORKS;
 
-use super::Timing;
+use super::{Timing, checking};
 
-/// With fewer, a reader can guess which branches are meant, and nobody need wait.
-const MANY_FORKS: usize = 3;
 /// In round trips, for each round. Or forkers that came out one by one would stop the fleet.
 const WAIT_MAX: u32 = 6;
+/// Each so many that are proven add a round trip to that, since many take longer to tell of.
+const PROVEN_PER_ROUND_TRIP: usize = 16;
+/// After the last news. Among many, the last few were seen by few, and come from further away.
+const LULL_ROUND_TRIPS: std::ops::Range<f32> = 1.5..3.0;
 /// Of one neighbour at a time: some 4 kB.
 const PAIRS_PER_WANT: usize = 24;
 /// From each neighbour: what it shows of its two lines, and an answer.
@@ -58,6 +61,8 @@ pub struct Branch {
 pub(super) struct Forks {
     epoch: Epoch,
     relayed: BTreeMap<Round, BTreeMap<MemberId, Branch>>,
+    /// Those that were relayed as singles. Branches are summed, so their other signature is yet to be checked.
+    singles: BTreeMap<Round, MemberSet>,
     peers: BTreeMap<MemberId, Peer>,
     /// They have sent a false branch.
     discredited: MemberSet,
@@ -95,8 +100,9 @@ struct Peer {
 struct Wait {
     /// How many have been caught or asked about.
     suspects: usize,
+    proven: usize,
+    since: Option<Duration>,
     until: Duration,
-    limit: Option<Duration>,
 }
 
 /// A branch, with the neighbour that it came from.
@@ -117,9 +123,26 @@ impl Forks {
         if epoch == self.epoch {
             let branch = Branch { author, round, body, signature: own.signature };
             self.relayed.entry(round).or_default().insert(author, branch);
+            self.singles.entry(round).or_default().extend(own.singles.keys().copied());
         }
         if self.relayed.len() > ROUNDS_KEPT {
             self.relayed.pop_first();
+            self.singles.retain(|round, _| self.relayed.contains_key(round));
+        }
+    }
+
+    /// A neighbour that was shown a false branch would blame this node.
+    fn check_before_showing(&mut self, crypto: &Crypto, roster: &Roster) {
+        let to_show = self.peers.values().flat_map(|peer| &peer.to_show);
+        let mut is_single = |it: &&Branch| {
+            self.singles.get_mut(&it.round).is_some_and(|singles| singles.remove(it.author))
+        };
+        let branches = Vec::from_iter(to_show.filter(&mut is_single).copied());
+        let sums = Vec::from_iter(branches.iter().map(|branch| branch.as_sum(self.epoch)));
+        for at in checking::check(crypto, roster, &Vec::from_iter(&sums)).false_at {
+            let Branch { author, round, .. } = branches[at];
+            self.relayed.entry(round).or_default().remove(&author);
+            self.peers.values_mut().for_each(|peer| peer.to_show.retain(|it| *it != branches[at]));
         }
     }
 
@@ -179,6 +202,7 @@ impl Forks {
         crypto: &Crypto,
         roster: &Roster,
     ) -> Vec<Evidence> {
+        self.check_before_showing(crypto, roster);
         let mut evidence = Vec::new();
         if self.check_at.take_if(|at| now >= *at).is_none() {
             return evidence;
@@ -250,7 +274,7 @@ impl Forks {
             match (check(same), same[0].0) {
                 (Some(total), _) => totals.push(total),
                 (None, Some(from)) => _ = self.discredited.insert(from),
-                // Their errors cancelled in the line's total.
+                // One went as a single, or their errors cancelled in the line's total.
                 (None, None) => self.relayed.clear(),
             }
         }
@@ -261,7 +285,9 @@ impl Forks {
         self.caught = self.caught.union(new);
         let suspects = new.difference(&self.doubted).len();
         if suspects > 0 {
-            self.waits.entry(round).or_default().note(now, timing, suspects);
+            let wait = self.waits.entry(round).or_default();
+            wait.proven += suspects;
+            wait.note(now, timing, suspects);
         }
     }
 
@@ -340,9 +366,11 @@ impl Forks {
 impl Wait {
     /// From one forker's proof to the next's takes an offer, a want and an answer.
     fn note(&mut self, now: Duration, timing: Timing, suspects: usize) {
-        let limit = *self.limit.get_or_insert(now + timing.round_trip() * WAIT_MAX);
+        let more = (self.proven / PROVEN_PER_ROUND_TRIP) as u32;
+        let limit = *self.since.get_or_insert(now) + timing.round_trip() * (WAIT_MAX + more);
+        let lull = (LULL_ROUND_TRIPS.start + more as f32 / 2.0).min(LULL_ROUND_TRIPS.end);
         self.suspects += suspects;
-        self.until = limit.min(now + timing.round_trip() * 3 / 2);
+        self.until = limit.min(now + timing.round_trip().mul_f32(lull));
     }
 }
 
@@ -353,6 +381,7 @@ impl Branch {
             height: Height { epoch, round: self.round },
             parts: vec![(self.body, MemberSet::from_iter([self.author]))],
             signature: self.signature,
+            singles: Singles::new(),
         }
     }
 }
@@ -467,6 +496,18 @@ mod tests {
     }
 
     #[test]
+    fn a_single_with_a_false_spare_signature_does_not_discredit_its_relay() {
+        let mut rig = Rig::new(&[[0, 1], [0, 2]]);
+        rig.fork();
+        let (key, body) = (trial::member_key(7), Hash([1; 32]));
+        let own = rig.crypto.sign_event(&key, MemberId(7), HEIGHT, body).into_inner();
+        let own = Sum { signature: rig.signed(7, 9).signature, ..own };
+        rig.nodes[1].keep(MemberId(7), &own);
+        rig.run(12);
+        assert_eq!(rig.convicted_by(0), set(&[8, 9]));
+    }
+
+    #[test]
     fn a_false_offer_costs_one_wait_and_no_more() {
         let (mut rig, liar) = (Rig::new(&[[0, 9]]), MemberId(9));
         for (round, framed, waits) in [(ROUND, [1, 2, 3], true), (ROUND + 1, [4, 5, 6], false)] {
@@ -491,6 +532,19 @@ mod tests {
         rig.fork();
         rig.run(6);
         assert_eq!(rig.convicted_by(0), set(&FORKERS));
+    }
+
+    #[test]
+    fn many_forkers_are_waited_for_as_long_as_they_keep_coming_to_light() {
+        let mut rig = Rig::new(&[]);
+        for wave in 0..2 * WAIT_MAX as u16 {
+            let forkers = Vec::from_iter(wave * 12..(wave + 1) * 12);
+            rig.nodes[0].catch(rig.at, HEIGHT, &set(&forkers));
+            rig.run(2);
+            assert!(rig.waits(0));
+        }
+        rig.run(5);
+        assert!(!rig.waits(0));
     }
 
     #[test]

@@ -44,7 +44,7 @@ pub(crate) struct Standing {
     pub round_on_link: Duration,
     /// This node is keeping up by certificates, and wants no events.
     pub following: bool,
-    /// Proven forkers, which are relied on for nothing while the others are a quorum.
+    /// They are relied on for nothing: forgers, and proven forkers while the others are a quorum.
     pub shunned: MemberSet,
 }
 
@@ -54,8 +54,8 @@ impl Surroundings<'_> {
         self.mesh.capacity(peer).is_some_and(|capacity| capacity.least_bits_s() < RELAY_BITS_S)
     }
 
-    pub(super) fn has_room_for_echoes(&self, peer: MemberId) -> bool {
-        self.mesh.capacity(peer).is_some_and(|capacity| capacity.down_bits_s >= RELAY_BITS_S)
+    pub(super) fn has_narrow_downlink(&self, peer: MemberId) -> bool {
+        self.mesh.capacity(peer).is_some_and(|capacity| capacity.down_bits_s < RELAY_BITS_S)
     }
 
     /// Whether a member says that it relays, if it is a neighbour and has been heard lately.

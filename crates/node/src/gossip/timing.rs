@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-/// On a quicker link, the time that nodes take to wake, check and flush matters more than the link.
-const ROUND_TRIP_MIN: Duration = Duration::from_millis(180);
 /// A round is rough if it has more different citations than this, for each member of a line.
 const CITATIONS_PER_SIDE: f32 = 3.0;
 /// More makes rough rounds slower, and no sooner smooth.
@@ -18,7 +16,6 @@ pub(crate) struct Timing {
 
 impl Timing {
     pub fn of(round_trip: Duration, patience: Patience) -> Timing {
-        let round_trip = round_trip.max(ROUND_TRIP_MIN);
         Timing { round_trip, patient: round_trip.mul_f32(patience.times) }
     }
 
