@@ -3,9 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use tidewatch_ledger::{Act, Decision, Request};
 use tidewatch_liars::Character;
-use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Violation};
+use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -60,28 +64,84 @@ fn an_honest_author_far_beyond_its_share_has_it_all_ordered() -> Result<(), Viol
     Ok(())
 }
 
+/// Whom the vessel's links and lines lead to decides how it is asked, so the busy are drawn by lot.
 #[test]
 fn a_vessel_that_alone_holds_rounds_of_heavy_events_passes_them_on() -> Result<(), Violation> {
-    let (mut fleet, busy, vessel) = (live_fleet(25, 0)?, 0..7, 24);
+    [0, 1, 4, 8].into_par_iter().try_for_each(|seed| {
+        let mut platforms: Vec<usize> = (0..22).collect();
+        if seed > 0 {
+            platforms.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        }
+        vessel_alone_holds(seed, &platforms[..7], [platforms[7], platforms[8]])
+    })
+}
+
+fn vessel_alone_holds(
+    seed: u64,
+    busy: &[usize],
+    [lost, late]: [usize; 2],
+) -> Result<(), Violation> {
+    let (mut fleet, vessel) = (live_fleet(25, seed)?, 24);
     // Only the vessel hears the busy, and nobody hears the vessel.
-    for host in busy.end..vessel {
-        fleet.hosts[host].deaf_to = BTreeSet::from_iter(busy.clone().chain([vessel]));
+    for host in (0..vessel).filter(|host| !busy.contains(host)) {
+        fleet.hosts[host].deaf_to = busy.iter().copied().chain([vessel]).collect();
     }
-    for host in busy.clone() {
+    for &host in busy {
         (0..400).for_each(|number| lock_out(&mut fleet, host, format!("T{host}x{number}")));
     }
     fleet.run(8 * SECOND)?;
 
     // Now no round can do without the vessel's event, which cites all of that.
-    (0..=busy.end).for_each(|host| fleet.hosts[host].crash());
+    busy.iter().chain([&lost]).for_each(|&host| fleet.hosts[host].crash());
     fleet.heal();
-    lock_out(&mut fleet, 8, "LATE".into());
-    let is_ordered =
-        |fleet: &Fleet| fleet.audit().proposals().any(|it| it.host == 8 && it.ordered_at.is_some());
+    lock_out(&mut fleet, late, "LATE".into());
+    let is_ordered = |fleet: &Fleet| {
+        fleet.audit().proposals().any(|it| it.host == late && it.ordered_at.is_some())
+    };
     let healed_at = fleet.now();
     while !is_ordered(&fleet) {
-        assert!(fleet.now() < healed_at + PROMISED, "the fleet has stalled");
+        assert!(fleet.now() < healed_at + PROMISED, "seed {seed}: the fleet has stalled");
         fleet.run(SECOND)?;
     }
+    Ok(())
+}
+
+/// Each of `authors` has so many proposals, of up to 600 bytes, pending through a cut.
+fn leave_a_backlog(fleet: &mut Fleet, authors: &BTreeSet<usize>, each: usize) {
+    for (&host, number) in authors.iter().flat_map(|host| (0..each).map(move |it| (host, it))) {
+        let request =
+            Request::by("crew", Decision::Lockout { turbine: format!("T{host}x{number}") });
+        let reason = Some("?".repeat(number * 37 % 500));
+        fleet.propose(host, Request { reason, ..request }).unwrap().unwrap();
+    }
+}
+
+#[test]
+fn the_backlog_of_a_few_is_ordered_though_the_rounds_can_do_without_them() -> Result<(), Violation>
+{
+    let mut fleet = Fleet::started(Layout { vessels: 5, ..Layout::new(20, Profile::GEO) }, 2);
+    fleet.settle(PROMISED)?;
+    let authors = [0, 18, 19].into();
+    fleet.cut(&authors);
+    leave_a_backlog(&mut fleet, &authors, 300);
+    fleet.run(25 * SECOND)?;
+    fleet.heal();
+    fleet.settle(PROMISED).map(drop)
+}
+
+#[test]
+fn changes_of_roster_that_waited_among_a_backlog_end_one_epoch() -> Result<(), Violation> {
+    let (mut fleet, stewards) = (live_fleet(4, 0)?, Stewards::default());
+    fleet.cut(&[0].into());
+    for member in ["p002", "p003", "p004"] {
+        (0..60).for_each(|number| lock_out(&mut fleet, 0, format!("T{member}x{number}")));
+        fleet.run(SECOND)?;
+        assert!(stewards.propose(&mut fleet, 0, Act::Weight { member: member.into(), weight: 2 }));
+        fleet.run(SECOND)?;
+    }
+    fleet.run(25 * SECOND)?;
+    fleet.heal();
+    fleet.settle(PROMISED)?;
+    assert_eq!((fleet.audit().roster().epoch, fleet.audit().roster().total_weight()), (1, 7));
     Ok(())
 }

@@ -68,6 +68,8 @@ struct Arrival {
 
 pub(super) struct Candidate {
     pub from: MemberId,
+    /// It came in an answer, which an honest neighbour gives only of what it has read.
+    pub was_asked: bool,
     pub draft: Draft,
     /// Why it could not be read, and how many events the round below then had.
     obstacle: Option<(Unfit, usize)>,
@@ -115,7 +117,7 @@ impl Inbox {
             }
         }
         for draft in bundle.drafts {
-            self.add_draft(source.peer, draft);
+            self.add_candidate(source.peer, source.was_asked, draft);
         }
     }
 
@@ -125,10 +127,14 @@ impl Inbox {
     }
 
     pub fn add_draft(&mut self, from: MemberId, draft: Draft) {
+        self.add_candidate(from, false, draft);
+    }
+
+    fn add_candidate(&mut self, from: MemberId, was_asked: bool, draft: Draft) {
         self.cited = self.cited.union(&draft.body.cites);
         let candidates = self.drafts.entry(draft.hash).or_default();
         candidates.retain(|candidate| candidate.from != from);
-        candidates.push(Candidate { from, draft, obstacle: None });
+        candidates.push(Candidate { from, was_asked, draft, obstacle: None });
     }
 
     pub fn add_checked(&mut self, sum: CheckedSum, news: &mut News) {

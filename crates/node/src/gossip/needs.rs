@@ -14,6 +14,7 @@ use super::Surroundings;
 use super::inbox::{Candidate, Inbox};
 use super::timing::Burst;
 use crate::Payload;
+use crate::wire::Wanted;
 
 /// How far above its frontier a node takes events: from a certificate to the fleet, with room.
 pub(super) const WINDOW_ROUNDS: Round = 32;
@@ -64,6 +65,29 @@ pub(super) struct Needs {
     pub bodies: Vec<Body>,
 }
 
+impl Needs {
+    /// What is left of a want, if anything, without the bodies that `peer` has answered with.
+    pub fn still_to_ask(&self, peer: MemberId, mut wanted: Wanted) -> Option<Wanted> {
+        for body in self.bodies.iter().filter(|body| body.answered.contains(peer)) {
+            let is_met = match &mut wanted {
+                Wanted::Authors(authors) => {
+                    *authors = authors.difference(&body.signers);
+                    authors.is_empty()
+                }
+                Wanted::Bodies(hashes) => {
+                    hashes.retain(|hash| *hash != body.hash);
+                    hashes.is_empty()
+                }
+                _ => false,
+            };
+            if is_met {
+                return None;
+            }
+        }
+        Some(wanted)
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Reason {
     /// The round is yet to come in, and their events won't come with it.
@@ -83,8 +107,12 @@ pub(super) enum Reason {
 /// One that is signed, and that can't be read.
 pub(super) struct Body {
     pub hash: Hash,
+    pub signers: MemberSet,
     /// Its signers, and whoever sent a draft of it.
     pub holders: MemberSet,
+    /// Those who have answered with a draft that lacks only its parents. Asked again, they would
+    /// send the same, and that would use up the allowance which the parents need.
+    pub answered: MemberSet,
     pub fault: Fault,
 }
 
@@ -129,6 +157,7 @@ pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, 
                 continue;
             }
             let (mut holders, mut fault) = (signers.clone(), Fault::Missing);
+            let mut answered = MemberSet::new();
             for candidate in candidates {
                 holders.insert(candidate.from);
                 match candidate.obstacle() {
@@ -136,6 +165,7 @@ pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, 
                         let lacking = candidate.draft.body.cites.difference(dag.authors(round - 1));
                         cited = cited.union(&lacking);
                         from_above.parents.push((lacking, signers.clone()));
+                        answered.extend(candidate.was_asked.then_some(candidate.from));
                         fault = Fault::Waiting;
                     }
                     Some(Unfit::NeedsVariants(variants)) => {
@@ -156,7 +186,7 @@ pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, 
                     _ => {}
                 }
             }
-            needs.bodies.push(Body { hash, holders, fault });
+            needs.bodies.push(Body { hash, signers: signers.clone(), holders, answered, fault });
         }
         if needs.sought.is_some()
             || !needs.parents.is_empty()

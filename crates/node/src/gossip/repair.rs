@@ -133,6 +133,7 @@ impl Repair {
             asking.for_bodies(&needs);
             asking.for_branches(&needs);
             for (peer, wanted, is_thorough) in asking.wants {
+                let Some(wanted) = needs.still_to_ask(peer, wanted) else { continue };
                 let branches = asked.peers.entry(peer).or_default();
                 *branches = (*branches).max(match &wanted {
                     Wanted::Events(events) => events.iter().map(|(_, authors)| authors.len()).sum(),
@@ -261,7 +262,10 @@ impl<R: Rng> Asking<'_, R> {
         // By whom to ask, if not anyone, whether it has been misread, and whether thoroughly.
         let mut bodies = BTreeMap::<(Option<MemberId>, bool, bool), Vec<Hash>>::new();
         for body in &needs.bodies {
-            let holder = self.best_of(&body.holders);
+            // If its signers have gone, whoever signed a body that cites it holds it too.
+            let citing = needs.parents.iter().filter(|(cited, _)| cited.overlap(&body.signers) > 0);
+            let mut holders = [&body.holders].into_iter().chain(citing.map(|(_, signers)| signers));
+            let holder = holders.find_map(|it| self.best_of(&it.difference(&body.answered)));
             let patient = Retry { tries: 0, again_at: now + around.timing.answer() * 4 };
             let retry = self.asked.bodies.entry(body.hash).or_insert(patient);
             if retry.tries == 0 && body.fault != Fault::Waiting {

@@ -107,7 +107,8 @@ impl Node {
             self.budget.capacity().up_bits_s / 8 / self.neighbours.members().len().max(1) as u64;
         self.voter.whole_bytes_max = (link_bytes_s as f32 * WHOLE_TIME.as_secs_f32()) as usize;
         let roles = self.roles(now, round);
-        let payload = self.voter.load(now, self.me, dag, round, &self.pool, roles);
+        let rounds = (self.agreement.head().round, round);
+        let payload = self.voter.load(now, self.me, dag, rounds, &self.pool, roles);
         let time =
             Timestamp(now.wall.0.checked_next_multiple_of(CLOCK_GRAIN_MS).unwrap_or(u64::MAX));
         let body = dag.compose(round, time, payload);

@@ -8,10 +8,10 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::{MemberId, Round, Weight};
+use tidewatch_fleet::{MemberId, Round, Weight, codec};
 use tidewatch_order::Dag;
 
-use crate::Payload;
+use crate::{DATAGRAM_BYTES_MAX, Payload};
 
 const REST_FIRST: Duration = Duration::from_secs(15);
 const DOUBLINGS_MAX: u32 = 3;
@@ -86,7 +86,13 @@ impl Resting {
             let cited_by = roster.weight_of(&dag.citing(round, me));
             dag.authors(round).contains(me) && cited_by * 2 < dag.weight(round + 1)
         };
-        let is_a_burden = || was_missed(round - 2) && was_missed(round - 3);
+        // An event of several packets is often late on a sound link, and so is the next, which cites
+        // it. To rest for that would leave the rest of a backlog waiting.
+        let is_laden = || {
+            let mut own = (round - 4..round).flat_map(|round| dag.slot(round, me));
+            own.any(|event| codec::encoded_len(&event.payload) > DATAGRAM_BYTES_MAX)
+        };
+        let is_a_burden = || was_missed(round - 2) && was_missed(round - 3) && !is_laden();
         let (acts, is_ample) = (rng.random_ratio(1, ACTS_ONE_IN), spare * AMPLE_ONE_IN >= total);
         self.is_spared = weather == (Weather::Faded { is_among_slowest: true })
             && roster.members.len() >= MEMBERS_MIN

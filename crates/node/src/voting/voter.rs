@@ -88,7 +88,7 @@ impl Voter {
         now: Now,
         me: MemberId,
         dag: &Dag<Payload>,
-        round: Round,
+        (head, round): (Round, Round),
         pool: &Pool,
         Roles { is_carrier, may_bid }: Roles,
     ) -> Payload {
@@ -166,10 +166,18 @@ impl Voter {
             whole_bytes += codec::encoded_len(proposal);
             before <= self.whole_bytes_max
         };
-        let (backlog, fresh) =
+        let (mut backlog, fresh): (Vec<_>, _) =
             waiting.into_iter().partition(|proposal| pool.backlog().contains(&proposal.origin()));
+        // While an election drags on, there is more to carry than what is about to be ordered.
+        let undecided = (head..round).flat_map(|round| dag.slot(round, me));
+        let undecided = undecided.flat_map(|own| payload::proposals(&own.payload));
+        let undecided: BTreeSet<_> = undecided.map(|it| it.claimed_origin()).collect();
+        backlog.retain(|proposal| !undecided.contains(&proposal.origin()));
         let fresh = in_turns(fresh, Proposal::made).take_while(is_in_time);
-        let chosen = fresh.chain(backlog_to_carry((me, round), dag, backlog, pool));
+        let backlog = backlog_to_carry((me, round), dag, backlog, pool);
+        // An event that is too heavy to push is seldom cited, and so orders nothing.
+        let pushed_bytes_max = self.whole_bytes_max.min(payload::LIGHT_BYTES_MAX - RESERVED_BYTES);
+        let chosen = fresh.chain(within(pushed_bytes_max, backlog));
         payload.extend(chosen.map(|it| Item::Proposal(it.into())).take_while(fits));
         let loaded =
             payload::proposals(&payload).filter_map(|it| pool.proposal(it.claimed_origin()));
@@ -224,13 +232,29 @@ fn carried_below(dag: &Dag<Payload>, me: MemberId, round: Round, pool: &Pool) ->
     carried
 }
 
+/// As many as fit, and one in any case.
+fn within(
+    bytes_max: usize,
+    proposals: impl Iterator<Item = Arc<Proposal>>,
+) -> impl Iterator<Item = Arc<Proposal>> {
+    let mut bytes = 0;
+    proposals.take_while(move |proposal| {
+        let is_first = bytes == 0;
+        bytes += codec::encoded_len(proposal);
+        is_first || bytes <= bytes_max
+    })
+}
+
 /// Authors take turns, so that a flood gets its share and no more. Within a turn, `rank` decides.
+///
+/// Each author's oldest go first, except that none goes before its motions. A change of roster stops
+/// the fleet for some seconds, and those that waited through a cut should do so together.
 fn in_turns<Rank: Ord>(
     mut proposals: Vec<&Arc<Proposal>>,
     rank: impl Fn(&Proposal) -> Rank,
 ) -> impl Iterator<Item = Arc<Proposal>> {
     let mut turns: BTreeMap<MemberId, usize> = BTreeMap::new();
-    proposals.sort_by_key(|proposal| proposal.made());
+    proposals.sort_by_key(|it| (!matches!(it.decision(), Decision::Motion(_)), it.made()));
     let turn = |proposal: &Arc<Proposal>| {
         let turn = turns.entry(proposal.author()).or_default();
         *turn += 1;
