@@ -97,6 +97,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Model-checking a rule that spans a dozen rounds](checking-the-rule.md)
 - [A simulator that steps in windows, and what it found](a-simulator-that-steps-in-windows.md)
 - [Why the seeds did not settle](why-the-seeds-did-not-settle.md)
+- [A backlog light enough to push](a-backlog-light-enough-to-push.md)
 - [Why 248,000 seeds and twenty liars missed them, and a search that does better](why-the-seeds-missed-them.md)
 - [A coalition that walks out](a-coalition-that-walks-out.md)
 - [Checking from outside](checking-from-outside.md)
