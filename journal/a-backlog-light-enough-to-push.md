@@ -27,6 +27,10 @@ We had assumed that more in each event must drain a backlog faster. With a third
 
 An author's backlog went oldest first, so motions that had waited through a cut were ordered far apart, and each ended an epoch. With no vote to
 spare, each new key or member then stopped the fleet for some 20 s. Motions now go before their author's other proposals, and most share one epoch.
+A removal no longer waits behind a thousand lockouts either.
+
+**Part of that gain is not speed.** One head may move only a third of the weight, so in a fleet of four the second of two such motions is now refused, where
+it might have been granted an epoch later. The stewards must then make it again. Small seeds therefore settle partly by changing less. At 480 the limit is far off.
 
 ## Asking the only holder for the same again
 

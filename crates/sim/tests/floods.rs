@@ -131,7 +131,7 @@ fn the_backlog_of_a_few_is_ordered_though_the_rounds_can_do_without_them() -> Re
 
 #[test]
 fn changes_of_roster_that_waited_among_a_backlog_end_one_epoch() -> Result<(), Violation> {
-    let (mut fleet, stewards) = (live_fleet(4, 0)?, Stewards::default());
+    let (mut fleet, stewards) = (live_fleet(10, 0)?, Stewards::default());
     fleet.cut(&[0].into());
     for member in ["p002", "p003", "p004"] {
         (0..60).for_each(|number| lock_out(&mut fleet, 0, format!("T{member}x{number}")));
@@ -142,6 +142,6 @@ fn changes_of_roster_that_waited_among_a_backlog_end_one_epoch() -> Result<(), V
     fleet.run(25 * SECOND)?;
     fleet.heal();
     fleet.settle(PROMISED)?;
-    assert_eq!((fleet.audit().roster().epoch, fleet.audit().roster().total_weight()), (1, 7));
+    assert_eq!((fleet.audit().roster().epoch, fleet.audit().roster().total_weight()), (1, 13));
     Ok(())
 }
