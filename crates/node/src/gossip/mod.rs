@@ -331,10 +331,11 @@ impl Gossip {
         let silent_at = inbox.tail.ends_at(timing.grace(), timing).filter(|_| is_coming);
         // Signing on a torn round makes the next one rough, which takes longer than mending this.
         let missing = inbox.unreported(&expected).difference(dag.authors(round));
-        let mended_at = self.repair.answered_at(dag.at(round)).unwrap_or(Duration::MAX);
+        let answered_at = self.repair.answered_at(dag.at(round));
         let give_up_at = inbox.tail.ends_at(timing.grace() + timing.answer(), timing);
-        let answered_at = give_up_at.filter(|_| is_tear(&missing, dag)).min(Some(mended_at));
-        silent_at.max(answered_at).unwrap_or_default()
+        let mended_at =
+            give_up_at.map(|at| answered_at.map_or(at, |answered_at| at.min(answered_at)));
+        silent_at.max(mended_at.filter(|_| is_tear(&missing, dag))).unwrap_or_default()
     }
 
     /// Whether neighbours are still comparing forks, so that this node should not sign `round` yet.
