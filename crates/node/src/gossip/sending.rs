@@ -9,8 +9,9 @@ use tidewatch_mesh::{Class, Mesh};
 use tidewatch_order::{Dag, Hint, Reading};
 
 use super::needs::Holdings;
+use super::orphans::Orphans;
 use super::relay::{Haste, Relay, Summed};
-use super::{Bundle, Draft, Gossip, News, Surroundings, Timing, is_report, orphans, response};
+use super::{Bundle, Draft, Gossip, News, Surroundings, Timing, is_report, response};
 use crate::agreement::Agreement;
 use crate::agreement::payload::LIGHT_BYTES_MAX;
 use crate::pool::Pool;
@@ -154,7 +155,6 @@ impl Gossip {
                 if is_report(&sum, &members, dag) {
                     inbox.reported[line] = inbox.reported[line].union(&members);
                 }
-                inbox.widely_known = inbox.widely_known.union(&sum.signers());
                 let bundle = Bundle { height: sum.height, sums: vec![Sum::clone(&sum)], drafts };
                 // A check since they came may have dropped them, as signed by nobody.
                 bundle.drafts.iter().for_each(|it| inbox.add_draft(self.me, it.clone()));
@@ -170,7 +170,7 @@ impl Gossip {
             for sum in attestations {
                 self.outbox.push((subscribers.clone(), Message::Attestations(Sum::clone(&sum))));
             }
-            forgers.iter().for_each(|forger| self.ignore(now, forger));
+            forgers.iter().for_each(|forger| self.catch_forger(now, forger, true));
         }
     }
 
@@ -249,7 +249,7 @@ impl Gossip {
             if let Some(round) = frontier.round.checked_sub(2).filter(|_| !around.is_behind) {
                 let signers = dag.authors(round).difference(dag.forkers());
                 self.feeds.judge(now, (dag.at(round), &signers), grid);
-                orphans::pass_on(self.me, dag, &mut self.rounds, around, rng, post);
+                Orphans::offer(self.me, agreement, &mut self.rounds, around, rng, post);
             }
         }
         let is_comparing = self.is_comparing(now, frontier.round);
@@ -265,6 +265,7 @@ impl Gossip {
         self.compare_forks(dag, around, rng, post);
         if now >= self.review_at {
             self.review_at = now + REVIEW_EVERY;
+            self.forgers.forgive(now);
             self.review_feeds(now, dag, around, rng);
             for Relay { subscribers, narrow, .. } in &mut self.relays {
                 *narrow = subscribers.iter().filter(|&it| around.has_narrow_downlink(it)).collect();
@@ -290,6 +291,7 @@ impl Gossip {
         }
         let stands_for = around.period + around.timing.answer() * 2;
         self.server.serve(agreement, &self.rounds, stands_for, post);
+        self.orphans.answer(&self.rounds, post);
         sent
     }
 

@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
+use rand::seq::IteratorRandom;
 use tidewatch_fleet::{
-    Equivocation, Evidence, Member, MemberId, MemberSet, Now, Purpose, SignedClaim, Sum,
+    Equivocation, Evidence, MemberId, MemberSet, Now, Purpose, SignedClaim, Sum,
 };
 use tidewatch_ledger::{Checkpoint, Decision, Entry, Ledger, Proposal, UnverifiedProposal};
+use tidewatch_mesh::Class;
 use tidewatch_order::{Signatures, floor_below};
 
 use super::Node;
-use crate::Effect;
 use crate::agreement::Agreement;
 use crate::archive::Task;
-use crate::wire::Post;
+use crate::gossip::RUMOUR_FAN_OUT;
+use crate::wire::{Message, Post};
+use crate::{Effect, Lane};
 
 /// About as many nodes speak at once, and an event may mention the proposal of any of them. Past
 /// that, an expulsion must convict someone new, which is all that limits a flood of their checks.
@@ -78,11 +81,10 @@ impl Node {
     }
 
     pub(super) fn accuse_of_rivals(&mut self, now: Now, [first, second]: [SignedClaim; 2]) {
-        if first.claim != second.claim
-            && let Some(&Member { key, .. }) =
-                self.agreement.ledger.roster().get(first.claim.author)
-        {
-            self.accuse(now, Equivocation { key, first, second });
+        if first.claim != second.claim {
+            for key in Vec::from_iter(self.agreement.ledger.liable_keys(first.claim.author)) {
+                self.accuse(now, Equivocation { key, first, second });
+            }
         }
     }
 
@@ -142,7 +144,7 @@ impl Node {
         self.accusations.review(|evidence| ledger.convictable(evidence));
         let dropped = before.difference(self.accusations.accused());
         for member in dropped.iter().filter_map(|id| ledger.roster().active(id)) {
-            tracing::warn!(member.name, "equivocated under a key that has now been replaced");
+            tracing::warn!(member.name, "equivocated under a key that convicts no longer");
         }
         self.accusations.accused().iter().for_each(|member| dag.distrust(member));
         let is_needless = |proposal: &Proposal| {
@@ -156,10 +158,17 @@ impl Node {
 
     pub(super) fn witness(&mut self, now: Now, out: &mut Vec<Effect>) {
         self.last_rounds.take_if(|last_rounds| last_rounds.is_over(now.uptime));
+        let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
         if let Some(last_rounds) = &mut self.last_rounds {
-            let post =
-                &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
             last_rounds.tell(self.mesh.responsive(), &mut self.rng, post);
+        }
+        if post.has_room(Class::History)
+            && let Some((member, dissent)) = self.agreement.checkpoints.take_dissent()
+            && !self.accusations.accused().contains(member)
+        {
+            let peers =
+                self.mesh.responsive().iter().choose_multiple(&mut self.rng, RUMOUR_FAN_OUT);
+            post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(dissent));
         }
         let late = self.judged.take_late();
         out.extend((!late.is_empty()).then_some(Effect::Archive(Task::Compare(late))));
@@ -173,6 +182,8 @@ impl Node {
         if !self.accusations.take_turn(now.uptime, self.me, self.agreement.roster()) {
             return;
         }
+        // A replaced key may have ceased to convict, with no change of roster.
+        self.review_accusations();
         let ledger = &self.agreement.ledger;
         let ours = self.expelled_by(self.proposals.open().filter(|it| !ledger.is_spent(it)));
         let bundle = self.accusations.bundle(now.uptime, &ours, &self.expelled_by(self.pending()));
