@@ -32,7 +32,7 @@ pub fn check(data: &Path) -> Result<()> {
         ),
         Some(found) if release.disk_format(found).is_none() => bail!(
             "{name} is in disk format {found}, which is too old for release {}. Nothing was \
-             changed. Install the releases between in turn, and start each once",
+             changed. upgrades.md says which releases can be upgraded, and how",
             release.name
         ),
         _ => Ok(()),

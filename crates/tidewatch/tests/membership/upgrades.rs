@@ -130,6 +130,20 @@ fn a_node_whose_wire_format_is_no_longer_spoken_is_told_what_to_do() {
 }
 
 #[test]
+fn a_folder_in_disk_format_3_is_refused_untouched() {
+    let mut office = Office::found(&["a"]);
+    office.kill("a");
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/disk-3");
+    office.shell(&format!("rm -r a/data; cp -r '{old}'/* a"));
+    for harm in ["true", "rm a/data/format"] {
+        office.shell(harm);
+        let before = checksums(&office, "a");
+        office.fails("run --dir a", 1, "disk format 3, which is too old");
+        assert_eq!(checksums(&office, "a"), before);
+    }
+}
+
+#[test]
 fn a_fleet_from_before_there_were_versions_is_refused_untouched() {
     let office = Office::empty();
     let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/unversioned");
