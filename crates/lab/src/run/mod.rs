@@ -7,8 +7,8 @@
 
 mod clients;
 mod control;
-mod stage;
 mod stewards;
+mod testbed;
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 
 use self::clients::{Api, Clients, Clock};
 use self::control::{Coordinator, Hosts, Instruction};
-use self::stage::Stage;
+use self::testbed::Testbed;
 use crate::Seconds;
 use crate::fault::{Action, Condition, Fault, Life, Situation};
 use crate::fleet::{Fleet, Program};
@@ -71,22 +71,23 @@ impl Run<'_> {
             .enable_all()
             .build()?;
         let api = Arc::new(Api::new(self.fleet.clone())?);
-        let stage = |machine| Stage::start(self.program, self.fleet, self.plan, machine, self.logs);
+        let testbed =
+            |machine| Testbed::start(self.program, self.fleet, self.plan, machine, self.logs);
         let (wanted, name) = (|| self.parent.is_open(), self.name(&record));
         let (mut hosts, mut coordinator) = (None, None);
-        let stage = match part {
+        let testbed = match part {
             Part::Everything => {
                 let began = Instant::now();
-                let mut stage = stage(None)?;
-                record.founding = self.await_founding(&runtime, &api, Some(&mut stage), began)?;
-                Some(stage)
+                let mut testbed = testbed(None)?;
+                record.founding = self.await_founding(&runtime, &api, Some(&mut testbed), began)?;
+                Some(testbed)
             }
             Part::Host(machine) => {
                 let coordinator = coordinator.insert(Coordinator::expect(machine, &name, wanted)?);
                 coordinator.await_instruction(Instruction::StartNodes, wanted)?;
-                let stage = stage(Some(machine.into()))?;
+                let testbed = testbed(Some(machine.into()))?;
                 coordinator.await_instruction(Instruction::BeginLoad, wanted)?;
-                Some(stage)
+                Some(testbed)
             }
             Part::Clients { hosts: hosted } => {
                 let machines = self.fleet.nodes.iter().map(|node| *node.peer.ip());
@@ -105,7 +106,7 @@ impl Run<'_> {
         });
 
         let situation = Situation::calm(self.fleet.nodes.len());
-        let mut runner = Runner { run: self, runtime, clock, stage, clients, situation, record };
+        let mut runner = Runner { run: self, runtime, clock, testbed, clients, situation, record };
         runner.direct(coordinator.as_mut())?;
         let mut record = runner.finish()?;
         if let Some(hosts) = hosts {
@@ -128,7 +129,7 @@ impl Run<'_> {
         &self,
         runtime: &Runtime,
         api: &Arc<Api>,
-        mut stage: Option<&mut Stage>,
+        mut testbed: Option<&mut Testbed>,
         began: Instant,
     ) -> Result<Option<Seconds>> {
         let nodes = self.fleet.nodes.len();
@@ -136,7 +137,7 @@ impl Run<'_> {
         loop {
             thread::sleep(Duration::from_secs(1));
             ensure!(self.parent.is_open(), "interrupted");
-            if let Some(crash) = stage.as_mut().and_then(|stage| stage.crashes().pop()) {
+            if let Some(crash) = testbed.as_mut().and_then(|testbed| testbed.crashes().pop()) {
                 bail!("{crash}");
             }
             let statuses = runtime.block_on(async {
@@ -167,7 +168,7 @@ struct Runner<'a> {
     run: &'a Run<'a>,
     runtime: Runtime,
     clock: Clock,
-    stage: Option<Stage>,
+    testbed: Option<Testbed>,
     clients: Option<Arc<Clients>>,
     situation: Situation,
     /// Changes and crashes, kept apart from the clients' record until the end.
@@ -203,13 +204,13 @@ impl Runner<'_> {
             while let Some((at, fault)) = faults.next_if(|(at, _)| *at <= now) {
                 self.apply(*at, fault)?;
             }
-            if let Some(stage) = &mut self.stage {
-                for crash in stage.crashes() {
+            if let Some(testbed) = &mut self.testbed {
+                for crash in testbed.crashes() {
                     eprintln!("{now:5.0} s  {crash}");
                     self.record.surprises.push(crash);
                 }
                 if !restored && (meter.due(now) || now >= end) {
-                    stage.meter(self.clock.now())?;
+                    testbed.meter(self.clock.now())?;
                 }
             }
             if now >= end && !restored {
@@ -248,8 +249,8 @@ impl Runner<'_> {
         if fault.action.stops() {
             self.tell_clients();
         }
-        let (begun, done) = match &mut self.stage {
-            Some(stage) => stage.apply(fault).map(|()| (begun, self.clock.now()))?,
+        let (begun, done) = match &mut self.testbed {
+            Some(testbed) => testbed.apply(fault).map(|()| (begun, self.clock.now()))?,
             None => (planned - HOST_SLACK, planned + HOST_SLACK),
         };
         self.tell_clients();
@@ -313,7 +314,7 @@ impl Runner<'_> {
             record.changes = directed.changes;
             record.surprises.splice(0..0, directed.surprises);
         }
-        record.machines.extend(self.stage.map(Stage::stop).transpose()?);
+        record.machines.extend(self.testbed.map(Testbed::stop).transpose()?);
         Ok(record)
     }
 }

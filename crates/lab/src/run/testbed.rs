@@ -21,17 +21,17 @@ use crate::record::Machine;
 use crate::scenario::Plan;
 use crate::system::{self, CP};
 
-pub struct Stage {
+pub struct Testbed {
     program: Program,
     // Fields drop in this order: the nodes die before their links go.
-    actors: BTreeMap<usize, Actor>,
+    members: BTreeMap<usize, Member>,
     firewall: Firewall,
     emulator: Emulator,
     meters: Vec<Meter>,
     stewards: Stewards,
 }
 
-struct Actor {
+struct Member {
     name: String,
     dir: PathBuf,
     log: PathBuf,
@@ -47,7 +47,7 @@ struct Actor {
     libfaketime: Option<PathBuf>,
 }
 
-impl Stage {
+impl Testbed {
     /// Starts the nodes at `machine`, or all of them.
     pub fn start(
         program: &Program,
@@ -59,7 +59,7 @@ impl Stage {
         let (stations, addressing) = fleet.stations(&plan.links, machine);
         ensure!(stations.iter().any(|s| s.here), "the fleet has no node at this machine's address");
         fs::create_dir_all(logs)?;
-        let mut actors = BTreeMap::new();
+        let mut members = BTreeMap::new();
         for (index, node) in fleet.nodes.iter().enumerate().filter(|(n, _)| stations[*n].here) {
             let skews =
                 |fault: &Fault| matches!(fault.action, Action::Skew(_)) && fault.hits(index);
@@ -68,7 +68,7 @@ impl Stage {
                 Action::Lie { manner, .. } if fault.hits(index) => Some(manner.clone()),
                 _ => None,
             });
-            let actor = Actor {
+            let member = Member {
                 name: node.name.clone(),
                 dir: node.dir.clone(),
                 log: logs.join(format!("{}.log", node.name)),
@@ -80,19 +80,19 @@ impl Stage {
                 is_upgraded: false,
                 libfaketime: skewed.then(system::libfaketime).transpose()?,
             };
-            File::create(&actor.log)?;
-            actor.skew(0)?;
-            actors.insert(index, actor);
+            File::create(&member.log)?;
+            member.skew(0)?;
+            members.insert(index, member);
         }
         let emulator = Emulator::start(&stations, addressing, plan.seed)?;
         let firewall = Firewall::install(&stations, addressing, emulator.queues())?;
         if let Some(past) = &plan.past {
             firewall.cut(std::slice::from_ref(&past.dark), Direction::Both)?;
         }
-        actors.values_mut().try_for_each(|actor| actor.start(program))?;
+        members.values_mut().try_for_each(|member| member.start(program))?;
         Ok(Self {
             program: program.clone(),
-            actors,
+            members,
             firewall,
             emulator,
             meters: Vec::new(),
@@ -107,29 +107,29 @@ impl Stage {
             Action::Fade(weather) => fault.nodes().for_each(|it| self.emulator.fade(it, weather)),
             Action::Remove | Action::Readmit => return self.change_members(fault),
             // One machine proposes it, however many there are.
-            Action::NewRules if let Some(first) = self.actors.get(&0) => {
+            Action::NewRules if let Some(first) = self.members.get(&0) => {
                 return self.stewards.bring_in_next_rules(&first.name);
             }
             _ => {}
         }
         let mut hit: Vec<_> =
-            self.actors.iter_mut().filter(|(node, _)| fault.hits(**node)).collect();
+            self.members.iter_mut().filter(|(node, _)| fault.hits(**node)).collect();
         if fault.action.stops() && !matches!(fault.action, Action::Lie { .. }) {
             // All stop together; waiting for each to die would let the rest run on.
-            hit.iter().try_for_each(|(_, actor)| actor.signal(Signal::STOP))?;
+            hit.iter().try_for_each(|(_, member)| member.signal(Signal::STOP))?;
         }
-        for (_, actor) in &mut hit {
-            let applied = actor.apply(&fault.action, &self.program);
-            applied.with_context(|| format!("cannot {fault}: at {}", actor.name))?;
+        for (_, member) in &mut hit {
+            let applied = member.apply(&fault.action, &self.program);
+            applied.with_context(|| format!("cannot {fault}: at {}", member.name))?;
         }
         Ok(())
     }
 
     fn change_members(&self, fault: &Fault) -> Result<()> {
         let (hit, others): (Vec<_>, Vec<_>) =
-            self.actors.iter().partition(|(node, _)| fault.hits(**node));
-        let proposer = others.iter().find(|(_, actor)| actor.process.is_some() && !actor.paused);
-        for (_, Actor { name, .. }) in hit {
+            self.members.iter().partition(|(node, _)| fault.hits(**node));
+        let proposer = others.iter().find(|(_, member)| member.process.is_some() && !member.paused);
+        for (_, Member { name, .. }) in hit {
             let (_, proposer) = proposer.context("no other node here could propose it")?;
             let proposed = match fault.action {
                 Action::Remove => self.stewards.remove(name, &proposer.name),
@@ -142,38 +142,38 @@ impl Stage {
 
     /// Honest nodes that have ended by themselves since the last call, with their last words.
     pub fn crashes(&mut self) -> Vec<String> {
-        let crash = |actor: &mut Actor| {
-            let status = actor.process.as_mut()?.try_wait().ok()??;
-            actor.process = None;
-            let log = fs::read_to_string(&actor.log).unwrap_or_default();
+        let crash = |member: &mut Member| {
+            let status = member.process.as_mut()?.try_wait().ok()??;
+            member.process = None;
+            let log = fs::read_to_string(&member.log).unwrap_or_default();
             let lines: Vec<_> = log.lines().filter(|line| !line.starts_with("note:")).collect();
             let last_words = lines[lines.len().saturating_sub(2)..].join(" ");
-            let who = if actor.lie.is_some() { "the liar " } else { "" };
-            Some(format!("{who}{} ended by itself ({status}): {last_words}", actor.name))
+            let who = if member.lie.is_some() { "the liar " } else { "" };
+            Some(format!("{who}{} ended by itself ({status}): {last_words}", member.name))
         };
-        self.actors.values_mut().filter_map(crash).collect()
+        self.members.values_mut().filter_map(crash).collect()
     }
 
     pub fn meter(&mut self, at: Seconds) -> Result<()> {
         self.emulator.measure_lag();
         let traffic = self.firewall.traffic()?;
-        let usage = |(&node, actor): (&usize, &Actor)| {
+        let usage = |(&node, member): (&usize, &Member)| {
             let process =
-                actor.process.as_ref().filter(|_| actor.lie.is_none() && !actor.paused)?;
-            Usage::read(node, process.id(), &actor.data(), traffic[node])
+                member.process.as_ref().filter(|_| member.lie.is_none() && !member.paused)?;
+            Usage::read(node, process.id(), &member.data(), traffic[node])
         };
-        let nodes = self.actors.iter().filter_map(usage).collect();
+        let nodes = self.members.iter().filter_map(usage).collect();
         self.meters.push(Meter::read(at, nodes, self.emulator.late_packets()));
         Ok(())
     }
 
     pub fn stop(self) -> Result<Machine> {
-        self.actors.values().try_for_each(|actor| actor.signal(Signal::KILL))?;
+        self.members.values().try_for_each(|member| member.signal(Signal::KILL))?;
         Ok(Machine { meters: self.meters, emulator: self.emulator.stop()? })
     }
 }
 
-impl Actor {
+impl Member {
     fn apply(&mut self, action: &Action, program: &Program) -> Result<()> {
         let copy = self.dir.join("data.copy");
         match action {
@@ -302,7 +302,7 @@ impl Actor {
     }
 }
 
-impl Drop for Actor {
+impl Drop for Member {
     fn drop(&mut self) {
         // If this fails, the end of the namespace kills it.
         let _ = self.kill();
