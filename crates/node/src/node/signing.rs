@@ -4,9 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Height, Now, Purpose, Round, Sum, Timestamp};
+use tidewatch_fleet::{CheckedSum, Height, Now, Round, Sum, Timestamp};
 use tidewatch_ledger::Proposal;
-use tidewatch_order::{Body, Pace, likely_heads};
+use tidewatch_order::{Pace, likely_heads};
 
 use super::Node;
 use crate::agreement::{Agreement, payload};
@@ -15,7 +15,7 @@ use crate::pool::Verified;
 use crate::voting::resting::Weather;
 use crate::voting::voter::{Roles, Signed};
 use crate::wire::{Bundle, Draft};
-use crate::{Effect, Payload, Record, Ticket};
+use crate::{Effect, Record, Ticket};
 
 /// Longer than an idle round. Without a new round for this long, the fleet is stalled.
 pub(super) const STALL: Duration = Duration::from_secs(4);
@@ -111,27 +111,12 @@ impl Node {
         let time =
             Timestamp(now.wall.0.checked_next_multiple_of(CLOCK_GRAIN_MS).unwrap_or(u64::MAX));
         let body = dag.compose(round, time, payload);
-        let sum = match self.is_sure_to_be_shared(&body) {
-            true => crypto.sign_sum(&self.key, self.me, Purpose::Event, body.height, body.hash()),
-            false => crypto.sign_event(&self.key, self.me, body.height, body.hash()),
-        };
+        let sum = crypto.sign_event(&self.key, self.me, body.height, body.hash());
         let event =
             Bundle::single(sum.into_inner(), Draft::whole(&body, dag.hint(&body, dag.forkers())));
         self.clearance.signed(body.height);
         self.log.append(&Record::Events(event.clone()), out);
         self.voter.unflushed = Some(Signed { ticket: self.log.flush(out), at: now.uptime, event });
-    }
-
-    /// Whether it says just what this node's last event did, along with a third of the fleet. It then
-    /// needs no signature as a single, and every round waits for the vessels' uplinks to send that.
-    fn is_sure_to_be_shared(&self, body: &Body<Payload>) -> bool {
-        let (dag, below) = (&self.agreement.dag, body.height.round.saturating_sub(1));
-        let last = dag.slot(below, self.me).next().zip(self.gossip.signatures(dag.at(below)));
-        last.is_some_and(|(last, signatures)| {
-            body.payload.is_empty()
-                && body.cites == last.cites
-                && dag.has_honest_member(signatures.signers_of(&last.hash()))
-        })
     }
 
     /// Whether its next event is the quickest way for a proposal of its own, and the only one needed.
