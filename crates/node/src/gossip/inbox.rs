@@ -23,6 +23,9 @@ use crate::pool::Pool;
 const BYTES_PER_PEER_MAX: usize = 4 << 20;
 /// The same for what was not asked for: a line with full payloads.
 const PUSHED_BYTES_PER_PEER_MAX: usize = 128 << 10;
+/// By so many must a neighbour's false drafts outnumber its true ones. A relay does not read what
+/// it passes on, so a few may be their authors' doing.
+const FALSE_DRAFTS_MIN: i32 = 3;
 
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -38,8 +41,8 @@ pub(super) struct Inbox {
     pub relays: MemberSet,
     /// The members of the rows whose sums have come, and of the columns.
     pub reported: [MemberSet; 2],
-    /// Those that came so by two paths, or that this node has passed on.
-    pub widely_known: MemberSet,
+    /// Those that have been offered as orphans, or found to be none.
+    pub offered: MemberSet,
     /// It peaks at a third of the weight, which neither liars nor a node's own lines amount to.
     pub burst: Burst,
     /// It peaks at a quorum.
@@ -49,6 +52,8 @@ pub(super) struct Inbox {
     /// The bodies that have signers who are not yet in the DAG, with the sums that list them.
     unread: BTreeMap<Hash, Vec<Arc<CheckedSum>>>,
     bytes: BTreeMap<MemberId, usize>,
+    /// For each neighbour, its drafts that differed from the body once that was read, less the others.
+    false_drafts: BTreeMap<MemberId, i32>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -105,7 +110,6 @@ impl Inbox {
         for sum in bundle.sums {
             let signers = sum.signers();
             if !source.was_asked {
-                self.widely_known = self.widely_known.union(&self.pushed.intersection(&signers));
                 self.pushed = self.pushed.union(&signers);
                 self.relays.extend((signers.len() > 1).then_some(source.peer));
             }
@@ -182,9 +186,15 @@ impl Inbox {
         self.unchecked.iter().any(|arrival| arrival.source.was_asked)
     }
 
-    /// Checks the fewest sums that have all the news. Gives the sources of those that were false.
-    pub fn check(&mut self, crypto: &Crypto, dag: &Dag<Payload>, news: &mut News) -> Vec<Source> {
-        let mut culprits = Vec::<Source>::new();
+    /// Checks the fewest sums that have all the news. Gives the sources of those that were false,
+    /// each with whether the sum was of its own signature alone.
+    pub fn check(
+        &mut self,
+        crypto: &Crypto,
+        dag: &Dag<Payload>,
+        news: &mut News,
+    ) -> Vec<(Source, bool)> {
+        let mut culprits = Vec::<(Source, bool)>::new();
         loop {
             let chosen = self.choose(dag.forkers());
             if chosen.is_empty() {
@@ -195,19 +205,50 @@ impl Inbox {
             let Verdicts { totals, false_at } =
                 checking::check(crypto, dag.roster(), &Vec::from_iter(&sums));
             totals.into_iter().for_each(|total| self.add_checked(total, news));
-            for (at, (Arrival { source, .. }, sum)) in chosen.into_iter().zip(sums).enumerate() {
+            for (at, (arrival, sum)) in chosen.into_iter().zip(sums).enumerate() {
                 match false_at.contains(&at) {
-                    true => culprits.push(source),
+                    true => culprits.push((arrival.source, arrival.is_own())),
                     false => self.terms.push(sum),
                 }
             }
             self.unchecked
-                .retain(|arrival| culprits.iter().all(|it| it.peer != arrival.source.peer));
+                .retain(|arrival| culprits.iter().all(|it| it.0.peer != arrival.source.peer));
         }
         self.claimed = self.signatures.authors().clone();
         self.drafts.retain(|hash, _| self.unread.contains_key(hash));
         self.bytes.clear();
         culprits
+    }
+
+    /// Drops what a forger has said of others, and the claims that rested on it.
+    pub fn discard_relayed_by(&mut self, forger: MemberId) {
+        self.discard_drafts_of(forger);
+        let before = self.unchecked.len();
+        self.unchecked.retain(|it| it.source.peer != forger || it.is_own());
+        if self.unchecked.len() < before {
+            let checked = self.signatures.authors().clone();
+            self.claimed = self.unchecked.iter().fold(checked, |all, it| all.union(&it.signers));
+        }
+    }
+
+    /// A false draft seems to be waiting for its parents, where a missing one is asked for at once.
+    fn discard_drafts_of(&mut self, peer: MemberId) {
+        let is_own = |hash: &Hash| {
+            let mut unchecked = self.unchecked.iter().filter(|it| it.source.peer == peer);
+            self.signatures.signers_of(hash).contains(peer)
+                || unchecked.any(|it| it.is_own() && it.sum.parts[0].0 == *hash)
+        };
+        for (_, candidates) in self.drafts.iter_mut().filter(|(hash, _)| !is_own(hash)) {
+            candidates.retain(|candidate| candidate.from != peer);
+        }
+    }
+
+    /// The neighbours whose drafts have mostly been false. Their other ones are dropped.
+    pub fn take_misdrafters(&mut self) -> MemberSet {
+        let caught = self.false_drafts.extract_if(.., |_, count| *count >= FALSE_DRAFTS_MIN);
+        let caught: MemberSet = caught.map(|(peer, _)| peer).collect();
+        caught.iter().for_each(|peer| self.discard_drafts_of(peer));
+        caught
     }
 
     /// Takes out what is worth checking next: a cover of the new authors, or else one sum that
@@ -247,9 +288,12 @@ impl Inbox {
                 |author| is_light || payload::fits(&roster, round, author, &reading.payload);
             news.events.extend(sums.iter().flat_map(|sum| dag.admit(&reading, sum, may_carry)));
             if held.is_none() && news.events.len() > before {
-                news.bodies.push(reading);
+                news.bodies.push(reading.clone());
             }
-            self.drafts.remove(hash);
+            for Candidate { from, draft, .. } in self.drafts.remove(hash).into_iter().flatten() {
+                let is_true = draft.body.time == reading.time && draft.body.cites == reading.cites;
+                *self.false_drafts.entry(from).or_default() += if is_true { -1 } else { 1 };
+            }
             false
         });
     }
@@ -269,6 +313,10 @@ impl Inbox {
 }
 
 impl Arrival {
+    fn is_own(&self) -> bool {
+        self.sum.parts.len() == 1 && self.signers.iter().eq([self.source.peer])
+    }
+
     /// A line with a few bodies costs no more than the rest, since those must be checked anyway.
     fn cost(&self) -> usize {
         1 + self.sum.summed().count() / if self.source.was_asked { 1 } else { 4 }

@@ -6,6 +6,7 @@
 //! either: an author carries what they have left, and any head orders that. They leave a flood to
 //! its author, since one proposal that failed to spread makes an event late.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -137,26 +138,31 @@ impl Voter {
         let below = carried_below(dag, me, round, pool);
         waiting.retain(|proposal| !below.contains(&proposal.origin()));
 
-        let mut bulky: Vec<_> = waiting.extract_if(.., |proposal| proposal.is_bulky()).collect();
-        if !bulky.is_empty() {
-            // They take turns at the front, so that a liar's can't keep out one that convicts more.
-            let first = round as usize % bulky.len();
-            bulky.rotate_left(first);
-            let (mut accused, mut room) = (MemberSet::new(), EXPULSION_BYTES_MAX);
-            for proposal in bulky {
-                let Decision::Expel(evidence) = proposal.decision() else { continue };
-                let more =
-                    evidence.iter().fold(accused.clone(), |all, it| all.union(&it.accused()));
-                if let Some(left) =
-                    room.checked_sub(codec::encoded_len(proposal)).filter(|_| more != accused)
-                {
-                    (accused, room) = (more, left);
-                    payload.push(Item::Proposal(proposal.clone().into()));
+        let mut room = payload::bytes_max(dag.roster(), round, me) - RESERVED_BYTES;
+        // They go first, backlog or not, or those left behind would take another change of roster.
+        let is_expulsion = |it: &mut &Arc<Proposal>| matches!(it.decision(), Decision::Expel(_));
+        let mut expulsions: Vec<_> = waiting.extract_if(.., is_expulsion).collect();
+        if !expulsions.is_empty() {
+            // Whoever lacks one that is carried holds up the round, so the widest may do for all.
+            // Equals take turns, since a liar can cancel its own.
+            let first = round as usize % expulsions.len();
+            expulsions.rotate_left(first);
+            expulsions.sort_by_cached_key(|proposal| Reverse(accused_by(proposal).len()));
+            let (mut accused, mut bulky_room) = (MemberSet::new(), EXPULSION_BYTES_MAX);
+            for proposal in expulsions {
+                let (more, item) =
+                    (accused.union(&accused_by(proposal)), Item::Proposal(proposal.clone().into()));
+                let (room, bytes) = match proposal.is_bulky() {
+                    true => (&mut bulky_room, codec::encoded_len(proposal)),
+                    false => (&mut room, codec::encoded_len(&item)),
+                };
+                if let Some(left) = room.checked_sub(bytes).filter(|_| more != accused) {
+                    (accused, *room) = (more, left);
+                    payload.push(item);
                 }
             }
         }
 
-        let mut room = payload::bytes_max(dag.roster(), round, me) - RESERVED_BYTES;
         let fits = |item: &Item| {
             room.checked_sub(codec::encoded_len(item)).map(|left| room = left).is_some()
         };
@@ -189,15 +195,18 @@ fn is_round_for_markers(dag: &Dag<Payload>, round: Round) -> bool {
     !(since..round).any(was_crowded)
 }
 
+fn accused_by(proposal: &Proposal) -> MemberSet {
+    let Decision::Expel(evidence) = proposal.decision() else { return MemberSet::new() };
+    evidence.iter().fold(MemberSet::new(), |all, it| all.union(&it.accused()))
+}
+
 /// The first expulsion ends the epoch. So it waits until all known `forkers` are in accusations that
 /// have had time to spread, and those that were found by different members still go together.
 fn are_expulsions_ripe(now: Duration, pool: &Pool, forkers: &MemberSet) -> bool {
     let (mut left, mut is_overdue) = (forkers.clone(), false);
     for (proposal, since) in pool.proposals() {
-        if let Decision::Expel(evidence) = proposal.decision()
-            && now >= since + EXPULSION_SPREADS
-        {
-            left = evidence.iter().fold(left, |left, it| left.difference(&it.accused()));
+        if matches!(proposal.decision(), Decision::Expel(_)) && now >= since + EXPULSION_SPREADS {
+            left = left.difference(&accused_by(proposal));
             is_overdue |= now >= since + EXPULSION_WAITS_MAX;
         }
     }
