@@ -64,6 +64,8 @@ pub enum Effect {
         lane: Lane,
         bytes: Vec<u8>,
     },
+    /// The bytes that each peer owes in answers which the order waits for, in place of the last list.
+    Expect(BTreeMap<MemberId, usize>),
     /// Adds a record to the decision log.
     Append(Vec<u8>),
     /// Flushes the store, then replaces the whole decision log in one atomic step.

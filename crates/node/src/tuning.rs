@@ -9,7 +9,7 @@ const MEMBER_BITS: u64 = 40;
 /// Proposals, summaries, wants and the headers of packets.
 const ROUND_OVERHEAD_BITS: u64 = 76_000;
 /// A wider link that is slow to catch up has met congestion, and the fleet will want its vote.
-const DOUBTFUL_BITS_S: u64 = 512_000;
+const DOUBTFUL_BITS_S: u64 = 256_000;
 /// Each round costs every node a flush, and some ten milliseconds of pairings.
 const PERIOD_MIN: Duration = Duration::from_millis(250);
 /// What a round costs grows with the side of the grid. A large fleet that made them as fast as a
@@ -55,10 +55,6 @@ impl Tuning {
             ..DOUBTFUL_BITS_S => Width::Doubtful,
             _ => Width::Wide,
         }
-    }
-
-    pub(crate) fn round_on_link(capacity: Capacity, members: usize) -> Duration {
-        Duration::from_millis(round_bits(members) * 1000 / capacity.down_bits_s.max(1))
     }
 
     /// The least that a fleet of this size takes a round trip to be, and so a round too.

@@ -34,6 +34,8 @@ pub enum Message {
     /// A proposal that was asked for, and has been pending too long to be hurried on.
     Backlog(UnverifiedProposal),
     Forks(Epoch, Comparison),
+    /// It follows the last response to a [`Wanted::Round`].
+    RoundSent(Height),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.
@@ -77,6 +79,8 @@ pub enum Wanted {
     Bodies(Vec<Hash>),
     /// Bodies that have come, and that cite a fork which the asker can't make out.
     Parents(Vec<Hash>),
+    /// As `Authors`, of a round that is over. It is answered once, and on a stream.
+    Round(MemberSet),
 }
 
 /// Something signed that spreads to every node outside the DAG.

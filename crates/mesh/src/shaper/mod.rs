@@ -52,6 +52,12 @@ const ROUND_TRIP_MAX: Duration = Duration::from_secs(3);
 /// What paced traffic keeps of each direction even if decisions fill it, so that a node which is
 /// short can still fetch what would let it ask for less.
 const PACED_SHARE_MIN: f64 = 0.05;
+/// What the answers that a node needs for its order may take of the downlink, however full it is.
+const CATCH_UP_SHARE_MIN: f64 = 1.0 / 3.0;
+/// A peer is granted enough to send what it owes in this long.
+const OWED_WITHIN: Duration = Duration::from_millis(250);
+/// The others keep this much of their credit meanwhile.
+const LEFT_SHARE_MIN: f64 = 0.2;
 /// Decisions that overfill the uplink hold back the rest for no longer than this afterwards.
 const DEBT_MAX: Duration = Duration::from_secs(1);
 
@@ -95,6 +101,11 @@ impl Reading {
         let Direction { usable_bits_s, used_bits_s, .. } = self.down;
         let unasked = used_bits_s.saturating_sub(self.streamed_bits_s);
         usable_bits_s.saturating_sub(unasked).max((usable_bits_s as f64 * PACED_SHARE_MIN) as u64)
+    }
+
+    /// What it may ask for when its order lags. Rounds that it can't read yet may be filling the link.
+    pub fn catch_up_bits_s(&self) -> u64 {
+        self.spare_down_bits_s().max((self.down.usable_bits_s as f64 * CATCH_UP_SHARE_MIN) as u64)
     }
 
     pub fn capacity(&self) -> Capacity {
@@ -156,6 +167,9 @@ pub struct Shaper {
     arrived: Trace,
     arrived_in_all: Usage,
     overcommitment: Overcommitment,
+    /// What is shared out by demand, and the most that answers which are owed may take.
+    credit_bytes_s: f64,
+    catch_up_bytes_s: f64,
 }
 
 impl Shaper {
@@ -177,6 +191,8 @@ impl Shaper {
             arrived: Trace::default(),
             arrived_in_all: Usage::default(),
             overcommitment: Overcommitment::default(),
+            credit_bytes_s: 0.0,
+            catch_up_bytes_s: 0.0,
         }
     }
 
@@ -191,6 +207,15 @@ impl Shaper {
 
     pub fn measured(&mut self, peer: MemberId, round_trip: Duration) {
         self.peers.entry(peer).and_modify(|peer| peer.round_trip = round_trip);
+    }
+
+    /// The node has asked these peers for so many bytes that its order waits for. They are granted
+    /// the credit with the request, and need not first say that they are waiting.
+    pub fn expect(&mut self, owed_bytes: &BTreeMap<MemberId, usize>) {
+        for (id, peer) in &mut self.peers {
+            peer.owed_bytes = owed_bytes.get(id).copied().unwrap_or(0);
+        }
+        self.grant();
     }
 
     /// Any packet, with its headers. `at` is when it came off the link, not when it was read.
@@ -324,6 +349,7 @@ impl Shaper {
             let is_urgent =
                 peer.unreported_bytes > REPORT_AFTER_BYTES || peer.waiting.is_some() && has_doubled;
             let wait = if is_urgent { REPORT_EVERY[0] } else { REPORT_OVERDUE };
+            let wait = if has_doubled && peer.owed_bytes > 0 { Duration::ZERO } else { wait };
             peer.reported_at.is_none_or(|at| now >= at + wait)
         })
     }
@@ -427,16 +453,32 @@ impl Shaper {
         let (usable, streamed) = (self.down.usable(), self.streamed_bytes_s());
         // The headers of streams are among what is not streamed.
         let spare = usable - (self.arrived_in_all.bytes_s - streamed).max(0.0);
-        let demand = |peer: &Peer| Demand { used: peer.streamed.bytes_s, waiting: peer.waiting };
-        let demands: Vec<Demand> = self.peers.values().map(demand).collect();
         let spare = spare.max(usable * PACED_SHARE_MIN);
         if self.down.is_congested() {
             self.overcommitment = Overcommitment::default();
         }
-        let grants = credit::share(self.overcommitment.review(elapsed, spare, &demands), &demands);
-        for (peer, grant) in self.peers.values_mut().zip(grants) {
-            peer.grant = Credit::at_most(grant);
+        self.credit_bytes_s = self.overcommitment.review(elapsed, spare, &self.demands());
+        self.catch_up_bytes_s = spare.max(usable * CATCH_UP_SHARE_MIN);
+        self.grant();
+    }
+
+    /// What is owed is served first, and takes its share from all the rest alike.
+    fn grant(&mut self) {
+        if self.credit_bytes_s == 0.0 {
+            return;
         }
+        let owed = self.peers.values().map(|peer| peer.owed_bytes).sum::<usize>() as f64;
+        let for_owed = self.catch_up_bytes_s.min(owed / OWED_WITHIN.as_secs_f64());
+        let left = (1.0 - for_owed / self.catch_up_bytes_s).max(LEFT_SHARE_MIN);
+        let grants = credit::share(self.credit_bytes_s * left, &self.demands());
+        for (peer, grant) in self.peers.values_mut().zip(grants) {
+            peer.grant = Credit::at_most(grant + for_owed * peer.owed_bytes as f64 / owed.max(1.0));
+        }
+    }
+
+    fn demands(&self) -> Vec<Demand> {
+        let demand = |peer: &Peer| Demand { used: peer.streamed.bytes_s, waiting: peer.waiting };
+        self.peers.values().map(demand).collect()
     }
 
     fn report_every(&self) -> Duration {

@@ -15,7 +15,7 @@ use tidewatch_order::{Dag, Event, Reading, Signatures, Unfit};
 
 use super::checking::{self, Verdicts};
 use super::timing::Burst;
-use super::{Bundle, Draft};
+use super::{Bundle, Draft, PackedItem};
 use crate::agreement::payload::{self, Payload};
 use crate::pool::Pool;
 
@@ -276,6 +276,11 @@ impl Arrival {
 impl Candidate {
     pub fn obstacle(&self) -> Option<&Unfit> {
         self.obstacle.as_ref().map(|(unfit, _)| unfit)
+    }
+
+    /// Whether it mentions no proposal, which might not be here.
+    pub fn is_whole(&self) -> bool {
+        self.draft.body.payload.iter().all(|item| matches!(item, PackedItem::Whole(_)))
     }
 
     pub fn cites_fork(&self) -> bool {

@@ -8,6 +8,7 @@
 
 mod attestations;
 mod bundle;
+mod catch_up;
 mod checking;
 mod feeds;
 mod forks;
@@ -31,12 +32,13 @@ pub use forks::{Branch, Comparison};
 pub(crate) use inbox::News;
 pub use response::Response;
 pub(crate) use surroundings::{Standing, Surroundings};
-use tidewatch_fleet::{CheckedSum, Epoch, Height, MemberId, MemberSet, Purpose, Round, Sum};
+use tidewatch_fleet::{CheckedSum, Epoch, Height, MemberId, MemberSet, Purpose, Round, Sum, codec};
 use tidewatch_mesh::{Grid, ROUND_TRIP_GUESS};
 use tidewatch_order::{Dag, Signatures};
 pub(crate) use timing::{Patience, Timing};
 
 use self::attestations::Attestations;
+use self::catch_up::CatchUp;
 use self::feeds::Feeds;
 use self::forks::Forks;
 use self::inbox::{Inbox, Source};
@@ -73,6 +75,9 @@ pub(crate) struct Gossip {
     /// The forkers, unless there may be no quorum without them. Their events are had only if cited.
     pub shunned: MemberSet,
     repair: Repair,
+    catch_up: CatchUp,
+    /// The checkpoint that this node is about to jump to. It will need the rounds above it.
+    pub goal: Option<Height>,
     server: Server,
     ignored_until: BTreeMap<MemberId, Duration>,
     /// Pushes, in order, each with whom it is for.
@@ -105,6 +110,8 @@ impl Gossip {
             forks: Forks::default(),
             shunned: MemberSet::new(),
             repair: Repair::default(),
+            catch_up: CatchUp::default(),
+            goal: None,
             server: Server::default(),
             ignored_until: BTreeMap::new(),
             outbox: Vec::new(),
@@ -192,6 +199,7 @@ impl Gossip {
         if self.is_in_reach(height, dag)
             && let Some(source) = self.repair.answered(peer, height, answer.bundle.sums.len())
         {
+            self.catch_up.weigh(height, codec::encoded_len(&answer));
             let inbox = self.rounds.entry(height).or_default();
             inbox.receive(now, (source, true), answer.expand(&inbox.signatures), dag);
         }
@@ -242,9 +250,24 @@ impl Gossip {
         news
     }
 
-    /// After a jump to a checkpoint, no round that had entered the old DAG is in the new one.
-    pub fn forget_rounds(&mut self) {
-        (self.rounds, self.repair) = Default::default();
+    /// After a jump to a checkpoint. What has come of the rounds above it is kept, or a slow link
+    /// would have to bring that again while the fleet moved on to the next checkpoint.
+    pub fn jumped(&mut self, dag: &Dag<Payload>) {
+        if dag.len(dag.floor()) == 0 {
+            // A push has no digests, without which the floor round can't be read.
+            let first = if dag.floor() == 0 { 0 } else { dag.floor() + 1 };
+            self.rounds = self.rounds.split_off(&dag.at(first));
+        }
+        self.repair = Repair::default();
+    }
+
+    /// The bytes of rounds that each peer is expected to send.
+    pub fn owed(&self) -> impl Iterator<Item = (MemberId, usize)> {
+        self.catch_up.owed()
+    }
+
+    pub fn receive_round_sent(&mut self, peer: MemberId, height: Height) {
+        self.catch_up.answered(peer, height);
     }
 
     /// Relays and checks what is due, and moves what it can into the DAG. A node that `is_eager`
@@ -374,6 +397,9 @@ impl Gossip {
         let next_epoch = Height { epoch: dag.roster().epoch + 1, round: 0 };
         (dag.at(dag.floor())..dag.at(dag.frontier() + WINDOW_ROUNDS)).contains(&height)
             || (next_epoch..Height { round: NEXT_EPOCH_ROUNDS, ..next_epoch }).contains(&height)
+            || self.goal.is_some_and(|it| {
+                (it..Height { round: it.round + WINDOW_ROUNDS, ..it }).contains(&height)
+            })
             || self.rounds.contains_key(&height)
     }
 

@@ -1,7 +1,7 @@
 //! What a node lacks and has a use for. `repair` decides when to ask for it, and whom.
 //!
 //! An author's event is needed when its round has gone quiet without it, when no feed is likely to
-//! bring it, when this node is stalled or behind, and when a body that is needed cites it. Needs
+//! bring it, when this node is stalled, and when a body that is needed cites it. Needs
 //! flow down from the live round, so nothing is fetched for the sake of a body that nobody cites.
 
 use std::collections::BTreeMap;
@@ -17,8 +17,6 @@ use crate::Payload;
 
 /// How far above its frontier a node takes events: from a certificate to the fleet, with room.
 pub(super) const WINDOW_ROUNDS: Round = 32;
-/// Catching up may have this long of the downlink in flight.
-const FLIGHT: Duration = Duration::from_secs(1);
 /// A head is normally three rounds under the frontier. Further down, an election is dragging on.
 const ELECTION_ROUNDS: Round = 4;
 
@@ -40,6 +38,18 @@ pub(super) struct Holdings<'a> {
 }
 
 impl Holdings<'_> {
+    pub fn is_lagging(&self, around: &Surroundings) -> bool {
+        around.is_behind || self.stalled_for.is_some() || self.dag.frontier() == self.dag.floor()
+    }
+
+    /// Those whose events of a round are in the DAG, or seem to lack nothing but their parents.
+    pub fn authors(&self, round: Round) -> MemberSet {
+        let inbox = self.rounds.get(&self.dag.at(round)).filter(|_| round > self.dag.floor());
+        let unread = inbox.into_iter().flat_map(Inbox::unread);
+        let drafted = unread.filter(|(.., candidates)| candidates.iter().any(Candidate::is_whole));
+        drafted.fold(self.dag.authors(round).clone(), |all, (_, signers, _)| all.union(signers))
+    }
+
     /// Those whose events of a round are fetched only if they are cited.
     pub fn unwanted(&self, round: Round) -> MemberSet {
         if self.shunned.is_empty() {
@@ -73,8 +83,8 @@ pub(super) enum Reason {
     /// The round above has come as well, and cites them. Such holes are mended in all rounds at
     /// once, since one round after another would be no quicker than the fleet makes them.
     Cited,
-    /// This node is stalled or behind.
-    Lagging,
+    /// This node has gone too long without a new round.
+    Stalled,
     /// Neighbours have seen the epoch end. What showed it to them may be an old event that nothing
     /// here cites, even a branch of a slot that is held, and they sign no more in it.
     EpochEnded,
@@ -107,9 +117,7 @@ pub(super) fn is_tear(missing: &MemberSet, dag: &Dag<Payload>) -> bool {
 
 pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, Needs> {
     let (dag, frontier) = (held.dag, held.dag.frontier());
-    let is_lagging = around.is_behind || held.stalled_for.is_some() || frontier == dag.floor();
-    let window = (FLIGHT.div_duration_f32(around.round_on_link) as Round).clamp(2, WINDOW_ROUNDS);
-    let top = frontier + if is_lagging { window } else { 2 };
+    let top = frontier + if around.is_behind { WINDOW_ROUNDS } else { 2 };
     // A close election, or the end of an epoch, can turn on an event that nothing cites.
     let wants_all = held.stalled_for.is_some() || frontier > around.head.round + ELECTION_ROUNDS;
 
@@ -117,7 +125,7 @@ pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, 
     let mut cited = MemberSet::new();
     for round in (dag.floor()..=top).rev() {
         let mut needs = std::mem::take(&mut from_above);
-        needs.sought = sought(round, is_lagging, held, around);
+        needs.sought = sought(round, held, around);
         let is_wanted = wants_all || dag.at(round) >= held.live;
         let (cited_here, unwanted) = (std::mem::take(&mut cited), held.unwanted(round));
         let inbox = held.rounds.get(&dag.at(round)).filter(|_| round <= frontier);
@@ -172,7 +180,6 @@ pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, 
 
 fn sought(
     round: Round,
-    is_lagging: bool,
     held: &Holdings,
     around: &Surroundings,
 ) -> Option<(MemberSet, Reason)> {
@@ -187,11 +194,8 @@ fn sought(
     }
     let (inbox, unwanted) = (held.rounds.get(&height), held.unwanted(round));
     let is_short = !inbox.is_some_and(|inbox| dag.is_quorum(&inbox.claimed.difference(&unwanted)));
-    let is_held_elsewhere = || is_short && !around.suppliers(dag.at(round + 2)).is_empty();
-    if (held.stalled_for.is_some() && (round == frontier || (is_short && round < frontier)))
-        || (is_lagging && is_held_elsewhere())
-    {
-        return Some((dag.voters().difference(&unwanted), Reason::Lagging));
+    if held.stalled_for.is_some() && (round == frontier || (is_short && round < frontier)) {
+        return Some((dag.voters().difference(&unwanted), Reason::Stalled));
     }
     if let Some(above) = held.rounds.get(&dag.at(round + 1)).filter(|it| it.burst.has_peaked()) {
         return Some((

@@ -114,9 +114,11 @@ impl Repair {
         self.rounds.get(&height)?.answered_at
     }
 
+    /// Rounds from `fetched_from` up are left to `catch_up`.
     pub fn wants(
         &mut self,
         held: &Holdings,
+        fetched_from: Option<Height>,
         around: &Surroundings,
         rng: &mut impl Rng,
     ) -> Vec<(MemberId, Want)> {
@@ -126,6 +128,9 @@ impl Repair {
         }
         for (round, needs) in needs::survey(held, around) {
             let (height, unanswered) = (dag.at(round), &self.unanswered);
+            if fetched_from.is_some_and(|from| height >= from) {
+                break;
+            }
             let asked = self.rounds.entry(height).or_default();
             let mut asking =
                 Asking { height, held, around, asked, unanswered, rng, wants: Vec::new() };
@@ -133,36 +138,42 @@ impl Repair {
             asking.for_bodies(&needs);
             asking.for_branches(&needs);
             for (peer, wanted, is_thorough) in asking.wants {
-                let branches = asked.peers.entry(peer).or_default();
-                *branches = (*branches).max(match &wanted {
-                    Wanted::Events(events) => events.iter().map(|(_, authors)| authors.len()).sum(),
-                    Wanted::Authors(authors) if authors.overlap(dag.forkers()) > 0 => BRANCHES_MAX,
-                    Wanted::Branches(_) => BRANCHES_MAX,
-                    _ => 0,
-                });
-                let unanswered = self.unanswered.entry(peer).or_default();
-                *unanswered = UNANSWERED_MAX.min(*unanswered + 1);
-                // The floor round can't be read without digests.
-                let is_thorough = is_thorough || round == dag.floor();
-                // Where there are forks, what this node knows a member to have signed may mislead.
-                let is_plain = |inbox: &&Inbox| inbox.signatures.forkers().is_empty();
-                let may_elide =
-                    !asked.is_wary && round > dag.floor() && matches!(wanted, Wanted::Authors(_));
-                let known = held.rounds.get(&height).filter(|_| may_elide).filter(is_plain);
-                let known = known.map(|it| it.signatures.authors().difference(dag.forkers()));
-                wants.push((
-                    peer,
-                    Want {
-                        height,
-                        wanted,
-                        known: known.unwrap_or_default(),
-                        is_thorough,
-                        is_wary: asked.is_wary,
-                    },
-                ));
+                wants.push((peer, self.want(peer, (height, wanted), is_thorough, held)));
             }
         }
         wants
+    }
+
+    /// Words a want, and makes ready for its answer.
+    pub fn want(
+        &mut self,
+        peer: MemberId,
+        (height, wanted): (Height, Wanted),
+        is_thorough: bool,
+        held: &Holdings,
+    ) -> Want {
+        let (dag, asked) = (held.dag, self.rounds.entry(height).or_default());
+        let authors = match &wanted {
+            Wanted::Authors(authors) | Wanted::Round(authors) => Some(authors),
+            _ => None,
+        };
+        let branches = asked.peers.entry(peer).or_default();
+        *branches = (*branches).max(match &wanted {
+            Wanted::Events(events) => events.iter().map(|(_, authors)| authors.len()).sum(),
+            Wanted::Branches(_) => BRANCHES_MAX,
+            _ if authors.is_some_and(|it| it.overlap(dag.forkers()) > 0) => BRANCHES_MAX,
+            _ => 0,
+        });
+        let unanswered = self.unanswered.entry(peer).or_default();
+        *unanswered = UNANSWERED_MAX.min(*unanswered + 1);
+        // The floor round can't be read without digests.
+        let is_thorough = is_thorough || height.round == dag.floor();
+        // Where there are forks, what this node knows a member to have signed may mislead.
+        let is_plain = |inbox: &&Inbox| inbox.signatures.forkers().is_empty();
+        let may_elide = !asked.is_wary && height.round > dag.floor() && authors.is_some();
+        let known = held.rounds.get(&height).filter(|_| may_elide).filter(is_plain);
+        let known = known.map(|it| it.signatures.authors().difference(dag.forkers()));
+        Want { height, wanted, known: known.unwrap_or_default(), is_thorough, is_wary: asked.is_wary }
     }
 }
 
@@ -203,7 +214,7 @@ impl<R: Rng> Asking<'_, R> {
                 Reason::Late if is_torn => widely,
                 Reason::Late => FAN_OUT,
                 Reason::Cited => FAN_OUT.min(widely),
-                Reason::Lagging | Reason::EpochEnded => 1 + usize::from(asked.retry.tries > 0),
+                Reason::Stalled | Reason::EpochEnded => 1 + usize::from(asked.retry.tries > 0),
             };
             if *reason == Reason::Late {
                 asked.answered_at.get_or_insert(now + self.around.timing.answer());

@@ -60,8 +60,8 @@ pub(super) fn responses(want: &Want, dag: &Dag<Payload>, inbox: &Inbox) -> Vec<R
     let is_held = |hash: &Hash| dag.body(round, hash).is_some();
     let (mut events, mut bodies) = (BTreeMap::<Hash, MemberSet>::new(), BTreeSet::new());
     match &want.wanted {
-        Wanted::Authors(authors) | Wanted::Branches(authors) => {
-            let is_first_enough = !want.is_thorough && matches!(want.wanted, Wanted::Authors(_));
+        Wanted::Authors(authors) | Wanted::Round(authors) | Wanted::Branches(authors) => {
+            let is_first_enough = !want.is_thorough && !matches!(want.wanted, Wanted::Branches(_));
             let branches = if is_first_enough { 1 } else { usize::MAX };
             let held = authors.intersection(dag.authors(round));
             for event in held.iter().flat_map(|author| dag.slot(round, author).take(branches)) {

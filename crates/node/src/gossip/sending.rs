@@ -4,7 +4,8 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::{Crypto, MemberId, MemberSet, Sum, Weight, codec};
+use tidewatch_fleet::{Crypto, Height, MemberId, MemberSet, Sum, Weight, codec};
+use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Class, Mesh};
 use tidewatch_order::{Dag, Hint, Reading};
 
@@ -50,8 +51,9 @@ impl Gossip {
             .extend(own.map(|own| (MemberSet::from_iter([peer]), Message::Events(own.bundle))));
     }
 
-    pub fn unlink(&mut self, peer: MemberId) {
+    pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
         self.set_subscribed(peer, [false; 2]);
+        self.catch_up.unlink(peer, peers);
     }
 
     /// The first hop of an event that this node has signed, flushed and admitted.
@@ -224,6 +226,7 @@ impl Gossip {
         &mut self,
         agreement: &Agreement,
         around: &Surroundings,
+        peers: &mut Peers,
         rng: &mut impl Rng,
         post: &mut Post,
     ) -> MemberSet {
@@ -277,7 +280,14 @@ impl Gossip {
                 shunned: &self.shunned,
                 is_comparing: is_comparing || self.forks.is_comparing(now, frontier.round),
             };
-            for (peer, want) in self.repair.wants(&held, around, rng) {
+            for (peer, height, authors) in self.catch_up.ask(&held, around, peers, rng) {
+                let want = self.repair.want(peer, (height, Wanted::Round(authors)), false, &held);
+                post.send(peer, Lane::Control, &Message::Want(want));
+            }
+            // On the word of a few, a liar could hold off repair by saying nothing.
+            let fetched_from = self.goal.map(|_| Height::default()).or(self.catch_up.lowest());
+            let fetched_from = fetched_from.filter(|_| around.is_behind);
+            for (peer, want) in self.repair.wants(&held, fetched_from, around, rng) {
                 post.send(peer, Lane::Express, &Message::Want(want));
             }
         }

@@ -65,12 +65,15 @@ impl Server {
             wants.retain_mut(|Standing { want, seen, is_heavy, .. }| {
                 let height = want.height;
                 let held = agreement.dag_of(height.epoch).zip(rounds.get(&height));
+                if matches!(want.wanted, Wanted::Round(_)) {
+                    return !send_round(peer, want, held, post);
+                }
                 let Some((dag, inbox)) = held.filter(|(dag, _)| dag.len(height.round) > *seen)
                 else {
                     return true;
                 };
                 let is_live = height >= agreement.at(agreement.dag.last_whole_round());
-                // Whole rounds are asked for many at a time, and would overflow the asker's link.
+                // A stalled node asks for a whole round again and again, which would overflow its link.
                 let is_whole =
                     matches!(&want.wanted, Wanted::Authors(it) if dag.has_honest_member(it));
                 let is_urgent = is_live || !is_whole;
@@ -104,6 +107,23 @@ impl Server {
     }
 }
 
+/// Says whether it has been answered.
+fn send_round(
+    peer: MemberId,
+    want: &Want,
+    held: Option<(&Dag<Payload>, &Inbox)>,
+    post: &mut Post,
+) -> bool {
+    let may_answer = post.may_answer(peer, Class::DecisionCatchUp);
+    if may_answer {
+        for answer in held.into_iter().flat_map(|(dag, inbox)| responses(want, dag, inbox)) {
+            post.answer(peer, Lane::Bulk, &Message::Response(answer));
+        }
+        post.answer(peer, Lane::Bulk, &Message::RoundSent(want.height));
+    }
+    may_answer
+}
+
 /// Says whether anything is left.
 fn strike_off(want: &mut Want, dag: &Dag<Payload>) -> bool {
     let round = want.height.round;
@@ -116,6 +136,6 @@ fn strike_off(want: &mut Want, dag: &Dag<Payload>) -> bool {
             hashes.retain(|hash| dag.body(round, hash).is_none());
             !hashes.is_empty()
         }
-        Wanted::Events(_) | Wanted::Branches(_) => false,
+        Wanted::Events(_) | Wanted::Branches(_) | Wanted::Round(_) => false,
     }
 }

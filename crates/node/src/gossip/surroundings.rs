@@ -40,8 +40,8 @@ pub(crate) struct Standing {
     pub is_lean: bool,
     /// It is lean, or its link has faded.
     pub is_narrow: bool,
-    /// How long one round of the whole fleet takes on this node's link.
-    pub round_on_link: Duration,
+    /// What rounds that are fetched may take of the downlink.
+    pub catch_up_bits_s: u64,
     /// This node is keeping up by certificates, and wants no events.
     pub following: bool,
     /// Proven forkers, which are relied on for nothing while the others are a quorum.

@@ -29,6 +29,7 @@ impl Node {
             }
             self.jump(now, certified, out);
         }
+        self.gossip.goal = self.sync.goal();
         self.admit(now, out);
         self.decide(now, out);
         if let Some(closing) =
@@ -191,8 +192,8 @@ impl Node {
             &self.agreement.dag,
             &self.gossip,
         ));
-        self.gossip.forget_rounds();
         self.adopt(certified, out);
+        self.gossip.jumped(&self.agreement.dag);
         self.review_accusations();
         self.freshness.renew_marker();
         self.following.jumped(now.uptime);

@@ -14,6 +14,7 @@ mod upgrading;
 mod vouching;
 mod witnessing;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,6 +93,8 @@ pub struct Node {
     neighbours: Neighbours,
     gossip: Gossip,
     sync: Syncer,
+    /// As the transport was last told.
+    owed_bytes: BTreeMap<MemberId, usize>,
     port: Port,
     vouching: Vouching,
 }
@@ -178,6 +181,7 @@ impl Node {
         self.call_roll(now, out);
         self.sign(now, out);
         self.send(now, out);
+        self.expect_answers(out);
         self.witness(now, out);
         self.tick_observed(now, out);
         if !self.progress.has_moved_within(now, signing::STALL) {
@@ -222,7 +226,7 @@ impl Node {
 
     fn unlink(&mut self, peer: MemberId) {
         self.neighbours.remove(peer);
-        self.gossip.unlink(peer);
+        self.gossip.unlink(peer, &mut self.sync.peers);
         self.sync.unlink(peer);
         self.port.unlink(peer);
         self.voter.set_marker(peer, None);
@@ -245,7 +249,7 @@ impl Node {
         let signs = is_in_step && dag.authors(dag.last_whole_round()).contains(self.me);
         let relays = self.is_fit_to_relay(now, behind);
         let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
-        let served = self.gossip.send(agreement, &around, &mut self.rng, post);
+        let served = self.gossip.send(agreement, &around, &mut self.sync.peers, &mut self.rng, post);
         let summary = Summary {
             frontier: agreement.frontier(),
             certified: agreement.certified_height(),
@@ -273,10 +277,7 @@ impl Node {
             head: self.agreement.head(),
             timing: self.timing(),
             period: self.period(),
-            round_on_link: Tuning::round_on_link(
-                self.budget.capacity(),
-                self.agreement.roster().members.len(),
-            ),
+            catch_up_bits_s: self.budget.reading().catch_up_bits_s(),
             is_behind: self.is_behind(),
             is_lean: self.mesh.is_lean(),
             is_narrow: self.mesh.is_lean() || self.mesh.is_faded(),

@@ -52,6 +52,7 @@ impl Node {
             Message::Response(answer) => {
                 self.gossip.receive_answer(now.uptime, peer, answer, &self.agreement.dag);
             }
+            Message::RoundSent(height) => self.gossip.receive_round_sent(peer, height),
             Message::Attestations(sum) => {
                 self.gossip.receive_attestations(now.uptime, peer, sum, self.mesh.grid());
             }

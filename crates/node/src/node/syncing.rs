@@ -1,5 +1,7 @@
 //! What `sync` is told of the rest of the node, and what the node does when the roster moves on.
 
+use std::collections::BTreeMap;
+
 use tidewatch_fleet::{MemberId, Now};
 
 use super::Node;
@@ -18,6 +20,7 @@ impl Node {
             pool: &self.pool,
             neighbours: self.neighbours.responsive(&self.mesh).map(neighbour).collect(),
             round_trip: self.neighbours.typical().round_trip,
+            catch_up_bits_s: self.budget.reading().catch_up_bits_s(),
             down_bits_s: self.budget.reading().spare_down_bits_s(),
             is_following: self.following.is_on(),
         };
@@ -25,6 +28,18 @@ impl Node {
         self.sync.serve(context, post);
         self.sync.ask(context, &mut self.rng, post);
         self.proposals.look_for_verdicts(now.uptime, &self.agreement.ledger, out);
+    }
+
+    /// Has the link's credit go where the requests went.
+    pub(super) fn expect_answers(&mut self, out: &mut Vec<Effect>) {
+        let mut owed_bytes = BTreeMap::new();
+        for (peer, bytes) in self.sync.owed().chain(self.gossip.owed()) {
+            *owed_bytes.entry(peer).or_default() += bytes;
+        }
+        if owed_bytes != self.owed_bytes {
+            self.owed_bytes = owed_bytes.clone();
+            out.push(Effect::Expect(owed_bytes));
+        }
     }
 
     /// Saves a newer roster, and hangs up on whoever it removes before anything more is sent.

@@ -20,9 +20,6 @@ use crate::gossip::neighbours::is_worth_a_jump;
 
 /// A neighbour's certificate usually forms here too within this long, from the same events.
 const PATIENCE: Duration = Duration::from_secs(4);
-/// Fetching entries first takes a round trip more. But a large ledger can change faster than a few
-/// neighbours send its pieces, and a node that went by those alone would chase it for ever.
-const REPLAY_SAVING_MIN: usize = 32 * 1024;
 
 #[derive(Default)]
 pub(super) struct LedgerDownload {
@@ -58,13 +55,18 @@ impl LedgerDownload {
         Some((hashes.iter().filter(|hash| self.pieces.contains_key(hash)).count(), hashes.len()))
     }
 
+    pub fn goal(&self) -> Option<Height> {
+        self.goal.as_ref().filter(|goal| !goal.is_stuck).map(Goal::height)
+    }
+
     /// Takes a verified certificate, and the hashes that it lists.
     pub fn begin(&mut self, certificate: Certificate, hashes: Vec<Hash>, ours: &Ledger) {
         self.pieces.extend(ours.pieces());
         self.pieces.retain(|hash, _| hashes.contains(hash));
         let lacking_bytes = hashes.len().saturating_sub(self.pieces.len()) * PIECE_BYTES.start();
         let entries = certificate.checkpoint.position.saturating_sub(ours.position());
-        let entries_pay = lacking_bytes > entries as usize * ENTRY_BYTES + REPLAY_SAVING_MIN;
+        // A large ledger can change faster than its pieces come, and would be chased for ever.
+        let entries_pay = lacking_bytes > entries as usize * ENTRY_BYTES;
         let replay = (self.is_following || entries_pay)
             .then(|| Replay::begin(ours, certificate.checkpoint))
             .flatten();

@@ -25,7 +25,7 @@ use rand::Rng;
 use tidewatch_fleet::{Epoch, Height, MemberId, MemberSet, codec};
 use tidewatch_ledger::{Certificate, Succession};
 use tidewatch_mesh::Class;
-use tidewatch_mesh::fetch::{Fetcher, Peers, Sources, Verdict};
+use tidewatch_mesh::fetch::{Fetcher, Peers, Sources, Verdict, Want as _};
 
 pub use self::bootstrap::BOOTSTRAP;
 use self::bootstrap::Bootstrap;
@@ -48,7 +48,7 @@ const ARCHIVE_TICK: Duration = Duration::from_millis(250);
 
 pub(crate) struct Syncer {
     pub trust: Trust,
-    peers: Peers,
+    pub peers: Peers,
     pub bootstrap: Bootstrap,
     fetcher: Fetcher<Want>,
     ledger: LedgerDownload,
@@ -67,6 +67,8 @@ pub(crate) struct Context<'a> {
     /// The responsive ones.
     pub neighbours: Vec<Neighbour>,
     pub round_trip: Duration,
+    /// What decisions' catch-up may ask of the downlink, and what is spare for the rest.
+    pub catch_up_bits_s: u64,
     pub down_bits_s: u64,
     /// This node keeps up by certificates alone.
     pub is_following: bool,
@@ -117,10 +119,21 @@ impl Syncer {
         self.ledger.progress()
     }
 
+    /// The height of that ledger.
+    pub fn goal(&self) -> Option<Height> {
+        self.ledger.goal()
+    }
+
+    /// The bytes that each peer is expected to send for decisions' sake.
+    pub fn owed(&self) -> impl Iterator<Item = (MemberId, usize)> {
+        let pressing = self.fetcher.in_flight().filter(|it| it.class <= Class::DecisionCatchUp);
+        pressing.map(|request| (request.peer, request.want.answer_bytes()))
+    }
+
     /// The entries that the archive lacks, and about how long they take to come.
     pub fn history_missing(&self, down_bits_s: u64) -> (u64, Duration) {
         let bits = 8 * self.history_missing * message::ENTRY_BYTES as u64;
-        let bits_s = share(Class::History, down_bits_s).max(1);
+        let bits_s = unhurried(down_bits_s).max(1);
         (self.history_missing, Duration::from_secs_f64(bits as f64 / bits_s as f64))
     }
 
@@ -292,7 +305,10 @@ impl Sources<Want> for Holders<'_> {
     }
 
     fn bits_s(&self, class: Class) -> u64 {
-        share(class, self.context.down_bits_s)
+        match class <= Class::DecisionCatchUp {
+            true => self.context.catch_up_bits_s,
+            false => unhurried(self.context.down_bits_s),
+        }
     }
 
     fn holders(&self, want: &Want) -> MemberSet {
@@ -319,7 +335,7 @@ impl Sources<Want> for Holders<'_> {
     }
 }
 
-/// The most that a class asks of the downlink. History is in no hurry, and links are metered.
-fn share(class: Class, down_bits_s: u64) -> u64 {
-    if class <= Class::DecisionCatchUp { down_bits_s } else { down_bits_s * 3 / 8 }
+/// The most that history asks of the downlink. It is in no hurry, and links are metered.
+fn unhurried(down_bits_s: u64) -> u64 {
+    down_bits_s * 3 / 8
 }

@@ -179,6 +179,10 @@ impl Transport {
         }
     }
 
+    pub fn expect(&mut self, owed_bytes: &BTreeMap<MemberId, usize>) {
+        self.shaper.expect(owed_bytes);
+    }
+
     /// Queues a message for the next `transmit`. With no link to `peer`, it is dropped.
     pub fn send(&mut self, now: Instant, peer: MemberId, lane: Lane, message: Vec<u8>) {
         if let Some(link) = self.linked.get(&peer).and_then(|handle| self.links.get_mut(handle))
