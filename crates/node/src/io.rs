@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, PublicKey};
 use tidewatch_ledger::{Chain, Entry};
-use tidewatch_mesh::{Lane, Reading};
+use tidewatch_mesh::{Owed, Lane, Reading};
 use tidewatch_observed::{Briefing, Report};
 
 use crate::archive;
@@ -64,8 +64,8 @@ pub enum Effect {
         lane: Lane,
         bytes: Vec<u8>,
     },
-    /// The bytes that each peer owes in answers which the order waits for, in place of the last list.
-    Expect(BTreeMap<MemberId, usize>),
+    /// For the transport's shaper, in place of the last.
+    Expect(Owed),
     /// Adds a record to the decision log.
     Append(Vec<u8>),
     /// Flushes the store, then replaces the whole decision log in one atomic step.

@@ -56,8 +56,9 @@ const PACED_SHARE_MIN: f64 = 0.05;
 const CATCH_UP_SHARE_MIN: f64 = 1.0 / 3.0;
 /// A peer is granted enough to send what it owes in this long.
 const OWED_WITHIN: Duration = Duration::from_millis(250);
-/// The others keep this much of their credit meanwhile.
-const LEFT_SHARE_MIN: f64 = 0.2;
+/// What other senders keep of their credit while a node that is behind waits for answers. It is
+/// little, since a node that starts behind another's queue can't see it, and overrates its link.
+const LEFT_SHARE_MIN: f64 = 0.1;
 /// Decisions that overfill the uplink hold back the rest for no longer than this afterwards.
 const DEBT_MAX: Duration = Duration::from_secs(1);
 
@@ -134,6 +135,20 @@ impl Default for Reading {
     }
 }
 
+/// The answers that a node has asked for, and that its order waits for.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Owed {
+    pub bytes: BTreeMap<MemberId, usize>,
+    /// Most neighbours are ahead of it, so all else gives way until they have come.
+    pub is_behind: bool,
+}
+
+impl Owed {
+    fn is_pressing(&self) -> bool {
+        self.is_behind && !self.bytes.is_empty()
+    }
+}
+
 /// Bytes that the transport may now take from the queue of a peer's lane.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Release {
@@ -170,6 +185,7 @@ pub struct Shaper {
     /// What is shared out by demand, and the most that answers which are owed may take.
     credit_bytes_s: f64,
     catch_up_bytes_s: f64,
+    owed: Owed,
 }
 
 impl Shaper {
@@ -193,6 +209,7 @@ impl Shaper {
             overcommitment: Overcommitment::default(),
             credit_bytes_s: 0.0,
             catch_up_bytes_s: 0.0,
+            owed: Owed::default(),
         }
     }
 
@@ -209,12 +226,9 @@ impl Shaper {
         self.peers.entry(peer).and_modify(|peer| peer.round_trip = round_trip);
     }
 
-    /// The node has asked these peers for so many bytes that its order waits for. They are granted
-    /// the credit with the request, and need not first say that they are waiting.
-    pub fn expect(&mut self, owed_bytes: &BTreeMap<MemberId, usize>) {
-        for (id, peer) in &mut self.peers {
-            peer.owed_bytes = owed_bytes.get(id).copied().unwrap_or(0);
-        }
+    /// These peers are granted the credit with the request, and need not first say that they wait.
+    pub fn expect(&mut self, owed: Owed) {
+        self.owed = owed;
         self.grant();
     }
 
@@ -344,12 +358,13 @@ impl Shaper {
 
     /// Whether a connection should send a packet for the sake of its report alone.
     fn is_report_overdue(&self, now: Duration, peer: MemberId) -> bool {
+        let is_asked = self.owed.bytes.contains_key(&peer);
         self.peers.get(&peer).is_some_and(|peer| {
             let has_doubled = peer.grant.bytes_s() > peer.told_grant.bytes_s() * 2.0;
             let is_urgent =
                 peer.unreported_bytes > REPORT_AFTER_BYTES || peer.waiting.is_some() && has_doubled;
             let wait = if is_urgent { REPORT_EVERY[0] } else { REPORT_OVERDUE };
-            let wait = if has_doubled && peer.owed_bytes > 0 { Duration::ZERO } else { wait };
+            let wait = if has_doubled && is_asked { Duration::ZERO } else { wait };
             peer.reported_at.is_none_or(|at| now >= at + wait)
         })
     }
@@ -454,7 +469,7 @@ impl Shaper {
         // The headers of streams are among what is not streamed.
         let spare = usable - (self.arrived_in_all.bytes_s - streamed).max(0.0);
         let spare = spare.max(usable * PACED_SHARE_MIN);
-        if self.down.is_congested() {
+        if self.down.is_congested() || self.owed.is_pressing() {
             self.overcommitment = Overcommitment::default();
         }
         self.credit_bytes_s = self.overcommitment.review(elapsed, spare, &self.demands());
@@ -467,12 +482,14 @@ impl Shaper {
         if self.credit_bytes_s == 0.0 {
             return;
         }
-        let owed = self.peers.values().map(|peer| peer.owed_bytes).sum::<usize>() as f64;
+        let owed = self.owed.bytes.values().sum::<usize>() as f64;
         let for_owed = self.catch_up_bytes_s.min(owed / OWED_WITHIN.as_secs_f64());
-        let left = (1.0 - for_owed / self.catch_up_bytes_s).max(LEFT_SHARE_MIN);
+        let taken = if self.owed.is_pressing() { 1.0 } else { for_owed / self.catch_up_bytes_s };
+        let left = (1.0 - taken).max(LEFT_SHARE_MIN);
         let grants = credit::share(self.credit_bytes_s * left, &self.demands());
-        for (peer, grant) in self.peers.values_mut().zip(grants) {
-            peer.grant = Credit::at_most(grant + for_owed * peer.owed_bytes as f64 / owed.max(1.0));
+        for ((id, peer), grant) in self.peers.iter_mut().zip(grants) {
+            let part = self.owed.bytes.get(id).map_or(0.0, |&bytes| bytes as f64 / owed);
+            peer.grant = Credit::at_most(grant + for_owed * part);
         }
     }
 

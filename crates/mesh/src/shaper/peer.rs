@@ -44,8 +44,6 @@ pub(super) struct Peer {
     pub streamed: Usage,
     pub unreported_bytes: usize,
     pub waiting: Option<Class>,
-    /// What we have asked of it, and our order waits for.
-    pub owed_bytes: usize,
     pub grant: Credit,
     pub told_grant: Credit,
 }
@@ -71,7 +69,6 @@ impl Peer {
             streamed: Usage::default(),
             unreported_bytes: 0,
             waiting: None,
-            owed_bytes: 0,
             grant,
             told_grant: grant,
         }

@@ -285,7 +285,8 @@ impl Gossip {
                 post.send(peer, Lane::Control, &Message::Want(want));
             }
             // On the word of a few, a liar could hold off repair by saying nothing.
-            let fetched_from = self.goal.map(|_| Height::default()).or(self.catch_up.lowest());
+            let jumped_over = around.is_jumping.then(Height::default);
+            let fetched_from = jumped_over.or(self.catch_up.lowest());
             let fetched_from = fetched_from.filter(|_| around.is_behind);
             for (peer, want) in self.repair.wants(&held, fetched_from, around, rng) {
                 post.send(peer, Lane::Express, &Message::Want(want));

@@ -36,6 +36,8 @@ pub(crate) struct Standing {
     pub timing: Timing,
     /// Most neighbours are rounds ahead.
     pub is_behind: bool,
+    /// A certified ledger is on its way.
+    pub is_jumping: bool,
     /// This node's link is too thin for a sum from every line, so it asks for whole rounds.
     pub is_lean: bool,
     /// It is lean, or its link has faded.

@@ -14,7 +14,6 @@ mod upgrading;
 mod vouching;
 mod witnessing;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +24,7 @@ use tidewatch_fleet::{
     Crypto, Genesis, Height, MemberId, Now, PublicKey, Roster, Rules, SecretKey, codec,
 };
 use tidewatch_ledger::{Ledger, Succession};
-use tidewatch_mesh::{Action, Budget, Mesh};
+use tidewatch_mesh::{Action, Budget, Mesh, Owed};
 use tidewatch_observed::Port;
 
 use self::lag::{ADRIFT, Progress};
@@ -94,7 +93,7 @@ pub struct Node {
     gossip: Gossip,
     sync: Syncer,
     /// As the transport was last told.
-    owed_bytes: BTreeMap<MemberId, usize>,
+    owed: Owed,
     port: Port,
     vouching: Vouching,
 }
@@ -279,6 +278,7 @@ impl Node {
             period: self.period(),
             catch_up_bits_s: self.budget.reading().catch_up_bits_s(),
             is_behind: self.is_behind(),
+            is_jumping: self.sync.progress().is_some(),
             is_lean: self.mesh.is_lean(),
             is_narrow: self.mesh.is_lean() || self.mesh.is_faded(),
             following: self.following.is_on(),

@@ -57,7 +57,7 @@ impl Node {
             accusations: Default::default(),
             judged: Default::default(),
             vouching: Default::default(),
-            owed_bytes: Default::default(),
+            owed: Default::default(),
             sync: Syncer::new(trust),
             progress: Progress { frontier: agreement.frontier(), since: now.uptime },
             adrift_at: None,

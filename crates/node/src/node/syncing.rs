@@ -1,8 +1,7 @@
 //! What `sync` is told of the rest of the node, and what the node does when the roster moves on.
 
-use std::collections::BTreeMap;
-
 use tidewatch_fleet::{MemberId, Now};
+use tidewatch_mesh::Owed;
 
 use super::Node;
 use crate::Effect;
@@ -32,13 +31,13 @@ impl Node {
 
     /// Has the link's credit go where the requests went.
     pub(super) fn expect_answers(&mut self, out: &mut Vec<Effect>) {
-        let mut owed_bytes = BTreeMap::new();
+        let mut owed = Owed { is_behind: self.is_behind(), ..Owed::default() };
         for (peer, bytes) in self.sync.owed().chain(self.gossip.owed()) {
-            *owed_bytes.entry(peer).or_default() += bytes;
+            *owed.bytes.entry(peer).or_default() += bytes;
         }
-        if owed_bytes != self.owed_bytes {
-            self.owed_bytes = owed_bytes.clone();
-            out.push(Effect::Expect(owed_bytes));
+        if owed != self.owed {
+            self.owed = owed.clone();
+            out.push(Effect::Expect(owed));
         }
     }
 

@@ -56,7 +56,7 @@ impl LedgerDownload {
     }
 
     pub fn goal(&self) -> Option<Height> {
-        self.goal.as_ref().filter(|goal| !goal.is_stuck).map(Goal::height)
+        self.goal.as_ref().map(Goal::height)
     }
 
     /// Takes a verified certificate, and the hashes that it lists.

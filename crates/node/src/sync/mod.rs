@@ -124,9 +124,10 @@ impl Syncer {
         self.ledger.goal()
     }
 
-    /// The bytes that each peer is expected to send for decisions' sake.
+    /// The bytes that each peer is expected to send of the order. A backlog of notes can wait.
     pub fn owed(&self) -> impl Iterator<Item = (MemberId, usize)> {
         let pressing = self.fetcher.in_flight().filter(|it| it.class <= Class::DecisionCatchUp);
+        let pressing = pressing.filter(|it| !matches!(it.want, Want::Note(_)));
         pressing.map(|request| (request.peer, request.want.answer_bytes()))
     }
 

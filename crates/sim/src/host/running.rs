@@ -160,7 +160,7 @@ impl Host {
                 }
                 Effect::HangUp(peer) => endpoint.hang_up(peer),
                 Effect::Send { peer, lane, bytes } => endpoint.send(peer, lane, bytes),
-                Effect::Expect(owed_bytes) => endpoint.shaper.expect(&owed_bytes),
+                Effect::Expect(owed) => endpoint.shaper.expect(owed),
                 Effect::Append(record) => self.log.write(Write::Append(record)),
                 Effect::Rewrite(records) => {
                     self.store.flush();

@@ -1,6 +1,7 @@
 //! One story for each promise, on geostationary links. The audit checks safety at every step, so
 //! each test states only what is particular to it. All times are simulated.
 
+mod behind;
 mod cuts;
 mod disks;
 mod misled;

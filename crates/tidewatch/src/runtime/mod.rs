@@ -258,7 +258,7 @@ impl Runtime {
     fn carry_out(&mut self, now: Instant, effect: Effect) {
         match effect {
             Effect::Dial { peer, key, address } => self.transport.dial(now, peer, key, address),
-            Effect::Expect(owed_bytes) => self.transport.expect(&owed_bytes),
+            Effect::Expect(owed) => self.transport.expect(owed),
             Effect::HangUp(peer) => self.transport.hang_up(now, peer),
             Effect::Send { peer, lane, bytes } => self.transport.send(now, peer, lane, bytes),
             Effect::Append(record) => self.log.append(record),

@@ -29,7 +29,7 @@ use quinn_proto::{
     Transmit, TransportConfig,
 };
 use tidewatch_fleet::{Hash, MemberId, PublicKey, SecretKey};
-use tidewatch_mesh::{Caps, Release, Shaper};
+use tidewatch_mesh::{Owed, Caps, Release, Shaper};
 use tidewatch_node::{Input, Lane, TICK};
 use tracing::debug;
 
@@ -179,8 +179,8 @@ impl Transport {
         }
     }
 
-    pub fn expect(&mut self, owed_bytes: &BTreeMap<MemberId, usize>) {
-        self.shaper.expect(owed_bytes);
+    pub fn expect(&mut self, owed: Owed) {
+        self.shaper.expect(owed);
     }
 
     /// Queues a message for the next `transmit`. With no link to `peer`, it is dropped.

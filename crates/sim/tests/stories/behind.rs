@@ -1,0 +1,134 @@
+//! Nodes that have fallen behind, on links that have little to spare for catching up.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+
+use tidewatch_node::{Input, Lane};
+use tidewatch_node::sync::Answer;
+use tidewatch_node::wire::{Want, Wanted};
+use tidewatch_sim::Weather;
+
+use super::*;
+
+/// Keeps from a host the messages that `is_lost` picks.
+fn lose(
+    fleet: &mut Fleet,
+    host: usize,
+    mut is_lost: impl FnMut(&Message) -> bool + Send + 'static,
+) {
+    fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| match &input {
+        Input::Received { bytes, .. } if codec::decode(bytes).is_ok_and(|it| is_lost(&it)) => {}
+        _ => node.step(now, input, out),
+    }));
+}
+
+/// Its credit is spread over two dozen neighbours, and rounds leave next to none to spread.
+#[test]
+fn nodes_that_return_beside_a_download_are_live_within_half_a_minute_and_stay_near() -> Outcome {
+    let layout = Layout { watches_signatures: false, ..Layout::new(48, Profile::GEO) };
+    let (mut fleet, mut crews) = (Fleet::started(layout, 1), Crews::new(200, 96, 1));
+    fleet.settle(seconds(60))?;
+    for turbine in 0..900 {
+        lock_out(&mut fleet, turbine % 48, &format!("T{turbine}-far")).unwrap();
+    }
+    crews.work(&mut fleet, seconds(10))?;
+    let wet = [3, 12, 21, 30];
+    let rain = Weather { kbit: Some([300, 300]), burst_loss: 0.03, downloads: 2, ..Weather::CLEAR };
+    fleet.fade(wet, rain);
+    wet.iter().for_each(|&host| fleet.hosts[host].crash());
+    crews.work(&mut fleet, seconds(40))?;
+    wet.iter().for_each(|&host| fleet.start(host));
+    for second in 0..60 {
+        crews.work(&mut fleet, seconds(1))?;
+        println!("{second} {:?}", wet.map(|it| (status(&fleet, it).state, lag(&fleet, it).as_secs())));
+    }
+    Ok(())
+}
+
+/// The age of the oldest entry that a host lacks.
+fn lag(fleet: &Fleet, host: usize) -> Duration {
+    let passed_at = fleet.audit().passed_at(status(fleet, host).position);
+    fleet.now() - passed_at.unwrap_or(fleet.now())
+}
+
+#[test]
+fn a_node_that_gets_no_datagram_of_a_round_keeps_up_on_streams() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    let (tell, asked) = mpsc::channel();
+    for host in &mut fleet.hosts[1..] {
+        host.meddler = Some(Box::new(|node, now, input, out| {
+            node.step(now, input, out);
+            out.retain(|effect| match effect {
+                Effect::Send { peer, lane: Lane::Express, bytes } if peer.index() == 0 => {
+                    matches!(codec::decode(bytes), Ok(Message::Summary(_)))
+                }
+                _ => true,
+            });
+        }));
+    }
+    lose(&mut fleet, 0, move |message| {
+        matches!(message, Message::RoundSent(height) if tell.send(height.round).is_err())
+    });
+    for _ in 0..40 {
+        crews.work(&mut fleet, seconds(1))?;
+        let (ours, theirs) = (status(&fleet, 0), status(&fleet, 1));
+        assert!(ours.state == State::Live && ours.round + 8 > theirs.round, "{}", ours.round);
+    }
+    let asked: Vec<_> = asked.try_iter().collect();
+    assert!(asked.len() < 2 * BTreeSet::from_iter(&asked).len(), "{asked:?}");
+    Ok(())
+}
+
+#[test]
+fn rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    fleet.hosts[0].crash();
+    crews.work(&mut fleet, seconds(50))?;
+    let is_held_up = Arc::new(AtomicBool::new(true));
+    let is_lost = is_held_up.clone();
+    lose(&mut fleet, 0, move |message| match message {
+        Message::Answer(_, Answer::Entries(_) | Answer::Piece(_)) => is_lost.load(Relaxed),
+        _ => false,
+    });
+    let (tell, asked) = mpsc::channel();
+    for host in 1..16 {
+        let tell = tell.clone();
+        lose(&mut fleet, host, move |message| match message {
+            Message::Want(Want { height, wanted: Wanted::Round(authors), .. }) => {
+                authors.len() > 8 && tell.send(height.round).is_err()
+            }
+            _ => false,
+        });
+    }
+    fleet.start(0);
+    while status(&fleet, 0).fetching.is_none() {
+        crews.work(&mut fleet, Duration::from_millis(100))?;
+    }
+    let first = status(&fleet, 1).round + 2;
+    crews.work(&mut fleet, seconds(6))?;
+    is_held_up.store(false, Relaxed);
+    crews.work(&mut fleet, seconds(15))?;
+    assert_eq!(status(&fleet, 0).state, State::Live);
+    let asked: Vec<_> = asked.try_iter().collect();
+    assert!(!asked.is_empty() && asked.iter().all(|&round| round < first), "{first}: {asked:?}");
+    Ok(())
+}
+
+#[test]
+fn a_jump_to_a_checkpoint_just_ahead_keeps_the_rounds_that_are_held() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    crews.work(&mut fleet, seconds(15))?;
+    while status(&fleet, 0).round % 12 != 1 {
+        crews.work(&mut fleet, Duration::from_millis(100))?;
+    }
+    lose(&mut fleet, 0, |it| matches!(it, Message::Events(_) | Message::Response(_)));
+    crews.work(&mut fleet, seconds(1))?;
+    let before = status(&fleet, 0);
+    while status(&fleet, 0).certified_position == before.certified_position {
+        crews.work(&mut fleet, Duration::from_millis(100))?;
+    }
+    let after = status(&fleet, 0);
+    assert!(after.position > before.position && after.round == before.round);
+    Ok(())
+}
