@@ -26,5 +26,5 @@ pub use lane::{ByClass, Class, Lane};
 pub use link::ROUND_TRIP_GUESS;
 pub use mesh::{Action, Mesh};
 pub use message::Message;
-pub use shaper::{Caps, Direction, PACKET_OVERHEAD_BYTES, Owed, Reading, Release, Shaper};
+pub use shaper::{Caps, Direction, Owed, PACKET_OVERHEAD_BYTES, Reading, Release, Shaper};
 pub use tuning::{Capacity, RELAY_BITS_S, Tuning};

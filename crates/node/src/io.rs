@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, PublicKey};
 use tidewatch_ledger::{Chain, Entry};
-use tidewatch_mesh::{Owed, Lane, Reading};
+use tidewatch_mesh::{Lane, Owed, Reading};
 use tidewatch_observed::{Briefing, Report};
 
 use crate::archive;

@@ -564,6 +564,27 @@ mod tests {
         shaper.reading().down.queue
     }
 
+    /// In bytes a second, for the first two of fifty peers, when the first owes 4 kB.
+    fn grants(is_behind: Option<bool>) -> [f64; 2] {
+        let mut shaper = Shaper::new(Caps::default(), Duration::from_millis(10));
+        (0..50).for_each(|peer| shaper.link(Duration::ZERO, MemberId(peer)));
+        shaper.release(REVIEW_EVERY);
+        let peers = [0, 1].map(MemberId);
+        let told = |shaper: &mut Shaper, peer| Report::decode(&shaper.report(REVIEW_EVERY, peer)?);
+        let before = peers.map(|peer| told(&mut shaper, peer).unwrap().credit.bytes_s());
+        let Some(is_behind) = is_behind else { return before };
+        shaper.expect(Owed { bytes: [(peers[0], 4000)].into(), is_behind });
+        let asked = told(&mut shaper, peers[0]).expect("it goes with the request").credit;
+        [asked, shaper.peers[&peers[1]].grant].map(Credit::bytes_s)
+    }
+
+    #[test]
+    fn credit_goes_with_a_request_and_others_give_way_to_a_node_that_is_behind() {
+        let [idle, level, behind] = [None, Some(false), Some(true)].map(grants);
+        assert!(idle[0] < 4000.0 && level[0] > 15_000.0 && behind[0] > 15_000.0);
+        assert!(level[1] > idle[1] * 0.6 && behind[1] < idle[1] * 0.2, "{idle:?} {level:?}");
+    }
+
     #[test]
     fn new_connections_learn_of_a_queue_from_those_that_saw_it_and_not_from_each_other() {
         assert_eq!(queue_after(29, DELAY), DELAY);

@@ -158,7 +158,9 @@ impl Agreement {
             let head = if checkpoint.closes_epoch() { 0 } else { round };
             self.ledger = Ledger::clone(&certified.ledger);
             // A node that was only a little behind goes on with the rounds that it has.
-            if checkpoint.closes_epoch() || self.at(self.dag.frontier()) < (Height { epoch, round: floor_below(head) }) {
+            if checkpoint.closes_epoch()
+                || self.at(self.dag.frontier()) < (Height { epoch, round: floor_below(head) })
+            {
                 self.dag = Dag::new(self.ledger.roster().clone(), floor_below(head));
             }
             (self.winners, self.past_head) = (Winners::after(head), 0);

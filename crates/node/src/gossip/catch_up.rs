@@ -125,13 +125,15 @@ impl CatchUp {
         for fetch in self.rounds.values_mut() {
             fetch.lack.take_if(|lack| !is_lagging || exhausted.contains(lack));
         }
-        let is_wanted = |lack: &Lack| self.rounds.get(&lack.height).is_some_and(|it| it.lack == Some(*lack));
+        let is_wanted =
+            |lack: &Lack| self.rounds.get(&lack.height).is_some_and(|it| it.lack == Some(*lack));
         self.fetcher.retain(is_wanted);
         exhausted.iter().for_each(|it| self.rounds.entry(it.height).or_default().asks = ASKS_MAX);
 
         let requests = self.fetcher.ask(held.now, around, peers, rng).into_iter();
         let ask = |fetch::Request { peer, want: Lack { height, .. }, .. }| {
-            let (fetch, here) = (self.rounds.entry(height).or_default(), held.authors(height.round));
+            let (fetch, here) =
+                (self.rounds.entry(height).or_default(), held.authors(height.round));
             (fetch.asks, fetch.held, fetch.bytes) = (fetch.asks + 1, here.len(), 0);
             (peer, height, dag.voters().difference(&here))
         };

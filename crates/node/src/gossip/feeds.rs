@@ -248,7 +248,8 @@ mod tests {
                 is_behind: false,
                 is_lean: false,
                 is_narrow: self.is_narrow,
-                is_jumping: false, catch_up_bits_s: 0,
+                is_jumping: false,
+                catch_up_bits_s: 0,
                 following: false,
             };
             let around = standing.among(&self.mesh, &self.neighbours);

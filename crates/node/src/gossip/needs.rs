@@ -178,11 +178,7 @@ pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, 
     all
 }
 
-fn sought(
-    round: Round,
-    held: &Holdings,
-    around: &Surroundings,
-) -> Option<(MemberSet, Reason)> {
+fn sought(round: Round, held: &Holdings, around: &Surroundings) -> Option<(MemberSet, Reason)> {
     let (dag, timing) = (held.dag, around.timing);
     let (height, frontier) = (dag.at(round), dag.frontier());
     let next_epoch = Height { epoch: height.epoch + 1, round: 0 };

@@ -173,7 +173,13 @@ impl Repair {
         let may_elide = !asked.is_wary && height.round > dag.floor() && authors.is_some();
         let known = held.rounds.get(&height).filter(|_| may_elide).filter(is_plain);
         let known = known.map(|it| it.signatures.authors().difference(dag.forkers()));
-        Want { height, wanted, known: known.unwrap_or_default(), is_thorough, is_wary: asked.is_wary }
+        Want {
+            height,
+            wanted,
+            known: known.unwrap_or_default(),
+            is_thorough,
+            is_wary: asked.is_wary,
+        }
     }
 }
 

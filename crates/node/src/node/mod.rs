@@ -248,7 +248,8 @@ impl Node {
         let signs = is_in_step && dag.authors(dag.last_whole_round()).contains(self.me);
         let relays = self.is_fit_to_relay(now, behind);
         let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
-        let served = self.gossip.send(agreement, &around, &mut self.sync.peers, &mut self.rng, post);
+        let served =
+            self.gossip.send(agreement, &around, &mut self.sync.peers, &mut self.rng, post);
         let summary = Summary {
             frontier: agreement.frontier(),
             certified: agreement.certified_height(),

@@ -183,8 +183,16 @@ impl Peer {
         }
         let (round_trip, down_bits_s, is_following) =
             (ONE_WAY * 2, LINK.down_bits_s, self.is_following);
-        let context =
-            &Context { me, agreement, pool, neighbours, round_trip, catch_up_bits_s: down_bits_s, down_bits_s, is_following };
+        let context = &Context {
+            me,
+            agreement,
+            pool,
+            neighbours,
+            round_trip,
+            catch_up_bits_s: down_bits_s,
+            down_bits_s,
+            is_following,
+        };
         let post = &mut Post { now, budget: &mut self.budget, informed: MemberSet::new(), out };
         self.sync.serve(context, post);
         self.sync.ask(context, &mut ChaCha8Rng::seed_from_u64(now.wall.0 + u64::from(me.0)), post);

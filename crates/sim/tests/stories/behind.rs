@@ -4,9 +4,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
-use tidewatch_node::{Input, Lane};
 use tidewatch_node::sync::Answer;
 use tidewatch_node::wire::{Want, Wanted};
+use tidewatch_node::{Input, Lane};
 use tidewatch_sim::Weather;
 
 use super::*;
@@ -39,9 +39,17 @@ fn nodes_that_return_beside_a_download_are_live_within_half_a_minute_and_stay_ne
     wet.iter().for_each(|&host| fleet.hosts[host].crash());
     crews.work(&mut fleet, seconds(40))?;
     wet.iter().for_each(|&host| fleet.start(host));
-    for second in 0..60 {
+    let mut never_live = BTreeSet::from(wet);
+    for second in 1..=60 {
         crews.work(&mut fleet, seconds(1))?;
-        println!("{second} {:?}", wet.map(|it| (status(&fleet, it).state, lag(&fleet, it).as_secs())));
+        let is_live = |host: &usize| status(&fleet, *host).state == State::Live;
+        never_live.retain(|host| !is_live(host));
+        println!(
+            "{second} {:?}",
+            wet.map(|it| (status(&fleet, it).state, lag(&fleet, it).as_secs()))
+        );
+        assert!(second < 30 || never_live.is_empty(), "{never_live:?}");
+        assert!(second < 30 || wet.iter().all(|&host| lag(&fleet, host) < seconds(20)));
     }
     Ok(())
 }
@@ -67,9 +75,11 @@ fn a_node_that_gets_no_datagram_of_a_round_keeps_up_on_streams() -> Outcome {
             });
         }));
     }
-    lose(&mut fleet, 0, move |message| {
-        matches!(message, Message::RoundSent(height) if tell.send(height.round).is_err())
-    });
+    lose(
+        &mut fleet,
+        0,
+        move |message| matches!(message, Message::RoundSent(height) if tell.send(height.round).is_err()),
+    );
     for _ in 0..40 {
         crews.work(&mut fleet, seconds(1))?;
         let (ours, theirs) = (status(&fleet, 0), status(&fleet, 1));

@@ -29,7 +29,7 @@ use quinn_proto::{
     Transmit, TransportConfig,
 };
 use tidewatch_fleet::{Hash, MemberId, PublicKey, SecretKey};
-use tidewatch_mesh::{Owed, Caps, Release, Shaper};
+use tidewatch_mesh::{Caps, Owed, Release, Shaper};
 use tidewatch_node::{Input, Lane, TICK};
 use tracing::debug;
 
