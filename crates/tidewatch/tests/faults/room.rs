@@ -7,6 +7,8 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 use tidewatch::client::ClientError;
+use tidewatch::disk::{Room, Segments};
+use tidewatch_fleet::{MemberId, Timestamp};
 
 use crate::load::Load;
 use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout, until};
@@ -129,4 +131,45 @@ fn a_node_whose_disk_something_else_has_filled_makes_room_unaided() {
     fleet.start(3);
     fleet.await_state(0, "live");
     load.check(&fleet);
+}
+
+/// A stopped node whose disk is over half full of history, all of which it may give up.
+fn stopped_with_history() -> (Fleet, SmallDisk) {
+    let mut fleet = Fleet::found(1);
+    let disk = SmallDisk::under(&fleet, 0);
+    disk.start(&mut fleet, 0);
+    until("eight segments", || {
+        (0..20).for_each(|_| _ = report(&fleet, 0));
+        disk.segments("log") >= 8
+    });
+    fleet.stop(0);
+    Segments::at(&disk.data).note_shared(Timestamp(u64::MAX)).unwrap();
+    (fleet, disk)
+}
+
+#[test]
+fn the_fleets_history_goes_before_a_nodes_own() {
+    let (_fleet, disk) = stopped_with_history();
+    let (room, whole) = (Room::at(&disk.data), disk.segments("log"));
+    let (free, _) = room.bytes().unwrap();
+    fs::write(disk.data.join("other"), vec![1; free as usize - (1 << 20)]).unwrap();
+    // To any other member, all of this is the fleet's. It keeps its own part of every segment.
+    room.make(MemberId(1)).unwrap();
+    assert!(!room.is_short() && disk.segments("own") > 0);
+    assert_eq!(disk.segments("own") + disk.segments("log"), whole);
+}
+
+#[test]
+fn a_disk_that_is_full_to_the_last_byte_is_cleared_without_writing_to_it() {
+    let (mut fleet, disk) = stopped_with_history();
+    disk.fill("before-retention");
+    let room = Room::at(&disk.data);
+    room.make(MemberId(0)).unwrap();
+    assert!(!room.is_short());
+
+    // A clean stop removes the database's working files, so a start has to make them again.
+    disk.fill("before-a-start");
+    disk.start(&mut fleet, 0);
+    fleet.await_state(0, "live");
+    assert_eq!(decide(&fleet.client(0), lockout("T1"))["status"], "final");
 }
