@@ -5,6 +5,7 @@
 //! step waits for a retry. So a node that lags asks for all that it lacks of a round, lowest round
 //! first, on a stream and at the pace of its link. What that leaves, such as a fork, is repair's.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -29,8 +30,9 @@ pub(super) struct CatchUp {
     author_bytes: f32,
 }
 
-/// What is lacking of a round, and about how long that is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// What is lacking of a round. An answer names only its height, so the guess at its length is no
+/// part of what it is.
+#[derive(Debug, Clone, Copy)]
 struct Lack {
     height: Height,
     bytes: usize,
@@ -38,7 +40,7 @@ struct Lack {
 
 #[derive(Default)]
 struct Fetch {
-    lack: Option<Lack>,
+    is_wanted: bool,
     asks: u32,
     /// How many authors were held when it was last asked for, and how many bytes have come since.
     held: usize,
@@ -76,9 +78,8 @@ impl CatchUp {
 
     /// The peer says that it has sent all it has.
     pub fn answered(&mut self, peer: MemberId, height: Height) {
-        if let Some(fetch) = self.rounds.get_mut(&height)
-            && let Some(receipt) = fetch.lack.and_then(|lack| self.fetcher.answered(peer, &lack))
-        {
+        if let Some(receipt) = self.fetcher.answered(peer, &Lack { height, bytes: 0 }) {
+            let fetch = self.rounds.entry(height).or_default();
             self.fetcher.weigh(&receipt, fetch.bytes);
             fetch.receipts.push(receipt);
         }
@@ -93,42 +94,17 @@ impl CatchUp {
         rng: &mut impl Rng,
     ) -> Vec<(MemberId, Height, MemberSet)> {
         let dag = held.dag;
-        let first = dag.last_whole_round().max(dag.floor());
-        self.rounds = self.rounds.split_off(&dag.at(first));
         self.settle(held, peers);
-        let is_lagging = held.is_lagging(around);
-        let mut may_add = true;
-        for round in (first..first + WINDOW_ROUNDS).take_while(|_| is_lagging) {
-            if around.suppliers(dag.at(round + 2)).is_empty() {
-                break;
-            }
-            let (height, here) = (dag.at(round), held.authors(round));
-            let fetch = self.rounds.entry(height).or_default();
-            let is_awaited = self.fetcher.in_flight().any(|it| Some(it.want) == fetch.lack);
-            if is_awaited || !fetch.receipts.is_empty() {
-                continue;
-            }
-            if fetch.asks >= ASKS_MAX || is_enough(&here, round, held) {
-                fetch.lack = None;
-                continue;
-            }
-            // One at a time, so that each is sized by the latest answers.
-            if fetch.lack.is_none() && may_add {
-                let authors = dag.voters().len().saturating_sub(here.len()) as f32;
-                let bytes = ANSWER_BYTES_MIN + (authors * self.author_bytes) as usize;
-                fetch.lack = Some(Lack { height, bytes });
-                self.fetcher.want(Lack { height, bytes }, Class::DecisionCatchUp);
-            }
-            may_add &= fetch.asks > 0;
+        match held.is_lagging(around) {
+            true => self.choose_rounds(held, around),
+            false => self.rounds.clear(),
         }
-        let exhausted: Vec<_> = self.fetcher.exhausted().copied().collect();
-        for fetch in self.rounds.values_mut() {
-            fetch.lack.take_if(|lack| !is_lagging || exhausted.contains(lack));
+        for lack in self.fetcher.exhausted() {
+            self.rounds
+                .entry(lack.height)
+                .and_modify(|it| (it.is_wanted, it.asks) = (false, ASKS_MAX));
         }
-        let is_wanted =
-            |lack: &Lack| self.rounds.get(&lack.height).is_some_and(|it| it.lack == Some(*lack));
-        self.fetcher.retain(is_wanted);
-        exhausted.iter().for_each(|it| self.rounds.entry(it.height).or_default().asks = ASKS_MAX);
+        self.fetcher.retain(|lack| self.rounds.get(&lack.height).is_some_and(|it| it.is_wanted));
 
         let requests = self.fetcher.ask(held.now, around, peers, rng).into_iter();
         let ask = |fetch::Request { peer, want: Lack { height, .. }, .. }| {
@@ -138,6 +114,34 @@ impl CatchUp {
             (peer, height, dag.voters().difference(&here))
         };
         requests.map(ask).collect()
+    }
+
+    fn choose_rounds(&mut self, held: &Holdings, around: &Surroundings) {
+        let dag = held.dag;
+        let first = dag.last_whole_round().max(dag.floor());
+        self.rounds = self.rounds.split_off(&dag.at(first));
+        let is_over = |&round: &Round| !around.suppliers(dag.at(round + 2)).is_empty();
+        let mut may_add = true;
+        for round in (first..first + WINDOW_ROUNDS).take_while(is_over) {
+            let (height, here) = (dag.at(round), held.authors(round));
+            let fetch = self.rounds.entry(height).or_default();
+            let is_awaited = self.fetcher.in_flight().any(|it| it.want.height == height);
+            if is_awaited || !fetch.receipts.is_empty() {
+                continue;
+            }
+            if fetch.asks >= ASKS_MAX || is_enough(&here, round, held) {
+                fetch.is_wanted = false;
+                continue;
+            }
+            // One at a time, so that each is sized by the latest answers.
+            if may_add {
+                let authors = dag.voters().len().saturating_sub(here.len()) as f32;
+                let bytes = ANSWER_BYTES_MIN + (authors * self.author_bytes) as usize;
+                self.fetcher.want(Lack { height, bytes }, Class::DecisionCatchUp);
+                fetch.is_wanted = true;
+            }
+            may_add &= fetch.asks > 0;
+        }
     }
 
     /// An answer was good if it brought something that holds.
@@ -154,7 +158,7 @@ impl CatchUp {
                 let each = fetch.bytes.saturating_sub(ANSWER_BYTES_MIN) as f32 / asked_for as f32;
                 // Rough rounds come in runs, and a guess that is too short makes an answer late.
                 self.author_bytes = each.min(4.0 * AUTHOR_BYTES_GUESS).max(self.author_bytes * 0.7);
-                fetch.lack = None;
+                fetch.is_wanted = false;
             }
         }
     }
@@ -165,6 +169,26 @@ fn is_enough(authors: &MemberSet, round: Round, held: &Holdings) -> bool {
     let above = held.rounds.get(&held.dag.at(round + 1));
     held.dag.is_quorum(authors) && above.is_none_or(|above| above.cited.is_subset(authors))
 }
+
+impl Ord for Lack {
+    fn cmp(&self, other: &Lack) -> Ordering {
+        self.height.cmp(&other.height)
+    }
+}
+
+impl PartialOrd for Lack {
+    fn partial_cmp(&self, other: &Lack) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Lack {
+    fn eq(&self, other: &Lack) -> bool {
+        self.height == other.height
+    }
+}
+
+impl Eq for Lack {}
 
 impl fetch::Want for Lack {
     fn answer_bytes(&self) -> usize {

@@ -257,8 +257,8 @@ impl Gossip {
             // A push has no digests, without which the floor round can't be read.
             let first = if dag.floor() == 0 { 0 } else { dag.floor() + 1 };
             self.rounds = self.rounds.split_off(&dag.at(first));
+            self.repair = Repair::default();
         }
-        self.repair = Repair::default();
     }
 
     /// The bytes of rounds that each peer is expected to send.

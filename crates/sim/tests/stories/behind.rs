@@ -44,10 +44,6 @@ fn nodes_that_return_beside_a_download_are_live_within_half_a_minute_and_stay_ne
         crews.work(&mut fleet, seconds(1))?;
         let is_live = |host: &usize| status(&fleet, *host).state == State::Live;
         never_live.retain(|host| !is_live(host));
-        println!(
-            "{second} {:?}",
-            wet.map(|it| (status(&fleet, it).state, lag(&fleet, it).as_secs()))
-        );
         assert!(second < 30 || never_live.is_empty(), "{never_live:?}");
         assert!(second < 30 || wet.iter().all(|&host| lag(&fleet, host) < seconds(20)));
     }
