@@ -12,11 +12,12 @@ const ROUND_OVERHEAD_BITS: u64 = 76_000;
 const DOUBTFUL_BITS_S: u64 = 256_000;
 /// Each round costs every node a flush, and some ten milliseconds of pairings.
 const PERIOD_MIN: Duration = Duration::from_millis(250);
-/// What a round costs grows with the side of the grid. A large fleet that made them as fast as a
-/// quick link allows would have each member late for the next, and every round rough.
-const PERIOD_PER_SIDE: Duration = Duration::from_millis(28);
-/// No slower than a geostationary link would make it anyway.
-const PACE_MAX: Duration = Duration::from_millis(600);
+/// What a round costs grows with the side of the grid.
+const PERIOD_PER_SIDE: Duration = Duration::from_millis(14);
+/// On a quick link, the time that nodes take to wake, check and flush matters more than the link,
+/// and the more so the longer a line is. Waits that were cut to fit the link would miss members.
+const ROUND_TRIP_PER_SIDE: Duration = Duration::from_millis(28);
+const ROUND_TRIP_FLOORS: [Duration; 2] = [Duration::from_millis(180), Duration::from_millis(600)];
 /// An idle fleet still makes rounds, since they are how a node knows that it is current.
 const HEARTBEAT: Duration = Duration::from_secs(3);
 
@@ -57,12 +58,13 @@ impl Tuning {
         }
     }
 
-    /// The least that a fleet of this size takes a round trip to be, and so a round too.
-    pub(crate) fn pace(members: usize) -> Duration {
-        (PERIOD_PER_SIDE * members.isqrt() as u32).min(PACE_MAX)
+    /// The least that a fleet of this size takes a round trip to be.
+    pub(crate) fn round_trip_min(members: usize) -> Duration {
+        let [least, most] = ROUND_TRIP_FLOORS;
+        (ROUND_TRIP_PER_SIDE * members.isqrt() as u32).clamp(least, most)
     }
 
     pub(crate) fn period(&self, is_busy: bool, members: usize) -> Duration {
-        if is_busy { PERIOD_MIN.max(Tuning::pace(members)) } else { HEARTBEAT }
+        if is_busy { PERIOD_MIN.max(PERIOD_PER_SIDE * members.isqrt() as u32) } else { HEARTBEAT }
     }
 }
