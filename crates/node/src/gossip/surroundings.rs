@@ -46,7 +46,7 @@ pub(crate) struct Standing {
     pub catch_up_bits_s: u64,
     /// This node is keeping up by certificates, and wants no events.
     pub following: bool,
-    /// Proven forkers, which are relied on for nothing while the others are a quorum.
+    /// They are relied on for nothing: forgers, and proven forkers while the others are a quorum.
     pub shunned: MemberSet,
 }
 
