@@ -35,6 +35,8 @@ pub enum Message {
     Backlog(UnverifiedProposal),
     Forks(Epoch, Comparison),
     Orphans(Height, Rumour),
+    /// It follows the last response to a [`Wanted::Round`].
+    RoundSent(Height),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.
@@ -78,6 +80,8 @@ pub enum Wanted {
     Bodies(Vec<Hash>),
     /// Bodies that have come, and that cite a fork which the asker can't make out.
     Parents(Vec<Hash>),
+    /// As `Authors`, of a round that is over. It is answered once, and on a stream.
+    Round(MemberSet),
 }
 
 /// Something signed that spreads to every node outside the DAG.
