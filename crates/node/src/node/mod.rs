@@ -24,7 +24,7 @@ use tidewatch_fleet::{
     Crypto, Genesis, Height, MemberId, Now, PublicKey, Roster, Rules, SecretKey, codec,
 };
 use tidewatch_ledger::{Ledger, Succession};
-use tidewatch_mesh::{Action, Budget, Mesh};
+use tidewatch_mesh::{Action, Budget, Mesh, Owed};
 use tidewatch_observed::Port;
 
 use self::lag::{ADRIFT, Progress};
@@ -92,6 +92,8 @@ pub struct Node {
     neighbours: Neighbours,
     gossip: Gossip,
     sync: Syncer,
+    /// As the transport was last told.
+    owed: Owed,
     port: Port,
     vouching: Vouching,
 }
@@ -178,6 +180,7 @@ impl Node {
         self.call_roll(now, out);
         self.sign(now, out);
         self.send(now, out);
+        self.expect_answers(out);
         self.witness(now, out);
         self.tick_observed(now, out);
         if !self.progress.has_moved_within(now, signing::STALL) {
@@ -222,7 +225,7 @@ impl Node {
 
     fn unlink(&mut self, peer: MemberId) {
         self.neighbours.remove(peer);
-        self.gossip.unlink(peer);
+        self.gossip.unlink(peer, &mut self.sync.peers);
         self.sync.unlink(peer);
         self.port.unlink(peer);
         self.voter.set_marker(peer, None);
@@ -245,7 +248,8 @@ impl Node {
         let signs = is_in_step && dag.authors(dag.last_whole_round()).contains(self.me);
         let relays = self.is_fit_to_relay(now, behind);
         let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
-        let served = self.gossip.send(agreement, &around, &mut self.rng, post);
+        let served =
+            self.gossip.send(agreement, &around, &mut self.sync.peers, &mut self.rng, post);
         let summary = Summary {
             frontier: agreement.frontier(),
             certified: agreement.certified_height(),
@@ -273,11 +277,9 @@ impl Node {
             head: self.agreement.head(),
             timing: self.timing(),
             period: self.period(),
-            round_on_link: Tuning::round_on_link(
-                self.budget.capacity(),
-                self.agreement.roster().members.len(),
-            ),
+            catch_up_bits_s: self.budget.reading().catch_up_bits_s(),
             is_behind: self.is_behind(),
+            is_jumping: self.sync.progress().is_some(),
             is_lean: self.mesh.is_lean(),
             is_narrow: self.mesh.is_lean() || self.mesh.is_faded(),
             following: self.following.is_on(),
