@@ -85,7 +85,7 @@ pub(super) struct Estimator {
     /// The operator's, if there is one.
     cap: f64,
     rate: f64,
-    /// What the rest of the node goes by. It moves seldom, and only on repeated evidence.
+    /// What the rest of the node goes by. It moves seldom: on repeated evidence, or on gross.
     steady: f64,
     /// The link has yet to carry anything like that, so one overflow is evidence enough.
     is_assumed: bool,
@@ -242,7 +242,9 @@ impl Estimator {
         }
 
         let is_news = self.witnessed.is_none_or(|(_, at)| now > at + delays.feedback);
-        if self.is_assumed && is_lossy(common) && common.is_deep {
+        // Each second that a node goes on relaying over a deep fade leaves it further behind.
+        let has_halved = is_sure && common.at_most < self.steady / 2.0;
+        if common.is_deep && (has_halved || self.is_assumed && is_lossy(common)) {
             (self.steady, self.is_assumed) = (likely.min(self.steady), false);
             self.tested_at = now;
         } else if is_overfilled && !is_new && is_news {
