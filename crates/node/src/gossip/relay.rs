@@ -25,9 +25,6 @@ const GATHERINGS_MAX: usize = 12;
 /// A body that is summed costs every node a pairing. However rough a round is, only some two dozen
 /// bodies have this many signers in one line.
 const SHARED_MIN: usize = 3;
-/// A line with no more is summed whole. In a calm, the bytes of its singles would cost every round
-/// more time than their pairings do.
-const SMOOTH_BODIES_MAX: usize = 3;
 /// Fewer add little more to a sum than a packet's headers do.
 const SINGLES_WORTH_SUMMING: usize = 3;
 
@@ -237,14 +234,12 @@ impl Gathering {
     }
 }
 
-/// In a rough line, an event goes as a single unless enough of the others have its body.
+/// An event goes as a single, unless enough of the others have its body.
 fn sum_the_shared(events: &mut [(MemberId, Sum)]) {
-    let mut signers = BTreeMap::<Hash, usize>::new();
-    events.iter().for_each(|(_, sum)| *signers.entry(sum.parts[0].0).or_default() += 1);
-    let is_smooth = signers.len() <= SMOOTH_BODIES_MAX && events.len() > 2 * signers.len();
-    for (_, sum) in events {
-        if is_smooth || signers[&sum.parts[0].0] >= SHARED_MIN {
-            sum.singles.clear();
+    events.sort_by_key(|(_, sum)| sum.parts[0].0);
+    for same in events.chunk_by_mut(|(_, one), (_, other)| one.parts[0].0 == other.parts[0].0) {
+        if same.len() >= SHARED_MIN {
+            same.iter_mut().for_each(|(_, sum)| sum.singles.clear());
         }
     }
 }
@@ -354,14 +349,6 @@ mod tests {
         let summed = rig.sum(Duration::ZERO, 0);
         assert_eq!((sizes(&summed), summed.events[0].1.len()), (vec![(0, 9)], 1));
         assert_eq!(sizes(&rig.sum(LATER, 0)), []);
-    }
-
-    #[test]
-    fn a_smooth_line_has_no_singles() {
-        let mut rig = Rig::new();
-        rig.take(0, &rig.event(0, at(0), 1));
-        rig.hear(1..LINE, at(0));
-        assert_eq!(rig.sum(Duration::ZERO, 0).events[0].0.summed().count(), 2);
     }
 
     #[test]
