@@ -582,7 +582,10 @@ mod tests {
     fn credit_goes_with_a_request_and_others_give_way_to_a_node_that_is_behind() {
         let [idle, level, behind] = [None, Some(false), Some(true)].map(grants);
         assert!(idle[0] < 4000.0 && level[0] > 15_000.0 && behind[0] > 15_000.0);
-        assert!(level[1] > idle[1] * 0.6 && behind[1] < idle[1] * 0.2, "{idle:?} {level:?}");
+        // On a level node, the others give up only what was granted.
+        let in_all = |[asked, other]: [f64; 2]| asked + 49.0 * other;
+        assert!((0.9..1.1).contains(&(in_all(level) / in_all(idle))), "{idle:?} {level:?}");
+        assert!(behind[1] < idle[1] * 0.2, "{behind:?}");
     }
 
     #[test]
