@@ -117,7 +117,9 @@ fn rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it() -> Outc
     crews.work(&mut fleet, seconds(15))?;
     assert_eq!(status(&fleet, 0).state, State::Live);
     let asked: Vec<_> = asked.try_iter().collect();
-    assert!(!asked.is_empty() && asked.iter().all(|&round| round < first), "{first}: {asked:?}");
+    // The floor is always fetched, since what is pushed lacks its parents' digest.
+    let floor = *asked.iter().min().expect("it has a floor");
+    assert!(asked.iter().all(|&round| round < first || round == floor), "{first}: {asked:?}");
     Ok(())
 }
 
