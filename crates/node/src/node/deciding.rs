@@ -112,7 +112,8 @@ impl Node {
         }
         for unverified in payload::proposals(&event.payload) {
             if let Some(proposal) = self.verify_if_new(now, unverified) {
-                match now.wall.since(proposal.made()) > FRESH {
+                // One dated ahead would be fresh whenever it came, and never get backlog's turn.
+                match now.wall.since(proposal.made()).max(proposal.made().since(now.wall)) > FRESH {
                     true => self.take_backlog(now, proposal),
                     false => self.take_fresh(now, None, proposal),
                 }

@@ -208,8 +208,8 @@ fn keep_the_minute_among_flooders(down_bits_s: u64, must_follow: bool) -> Outcom
     Ok(())
 }
 
-/// Nobody waits for this author's events, so others must carry its burst. By their dates the
-/// proposals never grow old, yet they must come to be offered as backlog and not taken for a flood.
+/// Nobody waits for this author's events, so others must carry its burst. By its clock the
+/// proposals never grew old, and they took them for a flood again and again.
 #[test]
 fn a_burst_is_ordered_though_its_author_is_never_cited_and_its_clock_is_ahead() -> Outcome {
     let mut fleet =
