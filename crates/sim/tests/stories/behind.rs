@@ -23,7 +23,7 @@ fn lose(
     }));
 }
 
-/// Its credit is spread over two dozen neighbours, and rounds leave next to none to spread.
+/// Each once fetched a checkpoint, was behind again when it had it, and started over.
 #[test]
 fn nodes_that_return_beside_a_download_are_live_within_half_a_minute_and_stay_near() -> Outcome {
     let layout = Layout { watches_signatures: false, ..Layout::new(48, Profile::GEO) };
@@ -136,5 +136,27 @@ fn a_jump_to_a_checkpoint_just_ahead_keeps_the_rounds_that_are_held() -> Outcome
     }
     let after = status(&fleet, 0);
     assert!(after.position > before.position && after.round == before.round);
+    Ok(())
+}
+
+/// Telemetry would take all the credit, and each neighbour with an answer would have to ask for some.
+#[test]
+fn the_order_overtakes_telemetry_on_a_narrow_link() -> Outcome {
+    let layout = Layout { watches_signatures: false, ..Layout::new(20, Profile::GEO) };
+    let (mut fleet, mut crews) = (Fleet::found(layout, 1), Crews::new(200, 40, 1));
+    fleet.hosts[0].set_capacity(Capacity { up_bits_s: 256_000, down_bits_s: 256_000 });
+    (0..20).for_each(|host| fleet.start(host));
+    fleet.settle(seconds(40))?;
+    let mut work = |fleet: &mut Fleet, span: u32| {
+        (0..span).try_for_each(|_| {
+            (1..20).for_each(|host| fleet.write(host, 150));
+            crews.work(fleet, seconds(1))
+        })
+    };
+    fleet.hosts[0].crash();
+    work(&mut fleet, 30)?;
+    fleet.start(0);
+    work(&mut fleet, 16)?;
+    assert_eq!(status(&fleet, 0).state, State::Live);
     Ok(())
 }
