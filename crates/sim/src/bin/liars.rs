@@ -154,12 +154,13 @@ impl Watcher {
         statuses.sort_by_key(|status| (status.epoch, status.round));
         let middle = &statuses[statuses.len() / 2];
         println!(
-            "{:3} s  epoch {} round {}, {} signing, position {}, {} pending at most; \
+            "{:3} s  epoch {} round {}, {} signing, {} links, position {}, {} pending at most; \
              kbit/s by variant of wire::Message: {kbit_s:?}",
             self.seconds,
             middle.epoch,
             middle.round,
             middle.signing_weight,
+            middle.peers,
             middle.position,
             honest().flat_map(|host| host.node()).map(|it| it.pending().count()).max().unwrap_or(0),
         );
