@@ -76,6 +76,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [What the liars broke](liars.md). *Partly superseded.* Its figures, and its defences of how events spread, are from before [sums along a grid](sums-along-a-grid.md).
 - [Sums and evidence](sums-and-evidence.md)
 - [Many forkers at once](many-forkers-at-once.md)
+- [Relays that forge](relays-that-forge.md)
 - [A share for each author](a-share-for-each-author.md)
 - [A liar wastes only its turn](a-liar-wastes-only-its-turn.md). *Partly superseded.* Its records of peers became [one way to fetch](one-way-to-fetch.md).
 

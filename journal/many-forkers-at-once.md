@@ -49,7 +49,21 @@ Expelling a third shrinks the grid, and seats were numbered row by row, so nearl
 no head for 15 s. A square that shrinks now loses its last rows and columns, and the other relays stay in their lines. With a first
 version of that, the same seed took 7 s.
 
-## Where it stands
+## From one moment
+
+The lab used to restart a node to make it a liar, and a restarted node rests, so the forks were spread over half a minute. A liar now runs from the start and
+begins on a cue. That was much harsher: **the order stood still for 50 s**. We logged each node's rounds, what it cited and every check that it made.
+
+| 159 of 480, real processes | What the log showed | All expelled, at the last node, s |
+|---|---|---|
+| As it was | Some 25 honest members were resting. So no recent round had a quorum without the forkers, and nobody waited for one: 259 of 321 cited known forkers. The comparison had also run into its limit, with 140 known at the median. That round took 20 s, and the accusations could not spread through it. | 73 |
+| Fresh forkers are taken to be dispensable, nobody rests while there are many, and the limit grows with those proven | All knew all 159 before they signed. But two resting members had skipped the round, and the rest waited the whole 20 s for them. Citing a couple of forkers then cost 2.5 s. Meanwhile two small accusations had become backlog, and one was left behind. | 158 at 40 to 43, and one at 70 |
+| The wait is 3 s, and a second for each forker that would be cited. All expulsions are carried first. | Not run at 480 on this machine. With 39 of 120, one change of roster, and a p99 of 3.8 s afterwards against 3.5 in calm. | 15, at 120 |
+
+One run each, with `scenarios/forkers.toml` cut to 75 or 85 s, on 32 cores that were full before the forks began. Our wrong guess was that checking accusations used up the processor again.
+It was short, but the seconds went in waiting. After the two long stalls the backlog kept rounds rough for half a minute more.
+
+## Before that
 
 The target is all expelled within a minute, and a p99 of 20 s. With [smoother rounds](what-keeps-a-round-rough.md), and 480 real processes on 56 virtual cores (bb6666a):
 
@@ -60,7 +74,7 @@ The target is all expelled within a minute, and a p99 of 20 s. With [smoother ro
 | 80 | 8.8 / 20.2 | 65 at 26, 14 at 50, and one at 58 | 8.2 |
 
 Those times run from the liars' restart to the first node that ordered the expulsion. The liars do not fork at one moment, since each first rests for 12 to 30 s.
-With 159 as `forge` the p99 was 77 s, and we have not traced why. What follows is the way there. One run each. The times to expel include restarting as a liar.
+With 159 as `forge` the p99 was 77 s, for [other reasons](relays-that-forge.md). What follows is the way there. One run each. The times to expel include restarting as a liar.
 
 | `fork` | p50 / p99 s | All expelled, s |
 |---|---|---|
