@@ -8,7 +8,7 @@ One round later every body is one of a kind. From there on rounds took 8 s, with
 
 | What we found | Now |
 |---|---|
-| Whoever caught a forger also refused its own events, while its other relays took them. In the simulator those signing fell from 120 to 84, raggedly, and honest feeds were dismissed for lacking the rest. | Only what it *relays* is refused (`gossip/forgers.rs`). 115 go on signing. |
+| Whoever caught a forger also refused its own events, while its other relays took them. In the simulator those signing fell from 120 to 84, raggedly. | Only what it *relays* is refused (`gossip/forgers.rs`). 115 go on signing. |
 | It was forgiven after a minute, and asked for repairs all the while. One false answer made every later answer of that round a whole total. | It is no feed for an hour, and is asked last. Answers grow only if something is still lacking. |
 | Each failed line dialed a relay of its own. Nodes had 78 links within three rounds, which is past their cap, so lines stayed unfed. | The relay is chosen in a failed row *and* a failed column. It lacks the caller's two lines for the same reason, so one link can mend four feeds. |
 | A false body was held against nobody, and one that cited a stranger waited four answers for that parent. | A feed whose drafts are mostly false is left, and its other drafts are dropped, so that they are asked for at once. |
