@@ -58,10 +58,18 @@ begins on a cue. That was much harsher: **the order stood still for 50 s**. We l
 |---|---|---|
 | As it was | Some 25 honest members were resting. So no recent round had a quorum without the forkers, and nobody waited for one: 259 of 321 cited known forkers. The comparison had also run into its limit, with 140 known at the median. That round took 20 s, and the accusations could not spread through it. | 73 |
 | Fresh forkers are taken to be dispensable, nobody rests while there are many, and the limit grows with those proven | All knew all 159 before they signed. But two resting members had skipped the round, and the rest waited the whole 20 s for them. Citing a couple of forkers then cost 2.5 s. Meanwhile two small accusations had become backlog, and one was left behind. | 158 at 40 to 43, and one at 70 |
-| The wait is 3 s, and a second for each forker that would be cited. All expulsions are carried first. | Not run at 480 on this machine. With 39 of 120, one change of roster, and a p99 of 3.8 s afterwards against 3.5 in calm. | 15, at 120 |
+| The wait is 3 s, and a second for each forker that would be cited. All expulsions are carried first. | Not yet run at 480. | |
 
 One run each, with `scenarios/forkers.toml` cut to 75 or 85 s, on 32 cores that were full before the forks began. Our wrong guess was that checking accusations used up the processor again.
 It was short, but the seconds went in waiting. After the two long stalls the backlog kept rounds rough for half a minute more.
+
+| With all of that | All expelled, at the last node, s | p99 s while they forked, and afterwards |
+|---|---|---|
+| Real, 39 of 120 | 15 | 11.3, and 3.8 |
+| Real, 25 of 120 | 16 | 13.4, and 4.6 |
+| Simulated, 79 of 240 | 16 | 10.0 over both |
+
+So an expulsion is not yet free afterwards. In the simulation about 13 of the 161 were still resting 40 s after it. We suspect those whom the smaller grid had moved, and have not traced it.
 
 ## Before that
 
