@@ -46,6 +46,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 ## Coming back
 
 - [One way to fetch](one-way-to-fetch.md)
+- [Behind in bad weather](behind-in-bad-weather.md)
 - [Trust only moves forward](trust-only-moves-forward.md)
 - [Back in ten seconds, nearly](back-in-ten-seconds.md)
 - [Three days dark](three-days-dark.md)

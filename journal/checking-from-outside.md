@@ -295,7 +295,7 @@ power can't be trusted with the record, so its nodes' clients run on the others.
 | A repeat of a granted override, with its key, got 409, which says that it was never signed. | Seed 877500136, with a register | 3d16434 |
 | A signed withdrawal that came second was refused as `not_as_signed`, not `too_late`. | The same | ea927c8 |
 | So was one that came first, once its lock or lockout had gone. | Seeds 648032820 and 718700111 | 5633926 |
-| A node that falls behind on a faded or thin link fetches a checkpoint, is behind again by then, and starts over. | [Both runs at 480](../docs/promises.md#what-it-found) | Not yet |
+| A node that falls behind on a faded or thin link fetches a checkpoint, is behind again by then, and starts over. | [Both runs at 480](../docs/promises.md#what-it-found) | [e11224e](behind-in-bad-weather.md) |
 
 Five alarms were the check's own. It spoiled only Ed25519 signatures, so a proof made of sums reached `verify` unchanged. It
 allowed no `disk_low` from a disk that it had filled. And its new rules lacked three refusals: a handover to the holder, a liar's withdrawal of

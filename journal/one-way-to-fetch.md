@@ -46,7 +46,7 @@ turn was 40 to 120 s away. They now take turns afresh at each new roster (587a11
 - Nothing is decoded again to see whether a neighbour on an old roster may have it. `Post::send` asks before it encodes.
 - Overdue proposals are offered to six neighbours at a time, in rotation, since the grid gives a node fifty (1754d20).
 
-Events are not fetched this way. A want for them names a set that any answer may fill in part, and `gossip/repair.rs` has its own rule.
+Rounds that lag are [now fetched this way](behind-in-bad-weather.md). Holes in live rounds are not. A want for them names a set that any answer may fill in part, and `gossip/repair.rs` has its own rule.
 
 ## The archive's thread
 
