@@ -28,12 +28,14 @@ Simulated, 480 nodes on geo, decisions alone, one seed each. In a calm:
 | | A round, s | p99, s | kbit/s of events |
 |---|---|---|---|
 | The synchronized scheme | 0.88 | 3.5 | 182 |
-| Every body that under three in a line share is a single (ce808db) | 1.00 | 3.9 | 239 |
-| **A line of up to three bodies is summed whole** | 0.93 | 3.8 | 213 |
-| And an author that is sure to be shared leaves out its second signature | 0.96 | 3.7 | 202 |
+| **Every body that under three in a line share is a single** | 0.97 to 1.00 | 3.9 | 239 |
+| A line of up to three bodies is summed whole (82de9b9) | 0.93 | 3.8 | 213 |
+| And an author that is sure to be shared leaves out its second signature (ce808db) | 0.96 | 3.7 | 202 |
 
 We had guessed that twenty singles in a round would not show. But a relay sends 88 packets in one burst, and each byte more in them holds up the whole fleet.
-The last row saved bytes and no time, and is gone.
+The last row saved bytes and no time. The third won here, and lost on real processes. There a member took 130 to 200 ms from waking to sending its event with singles,
+and 220 to 360 ms with smooth lines summed whole, and the bytes did not show at all. That is one run each, on one 32-core machine that was busy with other work too.
+We went by the real processes. On a core for each node, the simulator is more likely to be right.
 
 In the first 40 s after a third of the links fade to 400-900 kbit/s, with 3% loss:
 
@@ -43,7 +45,7 @@ In the first 40 s after a third of the links fade to 400-900 kbit/s, with 3% los
 | Singles | 8.7 | 28.6 |
 | Narrow links are sent their sums with no singles | 10.4 | 41.3 |
 | And [catching up](behind-in-bad-weather.md) was mended | 9.8 | 23.1 |
-| **And a node believes at once that its link has halved** | 8.6 | 23.1 |
+| **And a node believes at once that its link has halved**, two builds | 8.6 and 8.9 | 23.1 and 17.6 |
 | The same, but with plain BLS for everyone | 6.4 | 13.8 |
 
 The third row is no gain as it stands: a node took 6 to 20 s to say that it was narrow, and was far behind by then. The p99 of these runs is their second worst proposal, and moves by a third with the seed.
@@ -57,6 +59,7 @@ All simulated, and never committed.
 
 - **Resting by rank.** In a rough round, those whose last event was missed most rested, as many as the quorum could spare. Rounds were smoother in half the time, and no
   quicker: with ten votes to spare, one lost packet leaves a member short of a quorum, and it waits a round trip.
+- **Counting only timely events as votes to spare.** Resting members count latecomers too, and so may rest while the round waits for them. With that mended, the median was 10.0 s against 8.9.
 - **No resting, and no patience.** Rounds stayed wholly rough.
 - **Longer waits from the start** (a hold of 0.25 of the round trip, in place of 0.12). The first faded round was smoother. Then the faded stopped relaying, and their holes made it rough anyway.
 - **A relay sends its line ahead when only one or two are missing**, and those follow. In a calm, four rounds in five wait for a relay that has lost a packet, so we expected a tenth off.
