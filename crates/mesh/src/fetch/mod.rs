@@ -156,6 +156,11 @@ impl<W: Want> Fetcher<W> {
         self.unanswered.iter().filter(|it| !it.is_late).map(|it| &it.request)
     }
 
+    /// Those, and the late ones whose answers would still be taken.
+    pub fn unanswered(&self) -> impl Iterator<Item = &Request<W>> {
+        self.unanswered.iter().map(|it| &it.request)
+    }
+
     /// The link has dropped, and the answers that it owed with it.
     pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
         let mut is_miss = false;

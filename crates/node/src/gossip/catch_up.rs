@@ -63,7 +63,7 @@ impl CatchUp {
 
     /// The bytes that each peer is expected to send.
     pub fn owed(&self) -> impl Iterator<Item = (MemberId, usize)> {
-        self.fetcher.in_flight().map(|request| (request.peer, request.want.bytes))
+        self.fetcher.unanswered().map(|request| (request.peer, request.want.bytes))
     }
 
     /// The lowest round that is being fetched.

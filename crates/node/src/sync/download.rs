@@ -20,6 +20,9 @@ use crate::gossip::neighbours::is_worth_a_jump;
 
 /// A neighbour's certificate usually forms here too within this long, from the same events.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// Entries that are only late, or whose holders are quiet for a moment, still beat the pieces: a
+/// thin link has few neighbours, and all may be late at once. But a liar is late for ever.
+const ENTRIES_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct LedgerDownload {
@@ -29,6 +32,8 @@ pub(super) struct LedgerDownload {
     /// By hash. They are kept from one goal to the next, since much of one ledger is in the next.
     pieces: BTreeMap<Hash, Vec<u8>>,
     is_following: bool,
+    /// The entries that the replay needs next, and since when.
+    awaited: (Option<Want>, Duration),
 }
 
 struct Goal {
@@ -115,6 +120,7 @@ impl LedgerDownload {
         context: &Context,
         trust: &Trust,
         exhausted: &[Want],
+        may_yet_come: impl Fn(Want) -> bool,
     ) -> Vec<Want> {
         self.is_following = context.is_following;
         let head = context.agreement.head();
@@ -122,9 +128,13 @@ impl LedgerDownload {
         let Some(goal) = &mut self.goal else {
             return self.certificate_wanted(now, context).into_iter().collect();
         };
-        let is_over = |replay: &mut Replay| {
-            replay.wants().next().is_none() || replay.wants().any(|it| exhausted.contains(&it))
-        };
+        let next = goal.replay.as_ref().and_then(|replay| replay.wants().next());
+        if next != self.awaited.0 {
+            self.awaited = (next, now);
+        }
+        let is_patient = now < self.awaited.1 + ENTRIES_PATIENCE;
+        let has_failed = |want| exhausted.contains(&want) && !(is_patient && may_yet_come(want));
+        let is_over = |replay: &mut Replay| next.is_none() || replay.wants().any(has_failed);
         if let Some(replay) = goal.replay.take_if(is_over) {
             let (guess, entries) = replay.finish(&context.agreement.crypto);
             self.pieces.extend(guess.pieces().into_iter().filter(|it| goal.hashes.contains(&it.0)));

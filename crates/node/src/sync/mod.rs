@@ -126,7 +126,8 @@ impl Syncer {
 
     /// The bytes that each peer is expected to send of the order. A backlog of notes can wait.
     pub fn owed(&self) -> impl Iterator<Item = (MemberId, usize)> {
-        let pressing = self.fetcher.in_flight().filter(|it| it.class <= Class::DecisionCatchUp);
+        // A late answer holds up all that its sender is asked next, so it needs the credit most.
+        let pressing = self.fetcher.unanswered().filter(|it| it.class <= Class::DecisionCatchUp);
         let pressing = pressing.filter(|it| !matches!(it.want, Want::Note(_)));
         pressing.map(|request| (request.peer, request.want.answer_bytes()))
     }
@@ -253,7 +254,11 @@ impl Syncer {
         let exhausted: Vec<Want> = self.fetcher.exhausted().copied().collect();
         self.tick_archive(context, &exhausted, post);
         self.offers.tick(context, &exhausted, rng, post);
-        let mut wants = self.ledger.wants(now, context, &self.trust, &exhausted);
+        let may_yet_come = |want: Want| {
+            context.certified(|it| it > context.agreement.certified_height()).is_empty()
+                || self.fetcher.unanswered().any(|it| it.want == want)
+        };
+        let mut wants = self.ledger.wants(now, context, &self.trust, &exhausted, may_yet_come);
         wants.extend(self.offers.wants());
         let holders = Holders {
             now,

@@ -162,3 +162,39 @@ fn the_order_overtakes_telemetry_on_a_narrow_link() -> Outcome {
     assert_eq!(status(&fleet, 0).state, State::Live);
     Ok(())
 }
+
+#[test]
+fn a_follower_whose_entries_come_late_does_not_turn_to_the_ledgers_pieces() -> Outcome {
+    let (mut fleet, mut crews) = settled(10)?;
+    for turbine in 0..400 {
+        lock_out(&mut fleet, turbine % 9, &format!("T{turbine}-far")).unwrap();
+    }
+    crews.work(&mut fleet, seconds(20))?;
+    fleet.hosts[9].crash();
+    fleet.hosts[9].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    crews.work(&mut fleet, seconds(20))?;
+    let mut held = std::collections::VecDeque::new();
+    fleet.hosts[9].meddler = Some(Box::new(move |node, now, input, out| {
+        match &input {
+            // Only one neighbour seems to have a certificate, and its entries take four seconds.
+            Input::Received { peer, bytes } => match codec::decode(bytes) {
+                Ok(Message::Summary(_))
+                    if Some(*peer) != node.mesh().neighbours().iter().next() => {}
+                Ok(Message::Answer(_, Answer::Entries(_))) => {
+                    held.push_back((now.uptime + seconds(4), input))
+                }
+                _ => node.step(now, input, out),
+            },
+            _ => node.step(now, input, out),
+        }
+        while let Some((_, late)) = held.pop_front_if(|(at, _)| *at <= now.uptime) {
+            node.step(now, late, out);
+        }
+    }));
+    let (before, due) = (ledger_bytes_sent(&fleet), fleet.audit().position());
+    fleet.start(9);
+    crews.work(&mut fleet, seconds(45))?;
+    assert!(status(&fleet, 9).position >= due);
+    assert_eq!(ledger_bytes_sent(&fleet), before);
+    Ok(())
+}
