@@ -47,7 +47,23 @@ pub struct Sum {
     pub parts: Vec<(Hash, MemberSet)>,
     /// Of all who are not singles. If all are, it is neither checked nor added.
     pub signature: SumSignature,
+    #[serde(with = "as_pairs")]
     pub singles: Singles,
+}
+
+/// JSON would make strings of a map's keys, and a proof could not read those back as numbers.
+mod as_pairs {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{MemberId, Signature, Singles};
+
+    pub fn serialize<S: Serializer>(singles: &Singles, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(singles)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Singles, D::Error> {
+        Vec::<(MemberId, Signature)>::deserialize(from).map(Singles::from_iter)
+    }
 }
 
 impl Sum {

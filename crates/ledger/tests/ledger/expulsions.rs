@@ -46,7 +46,18 @@ fn prove(
     let (member, evidence) = (member.into(), evidence.clone());
     let successions = fleet.successions[..epochs].into();
     let proof = EquivocationProof { fleet: fleet.genesis.fleet(), member, evidence, successions };
-    Proof::Equivocation(proof.into()).verify(&fleet.genesis).map(drop)
+    let file = serde_json::to_string(&Proof::Equivocation(proof.into())).unwrap();
+    serde_json::from_str::<Proof>(&file).unwrap().verify(&fleet.genesis).map(drop)
+}
+
+#[test]
+fn a_proof_made_of_singles_holds_when_it_is_read_from_a_file() {
+    let fleet = Fleet::of(4);
+    let (key, height) = (trial::member_key(1), Height::default());
+    let halves = [1, 2].map(|it| fleet.crypto.sign_event(&key, MemberId(1), height, Hash([it; 32])));
+    let evidence = Evidence::of_sums(&fleet.crypto, &halves.each_ref()).unwrap();
+    assert!(matches!(&evidence, Evidence::Sums(sums) if !sums[0].singles.is_empty()));
+    assert_eq!(prove(&fleet, "p002", &evidence, 0), Ok(()));
 }
 
 #[test]
