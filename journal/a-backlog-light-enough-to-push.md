@@ -51,3 +51,12 @@ And if a body's signers have gone, whoever signed one that cites it is asked.
   [must not](../docs/observed-state.md#what-is-promised), since its disk may be old. It is now excused until a neighbour has answered, and fails if it does not wait.
 - **A new key that was never handed over.** The simulated steward waited for a proof of the latest roster, whose certificate needed the very
   member that was waiting. It now uses the longest chain that can be proven.
+
+## What is left
+
+A seed's story shifts with the code, so this is only a guide. Of the eleven with backlogs, eight now settle, in 37 to 117 s. 1368001640 is 9 s late.
+1365002478, which was still unsettled after 240 s, is 15 s late. 2350000977 has 140 of some 3,500 left, all but one of two vessels.
+Other members could carry a slow author's backlog, each a part drawn by hash. We did not build that.
+
+In [the search before](why-the-seeds-did-not-settle.md), at bb6666a, the first 24 failures with liars had five causes. Seven halted after a restart, because a node could not replay a closed epoch
+and dropped its own events of the next. In three a bluffer put off each roll call. Both were mended by 3a3bc3f. Seven were fleets of two, five were backlogs, and two trailed an update flooder.
