@@ -77,19 +77,22 @@ fn a_release_that_a_stall_held_up_is_refused_whenever_in_it_it_was_made() -> Res
 /// Rounds take over 2.5 s, so every head carries something that may have expired before its election.
 #[test]
 fn short_expiries_hold_up_no_release_while_rounds_are_slow() -> Result<(), Violation> {
+    [(4, 10), (4, 7), (5, 10), (3, 6)].into_iter().try_for_each(|(flush_s, expiry_s)| {
+        release_among_short_expiries(SECOND * flush_s, SECOND * expiry_s)
+    })
+}
+
+fn release_among_short_expiries(flush_time: Duration, expiry: Duration) -> Result<(), Violation> {
     // The last has no vote, so it can't bid, and only a head can order its release.
     let layout = Layout { weights: vec![1, 1, 1, 1, 0], ..Layout::new(5, Profile::GEO) };
-    let mut fleet = Fleet::started(Layout { flush_time: SECOND * 4, ..layout }, 0);
+    let mut fleet = Fleet::started(Layout { flush_time, ..layout }, 0);
     fleet.settle(PROMISED)?;
     let lockout = fleet.lock_out(4, "T1").unwrap().unwrap();
     fleet.run(SECOND * 60)?;
     let mut release = None;
     for second in 0..180 {
         let brief = Request::by("hasty", Decision::Lockout { turbine: format!("L{second}") });
-        fleet
-            .propose(second % 4, Request { expires_in: Some(SECOND * 10), ..brief })
-            .unwrap()
-            .unwrap();
+        fleet.propose(second % 4, Request { expires_in: Some(expiry), ..brief }).unwrap().unwrap();
         if second == 30 {
             release = fleet.propose(4, Request::by("crew", Decision::Release { lockout }));
         }
