@@ -30,6 +30,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Ten minutes for an old key](ten-minutes-for-an-old-key.md)
 - [Locks that belong to people](locks-that-belong-to-people.md)
 - [Who checks a passkey](who-checks-a-passkey.md)
+- [Tests that could not fail](tests-that-could-not-fail.md)
 - [Stewards approve every change of roster](stewards-approve-every-change.md)
 - [The roster before all else](the-roster-before-all-else.md)
 - [What `live` means, at its two edges](what-live-means.md)
