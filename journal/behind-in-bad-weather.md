@@ -71,8 +71,29 @@ In all three runs its observed state was still behind at the close, which came o
 A run of `overlapping` on 480 real processes is void, and was very bad: 570 of 752 returns were late. It had one machine, which was full
 before the first fault, where the run that it was to be held against had several. Its faults came up to 17 s late, and decisions took 20 to 60 s.
 
+## The follower, again
+
+The check from outside then ran that design at 480, with liars and changes of roster, and its follower was still 40 to 90 s behind. We had only its
+status to go by. Reading the code gave two faults, which matter on a link with three or four neighbours.
+
+- An answer lost its credit once it was late, and its sender is asked nothing more until it has come. So all could be late together, for up to 40 s.
+- One stretch of entries that was late from every holder ended the replay. In a story the node then fetched 60 kB of pieces, and now fetches none.
+
+**That these were the check's causes is not shown.** With both mended (921f2ee), we played one seed twice on 110 real processes: the fade above, twice the
+decisions, two members removed and readmitted, and the vessel restarted with the eight.
+
+| Seconds | Closed 15 s after the load | 130 s after |
+|---|---|---|
+| Returns, p50 / worst | 27 / 54 | 22 / 80 |
+| The vessel behind, p50 / worst | 21 / 46 | 24 / 52 |
+| To final at the last node, p50 / p99 | 22 / 38 | 22 / 45 |
+
+The first close was too early: the vessel lacked the last entry, seven nodes' observed state was behind, and the lab called five promises broken.
+At the second, only the vessel's observed state was behind. Deadlines held, but with little to spare, and far from the targets.
+
 ## What remains
 
+- A follower's estimate of an idle link springs back to 2 Mbit/s, and it then tries the DAG again. A change of roster makes it drop the entries that it has replayed.
 - **Nobody is live while decisions take over 25 s**, since that is how long evidence lasts. In `overlapping` more than a third of the fleet is at
   times away or behind buffers of three seconds, and then no return can end, however well it fetches.
 - **A node that starts behind another's queue can't see it.** One took 670 kbit/s for 1,500, and granted telemetry accordingly.
