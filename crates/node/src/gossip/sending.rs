@@ -162,7 +162,7 @@ impl Gossip {
                 bundle.drafts.iter().for_each(|it| inbox.add_draft(self.me, it.clone()));
                 inbox.add_checked(sum, news);
                 if bundle.height >= self.live && codec::encoded_len(&bundle) <= ECHO_BYTES_MAX {
-                    self.echoes.push((now, wide.clone(), bundle.clone()));
+                    self.echoes.push((now, subscribers.clone(), bundle.clone()));
                 }
                 self.outbox.push((wide.clone(), Message::Events(bundle.clone())));
                 let compact = compact.remove(&bundle.height).map(|it| vec![it.into_inner()]);
@@ -239,7 +239,8 @@ impl Gossip {
         self.is_idle = around.period > around.timing.answer() * 2;
         // A tick later, and so in a packet of its own.
         for (_, peers, bundle) in self.echoes.extract_if(.., |(at, ..)| now >= *at + TICK / 2) {
-            self.outbox.push((peers, Message::Events(bundle)));
+            let peers = peers.iter().filter(|&peer| around.has_room_for_echoes(peer));
+            self.outbox.push((peers.collect(), Message::Events(bundle)));
         }
         let sent = self.flush(around, rng, post);
         let (frontier, grid) = (agreement.frontier(), around.mesh.grid());
@@ -270,8 +271,12 @@ impl Gossip {
             self.review_at = now + REVIEW_EVERY;
             self.forgers.forgive(now);
             self.review_feeds(now, dag, around, rng);
+            let members = dag.roster().members.len();
             for Relay { subscribers, narrow, .. } in &mut self.relays {
-                *narrow = subscribers.iter().filter(|&it| around.has_narrow_downlink(it)).collect();
+                *narrow = subscribers
+                    .iter()
+                    .filter(|&it| around.is_too_narrow_for_singles(it, members))
+                    .collect();
             }
         }
         if !around.following {
