@@ -32,6 +32,3 @@ One round later every body is one of a kind. From there on rounds took 8 s, with
 **At 480 we have not shown any gain.** Both runs were on 32 cores that were full in calm, and slow nodes make sound feeds look failed. Forgers were also
 caught over several rounds, so few dials found a failed row and column together. The last change came from reading those logs, and has run only at 120.
 The simulator could have told the protocol's share from the processor's, but was too slow at 480 to finish.
-
-Three other characters, 39 of 120 real processes for 40 s, gave a p99 of 19.5 s for `scatter`, 18.8 for `twin` and 9.2 for `withhold`. So `forge` is no longer
-the worst at that size, and we have mended none of those. The twins found a bug: two of their eight proofs did not verify, since a file with singles in it could not be read back.

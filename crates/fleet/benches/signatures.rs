@@ -3,12 +3,11 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use tidewatch_fleet::{Crypto, Hash, Height, MemberId, Purpose, Roster, Statement, trial};
+use tidewatch_fleet::{Crypto, Hash, Height, MemberId, Purpose, Statement, trial};
 
 fn main() {
     batches();
     let roster = trial::genesis(&[1; 1000]).roster();
-    singles(&roster);
     time("check a proof of possession", || roster.members[0].keys().are_possessed());
     for (name, crypto) in
         [("BLS", Crypto::new(Hash::ZERO)), ("stand-in", Crypto::simulated(Hash::ZERO))]
@@ -44,16 +43,6 @@ fn time<T>(what: &str, work: impl Fn() -> T) {
         start.elapsed()
     };
     println!("{what:45} {:10.1?}", (0..20).map(once).min().unwrap_or_default());
-}
-
-fn singles(roster: &Roster) {
-    let crypto = Crypto::new(Hash::ZERO);
-    let sign = |index: usize| {
-        let (key, body) = (trial::member_key(index), Hash::of("bench", &index));
-        crypto.sign_event(&key, MemberId(index as u16), Height::default(), body)
-    };
-    let total = crypto.add_sums(&Vec::from_iter(&Vec::from_iter((0..480).map(sign))));
-    time("check 480 singles", || crypto.check_sums(roster, &[&total]).unwrap());
 }
 
 fn batches() {

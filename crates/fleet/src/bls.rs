@@ -1,8 +1,13 @@
 //! The calls into `blst`, and what stands in for them in simulations.
 //!
 //! The scheme is the IETF draft's for BLS12-381 with small signatures and proofs of possession.
-//! Every equation is the library's. A check takes a pairing for each distinct message, and hardly
-//! anything for each further signer of one.
+//! All arithmetic on the curve is the library's.
+//!
+//! That takes a pairing for each distinct message, and a rough round has hundreds. So events use
+//! the *synchronized* aggregate signature of Lee, Lee and Yung (IACR ePrint 2012/562), with the same
+//! keys. Each height has two [`Bases`], A and B, and the signature on a message m is that on A plus
+//! m times that on B. Any number of messages then take the same pairings, and one multiplication each.
+//! No library has that scheme, so `sign` and `pairings_agree` put it together from `blst`'s calls.
 
 use std::sync::{Arc, Mutex};
 
@@ -13,6 +18,13 @@ use crate::{Hash, MemberId, PublicKey, SecretKey, SumKey, SumSignature};
 
 const SIGNING_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// Of a message's hash, as a number. Each bit costs the same, and a collision takes half as many.
+const FACTOR_BYTES: usize = 24;
+
+/// Whoever signs two messages on the same bases can be forged there by anyone. No sum on them may
+/// list a member under two: the messages could be chosen to average to the one that it did sign.
+pub(crate) type Bases = [Hash; 2];
 
 #[derive(Clone)]
 pub(crate) struct Secret(blst::min_sig::SecretKey);
@@ -57,34 +69,45 @@ pub(crate) enum Scheme {
 }
 
 impl Scheme {
-    pub fn sign(&self, key: &SecretKey, message: Hash) -> SumSignature {
-        match self {
-            Scheme::Bls(_) => {
-                SumSignature(key.bls.0.sign(&message.0, SIGNING_SUITE, &[]).compress())
+    pub fn sign(&self, key: &SecretKey, bases: Option<Bases>, message: Hash) -> SumSignature {
+        let sign = |message: Hash| key.bls.0.sign(&message.0, SIGNING_SUITE, &[]);
+        match (self, bases) {
+            (Scheme::Bls(_), None) => SumSignature(sign(message).compress()),
+            (Scheme::Bls(_), Some([first, second])) => {
+                // The factor is public, so it does no harm that the time taken depends on it.
+                let mut total = [sign(second)].mult(&message.0[..FACTOR_BYTES], FACTOR_BYTES * 8);
+                total.add_aggregate(&AggregateSignature::from_signature(&sign(first)));
+                SumSignature(total.to_signature().compress())
             }
-            Scheme::StandIn => stand_in::write(stand_in::sign(&key.publics().sum_key, message)),
+            (Scheme::StandIn, _) => {
+                stand_in::write(stand_in::sign(&key.publics().sum_key, message))
+            }
         }
     }
 
-    /// None if there are no terms, or one is malformed.
-    pub fn add(&self, terms: &[&SumSignature]) -> Option<SumSignature> {
+    /// None if a term is malformed.
+    pub fn add<'a>(&self, terms: impl Iterator<Item = &'a SumSignature>) -> Option<SumSignature> {
         match self {
-            _ if terms.len() < 2 => terms.first().map(|only| **only),
             Scheme::Bls(_) => {
-                let terms: Vec<&[u8]> = terms.iter().map(|term| term.0.as_slice()).collect();
+                let terms: Vec<&[u8]> = terms.map(|term| term.0.as_slice()).collect();
+                if let [only] = terms[..] {
+                    return only.try_into().ok().map(SumSignature);
+                }
                 let total = AggregateSignature::aggregate_serialized(&terms, false).ok()?;
                 Some(SumSignature(total.to_signature().compress()))
             }
             Scheme::StandIn => {
                 let add = |total: u128, term| Some(total.wrapping_add(stand_in::read(term)?));
-                terms.iter().copied().try_fold(0, add).map(stand_in::write)
+                terms.into_iter().try_fold(0, add).map(stand_in::write)
             }
         }
     }
 
-    pub fn holds(&self, signature: &SumSignature, signed: &[Signed]) -> bool {
+    pub fn holds(&self, signature: &SumSignature, bases: Option<Bases>, signed: &[Signed]) -> bool {
         match self {
-            Scheme::Bls(keyring) => pairings_agree(keyring, signature, signed).unwrap_or(false),
+            Scheme::Bls(keyring) => {
+                pairings_agree(keyring, signature, bases, signed).unwrap_or(false)
+            }
             Scheme::StandIn => {
                 let terms = signed.iter().flat_map(|(message, keys)| {
                     keys.iter().map(|(_, key)| stand_in::sign(key, *message))
@@ -99,6 +122,7 @@ impl Scheme {
 fn pairings_agree(
     keyring: &Mutex<Keyring>,
     signature: &SumSignature,
+    bases: Option<Bases>,
     signed: &[Signed],
 ) -> Option<bool> {
     let signature = Signature::uncompress(&signature.0).ok()?;
@@ -106,8 +130,16 @@ fn pairings_agree(
     let pairs = signed.iter().map(|(message, signers)| Some((*message, key_of(signers)?)));
     // The library refuses a key of zero. But liars whose keys cancel could then have an honest
     // member add two sums that hold, and be blamed for a total that does not.
+    let is_nonzero = |(_, key): &(Hash, Point)| *key != Point::default();
     let mut pairs: Vec<_> = pairs.collect::<Option<_>>()?;
-    pairs.retain(|(_, key)| *key != Point::default());
+    pairs.retain(is_nonzero);
+    if let Some([first, second]) = bases.filter(|_| !pairs.is_empty()) {
+        let factors = pairs.iter().flat_map(|(message, _)| &message.0[..FACTOR_BYTES]);
+        let (factors, keys) =
+            (Vec::from_iter(factors.copied()), Vec::from_iter(pairs.iter().map(|it| it.1)));
+        let keys = [keys.add(), keys.mult(&factors, FACTOR_BYTES * 8)].map(|it| it.to_public_key());
+        pairs = [first, second].into_iter().zip(keys).filter(is_nonzero).collect();
+    }
     if pairs.is_empty() {
         return Some(signature == blst::blst_p1_affine::default().into());
     }

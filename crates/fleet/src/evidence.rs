@@ -49,14 +49,13 @@ impl Evidence {
             let mut needed: Vec<_> = pairs.iter().flat_map(|&(_, pair)| pair).collect();
             needed.sort_unstable();
             needed.dedup();
-            let accused = pairs.iter().map(|&(id, _)| id).collect();
-            let needed: Vec<_> = needed.into_iter().map(|at| sums[at].only(&accused)).collect();
+            let needed: Vec<_> = needed.into_iter().map(|at| sums[at]).collect();
             let add = |group: Vec<usize>| {
                 crypto
-                    .add_sums(&Vec::from_iter(group.into_iter().map(|at| &needed[at])))
+                    .add_sums(&Vec::from_iter(group.into_iter().map(|at| needed[at])))
                     .into_inner()
             };
-            let groups = Sum::agreeing(&Vec::from_iter(needed.iter().map(|sum| &**sum)));
+            let groups = Sum::agreeing(&Vec::from_iter(needed.iter().map(|sum| &***sum)));
             let totals: Vec<_> = groups.into_iter().map(add).collect();
             if totals.iter().all(|total| Contents::of(&[total]).is_within_limits())
                 && totals.len() <= SUMS_MAX

@@ -26,5 +26,5 @@ pub use hash_chain::ChainFork;
 pub use keys::{Possession, PublicKey, PublicKeys, SecretKey, Signature, SumKey};
 pub use member_set::MemberSet;
 pub use roster::{MEMBERS_MAX, Member, MemberId, RULES, Roster, Rules, Standing, Stewards, Weight};
-pub use sum::{CheckedSum, Singles, Sum, SumSignature};
+pub use sum::{CheckedSum, Sum, SumSignature};
 pub use time::{Epoch, Height, Now, Round, StartId, Timestamp};

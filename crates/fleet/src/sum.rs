@@ -4,10 +4,6 @@
 //! shows that each member in it signed what it is listed under. It says nothing of the terms that
 //! it was made from, since two bad ones can cancel: pass on only what was checked, in that form.
 //!
-//! A check takes a pairing for each distinct content, which is a dozen times what an Ed25519
-//! signature takes. So an event is signed with both keys, and one whose content few share can stay
-//! a *single*: it is listed like the rest, and proven by its Ed25519 signature.
-//!
 //! Members who choose keys that cancel can be listed together without having signed. That harms
 //! only them: a [`Possession`](crate::Possession) stops anyone from cancelling another's key.
 
@@ -16,24 +12,14 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::bls::Signed;
+use crate::bls::Bases;
 use crate::bytes::byte_string;
-use crate::{
-    Claim, Crypto, Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Roster, SecretKey,
-    Signature, Statement,
-};
+use crate::{Crypto, Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Roster, SecretKey};
 
 byte_string!(
     /// A BLS signature, or the sum of several.
     SumSignature, 48
 );
-
-impl SumSignature {
-    /// For a sum that has only singles.
-    pub const NONE: SumSignature = SumSignature([0; 48]);
-}
-
-pub type Singles = BTreeMap<MemberId, Signature>;
 
 /// That some members signed, as yet unchecked.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,25 +31,7 @@ pub struct Sum {
     /// than once, and so may a member: it then counts that many times in the signature. In a sum
     /// of events, a member is listed under one content only.
     pub parts: Vec<(Hash, MemberSet)>,
-    /// Of all who are not singles. If all are, it is neither checked nor added.
     pub signature: SumSignature,
-    #[serde(with = "as_pairs")]
-    pub singles: Singles,
-}
-
-/// JSON would make strings of a map's keys, and a proof could not read those back as numbers.
-mod as_pairs {
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    use super::{MemberId, Signature, Singles};
-
-    pub fn serialize<S: Serializer>(singles: &Singles, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_seq(singles)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Singles, D::Error> {
-        Vec::<(MemberId, Signature)>::deserialize(from).map(Singles::from_iter)
-    }
 }
 
 impl Sum {
@@ -80,29 +48,6 @@ impl Sum {
     /// What `member` is listed under, once for each time.
     pub fn contents_of(&self, member: MemberId) -> impl Iterator<Item = Hash> {
         self.parts.iter().filter(move |(_, signers)| signers.contains(member)).map(|part| part.0)
-    }
-
-    /// The parts that `signature` is for. Each content takes a pairing.
-    pub fn summed(&self) -> impl Iterator<Item = (Hash, MemberSet)> {
-        let singles: MemberSet = self.singles.keys().copied().collect();
-        let rest =
-            self.parts.iter().map(move |(content, all)| (*content, all.difference(&singles)));
-        rest.filter(|(_, signers)| !signers.is_empty())
-    }
-
-    /// As little of it as still proves what `wanted` signed. Singles can go one by one, and the
-    /// rest only together.
-    pub fn only(&self, wanted: &MemberSet) -> Sum {
-        let singles = self.singles.iter().filter(|(id, _)| wanted.contains(**id));
-        let singles: Singles = singles.map(|(id, signature)| (*id, *signature)).collect();
-        let (mut kept, mut signature) = (singles.keys().copied().collect(), SumSignature::NONE);
-        let summed = self.summed().fold(MemberSet::new(), |all, (_, signers)| all.union(&signers));
-        if summed.overlap(wanted) > 0 {
-            (kept, signature) = (summed.union(&kept), self.signature);
-        }
-        let parts = self.parts.iter().map(|(content, all)| (*content, all.intersection(&kept)));
-        let parts = parts.filter(|(_, signers)| !signers.is_empty()).collect();
-        Sum { parts, signature, singles, ..*self }
     }
 
     /// Parts `sums` into a few groups that can each be added up: within one, no two sums list a
@@ -151,11 +96,6 @@ impl CheckedSum {
         CheckedSum(sum)
     }
 
-    /// See [`Sum::only`].
-    pub fn only(&self, wanted: &MemberSet) -> CheckedSum {
-        CheckedSum(self.0.only(wanted))
-    }
-
     pub fn into_inner(self) -> Sum {
         self.0
     }
@@ -178,22 +118,13 @@ impl Crypto {
         height: Height,
         content: Hash,
     ) -> CheckedSum {
-        let signature = self.scheme.sign(key, self.sum_message(purpose, height, content));
+        let signature = self.scheme.sign(
+            key,
+            self.bases(purpose, height),
+            self.sum_message(purpose, height, content),
+        );
         let parts = vec![(content, MemberSet::from_iter([me]))];
-        CheckedSum(Sum { purpose, height, parts, signature, singles: Singles::new() })
-    }
-
-    /// A single, with the other signature to spare: clearing `singles` leaves a sum that holds too.
-    pub fn sign_event(
-        &self,
-        key: &SecretKey,
-        me: MemberId,
-        height: Height,
-        body: Hash,
-    ) -> CheckedSum {
-        let CheckedSum(mut sum) = self.sign_sum(key, me, Purpose::Event, height, body);
-        sum.singles.insert(me, self.sign(key, Purpose::Event, single_digest(me, height, body)));
-        CheckedSum(sum)
+        CheckedSum(Sum { purpose, height, parts, signature })
     }
 
     /// Adds sums of one purpose and height, and checks the total.
@@ -203,41 +134,21 @@ impl Crypto {
     /// The keys are those of the sums' epoch, so `roster` may be of that epoch or any later one.
     /// Whether a signer has a vote is for the caller to ask.
     pub fn check_sums(&self, roster: &Roster, sums: &[&Sum]) -> Option<CheckedSum> {
-        let (total, is_one_each) = (self.total(sums)?, !Contents::of(sums).lists_any_twice());
-        let is_fit =
-            if total.purpose == Purpose::Event { is_one_each } else { total.singles.is_empty() };
-        let holds = is_fit
-            && sums.iter().all(|sum| !sum.signers().is_empty())
-            && Contents::of(&[&total]).is_within_limits()
-            && self.summed_hold(roster, &total)?
-            && self.singles_hold(roster, &total)?;
-        holds.then_some(CheckedSum(total))
-    }
-
-    /// None if a signer is a stranger.
-    fn summed_hold(&self, roster: &Roster, sum: &Sum) -> Option<bool> {
-        let mut signed = Vec::<Signed>::new();
-        for (content, signers) in sum.summed() {
-            let message = self.sum_message(sum.purpose, sum.height, content);
-            let key_of = |id| Some((id, roster.get(id)?.sum_key_in(sum.height.epoch)));
-            let keys: Vec<_> = signers.iter().map(key_of).collect::<Option<_>>()?;
-            match signed.last_mut().filter(|(last, _)| *last == message) {
-                Some((_, earlier)) => earlier.extend(keys),
-                None => signed.push((message, keys)),
-            }
+        let (purpose, height) = common_subject(sums)?;
+        let (contents, bases) = (Contents::of(sums), self.bases(purpose, height));
+        if !contents.is_within_limits() || (bases.is_some() && contents.lists_any_twice()) {
+            return None;
         }
-        Some(signed.is_empty() || self.scheme.holds(&sum.signature, &signed))
-    }
-
-    /// None if a signer is a stranger.
-    fn singles_hold(&self, roster: &Roster, sum: &Sum) -> Option<bool> {
-        let statement = |(id, (content, signature))| {
-            let key = roster.get(id)?.key_in(sum.height.epoch)?;
-            let digest = single_digest(id, sum.height, content);
-            Some(Statement { key, purpose: Purpose::Event, digest, signature })
-        };
-        let statements: Vec<_> = listed_singles(sum).map(statement).collect::<Option<_>>()?;
-        Some(!self.verify_each(&statements).contains(&false))
+        let signature = self.scheme.add(sums.iter().map(|sum| &sum.signature))?;
+        let mut signed = Vec::with_capacity(contents.0.len());
+        for (&content, layers) in &contents.0 {
+            let key_of = |id| Some((id, roster.get(id)?.sum_key_in(height.epoch)));
+            let keys =
+                layers.iter().flat_map(MemberSet::iter).map(key_of).collect::<Option<_>>()?;
+            signed.push((self.sum_message(purpose, height, content), keys));
+        }
+        let holds = self.scheme.holds(&signature, bases, &signed);
+        holds.then(|| CheckedSum(Sum { purpose, height, parts: contents.into_parts(), signature }))
     }
 
     /// Adds checked sums, with no pairing. The total holds, but others will refuse it if the
@@ -247,30 +158,17 @@ impl Crypto {
     /// If there are none, or they differ in purpose or height.
     pub fn add_sums(&self, sums: &[&CheckedSum]) -> CheckedSum {
         let sums: Vec<&Sum> = sums.iter().map(|sum| &sum.0).collect();
-        CheckedSum(self.total(&sums).expect("sums of one purpose and height"))
+        let (purpose, height) = common_subject(&sums).expect("sums of one purpose and height");
+        // Only a damaged disk gives a term that can't be read. Then so does the total.
+        let signature = self.scheme.add(sums.iter().map(|sum| &sum.signature));
+        let signature = signature.unwrap_or(SumSignature([0; 48]));
+        CheckedSum(Sum { purpose, height, parts: Contents::of(&sums).into_parts(), signature })
     }
 
-    /// A member that is summed in one term is no single in the total.
-    fn total(&self, sums: &[&Sum]) -> Option<Sum> {
-        let (purpose, height) = common_subject(sums)?;
-        let (mut contents, mut signatures) = (Contents::default(), Vec::new());
-        let mut summed = MemberSet::new();
-        for sum in sums {
-            let parts = sum.summed().map(|(content, signers)| {
-                summed = summed.union(&signers);
-                contents.add(content, signers)
-            });
-            signatures.extend((parts.count() > 0).then_some(&sum.signature));
-        }
-        let mut singles = Singles::new();
-        for (id, (content, signature)) in sums.iter().flat_map(|sum| listed_singles(sum)) {
-            if !summed.contains(id) && singles.insert(id, signature).is_none() {
-                contents.add(content, MemberSet::from_iter([id]));
-            }
-        }
-        // If a term can't be read, then nor can the total.
-        let signature = self.scheme.add(&signatures).unwrap_or(SumSignature::NONE);
-        Some(Sum { purpose, height, parts: contents.into_parts(), signature, singles })
+    /// Everyone attests to one content, so a certificate is plain BLS, which any library can check.
+    fn bases(&self, purpose: Purpose, height: Height) -> Option<Bases> {
+        let base = |which: u8| Hash::of("sum base", &(self.fleet(), purpose, height, which));
+        (purpose == Purpose::Event).then(|| [0, 1].map(base))
     }
 
     /// The height is outside the content, so that two contents at one height convict their signer.
@@ -279,45 +177,27 @@ impl Crypto {
     }
 }
 
-/// As a [`Claim`], so that two singles make an [`Equivocation`](crate::Equivocation) like any other.
-fn single_digest(author: MemberId, Height { epoch, round }: Height, content: Hash) -> Hash {
-    Claim { purpose: Purpose::Event, author, place: (epoch, round), content }.digest()
-}
-
-fn listed_singles(sum: &Sum) -> impl Iterator<Item = (MemberId, (Hash, Signature))> {
-    let singles: MemberSet = sum.singles.keys().copied().collect();
-    sum.parts.iter().flat_map(move |(content, signers)| {
-        let listed = Vec::from_iter(signers.intersection(&singles).iter());
-        listed.into_iter().map(|id| (id, (*content, sum.singles[&id])))
-    })
-}
-
 pub(crate) fn common_subject(sums: &[&Sum]) -> Option<(Purpose, Height)> {
     let mut subjects = sums.iter().map(|sum| (sum.purpose, sum.height));
     subjects.next().filter(|first| subjects.all(|other| other == *first))
 }
 
 /// For each content, who counts at least once, who at least twice, and so on.
-#[derive(Default)]
 pub(crate) struct Contents(BTreeMap<Hash, Vec<MemberSet>>);
 
 impl Contents {
     pub fn of(sums: &[&Sum]) -> Contents {
-        let mut contents = Contents::default();
+        let mut contents = BTreeMap::<_, Vec<MemberSet>>::new();
         let parts = sums.iter().flat_map(|sum| &sum.parts);
         for (content, signers) in parts.filter(|(_, signers)| !signers.is_empty()) {
-            contents.add(*content, signers.clone());
+            let (layers, mut carried) = (contents.entry(*content).or_default(), signers.clone());
+            // A layer beyond the limit need only exist, so a liar's parts cost no more than this.
+            for layer in layers.iter_mut().take(Sum::MULTIPLICITY_MAX) {
+                (*layer, carried) = (layer.union(&carried), layer.intersection(&carried));
+            }
+            layers.extend(Some(carried).filter(|carried| !carried.is_empty()));
         }
-        contents
-    }
-
-    fn add(&mut self, content: Hash, mut carried: MemberSet) {
-        let layers = self.0.entry(content).or_default();
-        // A layer beyond the limit need only exist, so a liar's parts cost no more than this.
-        for layer in layers.iter_mut().take(Sum::MULTIPLICITY_MAX) {
-            (*layer, carried) = (layer.union(&carried), layer.intersection(&carried));
-        }
-        layers.extend(Some(carried).filter(|carried| !carried.is_empty()));
+        Contents(contents)
     }
 
     pub fn is_within_limits(&self) -> bool {

@@ -1,8 +1,7 @@
 //! Every story is told twice: with real signatures, and with the simulator's stand-in.
 
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Hash, Height, MemberId, PublicKeys, Purpose, Roster, Singles, Sum,
-    SumSignature, trial,
+    CheckedSum, Crypto, Hash, Height, MemberId, PublicKeys, Purpose, Roster, Sum, trial,
 };
 
 const HEIGHT: Height = Height { epoch: 0, round: 7 };
@@ -28,17 +27,6 @@ impl Fleet {
         let terms: Vec<_> =
             signed.into_iter().map(|(id, content)| self.sign(id, content)).collect();
         self.crypto.add_sums(&terms.iter().collect::<Vec<_>>()).into_inner()
-    }
-
-    fn single(&self, member: u16, content: u8) -> Sum {
-        let (key, content) = (trial::member_key(member.into()), Hash([content; 32]));
-        self.crypto.sign_event(&key, MemberId(member), HEIGHT, content).into_inner()
-    }
-
-    /// Members 0 and 1 are summed, and 2 and 3 are singles.
-    fn mixed(&self) -> Sum {
-        let terms = [self.sum([(0, 1), (1, 1)]), self.single(2, 1), self.single(3, 2)];
-        self.crypto.check_sums(&self.roster, &terms.each_ref()).unwrap().into_inner()
     }
 
     fn holds(&self, sums: &[&Sum]) -> bool {
@@ -95,66 +83,6 @@ fn a_sum_holds_only_for_what_was_signed() {
     assert!(
         !Fleet { crypto: Crypto::new(Hash([1; 32])), ..simulated }.holds(&[&real.sum([(0, 1)])])
     );
-}
-
-#[test]
-fn an_event_holds_by_either_of_its_signatures_and_only_the_one_in_use_counts() {
-    for fleet in fleets() {
-        let (both, other) = (fleet.single(0, 1), fleet.single(0, 2));
-        let summed = |sum: &Sum| Sum { singles: Singles::new(), ..sum.clone() };
-        assert!(fleet.holds(&[&both]) && fleet.holds(&[&summed(&both)]));
-
-        let false_spare = Sum { signature: other.signature, ..both.clone() };
-        assert!(!fleet.holds(&[&summed(&false_spare)]));
-        let total = fleet.crypto.check_sums(&fleet.roster, &[&false_spare, &fleet.sum([(1, 1)])]);
-        assert!(fleet.holds(&[&total.unwrap()]));
-        assert!(!fleet.holds(&[&Sum { singles: other.singles, ..both }]));
-    }
-}
-
-#[test]
-fn singles_hold_only_for_what_was_signed_and_excuse_nobody_else() {
-    let changes: [fn(&mut Sum); 8] = [
-        |sum| sum.purpose = Purpose::Attestation,
-        |sum| sum.height.round += 1,
-        |sum| sum.parts[1].0 = Hash::ZERO,
-        |sum| _ = sum.parts[1].1.insert(MemberId(5)),
-        |sum| _ = sum.parts[1].1.insert(MemberId(2)),
-        |sum| _ = sum.singles.remove(&MemberId(3)),
-        |sum| _ = sum.singles.insert(MemberId(0), sum.singles[&MemberId(2)]),
-        |sum| sum.signature = SumSignature::NONE,
-    ];
-    for fleet in fleets() {
-        let sum = fleet.mixed();
-        assert_eq!(parts(&sum), [(1, vec![0, 1, 2]), (2, vec![3])]);
-        assert!(fleet.holds(&[&sum]));
-        for change in changes {
-            let mut changed = sum.clone();
-            change(&mut changed);
-            assert!(!fleet.holds(&[&changed]), "{changed:?}");
-        }
-        assert!(!fleet.holds(&[&Sum { purpose: Purpose::Attestation, ..fleet.single(0, 1) }]));
-        assert!(!fleet.holds(&[&fleet.single(0, 1), &fleet.single(0, 2)]));
-    }
-}
-
-#[test]
-fn a_member_that_is_summed_in_one_term_and_single_in_another_is_summed_in_the_total() {
-    for fleet in fleets() {
-        let terms = [fleet.mixed(), fleet.sum([(2, 1)]), fleet.single(3, 2)];
-        let total = fleet.crypto.check_sums(&fleet.roster, &terms.each_ref()).unwrap();
-        assert_eq!(parts(&total), [(1, vec![0, 1, 2]), (2, vec![3])]);
-        assert!(total.singles.keys().eq([&MemberId(3)]) && fleet.holds(&[&total]));
-    }
-}
-
-#[test]
-fn singles_can_be_left_out_one_by_one_and_the_summed_only_together() {
-    for fleet in fleets() {
-        let only = |id| fleet.mixed().only(&[MemberId(id)].into_iter().collect());
-        assert_eq!([0, 2].map(|id| parts(&only(id))), [[(1, vec![0, 1])], [(1, vec![2])]]);
-        assert!((0..4).all(|id| fleet.holds(&[&only(id)])));
-    }
 }
 
 #[test]

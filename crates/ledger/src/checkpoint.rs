@@ -160,13 +160,7 @@ impl Certificate {
         }
         let (height, digest) = (self.checkpoint.height, self.checkpoint.hash());
         let parts = self.attesters.iter().map(|attesters| (digest, attesters.clone())).collect();
-        let sum = Sum {
-            purpose: Purpose::Attestation,
-            height,
-            parts,
-            signature: self.signature,
-            singles: Default::default(),
-        };
+        let sum = Sum { purpose: Purpose::Attestation, height, parts, signature: self.signature };
         // A padded list of attesters would hold too, and then be kept and passed on.
         let checked = crypto.check_sums(roster, &[&sum]).filter(|checked| **checked == sum);
         checked.map(drop).ok_or(CertificateError::BadSignature)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Height, MemberId, Now, StartId, codec};
+use tidewatch_fleet::{Height, MemberId, Now, Purpose, StartId, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Bundle, Draft, Message, PackedItem};
 use tidewatch_node::{Config, Effect, Input, Lane, Node, Payload, Record, TICK};
@@ -108,7 +108,7 @@ impl Stage<'_> {
         let payload: Payload = body.payload.iter().map(whole).collect();
         let hash = body.with_payload(payload).hash(hint.digest.expect("the log holds digests"));
         let Config { crypto, key, .. } = self.config;
-        let sum = crypto.sign_event(key, self.me(), body.height, hash);
+        let sum = crypto.sign_sum(key, self.me(), Purpose::Event, body.height, hash);
         Bundle::single(sum.into_inner(), Draft { hash, body, hint: Hint { digest: None, ..hint } })
     }
 

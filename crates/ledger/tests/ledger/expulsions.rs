@@ -51,17 +51,6 @@ fn prove(
 }
 
 #[test]
-fn a_proof_made_of_singles_holds_when_it_is_read_from_a_file() {
-    let fleet = Fleet::of(4);
-    let (key, height) = (trial::member_key(1), Height::default());
-    let halves =
-        [1, 2].map(|it| fleet.crypto.sign_event(&key, MemberId(1), height, Hash([it; 32])));
-    let evidence = Evidence::of_sums(&fleet.crypto, &halves.each_ref()).unwrap();
-    assert!(matches!(&evidence, Evidence::Sums(sums) if !sums[0].singles.is_empty()));
-    assert_eq!(prove(&fleet, "p002", &evidence, 0), Ok(()));
-}
-
-#[test]
 fn a_third_of_480_are_expelled_by_one_decision_and_one_small_succession() {
     let mut fleet = Fleet::of(480);
     // In a grid of 22, each forker shows its row one content of its own, and its column another.

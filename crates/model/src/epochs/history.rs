@@ -65,13 +65,8 @@ impl History {
             (body.hash(digest), Hint { named, digest: Some(digest), ..Hint::default() });
         let (parts, signature) =
             (vec![(hash, [author].into_iter().collect())], SumSignature([0; 48]));
-        let sum = CheckedSum::from_own_disk(Sum {
-            purpose: Purpose::Event,
-            height,
-            parts,
-            signature,
-            singles: Default::default(),
-        });
+        let sum =
+            CheckedSum::from_own_disk(Sum { purpose: Purpose::Event, height, parts, signature });
         let signed = Signed { author, body, sum, hint, hash, epoch, is_above_planted, parents };
         self.0.push(Arc::new(signed));
         hash

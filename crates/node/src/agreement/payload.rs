@@ -37,13 +37,7 @@ pub struct Attestation {
 impl Attestation {
     pub(crate) fn by(self, author: MemberId) -> Sum {
         let parts = vec![(self.checkpoint, MemberSet::from_iter([author]))];
-        Sum {
-            purpose: Purpose::Attestation,
-            height: self.height,
-            parts,
-            signature: self.signature,
-            singles: Default::default(),
-        }
+        Sum { purpose: Purpose::Attestation, height: self.height, parts, signature: self.signature }
     }
 }
 

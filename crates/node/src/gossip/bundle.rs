@@ -6,8 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
-    Hash, Height, MemberId, MemberSet, Purpose, Signature, Singles, Sum, SumSignature, Timestamp,
-    codec,
+    Hash, Height, MemberId, MemberSet, Purpose, Sum, SumSignature, Timestamp, codec,
 };
 use tidewatch_ledger::{Origin, UnverifiedProposal};
 use tidewatch_order::{Body, Hint, Print, Reading};
@@ -112,11 +111,7 @@ impl Bundle {
                 + size_of_val(it.hint.named.as_slice())
                 + size_of_val(it.hint.prints.as_slice())
         };
-        let sum = |it: &Sum| {
-            size_of::<Sum>()
-                + size_of_val(it.parts.as_slice())
-                + it.singles.len() * size_of::<Signature>()
-        };
+        let sum = |it: &Sum| size_of::<Sum>() + size_of_val(it.parts.as_slice());
         self.drafts.iter().map(draft).chain(self.sums.iter().map(sum)).sum()
     }
 }
@@ -128,19 +123,12 @@ type Index = u16;
 struct Packed {
     height: Height,
     hashes: Vec<Hash>,
-    sums: Vec<PackedSum>,
+    sums: Vec<(Vec<(Index, MemberSet)>, SumSignature)>,
     /// What the bodies differ from: a time, citations, and the parent that each author's name means.
     time: Timestamp,
     cites: MemberSet,
     names: Vec<(Index, MemberSet)>,
     bodies: Vec<Difference>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct PackedSum {
-    parts: Vec<(Index, MemberSet)>,
-    signature: Option<SumSignature>,
-    singles: Singles,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -169,10 +157,8 @@ impl From<Bundle> for Packed {
                 (hashes.len() - 1) as Index
             })
         };
-        let pack = |Sum { parts, signature, singles, .. }| PackedSum {
-            parts: parts.into_iter().map(|(hash, signers)| (index(hash), signers)).collect(),
-            signature: Some(signature).filter(|&it| it != SumSignature::NONE),
-            singles,
+        let pack = |Sum { parts, signature, .. }| {
+            (parts.into_iter().map(|(hash, signers)| (index(hash), signers)).collect(), signature)
         };
         let sums = sums.into_iter().map(pack).collect();
 
@@ -238,11 +224,10 @@ impl TryFrom<Packed> for Bundle {
             let parent = hash(index)?;
             usual.extend(authors.iter().map(|author| (author, parent)));
         }
-        let sum = |PackedSum { parts, signature, singles }| {
+        let sum = |(parts, signature): (Vec<(Index, MemberSet)>, _)| {
             let parts = parts.into_iter().map(|(index, signers)| Ok((hash(index)?, signers)));
             let parts = parts.collect::<Result<_, _>>()?;
-            let signature = signature.unwrap_or(SumSignature::NONE);
-            Ok(Sum { purpose: Purpose::Event, height, parts, signature, singles })
+            Ok(Sum { purpose: Purpose::Event, height, parts, signature })
         };
         let draft = |difference: Difference| {
             let Extras { payload, digest, prints, unnamed, renamed } =
@@ -290,13 +275,7 @@ mod tests {
         let (height, signature) = (Height::default(), SumSignature([7; 48]));
         Bundle {
             height,
-            sums: vec![Sum {
-                purpose: Purpose::Event,
-                height,
-                parts,
-                signature,
-                singles: Default::default(),
-            }],
+            sums: vec![Sum { purpose: Purpose::Event, height, parts, signature }],
             drafts,
         }
     }

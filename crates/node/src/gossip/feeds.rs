@@ -294,13 +294,7 @@ mod tests {
         fn credit(&mut self, relay: MemberId, line: Line) -> Option<Line> {
             let parts = vec![(Hash::ZERO, self.mesh.grid().members(line).clone())];
             let (height, signature) = (self.height, SumSignature([0; 48]));
-            let sum = Sum {
-                purpose: Purpose::Event,
-                height,
-                parts,
-                signature,
-                singles: Default::default(),
-            };
+            let sum = Sum { purpose: Purpose::Event, height, parts, signature };
             self.feeds.credit(relay, &sum, self.mesh.grid())
         }
 

@@ -17,11 +17,11 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     CheckedSum, Crypto, Epoch, Evidence, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round,
-    Singles, Sum, SumSignature,
+    Sum, SumSignature,
 };
 use tidewatch_order::MANY_FORKS;
 
-use super::{Timing, checking};
+use super::Timing;
 
 /// In round trips, for each round. Or forkers that came out one by one would stop the fleet.
 const WAIT_MAX: u32 = 6;
@@ -61,8 +61,6 @@ pub struct Branch {
 pub(super) struct Forks {
     epoch: Epoch,
     relayed: BTreeMap<Round, BTreeMap<MemberId, Branch>>,
-    /// Those that were relayed as singles. Branches are summed, so their other signature is yet to be checked.
-    singles: BTreeMap<Round, MemberSet>,
     peers: BTreeMap<MemberId, Peer>,
     /// They have sent a false branch.
     discredited: MemberSet,
@@ -123,26 +121,9 @@ impl Forks {
         if epoch == self.epoch {
             let branch = Branch { author, round, body, signature: own.signature };
             self.relayed.entry(round).or_default().insert(author, branch);
-            self.singles.entry(round).or_default().extend(own.singles.keys().copied());
         }
         if self.relayed.len() > ROUNDS_KEPT {
             self.relayed.pop_first();
-            self.singles.retain(|round, _| self.relayed.contains_key(round));
-        }
-    }
-
-    /// A neighbour that was shown a false branch would blame this node.
-    fn check_before_showing(&mut self, crypto: &Crypto, roster: &Roster) {
-        let to_show = self.peers.values().flat_map(|peer| &peer.to_show);
-        let mut is_single = |it: &&Branch| {
-            self.singles.get_mut(&it.round).is_some_and(|singles| singles.remove(it.author))
-        };
-        let branches = Vec::from_iter(to_show.filter(&mut is_single).copied());
-        let sums = Vec::from_iter(branches.iter().map(|branch| branch.as_sum(self.epoch)));
-        for at in checking::check(crypto, roster, &Vec::from_iter(&sums)).false_at {
-            let Branch { author, round, .. } = branches[at];
-            self.relayed.entry(round).or_default().remove(&author);
-            self.peers.values_mut().for_each(|peer| peer.to_show.retain(|it| *it != branches[at]));
         }
     }
 
@@ -202,7 +183,6 @@ impl Forks {
         crypto: &Crypto,
         roster: &Roster,
     ) -> Vec<Evidence> {
-        self.check_before_showing(crypto, roster);
         let mut evidence = Vec::new();
         if self.check_at.take_if(|at| now >= *at).is_none() {
             return evidence;
@@ -274,7 +254,7 @@ impl Forks {
             match (check(same), same[0].0) {
                 (Some(total), _) => totals.push(total),
                 (None, Some(from)) => _ = self.discredited.insert(from),
-                // One went as a single, or their errors cancelled in the line's total.
+                // Their errors cancelled in the line's total.
                 (None, None) => self.relayed.clear(),
             }
         }
@@ -381,7 +361,6 @@ impl Branch {
             height: Height { epoch, round: self.round },
             parts: vec![(self.body, MemberSet::from_iter([self.author]))],
             signature: self.signature,
-            singles: Singles::new(),
         }
     }
 }
@@ -493,18 +472,6 @@ mod tests {
         assert!((0..5).all(|node| rig.convicted_by(node) == set(&FORKERS) && !rig.waits(node)));
         let Some(Evidence::Sums(sums)) = rig.evidence[4].last() else { panic!() };
         assert!(sums.len() == 2 && sums.iter().all(|sum| sum.signers() == set(&FORKERS)));
-    }
-
-    #[test]
-    fn a_single_with_a_false_spare_signature_does_not_discredit_its_relay() {
-        let mut rig = Rig::new(&[[0, 1], [0, 2]]);
-        rig.fork();
-        let (key, body) = (trial::member_key(7), Hash([1; 32]));
-        let own = rig.crypto.sign_event(&key, MemberId(7), HEIGHT, body).into_inner();
-        let own = Sum { signature: rig.signed(7, 9).signature, ..own };
-        rig.nodes[1].keep(MemberId(7), &own);
-        rig.run(12);
-        assert_eq!(rig.convicted_by(0), set(&[8, 9]));
     }
 
     #[test]

@@ -206,15 +206,13 @@ impl Inbox {
             if chosen.is_empty() {
                 break;
             }
-            let news_of = |it: &Arrival| it.sum.only(&self.signatures.news_in(&it.sum));
-            let sums: Vec<_> = chosen.iter().map(news_of).collect();
-            let Verdicts { totals, false_at } =
-                checking::check(crypto, dag.roster(), &Vec::from_iter(&sums));
+            let sums: Vec<_> = chosen.iter().map(|arrival| &arrival.sum).collect();
+            let Verdicts { totals, false_at } = checking::check(crypto, dag.roster(), &sums);
             totals.into_iter().for_each(|total| self.add_checked(total, news));
-            for (at, (arrival, sum)) in chosen.into_iter().zip(sums).enumerate() {
+            for (at, arrival) in chosen.into_iter().enumerate() {
                 match false_at.contains(&at) {
                     true => culprits.push((arrival.source, arrival.is_own())),
-                    false => self.terms.push(sum),
+                    false => self.terms.push(arrival.sum),
                 }
             }
             self.unchecked
@@ -323,9 +321,9 @@ impl Arrival {
         self.sum.parts.len() == 1 && self.signers.iter().eq([self.source.peer])
     }
 
-    /// A line with a few bodies costs no more than the rest, since those must be checked anyway.
+    /// A line with one odd body costs no more than the rest, since that body must be checked anyway.
     fn cost(&self) -> usize {
-        1 + self.sum.summed().count() / if self.source.was_asked { 1 } else { 4 }
+        if self.source.was_asked { self.sum.parts.len() + 1 } else { 1 }
     }
 }
 

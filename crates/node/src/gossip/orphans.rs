@@ -103,8 +103,7 @@ impl Orphans {
             }
             let offers: Vec<_> = sums.iter().map(|sum| (sum.signers(), sum.parts.len())).collect();
             for at in checking::cover(authors.clone(), &offers) {
-                let bundle =
-                    Bundle { height, sums: vec![Sum::only(&sums[at], authors)], drafts: vec![] };
+                let bundle = Bundle { height, sums: vec![Sum::clone(&sums[at])], drafts: vec![] };
                 post.answer(peer, Lane::Bulk, &Message::Events(bundle));
             }
             false

@@ -11,9 +11,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewatch_fleet::{
-    CheckedSum, Crypto, Hash, Height, MemberId, MemberSet, Roster, Singles, Sum,
-};
+use tidewatch_fleet::{CheckedSum, Crypto, Height, MemberId, MemberSet, Roster, Sum, SumSignature};
 
 use super::checking::{self, Verdicts};
 use super::timing::Timing;
@@ -22,18 +20,11 @@ use crate::agreement::payload::LIGHT_BYTES_MAX;
 
 /// Of heights. Anything older is left to repair.
 const GATHERINGS_MAX: usize = 12;
-/// A body that is summed costs every node a pairing. However rough a round is, only some two dozen
-/// bodies have this many signers in one line.
-const SHARED_MIN: usize = 3;
-/// Fewer add little more to a sum than a packet's headers do.
-const SINGLES_WORTH_SUMMING: usize = 3;
 
 /// This node's work for one of its two lines.
 #[derive(Default)]
 pub(super) struct Relay {
     pub subscribers: MemberSet,
-    /// Those of them whose links have less to spare than their processors.
-    pub narrow: MemberSet,
     pub line: MemberSet,
     /// For the live round.
     pub haste: Haste,
@@ -50,7 +41,7 @@ struct Gathering {
     newcomers: MemberSet,
     heard_at: BTreeMap<MemberId, Duration>,
     /// The first that each has sent. A second is a fork, and is never too late to be looked at.
-    bodies: BTreeMap<MemberId, Hash>,
+    signatures: BTreeMap<MemberId, SumSignature>,
     unsent: Vec<(MemberId, Sum, Option<Draft>)>,
     /// When a third had come, and when the first of the unsent did.
     peaked_at: Option<Duration>,
@@ -75,8 +66,6 @@ pub(super) enum Haste {
 #[derive(Default)]
 pub(super) struct Summed {
     pub events: Vec<(CheckedSum, Vec<Draft>)>,
-    /// The same events with no singles, where that is much shorter and somebody needs it so.
-    pub compact: BTreeMap<Height, CheckedSum>,
     /// What those were made of, by author.
     pub terms: Vec<(MemberId, Sum)>,
     pub attestations: Vec<CheckedSum>,
@@ -116,7 +105,7 @@ impl Relay {
                 .peaked_at
                 .or((round.heard_at.len() * 3 > round.expected.len()).then_some(now));
         }
-        let is_second = *round.bodies.entry(author).or_insert(sum.parts[0].0) != sum.parts[0].0;
+        let is_second = *round.signatures.entry(author).or_insert(sum.signature) != sum.signature;
         let is_next_to_go = !round.has_left || self.haste == Haste::Full;
         let is_in_time = (is_next_to_go && !round.newcomers.contains(author)) || is_second;
         if self.rounds.len() > GATHERINGS_MAX {
@@ -169,12 +158,8 @@ impl Relay {
                 drafts.extend(draft.map(|draft| (author, draft)));
             }
             (round.has_left, round.unsent_since) = (round.peaked_at.is_some(), now);
-            sum_the_shared(&mut signed);
             if let Some(total) = add(crypto, roster, &signed, &mut summed.forgers) {
                 signed.retain(|(author, _)| !summed.forgers.contains(*author));
-                if total.singles.len() >= SINGLES_WORTH_SUMMING && !self.narrow.is_empty() {
-                    summed.compact.extend(compact(crypto, roster, &signed).map(|it| (height, it)));
-                }
                 summed.terms.extend(signed);
                 let mut hashes = BTreeSet::new();
                 drafts.retain(|(author, it)| {
@@ -234,21 +219,6 @@ impl Gathering {
     }
 }
 
-/// An event goes as a single, unless enough of the others have its body.
-fn sum_the_shared(events: &mut [(MemberId, Sum)]) {
-    events.sort_by_key(|(_, sum)| sum.parts[0].0);
-    for same in events.chunk_by_mut(|(_, one), (_, other)| one.parts[0].0 == other.parts[0].0) {
-        if same.len() >= SHARED_MIN {
-            same.iter_mut().for_each(|(_, sum)| sum.singles.clear());
-        }
-    }
-}
-
-fn compact(crypto: &Crypto, roster: &Roster, events: &[(MemberId, Sum)]) -> Option<CheckedSum> {
-    let summed = |(_, sum): &(_, Sum)| Sum { singles: Singles::new(), ..sum.clone() };
-    crypto.check_sums(roster, &Vec::from_iter(&Vec::from_iter(events.iter().map(summed))))
-}
-
 fn add(
     crypto: &Crypto,
     roster: &Roster,
@@ -263,7 +233,7 @@ fn add(
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_fleet::{Purpose, Round, Timestamp, trial};
+    use tidewatch_fleet::{Hash, Purpose, Round, Timestamp, trial};
     use tidewatch_order::{Body, Hint};
 
     use super::*;
@@ -306,9 +276,7 @@ mod tests {
             let body =
                 Body { height, time: Timestamp(0), cites: MemberSet::new(), payload: vec![] };
             let draft = Draft { hash: Hash([hash; 32]), body, hint: Hint::default() };
-            let key = trial::member_key(author.into());
-            let sum = self.crypto.sign_event(&key, MemberId(author), height, draft.hash);
-            Bundle::single(sum.into_inner(), draft)
+            Bundle::single(self.sign(author, Purpose::Event, height, hash), draft)
         }
 
         fn take(&mut self, author: u16, event: &Bundle) -> bool {
@@ -352,20 +320,6 @@ mod tests {
     }
 
     #[test]
-    fn only_bodies_that_several_share_cost_a_pairing_except_on_a_narrow_link() {
-        let mut rig = Rig::new();
-        rig.relay.narrow.insert(MemberId(LINE));
-        for (author, body) in (0..LINE).zip([1, 2, 1, 3, 1, 2, 4, 1, 5]) {
-            rig.take(author, &rig.event(author, at(0), body));
-        }
-        let Summed { events, compact, .. } = rig.sum(Duration::ZERO, 0);
-        let (sum, compact) = (&events[0].0, &compact[&at(0)]);
-        assert!(compact.parts == sum.parts && compact.singles.is_empty());
-        assert!(sum.summed().map(|(body, signers)| (body.0[0], signers.len())).eq([(1, 4)]));
-        assert_eq!(sum.singles.len(), 5);
-    }
-
-    #[test]
     fn every_event_leaves_exactly_once_however_few_come_and_however_late() {
         for in_time in 1..LINE {
             let mut rig = Rig::new();
@@ -404,8 +358,7 @@ mod tests {
     fn a_forger_is_named_and_neither_its_signature_nor_its_body_is_passed_on() {
         let mut rig = Rig::new();
         let mut forged = rig.event(0, at(0), 1);
-        forged.sums[0] =
-            Sum { parts: forged.sums[0].parts.clone(), ..rig.event(0, at(0), 2).sums.remove(0) };
+        forged.sums[0].signature = rig.sign(0, Purpose::Event, at(0), 2).signature;
         rig.take(0, &forged);
         rig.hear(1..LINE, at(0));
         let summed = rig.sum(LATER, 0);

@@ -1,7 +1,6 @@
 //! What a want is answered with.
 //!
-//! A sum can't be split, so the proof of an event that is no single lists its whole line.
-//! The asker knows nearly all
+//! A sum can't be split, so the proof of one event lists its whole line. The asker knows nearly all
 //! of that already, so an answer names only *who* signed those parts, and the asker fills in what.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,8 +28,8 @@ pub struct Response {
 }
 
 impl Response {
-    fn of(mut sum: Sum, drafts: Vec<Draft>, known: &MemberSet) -> Response {
-        let mut elided = MemberSet::new();
+    fn of(sum: &Sum, drafts: Vec<Draft>, known: &MemberSet) -> Response {
+        let (mut sum, mut elided) = (sum.clone(), MemberSet::new());
         sum.parts.retain(|(_, signers)| {
             let is_known = signers.is_subset(known) && signers.overlap(&elided) == 0;
             if is_known {
@@ -132,7 +131,11 @@ pub(super) fn responses(want: &Want, dag: &Dag<Payload>, inbox: &Inbox) -> Vec<R
 }
 
 /// Few and small sums that list all of `events`.
-fn proofs_of(mut events: BTreeMap<Hash, MemberSet>, inbox: &Inbox, checked_only: bool) -> Vec<Sum> {
+fn proofs_of(
+    mut events: BTreeMap<Hash, MemberSet>,
+    inbox: &Inbox,
+    checked_only: bool,
+) -> Vec<&Sum> {
     let totals = inbox.signatures.sums().iter().map(|total| &***total);
     let sums: Vec<&Sum> = totals.chain(inbox.terms.iter().filter(|_| !checked_only)).collect();
     let mut proofs = Vec::new();
@@ -142,8 +145,7 @@ fn proofs_of(mut events: BTreeMap<Hash, MemberSet>, inbox: &Inbox, checked_only:
             let wanted =
                 |(hash, signers): &(Hash, MemberSet)| Some(events.get(hash)?.intersection(signers));
             let proven = sum.parts.iter().filter_map(wanted);
-            let welded = sum.parts.len().saturating_sub(sum.singles.len());
-            (proven.fold(MemberSet::new(), |all, it| all.union(&it)), SUM_COST + welded)
+            (proven.fold(MemberSet::new(), |all, it| all.union(&it)), SUM_COST + sum.parts.len())
         };
         let offers: Vec<_> = sums.iter().map(offer).collect();
         let authors = events.values().fold(MemberSet::new(), |all, it| all.union(it));
@@ -152,14 +154,10 @@ fn proofs_of(mut events: BTreeMap<Hash, MemberSet>, inbox: &Inbox, checked_only:
             break;
         }
         for sum in chosen.into_iter().map(|at| sums[at]) {
-            let mut proven = MemberSet::new();
             for (hash, signers) in &sum.parts {
-                if let Some(left) = events.get_mut(hash) {
-                    proven = proven.union(&left.intersection(signers));
-                    *left = left.difference(signers);
-                }
+                events.entry(*hash).and_modify(|left| *left = left.difference(signers));
             }
-            proofs.push(sum.only(&proven));
+            proofs.push(sum);
         }
         events.retain(|_, left| !left.is_empty());
     }

@@ -11,7 +11,7 @@ use tidewatch_order::{Dag, Hint, Reading};
 
 use super::needs::Holdings;
 use super::orphans::Orphans;
-use super::relay::{Haste, Relay, Summed};
+use super::relay::{Haste, Summed};
 use super::{Bundle, Draft, Gossip, News, Surroundings, Timing, is_report, response};
 use crate::agreement::Agreement;
 use crate::agreement::payload::LIGHT_BYTES_MAX;
@@ -146,11 +146,9 @@ impl Gossip {
         for line in 0..self.relays.len() {
             let relay = &mut self.relays[line];
             relay.haste = haste;
-            let Summed { events, mut compact, terms, attestations, forgers } =
+            let Summed { events, terms, attestations, forgers } =
                 relay.sum(now, (self.live, timing), crypto, dag.roster());
             let (subscribers, members) = (relay.subscribers.clone(), relay.line.clone());
-            let narrow = subscribers.intersection(&relay.narrow);
-            let wide = subscribers.difference(&narrow);
             terms.iter().for_each(|(author, own)| self.forks.keep(*author, own));
             for (sum, drafts) in events {
                 let inbox = self.rounds.entry(sum.height).or_default();
@@ -164,10 +162,7 @@ impl Gossip {
                 if bundle.height >= self.live && codec::encoded_len(&bundle) <= ECHO_BYTES_MAX {
                     self.echoes.push((now, subscribers.clone(), bundle.clone()));
                 }
-                self.outbox.push((wide.clone(), Message::Events(bundle.clone())));
-                let compact = compact.remove(&bundle.height).map(|it| vec![it.into_inner()]);
-                let bundle = Bundle { sums: compact.unwrap_or(bundle.sums), ..bundle };
-                self.outbox.push((narrow.clone(), Message::Events(bundle)));
+                self.outbox.push((subscribers.clone(), Message::Events(bundle)));
             }
             for sum in attestations {
                 self.outbox.push((subscribers.clone(), Message::Attestations(Sum::clone(&sum))));
@@ -271,13 +266,6 @@ impl Gossip {
             self.review_at = now + REVIEW_EVERY;
             self.forgers.forgive(now);
             self.review_feeds(now, dag, around, rng);
-            let members = dag.roster().members.len();
-            for Relay { subscribers, narrow, .. } in &mut self.relays {
-                *narrow = subscribers
-                    .iter()
-                    .filter(|&it| around.is_too_narrow_for_singles(it, members))
-                    .collect();
-            }
         }
         if !around.following {
             let below = dag.at(frontier.round.saturating_sub(1));

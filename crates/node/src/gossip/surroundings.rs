@@ -8,10 +8,6 @@ use tidewatch_mesh::{Mesh, RELAY_BITS_S};
 use super::Timing;
 use super::neighbours::{Neighbours, is_worth_a_jump};
 
-/// In tenths. Each body says how its citations differ, so a rough round grows as the square of the
-/// fleet. Singles fit 1 Mbit/s at 480 members, and no longer fit 2 at 700.
-const ROUGH_BITS_S_PER_CITATION: u64 = 43;
-
 /// The neighbourhood, and this node's standing in it, as of this tick.
 pub(crate) struct Surroundings<'a> {
     pub mesh: &'a Mesh,
@@ -61,14 +57,7 @@ impl Surroundings<'_> {
     }
 
     pub(super) fn has_room_for_echoes(&self, peer: MemberId) -> bool {
-        self.mesh.capacity(peer).is_none_or(|capacity| capacity.down_bits_s >= RELAY_BITS_S)
-    }
-
-    /// Whether a wholly rough round of singles would overflow its modem, and so stay rough.
-    pub(super) fn is_too_narrow_for_singles(&self, peer: MemberId, members: usize) -> bool {
-        let needed_bits_s =
-            RELAY_BITS_S.max(members.pow(2) as u64 * ROUGH_BITS_S_PER_CITATION / 10);
-        self.mesh.capacity(peer).is_some_and(|capacity| capacity.down_bits_s < needed_bits_s)
+        self.mesh.capacity(peer).is_some_and(|capacity| capacity.down_bits_s >= RELAY_BITS_S)
     }
 
     /// Whether a member says that it relays, if it is a neighbour and has been heard lately.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Height, Now, Round, Sum, Timestamp};
+use tidewatch_fleet::{CheckedSum, Height, Now, Purpose, Round, Sum, Timestamp};
 use tidewatch_ledger::Proposal;
 use tidewatch_order::{Pace, likely_heads};
 
@@ -112,7 +112,7 @@ impl Node {
         let time =
             Timestamp(now.wall.0.checked_next_multiple_of(CLOCK_GRAIN_MS).unwrap_or(u64::MAX));
         let body = dag.compose(round, time, payload);
-        let sum = crypto.sign_event(&self.key, self.me, body.height, body.hash());
+        let sum = crypto.sign_sum(&self.key, self.me, Purpose::Event, body.height, body.hash());
         let event =
             Bundle::single(sum.into_inner(), Draft::whole(&body, dag.hint(&body, dag.forkers())));
         self.clearance.signed(body.height);

@@ -189,13 +189,7 @@ mod tests {
     fn against(ids: &[u16]) -> Evidence {
         let parts = [1, 2].map(|content| (Hash([content; 32]), set(ids))).into();
         let (height, signature) = (Height::default(), SumSignature([0; 48]));
-        Evidence::Sums(vec![Sum {
-            purpose: Purpose::Event,
-            height,
-            parts,
-            signature,
-            singles: Default::default(),
-        }])
+        Evidence::Sums(vec![Sum { purpose: Purpose::Event, height, parts, signature }])
     }
 
     #[test]

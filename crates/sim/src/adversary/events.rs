@@ -98,8 +98,7 @@ fn single(
         purpose: Purpose::Event,
         height,
         parts,
-        signature: SumSignature::NONE,
-        singles: Default::default(),
+        signature: SumSignature([0; 48]),
     })?;
     let body = body.with_payload(body.payload.iter().cloned().map(PackedItem::Whole).collect());
     Some(Bundle::single(sum, Draft { hash, body, hint }))

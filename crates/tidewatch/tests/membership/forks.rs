@@ -50,17 +50,12 @@ fn a_later_member_is_proven(character: &str, having_signed: &str, sides: [&str; 
     let proof: Value =
         serde_json::from_slice(&fs::read(office.path("fork.json")).unwrap()).unwrap();
     let [first, second] = sides.map(|side| format!("/evidence/{side}"));
-    let first = proof.pointer(&first).unwrap();
-    // The second side, with every signature that it has taken from the first.
-    let mut forged = proof.pointer(&second).unwrap().clone();
-    for field in ["signature", "singles"].into_iter().filter(|field| first.get(field).is_some()) {
-        forged[field] = first[field].clone();
-    }
+    let (first, second_signature) = (proof.pointer(&first).unwrap(), format!("{second}/signature"));
     let tamperings = [
         ("/member", json!("a")),
         ("/successions", json!([])),
         (&second, first.clone()),
-        (&second, forged),
+        (&second_signature, first["signature"].clone()),
     ];
     for (path, value) in tamperings {
         let mut tampered = proof.clone();
