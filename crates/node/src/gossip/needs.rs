@@ -173,7 +173,9 @@ pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, 
                         let lacking = candidate.draft.body.cites.difference(dag.authors(round - 1));
                         cited = cited.union(&lacking);
                         from_above.parents.push((lacking, signers.clone()));
-                        answered.extend(candidate.was_asked.then_some(candidate.from));
+                        // Once the floor has risen to it, it needs its digest, and so another answer.
+                        let is_final = candidate.was_asked && round > dag.floor();
+                        answered.extend(is_final.then_some(candidate.from));
                         fault = Fault::Waiting;
                     }
                     Some(Unfit::NeedsVariants(variants)) => {
