@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
 use tidewatch_node::sync::Answer;
-use tidewatch_node::wire::{Want, Wanted};
+use tidewatch_node::wire::{Response, Want, Wanted};
 use tidewatch_node::{Input, Lane};
 use tidewatch_sim::Weather;
 
@@ -196,5 +196,40 @@ fn a_follower_whose_entries_come_late_does_not_turn_to_the_ledgers_pieces() -> O
     crews.work(&mut fleet, seconds(45))?;
     assert!(status(&fleet, 9).position >= due);
     assert_eq!(ledger_bytes_sent(&fleet), before);
+    Ok(())
+}
+
+/// The others can read none of its events, since each cites the one before and one was lost. Once
+/// the floor has risen past the hole, they need only the digest of a body that they were sent before.
+#[test]
+fn a_member_whose_events_hung_on_a_hole_is_read_from_the_floor_when_its_vote_is_needed() -> Outcome
+{
+    let (mut fleet, mut crews) = settled(4)?;
+    let (unread, hole) = (fleet.hosts[1].member, status(&fleet, 0).round + 2);
+    for host in [0, 2, 3] {
+        lose(&mut fleet, host, move |message| match message {
+            Message::Events(bundle) | Message::Response(Response { bundle, .. }) => {
+                bundle.height.round == hole
+                    && bundle.sums.iter().any(|sum| sum.signers().contains(unread))
+            }
+            _ => false,
+        });
+    }
+    let step = Duration::from_millis(100);
+    while status(&fleet, 0).round < hole + 4 || status(&fleet, 0).round % 12 != 0 {
+        crews.work(&mut fleet, step)?;
+    }
+    // In a stall they ask for every body, and are answered.
+    fleet.hosts[3].pause(true);
+    crews.work(&mut fleet, seconds(20))?;
+    fleet.hosts[3].pause(false);
+    let certified = status(&fleet, 0).certified_position;
+    while [0, 2].iter().any(|&host| status(&fleet, host).certified_position == certified) {
+        crews.work(&mut fleet, step)?;
+    }
+    fleet.hosts[3].crash();
+    let id = lock_out(&mut fleet, 0, "X").unwrap();
+    fleet.run(seconds(40))?;
+    assert_eq!(verdict(&fleet, 0, id), Some(Ok(())));
     Ok(())
 }
