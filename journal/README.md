@@ -12,8 +12,8 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [The protocol: a layered DAG, and one head a round](the-protocol.md). *Partly superseded.* The voting rule stands. How events and attestations travel is now [sums along a grid](sums-along-a-grid.md).
 - [Likely heads carry the proposals](candidates-carry-the-proposals.md). *Partly superseded.* Most proposals now go as [bids](bids.md).
 - [Bids: an author has its own event elected](bids.md)
-- [Sums along a grid](sums-along-a-grid.md). *Partly superseded.* Its signature scheme gave way to [singles](singles.md).
-- [Singles: two stock signatures in place of one of our own](singles.md)
+- [Sums along a grid](sums-along-a-grid.md)
+- [Singles: two stock signatures, and why they lost](singles.md)
 - [What keeps a round rough](what-keeps-a-round-rough.md)
 - [Sums against half-aggregated Ed25519](against-half-aggregation.md)
 - [Against `aleph-bft`](against-aleph-bft.md)
