@@ -60,3 +60,7 @@ Other members could carry a slow author's backlog, each a part drawn by hash. We
 
 In [the search before](why-the-seeds-did-not-settle.md), at bb6666a, the first 24 failures with liars had five causes. Seven halted after a restart, because a node could not replay a closed epoch
 and dropped its own events of the next. In three a bluffer put off each roll call. Both were mended by 3a3bc3f. Seven were fleets of two, five were backlogs, and two trailed an update flooder.
+
+**That rule halted one seed in ten thousand for good.** A member's events hung on one that the others had lost, and they had been sent all the later ones. Once the floor
+rose past the hole, the lowest needed only its digest, but every holder had already answered. With no vote to spare, nothing moved again. The floor round is now asked for anew.
+We had run 1,400 seeds on the rule, and it took 86,000 to show nine.
