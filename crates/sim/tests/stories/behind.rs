@@ -216,7 +216,7 @@ fn a_member_whose_events_hung_on_a_hole_is_read_from_the_floor_when_its_vote_is_
         });
     }
     let step = Duration::from_millis(100);
-    while status(&fleet, 0).round < hole + 4 || status(&fleet, 0).round % 12 != 0 {
+    while status(&fleet, 0).round < hole + 4 || !status(&fleet, 0).round.is_multiple_of(12) {
         crews.work(&mut fleet, step)?;
     }
     // In a stall they ask for every body, and are answered.
