@@ -31,8 +31,10 @@ class Node(Client):
         self.process = None
         self.is_mounted = False
 
-    def start(self, liar=None):
+    def start(self, liar=None, on_cue=False):
+        """A liar that is `on_cue` is honest until its input is closed."""
         command = ["tidewatch-lab", "liar", "--as", liar] if liar else ["tidewatch", "run"]
+        command += ["--on-cue"] if on_cue else []
         environment = dict(os.environ, NO_COLOR="1")
         if self.clock.exists():
             environment |= {
@@ -45,8 +47,11 @@ class Node(Client):
         with open(self.fleet.folder / f"{self.name}.log", "a") as log:
             print(f"--- started at {self.record.now():.1f} s", file=log, flush=True)
             command = [self.fleet.programs / command[0], *command[1:], "--dir", self.folder]
+            # Only the check itself may run ahead of other programs.
+            command = ["nice", "-n", str(max(0, -os.nice(0))), *command]
+            streams = {"stdin": subprocess.PIPE if on_cue else subprocess.DEVNULL, "stdout": log, "stderr": log}
             # In a session of its own, no hang-up meant for whoever started us can reach it.
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment, start_new_session=True)
+            self.process = subprocess.Popen(command, **streams, env=environment, start_new_session=True)
 
     def kill(self):
         if self.process is None:

@@ -12,6 +12,7 @@ a record on a disk that the cut spares. Cut each once, when `show` says, and run
 """
 
 import argparse
+import contextlib
 import gc
 import json
 import os
@@ -23,12 +24,14 @@ from types import SimpleNamespace
 
 import verdict
 from checks import observed
+from checks.history import History
 from forgeries import AT_FULL_SIZE
 from record import Record
 from spread import clients, fragile, machine, part, timetable
 
 PROGRAMS = Path(__file__).resolve().parents[2] / "target/release"
 INSIDE = "TIDEWATCH_OUTSIDE_HAS_NAMESPACES"
+NICENESS = -15
 
 
 def options():
@@ -70,6 +73,13 @@ def show(chosen):
     return True
 
 
+def run_ahead_of_nodes():
+    """Or busy nodes would hold up the clients and the timetable. The kernel may also share by session."""
+    os.setpriority(os.PRIO_PROCESS, 0, NICENESS)
+    with contextlib.suppress(OSError):
+        Path("/proc/self/autogroup").write_text(str(NICENESS))
+
+
 def play(chosen):
     """play one machine's part, and leave record.jsonl.xz in the fleet's folder"""
     if INSIDE not in os.environ:
@@ -77,6 +87,7 @@ def play(chosen):
         os.environ |= {INSIDE: "yes", "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
         os.execvp("unshare", ["unshare", "-mpf", "--kill-child", "--mount-proc", sys.executable, "-uB", *sys.argv])
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    run_ahead_of_nodes()
     record = Record(began_ago=time.time() - chosen.at)
     try:
         part.run(chosen, record)
@@ -88,6 +99,7 @@ def play(chosen):
 def host(chosen):
     """run a fragile machine's nodes, or go on after its power has been cut"""
     os.environ["PATH"] += ":/usr/sbin:/sbin"
+    run_ahead_of_nodes()
     fragile.run(chosen)
     return True
 
@@ -101,7 +113,24 @@ def judge(chosen):
     proposals = len({call.answer["id"] for call in calls if call.status == 202})
     print(f"Clients saved {saved * clients.UPDATES_A_BATCH / seconds:.0f} updates a second.")
     print(f"They saved {proposals / seconds * 60:.0f} proposals a minute.")
-    return verdict.report(record, AT_FULL_SIZE)
+    held = verdict.report(record, AT_FULL_SIZE)
+    print(*cases(History(record)), sep="\n")
+    return held
+
+
+def cases(history):
+    """How much the five promises were put to the test."""
+    taken = [call for call in history.proposals if call.status == 202]
+    batches = [call for call in observed.writes(history).values() if call.status == 200]
+    yield f"1. {len(batches)} batches and {len({call.answer['id'] for call in taken})} proposals were saved."
+    values = observed.last_state(history, history.ended.nodes[0])
+    yield f"2. {len(history.ended.nodes)} nodes were compared on {len(values)} values."
+    yield f"3. {len(history.order)} entries were shown {sum(len(entries) for _, entries in history.showings)} times."
+    spells = [(set(spell.nodes), spell.since, spell.at) for spell in history.of("minority")]
+    alone = {c.answer["id"] for c in taken for nodes, since, at in spells if c.node in nodes and since < c.sent < at}
+    yield f"4. {len(alone)} proposals were answered without a supermajority."
+    expelled = [entry["member"] for entry in history.order.values() if entry["kind"] == "expel" and not entry["code"]]
+    yield f"5. These were expelled: {' '.join(expelled)}"
 
 
 # The record only grows, and a sweep of it would hold up every client.

@@ -43,10 +43,10 @@ def leave(trial, well):
     return leaver, platform(trial, well)
 
 
-def give_new_key(trial, act, member, at):
+def give_new_key(trial, act, member, at, stolen=False):
     trial.record.note("rekey", node=member.name)
     trial.fleet.command("new", "key", "--dir", member.folder).check_returncode()
-    return move(trial, at, act, member.name, member.folder / "next.key.pub")
+    return move(trial, at, act, member.name, member.folder / "next.key.pub", *(["--stolen"] if stolen else []))
 
 
 def readmit(trial, member, at):

@@ -11,8 +11,9 @@ from membership import AGREED_WITHIN_S, all_give_no_weight, give_new_key, move, 
 FLUSHED_S = 15
 
 
-def rotate(trial, member, at):
-    trial.record.probe("membership", f"{member.name} gets a new key", give_new_key(trial, "rotate", member, at), 0)
+def rotate(trial, member, at, stolen=False):
+    code = give_new_key(trial, "rotate", member, at, stolen)
+    trial.record.probe("membership", f"{member.name} gets a new key", code, 0)
 
 
 def all_know_of(trial, at, nodes):
@@ -73,7 +74,7 @@ def stolen_key(trial):
     trial.say("the member is", member.name)
     thief = fleet.copy_of(member)
     trial.record.note("liar", node=thief.name)
-    rotate(trial, member, at)
+    rotate(trial, member, at, stolen=True)
     all_know_of(trial, at, fleet.members)
     thief.start()
     trial.record.probe("access", "the thief runs", bool(until(lambda: thief.get("/v1/status"), 60)), True)

@@ -15,6 +15,8 @@ from .timetable import CUTS, DISKS
 SLACK_S = 3
 ISLAND_HEARS_S = 35
 VOTES_WITHIN_S = 240
+# A liar's first proposals may be dated by the fleet's time, which is a little behind ours.
+CUE_AFTER_S = 5
 
 
 def play(part, fault, name):
@@ -140,10 +142,11 @@ def restart_all(part, fault, here):
 
 def liar(part, fault, node):
     part.fleet.members.remove(node)
-    with faults.stopped([node]):
+    with faults.stopped([] if fault.how["on_cue"] else [node]):
         part.record.note("liar", node=node.name)
         part.record.note("forget", node=node.name, how="turned liar")
-        node.character = fault.how["as"]
+        part.sleep_until(fault.start + (CUE_AFTER_S if fault.how["on_cue"] else 0))
+        node.begin_to_lie(fault.how["as"])
     part.sleep_until(fault.end)
     node.kill()
 
@@ -157,14 +160,15 @@ def votes_again(part, node, epoch):
     part.record.note("rekeyed", node=node.name)
 
 
-def give_new_key(part, act, node):
+def give_new_key(part, act, node, stolen=False):
     epoch = part.clerk.get("/v1/status").get("epoch", 0) + 1
-    part.record.probe("membership", f"{act} {node.name}", membership.give_new_key(part, act, node, part.clerk), 0)
+    code = membership.give_new_key(part, act, node, part.clerk, stolen)
+    part.record.probe("membership", f"{act} {node.name}", code, 0)
     return epoch
 
 
 def rotate(part, fault, node):
-    votes_again(part, node, give_new_key(part, "rotate", node))
+    votes_again(part, node, give_new_key(part, "rotate", node, **fault.how))
 
 
 def remove(part, fault, node):

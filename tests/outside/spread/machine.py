@@ -66,7 +66,8 @@ class Node(fleet.Node):
 
     def __init__(self, *details):
         super().__init__(*details)
-        self.lock, self.kills, self.character = threading.RLock(), 1, None
+        self.lock, self.kills = threading.RLock(), 1
+        self.character, self.awaits_cue = None, False
 
     def kill(self):
         with self.lock:
@@ -77,7 +78,13 @@ class Node(fleet.Node):
         with self.lock:
             self.kills -= 1
             if not self.kills:
-                super().start(self.character)
+                super().start(self.character, self.awaits_cue)
+
+    def begin_to_lie(self, character):
+        with self.lock:
+            self.character, self.awaits_cue = character, False
+            if self.process and self.process.stdin:
+                self.process.stdin.close()
 
     def pause(self):
         with self.lock:

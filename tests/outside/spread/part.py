@@ -32,7 +32,7 @@ class Part:
         self.chance = self.side_chance = random.Random(f"{chosen.seed} {chosen.machine}")
         self.load = FullLoad(self.fleet, chosen.seed, self.timetable)
         self.clerk = next(iter(self.fleet.here(self.timetable.clerks)), None)
-        self.threads, self.began = [], record.now()
+        self.threads, self.began, self.notes_shown = [], record.now(), 0
 
     def say(self, *words):
         print(f"{self.record.now():6.0f} s ", *words)
@@ -63,6 +63,10 @@ class Part:
             node.move_to_own_disk()
         for node in victims("skew"):
             node.set_clock(0)
+        for fault in self.timetable.faults:
+            if fault.how.get("on_cue"):
+                for node in self.fleet.here(fault.nodes):
+                    node.character, node.awaits_cue = fault.how["as"], True
 
     def play(self):
         self.sleep_until(0)
@@ -121,6 +125,11 @@ class Part:
     def show_progress(self):
         status = self.clerk.get("/v1/status")
         self.say(self.clerk.name, *(status.get(field) for field in ("state", "position", "epoch", "pending", "weight")))
+        notes = self.record.notes[self.notes_shown :]
+        self.notes_shown += len(notes)
+        for note in notes:
+            if note.kind == "probe" and note.got not in note.wanted:
+                self.say(f"BROKEN at {note.at:.0f} s, {note.what}: {note.got}, not {note.wanted}")
 
     def is_settled(self, pool):
         """Asks every founder on every machine, off the record. A follower's view of others may be old."""

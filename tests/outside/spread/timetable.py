@@ -106,15 +106,17 @@ class Timetable:
         for character in self.chance.sample(LIARS, min(len(LIARS), self.spare // 4)):
             seconds = 30 if character in FLOODERS else self.chance.uniform(150, 300)
             start = self.chance.uniform(FAULTS_FROM, FAULTS_UNTIL - seconds)
-            self.gone += self.add("liar", 1, start, start + seconds, **{"as": character})
+            # It turns while it runs, or else by a restart, after which it rests for a while.
+            how = {"as": character, "on_cue": self.chance.random() < 0.5}
+            self.gone += self.add("liar", 1, start, start + seconds, **how)
 
     def draw_rosters(self):
         for newcomer in self.newcomers:
             start = self.time_between_outages(90, 45)
             self.faults.append(Fault("admit", [newcomer], start, start + 60))
-        for kind, seconds in [("remove", 90), ("rotate", 30), ("rotate", 30)]:
+        for kind, seconds, how in [("remove", 90, {}), ("rotate", 30, {}), ("rotate", 30, {"stolen": True})]:
             start = self.time_between_outages(90, seconds)
-            for name in self.add(kind, 1, start, start + seconds):
+            for name in self.add(kind, 1, start, start + seconds, **how):
                 self.free.remove(name)
 
     def draw_plain(self, kind):
