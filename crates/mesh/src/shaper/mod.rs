@@ -52,6 +52,13 @@ const ROUND_TRIP_MAX: Duration = Duration::from_secs(3);
 /// What paced traffic keeps of each direction even if decisions fill it, so that a node which is
 /// short can still fetch what would let it ask for less.
 const PACED_SHARE_MIN: f64 = 0.05;
+/// What the answers that a node needs for its order may take of the downlink, however full it is.
+const CATCH_UP_SHARE_MIN: f64 = 1.0 / 3.0;
+/// A peer is granted enough to send what it owes in this long.
+const OWED_WITHIN: Duration = Duration::from_millis(250);
+/// What other senders keep of their credit while a node that is behind waits for answers. It is
+/// little, since a node that starts behind another's queue can't see it, and overrates its link.
+const LEFT_SHARE_MIN: f64 = 0.1;
 /// Decisions that overfill the uplink hold back the rest for no longer than this afterwards.
 const DEBT_MAX: Duration = Duration::from_secs(1);
 
@@ -97,6 +104,11 @@ impl Reading {
         usable_bits_s.saturating_sub(unasked).max((usable_bits_s as f64 * PACED_SHARE_MIN) as u64)
     }
 
+    /// What it may ask for when its order lags. Rounds that it can't read yet may be filling the link.
+    pub fn catch_up_bits_s(&self) -> u64 {
+        self.spare_down_bits_s().max((self.down.usable_bits_s as f64 * CATCH_UP_SHARE_MIN) as u64)
+    }
+
     pub fn capacity(&self) -> Capacity {
         Capacity { up_bits_s: self.up.capacity_bits_s, down_bits_s: self.down.capacity_bits_s }
     }
@@ -120,6 +132,20 @@ impl Default for Reading {
             queued_bytes: ByClass::default(),
             clogged: ByClass::default(),
         }
+    }
+}
+
+/// The answers that a node has asked for, and that its order waits for.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Owed {
+    pub bytes: BTreeMap<MemberId, usize>,
+    /// Most neighbours are ahead of it, so all else gives way until they have come.
+    pub is_behind: bool,
+}
+
+impl Owed {
+    fn is_pressing(&self) -> bool {
+        self.is_behind && !self.bytes.is_empty()
     }
 }
 
@@ -156,6 +182,10 @@ pub struct Shaper {
     arrived: Trace,
     arrived_in_all: Usage,
     overcommitment: Overcommitment,
+    /// What is shared out by demand, and the most that answers which are owed may take.
+    credit_bytes_s: f64,
+    catch_up_bytes_s: f64,
+    owed: Owed,
 }
 
 impl Shaper {
@@ -177,6 +207,9 @@ impl Shaper {
             arrived: Trace::default(),
             arrived_in_all: Usage::default(),
             overcommitment: Overcommitment::default(),
+            credit_bytes_s: 0.0,
+            catch_up_bytes_s: 0.0,
+            owed: Owed::default(),
         }
     }
 
@@ -191,6 +224,12 @@ impl Shaper {
 
     pub fn measured(&mut self, peer: MemberId, round_trip: Duration) {
         self.peers.entry(peer).and_modify(|peer| peer.round_trip = round_trip);
+    }
+
+    /// These peers are granted the credit with the request, and need not first say that they wait.
+    pub fn expect(&mut self, owed: Owed) {
+        self.owed = owed;
+        self.grant();
     }
 
     /// Any packet, with its headers. `at` is when it came off the link, not when it was read.
@@ -319,11 +358,13 @@ impl Shaper {
 
     /// Whether a connection should send a packet for the sake of its report alone.
     fn is_report_overdue(&self, now: Duration, peer: MemberId) -> bool {
+        let is_asked = self.owed.bytes.contains_key(&peer);
         self.peers.get(&peer).is_some_and(|peer| {
             let has_doubled = peer.grant.bytes_s() > peer.told_grant.bytes_s() * 2.0;
             let is_urgent =
                 peer.unreported_bytes > REPORT_AFTER_BYTES || peer.waiting.is_some() && has_doubled;
             let wait = if is_urgent { REPORT_EVERY[0] } else { REPORT_OVERDUE };
+            let wait = if has_doubled && is_asked { Duration::ZERO } else { wait };
             peer.reported_at.is_none_or(|at| now >= at + wait)
         })
     }
@@ -427,16 +468,34 @@ impl Shaper {
         let (usable, streamed) = (self.down.usable(), self.streamed_bytes_s());
         // The headers of streams are among what is not streamed.
         let spare = usable - (self.arrived_in_all.bytes_s - streamed).max(0.0);
-        let demand = |peer: &Peer| Demand { used: peer.streamed.bytes_s, waiting: peer.waiting };
-        let demands: Vec<Demand> = self.peers.values().map(demand).collect();
         let spare = spare.max(usable * PACED_SHARE_MIN);
-        if self.down.is_congested() {
+        if self.down.is_congested() || self.owed.is_pressing() {
             self.overcommitment = Overcommitment::default();
         }
-        let grants = credit::share(self.overcommitment.review(elapsed, spare, &demands), &demands);
-        for (peer, grant) in self.peers.values_mut().zip(grants) {
-            peer.grant = Credit::at_most(grant);
+        self.credit_bytes_s = self.overcommitment.review(elapsed, spare, &self.demands());
+        self.catch_up_bytes_s = spare.max(usable * CATCH_UP_SHARE_MIN);
+        self.grant();
+    }
+
+    /// What is owed is served first, and takes its share from all the rest alike.
+    fn grant(&mut self) {
+        if self.credit_bytes_s == 0.0 {
+            return;
         }
+        let owed = self.owed.bytes.values().sum::<usize>() as f64;
+        let for_owed = self.catch_up_bytes_s.min(owed / OWED_WITHIN.as_secs_f64());
+        let taken = if self.owed.is_pressing() { 1.0 } else { for_owed / self.catch_up_bytes_s };
+        let left = (1.0 - taken).max(LEFT_SHARE_MIN);
+        let grants = credit::share(self.credit_bytes_s * left, &self.demands());
+        for ((id, peer), grant) in self.peers.iter_mut().zip(grants) {
+            let part = self.owed.bytes.get(id).map_or(0.0, |&bytes| bytes as f64 / owed);
+            peer.grant = Credit::at_most(grant + for_owed * part);
+        }
+    }
+
+    fn demands(&self) -> Vec<Demand> {
+        let demand = |peer: &Peer| Demand { used: peer.streamed.bytes_s, waiting: peer.waiting };
+        self.peers.values().map(demand).collect()
     }
 
     fn report_every(&self) -> Duration {
@@ -503,6 +562,27 @@ mod tests {
             shaper.release(now);
         }
         shaper.reading().down.queue
+    }
+
+    /// In bytes a second, for the first two of fifty peers, when the first owes 4 kB.
+    fn grants(is_behind: Option<bool>) -> [f64; 2] {
+        let mut shaper = Shaper::new(Caps::default(), Duration::from_millis(10));
+        (0..50).for_each(|peer| shaper.link(Duration::ZERO, MemberId(peer)));
+        shaper.release(REVIEW_EVERY);
+        let peers = [0, 1].map(MemberId);
+        let told = |shaper: &mut Shaper, peer| Report::decode(&shaper.report(REVIEW_EVERY, peer)?);
+        let before = peers.map(|peer| told(&mut shaper, peer).unwrap().credit.bytes_s());
+        let Some(is_behind) = is_behind else { return before };
+        shaper.expect(Owed { bytes: [(peers[0], 4000)].into(), is_behind });
+        let asked = told(&mut shaper, peers[0]).expect("it goes with the request").credit;
+        [asked, shaper.peers[&peers[1]].grant].map(Credit::bytes_s)
+    }
+
+    #[test]
+    fn credit_goes_with_a_request_and_others_give_way_to_a_node_that_is_behind() {
+        let [idle, level, behind] = [None, Some(false), Some(true)].map(grants);
+        assert!(idle[0] < 4000.0 && level[0] > 15_000.0 && behind[0] > 15_000.0);
+        assert!(level[1] > idle[1] * 0.6 && behind[1] < idle[1] * 0.2, "{idle:?} {level:?}");
     }
 
     #[test]

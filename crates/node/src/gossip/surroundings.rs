@@ -36,12 +36,14 @@ pub(crate) struct Standing {
     pub timing: Timing,
     /// Most neighbours are rounds ahead.
     pub is_behind: bool,
+    /// A certified ledger is on its way.
+    pub is_jumping: bool,
     /// This node's link is too thin for a sum from every line, so it asks for whole rounds.
     pub is_lean: bool,
     /// It is lean, or its link has faded.
     pub is_narrow: bool,
-    /// How long one round of the whole fleet takes on this node's link.
-    pub round_on_link: Duration,
+    /// What rounds that are fetched may take of the downlink.
+    pub catch_up_bits_s: u64,
     /// This node is keeping up by certificates, and wants no events.
     pub following: bool,
     /// They are relied on for nothing: forgers, and proven forkers while the others are a quorum.

@@ -29,6 +29,7 @@ impl Node {
             }
             self.jump(now, certified, out);
         }
+        self.gossip.goal = self.sync.goal();
         self.admit(now, out);
         self.decide(now, out);
         if let Some(closing) =
@@ -111,8 +112,7 @@ impl Node {
         }
         for unverified in payload::proposals(&event.payload) {
             if let Some(proposal) = self.verify_if_new(now, unverified) {
-                // One dated ahead would be fresh whenever it came, and never get backlog's turn.
-                match now.wall.since(proposal.made()).max(proposal.made().since(now.wall)) > FRESH {
+                match now.wall.since(proposal.made()) > FRESH {
                     true => self.take_backlog(now, proposal),
                     false => self.take_fresh(now, None, proposal),
                 }
@@ -191,8 +191,8 @@ impl Node {
             &self.agreement.dag,
             &self.gossip,
         ));
-        self.gossip.forget_rounds();
         self.adopt(certified, out);
+        self.gossip.jumped(&self.agreement.dag);
         self.review_accusations();
         self.freshness.renew_marker();
         self.following.jumped(now.uptime);
