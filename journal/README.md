@@ -30,6 +30,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Ten minutes for an old key](ten-minutes-for-an-old-key.md)
 - [Locks that belong to people](locks-that-belong-to-people.md)
 - [Who checks a passkey](who-checks-a-passkey.md)
+- [Tests that could not fail](tests-that-could-not-fail.md)
 - [Stewards approve every change of roster](stewards-approve-every-change.md)
 - [The roster before all else](the-roster-before-all-else.md)
 - [What `live` means, at its two edges](what-live-means.md)
@@ -46,6 +47,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 ## Coming back
 
 - [One way to fetch](one-way-to-fetch.md)
+- [Behind in bad weather](behind-in-bad-weather.md)
 - [Trust only moves forward](trust-only-moves-forward.md)
 - [Back in ten seconds, nearly](back-in-ten-seconds.md)
 - [Three days dark](three-days-dark.md)
@@ -76,6 +78,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [What the liars broke](liars.md). *Partly superseded.* Its figures, and its defences of how events spread, are from before [sums along a grid](sums-along-a-grid.md).
 - [Sums and evidence](sums-and-evidence.md)
 - [Many forkers at once](many-forkers-at-once.md)
+- [Relays that forge](relays-that-forge.md)
 - [A share for each author](a-share-for-each-author.md)
 - [A liar wastes only its turn](a-liar-wastes-only-its-turn.md). *Partly superseded.* Its records of peers became [one way to fetch](one-way-to-fetch.md).
 

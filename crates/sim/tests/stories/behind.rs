@@ -23,7 +23,7 @@ fn lose(
     }));
 }
 
-/// Its credit is spread over two dozen neighbours, and rounds leave next to none to spread.
+/// Each once fetched a checkpoint, was behind again when it had it, and started over.
 #[test]
 fn nodes_that_return_beside_a_download_are_live_within_half_a_minute_and_stay_near() -> Outcome {
     let layout = Layout { watches_signatures: false, ..Layout::new(48, Profile::GEO) };
@@ -117,7 +117,9 @@ fn rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it() -> Outc
     crews.work(&mut fleet, seconds(15))?;
     assert_eq!(status(&fleet, 0).state, State::Live);
     let asked: Vec<_> = asked.try_iter().collect();
-    assert!(!asked.is_empty() && asked.iter().all(|&round| round < first), "{first}: {asked:?}");
+    // The floor is always fetched, since what is pushed lacks its parents' digest.
+    let floor = *asked.iter().min().expect("it has a floor");
+    assert!(asked.iter().all(|&round| round < first || round == floor), "{first}: {asked:?}");
     Ok(())
 }
 
@@ -136,5 +138,63 @@ fn a_jump_to_a_checkpoint_just_ahead_keeps_the_rounds_that_are_held() -> Outcome
     }
     let after = status(&fleet, 0);
     assert!(after.position > before.position && after.round == before.round);
+    Ok(())
+}
+
+/// Telemetry would take all the credit, and each neighbour with an answer would have to ask for some.
+#[test]
+fn the_order_overtakes_telemetry_on_a_narrow_link() -> Outcome {
+    let layout = Layout { watches_signatures: false, ..Layout::new(20, Profile::GEO) };
+    let (mut fleet, mut crews) = (Fleet::found(layout, 1), Crews::new(200, 40, 1));
+    fleet.hosts[0].set_capacity(Capacity { up_bits_s: 256_000, down_bits_s: 256_000 });
+    (0..20).for_each(|host| fleet.start(host));
+    fleet.settle(seconds(40))?;
+    let mut work = |fleet: &mut Fleet, span: u32| {
+        (0..span).try_for_each(|_| {
+            (1..20).for_each(|host| fleet.write(host, 150));
+            crews.work(fleet, seconds(1))
+        })
+    };
+    fleet.hosts[0].crash();
+    work(&mut fleet, 30)?;
+    fleet.start(0);
+    work(&mut fleet, 16)?;
+    assert_eq!(status(&fleet, 0).state, State::Live);
+    Ok(())
+}
+
+#[test]
+fn a_follower_whose_entries_come_late_does_not_turn_to_the_ledgers_pieces() -> Outcome {
+    let (mut fleet, mut crews) = settled(10)?;
+    for turbine in 0..400 {
+        lock_out(&mut fleet, turbine % 9, &format!("T{turbine}-far")).unwrap();
+    }
+    crews.work(&mut fleet, seconds(20))?;
+    fleet.hosts[9].crash();
+    fleet.hosts[9].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    crews.work(&mut fleet, seconds(20))?;
+    let mut held = std::collections::VecDeque::new();
+    fleet.hosts[9].meddler = Some(Box::new(move |node, now, input, out| {
+        match &input {
+            // Only one neighbour seems to have a certificate, and its entries take four seconds.
+            Input::Received { peer, bytes } => match codec::decode(bytes) {
+                Ok(Message::Summary(_))
+                    if Some(*peer) != node.mesh().neighbours().iter().next() => {}
+                Ok(Message::Answer(_, Answer::Entries(_))) => {
+                    held.push_back((now.uptime + seconds(4), input))
+                }
+                _ => node.step(now, input, out),
+            },
+            _ => node.step(now, input, out),
+        }
+        while let Some((_, late)) = held.pop_front_if(|(at, _)| *at <= now.uptime) {
+            node.step(now, late, out);
+        }
+    }));
+    let (before, due) = (ledger_bytes_sent(&fleet), fleet.audit().position());
+    fleet.start(9);
+    crews.work(&mut fleet, seconds(45))?;
+    assert!(status(&fleet, 9).position >= due);
+    assert_eq!(ledger_bytes_sent(&fleet), before);
     Ok(())
 }
