@@ -20,9 +20,7 @@ def try_proof(trial, promise, proof):
     trial.record.probe(promise, "a proof verifies", verify(fleet, text, fleet.genesis), 0)
 
     def spoil(signature):
-        """In a sum this bit is the sign, so what is left is still a point. A sum of singles has zeros for its own."""
-        if not signature[0].strip('"0'):
-            return signature[0]
+        """In a sum this bit is the sign, so what is left is still a point."""
         return f'"{int(signature[1], 16) ^ 2:x}{signature[2]}"'
 
     forgeries = {re.sub(f'"([0-9a-f])([0-9a-f]{{{digits - 1}}})"', spoil, text) for digits in SIGNATURE_DIGITS}
