@@ -295,11 +295,41 @@ power can't be trusted with the record, so its nodes' clients run on the others.
 | A repeat of a granted override, with its key, got 409, which says that it was never signed. | Seed 877500136, with a register | 3d16434 |
 | A signed withdrawal that came second was refused as `not_as_signed`, not `too_late`. | The same | ea927c8 |
 | So was one that came first, once its lock or lockout had gone. | Seeds 648032820 and 718700111 | 5633926 |
-| A node that falls behind on a faded or thin link fetches a checkpoint, is behind again by then, and starts over. | [Both runs at 480](../docs/promises.md#what-it-found) | [e11224e](behind-in-bad-weather.md) |
+| A node that falls behind on a faded or thin link fetches a checkpoint, is behind again by then, and starts over. | Both runs at 480, below | [e11224e](behind-in-bad-weather.md), but not for a follower |
 
 Five alarms were the check's own. It spoiled only Ed25519 signatures, so a proof made of sums reached `verify` unchanged. It
 allowed no `disk_low` from a disk that it had filled. And its new rules lacked three refusals: a handover to the holder, a liar's withdrawal of
 another's proposal, and `signature_used` for one person's two drafts of one millisecond.
+
+The two runs at 480 were on seven machines, and the second was shortened to 565 s of load. Neither had a wrong answer or lost anything.
+
+| Commit | Seed | Faults | Batches saved | Returns within two minutes | Voters' lockouts over a minute | The follower |
+|---|---|---|---|---|---|---|
+| bb6666a | 462590366 | 90 | 209,798 | 1,025 of 1,028. The rest took 123, 134 and 201 s | 2 | 200 s behind, and 18 lockouts late |
+| 3a3bc3f | 61775935 | 58 | 120,726 | All 593, the slowest in 111 s | None | 55 s behind, and 6 lockouts late |
+
+The short run judged the follower only before its two outages, after which that stood still for over 160 s, and its split came too soon after its restart for the
+returns from that to be timed. Both runs also failed a probe of the check itself: one machine made one cut late, by 3.1 and 7.1 s where 3 are allowed.
+
+## Ahead of its own nodes
+
+A third outsider began with those late cuts. The record showed the check itself held up for as long as 12 s. Each node has a session of its own, and the kernel shares
+the processor by session, so all the clients and the timetable together had one share in 69. We could have allowed more than 3 s, or dated each cut from when the
+last machine made it, but either excuses more. The check now runs at a higher priority than its nodes, and in two runs no cut was over 0.1 s late.
+
+It also followed the documents in two things. A node that restarts rests for a while, so a liar that always began with a restart never lied from amid a round: each now turns
+on cue or by a restart, as the seed says. And one of the two keys that are replaced is called stolen. No check or limit changed.
+[The two runs](../docs/promises.md#what-it-found) found this:
+
+| Found | In | Mended in |
+|---|---|---|
+| `proof verify` refused 12 of 30 true proofs of equivocation: those with a single in them could not be read back from JSON. The lab found it in the same hour. | The first | 6ff84dd |
+| The follower took 30 to 50 s over each checkpoint once the roster began to change, where it had taken 7 to 15. It had few neighbours, at times one, and spells with nothing in hand to fetch. | Both | [In part](behind-in-bad-weather.md#the-follower-again) |
+| After the split healed, with three fresh forkers and 90 faded links, hardly anyone was live for 49 s. Some faded nodes then jumped to three checkpoints in turn, and were live a second inside the limit. | The first | No |
+| A node with a full disk made room by itself, started again, and dropped a call without saying `stopping`. So did a second. | The second | No |
+
+The follower did better in the second run, but that had another seed as well as other code. The last row may be the check's own: it allows the same silence when it has freed
+the disk itself. To allow this one it would have to know when a node restarts, and excusing the whole time that a disk is full would hide a real hang. So the run stands as failed.
 
 ## An hour's soak
 
@@ -361,6 +391,6 @@ And a third time from 8dcad79 on, with the shipped code that changed. No limit o
 ## What it does not reach
 
 Absences last about a minute. Passkeys, permits and the platform's word are not tried, and the full size has no register. At full size there is one liar of each kind, and not a third of
-the fleet. Bursts and stolen keys are played only in the small fleet. An outsider's packets, and a knock with a new key, pass
+the fleet. Bursts and stolen keys are played only in the small fleet, and no forker tries to escape by a new key. An outsider's packets, and a knock with a new key, pass
 with no delay. A follower's observed state is not compared with the rest. Days away, a thousand nodes and a retired
 key with an accomplice are the lab's and the simulator's.
