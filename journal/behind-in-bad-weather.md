@@ -91,6 +91,9 @@ decisions, two members removed and readmitted, and the vessel restarted with the
 The first close was too early: the vessel lacked the last entry, seven nodes' observed state was behind, and the lab called five promises broken.
 At the second, only the vessel's observed state was behind. Deadlines held, but with little to spare, and far from the targets.
 
+At 480 (47d08e0), `overlapping` then had every return in time in both its runs, the slowest in 82 and 113 s. With a third faded, the last node's p99 fell from 59 s to 27 and 28.
+The proposers' hardly moved: 18 and 20 s, against 20.
+
 ## What remains
 
 - A follower's estimate of an idle link springs back to 2 Mbit/s, and it then tries the DAG again. A change of roster makes it drop the entries that it has replayed.

@@ -108,6 +108,9 @@ Other characters, simulated, 20 of 61 for 45 s, on one new seed. The p99s are in
 |---|---|---|---|---|---|---|---|---|---|---|
 | 19.2 | 18.3 | 16.8 | 16.6 | 11.7 | 11.5 | 10.9 | 9.4 | 8.7 | 8.4 | 7.9 |
 
+On seven machines (47d08e0), the last of 480 nodes knew that 159 forkers were expelled after 16 and 25 s, and eighty after 13 and 20 s. The p99 was 15 to 21 s meanwhile, and
+3.9 to 4.6 s afterwards. We have not repeated the run on one machine.
+
 ## Limits
 
 - Two forkers in one line can sign with errors that cancel. Their relay's total holds, and its branches then fail alone, so that honest neighbours

@@ -29,6 +29,8 @@ One round later every body is one of a kind. From there on rounds took 8 s, with
 | Real, 159 of 480, cut short | As the second row | Rounds of 8 s, and a p50 of 26 s and rising |
 | Real, 159 of 480, cut short | All but the false drafts | The same, and still 77 links |
 
-**At 480 we have not shown any gain.** Both runs were on 32 cores that were full in calm, and slow nodes make sound feeds look failed. Forgers were also
+**Those two runs at 480 showed no gain.** Both were on 32 cores that were full in calm, and slow nodes make sound feeds look failed. Forgers were also
 caught over several rounds, so few dials found a failed row and column together. The last change came from reading those logs, and has run only at 120.
 The simulator could have told the protocol's share from the processor's, but was too slow at 480 to finish.
+
+On seven machines, with the last change and much else (47d08e0), 159 forgers of 480 gave a p50 of 9.5 s and a p99 of 20.8, against 42.5 and 77.4 at bb6666a. That is one run each.

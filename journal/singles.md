@@ -53,16 +53,18 @@ The quicker belief is kept. With plain BLS it took the p99 from 17.8 s to 13.8.
 
 ## What decided it
 
-Real processes at full load, on the same machines within half an hour. Seconds, as p50 / p99 in each run.
+Real processes at full load, on like machines within an hour. Seconds, as p50 / p99 in each run.
 
 | | Singles (921f2ee) | The synchronized scheme (47d08e0) |
 |---|---|---|
-| Calm, 480 | 3.5 / 4.4 | CALM |
-| While 150 rejoin | 6.5 / 17.9 and 11.4 / 23.9 | REJOIN |
-| After 150 are killed | 4.1 / 17.3 and 6.9 / 19.6 | KILLED |
-| A third faded | 8.0 / 17.7 | FADED |
-| Calm, 1,000 | A median of 16 to 44, with most nodes not live. We stopped it | THOUSAND |
+| Calm, 480 | 3.5 / 4.4 | 3.4 / 3.9, 3.6 / 4.2 and 3.5 / 4.5 |
+| While 150 rejoin | 6.5 / 17.9 and 11.4 / 23.9 | 4.6 / 6.6 and 4.6 / 6.9 |
+| After 150 are killed | 4.1 / 17.3 and 6.9 / 19.6 | 3.6 / 6.6 and 3.5 / 9.2 |
+| A third faded | 8.0 / 17.7 | 7.8 / 19.9 and 6.7 / 17.8 |
+| Calm, 1,000 | A median of 16 to 44, with most nodes not live. We stopped it | 4.0 / 5.6 |
 | 1,000, with plain BLS wherever singles would not fit the link (88ea035) | No node became live on 200 virtual cores. Simulated, 3.7 / 4.9 | |
+
+On one 32-core machine, in turn with [dde0e02](figures-before-sums.md), the benchmark's p99 was 9.57, 10.38 and 11.05 s with singles, against 5.48, 5.45 and 5.29.
 
 A rough round of singles fills a 2 Mbit/s link for most of a second at 480, and overflows its modem at 1,000. That makes members late, and the next round rough.
 We had traded a loop through the processor for a loop through the link, and the link is real in every fleet.
