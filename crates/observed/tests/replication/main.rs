@@ -7,7 +7,9 @@ mod liars;
 mod network;
 mod room;
 mod rotation;
+mod saved;
 mod shared;
+mod starts;
 mod writes;
 
 use rand::{Rng, SeedableRng};

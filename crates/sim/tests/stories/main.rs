@@ -3,10 +3,15 @@
 
 mod behind;
 mod cuts;
+mod deadlines;
 mod disks;
+mod long_chains;
 mod misled;
 mod poor_links;
+mod power_cuts;
+mod replaced_machines;
 mod rosters;
+mod waiting;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -3,6 +3,7 @@
 //! The fleets are small enough for two cores. `tidewatch-lab` runs the same faults at full size.
 
 mod disks;
+mod hostile_state;
 mod load;
 mod outages;
 mod room;

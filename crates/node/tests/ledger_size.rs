@@ -1,0 +1,110 @@
+//! How large liars can make the ledger that a returning node must fetch.
+
+use tidewatch_fleet::{
+    Crypto, Evidence, Hash, Height, MemberId, Purpose, StartId, Timestamp, codec, trial,
+};
+use tidewatch_ledger::{Certificate, Decision, Ledger, Memory, Origin, Proposal, Request, Vouch};
+use tidewatch_node::MESSAGE_BYTES_MAX;
+use tidewatch_node::sync::{Answer, Want};
+use tidewatch_node::wire::Message;
+
+const MEMBERS: usize = 480;
+/// As many as fit in one expulsion.
+const CONTENTS: u64 = 2100;
+
+struct Order {
+    crypto: Crypto,
+    ledger: Ledger,
+    time: Timestamp,
+    proposal_bytes: usize,
+}
+
+impl Order {
+    /// Each under the start and the sequence that it is given.
+    fn take(&mut self, liar: u16, all: impl IntoIterator<Item = ((StartId, u64), Decision)>) {
+        let (key, author) = (trial::member_key(liar.into()), MemberId(liar));
+        let sign = |((start, sequence), decision)| {
+            let (origin, request) =
+                (Origin { author, start, sequence }, Request::by("x", decision));
+            Proposal::sign(&self.crypto, &key, origin, self.time, request)
+        };
+        let proposals: Vec<_> = all.into_iter().map(sign).collect();
+        assert!(proposals.iter().all(|it| it.verify(&self.crypto, self.ledger.roster())));
+        self.proposal_bytes += proposals.iter().map(codec::encoded_len).sum::<usize>();
+        self.ledger.apply(&self.crypto, self.time, &proposals);
+    }
+}
+
+/// Liars choose these bytes, and so end them with eight at which a piece is cut as soon as it may be.
+fn padding(of: (u16, u16, u64)) -> Hash {
+    let is_marked = |it: &u64| it.wrapping_mul(0x9e37_79b9_7f4a_7c15).leading_ones() >= 10;
+    let (mut hash, mark) = (Hash::of("padding", &of), (0..).find(is_marked).unwrap());
+    hash.0[24..].copy_from_slice(&mark.to_be_bytes());
+    hash
+}
+
+/// They lock nothing out, so a fleet with a register fares the same. All end up expelled.
+fn the_ledger_can_be_offered_after(liars: u16) {
+    let genesis = trial::genesis(&[1; MEMBERS]);
+    let (crypto, ledger) = (Crypto::simulated(genesis.fleet()), Ledger::found(&genesis));
+    let mut order = Order { crypto, ledger, time: genesis.founded, proposal_bytes: 0 };
+    let size = |order: &Order| codec::encoded_len(&order.ledger) / 1000;
+    let start = |memory: Memory, number: u64| memory.start(StartId(u64::MAX - number));
+    let last_bit = |word: u64| 64 * word + 63;
+
+    for liar in 0..liars {
+        let words = |it| (0..65).map(move |word| (start(Memory::Passing, it), last_bit(word)));
+        let lasting = (0..1020).map(|it| (start(Memory::Lasting, it), 63));
+        let origins = (0..32).flat_map(words).chain(lasting);
+        order.take(liar, origins.map(|origin| (origin, Decision::Announce(1))));
+    }
+    println!("with their marks of starts: {} kB", size(&order));
+
+    let own = start(Memory::Lasting, 5000);
+    for liar in 0..liars {
+        let (key, height) = (trial::member_key(liar.into()), Height { epoch: 0, round: 1 });
+        let attest = |it| {
+            let content = padding((liar, liar, it));
+            order.crypto.sign_sum(&key, MemberId(liar), Purpose::Attestation, height, content)
+        };
+        let terms: Vec<_> = (0..CONTENTS).map(attest).collect();
+        let sum = order.crypto.add_sums(&Vec::from_iter(&terms)).into_inner();
+        order.take(liar, [((own, liar.into()), Decision::Expel(vec![Evidence::Sums(vec![sum])]))]);
+        for voucher in liar + 1..liars {
+            let snapshots = (0..8).map(|it| padding((liar, voucher, it))).collect();
+            let vouch = Vouch { member: MemberId(liar), retired_keys: 1, snapshots };
+            order.take(voucher, [((own, liar.into()), Decision::Vouch(vouch))]);
+        }
+    }
+    let Order { crypto, ledger, proposal_bytes, .. } = &order;
+    assert_eq!(ledger.convictions(), usize::from(liars));
+    println!(
+        "with their evidence and vouches: {} kB, from {} kB",
+        size(&order),
+        proposal_bytes / 1000
+    );
+
+    let height = Height { epoch: ledger.roster().epoch, round: 12 };
+    let honest =
+        (usize::from(liars)..MEMBERS).map(|it| (MemberId(it as u16), trial::member_key(it)));
+    let certificate = Certificate::by(crypto, ledger.checkpoint(height), honest);
+    let hashes: Vec<_> = ledger.pieces().into_iter().map(|(hash, _)| hash).collect();
+    let (want, pieces) = (Want::Certificate { above: Height::default() }, hashes.len());
+    let bytes =
+        codec::encoded_len(&Message::Answer(want, Answer::Certificate(certificate.into(), hashes)));
+    println!("{pieces} pieces, {bytes} bytes");
+    assert!(
+        bytes <= MESSAGE_BYTES_MAX,
+        "the list of {pieces} pieces takes {bytes} bytes, and no link takes over {MESSAGE_BYTES_MAX}"
+    );
+}
+
+#[test]
+fn liars_under_a_third_can_not_grow_the_ledger_past_what_can_be_fetched() {
+    the_ledger_can_be_offered_after(159);
+}
+
+#[test]
+fn control_a_fifth_of_the_fleet_can_not() {
+    the_ledger_can_be_offered_after(96);
+}

@@ -1,0 +1,677 @@
+//! Saved updates that are hidden, lost or counted twice, and what one liar can do to a reader.
+//!
+//! Each test asserts what the documents promise. Those named `control_` tell the same story without
+//! its trigger, and pass.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crate::network::{Disk, Network, id};
+use tidewatch_fleet::{Roster, SecretKey, Timestamp, trial};
+use tidewatch_observed::history::{Bookmark, Item, Page, Query};
+use tidewatch_observed::state::contribution::Contribution;
+use tidewatch_observed::state::dictionary::Owner;
+use tidewatch_observed::state::effort::Effort;
+use tidewatch_observed::state::holding::BRANCHES_MAX;
+use tidewatch_observed::state::pack::{Pack, Unpack};
+use tidewatch_observed::state::patch::Patch;
+use tidewatch_observed::state::snapshot::{Manifest, Snapshot};
+use tidewatch_observed::state::usage::QUOTA;
+use tidewatch_observed::state::vector::{self, Place, STARTS_MAX, VersionVector};
+use tidewatch_observed::trend::Trend;
+use tidewatch_observed::{
+    Action, BATCH_UPDATES_MAX, Content, Enquiry, Message, Question, Source, Update, Value, compose,
+    record, state,
+};
+
+const TEN_MINUTES: Duration = Duration::from_secs(600);
+
+fn set(key: &str, value: i64) -> Update {
+    Update { key: key.into(), action: Action::Set(Value::Int(value)) }
+}
+
+fn add(key: &str, amount: i64) -> Update {
+    Update { key: key.into(), action: Action::Add(amount) }
+}
+
+fn insert(key: &str, element: &str) -> Update {
+    Update { key: key.into(), action: Action::Insert(element.into()) }
+}
+
+fn delete(key: &str) -> Update {
+    Update { key: key.into(), action: Action::Delete }
+}
+
+fn register(value: i64) -> Option<Content> {
+    Some(Content::Register(Value::Int(value)))
+}
+
+fn counter(sum: i128) -> Option<Content> {
+    Some(Content::Counter(sum))
+}
+
+fn elements(elements: &[&str]) -> Option<Content> {
+    Some(Content::Set(elements.iter().map(|it| it.to_string()).collect()))
+}
+
+/// Until all have one digest, and for long enough after that for anything more to happen.
+fn rest(network: &mut Network) {
+    network.settle(|_| true, 60);
+    network.run(10.0);
+    network.settle(|_| true, 60);
+}
+
+/// Gives member 0 a new key. All that the old one signed has reached everybody.
+fn rotate(network: &mut Network) {
+    network.run(2.0);
+    let (key, mut roster) = (SecretKey::from_seed([9; 32]), Roster::clone(&network.roster));
+    let member = &mut roster.members[0];
+    member.former_keys.push(std::mem::replace(&mut member.key, key.public()));
+    network.roster = Arc::new(roster);
+    network.keys.insert(0, key);
+    (0..network.nodes.len()).for_each(|node| network.restart(node));
+}
+
+// A node's own earlier write hides its later one.
+
+/// Member 0 has written 1 to `key` with a right clock, and then 2 with one that is so far ahead.
+/// Gives its disk as it was between the two.
+fn written_twice(key: &str, clock_ahead: Duration) -> (Network, Disk) {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[set(key, 1)]);
+    let backup = network.nodes[0].disk.clone();
+    network.nodes[0].clock_ahead = clock_ahead;
+    network.write(0, &[set(key, 2)]);
+    rest(&mut network);
+    (network, backup)
+}
+
+#[test]
+fn a_write_on_an_old_disk_stands_though_the_clock_was_ahead_before() {
+    let (mut network, backup) = written_twice("p001/r", TEN_MINUTES);
+    network.restart_on(0, backup);
+    network.write(0, &[set("p001/r", 3)]);
+    assert_eq!(network.read(0, "p001/r"), register(3));
+    rest(&mut network);
+    assert_eq!([0, 2].map(|node| network.read(node, "p001/r")), [register(3), register(3)]);
+}
+
+#[test]
+fn a_write_on_an_empty_disk_stands_though_the_clock_is_not_yet_set() {
+    let (mut network, _) = written_twice("p001/r", Duration::ZERO);
+    network.restart_on(0, Disk::default());
+    network.nodes[0].clock_behind = Duration::from_millis(network.now().wall.0);
+    network.write(0, &[set("p001/r", 3)]);
+    network.nodes[0].clock_behind = Duration::ZERO;
+    rest(&mut network);
+    // This write joins the branches, and the loser is then in no node's state.
+    network.write(0, &[set("p001/other", 0)]);
+    rest(&mut network);
+    assert_eq!(network.read(2, "p001/r"), register(3));
+}
+
+#[test]
+fn a_write_on_an_old_disk_stands_through_a_restart_before_it_has_caught_up() {
+    let (mut network, backup) = written_twice("p001/r", TEN_MINUTES);
+    let links = network.links();
+    network.cut_off(|node| node == 0);
+    network.restart_on(0, backup);
+    network.write(0, &[set("p001/r", 3)]);
+    network.restart(0);
+    network.link(links);
+    rest(&mut network);
+    assert_eq!(network.read(2, "p001/r"), register(3));
+}
+
+#[test]
+fn a_write_on_an_empty_disk_to_a_shared_key_that_was_deleted_before_is_shown() {
+    let (mut network, _) = written_twice("fleet/r", TEN_MINUTES);
+    network.write(1, &[delete("fleet/r")]);
+    rest(&mut network);
+    network.restart_on(0, Disk::default());
+    network.write(0, &[set("fleet/r", 3)]);
+    rest(&mut network);
+    assert_eq!(network.read(2, "fleet/r"), register(3));
+}
+
+#[test]
+fn control_a_write_on_an_old_disk_stands_if_the_clock_was_right() {
+    let (mut network, backup) = written_twice("p001/r", Duration::ZERO);
+    network.restart_on(0, backup);
+    network.write(0, &[set("p001/r", 3)]);
+    rest(&mut network);
+    assert_eq!(network.read(2, "p001/r"), register(3));
+}
+
+#[test]
+fn control_a_clock_that_steps_back_across_a_restart_or_a_new_key_hides_nothing() {
+    for key in ["p001/r", "fleet/r"] {
+        let (mut network, _) = written_twice(key, TEN_MINUTES);
+        network.restart(0);
+        network.write(0, &[set(key, 3)]);
+        rest(&mut network);
+        assert_eq!(network.read(2, key), register(3));
+
+        let (mut network, _) = written_twice(key, TEN_MINUTES);
+        rotate(&mut network);
+        network.write(0, &[set(key, 3)]);
+        rest(&mut network);
+        assert_eq!(network.read(2, key), register(3));
+    }
+}
+
+#[test]
+fn control_counters_and_sets_on_an_empty_disk_do_not_go_by_the_clock() {
+    let mut network = Network::ring(3, &[1]);
+    network.nodes[0].clock_ahead = TEN_MINUTES;
+    network.write(0, &[add("p001/n", 1), insert("p001/s", "a")]);
+    rest(&mut network);
+    network.restart_on(0, Disk::default());
+    network.write(0, &[add("p001/n", 10), insert("p001/s", "b")]);
+    rest(&mut network);
+    assert_eq!(network.read(2, "p001/n"), counter(11));
+    assert_eq!(network.read(2, "p001/s"), elements(&["a", "b"]));
+}
+
+// A deletion takes what it never saw.
+
+/// Member 0's first write reaches only the vessel, 3. Member 1 deletes the key after the second.
+fn deleted_beside_a_dark_vessel(writes: [Update; 2], loses_its_disk: bool) -> Option<Content> {
+    let (mut network, key) = (Network::ring(4, &[]), writes[0].key.clone());
+    network.link(vec![(0, 3)]);
+    network.write(0, &writes[..1]);
+    network.settle(|node| node == 0 || node == 3, 10);
+    network.run(2.0);
+
+    network.link(vec![(0, 1), (1, 2), (2, 0)]);
+    match loses_its_disk {
+        true => network.restart_on(0, Disk::default()),
+        false => network.link(vec![(1, 2)]),
+    }
+    network.write(if loses_its_disk { 0 } else { 2 }, &writes[1..]);
+    network.settle(|node| node == 1 || node == 2, 10);
+    network.write(1, &[delete(&key)]);
+
+    network.link(vec![(0, 1), (1, 2), (2, 3), (3, 0)]);
+    rest(&mut network);
+    network.read(2, &key)
+}
+
+#[test]
+fn a_deletion_leaves_an_insertion_that_it_never_saw_though_the_inserter_lost_its_disk() {
+    let writes = ["unseen", "seen"].map(|element| insert("fleet/alarms", element));
+    assert_eq!(deleted_beside_a_dark_vessel(writes, true), elements(&["unseen"]));
+}
+
+#[test]
+fn a_deletion_leaves_an_add_that_it_never_saw_though_the_adder_lost_its_disk() {
+    let sum = deleted_beside_a_dark_vessel([100, 1].map(|amount| add("fleet/n", amount)), true);
+    assert!([counter(100), counter(101)].contains(&sum), "{sum:?}");
+}
+
+#[test]
+fn control_a_deletion_leaves_an_insertion_that_it_never_saw() {
+    let writes = ["unseen", "seen"].map(|element| insert("fleet/alarms", element));
+    assert_eq!(deleted_beside_a_dark_vessel(writes, false), elements(&["unseen"]));
+}
+
+// Limits that an honest node reaches.
+
+/// Each time it adds one as soon as it starts, and then catches up with everything.
+fn after_lost_disks(count: usize) -> Option<Content> {
+    let mut network = Network::ring(3, &[1]);
+    for _ in 0..count {
+        network.restart_on(0, Disk::default());
+        network.write(0, &[add("p001/starts", 1)]);
+        rest(&mut network);
+    }
+    network.read(2, "p001/starts")
+}
+
+#[test]
+fn every_saved_add_counts_however_many_disks_are_lost() {
+    assert_eq!(after_lost_disks(BRANCHES_MAX + 4), counter(BRANCHES_MAX as i128 + 4));
+}
+
+#[test]
+fn control_every_saved_add_counts_through_eight_lost_disks() {
+    assert_eq!(after_lost_disks(BRANCHES_MAX), counter(BRANCHES_MAX as i128));
+}
+
+#[test]
+fn a_node_that_has_started_often_can_still_overwrite_and_delete() {
+    let mut network = Network::ring(1, &[]);
+    for start in 0..STARTS_MAX {
+        if start % 16 == 0 {
+            // A new segment, so that a start has little to read.
+            network.uptime += record::SEGMENT_AGE_MAX * 2;
+        }
+        network.write(0, &[set("p001/r", 1)]);
+        network.nodes[0].disk.history.clear();
+        network.restart(0);
+    }
+    let errors = [set("p001/r", 2), delete("p001/r")].map(|it| network.try_write(0, &[it]).err());
+    assert_eq!(errors, [None, None]);
+}
+
+fn each(network: &mut Network, node: usize, prefix: &str, update: impl Fn(&str) -> Update) {
+    let updates: Vec<_> = (0..QUOTA.keys).map(|key| update(&format!("{prefix}{key}"))).collect();
+    updates.chunks(BATCH_UPDATES_MAX).for_each(|batch| network.write(node, batch));
+}
+
+/// Whether each of two members can write a new key, once `deleter` has deleted all that 0 wrote.
+fn room_after_deletion_by(deleter: usize) -> [bool; 2] {
+    let mut network = Network::ring(2, &[1]);
+    each(&mut network, 0, "fleet/job/", |key| set(key, 1));
+    network.settle(|_| true, 600);
+    each(&mut network, deleter, "fleet/job/", delete);
+    network.settle(|_| true, 600);
+    network.run(60.0);
+    assert_eq!(network.nodes[0].replica.view().scan("", "", 1), []);
+    [0, 1].map(|node| network.try_write(node, &[set("fleet/one more", 1)]).is_ok())
+}
+
+#[test]
+fn shared_keys_that_another_member_deletes_free_their_room() {
+    assert_eq!(room_after_deletion_by(1), [true, true]);
+}
+
+#[test]
+fn control_shared_keys_that_their_writer_deletes_free_their_room() {
+    assert_eq!(room_after_deletion_by(0), [true, true]);
+}
+
+#[test]
+fn deleting_what_its_old_key_wrote_does_not_fill_a_node() {
+    let mut network = Network::ring(1, &[]);
+    each(&mut network, 0, "p001/", |key| set(key, 1));
+    rotate(&mut network);
+    for _ in 0..2 {
+        each(&mut network, 0, "p001/", delete);
+        network.run(60.0);
+    }
+    assert_eq!(network.nodes[0].replica.view().scan("", "", 1), []);
+    assert_eq!(network.try_write(0, &[set("p001/one more", 1)]).err(), None);
+}
+
+// What a key is said to keep.
+
+/// The unit of a key, and whether it can turn stale, after `event` and then a bare value.
+fn description_after(event: fn(&mut Network)) -> (Option<String>, bool) {
+    let mut network = Network::ring(3, &[1]);
+    let source = Source { unit: Some("rpm".into()), stale_after_s: Some(60), ..Source::default() };
+    let action = Action::Measure(Value::Int(1), source);
+    network.write(0, &[Update { key: "p001/r".into(), action }]);
+    rest(&mut network);
+    event(&mut network);
+    network.write(0, &[set("p001/r", 2)]);
+    rest(&mut network);
+    network.write(0, &[set("p001/r", 3)]);
+    rest(&mut network);
+    let reading = network.nodes[2].replica.view().get("p001/r").unwrap();
+    (reading.source.unit.clone(), reading.stale_at().is_some())
+}
+
+#[test]
+fn a_key_keeps_its_unit_and_its_age_limit_through_a_new_signing_key() {
+    assert_eq!(description_after(rotate), (Some("rpm".into()), true));
+}
+
+#[test]
+fn a_key_keeps_its_unit_and_its_age_limit_through_a_lost_disk() {
+    let lose = |network: &mut Network| network.restart_on(0, Disk::default());
+    assert_eq!(description_after(lose), (Some("rpm".into()), true));
+}
+
+#[test]
+fn control_a_key_keeps_its_unit_and_its_age_limit_through_a_restart() {
+    assert_eq!(description_after(|network| network.restart(0)), (Some("rpm".into()), true));
+}
+
+// History and trends.
+
+fn all_of(key: &str) -> Query {
+    let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
+    Query { key: key.into(), author: Some(id(0)), from, to, after: None, through: None }
+}
+
+fn items(mut page: impl FnMut(Option<Bookmark>) -> Page) -> Vec<Item> {
+    let first = page(None);
+    let pages = std::iter::successors(Some(first), |last| Some(page(Some(last.next?))));
+    pages.flat_map(|page| page.items).collect()
+}
+
+/// As the API does: what the node's disk has, with each gap put to its author.
+fn history(network: &mut Network, node: usize, query: &Query) -> Vec<Item> {
+    let here = items(|bookmark| network.nodes[node].disk.page(query, bookmark));
+    let mut ask = |gap: &Query, bookmark| {
+        let (now, question) = (network.uptime, (gap.author.unwrap(), gap.clone()));
+        let id = network.nodes[node].replica.ask_author(now, question, bookmark, &mut Vec::new());
+        loop {
+            network.tick();
+            match network.nodes[node].replica.enquiry(id) {
+                Enquiry::Waiting => {}
+                Enquiry::Answered(page) => return page,
+                Enquiry::Failed => return Page { items: vec![Item::Gap(gap.clone())], next: None },
+            }
+        }
+    };
+    let fill = |item| match item {
+        Item::Gap(gap) => items(|bookmark| ask(&gap, bookmark)),
+        update => vec![update],
+    };
+    here.into_iter().flat_map(fill).collect()
+}
+
+/// A gap is `None`.
+fn amounts(items: &[Item]) -> Vec<Option<i64>> {
+    let amount = |item: &Item| match item {
+        Item::Update { action: Action::Add(amount), .. } => Some(*amount),
+        _ => None,
+    };
+    items.iter().map(amount).collect()
+}
+
+/// Member 0 adds 1, restarts and adds 2. Then it is cut off, its clock steps back, and it adds 3.
+fn adds_around_a_cut(step_back: Duration) -> Vec<Option<i64>> {
+    let mut network = Network::ring(2, &[1]);
+    network.write(0, &[add("p001/n", 1)]);
+    rest(&mut network);
+    network.restart(0);
+    network.write(0, &[add("p001/n", 2)]);
+    rest(&mut network);
+    network.link(Vec::new());
+    network.nodes[0].clock_behind = step_back;
+    network.write(0, &[add("p001/n", 3)]);
+    network.write(0, &vec![set("p001/r", i64::MAX); BATCH_UPDATES_MAX]);
+    network.link(vec![(0, 1)]);
+    rest(&mut network);
+    amounts(&history(&mut network, 1, &all_of("p001/n")))
+}
+
+#[test]
+fn history_gives_each_add_once_though_the_clock_stepped_back_in_a_cut() {
+    assert_eq!(adds_around_a_cut(TEN_MINUTES), [1, 2, 3].map(Some));
+}
+
+#[test]
+fn control_history_gives_each_add_once_after_a_cut() {
+    assert_eq!(adds_around_a_cut(Duration::ZERO), [1, 2, 3].map(Some));
+}
+
+#[test]
+fn history_gives_each_add_once_when_a_lost_branch_comes_back() {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[add("p001/n", 1)]);
+    rest(&mut network);
+    let backup = network.nodes[0].disk.clone();
+    network.link(vec![(0, 2)]);
+    network.write(0, &[add("p001/n", 2)]);
+    network.run(5.0);
+    network.link(vec![(0, 1)]);
+    network.restart_on(0, backup);
+    network.write(0, &[add("p001/n", 3)]);
+    network.run(5.0);
+    network.link(vec![(0, 1), (1, 2)]);
+    rest(&mut network);
+    let mut found = amounts(&history(&mut network, 1, &all_of("p001/n")));
+    found.sort();
+    assert_eq!(found, [1, 2, 3].map(Some));
+}
+
+/// Member 0's first add reaches only a vessel, and member 1 gets it several segments later.
+#[test]
+fn a_span_of_history_has_an_update_that_a_vessel_brought_late_or_a_gap() {
+    let mut network = Network::ring(3, &[]);
+    network.link(vec![(0, 2)]);
+    let written = network.now().wall;
+    network.write(0, &[add("p001/n", 1)]);
+    network.run(5.0);
+    network.link(vec![(0, 1)]);
+    network.restart_on(0, Disk::default());
+    network.run(60.0);
+    let next_segment = |network: &mut Network| {
+        network.uptime += record::SEGMENT_AGE_MAX * 2;
+        network.write(1, &[set("p002/r", 0)]);
+        network.run(2.0);
+    };
+    network.write(0, &[add("p001/n", 2)]);
+    network.run(5.0);
+    (0..3).for_each(|_| next_segment(&mut network));
+    network.link(vec![(0, 1), (1, 2)]);
+    rest(&mut network);
+    (0..3).for_each(|_| next_segment(&mut network));
+
+    let whole = amounts(&history(&mut network, 1, &all_of("p001/n")));
+    assert!(whole.contains(&Some(1)), "{whole:?}");
+    let span = Query { to: written.after(Duration::from_secs(1)), ..all_of("p001/n") };
+    assert_ne!(history(&mut network, 1, &span), []);
+}
+
+/// Member 1 has nothing of member 0's until after its clock was put right.
+#[test]
+fn history_has_an_update_from_while_its_authors_clock_was_ahead_or_a_gap() {
+    let mut network = Network::ring(2, &[]);
+    network.write(1, &[set("p002/r", 0)]);
+    network.nodes[0].clock_ahead = TEN_MINUTES;
+    network.write(0, &[add("p001/n", 1)]);
+    network.nodes[0].clock_ahead = Duration::ZERO;
+    network.write(0, &[add("p001/n", 2)]);
+    network.write(0, &vec![set("p001/r", i64::MAX); BATCH_UPDATES_MAX]);
+    network.link(vec![(0, 1)]);
+    rest(&mut network);
+    assert_ne!(amounts(&history(&mut network, 1, &all_of("p001/n"))), [Some(2)]);
+}
+
+/// One record of a closed segment fails its checksum, so it is left out when the file is read.
+#[test]
+fn history_that_damage_has_taken_is_fetched_or_called_a_gap() {
+    let mut network = Network::ring(2, &[1]);
+    for amount in 1..=9 {
+        if amount % 3 == 1 {
+            network.uptime += record::SEGMENT_AGE_MAX * 2;
+            network.write(1, &[set("p002/r", 0)]);
+        }
+        network.write(0, &[add("p001/n", amount)]);
+        network.run(5.0);
+    }
+    let whole = network.nodes[1].disk.clone();
+    let (&name, segment) = whole.history.last_key_value().unwrap();
+    let mut silent = Vec::new();
+    for lost in (0..segment.len()).filter(|&at| record::author(&segment[at]) == Some(id(0))) {
+        network.nodes[1].disk = whole.clone();
+        network.nodes[1].disk.history.get_mut(&name).unwrap().remove(lost);
+        let here = items(|bookmark| network.nodes[1].disk.page(&all_of("p001/n"), bookmark));
+        let found = amounts(&here);
+        silent.extend((found.len() < 9 && !found.contains(&None)).then_some(found));
+    }
+    assert_eq!(silent, Vec::<Vec<Option<i64>>>::new());
+}
+
+/// The plant reports each minute, so long after it measured. Member 1 misses the last four reports.
+/// Gives, for each minute, whether the trend has its reading or calls it a gap.
+fn buckets_accounted_for(lag: Duration) -> Vec<bool> {
+    let mut network = Network::ring(2, &[1]);
+    let report = |network: &mut Network| {
+        let time = Timestamp(network.now().wall.0 - lag.as_millis() as u64);
+        let action =
+            Action::Measure(Value::Int(1), Source { time: Some(time), ..Source::default() });
+        network.write(0, &[Update { key: "p001/r".into(), action }]);
+        network.run(60.0);
+        time
+    };
+    let from = report(&mut network);
+    network.link(Vec::new());
+    (0..4).for_each(|_| _ = report(&mut network));
+    network.write(0, &vec![set("p001/other", i64::MAX); BATCH_UPDATES_MAX]);
+    network.link(vec![(0, 1)]);
+    rest(&mut network);
+    network.link(Vec::new());
+
+    let mut trend = Trend::new(from, 60_000, 5);
+    let query = Query { from, ..all_of("p001/r") };
+    history(&mut network, 1, &query).into_iter().for_each(|item| trend.take(item));
+    trend.buckets().map(|(_, it)| it.summary.is_some() || it.has_gap).collect()
+}
+
+#[test]
+fn a_trend_marks_the_buckets_that_late_readings_are_missing_from() {
+    assert_eq!(buckets_accounted_for(TEN_MINUTES), [true; 5]);
+}
+
+#[test]
+fn control_a_trend_marks_the_buckets_that_prompt_readings_are_missing_from() {
+    assert_eq!(buckets_accounted_for(Duration::ZERO), [true; 5]);
+}
+
+// One liar.
+
+/// It ends the node, since a release build aborts on a panic.
+#[test]
+fn a_liars_answer_about_its_history_does_not_panic_a_trend() {
+    let mut network = Network::ring(2, &[1]);
+    let (now, query) = (network.uptime, all_of("p001/r"));
+    let asked = network.nodes[1].replica.ask_author(now, (id(0), query.clone()), None, &mut vec![]);
+    let (time, action) = (network.now().wall, Action::Set(Value::Float(f64::NAN)));
+    let items = vec![Item::Update { author: id(0), time, action }; 2];
+
+    // The liar takes the question and signs its own answer, before its disk can give the true one.
+    let question = Question { id: asked, author: id(0), query, bookmark: None };
+    let mail = vec![(id(1), (&Message::Question(question.clone())).into())];
+    let (roster, vouched) = (network.roster.clone(), network.vouched.clone());
+    let (routes, unlinked, discards) = Default::default();
+    let briefing =
+        tidewatch_observed::Briefing { roster, vouched, routes, unlinked, mail, discards };
+    let now = network.now();
+    network.nodes[0].replica.turn(now, briefing, &mut Vec::new());
+    network.nodes[0].replica.answer(&question, &Page { items, next: None });
+    network.run(3.0);
+
+    if let Enquiry::Answered(page) = network.nodes[1].replica.enquiry(asked) {
+        let mut trend = Trend::new(time, 1000, 1);
+        page.items.into_iter().for_each(|item| trend.take(item));
+    }
+}
+
+/// A branch of member 0's in which `element` is inserted into `fleet/s` so many times, all in the
+/// first batch of the first of its `streams`.
+fn heavy_branch(network: &Network, streams: Range<u64>, element: &str, times: u64) -> Snapshot {
+    let (key, nothing) = (trial::member_key(0), Contribution::default());
+    let stream = |number| vector::stream(&key.public(), number);
+    let start = stream(streams.start);
+    let batch =
+        compose((id(0), "p001"), &nothing, Timestamp(0), &[insert("fleet/s", "")], |_| vec![]);
+    let model = nothing.fold(Owner::Checked, start, &batch.unwrap().pack()).unwrap();
+
+    let (mut insertions, mut cell, mut page) = (Vec::new(), vec![0, 1, 0, 12], Vec::new());
+    for nonce in 0..times {
+        insertions.chunk(element.as_bytes());
+        insertions.extend([0, 1]);
+        insertions.uint(nonce);
+    }
+    cell.chunk(&insertions);
+    page.chunk(&cell);
+    let page = state::page::Page::new(&page);
+
+    let pages = model.pages().chain([&page]).map(|page| (page.id(), page.clone())).collect();
+    let vector = streams.map(|number| Place { start: stream(number), sequence: 1 });
+    let vector = VersionVector::of(vector.collect()).unwrap();
+    let model = Snapshot::sign(&network.crypto, &key, id(0), start, model).manifest();
+    let lie = Manifest { vector, cells: vec![page.id()], ..model };
+    let lie = lie.assemble(Owner::Checked, &pages, &Arc::default()).unwrap();
+    Snapshot::sign(&network.crypto, &key, id(0), start, lie.contribution().clone())
+}
+
+/// A read runs on the thread that also saves every write and answers for status.
+#[test]
+fn a_liars_key_is_read_within_seconds() {
+    let mut network = Network::ring(3, &[]);
+    let streams = |at: u64| at << 20..(at << 20) + STARTS_MAX as u64;
+    let branch = |at| heavy_branch(&network, streams(at), "", 170_000);
+    let log = (0..BRANCHES_MAX as u64).map(|at| record::snapshot(&branch(at), &BTreeMap::new()));
+    let log = log.collect();
+    network.restart_on(1, Disk { log, ..Disk::default() });
+    network.link(vec![(1, 2)]);
+    network.run(120.0);
+    let (began, bytes) = (Instant::now(), network.nodes[2].replica.progress().received_bytes);
+    let (read, took) = (network.read(2, "fleet/s"), began.elapsed());
+    assert!(took.as_secs() < 5, "{bytes} B were sent, and reading {read:?} took {took:?}");
+}
+
+#[test]
+fn a_liars_insertions_do_not_refuse_an_honest_removal_or_deletion() {
+    let mut network = Network::ring(3, &[]);
+    network.write(2, &[insert("fleet/s", "A1")]);
+    let log =
+        vec![record::snapshot(&heavy_branch(&network, 0..1, "A1", 100_000), &BTreeMap::new())];
+    network.restart_on(1, Disk { log, ..Disk::default() });
+    network.link(vec![(1, 2)]);
+    network.run(60.0);
+    let remove = Update { key: "fleet/s".into(), action: Action::Remove("A1".into()) };
+    let errors = [remove, delete("fleet/s")].map(|it| network.try_write(2, &[it]).err());
+    assert_eq!(errors, [None, None]);
+}
+
+/// The same patch, with its one write listed so many times that it takes nearly all the effort
+/// that a delta may. It leads to the same snapshot, so the author's signature holds.
+fn padded(patch: Patch) -> Patch {
+    const WRITES: usize = 68_000;
+    let (mut from, mut changes) = (Unpack(&patch.changes), Vec::new());
+    let [first_new, new_keys, writes] = [(); 3].map(|()| from.uint().unwrap());
+    assert_eq!((new_keys, writes), (0, 1));
+    [first_new, 0, WRITES as u64].into_iter().for_each(|it| changes.uint(it));
+    for _ in 0..3 {
+        changes.uint(from.uint().unwrap());
+        changes.extend(vec![0; 2 + (WRITES - 1).div_ceil(8)]);
+    }
+    changes.extend(from.0);
+    Patch { changes, ..patch }
+}
+
+/// Member 0 writes every three seconds for five minutes. Member 1 is its neighbour, and so is
+/// member 2, which twice a second pushes to member 1 the next snapshot that 1 lacks. Gives by how
+/// many writes member 1 is then behind.
+fn writes_behind_beside_a_relay(alter: fn(Patch) -> Patch) -> i64 {
+    let mut network = Network::ring(480, &[]);
+    network.link(vec![(0, 1), (0, 2), (1, 2)]);
+    network.nodes[2].is_mute = true;
+    let mut signed = Vec::<Snapshot>::new();
+    for value in 0..100 {
+        network.write(0, &[set("p001/r", value)]);
+        let log = network.nodes[0].disk.history.values().chain([&network.nodes[0].disk.log]);
+        let run = log.flatten().rev().find_map(|it| record::decode(it)?.0.as_run().cloned());
+        let base = signed.last().map(|it| it.contribution().clone()).unwrap_or_default();
+        signed.push(run.unwrap().fold(Owner::Checked, &base, &mut Effort::unbounded()).unwrap());
+        // A short cut lets the relay begin with something that member 1 lacks.
+        match value {
+            3 => network.link(vec![(0, 2)]),
+            8 => network.link(vec![(0, 1), (0, 2), (1, 2)]),
+            _ => {}
+        }
+        for _ in 0..6 {
+            if let Some(Content::Register(Value::Int(held))) = network.read(1, "p001/r")
+                && let Some([held, next]) = signed[held as usize..].first_chunk()
+                && value >= 8
+            {
+                let patch = alter(Patch::to(next, Some(held.footing())).unwrap());
+                network.inject(2, 1, &Message::push(patch));
+            }
+            network.run(0.5);
+        }
+    }
+    let Some(Content::Register(Value::Int(held))) = network.read(1, "p001/r") else { panic!() };
+    99 - held
+}
+
+#[test]
+fn a_relay_can_not_keep_an_honest_author_from_its_own_neighbour() {
+    let behind = writes_behind_beside_a_relay(padded);
+    assert!(behind <= 10, "it is {behind} writes behind, or {} s", behind * 3);
+}
+
+#[test]
+fn control_a_relay_that_pushes_old_patches_as_they_are_holds_nothing_up() {
+    assert!(writes_behind_beside_a_relay(|patch| patch) <= 10);
+}

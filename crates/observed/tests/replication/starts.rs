@@ -1,0 +1,62 @@
+//! Admitted limits of observed state, held to the promises that they contradict.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewatch_fleet::{Timestamp, trial};
+use tidewatch_observed::state::contribution::Contribution;
+use tidewatch_observed::state::dictionary::Owner;
+use tidewatch_observed::state::snapshot::Snapshot;
+use tidewatch_observed::state::vector;
+use tidewatch_observed::{Action, Content, Update, Value, compose, record};
+
+use crate::network::{Disk, Network, id};
+
+fn set(value: i64) -> [Update; 1] {
+    [Update { key: "p001/r".into(), action: Action::Set(Value::Int(value)) }]
+}
+
+/// What the lab's seed 21621742 met. The first clock is the control.
+#[test]
+fn a_saved_reading_stands_over_its_own_authors_older_one_whatever_the_clock_said_then() {
+    for ahead_s in [0, 600] {
+        let mut network = Network::ring(4, &[1]);
+        network.nodes[0].clock_ahead = Duration::from_secs(ahead_s);
+        network.write(0, &set(1));
+        network.settle(|_| true, 5);
+
+        // The clock has been put right, and the plant writes before the node has caught up.
+        network.restart_on(0, Disk::default());
+        network.write(0, &set(2));
+        network.run(60.0);
+        network.settle(|_| true, 15);
+        for node in 0..4 {
+            let expected = Some(Content::Register(Value::Int(2)));
+            assert_eq!(network.read(node, "p001/r"), expected, "{ahead_s} s ahead, at {node}");
+        }
+    }
+}
+
+/// The log begins with what earlier starts left, each of which wrote once. The first is the control.
+#[test]
+fn a_node_takes_writes_however_often_it_has_started() {
+    for earlier in [4000, 4090] {
+        let (mut network, key) = (Network::ring(1, &[]), trial::member_key(0));
+        let stream = |number| vector::stream(&key.public(), number);
+        let mut past = Contribution::default();
+        for number in 1..=earlier {
+            let batch = compose((id(0), "p001"), &past, Timestamp(number), &set(0), |_| Vec::new());
+            past = past.fold(Owner::Checked, stream(number), &batch.unwrap().pack()).unwrap();
+        }
+        let past = Snapshot::sign(&network.crypto, &key, id(0), stream(earlier), past);
+        network.nodes[0].disk.log.push(record::snapshot(&past, &BTreeMap::new()));
+        for start in earlier + 1..=earlier + 10 {
+            network.restart(0);
+            let taken = network.try_write(0, &set(1)).map(drop);
+            let deleted =
+                network.try_write(0, &[Update { action: Action::Delete, ..set(0)[0].clone() }]);
+            assert_eq!((taken, deleted.map(drop)), (Ok(()), Ok(())), "in start {start}");
+            network.write(0, &set(2));
+        }
+    }
+}

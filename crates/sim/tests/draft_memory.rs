@@ -1,0 +1,69 @@
+//! A draft is unpacked and hashed before its size is looked at. This file has one test, since that
+//! reads the whole process's peak of memory.
+
+use std::time::{Duration, Instant};
+
+use tidewatch_fleet::{
+    Evidence, Hash, Height, MemberId, Purpose, StartId, Sum, Timestamp, codec, trial,
+};
+use tidewatch_ledger::{Decision, Origin, Proposal, Request};
+use tidewatch_node::Input;
+use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem};
+use tidewatch_order::{Body, Hint};
+use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Violation};
+
+const LIAR: MemberId = MemberId(1);
+/// A quarter of what one push may hold.
+const MENTIONS: usize = 8000;
+
+fn peak_megabytes() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() / 1024
+}
+
+/// The liar proposes its own expulsion, at the greatest length, and then sends one neighbour a draft
+/// that mentions that proposal so many times. Gives what that added to the peak.
+fn megabytes_for(mentions: usize) -> Result<usize, Violation> {
+    let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
+    fleet.settle(PROMISED)?;
+    fleet.hosts[LIAR.index()].is_captured = true;
+    fleet.run(Duration::from_secs(30))?;
+    let (crypto, key) = (fleet.crypto.clone(), trial::member_key(LIAR.index()));
+    let round = fleet.hosts[0].status(fleet.now()).unwrap().round;
+    let sign = |round, content| -> Sum {
+        let height = Height { epoch: 0, round };
+        crypto.sign_sum(&key, LIAR, Purpose::Event, height, Hash([content; 32])).into_inner()
+    };
+
+    let origin = Origin { author: LIAR, start: StartId(1), sequence: 0 };
+    let evidence = Evidence::Sums(vec![sign(0, 1), sign(0, 2)]);
+    let copies = Evidence::BYTES_MAX / codec::encoded_len(&evidence);
+    let request = Request::by("x", Decision::Expel(vec![evidence; copies]));
+    let now = fleet.hosts[0].clock(fleet.now());
+    let proposal = Proposal::sign(&crypto, &key, origin, now.wall, request);
+
+    let (sum, cites) = (sign(round, 3), fleet.genesis.roster().voters());
+    let payload = vec![PackedItem::Mention(origin); mentions];
+    let body = Body { height: sum.height, time: Timestamp(0), cites, payload };
+    let draft = Draft { hash: sum.parts[0].0, body, hint: Hint::default() };
+    let event = Bundle { height: sum.height, sums: vec![sum.clone(), sum], drafts: vec![draft] };
+
+    let (before, began) = (peak_megabytes(), Instant::now());
+    for message in [Message::Note(Note::Proposal((&proposal).into())), Message::Events(event)] {
+        let input = Input::Received { peer: LIAR, bytes: codec::encode(&message) };
+        fleet.hosts[0].node_mut().unwrap().step(now, input, &mut Vec::new());
+    }
+    fleet.run(Duration::from_secs(3))?;
+    let more = peak_megabytes() - before;
+    println!("{mentions} mentions: {more} MB more, in {:?}", began.elapsed());
+    Ok(more)
+}
+
+#[test]
+fn a_draft_of_32_kilobytes_does_not_take_hundreds_of_megabytes_to_read() -> Result<(), Violation> {
+    assert!(megabytes_for(1)? < 50, "the control");
+    let more = megabytes_for(MENTIONS)?;
+    assert!(more < 50, "one draft took {more} MB");
+    Ok(())
+}

@@ -1,0 +1,328 @@
+//! Forkers that keep their votes, though honest nodes hold both halves at once. Each story has a
+//! control without the trigger.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::time::Duration;
+
+use tidewatch_fleet::{
+    CheckedSum, Crypto, Evidence, Genesis, Hash, Height, MemberId, Purpose, Standing, StartId, Sum,
+    codec, trial,
+};
+use tidewatch_ledger::{Decision, Origin, Proposal, Refounding, Request};
+use tidewatch_node::wire::{Bundle, Message, Note};
+use tidewatch_node::{Input, Record};
+use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
+
+type Outcome = Result<(), Violation>;
+
+const FORKER: MemberId = MemberId(1);
+const WHILE: Duration = Duration::from_secs(30);
+const LONG: Duration = Duration::from_secs(600);
+
+fn fleet(members: usize, liars: Range<usize>) -> Result<(Fleet, Crews), Violation> {
+    let mut fleet = Fleet::started(Layout::new(members, Profile::GEO), 1);
+    fleet.settle(PROMISED)?;
+    fleet.hosts[liars].iter_mut().for_each(|liar| liar.is_captured = true);
+    let mut crews = Crews::new(60, 40, 1);
+    crews.work(&mut fleet, WHILE)?;
+    Ok((fleet, crews))
+}
+
+/// So many rounds under the frontier.
+fn lately(fleet: &Fleet, rounds: u64) -> Height {
+    let status = fleet.hosts[0].status(fleet.now()).unwrap();
+    Height { epoch: status.epoch, round: status.round - rounds }
+}
+
+fn sign(fleet: &Fleet, author: MemberId, purpose: Purpose, at: Height, content: u16) -> CheckedSum {
+    let (key, content) = (trial::member_key(author.index()), Hash::of("branch", &content));
+    fleet.crypto.sign_sum(&key, author, purpose, at, content)
+}
+
+fn fork(fleet: &Fleet, author: MemberId, height: Height) -> Vec<Sum> {
+    [1, 2].map(|branch| sign(fleet, author, Purpose::Event, height, branch).into_inner()).into()
+}
+
+/// To every honest node that runs, by the liar's link.
+fn tell(fleet: &mut Fleet, liar: MemberId, message: &Message) {
+    let (now, bytes) = (fleet.now(), codec::encode(message));
+    for host in fleet.hosts.iter_mut().filter(|it| it.is_honest()) {
+        let (clock, bytes) = (host.clock(now), bytes.clone());
+        if let Some(node) = host.node_mut() {
+            node.step(clock, Input::Received { peer: liar, bytes }, &mut Vec::new());
+        }
+    }
+}
+
+fn show(fleet: &mut Fleet, liar: MemberId, sums: Vec<Sum>) {
+    let bundle = Bundle { height: sums[0].height, sums, drafts: Vec::new() };
+    tell(fleet, liar, &Message::Events(bundle));
+}
+
+/// Their nodes keep their links, and neither release nor fetch a proposal, nor sign again.
+fn mute(fleet: &mut Fleet, liars: Range<usize>) {
+    let is_offer = |bytes: &[u8]| matches!(codec::decode(bytes), Ok(Message::OfferNotes(_)));
+    for liar in &mut fleet.hosts[liars] {
+        liar.meddler = Some(Box::new(move |node, now, input, out| match &input {
+            Input::Flushed(_) => {}
+            Input::Received { bytes, .. } if is_offer(bytes) => {}
+            _ => node.step(now, input, out),
+        }));
+    }
+}
+
+fn standing(fleet: &Fleet, member: MemberId) -> Standing {
+    fleet.hosts[0].node().unwrap().ledger().roster().members[member.index()].standing
+}
+
+#[track_caller]
+fn assert_expelled(fleet: &Fleet, member: MemberId) {
+    let ledger = fleet.hosts[0].node().unwrap().ledger();
+    let (weight, position) = (ledger.roster().weight(member), ledger.position());
+    assert!(
+        standing(fleet, member) == Standing::Expelled,
+        "the forker still has weight {weight} after {:?}, at position {position}",
+        fleet.now()
+    );
+}
+
+/// Three of ten lie. Two of them have been expelled, and the third has their keys.
+fn a_third_liar_forks(uses_their_keys: bool) -> Outcome {
+    let (mut fleet, mut crews) = fleet(10, 1..4)?;
+    let gone = [2, 3].map(MemberId);
+    let forks = |fleet: &Fleet| gone.map(|it| fork(fleet, it, lately(fleet, 3))).concat();
+    let theirs = forks(&fleet);
+    show(&mut fleet, FORKER, theirs);
+    crews.work(&mut fleet, WHILE * 2)?;
+    gone.into_iter().for_each(|member| assert_expelled(&fleet, member));
+
+    if uses_their_keys {
+        let theirs = forks(&fleet);
+        show(&mut fleet, FORKER, theirs);
+    }
+    crews.work(&mut fleet, WHILE)?;
+    let own = fork(&fleet, FORKER, lately(&fleet, 3));
+    show(&mut fleet, FORKER, own);
+    crews.work(&mut fleet, LONG)?;
+    assert_expelled(&fleet, FORKER);
+    Ok(())
+}
+
+#[test]
+fn forks_under_the_keys_of_expelled_members_do_not_shield_the_next_forker() -> Outcome {
+    a_third_liar_forks(true)
+}
+
+#[test]
+fn control_the_next_forker_is_expelled_if_those_keys_are_not_used() -> Outcome {
+    a_third_liar_forks(false)
+}
+
+/// The only liar forks, and proposes its own expulsion. It keeps enough other proposals pending that
+/// no candidate carries that one, and proposes it again just after the pools have dropped it.
+fn a_forker_accuses_itself(times: u64) -> Outcome {
+    let (mut fleet, mut crews) = fleet(7, 1..2)?;
+    mute(&mut fleet, 1..2);
+    let (key, sequence) = (trial::member_key(FORKER.index()), Cell::new(0));
+    let propose = |fleet: &mut Fleet, decision| {
+        let sequence = sequence.replace(sequence.get() + 1);
+        let origin = Origin { author: FORKER, start: StartId(1), sequence };
+        let (made, request) = (fleet.hosts[0].clock(fleet.now()).wall, Request::by("x", decision));
+        let proposal = Proposal::sign(&fleet.crypto, &key, origin, made, request);
+        tell(fleet, FORKER, &Message::Note(Note::Proposal((&proposal).into())));
+    };
+    (0..10).for_each(|_| propose(&mut fleet, Decision::Announce(1)));
+    let sums = fork(&fleet, FORKER, lately(&fleet, 3));
+    show(&mut fleet, FORKER, sums.clone());
+    for time in 0..30 {
+        if time < times {
+            propose(&mut fleet, Decision::Expel(vec![Evidence::Sums(sums.clone())]));
+        }
+        for _ in 0..20 {
+            propose(&mut fleet, Decision::Announce(1));
+            crews.work(&mut fleet, Duration::from_secs(1))?;
+        }
+        fleet.step()?;
+    }
+    assert_expelled(&fleet, FORKER);
+    Ok(())
+}
+
+#[test]
+fn a_forker_can_not_put_off_its_expulsion_for_ever_by_proposing_it() -> Outcome {
+    a_forker_accuses_itself(u64::MAX)
+}
+
+#[test]
+fn control_a_forker_that_proposes_its_expulsion_once_is_expelled() -> Outcome {
+    a_forker_accuses_itself(1)
+}
+
+/// 36 of 112 lie. Each branch of one fork comes in a sum in which they all count so many times.
+fn a_fork_comes_in_padded_sums(times: usize) -> Outcome {
+    let (mut fleet, mut crews) = fleet(112, 1..37)?;
+    // Their nodes have signed nothing in this round, so only the one member forks.
+    let height = Height { round: lately(&fleet, 0).round + 2, ..lately(&fleet, 0) };
+    mute(&mut fleet, 1..37);
+    for branch in [1000, 2000] {
+        let content = |id| if id == FORKER.0 { branch } else { id };
+        let signed = |id| sign(&fleet, MemberId(id), Purpose::Event, height, content(id));
+        let terms: Vec<_> = (1..37).map(signed).collect();
+        let terms = Vec::from_iter(terms.iter().cycle().take(terms.len() * times));
+        let sum = fleet.crypto.add_sums(&terms).into_inner();
+        // To refuse such a sum is one cure, since no node then holds a branch.
+        if fleet.crypto.check_sums(&fleet.genesis.roster(), &[&sum]).is_none() {
+            return Ok(());
+        }
+        // By whichever liars are a node's neighbours.
+        (1..37).for_each(|liar| show(&mut fleet, MemberId(liar), vec![sum.clone()]));
+        crews.work(&mut fleet, Duration::from_secs(6))?;
+    }
+    crews.work(&mut fleet, PROMISED * 2)?;
+    assert_expelled(&fleet, FORKER);
+    Ok(())
+}
+
+#[test]
+fn a_fork_is_proven_though_its_branches_come_in_the_largest_sums_that_a_node_takes() -> Outcome {
+    a_fork_comes_in_padded_sums(Sum::MULTIPLICITY_MAX)
+}
+
+#[test]
+fn control_the_same_fork_is_proven_in_sums_of_half_that_size() -> Outcome {
+    a_fork_comes_in_padded_sums(Sum::MULTIPLICITY_MAX / 2)
+}
+
+/// With real signatures, since a refounding is checked with those.
+fn found(genesis: Option<&Genesis>) -> Fleet {
+    let mut fleet = Fleet::found(Layout::new(10, Profile::GEO), 1);
+    fleet.genesis = genesis.unwrap_or(&fleet.genesis).clone();
+    fleet.crypto = Crypto::new(fleet.genesis.fleet());
+    for host in &mut fleet.hosts {
+        (host.config.genesis, host.config.crypto) = (fleet.genesis.clone(), fleet.crypto.clone());
+    }
+    fleet.hosts[FORKER.index()].is_captured = true;
+    fleet
+}
+
+/// Four of ten are lost, and the survivors refound. The one liar forks in the new fleet.
+fn a_liar_forks_after_a_refounding(also_in_the_stall: bool) -> Outcome {
+    const SURVIVORS: Range<usize> = 0..6;
+    let mut old = found(None);
+    (0..10).for_each(|host| old.start(host));
+    old.settle(PROMISED)?;
+    old.run(PROMISED / 2)?;
+    (SURVIVORS.end..10).for_each(|host| old.hosts[host].crash());
+    old.run(WHILE)?;
+    if also_in_the_stall {
+        let sums = fork(&old, FORKER, lately(&old, 1));
+        show(&mut old, FORKER, sums);
+    }
+    old.run(PROMISED * 2)?;
+
+    let draft = old.hosts[0].node().unwrap().draft_refounding().unwrap().unwrap();
+    let lost = old.genesis.members[SURVIVORS.end..].iter().map(|it| it.name.clone()).collect();
+    let refounding = Refounding { lost, ..draft };
+    let genesis = refounding.draft(&old.genesis).unwrap();
+    let mut new = found(Some(&genesis));
+    for host in SURVIVORS {
+        let store = || Box::new(std::collections::BTreeMap::new());
+        let mut archive =
+            tidewatch_node::archive::Archive::open(store(), &old.genesis, old.crypto.clone());
+        // The order is empty, so the log that `migrate` gives is all that there is to take over.
+        assert_eq!(refounding.ledger.position(), 0);
+        let node = old.hosts[host].node().unwrap();
+        let log = node.migrate(&mut archive, &refounding.ledger, &genesis, store());
+        let (mut disk, at) = (old.hosts[host].back_up(), Cell::new(0));
+        disk.alter(|record| {
+            if let Some(bytes) = log.get(at.replace(at.get() + 1)) {
+                *record = codec::decode::<Record>(bytes).unwrap();
+            }
+        });
+        at.set(0);
+        disk.lose(|_| at.replace(at.get() + 1) >= log.len());
+        disk.is_undetectable = true;
+        new.replace_disk(host, disk);
+        new.start(host);
+    }
+    new.run(PROMISED)?;
+    assert!(new.hosts[0].status(new.now()).is_some_and(|it| it.voting && it.round > 20));
+
+    let sums = fork(&new, FORKER, lately(&new, 3));
+    show(&mut new, FORKER, sums);
+    new.run(LONG)?;
+    assert_expelled(&new, FORKER);
+    Ok(())
+}
+
+#[test]
+fn a_refounded_fleet_can_expel_though_an_accusation_was_pending_in_the_old_one() -> Outcome {
+    a_liar_forks_after_a_refounding(true)
+}
+
+#[test]
+fn control_a_refounded_fleet_expels_if_no_accusation_was_pending() -> Outcome {
+    a_liar_forks_after_a_refounding(false)
+}
+
+/// Every honest node is handed both halves in the same tick, so no memory is needed to compare them.
+fn both_halves_come_together(purpose: Purpose, height: impl Fn(Height) -> Height) -> Outcome {
+    let (mut fleet, mut crews) = fleet(7, 1..2)?;
+    let height = height(lately(&fleet, 0));
+    let sums = [1, 2].map(|it| sign(&fleet, FORKER, purpose, height, it).into_inner());
+    assert_eq!(
+        Evidence::Sums(sums.to_vec()).verify(&fleet.crypto, &fleet.genesis.roster()),
+        Ok(())
+    );
+    match purpose {
+        Purpose::Event => show(&mut fleet, FORKER, sums.into()),
+        _ => sums.into_iter().for_each(|it| tell(&mut fleet, FORKER, &Message::Attestations(it))),
+    }
+    crews.work(&mut fleet, LONG)?;
+    assert_expelled(&fleet, FORKER);
+    Ok(())
+}
+
+#[test]
+fn two_attestations_that_come_together_convict_though_their_height_is_no_checkpoint() -> Outcome {
+    both_halves_come_together(Purpose::Attestation, |it| Height {
+        round: it.round / 12 * 12 - 3,
+        ..it
+    })
+}
+
+#[test]
+fn two_events_that_come_together_convict_though_their_round_is_far_ahead() -> Outcome {
+    both_halves_come_together(Purpose::Event, |it| Height { round: it.round + 100_000, ..it })
+}
+
+#[test]
+fn control_two_events_of_a_recent_round_that_come_together_convict() -> Outcome {
+    both_halves_come_together(Purpose::Event, |it| Height { round: it.round - 3, ..it })
+}
+
+/// Its first branch was cited and ordered like any other event.
+fn a_second_branch_comes_late(rounds: u64) -> Outcome {
+    let (mut fleet, mut crews) = fleet(7, 1..2)?;
+    let (height, began) = (lately(&fleet, 3), fleet.now());
+    while lately(&fleet, 0).round < height.round + rounds {
+        crews.work(&mut fleet, Duration::from_secs(1))?;
+    }
+    println!("{rounds} rounds took {:?}", fleet.now() - began);
+    let second = sign(&fleet, FORKER, Purpose::Event, height, 1).into_inner();
+    show(&mut fleet, FORKER, vec![second]);
+    crews.work(&mut fleet, LONG)?;
+    assert_expelled(&fleet, FORKER);
+    Ok(())
+}
+
+#[test]
+fn a_second_branch_convicts_though_it_comes_150_rounds_late() -> Outcome {
+    a_second_branch_comes_late(150)
+}
+
+#[test]
+fn control_a_second_branch_that_comes_100_rounds_late_convicts() -> Outcome {
+    a_second_branch_comes_late(100)
+}

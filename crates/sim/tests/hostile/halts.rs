@@ -1,0 +1,377 @@
+//! One liar stops the order for good, and goes away. Each story has a control without the trigger.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tidewatch_fleet::{
+    Claim, Crypto, Equivocation, Evidence, Hash, Height, MemberId, Purpose, Round, SecretKey,
+    SignedClaim, StartId, Timestamp, codec, trial,
+};
+use tidewatch_ledger::{Act, Certificate, Decision, Origin, Proposal, Request};
+use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem};
+use tidewatch_node::{Effect, Input, Item, Lane, Payload, Record};
+use tidewatch_order::{Body, Hint, floor_below, parents_digest};
+use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation, events_logged};
+
+type Outcome = Result<(), Violation>;
+
+const LIAR: MemberId = MemberId(1);
+const WHILE: Duration = Duration::from_secs(30);
+
+fn send(peer: MemberId, message: &Message) -> Effect {
+    Effect::Send { peer, lane: Lane::Express, bytes: codec::encode(message) }
+}
+
+/// With the liar switched off and every link sound, a new lockout must become final.
+fn assert_goes_on(fleet: &mut Fleet, host: usize) -> Outcome {
+    fleet.hosts[LIAR.index()].crash();
+    fleet.run(WHILE)?;
+    let id = fleet.lock_out(host, "LAST").unwrap().unwrap();
+    let until = fleet.now() + PROMISED * 5;
+    while fleet.audit().entry_of(&id).is_none() && fleet.now() < until {
+        fleet.step()?;
+    }
+    let mut places = BTreeMap::<_, usize>::new();
+    for status in fleet.hosts.iter().filter_map(|it| it.status(fleet.now())) {
+        let place = (status.epoch, status.round, format!("{:?}", status.state), status.voting);
+        *places.entry(place).or_default() += 1;
+    }
+    assert!(
+        fleet.audit().entry_of(&id).is_some(),
+        "nothing is final after ten minutes; nodes by (epoch, round, state, voting): {places:?}"
+    );
+    Ok(())
+}
+
+/// Nobody has signed it. It is just over the size of an everyday proposal, so any event may carry it.
+fn bulky_forgery(crypto: &Crypto, origin: Origin) -> Proposal {
+    let stranger = SecretKey::from_seed([7; 32]);
+    let claim =
+        Claim { purpose: Purpose::Stream, author: LIAR, place: (0, 0), content: Hash::ZERO };
+    let first = SignedClaim { claim, signature: crypto.sign(&stranger, claim.purpose, Hash::ZERO) };
+    let rubbish = Evidence::from(Equivocation { key: stranger.public(), first, second: first });
+    let request = Request::by("x", Decision::Expel(vec![rubbish; 9]));
+    let forgery = Proposal::sign(crypto, &stranger, origin, Timestamp(0), request);
+    assert!(forgery.is_bulky() && codec::encoded_len(&forgery) < 2500);
+    forgery
+}
+
+/// The liar sends an everyday proposal to everyone. Its next event carries a bulky forgery, which
+/// only half of the fleet is sent whole. It signs nothing twice, and uses no link but its own.
+fn a_bulky_forgery_is_carried(members: usize, shares_the_origin: bool) -> Outcome {
+    let mut fleet = Fleet::started(Layout::new(members, Profile::GEO), 1);
+    fleet.settle(PROMISED)?;
+    let mut crews = Crews::new(200, 40, 1);
+    fleet.hosts[LIAR.index()].is_captured = true;
+    crews.work(&mut fleet, WHILE)?;
+
+    let (crypto, key) = (fleet.crypto.clone(), trial::member_key(LIAR.index()));
+    let (is_small, mut has_struck) = (members <= 25, false);
+    fleet.hosts[LIAR.index()].meddler = Some(Box::new(move |node, now, input, out| {
+        if has_struck {
+            return;
+        }
+        let before = out.len();
+        node.step(now, input, out);
+        let mut logged = events_logged(&out[before..]).into_iter();
+        let own = logged.find(|it| it.sole_event_of(LIAR).is_some() && it.drafts.len() == 1);
+        let Some(Bundle { height, drafts, .. }) = own else { return };
+        has_struck = true;
+
+        let origin = Origin { author: LIAR, start: StartId(1), sequence: 0 };
+        let request = Request::by("crew", Decision::Lockout { turbine: "LIAR".into() });
+        let everyday = Proposal::sign(&crypto, &key, origin, now.wall, request);
+        let claimed = Origin { sequence: u64::from(!shares_the_origin), ..origin };
+        let item = Item::Proposal((&bulky_forgery(&crypto, claimed)).into());
+        let body = drafts[0].body.with_payload(vec![item.clone()]);
+        let hash = body.hash(drafts[0].hint.digest.unwrap());
+        let sum = crypto.sign_sum(&key, LIAR, Purpose::Event, height, hash).into_inner();
+        let events = [PackedItem::Whole(item), PackedItem::Mention(claimed)].map(|item| {
+            let draft = Draft { hash, body: body.with_payload(vec![item]), hint: Hint::default() };
+            // With its sum twice over, no relay takes it for the sender's own and passes it on.
+            let sums = vec![sum.clone(); if is_small { 2 } else { 1 }];
+            Message::Events(Bundle { height, sums, drafts: vec![draft] })
+        });
+
+        let (grid, peers) = (node.mesh().grid(), node.mesh().neighbours());
+        let row = grid.relays(grid.lines_of(LIAR).next().unwrap()).filter(|&it| it != LIAR);
+        let told: Vec<_> = if is_small { peers.iter().collect() } else { row.collect() };
+        let note = Message::Note(Note::Proposal((&everyday).into()));
+        out.extend(peers.iter().map(|peer| send(peer, &note)));
+        out.extend(told.into_iter().zip(events.iter().cycle()).map(|(peer, it)| send(peer, it)));
+    }));
+    crews.work(&mut fleet, Duration::from_secs(10))?;
+    assert_goes_on(&mut fleet, 0)
+}
+
+#[test]
+fn a_bulky_forgery_under_the_origin_of_a_pending_proposal_does_not_halt_seven() -> Outcome {
+    a_bulky_forgery_is_carried(7, true)
+}
+
+#[test]
+fn a_bulky_forgery_under_the_origin_of_a_pending_proposal_does_not_halt_sixty_four() -> Outcome {
+    a_bulky_forgery_is_carried(64, true)
+}
+
+#[test]
+fn control_a_bulky_forgery_under_an_origin_of_its_own_halts_nothing() -> Outcome {
+    [7, 64].into_iter().try_for_each(|members| a_bulky_forgery_is_carried(members, false))
+}
+
+/// The liar shows each half of the fleet its own branch. The honest are a second further from each other
+/// than from the liar, which is therefore the first to pass on their next events. It passes them on
+/// truly, but for an unsigned hint that names a parent which does not exist.
+fn a_fork_is_shown_to_two_halves(adds_a_false_hint: bool) -> Outcome {
+    let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
+    fleet.settle(PROMISED)?;
+    let mut crews = Crews::new(200, 40, 1);
+    fleet.hosts[LIAR.index()].is_captured = true;
+    for host in fleet.hosts.iter_mut().filter(|it| it.is_honest()) {
+        let mut on_the_way = VecDeque::new();
+        host.meddler = Some(Box::new(move |node, now, input, out| {
+            let detour =
+                if now.uptime < WHILE * 2 { Duration::from_secs(1) } else { Duration::ZERO };
+            while let Some((_, input)) = on_the_way.pop_front_if(|(at, _)| now.uptime >= *at) {
+                node.step(now, input, out);
+            }
+            match input {
+                Input::Received { peer, .. } if peer != LIAR => {
+                    on_the_way.push_back((now.uptime + detour, input))
+                }
+                input => node.step(now, input, out),
+            }
+        }));
+    }
+    crews.work(&mut fleet, WHILE)?;
+
+    let (crypto, key) = (fleet.crypto.clone(), trial::member_key(LIAR.index()));
+    let mut forked = None::<Height>;
+    fleet.hosts[LIAR.index()].meddler = Some(Box::new(move |node, now, input, out| {
+        let peers = node.mesh().neighbours().clone();
+        if let Some(forked) = forked {
+            if let Input::Received { bytes, .. } = &input
+                && let Ok(Message::Events(mut bundle)) = codec::decode(bytes)
+                && bundle.height.round == forked.round + 1
+            {
+                for draft in bundle.drafts.iter_mut().filter(|_| adds_a_false_hint) {
+                    draft.hint.named = vec![(LIAR, Hash::ZERO)];
+                }
+                out.extend(peers.iter().map(|peer| send(peer, &Message::Events(bundle.clone()))));
+            }
+            return;
+        }
+        let before = out.len();
+        node.step(now, input, out);
+        let mut logged = events_logged(&out[before..]).into_iter();
+        let own = logged.find(|it| it.sole_event_of(LIAR).is_some() && it.drafts.len() == 1);
+        let Some(Bundle { height, drafts, .. }) = own else { return };
+        forked = Some(height);
+        let branches = [1, 2].map(|time| {
+            let body = Body { time: Timestamp(time), ..drafts[0].body.with_payload(Vec::new()) };
+            let hash = body.hash(drafts[0].hint.digest.unwrap());
+            let sum = crypto.sign_sum(&key, LIAR, Purpose::Event, height, hash).into_inner();
+            let drafts = vec![Draft { hash, body, hint: Hint::default() }];
+            Message::Events(Bundle { height, sums: vec![sum.clone(), sum], drafts })
+        });
+        out.extend(peers.iter().zip(branches.iter().cycle()).map(|(peer, it)| send(peer, it)));
+    }));
+    crews.work(&mut fleet, Duration::from_secs(10))?;
+    assert_goes_on(&mut fleet, 0)?;
+    fleet.run(PROMISED)?;
+    assert!(fleet.audit().roster().active(LIAR).is_none(), "the forker keeps its vote");
+    Ok(())
+}
+
+#[test]
+fn a_fork_shown_to_two_halves_is_proven_and_halts_nothing_though_a_hint_is_false() -> Outcome {
+    a_fork_is_shown_to_two_halves(true)
+}
+
+#[test]
+fn control_the_same_fork_is_proven_if_no_hint_is_false() -> Outcome {
+    a_fork_is_shown_to_two_halves(false)
+}
+
+/// Member 0's machine is destroyed, and a new one with a new key takes its place. The liar then stops
+/// signing, so the fleet needs the new machine's vote.
+fn a_machine_is_replaced(replays: bool) -> Outcome {
+    let replaced = MemberId(0);
+    let mut fleet = Fleet::found(Layout::new(4, Profile::GEO), 1);
+    let (kept, is_silent) = (Arc::new(Mutex::new(None)), Arc::new(Mutex::new(false)));
+    let (old, silent) = (kept.clone(), is_silent.clone());
+    fleet.hosts[LIAR.index()].is_captured = true;
+    fleet.hosts[LIAR.index()].meddler = Some(Box::new(move |node, now, input, out| {
+        let (silent, mut old, before) = (*silent.lock().unwrap(), old.lock().unwrap(), out.len());
+        if silent && matches!(input, Input::Flushed(_)) {
+            return;
+        }
+        let is_tick = input == Input::Tick;
+        node.step(now, input, out);
+        // What member 0 truly signed, with its first key, in the fleet's first round.
+        for mut bundle in events_logged(&out[before..]) {
+            bundle.drafts.clear();
+            if old.is_none() && bundle.sums.iter().any(|sum| sum.signers().contains(replaced)) {
+                *old = Some(Message::Events(bundle));
+            }
+        }
+        if silent && replays && is_tick && node.mesh().neighbours().contains(replaced) {
+            out.extend(old.iter().map(|old| send(replaced, old)));
+        }
+    }));
+    (0..4).for_each(|host| fleet.start(host));
+    fleet.settle(PROMISED)?;
+    fleet.hosts[replaced.index()].crash();
+    let key = SecretKey::from_seed([9; 32]);
+    let act = Act::Rotate { member: "p001".into(), keys: key.publics().into(), stolen: true };
+    assert!(Stewards::default().propose(&mut fleet, 2, act));
+    fleet.run(WHILE * 2)?;
+    let successions = fleet.hosts[2].archive().unwrap().successions(1).unwrap();
+    assert!(kept.lock().unwrap().is_some());
+
+    *is_silent.lock().unwrap() = true;
+    fleet.run(WHILE)?;
+    let new = fleet.add_host(replaced, key, Profile::GEO.platform);
+    fleet.hosts[new].config.successions = successions;
+    fleet.start(new);
+    fleet.run(WHILE)?;
+    assert_goes_on(&mut fleet, 2)
+}
+
+#[test]
+fn a_true_event_under_a_members_former_key_does_not_keep_its_new_machine_from_voting() -> Outcome {
+    a_machine_is_replaced(true)
+}
+
+#[test]
+fn control_a_new_machine_ends_a_stall_if_nothing_is_replayed_to_it() -> Outcome {
+    a_machine_is_replaced(false)
+}
+
+/// For a while no attestation reaches an honest node, so none certifies anything. The liar has them
+/// all, and gives the first certificate to half of the fleet alone. So many checkpoints later it shows
+/// that half a line of its own events, which begins with one of their floor round that has no parents.
+fn half_of_the_fleet_has_a_higher_floor(checkpoints_later: Round) -> Outcome {
+    const HALF: [usize; 3] = [0, 2, 3];
+    let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
+    fleet.settle(PROMISED)?;
+    let mut crews = Crews::new(200, 40, 1);
+    fleet.hosts[LIAR.index()].is_captured = true;
+    crews.work(&mut fleet, WHILE)?;
+
+    let seen = Arc::new(Mutex::new(BTreeMap::<Round, BTreeMap<MemberId, Hash>>::new()));
+    let first = Arc::new(Mutex::new(None::<Certificate>));
+    let is_lossy = Arc::new(Mutex::new(true));
+    let (log, certified) = (seen.clone(), first.clone());
+    // It signs no more, and tells nobody of its certificates.
+    fleet.hosts[LIAR.index()].meddler = Some(Box::new(move |node, now, input, out| {
+        if matches!(input, Input::Flushed(_)) {
+            return;
+        }
+        let before = out.len();
+        node.step(now, input, out);
+        for sum in events_logged(&out[before..]).into_iter().flat_map(|it| it.sums) {
+            let mut log = log.lock().unwrap();
+            for (hash, signers) in &sum.parts {
+                let round = log.entry(sum.height.round).or_default();
+                round.extend(signers.iter().filter(|&it| it != LIAR).map(|it| (it, *hash)));
+            }
+        }
+        for effect in &mut out[before..] {
+            match effect {
+                Effect::Append(bytes) => {
+                    if let Ok(Record::Certified(certificate)) = codec::decode(bytes) {
+                        let mut first = certified.lock().unwrap();
+                        let is_new = log.lock().unwrap().first_key_value().map(|it| *it.0 + 4);
+                        if Some(certificate.checkpoint.height.round) > is_new {
+                            first.get_or_insert(*certificate);
+                        }
+                    }
+                }
+                Effect::Send { bytes, .. } => {
+                    if let Ok(Message::Summary(mut summary)) = codec::decode(bytes) {
+                        summary.certified = Height::default();
+                        *bytes = codec::encode(&Message::Summary(summary));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }));
+    for host in (0..7).filter(|&it| it != LIAR.index()) {
+        let (is_lossy, first) = (is_lossy.clone(), first.clone());
+        let mut held = Vec::new();
+        fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
+            if *is_lossy.lock().unwrap()
+                && let Input::Received { peer, bytes } = &input
+                && let Ok(Message::Attestations(sum)) = codec::decode(bytes)
+            {
+                return held.push((sum.height, *peer, bytes.clone()));
+            }
+            // The other half hears no summary in that while, and so of no certificate.
+            if *is_lossy.lock().unwrap()
+                && !HALF.contains(&host)
+                && let Input::Received { peer, bytes } = &input
+                && let Ok(Message::Summary(mut summary)) = codec::decode(bytes)
+            {
+                summary.certified = Height::default();
+                let bytes = codec::encode(&Message::Summary(summary));
+                return node.step(now, Input::Received { peer: *peer, bytes }, out);
+            }
+            let first = first.lock().unwrap().as_ref().map(|it| it.checkpoint.height);
+            for (_, peer, bytes) in held.extract_if(.., |it| Some(it.0) == first) {
+                if HALF.contains(&host) {
+                    node.step(now, Input::Received { peer, bytes }, out);
+                }
+            }
+            node.step(now, input, out);
+        }));
+    }
+    while first.lock().unwrap().is_none() {
+        crews.work(&mut fleet, Duration::from_secs(1))?;
+    }
+    let certified = first.lock().unwrap().as_ref().unwrap().checkpoint.height.round;
+    let frontier = || seen.lock().unwrap().iter().rfind(|it| it.1.len() >= 6).unwrap().0 + 1;
+    while frontier() < certified + 12 * checkpoints_later + 6 {
+        crews.work(&mut fleet, Duration::from_millis(100))?;
+    }
+
+    let (key, mut tip) = (trial::member_key(LIAR.index()), None);
+    let (mut round, last) = (floor_below(certified), frontier() + 2);
+    while round <= last && fleet.now() < PROMISED * 5 {
+        if round > frontier() {
+            fleet.step()?;
+            continue;
+        }
+        let mut parents = seen.lock().unwrap()[&(round - 1)].clone();
+        parents.extend(tip.map(|tip| (LIAR, tip)));
+        let (height, cites) = (Height { epoch: 0, round }, parents.keys().copied().collect());
+        let digest = tip.map_or(Hash::ZERO, |_| parents_digest(&cites, parents.into_iter()));
+        let body = Body { height, time: Timestamp(0), cites, payload: Payload::new() };
+        let hash = *tip.insert(body.hash(digest));
+        let sum = fleet.crypto.sign_sum(&key, LIAR, Purpose::Event, height, hash).into_inner();
+        let hint = Hint { digest: Some(digest), ..Hint::default() };
+        let drafts = vec![Draft { hash, body: body.with_payload(Vec::new()), hint }];
+        let event = Message::Events(Bundle { height, sums: vec![sum.clone(), sum], drafts });
+        for host in HALF {
+            let (now, bytes) = (fleet.hosts[host].clock(fleet.now()), codec::encode(&event));
+            let node = fleet.hosts[host].node_mut().unwrap();
+            node.step(now, Input::Received { peer: LIAR, bytes }, &mut Vec::new());
+        }
+        round += 1;
+    }
+    fleet.run(Duration::from_secs(10))?;
+    *is_lossy.lock().unwrap() = false;
+    assert_goes_on(&mut fleet, 0)
+}
+
+#[test]
+fn a_node_can_raise_its_floor_to_a_certificate_that_is_four_checkpoints_old() -> Outcome {
+    half_of_the_fleet_has_a_higher_floor(3)
+}
+
+#[test]
+fn control_a_node_raises_its_floor_to_a_certificate_that_is_two_checkpoints_old() -> Outcome {
+    half_of_the_fleet_has_a_higher_floor(1)
+}

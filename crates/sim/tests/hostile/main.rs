@@ -1,0 +1,6 @@
+//! Liars that are written out move by move, each against one promise. All times are simulated.
+
+mod expulsions;
+mod halts;
+mod newcomers;
+mod progress;

@@ -1,0 +1,245 @@
+//! Deadlines that are missed with no liar. Those named `control` tell the same story without its
+//! trigger. All times are simulated.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
+use tidewatch_ledger::{Act, Decision, Request};
+use tidewatch_liars::Character;
+use tidewatch_node::{Capacity, State, Status};
+use tidewatch_sim::{
+    Crews, Fleet, Layout, PROMISED, Plants, Profile, Stewards, Trial, Violation, Weather,
+};
+
+type Outcome = Result<(), Violation>;
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn settled(members: usize, profile: Profile, seed: u64) -> Result<Fleet, Violation> {
+    let layout = Layout { watches_signatures: false, ..Layout::new(members, profile) };
+    let mut fleet = Fleet::started(layout, seed);
+    fleet.settle(PROMISED)?;
+    Ok(fleet)
+}
+
+fn status(fleet: &Fleet, host: usize) -> Status {
+    fleet.hosts[host].status(fleet.now()).expect("the host is running")
+}
+
+/// The age of the oldest entry that a host lacks.
+fn lag(fleet: &Fleet, host: usize) -> Duration {
+    let passed_at = fleet.audit().passed_at(status(fleet, host).position);
+    fleet.now() - passed_at.unwrap_or(fleet.now())
+}
+
+fn fill_ledger(fleet: &mut Fleet, lockouts: usize, hosts: usize) -> Outcome {
+    for number in 0..lockouts {
+        fleet.lock_out(number % hosts, &format!("T{number}-{:x}", number * 0x9e37_79b9));
+    }
+    while fleet.audit().position() < lockouts as u64 {
+        fleet.run(seconds(1))?;
+    }
+    Ok(())
+}
+
+fn work(fleet: &mut Fleet, crews: &mut Crews, plants: &mut Plants) -> Outcome {
+    let until = fleet.now() + seconds(1);
+    while fleet.now() < until {
+        crews.work(fleet, Duration::from_millis(1))?;
+        plants.report(fleet);
+    }
+    Ok(())
+}
+
+/// Cuts a host off, has it save so many lockouts with reasons of that length, and heals the cut.
+fn save_backlog(fleet: &mut Fleet, host: usize, count: usize, reason_bytes: usize) -> Outcome {
+    fleet.cut(&BTreeSet::from([host]));
+    for number in 0..count {
+        let decision = Decision::Lockout { turbine: format!("B{number}") };
+        let reason = Some("?".repeat(reason_bytes)).filter(|it| !it.is_empty());
+        fleet.propose(host, Request { reason, ..Request::by("crew", decision) }).unwrap().unwrap();
+    }
+    fleet.run(seconds(40))?;
+    fleet.heal();
+    Ok(())
+}
+
+/// A vessel comes back with a hundred lockouts, and a minute later its crew asks for one more.
+fn return_with_a_backlog(up_bits_s: u64) -> Outcome {
+    let layout = Layout { watches_signatures: false, ..Layout::new(10, Profile::GEO) };
+    let (mut fleet, mut crews, vessel) = (Fleet::found(layout, 1), Crews::new(60, 40, 1), 9);
+    fleet.hosts[vessel].set_capacity(Capacity { up_bits_s, down_bits_s: 2_000_000 });
+    (0..10).for_each(|host| fleet.start(host));
+    fleet.settle(PROMISED)?;
+    save_backlog(&mut fleet, vessel, 100, 250)?;
+    crews.work(&mut fleet, seconds(60))?;
+    let urgent = fleet.lock_out(vessel, "Urgent").unwrap().unwrap();
+    for minute in 2..=15 {
+        crews.work(&mut fleet, seconds(60))?;
+        let Status { state, voting, pending, link, .. } = status(&fleet, vessel);
+        let sent = link.up.used_bits_s / 1000;
+        println!(
+            "minute {minute}: {state:?}, voting {voting}, {pending} pending, {sent} kbit/s up"
+        );
+    }
+    assert!(
+        fleet.audit().entry_of(&urgent).is_some(),
+        "its new lockout is pending after 14 minutes"
+    );
+    assert!(status(&fleet, vessel).pending < 10);
+    Ok(())
+}
+
+#[test]
+fn a_live_vessel_with_a_narrow_uplink_has_its_backlog_and_its_new_lockouts_ordered() -> Outcome {
+    return_with_a_backlog(256_000)
+}
+
+#[test]
+fn control_a_vessel_with_twice_that_uplink_has_them_ordered() -> Outcome {
+    return_with_a_backlog(512_000)
+}
+
+/// The same fault, as a seed found it.
+#[test]
+fn seed_5100010157_with_liars_settles() -> Outcome {
+    Trial::new(5100010157, Character::all()).run().map(drop)
+}
+
+/// And again. This one does not settle when its liars are stopped, either.
+#[test]
+fn seed_7710003704_with_liars_settles() -> Outcome {
+    Trial::new(7710003704, Character::all()).run().map(drop)
+}
+
+/// Seconds until a follower that has missed 2,000 entries has them.
+fn follow_back(roster_changes_at: Option<u64>) -> Result<u64, Violation> {
+    let (mut fleet, vessel) = (settled(16, Profile::GEO, 1)?, 15);
+    fill_ledger(&mut fleet, 1400, vessel)?;
+    let (mut crews, mut plants) = (Crews::new(200, 960, 1), Plants::new(16, 1));
+    plants.updates_per_second = 500.0;
+    fleet.hosts[vessel].crash();
+    fleet.hosts[vessel].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    fleet.start(vessel);
+    (0..60).try_for_each(|_| work(&mut fleet, &mut crews, &mut plants))?;
+
+    fleet.cut(&BTreeSet::from([vessel]));
+    let until = fleet.audit().position() + 2000;
+    for number in 0..2000 {
+        fleet.lock_out(number % vessel, &format!("T{number}-{:x}m", number * 0x9e37_79b9));
+    }
+    while fleet.audit().position() < until {
+        work(&mut fleet, &mut crews, &mut plants)?;
+    }
+    fleet.heal();
+    let (due, mut second) = (fleet.audit().position(), 0);
+    while status(&fleet, vessel).position < due && second < 600 {
+        if roster_changes_at == Some(second) {
+            let act = Act::Weight { member: "p002".into(), weight: 2 };
+            assert!(Stewards::default().propose(&mut fleet, 0, act));
+        }
+        work(&mut fleet, &mut crews, &mut plants)?;
+        second += 1;
+    }
+    println!("with a change of roster at {roster_changes_at:?}, it took {second} s");
+    Ok(second)
+}
+
+#[test]
+fn a_follower_is_back_within_two_minutes_though_the_roster_changes_meanwhile() -> Outcome {
+    let took = follow_back(Some(50))?;
+    assert!(seconds(took) <= PROMISED, "it took {took} s");
+    Ok(())
+}
+
+#[test]
+fn control_a_follower_is_back_within_two_minutes_under_one_roster() -> Outcome {
+    let took = follow_back(None)?;
+    assert!(seconds(took) <= PROMISED, "it took {took} s");
+    Ok(())
+}
+
+/// A quarter of the fleet is down for a minute, and comes back on links that have faded.
+fn return_in(rain: Weather) -> Outcome {
+    let (members, mut rng) = (32, ChaCha8Rng::seed_from_u64(1));
+    let mut fleet = settled(members, Profile::GEO, 1)?;
+    fill_ledger(&mut fleet, 1400, members)?;
+    let (mut crews, mut plants) = (Crews::new(200, 960, 1), Plants::new(members, 1));
+    plants.updates_per_second = 1500.0;
+    let wet = (0..members).choose_multiple(&mut rng, members / 4);
+    fleet.fade(wet.iter().copied(), rain);
+    wet.iter().for_each(|&host| fleet.hosts[host].crash());
+    (0..60).try_for_each(|_| work(&mut fleet, &mut crews, &mut plants))?;
+    wet.iter().for_each(|&host| fleet.start(host));
+    let mut away = BTreeSet::from_iter(wet);
+    for second in 1..=PROMISED.as_secs() {
+        work(&mut fleet, &mut crews, &mut plants)?;
+        away.retain(|&host| status(&fleet, host).state != State::Live);
+        if away.is_empty() {
+            println!("all are live after {second} s");
+            return Ok(());
+        }
+    }
+    let lags = Vec::from_iter(away.iter().map(|&host| lag(&fleet, host)));
+    panic!("{away:?} have not been live in two minutes, and are {lags:.0?} behind");
+}
+
+/// Each of its troubles is at the most that `Weather::draw` gives, but for the loss.
+const RAIN: Weather = Weather {
+    kbit: Some([400, 900]),
+    burst_loss: 0.03,
+    buffer_ms: Some(3000),
+    downloads: 4,
+    uploads: 2,
+    ..Weather::CLEAR
+};
+
+#[test]
+fn nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minutes() -> Outcome {
+    return_in(RAIN)
+}
+
+#[test]
+fn control_nodes_that_return_on_faded_links_of_their_own_are_live_within_two_minutes() -> Outcome {
+    return_in(Weather { downloads: 0, uploads: 0, ..RAIN })
+}
+
+/// A node takes up to 1,024 in a cut, each with a reason of up to 512 bytes.
+#[test]
+fn a_full_backlog_on_double_hops_is_final_within_two_minutes() -> Outcome {
+    let mut fleet = settled(7, Profile::GEO2, 1)?;
+    save_backlog(&mut fleet, 2, 1000, 500)?;
+    let (round, took) = (status(&fleet, 0).round, fleet.settle(seconds(1200))?);
+    let rounds = status(&fleet, 0).round - round;
+    assert!(took <= PROMISED, "it took {took:.0?} and {rounds} rounds");
+    Ok(())
+}
+
+/// Every flush takes eight seconds, and so does every round. Nobody is cut off, or behind.
+#[test]
+fn nodes_that_hold_the_whole_order_are_live_though_finality_is_slow() -> Outcome {
+    let (mut fleet, mut crews) = (settled(7, Profile::GEO, 1)?, Crews::new(60, 40, 1));
+    fleet.hosts.iter_mut().for_each(|host| host.disk_lag = seconds(8));
+    crews.work(&mut fleet, seconds(90))?;
+    let (position, mut states, mut worst) = (fleet.audit().position(), [0; 3], Duration::ZERO);
+    for _ in 0..180 {
+        crews.work(&mut fleet, seconds(1))?;
+        for host in 0..7 {
+            states[status(&fleet, host).state as usize] += 1;
+            worst = worst.max(lag(&fleet, host));
+        }
+    }
+    let ([catching_up, live, isolated], grown) = (states, fleet.audit().position() - position);
+    assert!(grown > 100 && worst < seconds(10));
+    assert!(
+        live > catching_up + isolated,
+        "{grown} entries were ordered, and no node was over {worst:.0?} behind, yet they said live \
+         {live} times, catching up {catching_up} and isolated {isolated}"
+    );
+    Ok(())
+}

@@ -1,0 +1,123 @@
+//! A fleet that loses its power twice, just as an epoch ends.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewatch_fleet::codec;
+use tidewatch_ledger::Act;
+use tidewatch_node::wire::Message;
+use tidewatch_node::{Effect, Status};
+use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
+
+type Outcome = Result<(), Violation>;
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn status(fleet: &Fleet, host: usize) -> Status {
+    fleet.hosts[host].status(fleet.now()).expect("the host is running")
+}
+
+fn settled() -> Result<Fleet, Violation> {
+    let layout = Layout { flush_time: Duration::from_millis(150), ..Layout::new(4, Profile::GEO) };
+    let mut fleet = Fleet::started(layout, 1);
+    fleet.settle(PROMISED)?;
+    Ok(fleet)
+}
+
+/// For a while nobody gets host 3's events. Afterwards they are fetched only down to the floor.
+fn with_a_member_that_went_unheard() -> Result<Fleet, Violation> {
+    let (mut fleet, mut crews) = (settled()?, Crews::new(200, 40, 1));
+    fleet.hosts[3].meddler = Some(Box::new(|node, now, input, out| {
+        node.step(now, input, out);
+        out.retain(|effect| {
+            !matches!(effect, Effect::Send { bytes, .. }
+                if matches!(codec::decode(bytes), Ok(Message::Events(_) | Message::Response(_))))
+        });
+    }));
+    crews.work(&mut fleet, seconds(40))?;
+    fleet.hosts[3].meddler = None;
+    crews.work(&mut fleet, seconds(20))?;
+    fleet.settle(PROMISED)?;
+    Ok(fleet)
+}
+
+/// Hosts 0 to 2 keep all that they had flushed, and nothing else.
+fn cut_the_power(fleet: &mut Fleet) {
+    for host in 0..3 {
+        let mut flushed = fleet.hosts[host].back_up();
+        flushed.is_undetectable = true;
+        fleet.replace_disk(host, flushed);
+    }
+}
+
+fn run_until(fleet: &mut Fleet, is_done: impl Fn(&Fleet) -> bool) -> Outcome {
+    let give_up_at = fleet.now() + PROMISED;
+    while !is_done(fleet) {
+        assert!(fleet.now() < give_up_at, "the story did not get that far");
+        fleet.step()?;
+    }
+    Ok(())
+}
+
+/// Host 3 is dark while the rest order a motion. Their power fails as the first of them sees that,
+/// and again `pause` after they have come back and saved the new roster. They are left off.
+fn twice_without_power(mut fleet: Fleet, pause: Duration) -> Result<Fleet, Violation> {
+    fleet.cut(&BTreeSet::from([3]));
+    fleet.run(seconds(10))?;
+    let act = Act::Weight { member: "p002".into(), weight: 2 };
+    assert!(Stewards::default().propose(&mut fleet, 1, act));
+    run_until(&mut fleet, |fleet| (0..3).any(|host| status(fleet, host).epoch == 1))?;
+
+    cut_the_power(&mut fleet);
+    (0..3).for_each(|host| fleet.start(host));
+    run_until(&mut fleet, |fleet| (0..3).all(|it| !fleet.hosts[it].config.successions.is_empty()))?;
+    fleet.run(pause)?;
+    cut_the_power(&mut fleet);
+    Ok(fleet)
+}
+
+fn comes_back(mut fleet: Fleet) -> Outcome {
+    fleet.heal();
+    (0..3).for_each(|host| fleet.start(host));
+    if fleet.settle(PROMISED).is_err() {
+        fleet.run(seconds(3600))?;
+        let brief = |host| {
+            let Status { state, epoch, round, voting, peers, .. } = status(&fleet, host);
+            format!("{state:?} in round {epoch}/{round}, voting: {voting}, {peers} peers")
+        };
+        panic!("not settled in two minutes. An hour later: {:#?}", [0, 1, 2, 3].map(brief));
+    }
+    Ok(())
+}
+
+/// Host 3 has lost its power too.
+fn comes_back_without_one_disk(mut fleet: Fleet) -> Outcome {
+    fleet.replace_disk(0, Backup::default());
+    fleet.hosts[3].crash();
+    fleet.start(3);
+    comes_back(fleet)
+}
+
+#[test]
+fn a_fleet_that_loses_power_as_it_saves_a_roster_comes_back_without_one_disk() -> Outcome {
+    comes_back_without_one_disk(twice_without_power(settled()?, Duration::ZERO)?)
+}
+
+#[test]
+fn a_fleet_that_loses_power_as_it_saves_a_roster_comes_back_though_a_member_once_went_unheard()
+-> Outcome {
+    comes_back(twice_without_power(with_a_member_that_went_unheard()?, Duration::ZERO)?)
+}
+
+#[test]
+fn control_it_comes_back_with_every_disk_if_all_were_heard() -> Outcome {
+    comes_back(twice_without_power(settled()?, Duration::ZERO)?)
+}
+
+#[test]
+fn control_it_comes_back_from_both_if_the_power_fails_ten_seconds_later() -> Outcome {
+    comes_back_without_one_disk(twice_without_power(settled()?, seconds(10))?)?;
+    comes_back(twice_without_power(with_a_member_that_went_unheard()?, seconds(10))?)
+}

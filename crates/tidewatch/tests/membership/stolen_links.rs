@@ -1,0 +1,91 @@
+//! A thief holds a platform's key and its address, and chooses when to answer the fleet's dials.
+
+use std::process::Command;
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use tidewatch::folder::Folder;
+use tidewatch::transport::{Station, Transport};
+use tidewatch_fleet::codec;
+use tidewatch_node::wire::{Message, Summary};
+use tidewatch_node::{Input, Lane, TICK};
+
+use crate::support::{Fleet, TIDEWATCH, decide, output_of, until};
+
+const SECRET: &str = "for members only";
+/// Past every timeout of a dial or a link.
+const LONG_AFTER: Duration = Duration::from_secs(30);
+
+/// The stewards replace the key of p004 as stolen, and `pause` later the thief begins to answer.
+/// Gives the members that it is then linked to, and whether it hears a later lockout.
+fn thief_answers_after(pause: Duration) -> (Vec<u16>, bool) {
+    let mut fleet = Fleet::live(4);
+    let dir = fleet.dir.path().to_owned();
+    let run = |line: &str| {
+        output_of(Command::new(TIDEWATCH).current_dir(&dir).args(line.split_whitespace()))
+    };
+    fleet.stop(3);
+    let folder = Folder::new(fleet.folder(3));
+    let (config, genesis) = (folder.config().unwrap(), folder.genesis().unwrap());
+    let (key, roster) = (&folder.key().unwrap(), genesis.roster());
+    let (address, caps) = (config.peer, config.caps());
+    let station = Station { address, answers: true, fleet: genesis.fleet(), key, caps };
+    let mut thief = Transport::bind(&station, Default::default()).unwrap();
+
+    run("new key --dir p004");
+    run("motion draft m --fleet . --node p001 rotate p004 p004/next.key.pub --stolen");
+    run("motion approve m --key stewards/steward1.key --genesis genesis.json");
+    run("motion approve m --key stewards/steward2.key --genesis genesis.json");
+    run("motion propose m --fleet . --node p001");
+    for node in 0..3 {
+        until("the new roster", || {
+            fleet.client(node).get::<Value>("/v1/status").unwrap()["epoch"] == 1
+        });
+    }
+    sleep(pause);
+
+    let node = fleet.client(0);
+    let later = thread::spawn(move || {
+        sleep(LONG_AFTER);
+        decide(&node, json!({"kind": "lockout", "turbine": "T1", "reason": SECRET}));
+        sleep(Duration::from_secs(5));
+    });
+    let (mut linked, mut has_heard) = (Vec::new(), false);
+    while !later.is_finished() {
+        let now = Instant::now();
+        for input in thief.receive(now, |key| roster.by_key(key)) {
+            match input {
+                Input::Connected { peer, .. } => linked.push(peer.0),
+                Input::Disconnected(peer) => linked.retain(|it| *it != peer.0),
+                // It passes for a neighbour by saying back what it is told.
+                Input::Received { peer, bytes } => {
+                    has_heard |= bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes());
+                    let echo = match codec::decode(&bytes) {
+                        Ok(mesh @ Message::Mesh(_)) => mesh,
+                        Ok(Message::Summary(it)) => {
+                            Message::Summary(Summary { marker: None, lines: [true; 2], ..it })
+                        }
+                        _ => continue,
+                    };
+                    thief.send(now, peer, Lane::Control, codec::encode(&echo));
+                }
+                _ => {}
+            }
+        }
+        thief.transmit(now);
+        sleep(TICK);
+    }
+    later.join().unwrap();
+    (linked, has_heard)
+}
+
+#[test]
+fn a_stolen_key_gets_no_link_by_answering_a_dial_that_began_before_it_was_replaced() {
+    assert_eq!(thief_answers_after(Duration::ZERO), (vec![], false), "its links, and if it heard");
+}
+
+#[test]
+fn a_stolen_key_gets_no_link_by_answering_later_dials() {
+    assert_eq!(thief_answers_after(Duration::from_secs(12)), (vec![], false));
+}
