@@ -51,6 +51,11 @@ impl Checkpoint {
         self.closes_epoch
     }
 
+    /// Whether this is the roster in force after its head.
+    pub fn names(&self, roster: &Roster) -> bool {
+        roster_hash(roster) == self.roster_hash
+    }
+
     pub fn hash(&self) -> Hash {
         Hash::of("checkpoint", self)
     }
@@ -101,7 +106,7 @@ fn ledger_hash(ledger: &Ledger) -> Hash {
     Hash::of("ledger", &[of_register, &hashes(ledger.bytes_after_register())].concat())
 }
 
-pub(crate) fn roster_hash(roster: &Roster) -> Hash {
+fn roster_hash(roster: &Roster) -> Hash {
     Hash::of("roster", roster)
 }
 

@@ -8,7 +8,6 @@ use tidewatch_fleet::{
     Crypto, Epoch, Member, MemberId, MemberSet, Roster, Rules, Standing, Stewards,
 };
 
-use crate::checkpoint::roster_hash;
 use crate::membership::retire;
 use crate::{Certificate, CertificateError};
 
@@ -70,7 +69,7 @@ impl Succession {
         }
         // A padded list of changes would reach the same roster, and then be kept and passed on.
         let is_exact = Succession::new(self.certificate.clone(), old, &new) == *self;
-        (is_exact && roster_hash(&new) == self.certificate.checkpoint.roster_hash).then_some(new)
+        (is_exact && self.certificate.checkpoint.names(&new)).then_some(new)
     }
 
     /// The roster at the end of a chain that starts from `first`.

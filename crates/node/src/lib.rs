@@ -29,7 +29,7 @@ pub use io::{
     DATAGRAM_BYTES_MAX, Effect, IRREPLACEABLE, Input, MESSAGE_BYTES_MAX, Store, TICK, Ticket,
 };
 pub use log::{Record, Recovered, StartError, first_record};
-pub use node::{Config, Known, Node, ProposeError, State, Status};
+pub use node::{Config, Contradiction, Known, LeftOut, Node, ProposeError, State, Status};
 pub use tidewatch_mesh::{Capacity, Lane};
 pub use tuning::Tuning;
 pub use voting::clearance::Fence;

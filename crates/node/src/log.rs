@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{CheckedSum, Genesis, Hash, Height, Member, MemberId, PublicKey, Sum, codec};
+use tidewatch_fleet::{
+    CheckedSum, Epoch, Genesis, Hash, Height, Member, MemberId, PublicKey, Sum, codec,
+};
 use tidewatch_ledger::{Certificate, CertificateError, Ledger, Proposal};
 use tidewatch_order::{Dag, Reading};
 
@@ -40,6 +42,8 @@ pub enum Record {
         proposal: Arc<Proposal>,
         idempotency_key: Option<String>,
     },
+    /// The events so far have led to this epoch.
+    Entered(Epoch),
 }
 
 #[derive(Debug, Clone, Default)]
@@ -125,6 +129,9 @@ pub(crate) struct Log {
     /// What was found at the start can't be built on, and must be rewritten before all else.
     pub unsound: bool,
     issued: Ticket,
+    flushed: Ticket,
+    /// The last epoch that this start has entered in the log, and the flush that followed.
+    entered: (Epoch, Ticket),
     base_bytes: usize,
     added_bytes: usize,
     /// Why a flush failed. From then on nothing is acknowledged or signed.
@@ -146,6 +153,22 @@ impl Log {
         self.issued.0 += 1;
         out.push(Effect::Flush(self.issued));
         self.issued
+    }
+
+    pub fn flushed(&mut self, ticket: Ticket) {
+        self.flushed = self.flushed.max(ticket);
+    }
+
+    pub fn enter(&mut self, epoch: Epoch, out: &mut Vec<Effect>) {
+        if epoch > self.entered.0 {
+            self.append(&Record::Entered(epoch), out);
+            self.entered = (epoch, self.flush(out));
+        }
+    }
+
+    /// Whether the way to `epoch` would survive a power cut.
+    pub fn has_entered(&self, epoch: Epoch) -> bool {
+        self.entered.0 >= epoch && self.flushed >= self.entered.1
     }
 
     pub fn is_overgrown(&self, me: MemberId) -> bool {

@@ -45,7 +45,7 @@ impl Ledger {
 
     /// Fails only if the fleet's inheritance is damaged.
     pub fn try_found(genesis: &Genesis) -> Result<Ledger, DecodeError> {
-        let (order, agreed_time, work) = match &genesis.inheritance {
+        let (order, agreed_time, work, watermarks) = match &genesis.inheritance {
             Some(Inheritance(bytes)) => codec::decode(bytes)?,
             None => Default::default(),
         };
@@ -56,20 +56,22 @@ impl Ledger {
             agreed_time,
             membership: Membership::new(genesis.roster()),
             vouches: Vouches::default(),
-            watermarks: Watermarks::default(),
+            watermarks,
         })
     }
 
     /// What to put in a genesis file, for its fleet to start with this register.
     pub fn endow(register: Register) -> Inheritance {
         let work = Work { register: Some(Arc::new(register)), ..Work::default() };
-        Inheritance(codec::encode(&(Peaks::default(), Timestamp::default(), work)))
+        let (order, agreed_time, watermarks) = <(Peaks, Timestamp, Watermarks)>::default();
+        Inheritance(codec::encode(&(order, agreed_time, work, watermarks)))
     }
 
-    /// No member's signature holds in the next fleet, so replay marks and evidence stay behind.
+    /// No member's signature holds in the next fleet, so evidence stays behind. The marks of what
+    /// was judged come along, since a proposal that is signed again keeps its id.
     pub(crate) fn inheritance(&self) -> Inheritance {
         let work = Work { first_fleet: Some(self.first_fleet()), ..self.work.clone() };
-        Inheritance(codec::encode(&(&self.order, self.agreed_time, work)))
+        Inheritance(codec::encode(&(&self.order, self.agreed_time, work, &self.watermarks)))
     }
 
     /// Its binary form is this, and then [`Ledger::bytes_after_register`].

@@ -74,6 +74,10 @@ impl Tally {
         {
             return;
         }
+        // A later roster can check a newcomer's signature, but nobody could with the attesters'.
+        if heard.sum().signers().span() > self.attesters.members.len() {
+            return;
+        }
         let heard = Arc::new(heard);
         let dissents = heard.sum().parts.iter().filter(|&&(content, _)| content != self.digest);
         let dissenter =
@@ -107,8 +111,20 @@ impl Tally {
         let unchecked = Vec::from_iter(std::mem::take(&mut self.unchecked));
         self.sift(crypto, &unchecked, findings);
         self.reweigh();
-        let total = || crypto.add_sums(&Vec::from_iter(&self.terms));
-        (self.weight >= needed).then(|| Certificate::of(self.checkpoint, total()))
+        if self.weight < needed {
+            return None;
+        }
+        let total = crypto.add_sums(&Vec::from_iter(&self.terms));
+        let certificate = Certificate::of(self.checkpoint, total);
+        // Others will check it, for ever. Members attest again until there is one that holds.
+        if let Err(error) = certificate.verify(crypto, &self.attesters) {
+            tracing::warn!(%error, "attestations added up to no certificate; counting afresh");
+            self.terms.clear();
+            self.recount();
+            self.reweigh();
+            return None;
+        }
+        Some(certificate)
     }
 
     fn sift(&mut self, crypto: &Crypto, singles: &[(MemberId, Sum)], findings: &mut Findings) {
@@ -276,6 +292,23 @@ mod tests {
         assert_eq!(count.certified(), None);
         count.hear_sum([3, 4, 6], ours);
         assert_eq!((count.certified(), count.convicted()), (Some(vec![0, 1, 3, 4, 6]), vec![]));
+    }
+
+    #[test]
+    fn neither_a_stranger_nor_a_term_that_does_not_hold_gets_into_a_certificate() {
+        let mut count = Count::of(4);
+        let ours = count.tally.digest;
+        count.hear_sum([0, 4], ours);
+        count.hear_sum([1, 2], ours);
+        assert_eq!(count.certified(), Some(vec![1, 2]));
+
+        let spoilt =
+            Sum { signature: count.sum([2], ours).signature, ..count.sum([3], ours).into_inner() };
+        let spoilt = Heard::Summed(CheckedSum::from_own_disk(spoilt));
+        count.tally.hear(&count.crypto, spoilt, &mut count.findings);
+        assert_eq!(count.certified(), None);
+        count.hear_sum([1, 3], ours);
+        assert_eq!(count.certified(), Some(vec![1, 3]));
     }
 
     #[test]

@@ -31,17 +31,6 @@ pub enum Rejection {
 }
 
 impl Archive {
-    /// Takes over what `old` holds of this order, checked as if a neighbour had sent it.
-    pub(crate) fn inherit(&mut self, old: &Archive) {
-        let mut remaining: Vec<_> = Subtree::peaks(self.order.size()).collect();
-        while let Some(subtree) = remaining.pop() {
-            if old.excerpt(subtree, u8::MAX).is_none_or(|excerpt| self.absorb(&excerpt).is_err()) {
-                remaining.extend(subtree.children().into_iter().flatten());
-            }
-        }
-        self.tables.copy_idempotency_keys(&old.tables);
-    }
-
     /// How many steps of the climb from `subtree` it takes to pass every sibling that we lack. In
     /// a sweep that is usually one or two, of twenty.
     pub(super) fn steps_needed(&self, subtree: Subtree) -> u8 {

@@ -9,6 +9,7 @@ mod backfill;
 mod census;
 mod excerpt;
 mod index;
+mod inheritance;
 mod packed;
 mod proofs;
 mod rivals;
@@ -213,7 +214,7 @@ impl Archive {
 
     /// How many entries of the order are not here.
     pub fn missing(&self) -> u64 {
-        self.held.gaps(&self.positions()).map(|gap| gap.end - gap.start).sum()
+        self.missing_of(self.order.size())
     }
 
     fn positions(&self) -> Range<u64> {

@@ -14,6 +14,9 @@ use crate::{IRREPLACEABLE, Store};
 const SHORT_HASH_BYTES: usize = 16;
 const IDEMPOTENCY: u8 = IRREPLACEABLE;
 const POSITION: u8 = b'p';
+const HASH: u8 = b'h';
+/// Read at a time, when hashes are copied.
+const SCAN_KEYS: usize = 4096;
 
 #[derive(Clone, Copy)]
 pub enum Key<'a> {
@@ -43,7 +46,7 @@ impl Key<'_> {
             Key::Position(id) => short(POSITION, id),
             Key::Origin(origin) => [b"o".as_slice(), &codec::encode(&origin)].concat(),
             Key::Hash(Subtree { level, index }) => {
-                [[b'h', level].as_slice(), &index.to_be_bytes()].concat()
+                [[HASH, level].as_slice(), &index.to_be_bytes()].concat()
             }
             Key::Absentees => b"w".into(),
             Key::Sums(place) => [b"x".as_slice(), &place.to_be_bytes()].concat(),
@@ -81,6 +84,19 @@ impl Tables {
         let [from, last] = [ids.start(), ids.end()].map(|id| Key::Position(id).bytes());
         let pairs = self.0.scan(&from, &[&last[..], &[0]].concat(), limit);
         pairs.iter().filter_map(|(_, value)| codec::decode(value).ok()).collect()
+    }
+
+    /// Those of the subtrees within an order of `size`.
+    pub fn copy_hashes(&mut self, from: &Tables, size: u64) {
+        for level in (0..).take_while(|level| size >> level > 0) {
+            let [mut next, end] =
+                [0, size >> level].map(|index| Key::Hash(Subtree { level, index }).bytes());
+            while let pairs @ [.., (last, _)] = &from.0.scan(&next, &end, SCAN_KEYS)[..] {
+                let sound = pairs.iter().filter(|(_, hash)| codec::decode::<Hash>(hash).is_ok());
+                sound.for_each(|(key, hash)| self.0.put(key, hash));
+                next = [&last[..], &[0]].concat();
+            }
+        }
     }
 
     pub fn copy_idempotency_keys(&mut self, from: &Tables) {

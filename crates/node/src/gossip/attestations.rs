@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Crypto, Hash, Height, MemberId, MemberSet, Sum};
-use tidewatch_order::Dag;
+use tidewatch_fleet::{CheckedSum, Hash, Height, MemberId, MemberSet, Sum};
 
 use super::checking::{self, Verdicts};
 use super::timing::Timing;
-use crate::Payload;
+use crate::agreement::Agreement;
 
 /// Its own, and a few for each of its lines.
 const PER_PEER_MAX: usize = 8;
@@ -44,9 +43,10 @@ impl Attestations {
         &mut self,
         now: Duration,
         timing: Timing,
-        (crypto, dag): (&Crypto, &Dag<Payload>),
+        agreement: &Agreement,
         checked: &mut Vec<(MemberId, CheckedSum)>,
     ) -> MemberSet {
+        let Agreement { crypto, dag, .. } = agreement;
         let is_due = |_: &_, it: &mut Unchecked| {
             dag.is_quorum(&it.signers) || now >= it.since + timing.answer()
         };
@@ -62,7 +62,9 @@ impl Attestations {
             let offers: Vec<_> = sums.iter().map(|(_, sum)| (sum.signers(), 1)).collect();
             let chosen = checking::cover(signers, &offers);
             let terms: Vec<_> = chosen.iter().map(|&at| &sums[at].1).collect();
-            let Verdicts { totals, false_at } = checking::check(crypto, dag.roster(), &terms);
+            // A later roster would pass a newcomer's signature, which would spoil the whole total.
+            let attesters = agreement.dag_of(height.epoch).unwrap_or(dag).roster();
+            let Verdicts { totals, false_at } = checking::check(crypto, attesters, &terms);
             forgers.extend(false_at.into_iter().map(|at| sums[chosen[at]].0));
             checked.extend(totals.into_iter().map(|total| (sums[0].0, total)));
         }

@@ -297,15 +297,22 @@ impl Gossip {
         pool: &Pool,
         (timing, is_eager): (Timing, bool),
     ) -> News {
-        let (Agreement { crypto, dag, .. }, mut news) = (agreement, News::default());
+        let (Agreement { crypto, dag, .. }, mut news) = (&*agreement, News::default());
         let own =
             (dag.floor()..=dag.frontier()).rfind(|&round| dag.authors(round).contains(self.me));
         let frontier = dag.frontier();
         self.timing = timing;
         self.live = dag.at(own.filter(|own| own + 1 >= frontier).unwrap_or(frontier));
         self.forks.update(self.live.epoch, dag.forkers().union(&dag.newcomers(self.live.round)));
+        // A newcomer's signature on the epoch before it would spoil this relay's sum.
+        let may_attest = |id, at: Height| {
+            at.epoch > dag.roster().epoch
+                || agreement.dag_of(at.epoch).is_some_and(|it| it.roster().get(id).is_some())
+        };
+        self.relays.iter_mut().for_each(|relay| relay.keep_attestations(may_attest));
         self.relay(now, timing, (crypto, dag), &mut news);
-        let forgers = self.attestations.check(now, timing, (crypto, dag), &mut news.attestations);
+        let forgers = self.attestations.check(now, timing, agreement, &mut news.attestations);
+        let Agreement { crypto, dag, .. } = agreement;
         forgers.iter().for_each(|forger| self.catch_forger(now, forger, true));
 
         let epoch_end = Height { round: Round::MAX, ..self.live };

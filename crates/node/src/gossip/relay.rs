@@ -130,6 +130,10 @@ impl Relay {
         self.attestations.insert(attester, attestation);
     }
 
+    pub fn keep_attestations(&mut self, may_attest: impl Fn(MemberId, Height) -> bool) {
+        self.attestations.retain(|&attester, sum| may_attest(attester, sum.height));
+    }
+
     /// Sums all that is due, and the latecomers of the rounds below it. Nobody is waiting for
     /// rounds below `live`, so theirs may wait for a packet that goes anyway.
     pub fn sum(

@@ -32,6 +32,7 @@ impl Node {
         self.gossip.goal = self.sync.goal();
         self.admit(now, out);
         self.decide(now, out);
+        self.log.enter(self.agreement.roster().epoch, out);
         if let Some(closing) =
             self.sync.trust.chain().closing(self.agreement.certified_roster().epoch)
             && closing.certificate.checkpoint.height <= self.agreement.head()
@@ -201,15 +202,20 @@ impl Node {
     }
 
     pub(super) fn adopt(&mut self, certified: Certified, out: &mut Vec<Effect>) {
-        self.keep_for_absentees(&certified.certificate.checkpoint, out);
         let (attesters, roster) = (self.sync.trust.roster(), certified.ledger.roster());
         if roster.epoch > attesters.epoch {
             let succession = Succession::new(certified.certificate.clone(), attesters, roster);
-            if self.sync.trust.reached() == attesters {
-                self.sync.trust.follow(succession);
+            if self.sync.trust.reached() == attesters && !self.sync.trust.follow(succession) {
+                // To go on would leave a hole in the chain of rosters that nothing could fill.
+                return out.push(Effect::Stop(format!(
+                    "the certificate that begins epoch {} does not follow from the roster before. \
+                     Nothing was built on it. Start the node again",
+                    roster.epoch
+                )));
             }
             self.sync.trust.certified(roster);
         }
+        self.keep_for_absentees(&certified.certificate.checkpoint, out);
         let certificate = Box::new(certified.certificate.clone());
         self.agreement.adopt(certified);
         self.gossip.prune(self.agreement.oldest());

@@ -67,6 +67,11 @@ impl Proposals {
         }
     }
 
+    /// The start of this process.
+    pub fn drawn(&self) -> StartId {
+        self.drawn
+    }
+
     pub fn restore(&mut self, proposal: Arc<Proposal>) {
         self.open.insert(proposal.id(), Own { proposal, unflushed: None });
     }

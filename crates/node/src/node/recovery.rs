@@ -92,13 +92,15 @@ impl Node {
     /// but for what a crash may have taken from the archive.
     fn replay(&mut self, now: Now, records: Vec<Record>, archive: &mut Archive) -> Fence {
         let (mut fence, done) = (Fence::default(), &mut Vec::new());
-        let last_epoch = records.iter().rev().find_map(|record| match record {
+        let epochs = records.iter().filter_map(|record| match record {
             Record::Events(bundle) => Some(bundle.height.epoch),
+            &Record::Entered(epoch) => Some(epoch),
             _ => None,
         });
+        let last_epoch = epochs.max();
         for record in records {
             match record {
-                Record::Opening { .. } => {}
+                Record::Opening { .. } | Record::Entered(_) => {}
                 Record::Base(certificate, ledger) => {
                     let order = ledger.order().clone();
                     done.push(Effect::Archive(Task::Anchor(order, certificate.clone())));

@@ -204,13 +204,20 @@ impl Node {
 
     /// It goes with this node's next event, and again with later ones until there is a certificate.
     fn attestation_due(&mut self, signed: Height) -> Option<Sum> {
-        let Agreement { checkpoints, crypto, .. } = &self.agreement;
-        let (awaited, (attested, with)) = (checkpoints.awaited()?, self.voter.attested);
+        let awaited = self.agreement.checkpoints.awaited().filter(|_| self.may_attest())?;
+        let (attested, with) = self.voter.attested;
         if attested == awaited && !leads(signed, with, ATTEST_AGAIN_ROUNDS) {
             return None;
         }
         self.voter.attested = (awaited, signed);
+        let Agreement { checkpoints, crypto, .. } = &self.agreement;
         checkpoints.attestation(crypto, (self.me, &self.key)).map(CheckedSum::into_inner)
+    }
+
+    /// Once the end of an epoch is certified, nobody signs in it again. So those who attest to it
+    /// must be able to get there from their disks alone, or a power cut would strand the fleet.
+    fn may_attest(&self) -> bool {
+        self.log.has_entered(self.agreement.roster().epoch)
     }
 
     pub(super) fn call_roll(&mut self, now: Now, out: &mut Vec<Effect>) {
@@ -243,11 +250,9 @@ impl Node {
                 && self.roll_call.is_worth_calling(now.uptime, in_reach, may_be_left_behind);
             let calling = may_call.then_some(from);
             let (checkpoints, me) = (&self.agreement.checkpoints, (self.me, &self.key));
-            let attest = || {
-                awaits_succession
-                    .then(|| checkpoints.attestation(crypto, me))?
-                    .map(|own| (&*own).into())
-            };
+            let attests = awaits_succession && self.may_attest();
+            let attest =
+                || attests.then(|| checkpoints.attestation(crypto, me))?.map(|own| (&*own).into());
             if let Some(word) =
                 self.roll_call.speak(now.uptime, crypto, &self.key, dag, calling, attest)
             {

@@ -1,7 +1,14 @@
 use serde_json::{Value, json};
+use tidewatch::clock::Clock;
+use tidewatch::disk::{DECISION_LOG, Log};
+use tidewatch::folder::Folder;
+use tidewatch::runtime;
+use tidewatch_fleet::codec;
+use tidewatch_ledger::Refounding;
+use tidewatch_node::{Record, first_record};
 
 use crate::office::Office;
-use crate::support::lockout;
+use crate::support::{TIDEWATCH, lockout};
 
 #[test]
 fn survivors_refound_with_the_order_the_lockouts_and_what_was_pending() {
@@ -74,4 +81,111 @@ fn a_node_does_not_leave_final_decisions_behind_unless_it_is_told_to() {
     office.start("a");
     office.await_status("a", "position", 2);
     assert_eq!(office.order("a")[1]["id"], later);
+}
+
+fn approved_refounding(office: &Office, lost: &str) {
+    let at = office.at("a");
+    office.run(&format!("refound draft new.json --genesis genesis.json {at} --lost {lost}"));
+    for steward in ["s1", "s2"] {
+        office.run(&format!(
+            "refound approve new.json --genesis genesis.json --key {steward} --accept-risk"
+        ));
+    }
+}
+
+fn grant_and_certify(office: &Office, decision: Value) -> String {
+    let id = office.grant("a", decision);
+    let position = office.get("a", "/v1/status")["position"].take();
+    office.await_status("a", "certified_position", position);
+    id
+}
+
+#[test]
+fn no_flag_lets_stewards_who_were_replaced_refound_a_node_that_knows_it() {
+    let mut office = Office::found(&["a", "b"]);
+    grant_and_certify(&office, lockout("T1"));
+    approved_refounding(&office, "b");
+    office.enact("a", "stewards --stewards s3.pub --needed 1");
+    grant_and_certify(&office, lockout("T2"));
+    office.stop("a");
+
+    let adopt = "refound adopt new.json --dir a --abandon-later-decisions";
+    // Its data and its chain each know better.
+    for harm in ["mv a/successions.json .", "mv successions.json a; rm -r a/data"] {
+        office.shell(harm);
+        office.fails(adopt, 1, "does not follow from the roster of epoch 1");
+    }
+}
+
+#[test]
+fn a_lockout_in_a_gap_is_listed_and_made_again() {
+    let mut office = Office::found(&["a", "b"]);
+    let first = grant_and_certify(&office, lockout("T1"));
+    approved_refounding(&office, "b");
+    let second = office.grant("a", lockout("T2"));
+    grant_and_certify(&office, json!({"kind": "dispatch", "lockout": second, "crew": "C1"}));
+    ["a", "b"].iter().for_each(|name| office.stop(name));
+    // As after a jump to a checkpoint.
+    let folder = Folder::new(office.path("a"));
+    let base = runtime::recover(&folder, Clock::start().now()).unwrap().0.draft_refounding();
+    let Refounding { certificate, ledger, .. } = base.unwrap().unwrap();
+    let records = [
+        first_record(&folder.genesis().unwrap(), &folder.key().unwrap().public()),
+        codec::encode(&Record::Base(certificate.into(), ledger.into())),
+    ];
+    office.shell("rm -r a/data; mkdir a/data");
+    Log::create(&folder.data().join(DECISION_LOG), &records).unwrap();
+
+    let adopt = "refound adopt new.json --dir a";
+    for saying in ["positions 2 to 3", "lockout T2, crew C1", "these 2 are made good"] {
+        office.fails(adopt, 1, saying);
+    }
+    assert!(office.run(&format!("{adopt} --abandon-later-decisions")).contains("lacks 1 of the 1"));
+    office.start("a");
+    office.await_status("a", "position", 2);
+    let live = office.get("a", "/v1/lockouts")["lockouts"].take();
+    assert_eq!((&live[0]["id"], &live[1]["turbine"]), (&json!(first), &json!("T2")));
+}
+
+#[test]
+fn a_release_that_is_left_out_does_not_free_a_turbine_that_was_locked_again() {
+    let mut office = Office::found(&["a", "b"]);
+    let first = grant_and_certify(&office, lockout("T1"));
+    approved_refounding(&office, "b");
+    office.grant("a", json!({"kind": "release", "lockout": first}));
+    office.grant("b", lockout("T1"));
+    ["a", "b"].iter().for_each(|name| office.stop(name));
+
+    office.run("refound adopt new.json --dir a --abandon-later-decisions");
+    office.start("a");
+    office.await_status("a", "state", "live");
+    office.grant("a", lockout("T2"));
+    assert_eq!(office.get("a", "/v1/lockouts")["lockouts"][0]["id"], first);
+}
+
+#[test]
+fn an_adoption_can_be_killed_at_any_step_and_run_again() {
+    let mut office = Office::found(&["a", "b"]);
+    office.enact("a", "weight b 2");
+    let held = grant_and_certify(&office, lockout("T1"));
+    approved_refounding(&office, "b");
+    ["a", "b"].iter().for_each(|name| office.stop(name));
+    office.shell("cp -a a before");
+
+    let adopt = "refound adopt new.json --dir a";
+    for step in 1.. {
+        let kill = format!("inject=rename,renameat,renameat2:error=EIO:signal=KILL:when={step}");
+        let first_try = office.shell(&format!(
+            "rm -r a; cp -a before a; strace -o /dev/null -e {kill} {TIDEWATCH} {adopt} || true"
+        ));
+        office.run(adopt);
+        office.shell("cd a/fleet-*; test -s data/decisions.log; test -s successions.json");
+        office.start("a");
+        office.await_status("a", "state", "live");
+        assert_eq!(office.order("a")[1]["id"], held, "after a kill at step {step}");
+        office.kill("a");
+        if first_try.contains("Adopted") {
+            return assert!(step > 5, "it was killed at only {step} steps");
+        }
+    }
 }

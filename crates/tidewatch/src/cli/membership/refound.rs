@@ -8,10 +8,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use tidewatch_fleet::Genesis;
-use tidewatch_ledger::Refounding;
-use tidewatch_node::Node;
-use tidewatch_node::archive::Archive;
+use tidewatch_fleet::{Genesis, Roster};
+use tidewatch_ledger::{Lockout, Refounding};
+use tidewatch_node::{LeftOut, Node};
 
 use super::motion::Steward;
 use crate::api::Record;
@@ -105,72 +104,153 @@ fn show(Refounding { lost, ledger, .. }: &Refounding, new: &Genesis) {
         "It keeps the order to position {position} ({time}), with {} live lockouts and {crews} crews.",
         ledger.lockouts().count()
     ));
+    print::line(format!(
+        "Its roster and stewards are those of epoch {}. Survivors that know a later one refuse it.",
+        ledger.roster().epoch
+    ));
     print::line(RISK);
 }
 
 fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> {
-    let (_lock, old) = (Lock::take(folder)?, folder.genesis()?);
-    let new = refounding.approved(&old).context("nothing was changed")?;
+    let (_lock, swap) = (Lock::take(folder)?, Swap::of(refounding, folder));
+    if swap.has_begun() {
+        let new = refounding.approved(&swap.aside.genesis()?).context("nothing was changed")?;
+        return swap.finish(&new);
+    }
+    let new = refounding.approved(&folder.genesis()?).context("nothing was changed")?;
     let (roster, base) = (new.roster(), &refounding.ledger);
     ensure!(
         roster.by_key(&folder.key()?.public()).is_some_and(|me| roster.active(me).is_some()),
         "this node is not in the new fleet. Its stewards can readmit it under a new key"
     );
-    show(refounding, &new);
-
     let (node, mut archive, ..) = runtime::recover(folder, clock::Clock::start().now())?;
-    let later = node.ledger().position().saturating_sub(base.position());
-    if later > 0 {
-        print::line("These are final here, and are not in the new order:");
-        list_after(&node, &mut archive, base.position());
+    node.check_refounding(&archive, refounding, &new).context("nothing was changed")?;
+    show(refounding, &new);
+    name_accused(&node, &roster);
+
+    let left_out = node.left_out(&archive, base);
+    if let later @ 1.. = left_out.decisions() {
+        list(&left_out, node.latest_roster());
         ensure!(
             abandon,
             "nothing was changed. Draft again at this node, if it has a later checkpoint. Otherwise \
              see that these {later} are made good by hand, and add --abandon-later-decisions"
         );
     }
+    if let lacking @ 1.. = archive.missing_of(base.position()) {
+        print::line(format!(
+            "This node lacks {lacking} of the {} entries that are kept, and will ask the others.",
+            base.position()
+        ));
+    }
 
-    let (draft, aside) = (folder.path().join("data.draft"), aside(folder, &old));
-    let _ = fs::remove_dir_all(&draft);
-    fs::create_dir(&draft).with_context(|| format!("can't create {}", draft.display()))?;
-    let databases = Databases::open(&draft, false)?;
+    let _ = fs::remove_dir_all(&swap.data);
+    fs::create_dir(&swap.data).with_context(|| format!("can't create {}", swap.data.display()))?;
+    let databases = Databases::open(&swap.data, false)?;
     let records = node.migrate(&mut archive, base, &new, Box::new(databases.clone()));
     databases.flush()?;
     drop((databases, archive));
-    Log::create(&draft.join(disk::DECISION_LOG), &records)?;
-
-    swap(folder, &new, &draft, &aside).with_context(|| {
-        format!("to try again, put back the files in {} and run this again", aside.display())
-    })?;
-    print::line(format!(
-        "Adopted. The old fleet's data is in {}. Start the node.",
-        aside.display()
-    ));
-    Ok(())
+    Log::create(&swap.data.join(disk::DECISION_LOG), &records)?;
+    files::write_json(&swap.genesis, &new)?;
+    swap.finish(&new)
 }
 
-fn list_after(node: &Node, archive: &mut Archive, position: u64) {
-    print::log_header();
-    for entry in archive.page(position, usize::MAX).unwrap_or_default() {
-        print::log_entry(&Record::ordered(&entry, node.ledger().roster()));
+fn name_accused(node: &Node, new: &Roster) {
+    for member in node.accused().iter().filter_map(|id| new.active(id)) {
+        print::line(format!(
+            "{} HAS EQUIVOCATED, and the evidence does not hold in the new fleet. Have the stewards \
+             remove it.",
+            member.name
+        ));
     }
 }
 
-fn aside(folder: &Folder, old: &Genesis) -> PathBuf {
-    folder.path().join(format!("fleet-{}", print::short(old.fleet())))
+fn list(LeftOut { entries, gaps, lockouts }: &LeftOut, roster: &Roster) {
+    print::line("These are final here, and are not in the new order:");
+    print::log_header();
+    entries.iter().for_each(|entry| print::log_entry(&Record::ordered(entry, roster)));
+    for gap in gaps {
+        let (first, last) = (gap.start(), gap.end());
+        print::line(format!("So are positions {first} to {last}, which this node does not hold."));
+    }
+    if !lockouts.is_empty() {
+        print::line(
+            "These are in force here, and not so in the new fleet. Check each, once it runs:",
+        );
+    }
+    for lockout @ Lockout { turbine, .. } in lockouts {
+        let aboard = lockout.aboard();
+        let crew = aboard.crew.iter().map(|crew| format!(", crew {crew}"));
+        let locks = aboard.people.iter().map(|person| format!(", the lock of {person}"));
+        print::line(format!("  lockout {turbine}{}", crew.chain(locks).collect::<String>()));
+    }
 }
 
-/// Genesis leaves first and returns last, so a node can't start from a swap that is half done.
-fn swap(folder: &Folder, new: &Genesis, draft: &Path, aside: &Path) -> Result<()> {
-    fs::create_dir_all(aside)?;
-    for path in [folder.genesis_path(), folder.successions_path(), folder.data()] {
-        if let Some(name) = path.file_name().filter(|_| path.exists()) {
-            fs::rename(&path, aside.join(name))?;
-            files::flush_folder_of(&aside.join(name))?;
-            files::flush_folder_of(&path)?;
+/// Puts the new fleet's files in the place of the old. Genesis leaves first and returns last, so a
+/// node can't start from a swap that is half done. It may be stopped anywhere, and run again.
+struct Swap<'a> {
+    folder: &'a Folder,
+    /// Where the old fleet's files go.
+    aside: Folder,
+    /// The new fleet's, both whole before anything is moved.
+    data: PathBuf,
+    genesis: PathBuf,
+}
+
+impl<'a> Swap<'a> {
+    fn of(refounding: &Refounding, folder: &'a Folder) -> Swap<'a> {
+        let (path, old) = (folder.path(), print::short(refounding.ledger.fleet()));
+        let aside = Folder::new(path.join(format!("fleet-{old}")));
+        Swap {
+            folder,
+            aside,
+            data: path.join("data.draft"),
+            genesis: path.join("genesis.next.json"),
         }
     }
-    fs::rename(draft, folder.data())?;
-    files::flush_folder_of(draft)?;
-    files::write_json(&folder.genesis_path(), new)
+
+    fn has_begun(&self) -> bool {
+        self.aside.genesis_path().exists()
+    }
+
+    fn finish(&self, new: &Genesis) -> Result<()> {
+        let is_done = self.has_begun() && self.folder.genesis_path().exists();
+        let chosen = if is_done { self.folder.genesis_path() } else { self.genesis.clone() };
+        ensure!(
+            folder::read_genesis(&chosen)? == *new,
+            "nothing was changed. {} shows that this node has left the old fleet already, and {} \
+             that it was not by this refounding",
+            self.aside.path().display(),
+            chosen.display()
+        );
+        if !is_done {
+            self.move_files().context("the node can't start yet. Mend that, and run this again")?;
+        }
+        let aside = self.aside.path().display();
+        print::line(format!("Adopted. The old fleet's data is in {aside}. Start the node."));
+        Ok(())
+    }
+
+    fn move_files(&self) -> Result<()> {
+        let (folder, aside) = (self.folder, &self.aside);
+        fs::create_dir_all(aside.path())?;
+        files::flush_folder_of(aside.path())?;
+        for path in [Folder::genesis_path, Folder::successions_path, Folder::data] {
+            // Once the old `data/` has gone, the one here is the new, or an empty one of the lock's.
+            if path(folder).exists() && !path(aside).exists() {
+                rename(&path(folder), &path(aside))?;
+            }
+        }
+        if self.data.exists() {
+            rename(&self.data, &folder.data())?;
+        }
+        rename(&self.genesis, &folder.genesis_path())
+    }
+}
+
+fn rename(from: &Path, to: &Path) -> Result<()> {
+    fs::rename(from, to)
+        .and_then(|()| files::flush_folder_of(to))
+        .and_then(|()| files::flush_folder_of(from))
+        .with_context(|| format!("can't move {} to {}", from.display(), to.display()))
 }

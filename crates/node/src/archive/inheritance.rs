@@ -1,0 +1,50 @@
+//! What an archive gives to a refounding.
+
+use std::ops::RangeInclusive;
+
+use rangemap::RangeInclusiveSet;
+use tidewatch_ledger::Entry;
+use tidewatch_ledger::merkle::Peaks;
+
+use super::Archive;
+
+/// Copied at a time.
+const BATCH_ENTRIES: u64 = 1024;
+
+impl Archive {
+    /// Whether any hash that is known here shows `order` to be another than this one.
+    pub(crate) fn contradicts(&self, order: &Peaks) -> bool {
+        order.iter().any(|(peak, hash)| self.hash_of(peak).is_some_and(|ours| ours != hash))
+    }
+
+    /// The entries after `position`, past any gap, and the gaps. It goes beyond the ledger, since a
+    /// crash or damage may have taken from the log what the store still has.
+    pub(crate) fn all_after(&self, position: u64) -> (Vec<Entry>, Vec<RangeInclusive<u64>>) {
+        let last_held = self.held.iter().next_back().map_or(0, |held| held.end - 1);
+        let (mut entries, mut gaps) = (Vec::new(), RangeInclusiveSet::new());
+        for at in position + 1..=self.order.size().max(self.certified_position()).max(last_held) {
+            match self.entry_at(at) {
+                Some(entry) => entries.push(entry),
+                None => gaps.insert(at..=at),
+            }
+        }
+        (entries, gaps.into_iter().collect())
+    }
+
+    /// Takes over all that `old` holds of this order, which must be the same as far as both go. It
+    /// was checked when it came, and can't be again if a gap hides the way up to a peak.
+    pub(crate) fn inherit(&mut self, old: &Archive) {
+        let size = self.order.size();
+        self.tables.copy_hashes(&old.tables, size);
+        for first in (1..=size).step_by(BATCH_ENTRIES as usize) {
+            let positions = first..=size.min(first + BATCH_ENTRIES - 1);
+            self.keep_fetched(&Vec::from_iter(positions.filter_map(|at| old.entry_at(at))));
+        }
+        self.tables.copy_idempotency_keys(&old.tables);
+    }
+
+    /// How many of the first `size` entries are not here.
+    pub fn missing_of(&self, size: u64) -> u64 {
+        self.held.gaps(&(1..size + 1)).map(|gap| gap.end - gap.start).sum()
+    }
+}

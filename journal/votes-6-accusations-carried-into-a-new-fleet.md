@@ -1,0 +1,13 @@
+# votes-6, disks-4: accusations that were carried into a new fleet discredited the honest
+
+**How it showed.** After a fork in the stall that led to a refounding, nobody could be expelled again.
+
+**Cause.** `migrate` kept every pending proposal. Evidence holds only in its own fleet, so the new ledger took each accuser for a forger.
+
+**Fix.** Accusations stay behind, as do vouches and announcements, which a node makes again by itself. `adopt` names every member of the new fleet
+that the node knows to have equivocated, so that the stewards can remove it.
+
+**Tests.** `a_refounded_fleet_can_expel_though_an_accusation_was_pending_in_the_old_one`, and the case
+`a_forker_is_expelled_from_a_fleet_that_was_refounded_with_accusations_pending`.
+
+**Cost.** A member that forked only in the old fleet keeps its vote until the stewards act, as it did before.
