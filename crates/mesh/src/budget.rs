@@ -17,6 +17,8 @@ pub const OWN_PACKET_OVERHEAD_BYTES: usize = 100;
 const QUEUE: Duration = Duration::from_millis(100);
 /// A round comes in a burst, and only this much of the uplink at once is too much.
 const BURST: Duration = Duration::from_millis(600);
+/// An event that waits this long behind others is likely to miss the round that should cite it.
+const CONGESTED: Duration = Duration::from_millis(200);
 
 /// A few bytes of asking buy kilobytes of answer, so a liar could keep the link full. Each
 /// neighbour therefore has an *allowance*: an even share of this part of it.
@@ -62,6 +64,12 @@ impl Budget {
         let span = if class == Class::Decisions { BURST } else { QUEUE };
         let queued = self.reading.queued_bytes[class as usize] as f64;
         (bytes_s * span.as_secs_f64() - self.owed_bytes - queued).max(0.0) as usize
+    }
+
+    /// Decisions have overfilled the uplink, by more than the burst of one round explains.
+    pub fn is_congested(&self) -> bool {
+        let queued_bits = 8.0 * self.reading.queued_bytes[Class::Decisions as usize] as f64;
+        queued_bits > self.reading.up.usable_bits_s as f64 * CONGESTED.as_secs_f64()
     }
 
     /// Enough of this class is waiting for that peer, which has yet to grant the credit for it.

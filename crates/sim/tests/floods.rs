@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use tidewatch_ledger::{Act, Decision, Request};
+use tidewatch_ledger::{Act, Decision, Proposal, Request};
 use tidewatch_liars::Character;
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
@@ -62,6 +62,24 @@ fn an_honest_author_far_beyond_its_share_has_it_all_ordered() -> Result<(), Viol
     fleet.settle(PROMISED)?;
     assert_eq!(fleet.audit().position(), 600);
     Ok(())
+}
+
+/// The author dies at each stage of getting its burst out, and may by then be over its share.
+#[test]
+fn whatever_another_member_holds_of_a_burst_outlives_its_author() -> Result<(), Violation> {
+    [200, 1000, 2500, 6000].into_par_iter().try_for_each(|lives_ms| {
+        let mut fleet = live_fleet(7, lives_ms)?;
+        leave_a_backlog(&mut fleet, &[0].into(), 600);
+        fleet.run(Duration::from_millis(lives_ms))?;
+        fleet.hosts[0].crash();
+        fleet.run(SECOND)?;
+        let nodes = fleet.hosts.iter().filter_map(|host| host.node());
+        let held: BTreeSet<_> = nodes.flat_map(|node| node.pending().map(Proposal::id)).collect();
+        fleet.run(PROMISED)?;
+        let lost = held.iter().filter(|id| fleet.audit().entry_of(id).is_none()).count();
+        assert!(!held.is_empty() && lost == 0, "{lost} of {} have no verdict", held.len());
+        Ok(())
+    })
 }
 
 /// Whom the vessel's links and lines lead to decides how it is asked, so the busy are drawn by lot.

@@ -100,7 +100,10 @@ impl Node {
             let forkers =
                 self.gossip.signatures(height).into_iter().flat_map(|it| it.forkers().iter());
             if height.epoch == self.agreement.roster().epoch {
-                forkers.for_each(|forker| self.agreement.dag.distrust(forker));
+                // A former member's key can still sign, and there is no vote to take from it.
+                let dag = &mut self.agreement.dag;
+                let voters = dag.roster().voters();
+                forkers.filter(|&it| voters.contains(it)).for_each(|it| dag.distrust(it));
             }
             self.accusations.forked.insert(height);
         }

@@ -106,6 +106,7 @@ impl Node {
         let link_bytes_s =
             self.budget.capacity().up_bits_s / 8 / self.neighbours.members().len().max(1) as u64;
         self.voter.whole_bytes_max = (link_bytes_s as f32 * WHOLE_TIME.as_secs_f32()) as usize;
+        self.voter.is_congested = self.budget.is_congested();
         let roles = self.roles(now, round);
         let rounds = (self.agreement.head().round, round);
         let payload = self.voter.load(now, self.me, dag, rounds, &self.pool, roles);

@@ -330,16 +330,15 @@ impl Pool {
         done.into_iter().for_each(|origin| self.remove(NoteId::Proposal(origin)));
     }
 
-    /// Old proposals become backlog, and old words are dropped. A flood is left to its author,
-    /// though while there are no rounds it takes more than a few proposals to make one.
-    pub fn age(&mut self, now: Duration, me: MemberId, has_rounds: bool) {
+    /// Old proposals become backlog, and old words are dropped. A burst looks like a flood, and
+    /// its author may be gone for good. So only one that is proven to lie loses what was let in.
+    pub fn age(&mut self, now: Duration, me: MemberId) {
         self.shares.drain(now);
         while let Some((_, id)) = self.fresh.pop_front_if(|(until, _)| now >= *until) {
             if let (NoteId::Proposal(origin), Some(held)) = (id, self.notes.get(&id)) {
                 self.turns.remove(&(held.overdue_at, id));
                 self.backlog.insert(origin);
-                let is_hog = has_rounds && self.fresh_of(origin.author) > FRESH_PER_AUTHOR_USUAL;
-                if origin.author != me && (is_hog || !self.is_welcome(origin.author)) {
+                if origin.author != me && self.shares.is_forfeit(origin.author) {
                     self.remove(id);
                 }
             }

@@ -45,7 +45,7 @@ impl Shares {
     pub fn usage(&self, author: MemberId) -> Usage {
         let burst = (BURST_BYTES / self.ahead.len().max(1) as f64).max(BURST_BYTES_MIN);
         match self.ahead.get(&author).map_or(0.0, |ahead| ahead / burst) {
-            _ if self.forfeit_until.contains_key(&author) => Usage::FarOver,
+            _ if self.is_forfeit(author) => Usage::FarOver,
             ..0.5 => Usage::Light,
             ..1.0 => Usage::Heavy,
             ..2.0 => Usage::Over,
@@ -61,6 +61,10 @@ impl Shares {
     /// For an author that has signed two proposals under one origin.
     pub fn forfeit(&mut self, now: Duration, author: MemberId) {
         self.forfeit_until.insert(author, now + FORFEIT);
+    }
+
+    pub fn is_forfeit(&self, author: MemberId) -> bool {
+        self.forfeit_until.contains_key(&author)
     }
 
     pub fn drain(&mut self, now: Duration) {

@@ -5,7 +5,8 @@
 //! not that it is the latest, so a follower never calls itself live.
 //!
 //! It follows only while the fleet moves on without it. A stalled fleet may be waiting for its
-//! vote, so then it fetches the DAG, and takes part until it falls behind again.
+//! vote, so then it fetches the DAG, and takes part until it falls behind again. Its few neighbours
+//! may all lie, so their word that the fleet moves counts only while certificates keep coming.
 //!
 //! No formula says just which links can carry the DAG, since that turns on the load and the round
 //! trip as well. So a link near the line tries, and follows if it has not caught up in time.
@@ -22,6 +23,8 @@ use crate::tuning::Width;
 
 /// Several idle rounds.
 const STALL: Duration = Duration::from_secs(20);
+/// An idle fleet makes a certificate every 36 to 45 s.
+const UNCERTIFIED_MAX: Duration = Duration::from_secs(60);
 /// Time for a certificate, the rounds above it, and a marker.
 const ATTEMPT: Duration = Duration::from_secs(30);
 /// The failure may have been the fault of a bad moment.
@@ -36,6 +39,8 @@ const PUSHED_AHEAD_MAX: Duration = Duration::from_secs(12);
 pub(crate) struct Following {
     /// Where most neighbours are, and since when.
     fleet: (Height, Duration),
+    /// When this node was last level with them, or had a certificate to show that they are ahead.
+    borne_out_at: Duration,
     /// When this node was last level and current, or had a wide link, or no moving fleet to catch up with.
     attempt_began: Duration,
     /// Or it has been level since, and so needed no ledger.
@@ -59,8 +64,14 @@ impl Following {
         }
     }
 
+    /// Neighbours claim nothing beyond this node's own frontier, or a certified ledger is coming.
+    pub fn borne_out(&mut self, now: Duration) {
+        self.borne_out_at = now;
+    }
+
     /// Until its first ledger has come, a node has nothing to try the DAG from.
     pub fn jumped(&mut self, now: Duration) {
+        self.borne_out(now);
         if !std::mem::replace(&mut self.has_jumped, true) {
             self.attempt_began = now;
         }
@@ -78,7 +89,7 @@ impl Following {
             self.fleet.1 = now;
         }
         self.fleet.0 = fleet_frontier;
-        let is_moving = now < self.fleet.1 + STALL;
+        let is_moving = now < self.fleet.1 + STALL && now < self.borne_out_at + UNCERTIFIED_MAX;
         if !is_moving || width == Width::Wide || now >= self.attempt_began + ATTEMPT_EVERY {
             (self.attempt_began, self.has_jumped) = (now, false);
         } else if is_current && !is_behind {

@@ -52,6 +52,11 @@ pub(crate) struct Syncer {
     pub bootstrap: Bootstrap,
     fetcher: Fetcher<Want>,
     ledger: LedgerDownload,
+    /// Those whose last certificate was older than another neighbour claimed to have. Nobody else
+    /// need hold the pieces of an old ledger, so by their misses alone its giver would be asked again.
+    outdated: MemberSet,
+    /// The latest certificate that any neighbour claims.
+    best_claim: Height,
     offers: Offers,
     server: Server,
     /// Entries of the order that the archive last said it lacks.
@@ -101,6 +106,8 @@ impl Syncer {
             bootstrap: Bootstrap::default(),
             fetcher: Fetcher::default(),
             ledger: LedgerDownload::default(),
+            outdated: MemberSet::new(),
+            best_claim: Height::default(),
             offers: Offers::default(),
             server: Server::default(),
             history_missing: 0,
@@ -182,6 +189,7 @@ impl Syncer {
                     None => Verdict::Lacking,
                     Some(None) => Verdict::False,
                     Some(Some(certificate)) if height > agreement.head() => {
+                        self.outdated.extend((height < self.best_claim).then_some(peer));
                         self.ledger.begin(certificate, hashes, &agreement.ledger);
                         Verdict::Good
                     }
@@ -252,6 +260,11 @@ impl Syncer {
             post.out.push(Effect::HangUp(BOOTSTRAP));
         }
         let exhausted: Vec<Want> = self.fetcher.exhausted().copied().collect();
+        let claims = context.neighbours.iter().map(|it| it.summary.certified);
+        self.best_claim = claims.max().unwrap_or_default();
+        if exhausted.iter().any(|want| matches!(want, Want::Certificate { .. })) {
+            self.outdated = MemberSet::new();
+        }
         self.tick_archive(context, &exhausted, post);
         self.offers.tick(context, &exhausted, rng, post);
         let may_yet_come = |want: Want| {
@@ -264,6 +277,7 @@ impl Syncer {
             now,
             context,
             ledger: &self.ledger,
+            outdated: &self.outdated,
             trust: &self.trust,
             offers: &self.offers,
             has_bootstrap: self.bootstrap.is_linked(),
@@ -300,6 +314,7 @@ struct Holders<'a> {
     now: Duration,
     context: &'a Context<'a>,
     ledger: &'a LedgerDownload,
+    outdated: &'a MemberSet,
     trust: &'a Trust,
     offers: &'a Offers,
     has_bootstrap: bool,
@@ -327,11 +342,12 @@ impl Sources<Want> for Holders<'_> {
             }
             Want::Certificate { above } => {
                 let head = context.agreement.head();
-                context.certified(|theirs| {
+                let claimants = context.certified(|theirs| {
                     theirs > above
                         && self.trust.can_check(theirs)
                         && self.ledger.is_worth_asking(self.now, theirs, head)
-                })
+                });
+                claimants.difference(self.outdated)
             }
             Want::Piece { height, .. } => context.certified(|theirs| theirs >= height),
             Want::Stretch(_) => context.certified(|it| it > context.agreement.certified_height()),

@@ -34,6 +34,8 @@ const NEGLECTED: Duration = Duration::from_secs(3);
 const EXPULSION_SPREADS: Duration = Duration::from_secs(4);
 /// After this, half of the forkers will do. Those that come out one by one must not keep each other in.
 const EXPULSION_WAITS_MAX: Duration = Duration::from_secs(20);
+/// And after this any will do, since some may be beyond the reach of every accusation.
+const EXPULSION_DEADLINE: Duration = Duration::from_secs(60);
 /// About 7 kB. It comes just when observed state needs the same room, and a follower must fetch
 /// every entry of it.
 const BACKLOG_PER_ROUND: usize = 48;
@@ -58,6 +60,9 @@ pub(crate) struct Voter {
     /// What this node's link can send to each neighbour in good time. Any of them may fail to read
     /// a mention and ask for the event whole, and a round may be waiting for just that event.
     pub whole_bytes_max: usize,
+    /// What it has sent of earlier rounds has yet to leave. A load would make this event late too,
+    /// so that nobody cites it, and leave no room to offer the proposals to those who could carry them.
+    pub is_congested: bool,
     markers: VecDeque<(MemberId, Marker)>,
 }
 
@@ -166,11 +171,12 @@ impl Voter {
         let fits = |item: &Item| {
             room.checked_sub(codec::encoded_len(item)).map(|left| room = left).is_some()
         };
+        let whole_bytes_max = if self.is_congested { 0 } else { self.whole_bytes_max };
         let mut whole_bytes = 0;
         let is_in_time = |proposal: &Arc<Proposal>| {
             let before = whole_bytes;
             whole_bytes += codec::encoded_len(proposal);
-            before <= self.whole_bytes_max
+            before <= whole_bytes_max
         };
         let (mut backlog, fresh): (Vec<_>, _) =
             waiting.into_iter().partition(|proposal| pool.backlog().contains(&proposal.origin()));
@@ -178,7 +184,7 @@ impl Voter {
         let undecided = (head..round).flat_map(|round| dag.slot(round, me));
         let undecided = undecided.flat_map(|own| payload::proposals(&own.payload));
         let undecided: BTreeSet<_> = undecided.map(|it| it.claimed_origin()).collect();
-        backlog.retain(|proposal| !undecided.contains(&proposal.origin()));
+        backlog.retain(|proposal| !self.is_congested && !undecided.contains(&proposal.origin()));
         let fresh = in_turns(fresh, Proposal::made).take_while(is_in_time);
         let backlog = backlog_to_carry((me, round), dag, backlog, pool);
         // An event that is too heavy to push is seldom cited, and so orders nothing.
@@ -211,14 +217,16 @@ fn accused_by(proposal: &Proposal) -> MemberSet {
 /// The first expulsion ends the epoch. So it waits until all known `forkers` are in accusations that
 /// have had time to spread, and those that were found by different members still go together.
 fn are_expulsions_ripe(now: Duration, pool: &Pool, forkers: &MemberSet) -> bool {
-    let (mut left, mut is_overdue) = (forkers.clone(), false);
+    let (mut left, mut waited) = (forkers.clone(), Duration::ZERO);
     for (proposal, since) in pool.proposals() {
         if matches!(proposal.decision(), Decision::Expel(_)) && now >= since + EXPULSION_SPREADS {
             left = left.difference(&accused_by(proposal));
-            is_overdue |= now >= since + EXPULSION_WAITS_MAX;
+            waited = waited.max(now - since);
         }
     }
-    left.is_empty() || (is_overdue && left.len() * 2 <= forkers.len())
+    left.is_empty()
+        || (waited >= EXPULSION_WAITS_MAX && left.len() * 2 <= forkers.len())
+        || waited >= EXPULSION_DEADLINE
 }
 
 /// The proposals that our event in `round` would order anyway, if it became the head. A forgery
@@ -313,7 +321,8 @@ fn backlog_share(places: usize, authors: usize, turn: usize) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_fleet::{Crypto, Purpose, Timestamp, trial};
+    use tidewatch_fleet::{Crypto, Evidence, Purpose, StartId, Timestamp, trial};
+    use tidewatch_ledger::Request;
 
     use super::*;
 
@@ -329,6 +338,23 @@ mod tests {
             dag.admit(&body, &sum, |_| true);
         }
         backlog_places(&dag, dag.frontier())
+    }
+
+    #[test]
+    fn forkers_whom_nobody_accuses_put_off_an_expulsion_only_until_its_deadline() {
+        let (crypto, key) = (Crypto::new(Hash::ZERO), trial::member_key(0));
+        let sign = |content| {
+            crypto.sign_sum(&key, MemberId(0), Purpose::Event, Height::default(), content)
+        };
+        let fork = [1, 2].map(|branch| sign(Hash([branch; 32])).into_inner());
+        let request = Request::by("tidewatch", Decision::Expel(vec![Evidence::Sums(fork.into())]));
+        let origin = Origin { author: MemberId(0), start: StartId(0), sequence: 0 };
+        let proposal = Proposal::sign(&crypto, &key, origin, Timestamp(0), request);
+        let mut pool = Pool::default();
+        pool.insert_backlog(Duration::ZERO, proposal.into());
+        let forkers = (0..3).map(MemberId).collect();
+        let is_ripe = |now| are_expulsions_ripe(now, &pool, &forkers);
+        assert_eq!([EXPULSION_WAITS_MAX, EXPULSION_DEADLINE].map(is_ripe), [false, true]);
     }
 
     #[test]

@@ -54,6 +54,7 @@ struct Accusation {
     evidence: Evidence,
     members: MemberSet,
     bytes: usize,
+    since: Duration,
     patient_until: Duration,
 }
 
@@ -84,7 +85,7 @@ impl Accusations {
         }
         let patient_until = now + PATIENCE.mul_f64(rng.random_range(1.0..3.0));
         let bytes = codec::encoded_len(&evidence);
-        self.held.push(Accusation { evidence, members, bytes, patient_until });
+        self.held.push(Accusation { evidence, members, bytes, since: now, patient_until });
         for at in (0..self.held.len()).rev() {
             let held = self.held.remove(at);
             if !held.is_needless_beside(&self.held) {
@@ -114,9 +115,12 @@ impl Accusations {
     }
 
     /// Somebody has just accused new forkers of events, and is likely to accuse the next ones too.
+    /// It may be the forker itself, again and again, so this stops once any evidence is old.
     pub fn defer(&mut self, now: Duration) {
-        self.waiting_since = self.waiting_since.and(Some(now));
-        self.renew_patience(now);
+        if self.held.iter().all(|it| now < it.since + PATIENCE * 2) {
+            self.waiting_since = self.waiting_since.and(Some(now));
+            self.renew_patience(now);
+        }
     }
 
     /// Others' accusations are getting somewhere. Hundreds more would only slow them down.
@@ -162,7 +166,7 @@ impl Accusations {
         let mut held: Vec<_> = self.held.iter().collect();
         held.sort_by_key(|held| Reverse(held.members.len()));
         let (mut bundle, mut covered, mut room) = (Vec::new(), ours.clone(), Evidence::BYTES_MAX);
-        for Accusation { evidence, members, bytes, patient_until } in held {
+        for Accusation { evidence, members, bytes, patient_until, .. } in held {
             let left = members.difference(&covered);
             let is_seen_to = left.is_empty() || (now < *patient_until && left.is_subset(others));
             if !is_seen_to && let Some(rest) = room.checked_sub(*bytes) {
@@ -190,6 +194,19 @@ mod tests {
         let parts = [1, 2].map(|content| (Hash([content; 32]), set(ids))).into();
         let (height, signature) = (Height::default(), SumSignature([0; 48]));
         Evidence::Sums(vec![Sum { purpose: Purpose::Event, height, parts, signature }])
+    }
+
+    #[test]
+    fn no_run_of_others_accusations_keeps_a_node_quiet() {
+        let (mut accusations, mut rng) = (Accusations::default(), ChaCha8Rng::seed_from_u64(0));
+        let roster = tidewatch_fleet::trial::genesis(&[1; 7]).roster();
+        accusations.add(Duration::ZERO, against(&[1]), set(&[1]), &mut rng);
+        let speaks = (0..150).map(Duration::from_secs).any(|now| {
+            accusations.defer(now);
+            accusations.take_turn(now, MemberId(0), &roster)
+                && !accusations.bundle(now, &set(&[]), &set(&[1])).is_empty()
+        });
+        assert!(speaks);
     }
 
     #[test]

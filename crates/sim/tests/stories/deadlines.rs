@@ -7,7 +7,8 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_ledger::{Act, Decision, Request};
+use rayon::prelude::*;
+use tidewatch_ledger::{Act, Decision, Proposal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::{Capacity, State, Status};
 use tidewatch_sim::{
@@ -103,6 +104,28 @@ fn a_live_vessel_with_a_narrow_uplink_has_its_backlog_and_its_new_lockouts_order
 #[test]
 fn control_a_vessel_with_twice_that_uplink_has_them_ordered() -> Outcome {
     return_with_a_backlog(512_000)
+}
+
+#[test]
+fn a_backlog_is_ordered_in_time_however_narrow_the_uplink_and_long_the_reasons() -> Outcome {
+    [(96, 512), (128, 0), (192, 512), (384, 250)].into_par_iter().try_for_each(|(up, reason)| {
+        let layout = Layout { watches_signatures: false, ..Layout::new(10, Profile::GEO) };
+        let (mut fleet, mut crews, vessel) = (Fleet::found(layout, 1), Crews::new(60, 40, 1), 9);
+        fleet.hosts[vessel].set_capacity(Capacity { up_bits_s: up * 1000, down_bits_s: 2_000_000 });
+        (0..10).for_each(|host| fleet.start(host));
+        fleet.settle(PROMISED)?;
+        save_backlog(&mut fleet, vessel, 100, reason)?;
+        let backlog = fleet.hosts[vessel].node().unwrap().pending().map(Proposal::id);
+        let backlog = Vec::from_iter(backlog);
+        assert_eq!(backlog.len(), 100);
+        let healed_at = fleet.now();
+        while backlog.iter().any(|id| fleet.audit().entry_of(id).is_none()) {
+            assert!(fleet.now() < healed_at + PROMISED, "{up} kbit/s up, reasons of {reason}");
+            crews.work(&mut fleet, seconds(1))?;
+        }
+        println!("{up} kbit/s up, reasons of {reason}: {:.0?}", fleet.now() - healed_at);
+        Ok(())
+    })
 }
 
 /// The same fault, as a seed found it.
