@@ -25,6 +25,7 @@ pub mod wire;
 mod witness;
 
 pub use agreement::payload::{Attestation, Item, Payload};
+pub use freshness::PROOF_WAIT;
 pub use io::{
     DATAGRAM_BYTES_MAX, Effect, IRREPLACEABLE, Input, MESSAGE_BYTES_MAX, Store, TICK, Ticket,
 };

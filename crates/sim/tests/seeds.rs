@@ -1,7 +1,8 @@
 //! A few dozen trials on every test run. `swarm` runs them by the thousand.
 
 use rayon::prelude::*;
-use tidewatch_sim::Trial;
+use tidewatch_liars::Character;
+use tidewatch_sim::{Readers, Trial};
 
 #[test]
 fn the_promises_hold_under_drawn_faults() {
@@ -11,4 +12,18 @@ fn the_promises_hold_under_drawn_faults() {
             panic!("{}\nseed {seed}: {violation}. `swarm {seed}` replays it.", trial.story());
         }
     });
+}
+
+#[test]
+fn a_read_shows_all_that_was_final_anywhere_under_drawn_faults() {
+    let answers = (1000..1024).into_par_iter().map(|seed| {
+        let liars = if seed % 2 == 0 { &[][..] } else { &[Character::Withhold, Character::Fork] };
+        let mut trial = Trial::new(seed, liars);
+        trial.readers = Some(Readers::default());
+        if let Err(violation) = trial.run() {
+            panic!("{}\nseed {seed}, with readers: {violation}", trial.story());
+        }
+        trial.readers.map_or(0, |readers| readers.answered.len())
+    });
+    assert!(answers.sum::<usize>() > 200);
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewatch_node::PROOF_WAIT;
 use ureq::http::Response;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body, RequestBuilder};
@@ -17,7 +18,7 @@ use crate::folder::Folder;
 use crate::folder::trial::Manifest;
 
 /// A node that says nothing for this long is taken to be gone. It says something on a stream at
-/// each heartbeat, and this client never asks it to wait longer than one.
+/// each heartbeat, and only a plain read of lockouts has it wait longer than one.
 const SILENCE_MAX: Duration = HEARTBEAT.saturating_mul(4);
 
 /// Which node to talk to. With none of these, it is the first node of the running demo.
@@ -202,7 +203,10 @@ impl Client {
     }
 
     fn open(&self, path: &str) -> Result<Response<Body>, ClientError> {
+        let awaits_proof = path.starts_with("/v1/lockouts") && !path.contains("stale=true");
+        let silence = if awaits_proof { PROOF_WAIT + SILENCE_MAX } else { SILENCE_MAX };
         let request = self.agent.get(format!("{}{path}", self.url));
+        let request = request.config().timeout_per_read(Some(silence)).build();
         self.accept(request.header("Authorization", &self.authorization).call())
     }
 

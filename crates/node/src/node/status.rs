@@ -92,6 +92,24 @@ impl Node {
         }
     }
 
+    /// Has the node prove its order no older than now. It has, once [`Node::proven`] is later.
+    pub fn ask_for_proof(&mut self, now: Now) {
+        self.freshness.ask(now.uptime);
+    }
+
+    /// The ledger holds all that any node had called final before this uptime.
+    pub fn proven(&self) -> Option<Duration> {
+        self.freshness.proven()
+    }
+
+    pub(super) fn prompt_for_proof(&mut self, now: Now) {
+        if let Some(marker) = self.freshness.prompt(now.uptime, &mut self.rng)
+            && self.is_voting()
+        {
+            self.voter.set_marker(self.me, Some(marker));
+        }
+    }
+
     /// Whom people may count on before they take a node down. Routes show a loss within seconds,
     /// but a liar can make them up, so where they promise a quorum a voter counts only if it is
     /// also seen to sign. A node with no current rounds to look at has only its routes.

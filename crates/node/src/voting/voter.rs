@@ -79,7 +79,7 @@ pub(crate) struct Signed {
 }
 
 impl Voter {
-    /// Replaces the marker that a neighbour is waiting to have carried.
+    /// Replaces the marker that a neighbour, or this node, is waiting to have carried.
     pub fn set_marker(&mut self, peer: MemberId, marker: Option<Marker>) {
         self.markers.retain(|&(other, _)| other != peer);
         self.markers.extend(marker.map(|marker| (peer, marker)));

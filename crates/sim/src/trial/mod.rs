@@ -22,7 +22,9 @@ use self::chase::Chase;
 pub(crate) use self::examination::examine;
 use self::faults::{FAULTS, Fault, Remedy};
 use crate::tally::Tally;
-use crate::{Backup, Crews, Fleet, Host, Layout, PROMISED, Profile, Stewards, Violation, Weather};
+use crate::{
+    Backup, Crews, Fleet, Host, Layout, PROMISED, Profile, Readers, Stewards, Violation, Weather,
+};
 
 const LOOK_EVERY: Duration = Duration::from_millis(300);
 
@@ -30,6 +32,8 @@ pub struct Trial {
     pub fleet: Fleet,
     /// The honest never all held the same while some liar kept adding, though they kept up with it.
     pub was_outrun: bool,
+    /// Clients also read lockouts at every host, all through the faults.
+    pub readers: Option<Readers>,
     deeds: Vec<(Duration, String)>,
     crews: Crews,
     stewards: Stewards,
@@ -84,6 +88,7 @@ impl Trial {
         Trial {
             fleet,
             was_outrun: false,
+            readers: None,
             deeds,
             crews,
             stewards: Stewards::default(),
@@ -238,7 +243,12 @@ impl Trial {
                 return Ok(());
             }
             let next = self.remedies.iter().map(|&(at, _)| at).fold(until, Duration::min);
-            self.crews.work(&mut self.fleet, next - now)?;
+            let mut span = next - now;
+            if let Some(readers) = &mut self.readers {
+                readers.look(&mut self.fleet)?;
+                span = span.min(LOOK_EVERY);
+            }
+            self.crews.work(&mut self.fleet, span)?;
         }
     }
 

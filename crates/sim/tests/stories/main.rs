@@ -9,6 +9,7 @@ mod long_chains;
 mod misled;
 mod poor_links;
 mod power_cuts;
+mod reads;
 mod replaced_machines;
 mod rosters;
 mod waiting;

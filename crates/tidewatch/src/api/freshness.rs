@@ -4,13 +4,18 @@
 //! on T042" is true only of the present, which a cut-off node doesn't know. And a node that has
 //! just started may be on an old disk, so it tells nothing. The state is checked in the same call
 //! that reads, so it can't change in between.
+//!
+//! Even a live node may have been cut off a moment ago. So a plain read of lockouts also waits until
+//! the order is proven no older than the read.
 
 use serde::Deserialize;
 use tidewatch_fleet::Now;
-use tidewatch_node::{Node, State, Status};
+use tidewatch_node::{Node, PROOF_WAIT, State, Status, TICK};
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
 use super::{Api, Problem};
+use crate::folder::tokens::Bearer;
 use crate::runtime::Stopped;
 
 /// What a read is about.
@@ -25,7 +30,7 @@ pub enum Tense {
 #[derive(Debug, Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Staleness {
-    /// Answer from what the node has, even if it is not current.
+    /// Answer at once from what the node has, even if it is not current.
     #[serde(default)]
     #[param(required = false)]
     pub stale: bool,
@@ -47,6 +52,40 @@ impl Api {
             }
         });
         answer.await?
+    }
+
+    /// As `read`, of the present, with all that any node had called final before this call.
+    pub async fn read_latest<T: Send + 'static>(
+        &self,
+        bearer: &Bearer,
+        staleness: Staleness,
+        read: impl FnOnce(&mut Node, &Status, Now) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        if staleness.stale {
+            return self.read(Tense::Present, staleness, read).await;
+        }
+        let unproven = "this node could not prove in time that it is up to date";
+        let proof = timeout(PROOF_WAIT, self.await_proof()).await;
+        proof.map_err(|_| Problem::unavailable("not_current", unproven))??;
+        // One proof wakes all the reads that wait for it, and they must not all come at once.
+        self.limits.in_turn(Some(&bearer.name), self.read(Tense::Present, staleness, read)).await
+    }
+
+    async fn await_proof(&self) -> Result<(), Problem> {
+        let plain = Staleness { stale: false };
+        let asked = self.read(Tense::Present, plain, |node, _, now| {
+            node.ask_for_proof(now);
+            Ok(now.uptime)
+        });
+        let asked_at = asked.await?;
+        loop {
+            self.node.proven_or_lost(asked_at).await;
+            let is_proven = move |node: &mut Node, _: &_, _| Ok(node.proven() > Some(asked_at));
+            if self.read(Tense::Present, plain, is_proven).await? {
+                return Ok(());
+            }
+            sleep(TICK).await;
+        }
     }
 
     /// For a read that is answered on another thread. Gives the position that it may go up to.

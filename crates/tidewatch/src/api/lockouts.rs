@@ -13,7 +13,7 @@ use super::access::Reporter;
 use super::alarms::{Contact, LastHeard};
 use super::decisions::submit;
 use super::extract::{Json, Path, Query};
-use super::freshness::{Staleness, Tense};
+use super::freshness::Staleness;
 use super::record::name;
 use super::register::explain;
 use super::short_id::ShortId;
@@ -148,15 +148,19 @@ impl Lockout {
 }
 
 /// The live lockouts, by turbine, with their crews and locks.
+///
+/// A plain read shows all that any node had called final when it was sent. It waits until the node
+/// can prove that, and is `not_current` if that takes over 25 s.
 #[utoipa::path(
     get, path = "/v1/lockouts", tag = "fleet", params(Staleness),
     responses((status = OK, body = Lockouts)),
 )]
 pub async fn lockouts(
     State(api): State<Api>,
+    Extension(bearer): Extension<Bearer>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Lockouts>, Problem> {
-    api.read(Tense::Present, staleness, |node, status, _| {
+    api.read_latest(&bearer, staleness, |node, status, _| {
         let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
         let safe = ledger.lockouts().filter(|lockout| current && lockout.is_safe_to_board());
         Ok(Json(Lockouts {
@@ -193,6 +197,8 @@ pub(super) fn find<'a>(node: &'a Node, given: &str) -> Result<&'a ledger::Lockou
 }
 
 /// One live lockout: who is recorded aboard, and when each was last heard.
+///
+/// It waits as a read of all lockouts does. Only a current node says that there is none.
 #[utoipa::path(
     get, path = "/v1/lockouts/{id}", tag = "fleet",
     params(("id" = String, Path, description = "Its turbine, or the id of it, its dispatch or a lock."), Staleness),
@@ -200,13 +206,22 @@ pub(super) fn find<'a>(node: &'a Node, given: &str) -> Result<&'a ledger::Lockou
 )]
 pub async fn situation(
     State(api): State<Api>,
+    Extension(bearer): Extension<Bearer>,
     Path(given): Path<String>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Situation>, Problem> {
     let hearing = api.hearing.clone();
-    api.read(Tense::Present, staleness, move |node, status, _| {
-        let (lockout, ledger) = (find(node, &given)?, node.ledger());
-        let current = status.state == tidewatch_node::State::Live;
+    api.read_latest(&bearer, staleness, move |node, status, _| {
+        let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
+        let lockout = find(node, &given).map_err(|absent| match current {
+            true => absent,
+            false => Problem::unavailable(
+                "not_current",
+                format!(
+                    "this node is not current, so {given} may be locked out without its knowing"
+                ),
+            ),
+        })?;
         let mut names: Vec<_> = lockout.people().collect();
         names.sort_unstable();
         names.dedup();

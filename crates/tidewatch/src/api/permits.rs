@@ -1,5 +1,6 @@
 //! A permit to print or show.
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
 use qrcode::render::svg;
@@ -11,6 +12,7 @@ use utoipa::ToSchema;
 use super::extract::{Json, Path, Query};
 use super::freshness::{Staleness, Tense};
 use super::{Api, Problem, Time, lockouts, proofs};
+use crate::folder::tokens::Bearer;
 use crate::permit;
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -37,16 +39,19 @@ pub struct Permit {
 /// A permit for a lockout as it stands, which can be checked with no network.
 ///
 /// It is given only by a live node, for a turbine that is safe to board. The answer is held back
-/// while the lockout's last change awaits its certificate.
+/// as a read of lockouts is, and while the lockout's last change awaits its certificate.
 #[utoipa::path(
     get, path = "/v1/lockouts/{id}/permit", tag = "proofs",
-    params(("id" = String, Path, description = "Its turbine, or its id.")),
+    params(("id" = String, Path, description = "Its turbine, or its id."), Staleness),
     responses((status = OK, body = Permit)),
 )]
 pub async fn permit(
     State(api): State<Api>,
+    Extension(bearer): Extension<Bearer>,
     Path(given): Path<String>,
+    Query(staleness): Query<Staleness>,
 ) -> Result<Json<Permit>, Problem> {
+    api.read_latest(&bearer, staleness, |_, _, _| Ok(())).await?;
     let current = Staleness { stale: false };
     let last_change = || {
         let given = given.clone();

@@ -72,7 +72,7 @@ impl View {
     pub fn get<T: DeserializeOwned>(&self, client: &Client, path: &str) -> Result<T> {
         let joint = if path.contains('?') { '&' } else { '?' };
         match client.get(&format!("{path}{joint}stale={}", self.stale)) {
-            Err(ClientError::Problem(problem)) if problem.code == "not_current" => {
+            Err(ClientError::Problem(problem)) if problem.code == "not_current" && !self.stale => {
                 bail!("{problem}. To see what it has all the same, add --stale")
             }
             answer => Ok(answer?),

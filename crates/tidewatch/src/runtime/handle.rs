@@ -1,12 +1,13 @@
 //! How other threads reach the node.
 
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Now};
 use tidewatch_ledger::{Entry, Request};
 use tidewatch_node::archive::{Archive, Idempotency};
 use tidewatch_node::{Effect, Node, ProposeError};
-use tokio::sync::{Notify, Semaphore, broadcast, oneshot};
+use tokio::sync::{Notify, Semaphore, broadcast, oneshot, watch};
 
 use super::{Call, Message, Runtime, Storage, Telemetry};
 use crate::meters::Meters;
@@ -37,6 +38,8 @@ pub enum WriteError {
 pub struct Handle {
     pub(super) inbox: mpsc::Sender<Message>,
     pub(super) ordered: broadcast::Sender<Arc<Entry>>,
+    /// [`Node::proven`], while the node is live.
+    pub(super) proven: watch::Sender<Option<Duration>>,
     pub(super) storage: Storage,
     telemetry: Telemetry,
     pub(super) meters: Arc<Meters>,
@@ -57,6 +60,7 @@ impl Handle {
         Handle {
             inbox,
             ordered,
+            proven: watch::Sender::new(None),
             storage,
             telemetry,
             meters,
@@ -123,6 +127,12 @@ impl Handle {
     /// Entries as the node orders them. It skips those that the node passes over by a checkpoint.
     pub fn ordered(&self) -> broadcast::Receiver<Arc<Entry>> {
         self.ordered.subscribe()
+    }
+
+    /// Returns once the order is proven newer than `uptime`, or the node is not live.
+    pub async fn proven_or_lost(&self, uptime: Duration) {
+        let mut proven = self.proven.subscribe();
+        let _ = proven.wait_for(|proven| proven.is_none_or(|proven| proven > uptime)).await;
     }
 
     pub fn telemetry(&self) -> &Telemetry {

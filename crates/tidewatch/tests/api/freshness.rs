@@ -99,3 +99,31 @@ fn an_isolated_node_keeps_its_history_but_calls_no_turbine_free() {
     fleet.await_state(0, "live");
     assert_eq!(a.get("/v1/lockouts").expect(200)["current"], true);
 }
+
+#[test]
+fn a_node_that_was_just_cut_off_calls_no_turbine_free_or_safe_to_board() {
+    let mut fleet = Fleet::under_sky(4, 0, Duration::from_millis(20));
+    fleet.start_all();
+    (0..4).for_each(|node| fleet.await_state(node, "live"));
+    let [mainland, island] = [0, 3].map(|node| Caller::operator(&fleet, node));
+    let held = mainland.grant(lockout("T1"));
+    let crew = mainland.grant(json!({"kind": "dispatch", "lockout": held["id"], "crew": "C3"}));
+    until("a permit", || island.get("/v1/lockouts/T1/permit").status == 200);
+
+    fleet.sky().island().extend([3]);
+    let cleared = mainland.propose(&json!({"kind": "clear", "dispatch": crew["id"]})).expect(202);
+    mainland.grant(lockout("T2"));
+    assert_eq!(mainland.outcome(&cleared)["status"], "final");
+    std::thread::scope(|scope| {
+        for path in ["", "/T1", "/T2", "/T1/permit"] {
+            let island = &island;
+            scope.spawn(move || {
+                island.get(&format!("/v1/lockouts{path}")).problem(503, "not_current")
+            });
+        }
+    });
+
+    fleet.await_state(3, "isolated");
+    island.get("/v1/lockouts/T2?stale=true").problem(503, "not_current");
+    assert_eq!(island.get("/v1/lockouts/T1?stale=true").expect(200)["current"], false);
+}

@@ -53,10 +53,11 @@ function verdict(asked, lockouts, current) {
   return ["normal", `No lockout under the name ${asked}`];
 }
 
-/** Case, punctuation and leading zeros do not tell two names apart. */
+/** Case, punctuation and leading zeros do not tell two names apart, whichever is dropped first. */
 function isLike(one, other) {
-  const gist = (name) => name.toUpperCase().replace(/[^A-Z\d]/g, "").replace(/(?<!\d)0+(?=\d)/g, "");
-  return gist(one) === gist(other);
+  const unpadded = (name) => name.replace(/(?<!\d)0+(?=\d)/g, "");
+  const gist = (name) => unpadded(name.toUpperCase().replace(/[^A-Z\d]/g, ""));
+  return gist(one) === gist(other) || gist(unpadded(one)) === gist(unpadded(other));
 }
 
 function row(lockout) {

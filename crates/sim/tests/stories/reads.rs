@@ -1,0 +1,51 @@
+//! A plain read of lockouts waits for a proof that the order is no older than the read.
+
+use tidewatch_sim::Readers;
+
+use super::*;
+
+/// How long one read takes, if it is answered.
+fn read(fleet: &mut Fleet, host: usize) -> Result<Option<Duration>, Violation> {
+    let (mut readers, until) = (Readers::default(), fleet.now() + seconds(26));
+    readers.ask(fleet, host);
+    while readers.answered.is_empty() && fleet.now() < until {
+        fleet.step()?;
+        readers.collect(fleet)?;
+    }
+    Ok(readers.answered.pop().map(|(_, took)| took))
+}
+
+#[test]
+fn a_node_that_was_just_cut_off_is_live_but_answers_no_read() -> Outcome {
+    let (mut fleet, _) = settled(4)?;
+    fleet.cut(&BTreeSet::from([3]));
+    lock_out(&mut fleet, 0, "T042").unwrap();
+    while fleet.audit().position() == 0 {
+        fleet.step()?;
+    }
+    assert_eq!(status(&fleet, 3).state, State::Live);
+    assert_eq!(read(&mut fleet, 3)?, None);
+    Ok(())
+}
+
+#[test]
+fn a_read_wakes_an_idle_fleet_whether_or_not_its_node_votes() -> Outcome {
+    for (profile, members) in [(Profile::LAN, 7), (Profile::GEO, 7), (Profile::GEO, 24)] {
+        let mut layout = Layout::new(members, profile);
+        layout.weights[1] = 0;
+        let mut fleet = Fleet::started(layout, 1);
+        fleet.settle(seconds(60))?;
+        for host in [0, 1] {
+            let mut waits = Vec::new();
+            for pause in 10..17 {
+                fleet.run(seconds(pause))?;
+                waits.push(read(&mut fleet, host)?.expect("an answer"));
+            }
+            waits.sort();
+            println!("{members} members, {:?}, host {host}: {waits:.1?}", profile.round_trip);
+            // At the idle pace it would take four rounds of three seconds.
+            assert!(waits[waits.len() - 1] < seconds(8), "{waits:?}");
+        }
+    }
+    Ok(())
+}
