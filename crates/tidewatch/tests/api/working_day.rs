@@ -138,7 +138,11 @@ fn a_crew_boards_is_relieved_loses_its_vessel_and_is_overridden() {
             && times.is_sorted()
             && times.iter().zip(made).all(|(at, made)| *at >= made)
     );
-    assert_eq!(column(&format!("--from {} --to {}", times[3], times[5]), 0), ["4", "5"]);
+    // Decisions that follow within a second may share an agreed time.
+    let first_at = |time| times.iter().position(|it| it == time).unwrap() + 1;
+    let between = (first_at(&times[3])..first_at(&times[5])).map(|position| position.to_string());
+    let found = column(&format!("--from {} --to {}", times[3], times[5]), 0);
+    assert!(found.contains(&"4".into()) && found.iter().cloned().eq(between), "{found:?}");
     assert_eq!(api.get("/v1/order.csv").text, day.run("p001", "log --csv"));
 
     let release = &column("--person cy", 13)[2][..8];
