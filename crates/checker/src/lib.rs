@@ -19,16 +19,50 @@ pub fn require(holds: bool, rule: &'static str) -> Verdict {
 /// A decision that bears on a lockout.
 #[derive(Debug, Clone)]
 pub enum Step<Id, Who> {
-    Lockout { turbine: String },
-    Dispatch { lockout: Id, crew: String },
-    Relieve { dispatch: Id, crew: String },
-    Clear { dispatch: Id },
-    Release { lockout: Id },
-    LockOn { lockout: Id, person: Who },
-    LockOff { lock: Id },
-    Handover { grant: Id, to: Who },
-    Override { lockout: Id, seen: Vec<Who>, remove: Vec<Who>, to: Option<Who>, release: bool },
-    Isolation { lockout: Id, isolated: bool },
+    Lockout {
+        turbine: String,
+    },
+    Dispatch {
+        lockout: Id,
+        crew: String,
+    },
+    Relieve {
+        dispatch: Id,
+        crew: String,
+    },
+    Clear {
+        dispatch: Id,
+    },
+    Release {
+        lockout: Id,
+    },
+    LockOn {
+        lockout: Id,
+        person: Who,
+    },
+    LockOff {
+        lock: Id,
+    },
+    Handover {
+        grant: Id,
+        to: Who,
+    },
+    Override {
+        lockout: Id,
+        seen: Vec<Who>,
+        remove: Vec<Who>,
+        to: Option<Who>,
+        release: bool,
+    },
+    /// `after` is the position of the retraction that it names.
+    Isolation {
+        lockout: Id,
+        after: Option<u64>,
+    },
+    Retraction {
+        turbine: String,
+        position: u64,
+    },
 }
 
 #[derive(Debug, Clone)]
@@ -39,6 +73,8 @@ pub struct Lockout<Id, Who> {
     /// In the order in which they were hung.
     pub locks: Vec<(Id, Who)>,
     pub is_isolated: bool,
+    /// The position of its last.
+    pub retraction: Option<u64>,
 }
 
 #[derive(Debug, Clone)]
@@ -75,8 +111,12 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
         match step {
             Step::Lockout { turbine } => {
                 require(self.on(&turbine).is_none(), "a turbine has one live lockout")?;
-                let (dispatch, locks, is_isolated) = (None, Vec::new(), false);
-                self.0.insert(id, Lockout { turbine, holder: asker, dispatch, locks, is_isolated });
+                let (dispatch, locks, is_isolated, retraction) = (None, Vec::new(), false, None);
+                let holder = asker;
+                self.0.insert(
+                    id,
+                    Lockout { turbine, holder, dispatch, locks, is_isolated, retraction },
+                );
             }
             Step::Dispatch { lockout, crew } => {
                 self.send(&lockout, Dispatch { id, crew, by: asker })?
@@ -129,7 +169,17 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
                     self.end(&lockout)?;
                 }
             }
-            Step::Isolation { lockout, isolated } => self.live(&lockout)?.is_isolated = isolated,
+            Step::Isolation { lockout, after } => {
+                let live = self.live(&lockout)?;
+                let names_it = live.retraction.is_none_or(|last| after == Some(last));
+                require(names_it, "a word of isolation names the last retraction")?;
+                live.is_isolated = true;
+            }
+            Step::Retraction { turbine, position } => {
+                for live in self.0.values_mut().filter(|it| it.turbine == turbine) {
+                    (live.is_isolated, live.retraction) = (false, Some(position));
+                }
+            }
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use tidewatch_fleet::{Crypto, Genesis, Hash, MemberId, StartId, Timestamp, codec
 use tidewatch_ledger::trial::{self, Phone};
 use tidewatch_ledger::{
     Aboard, Approved, Consent, Decision, Enclosed, Ledger, Origin, Override, Proposal, Register,
-    Request, Vouch, canonical,
+    Request, Retracted, Vouch, canonical,
 };
 
 use crate::files::motions;
@@ -102,7 +102,8 @@ fn working_day() -> Vec<Proposal> {
     };
     let lockout = ask(&[2], Decision::Lockout { turbine: "T1".into() }).id();
     let dispatch = ask(&[2], Decision::Dispatch { lockout, crew: "C0".into() }).id();
-    ask(&[], Decision::Isolation { lockout, isolated: true });
+    ask(&[], Decision::Isolation { lockout, after: None });
+    ask(&[], Decision::Retraction(Retracted::Turbine("T1".into())));
     let lock = ask(&[3], Decision::LockOn { lockout, person: name(3) }).id();
     ask(&[2], Decision::Relieve { dispatch, crew: "C1".into() });
     ask(&[2, 3], Decision::Handover { grant: lockout, to: name(3) });

@@ -54,10 +54,11 @@ pub enum Decision {
         to: String,
     },
     Override(Box<Override>),
-    /// A platform's word on whether the turbine is isolated.
+    /// A platform's word that the turbine is isolated.
     Isolation {
         lockout: Hash,
-        isolated: bool,
+        /// The position of the lockout's last retraction, as whoever speaks knew it.
+        after: Option<u64>,
     },
     Withdraw(Enclosed),
     /// The first step of an enrolment, at the node where the key was made.
@@ -74,6 +75,17 @@ pub enum Decision {
         person: String,
     },
     Register(Box<Amendment>),
+    /// A platform's word that a turbine is not isolated. It never expires, and can't be withdrawn.
+    Retraction(Retracted),
+}
+
+/// Which turbine a retraction is about.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Retracted {
+    Turbine(String),
+    /// From a node that was given only this id, and had yet to learn of it.
+    Lockout(Hash),
 }
 
 /// Two controllers act for people who can't be reached.
@@ -137,7 +149,7 @@ impl Decision {
             Decision::Relieve { .. } => "relieve",
             Decision::Handover { .. } => "handover",
             Decision::Override(_) => "override",
-            Decision::Isolation { .. } => "isolation",
+            Decision::Isolation { .. } | Decision::Retraction(_) => "isolation",
             Decision::Withdraw(_) => "withdraw",
             Decision::OfferKey { .. } => "offer_key",
             Decision::Enrol { .. } => "enrol",
@@ -159,12 +171,13 @@ impl Decision {
         use Decision::*;
         match self {
             Clear { .. } | Release { .. } | LockOff { .. } => Some(FREEING_EXPIRY),
-            Isolation { isolated, .. } => isolated.then_some(FREEING_EXPIRY),
+            Isolation { .. } => Some(FREEING_EXPIRY),
             Override(_) => Some(OVERRIDE_EXPIRY),
             Dispatch { .. } | Relieve { .. } | Handover { .. } => Some(USUAL_EXPIRY),
             OfferKey { .. } | Enrol { .. } | Revoke { .. } | Register(_) => Some(USUAL_EXPIRY),
             Lockout { .. }
             | LockOn { .. }
+            | Retraction(_)
             | Withdraw(_)
             | Expel(_)
             | Motion(_)
@@ -184,6 +197,7 @@ impl Decision {
             | Clear { dispatch: id }
             | Relieve { dispatch: id, .. } => Some(*id),
             LockOff { lock: id } | Handover { grant: id, .. } => Some(*id),
+            Retraction(Retracted::Lockout(id)) => Some(*id),
             Override(it) => Some(it.lockout),
             Motion(approved) => approved.motion.act.grant().map(|grant| grant.id),
             _ => None,

@@ -34,7 +34,7 @@ mod work;
 pub use chain::Chain;
 pub use checkpoint::{Certificate, CertificateError, Checkpoint, PIECE_BYTES};
 pub use consent::{Consent, MalformedKey, PersonalKey, PersonalSignature, Signer};
-pub use decision::{Aboard, Decision, Enclosed, Override};
+pub use decision::{Aboard, Decision, Enclosed, Override, Retracted};
 pub use entry::{Boarding, Entry, Leaf, Scope};
 pub use ledger::{CLOCK_ERROR_MAX, Ledger};
 pub use lockouts::{Dispatch, Isolation, Lock, Lockout, Owner};
@@ -44,7 +44,9 @@ pub use names::{canonical, is_same_name};
 pub use passkey::{Assertion, Passkey};
 pub use permit::Permit;
 pub use proof::{EquivocationProof, FinalityProof, Proof, ProofError};
-pub use proposal::{EXPULSION_BYTES_MAX, Invalid, Origin, PROPOSAL_BYTES_MAX, Proposal, Request};
+pub use proposal::{
+    EXPULSION_BYTES_MAX, Invalid, Origin, PROPOSAL_BYTES_MAX, Proposal, REASON_BYTES_MAX, Request,
+};
 pub use readiness::Readiness;
 pub use refounding::{Refounding, RefoundingError};
 pub use refusal::Refusal;

@@ -5,8 +5,12 @@
 //! grant can't lapse with either. Each rule is a check that yields a [`Change`], and only a change
 //! alters the state, so screening a request and judging a proposal can't drift apart. Who may ask
 //! for what is for `authority` to say.
+//!
+//! Words on isolation may be ordered the wrong way round, and no clock can say which came last. So
+//! a retraction always stands, and "isolated" counts only if it names the last one by its position.
+//! Nobody knows that before the retraction is final, so whoever names it spoke after it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
@@ -17,6 +21,8 @@ use crate::{Aboard, Override, Refusal, canonical, is_same_name};
 /// their share. Liars can then neither grow the ledger without bound nor keep others from locking out.
 const CROWDED: usize = 16_384;
 const SHARE: usize = 32;
+/// As many turbines as a register can have. Only a trial fleet can make up more.
+const RETRACTED_MAX: usize = 16_384;
 
 /// Two full transfer vessels, at a change of shift.
 pub(crate) const LOCKS_MAX: usize = 24;
@@ -57,8 +63,11 @@ pub struct Lockout {
     pub due: Option<Timestamp>,
     pub dispatch: Option<Dispatch>,
     pub locks: Vec<Lock>,
+    /// The register asks for its platform's word, or a retraction from before it still stood.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
+    /// The position of its last retraction.
+    pub retraction: Option<u64>,
     /// The position of the decision that last changed it.
     pub changed_at: u64,
 }
@@ -85,6 +94,7 @@ pub struct Lock {
 pub struct Isolation {
     pub isolated: bool,
     pub by: MemberId,
+    /// When that was agreed.
     pub said: Timestamp,
 }
 
@@ -134,6 +144,8 @@ impl Lockout {
 pub(crate) struct Lockouts {
     /// By the canonical name.
     by_turbine: BTreeMap<String, Lockout>,
+    /// The turbines, by that name too, whose last word is a retraction. It outlasts their lockouts.
+    retracted: BTreeSet<String>,
     /// Counting afresh for each lockout of a flood would take seconds in every round.
     #[serde(skip)]
     held: BTreeMap<Option<MemberId>, usize>,
@@ -142,19 +154,21 @@ pub(crate) struct Lockouts {
 #[derive(Deserialize)]
 struct Stored {
     by_turbine: BTreeMap<String, Lockout>,
+    retracted: BTreeSet<String>,
 }
 
 impl From<Stored> for Lockouts {
-    fn from(Stored { by_turbine }: Stored) -> Lockouts {
+    fn from(Stored { by_turbine, retracted }: Stored) -> Lockouts {
         let mut held = BTreeMap::new();
         by_turbine.values().for_each(|it| *held.entry(it.holder.member()).or_default() += 1);
-        Lockouts { by_turbine, held }
+        Lockouts { by_turbine, retracted, held }
     }
 }
 
 pub(crate) enum Change {
     Put(Box<Lockout>),
     Free { turbine: String },
+    Word { turbine: String, word: Isolation },
 }
 
 type Verdict = Result<Change, Refusal>;
@@ -173,6 +187,10 @@ impl Lockouts {
         self.iter().find(|lockout| lockout.grants().any(|id| id == grant))
     }
 
+    pub fn is_retracted(&self, turbine: &str) -> bool {
+        self.retracted.contains(&canonical(turbine))
+    }
+
     pub fn make(&mut self, change: Change, position: u64) {
         let replaced = match change {
             Change::Put(lockout) => {
@@ -181,10 +199,27 @@ impl Lockouts {
                 self.by_turbine.insert(turbine, Lockout { changed_at: position, ..*lockout })
             }
             Change::Free { turbine } => self.by_turbine.remove(&canonical(&turbine)),
+            Change::Word { turbine, word } => {
+                return self.note(canonical(&turbine), word, position);
+            }
         };
         if let Some(Lockout { holder, .. }) = replaced {
             self.held.entry(holder.member()).and_modify(|held| *held -= 1);
             self.held.retain(|_, held| *held > 0);
+        }
+    }
+
+    fn note(&mut self, turbine: String, word: Isolation, position: u64) {
+        if let Some(lockout) = self.by_turbine.get_mut(&turbine) {
+            (lockout.isolation, lockout.changed_at) = (Some(word), position);
+            if !word.isolated {
+                lockout.retraction = Some(position);
+            }
+        }
+        if word.isolated {
+            self.retracted.remove(&turbine);
+        } else if self.retracted.len() < RETRACTED_MAX {
+            self.retracted.insert(turbine);
         }
     }
 
@@ -250,15 +285,22 @@ impl Lockouts {
         self.live_lock(lock)?.0.with(|it| it.locks.retain(|on| on.id != lock))
     }
 
-    /// Two words may be ordered the wrong way round, and "isolated" must never win by that.
-    pub fn hear(&self, lockout: Hash, word: Isolation) -> Verdict {
-        let lockout = self.lockout(lockout)?;
-        let last = lockout.isolation.map(|last| last.said);
-        if word.isolated && Some(word.said) <= last {
+    /// To name the lockout is to name every retraction that was ordered before it.
+    pub fn isolate(&self, lockout: Hash, after: Option<u64>, word: Isolation) -> Verdict {
+        let Lockout { turbine, retraction, .. } = self.lockout(lockout)?;
+        if retraction.is_some() && after != *retraction {
             return Err(Refusal::Superseded);
         }
-        let said = word.said.max(last.unwrap_or_default());
-        lockout.with(|it| it.isolation = Some(Isolation { said, ..word }))
+        Ok(Change::Word { turbine: turbine.clone(), word })
+    }
+
+    /// It needs no lockout, and then holds for the turbine's next.
+    pub fn retract(&self, turbine: &str, word: Isolation) -> Verdict {
+        let has_room = self.retracted.len() < RETRACTED_MAX || self.is_retracted(turbine);
+        if !has_room && self.on(turbine).is_none() {
+            return Err(Refusal::NoSuchLockout);
+        }
+        Ok(Change::Word { turbine: turbine.into(), word })
     }
 
     /// The grant keeps its id and stays live throughout, so protection has no gap.
@@ -342,6 +384,7 @@ mod tests {
                 locks: Vec::new(),
                 needs_isolation: false,
                 isolation: None,
+                retraction: None,
                 changed_at: 0,
             };
             lockouts.lock_out(lockout).map(|it| lockouts.make(it, 0))

@@ -11,7 +11,7 @@ use tidewatch_fleet::{
 use crate::consent::SIGNATURES_MAX;
 use crate::lockouts::LOCKS_MAX;
 use crate::names::{self, NAME_BYTES_MAX};
-use crate::{Consent, Decision, PersonalSignature, VOUCHED_SNAPSHOTS_MAX};
+use crate::{Consent, Decision, PersonalSignature, Retracted, VOUCHED_SNAPSHOTS_MAX};
 
 /// An everyday proposal takes about 120 bytes, and 90 to 150 more with a person's signature.
 /// This fits a motion with a dozen approvals.
@@ -22,7 +22,7 @@ pub const EXPULSION_BYTES_MAX: usize = Evidence::BYTES_MAX + PROPOSAL_BYTES_MAX;
 /// A proposal's origin, time and signature.
 const ENVELOPE_BYTES_MAX: usize = 100;
 const REQUEST_BYTES_MAX: usize = PROPOSAL_BYTES_MAX - ENVELOPE_BYTES_MAX;
-const REASON_BYTES_MAX: usize = 512;
+pub const REASON_BYTES_MAX: usize = 512;
 const EXPIRY_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +89,7 @@ impl Request {
     pub fn expires_at(&self, made: Timestamp) -> Option<Timestamp> {
         let span = match &self.decision {
             Decision::Expel(_) | Decision::Vouch(_) | Decision::Announce(_) => None,
+            Decision::Retraction(_) => None,
             decision => self.expires_in.or(decision.default_expiry()),
         };
         span.map(|span| self.intended(made).after(span))
@@ -99,7 +100,9 @@ impl Request {
             return Err(Invalid::Operator);
         }
         match &self.decision {
-            Decision::Lockout { turbine } => check_name("turbine", turbine)?,
+            Decision::Lockout { turbine } | Decision::Retraction(Retracted::Turbine(turbine)) => {
+                check_name("turbine", turbine)?
+            }
             Decision::Override(order) => {
                 let has_effect = order.release || order.to.is_some() || !order.remove.is_empty();
                 if !has_effect || order.release && order.to.is_some() {

@@ -103,7 +103,7 @@ pub enum Refusal {
     NoSuchLock,
     #[error("the lockout has room for no more locks")]
     TooManyLocks,
-    #[error("the platform has said otherwise since")]
+    #[error("the platform has said NOT isolated, and this does not name the last time that it did")]
     Superseded,
     #[error("it was withdrawn before it was ordered")]
     Withdrawn,

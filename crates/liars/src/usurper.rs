@@ -73,7 +73,7 @@ fn freeing(stage: &mut Stage, lockout: &Lockout) -> Request {
     let (id, seen) = (lockout.id, lockout.aboard());
     let (decision, names): (_, Vec<_>) =
         match (stage.rng.random_range(0..4), lockout.locks.first(), &lockout.dispatch) {
-            (0, ..) => (Decision::Isolation { lockout: id, isolated: true }, Vec::new()),
+            (0, ..) => (Decision::Isolation { lockout: id, after: lockout.retraction }, Vec::new()),
             (1, ..) => {
                 let order = Override {
                     lockout: id,

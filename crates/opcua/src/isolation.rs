@@ -2,13 +2,16 @@
 //!
 //! A boolean names no lockout. So it is read afresh after the lockout was seen, never taken from a
 //! queue: the word is then that the turbine was isolated while that lockout stood.
+//!
+//! Nor does it name a retraction, and one that stays true says nothing new. It answers a retraction
+//! only if it was read to be false after that, and has turned true since.
 
 use std::convert::Infallible;
 
 use anyhow::Result;
 use opcua::client::Session;
 use opcua::types::{AttributeId, Variant};
-use tidewatch::bridge::{IsolationWord, LOOK_EVERY, Watch};
+use tidewatch::bridge::{IsolationWord, LOOK_EVERY, View, Watch, Word};
 use tidewatch::client::Client;
 
 use crate::browse;
@@ -20,6 +23,9 @@ pub struct Follower<'a> {
     turbine: &'a str,
     variable: &'a Address,
     word: IsolationWord,
+    /// It has answered every retraction up to this position, if it is true now.
+    answered: Option<u64>,
+    was_isolated: bool,
 }
 
 impl<'a> Follower<'a> {
@@ -29,12 +35,25 @@ impl<'a> Follower<'a> {
         turbine: &'a str,
         variable: &'a Address,
     ) -> Self {
-        Follower { node, watch, turbine, variable, word: IsolationWord::default() }
+        Follower {
+            node,
+            watch,
+            turbine,
+            variable,
+            word: IsolationWord::on(turbine),
+            answered: None,
+            was_isolated: false,
+        }
+    }
+
+    /// A retraction that the node has yet to save does not wait for the next session.
+    pub fn retract_if_owed(&mut self) {
+        self.word.give(self.node, None);
     }
 
     pub async fn follow(&mut self, session: &Session) -> Result<Infallible> {
         let id = self.variable.resolve(session).await?;
-        let mut last_status = None;
+        let (mut last_status, mut was_stale) = (None, false);
         loop {
             let view = self.watch.view();
             let data = browse::read(session, &id, AttributeId::Value).await?;
@@ -44,12 +63,45 @@ impl<'a> Follower<'a> {
             }
             // A turbine that can't tell is not isolated.
             let isolated = status.is_good() && data.value == Some(Variant::Boolean(true));
-            if let Some(view) = view
-                && let Some(lockout) = view.lockout_on(self.turbine)
-            {
-                self.word.give(self.node, &view, lockout, isolated)?;
+            if status.is_good() && data.value == Some(Variant::Boolean(false)) {
+                self.answered = view.as_deref().map(View::position);
+            } else if self.was_isolated && !isolated {
+                // To come back from a fault is no change of the turbine's.
+                self.answered = None;
             }
+            self.was_isolated = isolated;
+            let word = self.meaning(isolated, view.as_deref());
+            let retraction = view.as_ref().and_then(|it| it.lockout_on(self.turbine)?.retraction);
+            let is_stale =
+                matches!(word, Some(Word::Isolated { after, .. }) if after != retraction);
+            if !std::mem::replace(&mut was_stale, is_stale) && is_stale {
+                let remedy = "It must turn false and true again, or an operator give the word";
+                tracing::warn!(
+                    turbine = self.turbine,
+                    "its true does not answer the last retraction. {remedy}"
+                );
+            }
+            match word {
+                Some(word) => _ = self.word.hear(word),
+                None => self.word.forget(),
+            }
+            self.word.give(self.node, view.as_deref());
             tokio::time::sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// Of a reading that was made after `view` was.
+    fn meaning(&mut self, isolated: bool, view: Option<&View>) -> Option<Word> {
+        if !isolated {
+            return Some(Word::NotIsolated);
+        }
+        let lockout = view?.lockout_on(self.turbine)?;
+        // The retraction of its own last `false` is ordered after that was read.
+        if let Some(answered) = self.answered.filter(|&it| Some(it) < lockout.retraction) {
+            let is_overruled = self.word.was_overruled(self.node, answered).ok()?;
+            self.answered = lockout.retraction.filter(|_| !is_overruled);
+        }
+        let after = lockout.retraction.filter(|_| self.answered.is_some());
+        Some(Word::Isolated { lockout: lockout.id, after })
     }
 }

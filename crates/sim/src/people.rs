@@ -4,7 +4,7 @@
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tidewatch_ledger::trial::person;
-use tidewatch_ledger::{Decision, Enclosed, Lockout, Override, Register, Request};
+use tidewatch_ledger::{Decision, Enclosed, Lockout, Override, Register, Request, Retracted};
 
 use crate::Fleet;
 
@@ -57,7 +57,10 @@ fn next_step(
             (Decision::Override(order.into()), vec![person(0), person(1)])
         }
         (1, ..) => (Decision::Handover { grant: id, to: someone.clone() }, vec![holder, someone]),
-        (2, ..) => (Decision::Isolation { lockout: id, isolated: rng.random_ratio(3, 4) }, vec![]),
+        (2, ..) => match rng.random_ratio(3, 4) {
+            true => (Decision::Isolation { lockout: id, after: lockout.retraction }, vec![]),
+            false => (Decision::Retraction(Retracted::Turbine(lockout.turbine.clone())), vec![]),
+        },
         (3..7, ..) => (Decision::LockOn { lockout: id, person: someone.clone() }, vec![someone]),
         (7, _, Some(it)) => {
             (Decision::Relieve { dispatch: it.id, crew }, vec![it.dispatcher.person()?.clone()])

@@ -3,9 +3,11 @@
 //! No signature is checked here. The simulation knows what each person really signed, and that is
 //! what a granted entry is held to.
 
+use std::collections::BTreeSet;
+
 use tidewatch_checker::{Lockout, Lockouts, Step, Verdict, require};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
-use tidewatch_ledger::{Decision, Entry, Refusal, Request, trial};
+use tidewatch_ledger::{Decision, Entry, Refusal, Request, Retracted, trial};
 
 #[derive(Debug, Clone, PartialEq)]
 enum Who {
@@ -21,6 +23,8 @@ pub(crate) struct Rules {
     pub signed: Vec<(MemberId, Request)>,
     time: Timestamp,
     lockouts: Lockouts<Hash, Who>,
+    /// The turbines whose last word is that they are not isolated.
+    retracted: BTreeSet<String>,
     /// What the entry before this one withdrew.
     withdrawn: Option<(Hash, Who)>,
 }
@@ -44,6 +48,15 @@ impl Rules {
         require(is_withdrawn == withdrawal.is_some(), "a withdrawal refuses the next entry")?;
         let is_own = |(id, by): (Hash, Who)| id == proposal.id() && askers.contains(&by);
         require(withdrawal.is_none_or(is_own), "only one who asked withdraws")?;
+        if let (Decision::Retraction(Retracted::Turbine(_)), Some(refusal)) =
+            (proposal.decision(), &entry.refusal)
+        {
+            let is_not_its_to_say = matches!(
+                refusal,
+                Refusal::NotPlatform | Refusal::NotAMember | Refusal::UnknownTurbine { .. }
+            );
+            require(is_not_its_to_say || request.consent.is_some(), "a retraction always stands")?;
+        }
         if entry.refusal.is_some() {
             return require(entry.scope.boarding.is_none(), "a refusal is no permit");
         }
@@ -60,7 +73,10 @@ impl Rules {
         };
         let needs_word =
             self.has_register && turbine[1..].parse::<usize>().is_ok_and(|it| it % 4 == 0);
-        let is_safe = |it: &Lockout<_, _>| it.dispatch.is_some() && (!needs_word || it.is_isolated);
+        let is_safe = |it: &Lockout<_, _>| {
+            it.dispatch.is_some()
+                && (it.is_isolated || !needs_word && !self.retracted.contains(turbine))
+        };
         let is_safe = self.lockouts.on(turbine).is_some_and(is_safe);
         require(is_safe, "a permit needs a crew, and the platform's word")
     }
@@ -75,7 +91,12 @@ impl Rules {
                 let signed = |index| askers.contains(&Who::Person(trial::person(index)));
                 require((0..2).all(signed), "two controllers override")?;
             }
-            Decision::Isolation { .. } => {
+            word @ (Decision::Isolation { .. } | Decision::Retraction(_)) => {
+                let turbine = entry.scope.turbine.clone().ok_or("a word is about a turbine")?;
+                match word {
+                    Decision::Retraction(_) => self.retracted.insert(turbine),
+                    _ => self.retracted.remove(&turbine),
+                };
                 let may_speak = proposal.author() == MemberId(0) || !self.has_register;
                 require(may_speak, "only its platform speaks for a turbine")?;
             }
@@ -84,14 +105,14 @@ impl Rules {
             }
             _ => {}
         }
-        let step = step(proposal.decision().clone());
+        let step = step(entry);
         step.map_or(Ok(()), |step| self.lockouts.grant(proposal.id(), step, askers))
     }
 }
 
-fn step(decision: Decision) -> Option<Step<Hash, Who>> {
+fn step(entry: &Entry) -> Option<Step<Hash, Who>> {
     let people = |names: Vec<String>| names.into_iter().map(Who::Person).collect();
-    Some(match decision {
+    Some(match entry.proposal.decision().clone() {
         Decision::Lockout { turbine } => Step::Lockout { turbine },
         Decision::Dispatch { lockout, crew } => Step::Dispatch { lockout, crew },
         Decision::Relieve { dispatch, crew } => Step::Relieve { dispatch, crew },
@@ -109,7 +130,10 @@ fn step(decision: Decision) -> Option<Step<Hash, Who>> {
             to: order.to.map(Who::Person),
             release: order.release,
         },
-        Decision::Isolation { lockout, isolated } => Step::Isolation { lockout, isolated },
+        Decision::Isolation { lockout, after } => Step::Isolation { lockout, after },
+        Decision::Retraction(_) => {
+            Step::Retraction { turbine: entry.scope.turbine.clone()?, position: entry.position }
+        }
         _ => return None,
     })
 }

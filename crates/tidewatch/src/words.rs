@@ -34,8 +34,8 @@ fn decision(decision: &Decision, on: &str) -> Vec<String> {
             format!("{to} takes over {} on {on}.", print::short(*grant))
         }
         Decision::Override(order) => return overriding(order, on),
-        Decision::Isolation { isolated: true, .. } => format!("{on} is isolated."),
-        Decision::Isolation { .. } => format!("{on} is NOT isolated."),
+        Decision::Isolation { .. } => format!("{on} is isolated."),
+        Decision::Retraction(_) => format!("{on} is NOT isolated."),
         Decision::Withdraw(enclosed) => {
             format!(
                 "Withdraw pending decision {}.",

@@ -33,7 +33,10 @@ impl Ledger {
         let mut proposals: Vec<_> =
             proposals.into_iter().map(Into::into).filter_map(verify).collect();
         // After a cut, a withdrawal comes together with what it withdraws, and should win.
-        proposals.sort_by_key(|it| !matches!(it.decision(), Decision::Withdraw(_)));
+        // So should a retraction, or the word that it takes back would be a permit.
+        proposals.sort_by_key(|it| {
+            !matches!(it.decision(), Decision::Withdraw(_) | Decision::Retraction(_))
+        });
         let dates = proposals.iter().filter(|it| !self.is_spent(it)).map(|it| it.made());
         let time = dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max);
         self.judge_all(crypto, time, proposals.iter().map(Arc::as_ref))
@@ -219,5 +222,7 @@ pub(super) fn enclosed(
     let Decision::Withdraw(enclosed) = &request.decision else { return None };
     let proposal = enclosed.open()?.verify_in(crypto, roster)?.clone();
     let decision = proposal.decision();
-    (decision.is_crew_work() && !matches!(decision, Decision::Withdraw(_))).then_some(proposal)
+    (decision.is_crew_work()
+        && !matches!(decision, Decision::Withdraw(_) | Decision::Retraction(_)))
+    .then_some(proposal)
 }

@@ -8,7 +8,7 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, Timestamp};
 use super::Ledger;
 use super::judging::enclosed;
 use crate::work::Case;
-use crate::{Decision, Origin, Proposal, Refusal, Request, Scope, Signer, is_same_name};
+use crate::{Decision, Lockout, Origin, Proposal, Refusal, Request, Scope, Signer, is_same_name};
 
 impl Ledger {
     pub fn screen<'a>(
@@ -64,6 +64,14 @@ impl Ledger {
         unsigned.is_ok_and(|signers| signers.is_empty()).then_some(origin)
     }
 
+    /// The lockout whose word a proposal would take back, if it is a retraction that would be granted.
+    pub fn would_retract(&self, proposal: &Proposal) -> Option<&Lockout> {
+        let Decision::Retraction(retracted) = proposal.decision() else { return None };
+        let (turbine, author) = (self.work.retracted(retracted).ok()?, proposal.author());
+        self.roster().active(author)?;
+        self.lockout_on(turbine).filter(|_| self.work.may_retract(self.roster(), author, turbine))
+    }
+
     fn would_grant(
         &self,
         author: MemberId,
@@ -83,11 +91,7 @@ impl Ledger {
         let enclosed = enclosed.as_deref();
         let case = Case { crypto, roster, time, id: Hash::ZERO, author, made, request, enclosed };
         let signers = self.work.still_to_sign(&case)?;
-        match self.effect(&case) {
-            // It will be dated later than the word that it follows.
-            Ok(_) | Err(Refusal::Superseded) => Ok(signers),
-            Err(refusal) => Err(refusal),
-        }
+        self.effect(&case).map(|_| signers)
     }
 
     /// Why `decision` would be refused if `rival` were granted first.
@@ -125,8 +129,12 @@ impl Ledger {
             (Motion(ours), Motion(theirs)) if ours.motion == theirs.motion => {
                 Refusal::AlreadyPending { proposal: rival.id() }
             }
-            // The plant may have changed and changed back.
-            (Isolation { .. }, _) => return None,
+            (Isolation { lockout, .. }, Decision::Retraction(_)) => {
+                self.would_retract(rival).filter(|it| it.id == *lockout)?;
+                Refusal::Superseded
+            }
+            // The first may be final elsewhere, and a word that names it on its way.
+            (Decision::Retraction(_), _) => return None,
             (ours, theirs) if ours == theirs => Refusal::AlreadyPending { proposal: rival.id() },
             _ => return None,
         })

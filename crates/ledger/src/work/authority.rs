@@ -3,7 +3,7 @@
 //! With a register, whatever takes protection away needs people's own signatures, so a captured
 //! node that holds no person's key can take none away.
 
-use tidewatch_fleet::{Crypto, MemberId};
+use tidewatch_fleet::{Crypto, MemberId, Roster};
 
 use super::{Case, Work};
 use crate::consent::Signatory;
@@ -74,6 +74,12 @@ impl Work {
                 let platform = turbine.platform.as_ref().and_then(|it| case.roster.by_name(it));
                 (Token(platform.ok_or(Refusal::NotPlatform)?, None), Refusal::NotPlatform)
             }
+            Decision::Retraction(it) => {
+                if !self.may_retract(case.roster, case.author, self.retracted(it)?) {
+                    return Err(Refusal::NotPlatform);
+                }
+                (AnyToken, Refusal::NotPlatform)
+            }
             Decision::Withdraw(_) => {
                 let enclosed = case.enclosed.ok_or(Refusal::NotWithdrawable)?;
                 let (request, author) = (enclosed.request(), enclosed.author());
@@ -85,6 +91,14 @@ impl Work {
             }
             _ => (AnyToken, Refusal::NotOwner),
         })
+    }
+
+    /// Its platform may, and so may whoever gave the word before there was a register to name one.
+    pub fn may_retract(&self, roster: &Roster, author: MemberId, turbine: &str) -> bool {
+        let Ok(listed) = self.register().and_then(|it| it.turbine(turbine)) else { return true };
+        let word = self.lockouts.on(turbine).and_then(|lockout| lockout.isolation);
+        listed.platform.as_ref().and_then(|it| roster.by_name(it)) == Some(author)
+            || word.is_some_and(|word| word.by == author)
     }
 
     /// Who has yet to sign. It fails if a token or a signature is there that should not be.

@@ -16,7 +16,7 @@ use crate::consent::Spent;
 use crate::lockouts::{self, Lockouts};
 use crate::{
     Amendment, Boarding, Decision, Dispatch, Flaw, Grant, Isolation, Lock, Lockout, Owner,
-    PersonalKey, Proposal, Refusal, Register, Request, Role, Scope, is_same_name,
+    PersonalKey, Proposal, Refusal, Register, Request, Retracted, Role, Scope, is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -118,13 +118,14 @@ impl Work {
 
     /// What granting it would do, whoever asked. Not for a withdrawal, nor for the roster.
     pub fn rule(&self, case: &Case) -> Result<Change, Refusal> {
-        let &Case { id, author, made, time, request, .. } = case;
+        let &Case { id, author, time, request, .. } = case;
         let (lockouts, register) = (&self.lockouts, self.register.as_deref());
         let sent = |crew: &String| {
             let crew = register.map_or(Ok(crew), |it| it.crew(crew).map(|crew| &crew.name))?;
             let (dispatcher, due) = (self.asker(case), time.after(request.due_in.unwrap_or(SHIFT)));
             Ok::<_, Refusal>(Dispatch { id, crew: crew.clone(), dispatcher, since: time, due })
         };
+        let word = |isolated| Isolation { isolated, by: author, said: time };
         let change = match &request.decision {
             Decision::Lockout { turbine } => lockouts.lock_out(self.lockout(turbine, case)?),
             Decision::Dispatch { lockout, crew } => lockouts.dispatch(*lockout, sent(crew)?),
@@ -140,9 +141,8 @@ impl Work {
             Decision::Override(order) => {
                 lockouts.overrule(order, order.to.as_ref().map(|to| self.grantee(to)).transpose()?)
             }
-            &Decision::Isolation { lockout, isolated } => {
-                lockouts.hear(lockout, Isolation { isolated, by: author, said: made })
-            }
+            &Decision::Isolation { lockout, after } => lockouts.isolate(lockout, after, word(true)),
+            Decision::Retraction(it) => lockouts.retract(self.retracted(it)?, word(false)),
             Decision::OfferKey { person, key } => {
                 Flaw::BadKey.unless(key.is_sound(), person)?;
                 let person = self.register()?.person(person)?.name.clone();
@@ -172,6 +172,9 @@ impl Work {
             end if end < reason.len() => format!("{}…", &reason[..end]),
             _ => reason.clone(),
         };
+        // With no platform to give its word, it could never be boarded.
+        let is_retracted =
+            self.lockouts.is_retracted(turbine) && listed.is_none_or(|it| it.platform.is_some());
         Ok(Lockout {
             id: case.id,
             turbine: listed.map_or(turbine, |it| &it.name).clone(),
@@ -181,10 +184,23 @@ impl Work {
             due: case.request.due_in.map(|span| case.time.after(span)),
             dispatch: None,
             locks: Vec::new(),
-            needs_isolation: listed.is_some_and(|it| it.needs_isolation),
+            needs_isolation: is_retracted || listed.is_some_and(|it| it.needs_isolation),
             isolation: None,
+            retraction: None,
             changed_at: 0,
         })
+    }
+
+    /// The turbine that a retraction is about. A lockout may be older than the register.
+    pub fn retracted<'a>(&'a self, retracted: &'a Retracted) -> Result<&'a String, Refusal> {
+        match retracted {
+            Retracted::Lockout(id) => Ok(&self.lockouts.lockout(*id)?.turbine),
+            Retracted::Turbine(name) => match (self.lockouts.on(name), &self.register) {
+                (Some(lockout), _) => Ok(&lockout.turbine),
+                (None, Some(register)) => Ok(&register.turbine(name)?.name),
+                (None, None) => Ok(name),
+            },
+        }
     }
 
     /// Someone who may be given a lockout or a dispatch, and could then end it.
@@ -216,8 +232,12 @@ impl Work {
         let before = self.register.as_deref().unwrap_or(&none);
         let after = before.amended(amendment, roster)?;
         for lockout @ Lockout { turbine, dispatch, .. } in self.lockouts.iter() {
-            let was = before.turbine(turbine);
-            Flaw::InUse.unless(was.is_err() || was == after.turbine(turbine), turbine)?;
+            let holds = match (before.turbine(turbine), after.turbine(turbine)) {
+                // It would be boarded with no word, or on one that anyone could have given.
+                (Err(_), listed) => !listed.is_ok_and(|it| it.needs_isolation),
+                (was, listed) => was == listed,
+            };
+            Flaw::InUse.unless(holds, turbine)?;
             if let Some(Dispatch { crew, .. }) = dispatch {
                 Flaw::InUse.unless(before.crew(crew).is_err() || after.crew(crew).is_ok(), crew)?;
             }
@@ -237,11 +257,17 @@ impl Work {
 
     /// What a decision is about, as things stand before it.
     pub fn scope(&self, decision: &Decision) -> Scope {
-        let cited = decision.cites().and_then(|grant| self.lockouts.around(grant));
+        let cited = match decision {
+            Decision::Retraction(Retracted::Turbine(name)) => self.lockouts.on(name),
+            _ => decision.cites().and_then(|grant| self.lockouts.around(grant)),
+        };
         let turbine = match decision {
             Decision::Lockout { turbine } => {
                 let listed = self.register().and_then(|it| it.turbine(turbine));
                 Some(listed.map_or(turbine, |it| &it.name))
+            }
+            Decision::Retraction(it @ Retracted::Turbine(name)) => {
+                self.retracted(it).ok().or(Some(name))
             }
             _ => cited.map(|lockout| &lockout.turbine),
         };

@@ -8,7 +8,7 @@ use tidewatch_fleet::{
 };
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Entry, Grant, Ledger, Motion, Origin, Proposal, Refusal,
-    Request, Succession,
+    Request, Retracted, Succession,
 };
 
 pub const MINUTE: Duration = Duration::from_secs(60);
@@ -155,6 +155,10 @@ fn secret_of(key: &tidewatch_fleet::PublicKey) -> SecretKey {
 
 pub fn lockout(turbine: &str) -> Decision {
     Decision::Lockout { turbine: turbine.into() }
+}
+
+pub fn retraction(turbine: &str) -> Decision {
+    Decision::Retraction(Retracted::Turbine(turbine.into()))
 }
 
 pub fn dispatch(lockout: Hash, crew: &str) -> Decision {

@@ -11,7 +11,7 @@ use tidewatch_ledger::Decision::{
 };
 use tidewatch_ledger::{Act, Assertion, Owner, Passkey, PersonalKey, PersonalSignature, Refusal};
 
-use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout};
+use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout, retraction};
 use crate::site::{DOMAIN, PLATFORM, founding, public};
 
 const CAPTURED: u16 = 3;
@@ -157,7 +157,10 @@ fn only_its_own_platforms_latest_word_makes_a_turbine_safe_to_board() {
     let mut fleet = Fleet::with(&founding());
     let id = fleet.ask(0, &["sam"], lockout("T001")).unwrap();
     fleet.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
-    let word = |isolated| Isolation { lockout: id, isolated };
+    let word = |isolated| match isolated {
+        true => Isolation { lockout: id, after: None },
+        false => retraction("T001"),
+    };
     assert_eq!(fleet.decide(CAPTURED, word(true)), Err(Refusal::NotPlatform));
     assert!(fleet.entries.iter().all(|entry| entry.scope.boarding.is_none()));
     fleet.decide(PLATFORM, word(true)).unwrap();

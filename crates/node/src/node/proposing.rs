@@ -1,6 +1,6 @@
 //! This node's own proposals, from a client's request until their outcome is known here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::pool::{NOTES_PER_AUTHOR_MAX, Verified};
 use crate::{Effect, Record, Ticket};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Of "isolated". A platform needs one for each of its turbines, and this leaves most of the list.
+const WORDS_PENDING_MAX: usize = NOTES_PER_AUTHOR_MAX / 8;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(clippy::large_enum_variant, reason = "it is made for one answer, and never stored")]
@@ -31,6 +33,8 @@ pub enum ProposeError {
     Invalid(#[from] Invalid),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error("this node has yet to catch up, and by what it has so far, {0}. Ask again")]
+    NotCurrent(Refusal),
     #[error("this idempotency key was used for a different request, decision {0}")]
     KeyReused(Hash),
     #[error("this node has too many proposals pending; try again once some are final")]
@@ -47,6 +51,8 @@ pub(super) struct Proposals {
     open: BTreeMap<Hash, Own>,
     /// Idempotency keys, until the archive says that it has them.
     keys: BTreeMap<String, Keyed>,
+    /// Retractions that have never left this process, and wait for earlier ones to be judged.
+    pub held: BTreeSet<Hash>,
     look_at: Duration,
 }
 
@@ -63,6 +69,7 @@ impl Proposals {
             signed: BTreeMap::new(),
             open: BTreeMap::new(),
             keys: BTreeMap::new(),
+            held: BTreeSet::new(),
             look_at: Duration::ZERO,
         }
     }
@@ -80,6 +87,10 @@ impl Proposals {
         self.open.values().filter(|own| own.unflushed.is_none()).map(|own| &own.proposal)
     }
 
+    pub fn saved_as(&self, id: &Hash) -> Option<&Arc<Proposal>> {
+        self.open.get(id).filter(|own| own.unflushed.is_none()).map(|own| &own.proposal)
+    }
+
     pub fn open(&self) -> impl Iterator<Item = &Proposal> {
         self.open.values().map(|own| own.proposal.as_ref())
     }
@@ -90,6 +101,12 @@ impl Proposals {
 
     pub fn records(&self) -> impl Iterator<Item = Record> {
         self.open.values().map(Own::record)
+    }
+
+    /// A further key for a proposal that is saved already.
+    pub fn remember(&mut self, key: String, proposal: &Proposal, out: &mut Vec<Effect>) {
+        self.keys.insert(key.clone(), Keyed::of(proposal));
+        out.push(Effect::Archive(Task::Remember(key, Keyed::of(proposal))));
     }
 
     pub fn remembered(&mut self, key: &str) {
@@ -126,13 +143,29 @@ impl Proposals {
         self.open().filter(|it| !ledger.is_spent(it)).map(Proposal::origin)
     }
 
-    /// Whether more could push one that is pending out of its start's window. Half of the window
-    /// is left for accusations and vouches, which are never turned away.
-    fn is_far_ahead(&self, ledger: &Ledger) -> bool {
+    /// Whether this process signed it.
+    fn is_since_start(&self, id: Hash) -> bool {
+        let start = self.open.get(&id).map(|own| own.proposal.origin().start);
+        start.is_some_and(|start| start == Memory::of(start).start(self.drawn))
+    }
+
+    /// Retractions have room of their own. A plant's token can say "isolated", so that has a share.
+    fn has_room_for(&self, decision: &Decision, ledger: &Ledger) -> bool {
+        let count =
+            |is_it: fn(&Decision) -> bool| self.open().filter(|it| is_it(it.decision())).count();
+        let is_word = |it: &Decision| matches!(it, Decision::Isolation { .. });
+        count(|it| !matches!(it, Decision::Retraction(_))) < NOTES_PER_AUTHOR_MAX
+            && (!is_word(decision) || count(is_word) < WORDS_PENDING_MAX)
+            && !self.is_ahead_by(SEQUENCE_WINDOW / 2, ledger)
+    }
+
+    /// Whether more could push one that is pending out of its start's window. The rest of the window
+    /// is left for retractions, and its end for accusations and vouches, which are never turned away.
+    pub fn is_ahead_by(&self, sequences: u64, ledger: &Ledger) -> bool {
         self.unjudged(ledger).any(|Origin { start, sequence, .. }| {
             let memory = Memory::of(start);
             let ahead = self.signed.get(&memory).map_or(0, |count| count.saturating_sub(sequence));
-            start == memory.start(self.drawn) && ahead > SEQUENCE_WINDOW / 2
+            start == memory.start(self.drawn) && ahead > sequences
         })
     }
 }
@@ -167,14 +200,16 @@ impl Node {
         if let Some(failure) = &self.log.failure {
             return Err(ProposeError::Disk(failure.clone()));
         }
+        if let Decision::Retraction(_) = request.decision {
+            return self.retract(now, request, idempotency.map(|it| it.key), out);
+        }
         let ledger = &self.agreement.ledger;
         match ledger.screen(self.me, &request, self.fleet_time(now), self.rivals()) {
             // A newcomer's ledger has yet to reach its own admission.
             Err(Refusal::NotAMember) if ledger.roster().epoch < self.sync.trust.roster().epoch => {}
-            verdict => verdict?,
+            verdict => verdict.map_err(|refusal| self.refusing(refusal))?,
         }
-        if self.proposals.open.len() >= NOTES_PER_AUTHOR_MAX || self.proposals.is_far_ahead(ledger)
-        {
+        if !self.proposals.has_room_for(&request.decision, ledger) {
             return Err(ProposeError::Overloaded);
         }
         Ok(self.sign_proposal(now, request, idempotency.map(|it| it.key), out))
@@ -183,11 +218,32 @@ impl Node {
     /// Who has yet to sign a request, if it breaks no rule.
     pub fn screen_draft(&self, now: Now, request: &Request) -> Result<Vec<Signer>, ProposeError> {
         request.validate()?;
-        Ok(self.ledger().screen_draft(self.me, request, self.fleet_time(now), self.rivals())?)
+        if matches!(request.decision, Decision::Retraction(_)) && !self.has_been_live() {
+            return Ok(Vec::new());
+        }
+        let signers =
+            self.ledger().screen_draft(self.me, request, self.fleet_time(now), self.rivals());
+        signers.map_err(|refusal| self.refusing(refusal))
     }
 
-    fn rivals(&self) -> impl Iterator<Item = &Proposal> {
-        self.pending().chain(self.proposals.unflushed().map(|(_, own)| own.proposal.as_ref()))
+    /// Until then its disk may be old or empty.
+    pub fn has_been_live(&self) -> bool {
+        self.freshness.proven().is_some()
+    }
+
+    /// A refusal is taken for an answer, so it is not given on the disk's word alone.
+    fn refusing(&self, refusal: Refusal) -> ProposeError {
+        let is_own = refusal.conflicts_with().is_some_and(|id| self.proposals.is_since_start(id));
+        match self.has_been_live() || is_own {
+            true => ProposeError::Refused(refusal),
+            false => ProposeError::NotCurrent(refusal),
+        }
+    }
+
+    pub(super) fn rivals(&self) -> impl Iterator<Item = &Proposal> {
+        let held = self.proposals.held.iter().filter_map(|id| self.proposals.open.get(id));
+        let unpooled = self.proposals.unflushed().map(|(_, own)| own).chain(held);
+        self.pending().chain(unpooled.map(|own| own.proposal.as_ref()))
     }
 
     /// What requests are dated by: this node's clock, unless it can see that to be wrong. Otherwise
@@ -198,7 +254,7 @@ impl Node {
         if is_wrong && self.freshness.is_current(now.uptime) { agreed } else { now.wall }
     }
 
-    fn sign_proposal(
+    pub(super) fn sign_proposal(
         &mut self,
         now: Now,
         request: Request,
@@ -247,8 +303,7 @@ impl Node {
 
     /// A saved proposal whose verdict has not reached this node. Once it has, the archive knows it.
     pub fn undecided(&self, id: &Hash) -> Option<&Proposal> {
-        let own = self.proposals.open.get(id).filter(|own| own.unflushed.is_none());
-        let own = own.map(|own| own.proposal.as_ref());
+        let own = self.proposals.saved_as(id).map(Arc::as_ref);
         own.or_else(|| self.pending().find(|proposal| proposal.id() == *id))
     }
 
@@ -273,7 +328,7 @@ impl Node {
                     out.push(Effect::Archive(Task::Remember(key, Keyed::of(&own.proposal))));
                 }
                 out.push(Effect::Saved(id));
-                released.push(own.proposal.clone());
+                released.extend((!self.proposals.held.contains(&id)).then(|| own.proposal.clone()));
             }
         }
         released

@@ -194,10 +194,6 @@ fn lessens_protection(decision: &Decision) -> bool {
     use Decision::*;
     matches!(
         decision,
-        Clear { .. }
-            | Release { .. }
-            | LockOff { .. }
-            | Override(_)
-            | Isolation { isolated: true, .. }
+        Clear { .. } | Release { .. } | LockOff { .. } | Override(_) | Isolation { .. }
     )
 }

@@ -13,6 +13,7 @@ mod reads;
 mod replaced_machines;
 mod rosters;
 mod waiting;
+mod words;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -8,7 +8,7 @@ use tidewatch_fleet::{self as keys, Crypto, Hash, Height, MemberId, SecretKey, S
 use tidewatch_ledger::trial::person;
 use tidewatch_ledger::{
     Act, Approved, Certificate, Decision, Enclosed, Grant, Ledger, Motion, Origin, Proposal,
-    Refounding, Refusal, Request,
+    Refounding, Refusal, Request, Retracted,
 };
 use tidewatch_node::archive::Archive;
 use tidewatch_node::{Known, State};
@@ -45,8 +45,12 @@ fn ask(fleet: &mut Fleet, host: usize, signer: usize, decision: Decision) -> Has
 }
 
 fn say(fleet: &mut Fleet, lockout: Hash, isolated: bool) -> Hash {
-    let word = Request::by("plant", Decision::Isolation { lockout, isolated });
-    fleet.propose(PLATFORM, word).unwrap().unwrap()
+    let after = fleet.hosts[PLATFORM].node().unwrap().ledger().lockout_on("T0").unwrap().retraction;
+    let word = match isolated {
+        true => Decision::Isolation { lockout, after },
+        false => Decision::Retraction(Retracted::Turbine("T0".into())),
+    };
+    fleet.propose(PLATFORM, Request::by("plant", word)).unwrap().unwrap()
 }
 
 fn refusal(fleet: &Fleet, id: Hash) -> Option<Refusal> {

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use serde::Deserialize;
+use tidewatch_fleet::Hash;
 use tidewatch_ledger::{
-    Aboard, Approved, Decision, Enclosed, Override, PersonalKey, Refusal, Request,
+    Aboard, Approved, Decision, Enclosed, Override, PersonalKey, REASON_BYTES_MAX, Refusal,
+    Request, Retracted, is_same_name,
 };
 use tidewatch_node::{Known, Node};
 use utoipa::ToSchema;
 
 use super::decisions::known;
+use super::isolation::Word;
 use super::register::{Changes, explain};
 use super::short_id::ShortId;
 use super::{Api, Problem};
@@ -80,8 +83,13 @@ enum Kind {
     },
     /// A platform's word, which `POST /v1/turbines/{id}/isolation` also takes from a plant.
     Isolation {
-        lockout: ShortId,
         isolated: bool,
+        /// False needs this or `lockout`, and nothing else.
+        turbine: Option<String>,
+        /// True needs it.
+        lockout: Option<ShortId>,
+        /// For true: the lockout's `retraction`, as it was before the speaker made sure.
+        after: Option<u64>,
     },
     /// Have a pending decision refused, if this is ordered before it.
     Withdraw {
@@ -112,6 +120,11 @@ enum Kind {
 }
 
 impl Asked {
+    pub(super) fn word(turbine: String, Word { isolated, lockout, after, reason }: Word) -> Asked {
+        let kind = Kind::Isolation { isolated, turbine: Some(turbine), lockout, after };
+        Asked { kind, reason, expires_in_s: None, due_in_s: None }
+    }
+
     /// With whole ids, and names as the register spells them. A repeat is read as it was the first
     /// time, since the decision that it repeats may have ended the grant that it names.
     pub async fn resolve(
@@ -135,14 +148,25 @@ impl Asked {
         let out_of_reach = first_id.filter(|_| first.is_none()).map(|id| {
             Problem::unavailable("history_missing", format!("it was saved as {id}; ask again"))
         });
+        let has_been_live = api.node.with(|node, _, _| node.has_been_live()).await?;
         let cited = match &self.kind {
-            Kind::Withdraw { decision } => {
-                known(api, decision.any(api).await?).await?.ok().flatten()
+            Kind::Withdraw { decision: id }
+            | Kind::Isolation { isolated: false, turbine: None, lockout: Some(id), .. } => {
+                let id = id.any(api).await.map_err(|it| it.unless_behind(has_been_live))?;
+                known(api, id).await?.ok().flatten()
             }
             _ => None,
         };
         let decision = api.node.with(move |node, _, _| self.kind.resolve(node, cited, first));
-        let decision = decision.await?.map_err(|problem| out_of_reach.unwrap_or(problem))?;
+        let decision = decision.await?;
+        let decision =
+            decision.map_err(|it| out_of_reach.unwrap_or(it.unless_behind(has_been_live)))?;
+        // No term of it is worth refusing a retraction for.
+        if let Decision::Retraction(_) = decision {
+            let reason =
+                self.reason.map(|it| it[..it.floor_char_boundary(REASON_BYTES_MAX)].into());
+            return Ok(Request { reason, ..Request::by(operator, decision) });
+        }
         Ok(Request {
             reason: self.reason,
             expires_in: self.expires_in_s.map(Duration::from_secs),
@@ -153,7 +177,7 @@ impl Asked {
 }
 
 impl Kind {
-    /// `cited` is the decision that a withdrawal names, and `first` the one that this may repeat.
+    /// `cited` is the decision that a withdrawal or a retraction names, and `first` the one that this may repeat.
     fn resolve(
         self,
         node: &Node,
@@ -206,8 +230,29 @@ impl Kind {
                     release,
                 }))
             }
-            Kind::Isolation { lockout, isolated } => {
-                Decision::Isolation { lockout: whole(lockout)?, isolated }
+            Kind::Isolation { isolated: true, turbine: name, lockout: Some(lockout), after } => {
+                let word = Decision::Isolation { lockout: whole(lockout)?, after };
+                if let Some(name) = name.filter(|_| first.as_ref() != Some(&word)) {
+                    let live = node.ledger().lockout_on(&turbine(name)?);
+                    if live.map(|it| it.id) != word.cites() {
+                        return Err(explain(Refusal::NoSuchLockout, None));
+                    }
+                }
+                word
+            }
+            Kind::Isolation { isolated: false, turbine: Some(name), .. } => {
+                retraction(node, name, first)
+            }
+            Kind::Isolation { isolated: false, lockout: Some(lockout), .. } => {
+                match locked_out(node, cited, whole(lockout.clone()).ok()) {
+                    Some(name) if first.as_ref().and_then(Decision::cites).is_none() => {
+                        retraction(node, name, first)
+                    }
+                    _ => Decision::Retraction(Retracted::Lockout(whole(lockout)?)),
+                }
+            }
+            Kind::Isolation { .. } => {
+                return Err(Problem::invalid("true needs a `lockout`, and false a `turbine`"));
             }
             Kind::Withdraw { .. } => {
                 match cited {
@@ -234,7 +279,29 @@ impl Kind {
     }
 }
 
-fn aboard(node: &Node, id: tidewatch_fleet::Hash) -> Result<Aboard, Problem> {
+/// Of a turbine by the name that the node has for it, so that its repeats are seen to be that.
+fn retraction(node: &Node, given: String, first: Option<Decision>) -> Decision {
+    let ledger = node.ledger();
+    let as_at_first = match &first {
+        Some(Decision::Retraction(Retracted::Turbine(name))) => Some(name),
+        _ => None,
+    };
+    let name = (as_at_first.filter(|name| is_same_name(name, &given)))
+        .or_else(|| Some(&ledger.lockout_on(&given)?.turbine))
+        .or_else(|| Some(&ledger.register()?.turbine(&given).ok()?.name));
+    Decision::Retraction(Retracted::Turbine(name.cloned().unwrap_or(given)))
+}
+
+/// The turbine of a lockout that is live, pending or long over.
+fn locked_out(node: &Node, cited: Option<Known>, id: Option<Hash>) -> Option<String> {
+    let live = node.ledger().lockouts().find(|lockout| Some(lockout.id) == id);
+    live.map(|lockout| lockout.turbine.clone()).or_else(|| match cited? {
+        Known::Pending(proposal) => node.ledger().scope(proposal.request()).turbine,
+        Known::Ordered(entry) => entry.scope.turbine,
+    })
+}
+
+fn aboard(node: &Node, id: Hash) -> Result<Aboard, Problem> {
     let lockout = node.ledger().lockouts().find(|lockout| lockout.id == id);
     Ok(lockout.ok_or_else(|| explain(Refusal::NoSuchLockout, None))?.aboard())
 }

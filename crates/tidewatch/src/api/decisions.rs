@@ -37,6 +37,9 @@ const WAIT_MAX: Duration = Duration::from_secs(300);
         (status = ACCEPTED, body = Record, description = "It is signed and flushed."),
         (status = CONFLICT, body = Problem, content_type = "application/problem+json",
             description = "It breaks a rule. It was never signed, so it can never become final."),
+        (status = SERVICE_UNAVAILABLE, body = Problem, content_type = "application/problem+json",
+            description = "With `not_current`: the node has not been live since it started, and its \
+                           disk alone speaks against the request. It was never signed. Ask again."),
     ),
 )]
 pub async fn propose(
@@ -76,6 +79,9 @@ impl From<WriteError> for Problem {
         match error {
             WriteError::Refused(ProposeError::Invalid(invalid)) => Problem::invalid(invalid),
             WriteError::Refused(ProposeError::Refused(refusal)) => explain(refusal, None),
+            WriteError::Refused(ProposeError::NotCurrent(_)) => {
+                Problem::unavailable("not_current", error)
+            }
             WriteError::Refused(ProposeError::KeyReused(id)) => Problem {
                 conflicts_with: Some(id),
                 ..Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused", error)

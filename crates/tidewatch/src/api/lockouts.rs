@@ -1,23 +1,21 @@
-//! The live lockouts, the people on them, and the platform's word.
+//! The live lockouts, and the people on them.
 
 use axum::Extension;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Roster};
-use tidewatch_ledger::{self as ledger, Decision, Ledger, Owner, Refusal, Request, is_same_name};
+use tidewatch_ledger::{self as ledger, Ledger, Owner, is_same_name};
 use tidewatch_node::Node;
 use utoipa::ToSchema;
 
-use super::access::Reporter;
 use super::alarms::{Contact, LastHeard};
-use super::decisions::submit;
 use super::extract::{Json, Path, Query};
 use super::freshness::Staleness;
 use super::record::name;
 use super::register::explain;
 use super::short_id::ShortId;
-use super::{Api, Problem, Record, Time};
+use super::{Api, Problem, Time};
 use crate::folder::tokens::Bearer;
 
 /// Never paged: a turbine missing from half a list would look free.
@@ -29,7 +27,7 @@ pub struct Lockouts {
     pub position: u64,
     pub lockouts: Vec<Lockout>,
     /// The turbines that have a crew, and whatever word the register asks of their platform.
-    /// Empty unless `current`.
+    /// Empty unless `current`. One whose word is being taken back is left out at once.
     pub safe_to_board: Vec<String>,
 }
 
@@ -50,8 +48,11 @@ pub struct Lockout {
     pub dispatch: Option<Dispatch>,
     /// People's own. While one is on, the turbine can't be cleared or released.
     pub locks: Vec<Lock>,
+    /// The register asks for its platform's word, or a retraction from before it still stood.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
+    /// The position of its last word of `false`, which the next `true` must name as `after`.
+    pub retraction: Option<u64>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -143,6 +144,7 @@ impl Lockout {
                 by: name(roster, word.by),
                 time: word.said.into(),
             }),
+            retraction: lockout.retraction,
         }
     }
 }
@@ -162,7 +164,8 @@ pub async fn lockouts(
 ) -> Result<Json<Lockouts>, Problem> {
     api.read_latest(&bearer, staleness, |node, status, _| {
         let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
-        let safe = ledger.lockouts().filter(|lockout| current && lockout.is_safe_to_board());
+        let is_safe = node.boardable();
+        let safe = ledger.lockouts().filter(|lockout| current && is_safe(lockout));
         Ok(Json(Lockouts {
             current,
             as_of: status.as_of.into(),
@@ -236,7 +239,7 @@ pub async fn situation(
             current,
             as_of: status.as_of.into(),
             lockout: Lockout::of(lockout, ledger.roster()),
-            safe_to_board: current && lockout.is_safe_to_board(),
+            safe_to_board: current && node.boardable()(lockout),
             people: names.into_iter().filter_map(whereabouts).collect(),
             without_lock: crew
                 .map(|it| it.name.clone())
@@ -264,43 +267,4 @@ fn whereabouts(
         last_signed: last.map(|(time, _)| time.into()),
         last_signed_at: last.map(|(_, member)| hearing.contact(ledger.roster(), member)),
     })
-}
-
-#[derive(Debug, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Word {
-    /// The lockout that the plant acted on, so that a late word can't be taken for the next one's.
-    lockout: ShortId,
-    /// False takes an earlier word back.
-    isolated: bool,
-    reason: Option<String>,
-}
-
-/// A platform's word on whether a turbine is isolated. A telemetry token may give it.
-///
-/// The node signs it, and it is ordered like any decision. With a register, only the turbine's own
-/// platform may.
-#[utoipa::path(
-    post, path = "/v1/turbines/{id}/isolation", tag = "decisions", request_body = Word,
-    params(("id" = String, Path, description = "The turbine's name."), ("Idempotency-Key" = Option<String>, Header)),
-    responses((status = ACCEPTED, body = Record, description = "It is signed and flushed.")),
-)]
-pub async fn isolation(
-    State(api): State<Api>,
-    _: Reporter,
-    Extension(Bearer { name, .. }): Extension<Bearer>,
-    Path(turbine): Path<String>,
-    headers: HeaderMap,
-    Json(Word { lockout, isolated, reason }): Json<Word>,
-) -> Result<(StatusCode, Json<Record>), Problem> {
-    let request = api.node.with(move |node, _, _| {
-        let (lockout, ledger) = (lockout.live(node)?, node.ledger());
-        let register = ledger.register().map(AsRef::as_ref);
-        register.map(|it| it.turbine(&turbine)).transpose().map_err(|it| explain(it, register))?;
-        if ledger.lockout_on(&turbine).is_none_or(|live| live.id != lockout) {
-            return Err(explain(Refusal::NoSuchLockout, None));
-        }
-        Ok(Request { reason, ..Request::by(&name, Decision::Isolation { lockout, isolated }) })
-    });
-    submit(&api, request.await??, &headers).await
 }

@@ -15,6 +15,7 @@ mod drafts;
 pub mod extract;
 pub mod freshness;
 mod history;
+mod isolation;
 mod limits;
 mod listen;
 mod lockouts;
@@ -122,7 +123,7 @@ fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(status::whoami))
         .routes(routes!(lockouts::lockouts))
         .routes(routes!(lockouts::situation))
-        .routes(routes!(lockouts::isolation))
+        .routes(routes!(isolation::isolation))
         .routes(routes!(permits::permit))
         .routes(routes!(permits::attesters))
         .routes(routes!(alarms::alarms))

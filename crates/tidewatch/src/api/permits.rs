@@ -57,7 +57,7 @@ pub async fn permit(
         let given = given.clone();
         api.read(Tense::Present, current, move |node, _, _| {
             let lockout = lockouts::find(node, &given)?;
-            lockout.is_safe_to_board().then_some(lockout.changed_at).ok_or_else(not_safe)
+            node.boardable()(lockout).then_some(lockout.changed_at).ok_or_else(not_safe)
         })
     };
     let position = last_change().await?;

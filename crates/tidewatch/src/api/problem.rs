@@ -66,6 +66,16 @@ impl Problem {
         Problem::new(StatusCode::TOO_MANY_REQUESTS, "over_share", detail)
     }
 
+    /// A node that has not been live since its start may be on an old disk, so what it does not
+    /// find there, or finds against a request, is no answer.
+    pub fn unless_behind(self, has_been_live: bool) -> Problem {
+        if has_been_live || ![404, 409, 422].contains(&self.status) {
+            return self;
+        }
+        let detail = "this node has yet to catch up, and by what it has so far";
+        Problem::unavailable("not_current", format!("{detail}, {}. Ask again", self.detail))
+    }
+
     /// The same request may succeed later.
     pub fn unavailable(code: &str, detail: impl Display) -> Problem {
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, code, detail)

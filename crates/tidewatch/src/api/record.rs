@@ -88,8 +88,11 @@ fn subject(
             let (lockout, release) = (Some(order.lockout), Some(order.release));
             Subject { lockout, remove: order.remove, to: order.to, release, ..none }
         }
-        Decision::Isolation { lockout, isolated } => {
-            Subject { lockout: Some(lockout), isolated: Some(isolated), ..none }
+        Decision::Isolation { lockout, after } => {
+            Subject { lockout: Some(lockout), isolated: Some(true), after, ..none }
+        }
+        Decision::Retraction(_) => {
+            Subject { lockout: decision.cites(), isolated: Some(false), ..none }
         }
         Decision::Withdraw(enclosed) => Subject { decision: enclosed.id(), ..none },
         Decision::OfferKey { person, key } | Decision::Enrol { person, key } => {

@@ -1,57 +1,154 @@
 //! Bringing the plant's word on a turbine's isolation to the order.
 //!
-//! The word is a state, not a queue of events: only the latest is ever proposed, so a backlog can't
-//! make a turbine safe to board for a moment. "Isolated" waits for a current node. Taking it back
-//! waits for nothing.
+//! A bridge judges nothing to be old or new. Whenever the plant turns to "not isolated", that is
+//! proposed, whatever the node knows or the plant says next. "Isolated" is passed on with the
+//! retraction that it names, so the order refuses one that has been overtaken, however often a
+//! broker or a restart brings it back. It also waits for a current node.
+
+use std::collections::VecDeque;
 
 use anyhow::Result;
-use serde_json::json;
+use serde_json::{Value, json};
+use tidewatch_fleet::Hash;
 
-use super::View;
-use crate::api::{Lockout, Outcome, Record};
+use super::{Backoff, View};
+use crate::api::{Lockout, OrderPage, Outcome, Record};
+use crate::cli::print::segment;
 use crate::client::{Client, ClientError};
 
-/// What a bridge last proposed for one turbine.
-#[derive(Default)]
-pub struct IsolationWord(Option<Record>);
+/// More than a node lets wait for one turbine. A forgotten one passes for someone else's.
+const OWN_MAX: usize = 16;
+
+/// What a plant has said of a turbine.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Word {
+    Isolated { lockout: Hash, after: Option<u64> },
+    NotIsolated,
+}
+
+/// Speaks for one turbine.
+pub struct IsolationWord {
+    turbine: String,
+    heard: Option<Word>,
+    /// The plant has said "not isolated", and the node has yet to save that.
+    owes_retraction: bool,
+    /// What it has proposed, until the view shows the outcome.
+    awaited: Vec<Record>,
+    /// The latest that it has proposed.
+    own: VecDeque<Hash>,
+    backoff: Backoff<'static>,
+}
 
 impl IsolationWord {
-    /// Proposes the word, unless it stands or is pending. Call it again for as long as it holds.
-    pub fn give(
-        &mut self,
-        node: &Client,
-        view: &View,
-        lockout: &Lockout,
-        isolated: bool,
-    ) -> Result<()> {
-        self.0.take_if(|last| last.subject.lockout != Some(lockout.id));
-        if let Some(last) = self.0.as_ref().filter(|last| last.status == Outcome::Pending) {
-            self.0 = match node.get(&format!("/v1/decisions/{}?stale=true", last.id)) {
-                // The node has lost its disk.
-                Err(ClientError::Problem(problem)) if problem.status == 404 => None,
-                record => Some(record?),
-            };
+    pub fn on(turbine: &str) -> IsolationWord {
+        IsolationWord {
+            turbine: turbine.into(),
+            heard: None,
+            owes_retraction: false,
+            awaited: Vec::new(),
+            own: VecDeque::new(),
+            backoff: Backoff::of("proposing the plant's word"),
         }
-        if isolated == self.standing(view, lockout) || (isolated && !view.is_current()) {
-            return Ok(());
+    }
+
+    /// Says whether it is a change. A plant that goes on saying "not isolated" has said it once.
+    pub fn hear(&mut self, word: Word) -> bool {
+        let is_change = self.heard.replace(word) != Some(word);
+        self.owes_retraction |= is_change && word == Word::NotIsolated;
+        is_change
+    }
+
+    /// For when something that the plant said may have been missed.
+    pub fn forget(&mut self) {
+        self.heard = None;
+    }
+
+    /// Whether anyone else's retraction has been granted after a position.
+    pub fn was_overruled(&self, node: &Client, after: u64) -> Result<bool> {
+        let (turbine, mut next) = (segment(&self.turbine), Some(after));
+        while let Some(after) = next {
+            let page: OrderPage =
+                node.get(&format!("/v1/order?stale=true&turbine={turbine}&after={after}"))?;
+            let mut granted = page.entries.iter().filter(|it| it.status == Outcome::Final);
+            if granted.any(|it| it.subject.isolated == Some(false) && !self.own.contains(&it.id)) {
+                return Ok(true);
+            }
+            next = page.next;
         }
-        // A turbine's name may have any punctuation, which does not count.
-        let turbine = tidewatch_ledger::canonical(&lockout.turbine);
-        let word = json!({"lockout": lockout.id, "isolated": isolated});
-        self.0 = Some(node.post(&format!("/v1/turbines/{turbine}/isolation"), &word)?);
-        tracing::info!(turbine = lockout.turbine, isolated, "proposed the plant's word");
+        Ok(false)
+    }
+
+    /// Proposes what is due, and with no view only a retraction. Call it again and again. It never
+    /// fails, so that the plant is listened to while the node is away.
+    pub fn give(&mut self, node: &Client, view: Option<&View>) {
+        if let Err(error) = self.try_to_give(node, view) {
+            self.backoff.tell(error.context(self.turbine.clone()));
+        }
+    }
+
+    fn try_to_give(&mut self, node: &Client, view: Option<&View>) -> Result<()> {
+        self.retract_if_owed(node)?;
+        let Some(view) = view else { return Ok(()) };
+        self.follow(node, view)?;
+        let lockout = view.lockout_on(&self.turbine).filter(|_| self.awaited.is_empty());
+        match (self.heard, lockout) {
+            // Someone else has said that it is, and the plant has not.
+            (Some(Word::NotIsolated), Some(live)) if is_believed_isolated(live) => {
+                self.owes_retraction = true;
+            }
+            (Some(Word::Isolated { lockout, after }), Some(live))
+                if live.id == lockout
+                    && live.retraction.is_none_or(|last| after == Some(last))
+                    && !live.isolation.as_ref().is_some_and(|word| word.isolated)
+                    && view.is_current()
+                    && !self.owes_retraction =>
+            {
+                self.propose(node, json!({"isolated": true, "lockout": lockout, "after": after}))?;
+            }
+            _ => {}
+        }
+        self.retract_if_owed(node)
+    }
+
+    fn retract_if_owed(&mut self, node: &Client) -> Result<()> {
+        if self.owes_retraction {
+            self.propose(node, json!({"isolated": false}))?;
+            self.owes_retraction = false;
+        }
         Ok(())
     }
 
-    fn standing(&self, view: &View, lockout: &Lockout) -> bool {
-        let ordered = lockout.isolation.as_ref().is_some_and(|word| word.isolated);
-        let Some(last) = &self.0 else { return ordered };
-        let said = last.subject.isolated == Some(true);
-        match last.status {
-            Outcome::Refused => ordered,
-            // "Isolated" is not said twice, which would overrule a person who took it back.
-            Outcome::Final if last.position <= Some(view.answer.position) => said || ordered,
-            Outcome::Final | Outcome::Pending => said,
+    fn propose(&mut self, node: &Client, word: Value) -> Result<()> {
+        let (turbine, isolated) = (&self.turbine, word["isolated"] == true);
+        let record: Record =
+            node.post(&format!("/v1/turbines/{}/isolation", segment(turbine)), &word)?;
+        tracing::info!(turbine, isolated, "proposed the plant's word");
+        if !self.own.contains(&record.id) {
+            self.own.push_front(record.id);
+            self.own.truncate(OWN_MAX);
         }
+        self.awaited.retain(|earlier| earlier.id != record.id);
+        self.awaited.push(record);
+        Ok(())
     }
+
+    fn follow(&mut self, node: &Client, view: &View) -> Result<()> {
+        let mut awaited = Vec::new();
+        for record in &self.awaited {
+            match node.get::<Record>(&format!("/v1/decisions/{}?stale=true", record.id)) {
+                // The node has lost its disk.
+                Err(ClientError::Problem(problem)) if problem.status == 404 => {
+                    self.owes_retraction |= record.subject.isolated == Some(false);
+                }
+                record => awaited.push(record?),
+            }
+        }
+        awaited.retain(|it| it.status == Outcome::Pending || it.position > Some(view.position()));
+        self.awaited = awaited;
+        Ok(())
+    }
+}
+
+fn is_believed_isolated(lockout: &Lockout) -> bool {
+    lockout.isolation.as_ref().map_or(!lockout.needs_isolation, |word| word.isolated)
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-pub use self::isolation::IsolationWord;
+pub use self::isolation::{IsolationWord, Word};
 pub use self::turbines::{LOOK_EVERY, State, TurbineState, View, Watch, turbines};
 pub use self::writer::{Change, Writer};
 use crate::api::{Identity, Status};
@@ -59,12 +59,16 @@ impl Backoff<'_> {
     }
 
     fn back_off(&mut self, error: anyhow::Error) {
+        self.tell(error);
+        thread::sleep(RETRY);
+    }
+
+    fn tell(&mut self, error: anyhow::Error) {
         let error = format!("{error:#}");
         let is_news = |(last, at): &(_, Instant)| *last != error || at.elapsed() >= REMIND_EVERY;
         if self.told.as_ref().is_none_or(is_news) {
             tracing::warn!(error, "{} is held up, and will resume by itself", self.what);
             self.told = Some((error, Instant::now()));
         }
-        thread::sleep(RETRY);
     }
 }

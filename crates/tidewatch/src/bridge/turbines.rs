@@ -59,6 +59,8 @@ pub struct TurbineState {
     pub turbine: String,
     pub state: State,
     pub lockout: Option<Hash>,
+    /// The position of the lockout's last retraction, for the plant to name.
+    pub retraction: Option<u64>,
     pub crew: Option<String>,
     pub safe_to_board: bool,
 }
@@ -72,12 +74,16 @@ impl TurbineState {
 /// The node's latest answer.
 pub struct View {
     asked: Instant,
-    pub(super) answer: Lockouts,
+    answer: Lockouts,
 }
 
 impl View {
     pub fn is_current(&self) -> bool {
         self.answer.current && self.asked.elapsed() < AGE_MAX
+    }
+
+    pub fn position(&self) -> u64 {
+        self.answer.position
     }
 
     /// As far as the node knew, whether or not it is current.
@@ -93,6 +99,7 @@ impl View {
             Some(lockout) => TurbineState {
                 state: State::Locked,
                 lockout: Some(lockout.id),
+                retraction: lockout.retraction,
                 crew: lockout.dispatch.as_ref().map(|dispatch| dispatch.crew.clone()),
                 safe_to_board: self.answer.safe_to_board.contains(&lockout.turbine),
                 ..unknown

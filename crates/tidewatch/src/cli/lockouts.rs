@@ -73,7 +73,11 @@ pub fn one(situation: Situation) {
     );
     lines.extend(match lockout.isolation {
         Some(word) if word.isolated => Some(format!("{} says that it is isolated.", word.by)),
-        Some(word) => Some(format!("{} says that it is NOT isolated.", word.by)),
+        Some(word) => Some(format!(
+            "{} says that it is NOT isolated, at position {}.",
+            word.by,
+            lockout.retraction.unwrap_or_default()
+        )),
         None => {
             lockout.needs_isolation.then(|| "Its platform has NOT said that it is isolated.".into())
         }

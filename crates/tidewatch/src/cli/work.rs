@@ -102,9 +102,13 @@ pub enum Command {
     #[command(after_help = EXIT_CODES)]
     Isolated {
         turbine: String,
-        /// Take that word back.
+        /// Take that word back. The node need not be current, nor the turbine locked out.
         #[arg(long)]
         no_longer: bool,
+        /// Once it has been taken back: the position of that, as `tidewatch lockouts TURBINE` showed
+        /// it before you made sure again.
+        #[arg(long, value_name = "POSITION", conflicts_with = "no_longer")]
+        after: Option<u64>,
         #[command(flatten)]
         terms: Terms,
     },
@@ -173,9 +177,21 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         Command::Withdraw { id, terms } => {
             terms.propose(|_, _| Ok(json!({"kind": "withdraw", "decision": id}).into()))
         }
-        Command::Isolated { turbine, no_longer, terms } => terms.propose(|client, _| {
-            Cited::Lockout.ask(client, turbine, |id| json!({"kind": "isolation", "lockout": id, "isolated": !no_longer}))
+        Command::Isolated { turbine, no_longer: true, terms, .. } => {
+            terms.propose(|client, _| Ok(retraction(client, turbine).into()))
+        }
+        Command::Isolated { turbine, after, terms, .. } => terms.propose(|client, _| {
+            Cited::Lockout.ask(client, turbine, |id| json!({"kind": "isolation", "lockout": id, "isolated": true, "after": after}))
         }),
+    }
+}
+
+/// It waits for no current view. What is not plainly an id is a turbine's name.
+fn retraction(client: &Client, given: &str) -> serde_json::Value {
+    let id = Cited::Lockout.find(client, given).ok().filter(|id| print::is_start_of(given, *id));
+    match id {
+        Some(id) => json!({"kind": "isolation", "lockout": id, "isolated": false}),
+        None => json!({"kind": "isolation", "turbine": given, "isolated": false}),
     }
 }
 

@@ -141,8 +141,8 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             }
         }
         if let Some(prefix) = &args.isolation {
-            let mut isolations = Isolations::default();
-            let run = move || isolations.follow(writer, watch, broker, prefix, turbines);
+            let mut isolations = Isolations::of(turbines);
+            let run = move || isolations.follow(writer, watch, broker, prefix);
             threads.spawn(|| for_ever("bringing word of isolation", run));
         }
     });

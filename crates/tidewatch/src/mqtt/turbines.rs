@@ -1,17 +1,18 @@
 //! Each turbine's two retained topics: its state going out, and its isolation coming in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::canonical;
 
 use super::broker::{Broker, Delivery, KEEP_ALIVE, Message, OnDisconnect};
 use crate::api::Time;
-use crate::bridge::{IsolationWord, LOOK_EVERY, TurbineState, Watch, Writer};
+use crate::bridge::{IsolationWord, LOOK_EVERY, TurbineState, Watch, Word, Writer};
 
 /// A broker that crashes sends no wills, and may come back with what it had retained. So a state
 /// lasts only this long, and is said again several times within it.
@@ -49,80 +50,75 @@ pub fn publish_state(
 }
 
 #[derive(Deserialize)]
-struct Word {
+struct Said {
     /// The lockout that the plant acted on, so that an old word can't be taken for the next one's.
     lockout: Hash,
-    isolated: bool,
-    /// The broker has been listened to again since it came.
-    #[serde(skip)]
-    has_stood: bool,
+    after: Option<u64>,
 }
 
-/// The plant's latest word on each turbine, by its canonical name.
-#[derive(Default)]
-pub struct Isolations {
-    heard: BTreeMap<String, Word>,
-    given: BTreeMap<String, IsolationWord>,
+/// A `false` needs nothing else, so the rest is looked at only for a `true`.
+fn word_in(message: &Message) -> Result<Word> {
+    let said: Value = serde_json::from_slice(message.payload()?)?;
+    if !said["isolated"].as_bool().context("it has no boolean `isolated`")? {
+        return Ok(Word::NotIsolated);
+    }
+    let Said { lockout, after } = Said::deserialize(said)?;
+    Ok(Word::Isolated { lockout, after })
 }
+
+/// Each turbine's word, by its canonical name.
+pub struct Isolations(BTreeMap<String, IsolationWord>);
 
 impl Isolations {
-    /// The session has no queue. What the broker has retained is the latest word, and all that counts.
+    pub fn of(turbines: &[String]) -> Isolations {
+        Isolations(turbines.iter().map(|it| (canonical(it), IsolationWord::on(it))).collect())
+    }
+
+    /// The session has no queue. What the broker has retained is the latest word that it knows.
     pub fn follow(
         &mut self,
         writer: &Writer,
         watch: &Watch,
         broker: &Broker,
         prefix: &str,
-        turbines: &[String],
     ) -> Result<Infallible> {
-        // It may have been taken back since the last connection.
-        self.heard.retain(|_, word| !word.isolated);
+        for word in self.0.values_mut() {
+            word.forget();
+            // One that is owed does not wait for the broker.
+            word.give(&writer.node, None);
+        }
         let session = broker.connect("isolation", OnDisconnect::Forget)?;
         session.requests.subscribe(vec![format!("{prefix}#")])?;
         loop {
             let messages = session.messages(LOOK_EVERY)?;
-            let mut dropped = Vec::new();
+            let (mut changed, mut dropped) = (BTreeSet::new(), Vec::new());
             for message in &messages {
-                if let Err(why) = self.hear(message, prefix, turbines) {
-                    dropped.push((message.topic.as_str(), why.to_string()));
+                if let Err(why) = self.hear(message, prefix, &mut changed) {
+                    dropped.push((message.topic.as_str(), format!("{why:#}")));
                 }
             }
-            self.give(writer, watch)?;
+            let view = watch.view();
+            for (turbine, word) in &mut self.0 {
+                // After a pause, its retraction or the end of the connection may be right behind it.
+                word.give(&writer.node, view.as_deref().filter(|_| !changed.contains(turbine)));
+            }
             writer.note_dropped(&dropped);
             session.acknowledge(&messages)?;
         }
     }
 
-    fn hear(&mut self, message: &Message, prefix: &str, turbines: &[String]) -> Result<()> {
-        let named = message.topic.strip_prefix(prefix).map(canonical);
-        let turbine = named.filter(|named| turbines.iter().any(|it| canonical(it) == *named));
-        let turbine = turbine.context("that is not one of this bridge's turbines")?;
-        let word: Word = serde_json::from_slice(message.payload()?)?;
-        let is_repeat =
-            |last: &Word| (last.lockout, last.isolated) == (word.lockout, word.isolated);
-        if !self.heard.get(&turbine).is_some_and(is_repeat) {
-            self.heard.insert(turbine, word);
+    fn hear(
+        &mut self,
+        message: &Message,
+        prefix: &str,
+        changed: &mut BTreeSet<String>,
+    ) -> Result<()> {
+        let turbine = canonical(message.topic.strip_prefix(prefix).unwrap_or_default());
+        let word = self.0.get_mut(&turbine).context("that is not one of this bridge's turbines")?;
+        let said = word_in(message);
+        if word.hear(*said.as_ref().unwrap_or(&Word::NotIsolated)) {
+            changed.insert(turbine);
         }
-        Ok(())
-    }
-
-    /// A failure for one turbine does not hold up the others.
-    fn give(&mut self, writer: &Writer, watch: &Watch) -> Result<()> {
-        let Some(view) = watch.view() else { return Ok(()) };
-        let mut outcome = Ok(());
-        for (turbine, word) in &mut self.heard {
-            // After a pause, its retraction or the end of the connection may be right behind it.
-            if !std::mem::replace(&mut word.has_stood, true) && word.isolated {
-                continue;
-            }
-            // To doubt an isolation is safe, whichever lockout was meant.
-            let lockout =
-                view.lockout_on(turbine).filter(|it| it.id == word.lockout || !word.isolated);
-            if let Some(lockout) = lockout {
-                let given = self.given.entry(turbine.clone()).or_default();
-                outcome = outcome.and(given.give(&writer.node, &view, lockout, word.isolated));
-            }
-        }
-        outcome
+        said.map(drop).context("it is taken for NOT isolated")
     }
 }

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tidewatch::disk::DATABASE;
 
 use crate::http::{Caller, time};
-use crate::support::{Fleet, eventually, lockout, output_of};
+use crate::support::{Fleet, decide, eventually, lockout, output_of, until};
 
 #[test]
 fn a_lockout_runs_its_course_and_each_rule_refuses_with_its_reason() {
@@ -48,13 +48,13 @@ fn a_lockout_runs_its_course_and_each_rule_refuses_with_its_reason() {
         json!([
             {"id": locked["id"], "turbine": "T042", "holder": "p001", "holder_token": "trial",
              "reason": "gearbox", "since": locked["agreed_time"], "due": null,
-             "locks": [], "needs_isolation": false, "isolation": null,
+             "locks": [], "needs_isolation": false, "isolation": null, "retraction": null,
              "dispatch": {"id": aboard["id"], "crew": "C3", "dispatcher": "p002",
                           "dispatcher_token": "trial", "since": aboard["agreed_time"],
                           "due": format!("{:.3}", time(&aboard["agreed_time"]) + SignedDuration::from_hours(12))}},
             {"id": other["id"], "turbine": "T043", "holder": "p002", "holder_token": "trial",
              "reason": null, "since": other["agreed_time"], "due": null,
-             "locks": [], "needs_isolation": false, "isolation": null, "dispatch": null},
+             "locks": [], "needs_isolation": false, "isolation": null, "retraction": null, "dispatch": null},
         ])
     );
 
@@ -135,4 +135,31 @@ fn a_repeat_with_its_key_gives_the_same_decision_after_the_database_is_destroyed
     }
     let repeat = || Some(node.propose(&lockout("T1"))).filter(|answer| answer.status != 503);
     assert_eq!(eventually("an answer", repeat).expect(202)["id"], first);
+}
+
+#[test]
+fn whatever_is_not_a_sound_word_of_isolation_takes_it_back() {
+    let fleet = Fleet::live(1);
+    let node = fleet.client(0);
+    let retired = decide(&node, lockout("T1"))["id"].clone();
+    decide(&node, json!({"kind": "release", "lockout": retired}));
+    let id = decide(&node, lockout("T1"))["id"].clone();
+    let word = "/v1/turbines/t-1/isolation";
+    let live = || node.get::<Value>("/v1/lockouts/T1").unwrap()["lockout"].clone();
+    for (path, body) in [
+        (word, json!({"isolated": false})),
+        (word, json!({"isolated": false, "lockout": "", "reason": "é".repeat(600)})),
+        (word, json!({"isolated": true})),
+        (word, json!("rubbish")),
+        ("/v1/decisions", json!({"kind": "isolation", "isolated": false, "lockout": retired})),
+    ] {
+        let yes =
+            |after| json!({"kind": "isolation", "isolated": true, "lockout": id, "after": after});
+        let before = yes(live()["retraction"].clone());
+        assert_eq!(decide(&node, before.clone())["status"], "final");
+        assert_eq!(node.post::<Value>(path, &body).unwrap()["isolated"], false, "{body}");
+        until("the retraction", || live()["isolation"]["isolated"] == false);
+        let again = node.post::<Value>("/v1/decisions", &before).unwrap_err();
+        assert!(again.to_string().contains("superseded"), "{again}");
+    }
 }

@@ -480,8 +480,58 @@ fn only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout() {
     say(id, true);
     // Each count shows that the bridge has listened again, so by the second it has judged the word.
     for count in [1, 2] {
-        plant.publish("isolated/T1", "true");
+        plant.publish("isolated/T2", "true");
         until("the count", || plant.value("p001/mqtt/malformed") == count);
     }
     assert_eq!(bridge.lines_with("proposed the plant's word").len(), 1);
+}
+
+#[test]
+fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
+    let plant = Plant::new();
+    let (_broker, node) = (plant.broker(""), plant.fleet.client(0));
+    let work = ["--isolation", "isolated/", "--state", "state/", "--turbine", "T1"];
+    let say = |word: &str| {
+        output_of(plant.mosquitto("mosquitto_pub", "isolated/T1").args(["-r", "-m", word]));
+    };
+    let is_ordered = |isolated: bool| {
+        eventually("the word", || {
+            let live = node.get::<Value>("/v1/lockouts/T1").ok()?["lockout"].clone();
+            (live["isolation"]["isolated"] == isolated).then(|| live["retraction"].clone())
+        })
+    };
+    let id = decide(&node, lockout("T1"))["id"].clone();
+    let isolated =
+        |after: &Value| json!({"lockout": id, "isolated": true, "after": after}).to_string();
+    let mut bridge = plant.bridge_for(&work);
+    let (mut named, mut dropped) = (Value::Null, 0);
+    for plant_says in [None, Some(r#"{"lockout": null, "isolated": false}"#), Some("rubbish")] {
+        say(&isolated(&named));
+        is_ordered(true);
+        match plant_says {
+            Some(word) => say(word),
+            None => {
+                _ = decide(&node, json!({"kind": "isolation", "turbine": "T1", "isolated": false}))
+            }
+        }
+        let retraction = is_ordered(false);
+        if plant_says == Some("rubbish") {
+            dropped += 1;
+            until("the count", || plant.value("p001/mqtt/malformed") == dropped);
+        }
+
+        // As a broker that crashed would bring it back.
+        drop(bridge);
+        say(&isolated(&named));
+        bridge = plant.bridge_for(&work);
+        until("the state", || plant.retained("state/T1")["retraction"] == retraction);
+        bridge.prints("subscribed");
+        for _ in 0..2 {
+            plant.publish("isolated/T2", "true");
+            dropped += 1;
+            until("the count", || plant.value("p001/mqtt/malformed") == dropped);
+        }
+        assert_eq!(bridge.lines_with("the plant's word"), [""; 0]);
+        named = retraction;
+    }
 }

@@ -105,6 +105,7 @@ fn a_turbines_word_of_isolation_is_ordered_and_taken_back_when_it_cannot_tell() 
     let (mut server, node) = (turbine(fleet.dir.path(), address, &[]), fleet.client(0));
     let bridge = bridge(&fleet, &source(address, "isolated = 'nsu=urn:example:wind;s=Isolated'"));
     trust_the_refused(&fleet);
+    bridge.prints("proposed the plant's word");
     decide(&node, lockout("T042"));
     for (said, isolated) in [("true", true), ("false", false), ("true", true), ("bad", false)] {
         server.type_line(&format!("Isolated {said}"));
@@ -113,7 +114,39 @@ fn a_turbines_word_of_isolation_is_ordered_and_taken_back_when_it_cannot_tell() 
             situation["lockout"]["isolation"]["isolated"] == isolated
         });
     }
-    assert_eq!(bridge.lines_with("proposed the plant's word").len(), 4);
+    assert_eq!(bridge.lines_with("proposed the plant's word").len(), 5);
+}
+
+#[test]
+fn a_turbine_answers_its_operators_retraction_only_by_turning_false_and_true_again() {
+    let (fleet, address) = (Fleet::live(1), own_address(4840));
+    let (mut server, node) = (turbine(fleet.dir.path(), address, &[]), fleet.client(0));
+    let start = || bridge(&fleet, &source(address, "isolated = 'nsu=urn:example:wind;s=Isolated'"));
+    let is_isolated = || {
+        let situation: Value = node.get("/v1/lockouts/T042").unwrap_or_default();
+        situation["lockout"]["isolation"]["isolated"] == true
+    };
+    let proposals = |bridge: &Process| bridge.lines_with("proposed the plant's word").len();
+    let first = start();
+    trust_the_refused(&fleet);
+    decide(&node, lockout("T042"));
+    server.type_line("Isolated true");
+    until("the word", is_isolated);
+    decide(&node, json!({"kind": "isolation", "turbine": "T042", "isolated": false}));
+    first.prints("does not answer");
+    drop(first);
+
+    let bridge = start();
+    bridge.prints("does not answer");
+    server.type_line("Isolated bad");
+    until("its retraction", || proposals(&bridge) == 1);
+    server.type_line("Isolated true");
+    until("it to be read", || bridge.lines_with("does not answer").len() == 2);
+    assert!(!is_isolated());
+    server.type_line("Isolated false");
+    until("its retraction", || proposals(&bridge) == 2);
+    server.type_line("Isolated true");
+    until("the word", is_isolated);
 }
 
 #[test]

@@ -91,9 +91,11 @@ export const override = ({ id, turbine, locks }) => ({
   caution: "Two controllers sign. First make sure that each person is off the turbine: a dark vessel does not say so.",
 });
 
-export const isolation = ({ id, turbine }, isolated) => ({
-  words: () => `Say that ${turbine} is ${isolated ? "" : "NOT "}isolated`,
-  decision: () => ({ kind: "isolation", lockout: id, isolated }),
+/** It names the retraction that was on the screen, so it can't undo one that has come since. */
+export const isolation = ({ id, turbine, retraction }, isolated) => ({
+  words: () => `Say that ${turbine} is ${isolated ? "" : "NOT "}isolated`
+    + (isolated && retraction ? ` again, though it was not at position ${retraction}` : ""),
+  decision: () => ({ kind: "isolation", isolated, ...(isolated ? { lockout: id, after: retraction } : { turbine }) }),
   caution: "This is the platform's own word, and people will board on it.",
 });
 

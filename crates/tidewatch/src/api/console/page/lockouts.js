@@ -124,7 +124,8 @@ async function openMore(lockout) {
   const isPlatform = view.register.turbines.find(({ name }) => name === turbine)?.platform === view.status.name;
   setText("more-title", turbine);
   byId("more-actions").replaceChildren(...[
-    isPlatform && offer(isolation?.isolated ? "Not isolated" : "Isolated", forms.isolation, !isolation?.isolated),
+    isPlatform && !isolation?.isolated && offer("Isolated", forms.isolation, true),
+    isPlatform && offer("Not isolated", forms.isolation, false),
     dispatch && offer("Relieve", forms.relieve),
     offer("Hand over lockout", forms.handOver, lockout),
     dispatch && offer("Hand over crew", forms.handOver, dispatch),

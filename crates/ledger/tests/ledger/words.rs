@@ -1,0 +1,76 @@
+//! A platform's word on isolation, and the retraction that it must name.
+
+use tidewatch_fleet::Hash;
+use tidewatch_ledger::Decision::{Clear, Isolation, Release, Withdraw};
+use tidewatch_ledger::{Act, Enclosed, Refusal, Request};
+
+use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout, retraction};
+use crate::site::{PLATFORM, founding};
+
+fn isolate(fleet: &mut Fleet, after: Option<u64>) -> Result<Hash, Refusal> {
+    fleet.decide(PLATFORM, Isolation { lockout: fleet.live().id, after })
+}
+
+/// Gives its position.
+fn retract(fleet: &mut Fleet) -> Option<u64> {
+    fleet.decide(PLATFORM, retraction("t-2")).unwrap();
+    Some(fleet.ledger.position())
+}
+
+#[test]
+fn a_word_counts_only_if_it_names_the_last_retraction() {
+    let (mut fleet, ..) = Fleet::at_work();
+    let (first, last) = (retract(&mut fleet), retract(&mut fleet));
+    for after in [None, first, last.map(|it| it + 1)] {
+        assert_eq!(isolate(&mut fleet, after), Err(Refusal::Superseded));
+        assert!(!fleet.live().is_safe_to_board());
+    }
+    isolate(&mut fleet, last).unwrap();
+    assert!(fleet.live().is_safe_to_board());
+}
+
+#[test]
+fn a_word_that_comes_with_its_retraction_is_no_permit() {
+    let (mut fleet, id, _) = Fleet::at_work();
+    let yes = fleet.sign(PLATFORM, Isolation { lockout: id, after: None });
+    let no = fleet.sign(PLATFORM, retraction("T002"));
+    assert_eq!(fleet.order(&[&yes, &no]), [Ok(no.id()), Err(Refusal::Superseded)]);
+}
+
+#[test]
+fn a_retraction_neither_expires_nor_can_be_withdrawn() {
+    let (mut fleet, ..) = Fleet::at_work();
+    let brief = Request { expires_in: Some(MINUTE), ..Request::by("ada", retraction("T002")) };
+    let no = fleet.sign_request(PLATFORM, brief);
+    assert_eq!(fleet.decide(PLATFORM, Withdraw(Enclosed::of(&no))), Err(Refusal::NotWithdrawable));
+    fleet.wait(DAY);
+    assert_eq!(fleet.order(&[&no]), [Ok(no.id())]);
+}
+
+#[test]
+fn a_retraction_from_before_a_lockout_holds_until_a_word_under_it() {
+    let mut fleet = Fleet::with(&founding());
+    assert_eq!(fleet.decide(1, retraction("T002")), Err(Refusal::NotPlatform));
+    retract(&mut fleet);
+    for needs_word in [true, false] {
+        let id = fleet.ask(0, &["sam"], lockout("T002")).unwrap();
+        let crew = fleet.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
+        assert_eq!(fleet.live().is_safe_to_board(), !needs_word);
+        isolate(&mut fleet, None).unwrap();
+        assert!(fleet.live().is_safe_to_board());
+        fleet.ask(0, &["sam"], Clear { dispatch: crew }).unwrap();
+        fleet.ask(0, &["sam"], Release { lockout: id }).unwrap();
+    }
+}
+
+#[test]
+fn a_word_from_before_the_register_can_still_be_taken_back() {
+    for turbine in ["T002", "Unlisted"] {
+        let mut fleet = Fleet::of(4);
+        let id = fleet.decide(1, lockout(turbine)).unwrap();
+        fleet.decide(2, Isolation { lockout: id, after: None }).unwrap();
+        fleet.enact(Act::Register(Box::new(founding()))).unwrap();
+        fleet.decide(2, retraction(turbine)).unwrap();
+        assert_eq!(fleet.live().isolation.map(|word| word.isolated), Some(false));
+    }
+}

@@ -1,0 +1,231 @@
+//! A platform's words on isolation, whatever happens to its clock, its link and its disk.
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewatch_ledger::Retracted;
+use tidewatch_ledger::trial::person;
+use tidewatch_sim::PROMISED;
+
+use super::*;
+
+const PLATFORM: usize = 0;
+/// The register asks for its word.
+const TURBINE: &str = "T0";
+
+/// A lockout with a crew.
+struct Site {
+    fleet: Fleet,
+    lockout: Hash,
+}
+
+impl Site {
+    fn at_work(seed: u64) -> Result<Site, Violation> {
+        let layout = Layout { register: Some(8), ..Layout::new(4, Profile::GEO) };
+        let mut site = Site { fleet: Fleet::started(layout, seed), lockout: Hash::ZERO };
+        site.settle()?;
+        site.lockout = site.ask(Decision::Lockout { turbine: TURBINE.into() })?;
+        site.ask(Decision::Dispatch { lockout: site.lockout, crew: "C0".into() })?;
+        Ok(site)
+    }
+
+    fn ask(&mut self, decision: Decision) -> Result<Hash, Violation> {
+        let request = self.fleet.signed(1, &[person(2)], Request::by("crew", decision)).unwrap();
+        let id = self.fleet.propose(1, request).unwrap().unwrap();
+        self.settle().map(|()| id)
+    }
+
+    fn settle(&mut self) -> Outcome {
+        self.fleet.run(seconds(1))?;
+        self.fleet.settle(PROMISED).map(drop)
+    }
+
+    fn say(&mut self, word: Decision) -> Result<Hash, ProposeError> {
+        self.fleet.propose(PLATFORM, Request::by("plant", word)).unwrap()
+    }
+
+    fn isolate(&mut self, after: Option<u64>) -> Result<Hash, ProposeError> {
+        self.say(Decision::Isolation { lockout: self.lockout, after })
+    }
+
+    /// Returns once it is flushed.
+    fn retract(&mut self) -> Result<Hash, Violation> {
+        let id = self.say(Decision::Retraction(Retracted::Turbine(TURBINE.into())));
+        self.fleet.step()?;
+        self.fleet.step().map(|()| id.expect("a retraction is taken in every state"))
+    }
+
+    fn retraction_at(&self, host: usize) -> Option<u64> {
+        self.fleet.hosts[host].node()?.ledger().lockout_on(TURBINE)?.retraction
+    }
+
+    fn is_safe_at(&self, host: usize) -> bool {
+        let node = self.fleet.hosts[host].node().unwrap();
+        node.ledger().lockout_on(TURBINE).is_some_and(node.boardable())
+            && status(&self.fleet, host).state == State::Live
+    }
+
+    fn cut(&mut self) {
+        self.fleet.cut(&BTreeSet::from([PLATFORM]));
+    }
+
+    fn restart(&mut self, disk: Option<Backup>) {
+        match disk {
+            Some(backup) => self.fleet.replace_disk(PLATFORM, backup),
+            None => self.fleet.hosts[PLATFORM].crash(),
+        }
+        self.fleet.start(PLATFORM);
+    }
+}
+
+/// The test's own record of what came after what. It reads no clock and no position.
+#[derive(Default)]
+struct Diary {
+    /// Each with the step at which it was said, and whether the platform's disk still has it.
+    retractions: Vec<(Hash, usize, bool)>,
+    /// What the plant has seen before it made sure, and at which step. Any may come again.
+    sightings: Vec<(Option<u64>, usize)>,
+    /// The step of the latest sighting that a word of "isolated" went by.
+    made_sure: Option<usize>,
+}
+
+impl Diary {
+    fn is_answered(&self, counts: impl Fn(Hash, bool) -> bool) -> bool {
+        let mut said = self.retractions.iter().filter(|&&(id, _, is_kept)| counts(id, is_kept));
+        said.all(|&(_, step, _)| Some(step) < self.made_sure)
+    }
+}
+
+fn drawn_day(seed: u64) -> Outcome {
+    let (mut site, rng) = (Site::at_work(seed)?, &mut ChaCha8Rng::seed_from_u64(seed));
+    let mut diary = Diary { sightings: vec![(None, 0)], ..Diary::default() };
+    let mut backups = vec![Backup::default()];
+    for step in 1..=40 {
+        match rng.random_range(0..16) {
+            0..3 => {
+                for _ in 0..*[1, 1, 1, 7].choose(rng).unwrap() {
+                    diary.retractions.push((site.retract()?, step, true));
+                }
+            }
+            draw @ 3..9 => {
+                if draw < 6 {
+                    diary.sightings.push((site.retraction_at(rng.random_range(0..4)), step));
+                }
+                let &(after, seen) = match draw {
+                    ..6 => diary.sightings.last(),
+                    _ => diary.sightings.choose(rng),
+                }
+                .unwrap();
+                if site.isolate(after).is_ok() {
+                    diary.made_sure = diary.made_sure.max(Some(seen));
+                }
+            }
+            9 | 10 => {
+                let skews_s = [-86_400, -120, -20, -5, 0, 0, 5, 20, 86_400];
+                site.fleet.hosts[PLATFORM].clock_skew_ms = skews_s.choose(rng).unwrap() * 1000;
+            }
+            11 => site.cut(),
+            12 => site.fleet.heal(),
+            13 => backups.push(site.fleet.hosts[PLATFORM].back_up()),
+            14 => site.restart(None),
+            _ => {
+                site.restart(backups.choose(rng).cloned());
+                diary.retractions.iter_mut().for_each(|(.., is_kept)| *is_kept = false);
+            }
+        }
+        site.fleet.run(Duration::from_millis(*[0, 300, 2000, 12_000].choose(rng).unwrap()))?;
+        let is_answered = diary.is_answered(|_, is_kept| is_kept);
+        assert!(is_answered || !site.is_safe_at(PLATFORM), "seed {seed}, step {step}");
+    }
+    site.fleet.heal();
+    site.settle()?;
+    let is_answered = diary.is_answered(|id, _| site.fleet.audit().entry_of(&id).is_some());
+    assert!(is_answered || !site.is_safe_at(1), "seed {seed}");
+
+    // One more, so that each day ends with every old word said again, and then a new one.
+    site.retract()?;
+    site.settle()?;
+    diary.sightings.iter().for_each(|&(after, _)| _ = site.isolate(after));
+    site.settle()?;
+    assert!(!site.is_safe_at(1), "seed {seed}: an old word undid a retraction");
+    site.isolate(site.retraction_at(PLATFORM)).unwrap();
+    site.settle()?;
+    assert!(site.is_safe_at(1), "seed {seed}: a word that names the last retraction did not count");
+    Ok(())
+}
+
+#[test]
+fn no_turbine_is_safe_to_board_after_a_retraction_that_no_later_word_has_named() {
+    (0..12).into_par_iter().for_each(|seed| {
+        drawn_day(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
+#[test]
+fn a_node_that_holds_a_retraction_calls_that_turbine_unsafe_and_takes_no_word_against_it() -> Outcome
+{
+    let mut site = Site::at_work(1)?;
+    site.isolate(None).unwrap();
+    site.settle()?;
+    assert!(site.is_safe_at(PLATFORM));
+    site.cut();
+    site.retract()?;
+    assert_eq!(status(&site.fleet, PLATFORM).state, State::Live);
+    assert!(!site.is_safe_at(PLATFORM));
+    assert_eq!(site.isolate(None), Err(Refusal::Superseded.into()));
+    Ok(())
+}
+
+#[test]
+fn a_node_on_an_empty_disk_takes_a_retraction_and_refuses_nothing_by_that_disk() -> Outcome {
+    let mut site = Site::at_work(1)?;
+    site.isolate(None).unwrap();
+    site.settle()?;
+    site.cut();
+    site.restart(Some(Backup::default()));
+    assert_eq!(site.isolate(None), Err(ProposeError::NotCurrent(Refusal::NoSuchLockout)));
+    site.say(Decision::Retraction(Retracted::Lockout(site.lockout))).unwrap();
+    site.fleet.heal();
+    site.settle()?;
+    assert!(!site.is_safe_at(1));
+    Ok(())
+}
+
+#[test]
+fn retractions_that_are_repeated_through_a_cut_fill_nothing_and_none_is_lost() -> Outcome {
+    let mut site = Site::at_work(1)?;
+    site.cut();
+    let ids: BTreeSet<_> = (0..100).map(|_| site.retract()).collect::<Result<_, _>>()?;
+    assert_eq!((ids.len(), status(&site.fleet, PLATFORM).pending), (5, 5));
+    let last = site.retract()?;
+    let is_sent = site.fleet.hosts[PLATFORM].node().unwrap().pending().any(|it| it.id() == last);
+    assert!(!is_sent, "one that stands for a repeat could have been ordered before it");
+    site.fleet.heal();
+    site.settle()?;
+    assert!(ids.iter().all(|&id| verdict(&site.fleet, 1, id) == Some(Ok(()))));
+    Ok(())
+}
+
+#[test]
+fn a_node_whose_list_is_full_still_takes_a_retraction() -> Outcome {
+    let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), 1);
+    fleet.settle(PROMISED)?;
+    fleet.cut(&BTreeSet::from([0]));
+    let refusal = (0..).find_map(|number| lock_out(&mut fleet, 0, &format!("T{number}")).err());
+    assert_eq!(refusal, Some(ProposeError::Overloaded));
+    let word = Decision::Retraction(Retracted::Turbine("T1".into()));
+    assert!(fleet.propose(0, Request::by("plant", word)).unwrap().is_ok());
+    Ok(())
+}
+
+#[test]
+fn words_of_isolation_leave_room_for_a_lockout_in_a_cut() -> Outcome {
+    let mut site = Site::at_work(1)?;
+    site.cut();
+    let refusal = (1..).find_map(|after| site.isolate(Some(after)).err());
+    assert_eq!(refusal, Some(ProposeError::Overloaded));
+    let lockout = Request::by("crew", Decision::Lockout { turbine: "T1".into() });
+    let lockout = site.fleet.signed(PLATFORM, &[person(2)], lockout).unwrap();
+    assert!(site.fleet.propose(PLATFORM, lockout).unwrap().is_ok());
+    Ok(())
+}

@@ -1,0 +1,68 @@
+//! A platform's word on whether a turbine is isolated, as a plant gives it.
+
+use axum::Extension;
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use serde::Deserialize;
+use serde_json::Value;
+use utoipa::ToSchema;
+
+use super::access::Reporter;
+use super::decisions::{idempotency_key, submit};
+use super::extract::{Json, Path};
+use super::short_id::ShortId;
+use super::{Api, Asked, Problem, Record};
+use crate::folder::tokens::Bearer;
+
+#[derive(Debug, Default, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Word {
+    /// False needs nothing else. It is taken in every state of the node, and always stands.
+    pub(super) isolated: bool,
+    /// For true: the lockout that the plant acted on, so that a late word can't be taken for the
+    /// next one's.
+    pub(super) lockout: Option<ShortId>,
+    /// For true: the lockout's `retraction`, as it was before the plant made sure.
+    pub(super) after: Option<u64>,
+    pub(super) reason: Option<String>,
+}
+
+impl Word {
+    /// Whatever is not a sound `true` is `false`: a plant that can't be understood is not believed.
+    fn read(body: &[u8]) -> Word {
+        let sent: Value = serde_json::from_slice(body).unwrap_or_default();
+        let reason = match serde_json::from_slice::<Word>(body) {
+            Ok(word @ Word { isolated: true, lockout: Some(_), .. }) => return word,
+            _ if sent["isolated"] == false => sent["reason"].as_str(),
+            _ => Some("what the plant said could not be read"),
+        };
+        Word { reason: reason.map(String::from), ..Word::default() }
+    }
+}
+
+/// A platform's word on whether a turbine is isolated. A telemetry token may give it.
+///
+/// The node signs it, and it is ordered like any decision. With a register, only the turbine's own
+/// platform may. A body that can't be read counts as `false`.
+#[utoipa::path(
+    post, path = "/v1/turbines/{id}/isolation", tag = "decisions", request_body = Word,
+    params(("id" = String, Path, description = "The turbine's name."), ("Idempotency-Key" = Option<String>, Header)),
+    responses(
+        (status = ACCEPTED, body = Record, description = "It is signed and flushed."),
+        (status = CONFLICT, body = Problem, content_type = "application/problem+json",
+            description = "With `superseded`: a `true` does not name the last `false`, or one is pending."),
+    ),
+)]
+pub async fn isolation(
+    State(api): State<Api>,
+    _: Reporter,
+    Extension(Bearer { name, .. }): Extension<Bearer>,
+    Path(turbine): Path<String>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<(StatusCode, Json<Record>), Problem> {
+    let asked = Asked::word(turbine, Word::read(&body));
+    let request = asked.resolve(&api, &name, idempotency_key(&headers)?).await?;
+    submit(&api, request, &headers).await
+}
