@@ -14,7 +14,7 @@ pub struct Release {
     pub wire: &'static [Format],
     /// The newest first, which is the one that is written.
     pub disk: &'static [Format],
-    /// The newest. It has all the earlier ones.
+    /// The newest. It has the earlier ones back to `RULES_OLDEST`.
     pub rules: Rules,
     /// What the release before it had, if a node can go back to that.
     pub previous: Option<Previous>,
@@ -52,8 +52,8 @@ pub enum Item<'a> {
 
 pub const THIS: Release = Release {
     name: env!("CARGO_PKG_VERSION"),
-    wire: &[Format { version: 4, translation: None }],
-    disk: &[Format { version: 4, translation: None }],
+    wire: &[Format { version: 5, translation: None }],
+    disk: &[Format { version: 5, translation: None }],
     rules: RULES,
     previous: None,
 };

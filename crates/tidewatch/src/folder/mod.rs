@@ -24,7 +24,7 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Genesis, PublicKey, SecretKey};
+use tidewatch_fleet::{Crypto, Genesis, PublicKey, RULES_OLDEST, SecretKey};
 use tidewatch_ledger::{Chain, Ledger, Succession};
 use tidewatch_mesh::Caps;
 
@@ -236,6 +236,14 @@ pub fn read_genesis(path: &Path) -> Result<Genesis> {
         path.display()
     );
     let genesis: Genesis = files::read_json(path, what)?;
+    ensure!(
+        genesis.rules >= RULES_OLDEST,
+        "{} is of a fleet that was founded under rules {}, which this release no longer has. Nothing \
+         was changed. The program that founded it can still read its order and check its proofs. \
+         upgrades.md says how to move to a new fleet",
+        path.display(),
+        genesis.rules
+    );
     let not_genesis = || format!("{} is not {what}", path.display());
     genesis.roster().validate().with_context(not_genesis)?;
     Ledger::try_found(&genesis).with_context(not_genesis)?;

@@ -131,14 +131,29 @@ fn a_node_whose_wire_format_is_no_longer_spoken_is_told_what_to_do() {
 
 #[test]
 fn a_folder_in_disk_format_3_is_refused_untouched() {
+    is_refused_untouched(3);
+}
+
+#[test]
+fn a_folder_in_disk_format_4_is_refused_untouched() {
+    is_refused_untouched(4);
+}
+
+/// Its data under a new fleet's node, and then the whole folder, with its data and without.
+fn is_refused_untouched(format: u8) {
     let mut office = Office::found(&["a"]);
     office.kill("a");
-    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/disk-3");
-    office.shell(&format!("rm -r a/data; cp -r '{old}'/* a"));
-    for harm in ["true", "rm a/data/format"] {
+    let old = format!("{}/tests/fixtures/disk-{format}", env!("CARGO_MANIFEST_DIR"));
+    let (too_old, old_rules) = (format!("disk format {format}, which is too old"), "under rules 1");
+    for (harm, refusal) in [
+        (format!("rm -r a/data; cp -r '{old}/data' a").as_str(), too_old.as_str()),
+        ("rm a/data/format", &too_old),
+        (&format!("cp -r '{old}'/* a"), old_rules),
+        ("rm -r a/data", old_rules),
+    ] {
         office.shell(harm);
         let before = checksums(&office, "a");
-        office.fails("run --dir a", 1, "disk format 3, which is too old");
+        office.fails("run --dir a", 1, refusal);
         assert_eq!(checksums(&office, "a"), before);
     }
 }
