@@ -4,7 +4,10 @@ use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, MEMBERS_MAX, Member, PublicKey, Roster, Rules, Standing, Stewards, Timestamp};
+use crate::{
+    Hash, MEMBERS_MAX, Member, PublicKey, Roster, Rules, Standing, Stewards, Timestamp,
+    without_zone,
+};
 
 const NAME_BYTES_MAX: usize = 32;
 
@@ -65,7 +68,10 @@ impl Genesis {
 
     pub fn roster(&self) -> Roster {
         let Genesis { members, stewards, rules, .. } = self;
-        Roster { epoch: 0, members: members.clone(), stewards: stewards.clone(), rules: *rules }
+        let as_hashed =
+            |it: &Member| Member { address: it.address.map(without_zone), ..it.clone() };
+        let members = members.iter().map(as_hashed).collect();
+        Roster { epoch: 0, members, stewards: stewards.clone(), rules: *rules }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::net::SocketAddr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{Epoch, MemberSet, Possession, PublicKey, PublicKeys, SumKey};
 
@@ -55,6 +55,7 @@ pub struct Member {
     /// Zero unless the member is active.
     pub weight: u32,
     /// A vessel has none: it only dials out.
+    #[serde(default, deserialize_with = "read_address")]
     pub address: Option<SocketAddr>,
     #[serde(default)]
     pub standing: Standing,
@@ -66,11 +67,23 @@ pub struct Member {
     pub former_sum_keys: Vec<(Epoch, SumKey)>,
 }
 
+/// An IPv6 address as every node has it. A zone means something on one machine only, and the binary
+/// form drops it. So no hash covers it, and a roster that kept it would differ from its own copy.
+pub fn without_zone(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip(), address.port())
+}
+
+/// For an address in anything that is hashed, since text can hold a zone.
+pub fn read_address<'de, D: Deserializer<'de>>(from: D) -> Result<Option<SocketAddr>, D::Error> {
+    Ok(Option::deserialize(from)?.map(without_zone))
+}
+
 impl Member {
     /// As it joins: active, and under its first key.
     pub fn new(name: String, keys: PublicKeys, weight: u32, address: Option<SocketAddr>) -> Member {
         let (PublicKeys { key, sum_key, possession }, standing) = (keys, Standing::Active);
         let (former_keys, former_sum_keys) = Default::default();
+        let address = address.map(without_zone);
         Member {
             name,
             key,

@@ -15,6 +15,10 @@ impl Timestamp {
         Timestamp(self.0.saturating_add(span.as_millis().try_into().unwrap_or(u64::MAX)))
     }
 
+    pub fn before(self, span: Duration) -> Timestamp {
+        Timestamp(self.0.saturating_sub(span.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+
     /// Zero if `earlier` is in fact later.
     pub fn since(self, earlier: Timestamp) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0))

@@ -85,8 +85,9 @@ fn working_day() -> Vec<Proposal> {
         let (sequence, at) = (day.len() as u64, Timestamp(day.len() as u64));
         let is_on_turbine =
             decision.cites().is_some() || matches!(decision, Decision::Lockout { .. });
-        let unsigned =
-            Consent { at, turbine: is_on_turbine.then(|| "T1".into()), signatures: vec![] };
+        let crew = matches!(decision, Decision::Relieve { .. }).then(|| "C0".into());
+        let turbine = is_on_turbine.then(|| "T1".into());
+        let unsigned = Consent { at, turbine, crew, signatures: vec![] };
         let mut request = Request { reason: Some("why".into()), ..Request::by("crew", decision) };
         request.consent = Some(unsigned.clone().into());
         let challenge = request.challenge(REHEARSAL.genesis.fleet(), LIAR);

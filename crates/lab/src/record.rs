@@ -151,6 +151,7 @@ pub struct Entry {
     pub reason: Option<String>,
     /// Whom an expulsion is about, as a list with commas.
     pub member: Option<String>,
+    pub made: Timestamp,
     pub agreed_time: Timestamp,
     pub expires_at: Option<Timestamp>,
 }

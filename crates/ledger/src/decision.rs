@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Evidence, Hash, Rules, codec};
 
-use crate::{Amendment, Approved, PersonalKey, Proposal, UnverifiedProposal, Vouch};
+use crate::{Amendment, Approved, PersonalKey, Proposal, Vouch};
 
 /// Whoever asked to free a turbine is still at the screen for about this long.
 const FREEING_EXPIRY: Duration = Duration::from_secs(120);
@@ -115,6 +115,7 @@ pub struct Aboard {
 
 /// The proposal that is withdrawn, whole, so that the order can refuse it there and then, even if
 /// it would otherwise have come days later. As bytes, since a liar could nest them without end.
+/// Its author's signature may no longer hold by then, so the withdrawal does not rest on that.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Enclosed(Vec<u8>);
 
@@ -124,10 +125,10 @@ impl Enclosed {
     }
 
     pub fn id(&self) -> Option<Hash> {
-        codec::decode::<Proposal>(&self.0).ok().map(|proposal| proposal.id())
+        self.open().map(|proposal| proposal.id())
     }
 
-    pub(crate) fn open(&self) -> Option<UnverifiedProposal> {
+    pub(crate) fn open(&self) -> Option<Proposal> {
         codec::decode(&self.0).ok()
     }
 }
@@ -164,6 +165,11 @@ impl Decision {
             self,
             Decision::Expel(_) | Decision::Motion(_) | Decision::Vouch(_) | Decision::Announce(_)
         )
+    }
+
+    /// Whether it could put someone at risk by coming late, and so must never be dated ahead.
+    pub fn goes_stale(&self) -> bool {
+        self.default_expiry().is_some()
     }
 
     /// What only makes people safer waits for as long as it must.

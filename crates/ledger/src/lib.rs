@@ -24,11 +24,13 @@ mod readiness;
 mod refounding;
 mod refusal;
 mod register;
+mod spent;
 mod succession;
 pub mod trial;
 mod unverified;
 mod vouches;
 mod watermarks;
+mod withdrawn;
 mod work;
 
 pub use chain::Chain;

@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
 
-use crate::{Aboard, Override, Refusal, canonical, is_same_name};
+use crate::names::{Index, joined};
+use crate::{Aboard, Override, Refusal, canonical};
 
 /// Past this many lockouts, which is many times the turbines, each member's tokens are kept to
 /// their share. Liars can then neither grow the ledger without bound nor keep others from locking out.
@@ -149,6 +150,12 @@ pub(crate) struct Lockouts {
     /// Counting afresh for each lockout of a flood would take seconds in every round.
     #[serde(skip)]
     held: BTreeMap<Option<MemberId>, usize>,
+    /// So would comparing names. This gives the key in `by_turbine` for a name's other form,
+    #[serde(skip)]
+    by_joined: BTreeMap<String, String>,
+    /// and this the dispatch of each crew.
+    #[serde(skip)]
+    crews: Index<Hash>,
 }
 
 #[derive(Deserialize)]
@@ -159,9 +166,9 @@ struct Stored {
 
 impl From<Stored> for Lockouts {
     fn from(Stored { by_turbine, retracted }: Stored) -> Lockouts {
-        let mut held = BTreeMap::new();
-        by_turbine.values().for_each(|it| *held.entry(it.holder.member()).or_default() += 1);
-        Lockouts { by_turbine, retracted, held }
+        let mut lockouts = Lockouts::default();
+        by_turbine.values().for_each(|lockout| lockouts.index(lockout));
+        Lockouts { by_turbine, retracted, ..lockouts }
     }
 }
 
@@ -179,7 +186,8 @@ impl Lockouts {
     }
 
     pub fn on(&self, turbine: &str) -> Option<&Lockout> {
-        self.by_turbine.get(&canonical(turbine))
+        let by_joined = || self.by_turbine.get(self.by_joined.get(&joined(turbine))?);
+        self.by_turbine.get(&canonical(turbine)).or_else(by_joined)
     }
 
     /// The one that is, or has, this grant.
@@ -192,21 +200,33 @@ impl Lockouts {
     }
 
     pub fn make(&mut self, change: Change, position: u64) {
-        let replaced = match change {
+        match change {
             Change::Put(lockout) => {
-                *self.held.entry(lockout.holder.member()).or_default() += 1;
+                self.free(&lockout.turbine);
+                self.index(&lockout);
                 let turbine = canonical(&lockout.turbine);
-                self.by_turbine.insert(turbine, Lockout { changed_at: position, ..*lockout })
+                self.by_turbine.insert(turbine, Lockout { changed_at: position, ..*lockout });
             }
-            Change::Free { turbine } => self.by_turbine.remove(&canonical(&turbine)),
+            Change::Free { turbine } => self.free(&turbine),
             Change::Word { turbine, word } => {
-                return self.note(canonical(&turbine), word, position);
+                let turbine = self.on(&turbine).map_or(&turbine, |live| &live.turbine);
+                self.note(canonical(turbine), word, position);
             }
-        };
-        if let Some(Lockout { holder, .. }) = replaced {
-            self.held.entry(holder.member()).and_modify(|held| *held -= 1);
-            self.held.retain(|_, held| *held > 0);
         }
+    }
+
+    fn index(&mut self, Lockout { turbine, holder, dispatch, .. }: &Lockout) {
+        *self.held.entry(holder.member()).or_default() += 1;
+        self.by_joined.insert(joined(turbine), canonical(turbine));
+        dispatch.iter().for_each(|dispatch| self.crews.insert(&dispatch.crew, dispatch.id));
+    }
+
+    fn free(&mut self, turbine: &str) {
+        let Some(lockout) = self.by_turbine.remove(&canonical(turbine)) else { return };
+        self.held.entry(lockout.holder.member()).and_modify(|held| *held -= 1);
+        self.held.retain(|_, held| *held > 0);
+        self.by_joined.remove(&joined(&lockout.turbine));
+        lockout.dispatch.iter().for_each(|dispatch| self.crews.remove(&dispatch.crew));
     }
 
     fn note(&mut self, turbine: String, word: Isolation, position: u64) {
@@ -250,8 +270,8 @@ impl Lockouts {
     }
 
     fn send(&self, lockout: &Lockout, dispatch: Dispatch) -> Verdict {
-        match self.crewed().find(|(_, live)| is_same_name(&live.crew, &dispatch.crew)) {
-            Some((_, elsewhere)) => Err(Refusal::CrewBusy { dispatch: elsewhere.id }),
+        match self.crews.get(&dispatch.crew) {
+            Some(&elsewhere) => Err(Refusal::CrewBusy { dispatch: elsewhere }),
             None => lockout.with(|it| it.dispatch = Some(dispatch)),
         }
     }

@@ -11,13 +11,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     Crypto, Evidence, Hash, Member, MemberId, MemberSet, PublicKey, Roster, Standing, Timestamp,
-    Weight,
+    Weight, without_zone,
 };
 
 use crate::{Act, Approval, Approved, Motion, Proposal, Readiness, Refusal};
 
-/// Of one member's motions that lacked approvals. An honest member has one only if the stewards
-/// were replaced while it was pending, and a liar must not grow the ledger without bound.
+/// Of one member's motions that lacked approvals, this many are remembered one by one. An honest
+/// member has one only if the stewards were replaced, or the fleet refounded, while it was pending,
+/// and a liar must not grow the ledger without bound.
 const UNAPPROVED_MAX: usize = 16;
 
 /// A key that is replaced can convict its member for this much longer, so that it has no last moment
@@ -42,6 +43,9 @@ pub(crate) struct Membership {
     pub discredited: MemberSet,
     /// The motions that were judged and have not yet lapsed.
     used: BTreeMap<Hash, Used>,
+    /// For each member, when the last lapses of those that `used` had no room for. Any motion of
+    /// its that lapses no later might be one of them.
+    barred: BTreeMap<MemberId, Timestamp>,
     /// Replaced keys, each with the last agreed time at which it convicts.
     liable: Vec<(MemberId, PublicKey, Timestamp)>,
 }
@@ -62,6 +66,7 @@ impl Membership {
             expulsions: Vec::new(),
             discredited: MemberSet::new(),
             used: BTreeMap::new(),
+            barred: BTreeMap::new(),
             liable: Vec::new(),
         }
     }
@@ -72,8 +77,7 @@ impl Membership {
     }
 
     pub fn may_bring(&self, proposer: MemberId, motion: &Motion) -> bool {
-        let unapproved = self.used.values().filter(|used| used.unapproved == Some(proposer));
-        self.roster.by_name(&motion.via) == Some(proposer) && unapproved.count() < UNAPPROVED_MAX
+        self.roster.by_name(&motion.via) == Some(proposer)
     }
 
     pub fn check_approvals(
@@ -88,7 +92,9 @@ impl Membership {
         if let Some(&Used { decision, .. }) = self.used.get(&motion.hash()) {
             return Err(Refusal::ApprovalUsed { decision });
         }
-        Approval::suffice(approvals, crypto, &self.roster.stewards, motion.hash())
+        Approval::suffice(approvals, crypto, &self.roster.stewards, motion.hash())?;
+        let barred = self.roster.by_name(&motion.via).and_then(|via| self.barred.get(&via));
+        if Some(&motion.lapses) <= barred { Err(Refusal::ProposerBarred) } else { Ok(()) }
     }
 
     /// Checks the approvals, and spends them whatever the verdict: stewards who have seen their
@@ -101,12 +107,20 @@ impl Membership {
         time: Timestamp,
     ) -> Result<(), Refusal> {
         let verdict = self.check_approvals(crypto, approved, time);
-        self.used.entry(approved.motion.hash()).or_insert(Used {
-            decision: proposal.id(),
-            lapses: approved.motion.lapses,
-            unapproved: verdict.is_err().then_some(proposal.author()),
-        });
         self.used.retain(|_, used| time <= used.lapses);
+        self.barred.retain(|_, lapses| time <= *lapses);
+        let (motion, lapses) = (approved.motion.hash(), approved.motion.lapses);
+        if time > lapses || self.used.contains_key(&motion) {
+            return verdict;
+        }
+        let unapproved = verdict.is_err().then_some(proposal.author());
+        let earlier = self.used.values().filter(|used| used.unapproved == unapproved);
+        if unapproved.is_some() && earlier.count() >= UNAPPROVED_MAX {
+            let barred = self.barred.entry(proposal.author()).or_default();
+            *barred = lapses.max(*barred);
+        } else {
+            self.used.insert(motion, Used { decision: proposal.id(), lapses, unapproved });
+        }
         verdict
     }
 
@@ -135,7 +149,7 @@ impl Membership {
                 members[self.active(member)?.index()].weight = *weight;
             }
             Act::Address { member, address } => {
-                members[self.active(member)?.index()].address = *address;
+                members[self.active(member)?.index()].address = address.map(without_zone);
             }
             Act::Rotate { member, keys, stolen } => {
                 let id = self.active(member)?;
@@ -163,6 +177,8 @@ impl Membership {
         }
         if let Some(rekeyed) = act.keys().and_then(|keys| roster.by_key(&keys.key)) {
             next.discredited.remove(rekeyed);
+            // Or a thief of its key could bar it for a century.
+            next.barred.remove(&rekeyed);
         }
         roster.validate().map_err(|_| Refusal::UnsoundRoster)?;
         if keeps_platform(before, before) && !keeps_platform(before, roster) {

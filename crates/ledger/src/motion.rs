@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     Crypto, Hash, PublicKey, PublicKeys, Purpose, Rules, SecretKey, Signature, Statement, Stewards,
-    Timestamp,
+    Timestamp, read_address,
 };
 
 use crate::proposal::check_reason;
@@ -24,6 +24,7 @@ pub enum Act {
         member: String,
         keys: Box<PublicKeys>,
         weight: u32,
+        #[serde(default, deserialize_with = "read_address")]
         address: Option<SocketAddr>,
     },
     Remove {
@@ -35,6 +36,7 @@ pub enum Act {
     },
     Address {
         member: String,
+        #[serde(default, deserialize_with = "read_address")]
         address: Option<SocketAddr>,
     },
     Rotate {

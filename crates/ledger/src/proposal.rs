@@ -11,7 +11,9 @@ use tidewatch_fleet::{
 use crate::consent::SIGNATURES_MAX;
 use crate::lockouts::LOCKS_MAX;
 use crate::names::{self, NAME_BYTES_MAX};
-use crate::{Consent, Decision, PersonalSignature, Retracted, VOUCHED_SNAPSHOTS_MAX};
+use crate::{
+    CLOCK_ERROR_MAX, Consent, Decision, PersonalSignature, Retracted, VOUCHED_SNAPSHOTS_MAX,
+};
 
 /// An everyday proposal takes about 120 bytes, and 90 to 150 more with a person's signature.
 /// This fits a motion with a dozen approvals.
@@ -76,7 +78,7 @@ impl Request {
     /// What people sign, for the member `via` to propose.
     pub fn challenge(&self, fleet: Hash, via: MemberId) -> Hash {
         let Request { decision, operator: _, reason, expires_in, due_in, consent } = self;
-        let consent = consent.as_ref().map(|consent| (consent.at, &consent.turbine));
+        let consent = consent.as_ref().map(|it| (it.at, &it.turbine, &it.crew));
         Hash::of("consent", &(fleet, via, decision, reason, expires_in, due_in, consent))
     }
 
@@ -92,7 +94,11 @@ impl Request {
             Decision::Retraction(_) => None,
             decision => self.expires_in.or(decision.default_expiry()),
         };
-        span.map(|span| self.intended(made).after(span))
+        let lapses = match &self.decision {
+            Decision::Motion(approved) => Some(approved.motion.lapses),
+            _ => None,
+        };
+        span.map(|span| self.intended(made).after(span)).into_iter().chain(lapses).min()
     }
 
     pub fn validate(&self) -> Result<(), Invalid> {
@@ -235,6 +241,12 @@ impl Proposal {
 
     pub fn expires_at(&self) -> Option<Timestamp> {
         self.request.expires_at(self.made)
+    }
+
+    /// The first agreed time at which it is not dated ahead, if that matters for its kind.
+    pub(crate) fn earliest(&self) -> Option<Timestamp> {
+        let intended = self.request.intended(self.made);
+        self.decision().goes_stale().then(|| intended.before(CLOCK_ERROR_MAX))
     }
 
     pub fn has_expired(&self, time: Timestamp) -> bool {

@@ -33,7 +33,7 @@ pub enum Refusal {
     CrewAboard { dispatch: Hash },
     #[error("the lockout is being released by {release}")]
     Releasing { release: Hash },
-    #[error("the same is already pending as {proposal}")]
+    #[error("the same, or something that would defeat it, is already pending as {proposal}")]
     AlreadyPending { proposal: Hash },
     #[error("the fleet holds too many lockouts, and this member its share; release some")]
     TooManyLockouts,
@@ -83,7 +83,7 @@ pub enum Refusal {
     SignatureNeeded,
     #[error("the signature is not by the enrolled key of {person}, or not of this request")]
     BadSignature { person: String },
-    #[error("that signature was used before, or is older than several since; sign again")]
+    #[error("that signature was used before, or is older than many since at this node; sign again")]
     SignatureUsed,
     #[error("the turbine, or who is aboard it, is not as the signers were shown")]
     NotAsSigned,
@@ -119,6 +119,11 @@ pub enum Refusal {
     NoSuchOffer,
     #[error("a key must be enrolled at another node than the one where it was offered")]
     SameNode,
+    #[error(
+        "its member has brought too many motions that lacked approvals; \
+         name another member, or a later time for it to lapse"
+    )]
+    ProposerBarred,
 }
 
 impl Refusal {
@@ -175,6 +180,7 @@ impl Refusal {
             Refusal::DatedAhead => "dated_ahead",
             Refusal::NoSuchOffer => "no_such_offer",
             Refusal::SameNode => "same_node",
+            Refusal::ProposerBarred => "proposer_barred",
         }
     }
 

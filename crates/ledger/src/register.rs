@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Roster};
 
-use crate::{PersonalKey, Refusal, canonical, names};
+use crate::{PersonalKey, Refusal, canonical, is_same_name, names};
 
 /// Of each kind: ten times the turbines of the German Bight.
 const ENTRIES_MAX: usize = 16_384;
@@ -161,16 +161,25 @@ impl Register {
 
     pub fn turbine(&self, name: &str) -> Result<&Turbine, Refusal> {
         let unknown = || Refusal::UnknownTurbine { name: name.into() };
-        self.turbines.get(&canonical(name)).ok_or_else(unknown)
+        find(&self.turbines, name, |it| &it.name).ok_or_else(unknown)
     }
 
     pub fn crew(&self, name: &str) -> Result<&Crew, Refusal> {
-        self.crews.get(&canonical(name)).ok_or_else(|| Refusal::UnknownCrew { name: name.into() })
+        find(&self.crews, name, |it| &it.name)
+            .ok_or_else(|| Refusal::UnknownCrew { name: name.into() })
     }
 
     pub fn person(&self, name: &str) -> Result<&Person, Refusal> {
         let unknown = || Refusal::UnknownPerson { name: name.into() };
-        self.people.get(&canonical(name)).ok_or_else(unknown)
+        find(&self.people, name, |it| &it.name).ok_or_else(unknown)
+    }
+
+    pub(crate) fn vessel_of_crew(&self, crew: &str) -> Option<&String> {
+        self.crew(crew).ok()?.vessel.as_ref()
+    }
+
+    pub(crate) fn vessel_of_person(&self, person: &str) -> Option<&String> {
+        self.vessel_of_crew(self.person(person).ok()?.crew.as_ref()?)
     }
 
     pub fn amended(&self, amendment: &Amendment, roster: &Roster) -> Result<Register, Refusal> {
@@ -190,7 +199,10 @@ impl Register {
             let fits = name.len() <= PERSON_BYTES_MAX && full_name.len() <= TEXT_BYTES_MAX;
             Flaw::BadName.unless(fits, name)?;
             Flaw::BadKey.unless(key.as_ref().is_none_or(PersonalKey::is_sound), name)?;
-            *key = key.take().or_else(|| self.person(name).ok()?.key.clone());
+            // One who is added as another of that name is removed is someone else.
+            if !amendment.remove_people.iter().any(|it| is_same_name(it, name)) {
+                *key = key.take().or_else(|| self.person(name).ok()?.key.clone());
+            }
         }
         if let Some(domain) = &amendment.domain {
             let is_allowed = |c: u8| c.is_ascii_lowercase() || b"0123456789-.".contains(&c);
@@ -213,8 +225,8 @@ impl Register {
         name: &str,
         key: Option<PersonalKey>,
     ) -> Result<Register, Refusal> {
-        let mut next = self.clone();
-        next.people.insert(canonical(name), Person { key, ..self.person(name)?.clone() });
+        let (mut next, person) = (self.clone(), self.person(name)?);
+        next.people.insert(canonical(&person.name), Person { key, ..person.clone() });
         next.check_people().map(|()| next)
     }
 
@@ -228,6 +240,18 @@ impl Register {
     }
 }
 
+/// The entry of that very name, or else the only one that it could mean.
+fn find<'a, T>(
+    entries: &'a BTreeMap<String, T>,
+    name: &str,
+    name_of: fn(&T) -> &String,
+) -> Option<&'a T> {
+    entries.get(&canonical(name)).filter(|it| name_of(it) == name).or_else(|| {
+        let mut alike = entries.values().filter(|it| is_same_name(name_of(it), name));
+        alike.next().filter(|_| alike.next().is_none())
+    })
+}
+
 fn edited<T: Clone>(
     before: &BTreeMap<String, T>,
     puts: &[T],
@@ -236,14 +260,18 @@ fn edited<T: Clone>(
 ) -> Result<BTreeMap<String, T>, Refusal> {
     let (mut entries, mut seen) = (before.clone(), BTreeSet::new());
     for name in removals {
-        Flaw::Unknown.unless(entries.remove(&canonical(name)).is_some(), name)?;
+        let key = find(&entries, name, name_of).map(|it| canonical(name_of(it)));
+        Flaw::Unknown.unless(key.and_then(|key| entries.remove(&key)).is_some(), name)?;
     }
+    let mut spellings = names::Index::default();
+    entries.values().map(name_of).for_each(|name| spellings.insert(name, name.clone()));
     for entry in puts {
         let (name, key) = (name_of(entry), canonical(name_of(entry)));
         Flaw::BadName.unless(names::is_well_formed(name), name)?;
         // Another spelling is more likely another turbine than a correction of this one.
-        let is_respelt =
-            entries.insert(key.clone(), entry.clone()).is_some_and(|it| name_of(&it) != name);
+        let is_respelt = spellings.get(name).is_some_and(|it| it != name);
+        spellings.insert(name, name.clone());
+        entries.insert(key.clone(), entry.clone());
         Flaw::Duplicate.unless(seen.insert(key) && !is_respelt, name)?;
         Flaw::Full.unless(entries.len() <= ENTRIES_MAX, name)?;
     }

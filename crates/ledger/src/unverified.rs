@@ -54,6 +54,8 @@ impl UnverifiedProposal {
     /// By when a winner of this `time` must be elected for that time to judge it fairly.
     pub fn deadline(&self, time: Timestamp) -> Option<Timestamp> {
         let last = self.0.expires_at().filter(|&last| time <= last)?;
+        // Nor may it be refused as dated ahead of a time that has long passed.
+        let last = self.0.earliest().filter(|&first| time < first).map_or(last, |it| it.min(last));
         // Events are timed in whole seconds, so deadlines within one can share a count.
         let last = Timestamp(last.0 - last.0 % 1000);
         // Or a liar's short expiries would have every election counted twice.

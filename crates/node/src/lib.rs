@@ -12,6 +12,7 @@
 
 mod agreement;
 pub mod archive;
+mod fleet_clock;
 mod freshness;
 mod gossip;
 mod io;

@@ -215,9 +215,8 @@ impl Fleet {
     ) -> Option<Request> {
         let (host, fleet) = (&self.hosts[host], self.genesis.fleet());
         let (node, via) = (host.node()?, host.member);
-        let turbine = node.ledger().scope(&request).turbine;
-        let unsigned =
-            Consent { at: node.fleet_time(host.clock(self.now)), turbine, signatures: Vec::new() };
+        let at = node.date_for(host.clock(self.now), &request.decision);
+        let unsigned = node.ledger().consent(&request, at);
         request.consent = Some(unsigned.clone().into());
         let challenge = request.challenge(fleet, via);
         let signatures =

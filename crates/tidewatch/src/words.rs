@@ -8,7 +8,9 @@ use crate::cli::print;
 
 pub fn request(request: &Request) -> Vec<String> {
     let turbine = request.consent.as_ref().and_then(|consent| consent.turbine.as_deref());
+    let crew = request.consent.as_ref().and_then(|consent| consent.crew.as_deref());
     let mut lines = decision(&request.decision, turbine.unwrap_or("the turbine"));
+    lines.extend(crew.map(|crew| format!("This is about the dispatch of crew {crew}.")));
     lines.extend(request.reason.as_ref().map(|reason| format!("Reason: {reason}")));
     lines.extend(request.due_in.map(|span| format!("Due in {}.", print::span(span))));
     if let Some(consent) = &request.consent {

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use jiff::SignedDuration;
 use tidewatch_checker::{Step, require};
 
 use super::Verdict;
@@ -11,6 +12,14 @@ use crate::record::{Decision, Dispatch, Entry, Lock, Lockout, Outcome};
 use crate::timeline::Timeline;
 
 type Model = tidewatch_checker::Lockouts<String, String>;
+
+/// What goes stale is refused if it is dated further ahead of its agreed time than this.
+const CLOCK_ERROR_MAX: SignedDuration = SignedDuration::from_secs(60);
+
+fn is_dated_ahead(entry: &Entry) -> bool {
+    let can_wait = matches!(entry.decision, Decision::Lockout { .. } | Decision::LockOn { .. });
+    !can_wait && entry.made.duration_since(entry.agreed_time) > CLOCK_ERROR_MAX
+}
 
 /// Takes an entry as granted, or says which rule that breaks.
 fn grant(model: &mut Model, entry: &Entry) -> tidewatch_checker::Verdict {
@@ -48,13 +57,18 @@ pub fn rules_hold(timeline: &Timeline, verdict: &mut Verdict) {
     let mut model = Model::default();
     for entry in order.iter().filter(|entry| entry.decision != Decision::Other) {
         if entry.status == Outcome::Final {
-            let broken = grant(&mut model, entry).err();
+            // What people sign goes by their draft's date, which a liar's own need not be near.
+            let is_own_date = entry.signed_by.is_empty() || !liars.contains(&&entry.author);
+            let is_dated_well =
+                require(!is_own_date || !is_dated_ahead(entry), "it is dated ahead");
+            let broken = grant(&mut model, entry).and(is_dated_well).err();
             verdict.expect(broken.is_none(), || {
                 format!("granted although {}: {entry:?}", broken.unwrap_or_default())
             });
         } else {
-            let is_excused =
-                entry.expires_at == Some(entry.agreed_time) || liars.contains(&&entry.author);
+            let is_excused = entry.expires_at == Some(entry.agreed_time)
+                || entry.code.as_deref() == Some("dated_ahead") && is_dated_ahead(entry)
+                || liars.contains(&&entry.author);
             verdict.expect(is_excused || grant(&mut model.clone(), entry).is_err(), || {
                 format!("refused without cause: {entry:?}")
             });

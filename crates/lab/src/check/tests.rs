@@ -25,6 +25,7 @@ fn entry(position: u64, author: &str, decision: Decision) -> Entry {
         code: None,
         reason: Some(format!("tag{position}")),
         member: None,
+        made: Timestamp::UNIX_EPOCH,
         agreed_time: Timestamp::from_second(position as i64).unwrap(),
         expires_at: None,
     }
@@ -276,6 +277,21 @@ fn each_lockout_rule_is_enforced() {
         order(r, Entry { status: Outcome::Refused, ..entry(5, "c", lockout("T9")) })
     });
     breaks("lockouts match the order", |r| r.lockouts[0].answer.lockouts[0].dispatch = None);
+
+    let dated = |ahead_s: i64, decision: Decision, status, code: Option<&str>| {
+        let made = Timestamp::from_second(5 + ahead_s).unwrap();
+        let code = code.map(String::from);
+        let entry = Entry { made, status, code, ..entry(5, "a", decision) };
+        move |r: &mut Record| order(r, entry.clone())
+    };
+    let (refused, ahead) = (Outcome::Refused, Some("dated_ahead"));
+    is_allowed(dated(61, clear("id2"), refused, ahead));
+    is_allowed(dated(60, clear("id2"), Outcome::Final, None));
+    is_allowed(dated(61, lockout("T9"), Outcome::Final, None));
+    breaks(promise, dated(60, clear("id2"), refused, ahead));
+    breaks(promise, dated(61, clear("id2"), refused, Some("crew_busy")));
+    breaks(promise, dated(61, lockout("T9"), refused, ahead));
+    breaks(promise, dated(61, clear("id2"), Outcome::Final, None));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Crypto, Roster, Rules, Timestamp};
 
-use super::{CLOCK_ERROR_MAX, LEAD_MAX, Ledger};
+use super::{LEAD_MAX, Ledger};
 use crate::membership::Membership;
 use crate::work::{self, Case};
 use crate::{Act, Decision, Entry, Owner, Proposal, Refusal, Request, UnverifiedProposal, Vouch};
@@ -44,7 +44,9 @@ impl Ledger {
 
     /// Goes through entries of one agreed time again, as they were first judged.
     pub fn replay(&mut self, crypto: &Crypto, time: Timestamp, entries: &[Entry]) {
-        self.judge_all(crypto, time, entries.iter().map(|entry| &entry.proposal));
+        // What was withdrawn gets its entry from its withdrawal.
+        let ordered = entries.iter().filter(|entry| entry.refusal != Some(Refusal::Withdrawn));
+        self.judge_all(crypto, time, ordered.map(|entry| &entry.proposal));
     }
 
     fn judge_all<'a>(
@@ -57,7 +59,9 @@ impl Ledger {
         let before = self.roster().clone();
         let mut entries = Vec::new();
         for proposal in proposals {
-            if self.watermarks.cover(&proposal.origin(), proposal.made()) {
+            if self.watermarks.cover(&proposal.origin(), proposal.made())
+                || self.work.withdrawn.contains(proposal)
+            {
                 continue;
             }
             // A second proposal under one origin is not judged, but must stay spent like the first.
@@ -66,14 +70,18 @@ impl Ledger {
             if is_second || self.is_stray_motion(proposal) {
                 continue;
             }
-            let enclosed = enclosed(crypto, &before, proposal.request());
-            let case =
-                Case { enclosed: enclosed.as_deref(), ..self.case(crypto, &before, proposal) };
+            let enclosed = enclosed(&before, proposal.request());
+            let case = Case { enclosed: enclosed.as_ref(), ..self.case(crypto, &before, proposal) };
             let verdict = self.judge(&case, proposal);
             let is_granted = verdict.is_ok();
             entries.extend(self.record(&case, proposal, verdict));
-            if let Some(withdrawn) = enclosed.as_deref().filter(|_| is_granted) {
-                self.watermarks.mark(withdrawn.origin(), withdrawn.made());
+            if let Some(withdrawn) = enclosed.as_ref().filter(|_| is_granted) {
+                // Only its author's word may spend an origin: on the withdrawal, or within it.
+                if withdrawn.author() == proposal.author() || withdrawn.verify(crypto, &before) {
+                    self.watermarks.mark(withdrawn.origin(), withdrawn.made());
+                } else {
+                    self.work.withdrawn.insert(withdrawn, proposal.author());
+                }
                 let case = self.case(crypto, &before, withdrawn);
                 entries.extend(self.record(&case, withdrawn, Err(Refusal::Withdrawn)));
             }
@@ -112,8 +120,7 @@ impl Ledger {
         if proposal.has_expired(case.time) {
             return Err(Refusal::Expired);
         }
-        let is_ahead = case.request.intended(case.made) > case.time.after(CLOCK_ERROR_MAX);
-        if is_ahead && proposal.decision().default_expiry().is_some() {
+        if Some(case.time) < proposal.earliest() {
             return Err(Refusal::DatedAhead);
         }
         self.ensure_signed(case)?;
@@ -135,18 +142,7 @@ impl Ledger {
         let (position, agreed_time) = (self.position() + 1, case.time);
         let about = case.enclosed.unwrap_or(proposal).decision();
         let mut scope = self.work.scope(about);
-        // A forgery is not worth checking twice.
-        if !matches!(verdict, Err(Refusal::BadSignature { .. })) {
-            scope.signed_by = self.work.signed_by(case);
-        }
-        for person in &scope.signed_by {
-            self.work.spent.insert(
-                person,
-                case.request.intended(case.made),
-                case.author,
-                case.time,
-            );
-        }
+        scope.signed_by = self.work.spend_signatures(case);
         let refusal = verdict.as_ref().err().cloned();
         match verdict {
             Ok(Effect::Work(change)) => self.work.make(change, position, case.time),
@@ -183,10 +179,7 @@ impl Ledger {
             Decision::Withdraw(_) => {
                 let enclosed = case.enclosed.ok_or(Refusal::NotWithdrawable)?;
                 // Its node could have had the same signatures ordered under another origin.
-                let at = enclosed.request().intended(enclosed.made());
-                let mut signers = enclosed.request().signatures().iter();
-                if self.is_spent(enclosed) || signers.any(|it| self.work.spent.contains(&it.0, at))
-                {
+                if self.is_spent(enclosed) || self.work.has_spent_signature(&case.of(enclosed)) {
                     return Err(Refusal::TooLate { decision: enclosed.id() });
                 }
                 Ok(Effect::Withdrawal)
@@ -213,14 +206,12 @@ impl Ledger {
     }
 }
 
-/// What a withdrawal encloses, if that holds and is of a kind that can be withdrawn.
-pub(super) fn enclosed(
-    crypto: &Crypto,
-    roster: &Roster,
-    request: &Request,
-) -> Option<Arc<Proposal>> {
+/// What a withdrawal encloses, if that is well formed and of a kind that can be withdrawn. Nobody
+/// is yet known to have signed it.
+pub(super) fn enclosed(roster: &Roster, request: &Request) -> Option<Proposal> {
     let Decision::Withdraw(enclosed) = &request.decision else { return None };
-    let proposal = enclosed.open()?.verify_in(crypto, roster)?.clone();
+    let proposal = enclosed.open().filter(|it| roster.get(it.author()).is_some())?;
+    proposal.request().validate().ok()?;
     let decision = proposal.decision();
     (decision.is_crew_work()
         && !matches!(decision, Decision::Withdraw(_) | Decision::Retraction(_)))

@@ -103,7 +103,7 @@ impl Ledger {
     }
 
     pub fn vessel_of(&self, crew: &str) -> Option<MemberId> {
-        self.roster().by_name(self.register()?.crew(crew).ok()?.vessel.as_ref()?)
+        self.roster().by_name(self.register()?.vessel_of_crew(crew)?)
     }
 
     /// The keys that wait to be enrolled.
@@ -182,6 +182,7 @@ impl Ledger {
     pub fn is_spent(&self, proposal: &Proposal) -> bool {
         self.has_judged(&proposal.origin())
             || Some(proposal.made()) <= self.watermarks.horizon(&proposal.origin())
+            || self.work.withdrawn.contains(proposal)
     }
 
     /// Whether `author` can trust a proposal of this date to [`Memory::Passing`](crate::Memory).

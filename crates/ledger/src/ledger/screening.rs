@@ -6,9 +6,11 @@
 use tidewatch_fleet::{Crypto, Hash, MemberId, Timestamp};
 
 use super::Ledger;
-use super::judging::enclosed;
+use super::judging::{Effect, enclosed};
 use crate::work::Case;
-use crate::{Decision, Lockout, Origin, Proposal, Refusal, Request, Scope, Signer, is_same_name};
+use crate::{
+    Consent, Decision, Lockout, Origin, Proposal, Refusal, Request, Scope, Signer, is_same_name,
+};
 
 impl Ledger {
     pub fn screen<'a>(
@@ -43,7 +45,8 @@ impl Ledger {
         }
         // A rival that is itself bound to lose blocks nothing, or a liar could block everything.
         let conflict = rivals.find_map(|rival| {
-            let refusal = self.clash(decision, rival)?;
+            let refusal =
+                self.clash(decision, rival).or_else(|| self.defeat(author, request, now, rival))?;
             let unsigned = self.would_grant(rival.author(), rival.request(), now).ok()?;
             unsigned.is_empty().then_some(refusal)
         });
@@ -52,14 +55,20 @@ impl Ledger {
 
     /// What a request that is not yet ordered is about, as things stand.
     pub fn scope(&self, request: &Request) -> Scope {
-        let enclosed = enclosed(&Crypto::new(self.fleet), self.roster(), request);
-        self.work.scope(enclosed.as_deref().map_or(&request.decision, Proposal::decision))
+        let enclosed = enclosed(self.roster(), request);
+        self.work.scope(enclosed.as_ref().map_or(&request.decision, Proposal::decision))
+    }
+
+    /// What people are to sign along with a request that is drafted at this time.
+    pub fn consent(&self, request: &Request, at: Timestamp) -> Consent {
+        let (turbine, crew) = (self.scope(request).turbine, self.work.crew(&request.decision));
+        Consent { at, turbine, crew: crew.cloned(), signatures: Vec::new() }
     }
 
     /// What a proposal would withdraw, if it is a withdrawal that would now be granted.
     pub fn would_withdraw(&self, proposal: &Proposal) -> Option<Origin> {
         let Decision::Withdraw(enclosed) = proposal.decision() else { return None };
-        let origin = enclosed.open()?.claimed_origin();
+        let origin = enclosed.open()?.origin();
         let unsigned = self.would_grant(proposal.author(), proposal.request(), proposal.made());
         unsigned.is_ok_and(|signers| signers.is_empty()).then_some(origin)
     }
@@ -87,11 +96,44 @@ impl Ledger {
                 return Err(Refusal::WrongProposer);
             }
         }
-        let enclosed = enclosed(crypto, roster, request);
-        let enclosed = enclosed.as_deref();
+        let enclosed = enclosed(roster, request);
+        let enclosed = enclosed.as_ref();
         let case = Case { crypto, roster, time, id: Hash::ZERO, author, made, request, enclosed };
         let signers = self.work.still_to_sign(&case)?;
         self.effect(&case).map(|_| signers)
+    }
+
+    /// As `clash`, for two that act on one lockout. The rules themselves say, on a copy of it.
+    fn defeat(
+        &self,
+        author: MemberId,
+        request: &Request,
+        made: Timestamp,
+        rival: &Proposal,
+    ) -> Option<Refusal> {
+        let lockout = self.work.lockouts.around(request.decision.cites()?)?;
+        let cited = rival.decision().cites()?;
+        let is_word =
+            matches!(request.decision, Decision::Isolation { .. } | Decision::Retraction(_));
+        if is_word
+            || !request.decision.is_crew_work()
+            || !lockout.grants().any(|grant| grant == cited)
+        {
+            return None;
+        }
+        let (crypto, roster) = (&Crypto::new(self.fleet), self.roster());
+        let Ok(Effect::Work(change)) = self.effect(&self.case(crypto, roster, rival)) else {
+            return None;
+        };
+        let mut work = self.work.with_only(lockout);
+        work.make(change, self.position(), self.agreed_time);
+        if work.lockouts.lockout(lockout.id).is_err() {
+            return Some(Refusal::Releasing { release: rival.id() });
+        }
+        let (time, id) = (made.max(self.agreed_time), Hash::ZERO);
+        let case = Case { crypto, roster, time, id, author, made, request, enclosed: None };
+        let verdict = work.still_to_sign(&case).and_then(|_| work.rule(&case));
+        verdict.is_err().then(|| Refusal::AlreadyPending { proposal: rival.id() })
     }
 
     /// Why `decision` would be refused if `rival` were granted first.

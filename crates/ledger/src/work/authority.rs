@@ -3,11 +3,12 @@
 //! With a register, whatever takes protection away needs people's own signatures, so a captured
 //! node that holds no person's key can take none away.
 
-use tidewatch_fleet::{Crypto, MemberId, Roster};
+use tidewatch_fleet::{Crypto, Hash, MemberId, Roster};
 
 use super::{Case, Work};
 use crate::consent::Signatory;
-use crate::{Decision, Owner, Proposal, Refusal, Role, Signer};
+use crate::spent::Signed;
+use crate::{Decision, Owner, Person, Proposal, Refusal, Role, Signer};
 
 enum Authority {
     AnyToken,
@@ -83,10 +84,14 @@ impl Work {
             Decision::Withdraw(_) => {
                 let enclosed = case.enclosed.ok_or(Refusal::NotWithdrawable)?;
                 let (request, author) = (enclosed.request(), enclosed.author());
-                let signers: Vec<_> = request.signatures().iter().map(|it| it.0.clone()).collect();
-                match signers.is_empty() {
-                    true => (Token(author, Some(request.operator.clone())), Refusal::NotOwner),
-                    false => (People(vec![Signer::OneOf(signers)]), Refusal::NotOwner),
+                // Only the very signature that is to be spent shows that this is what its owner
+                // signed, and not a copy that its node has made up to be withdrawn in its place.
+                let signed = self.enrolled_signatories(&case.of(enclosed));
+                let signers: Vec<_> = signed.iter().map(|it| it.person.name.clone()).collect();
+                match (request.signatures(), &signers[..]) {
+                    ([], _) => (Token(author, Some(request.operator.clone())), Refusal::NotOwner),
+                    (_, []) => return Err(Refusal::NotWithdrawable),
+                    _ => (People(vec![Signer::OneOf(signers)]), Refusal::NotOwner),
                 }
             }
             _ => (AnyToken, Refusal::NotOwner),
@@ -119,6 +124,9 @@ impl Work {
         let mut counted = Vec::new();
         for signatory in self.signatories(case) {
             let signatory = signatory?;
+            if signatory.is_spent {
+                return Err(Refusal::SignatureUsed);
+            }
             if counted.contains(&signatory) {
                 return Err(Refusal::SamePerson);
             }
@@ -130,37 +138,58 @@ impl Work {
         let turbine = self.scope(about).turbine;
         // The grant that named the turbine may have ended while a withdrawal was on its way.
         let has_ended = case.enclosed.is_some() && turbine.is_none();
-        if consent.turbine != turbine && !has_ended {
+        let is_of_its_crew = consent.crew.as_ref() == self.crew(&case.request.decision);
+        if consent.turbine != turbine && !has_ended || !is_of_its_crew {
             return Err(Refusal::NotAsSigned);
         }
         Ok(needed)
     }
 
-    /// For each signature, whose it is, if it holds and has not been judged before.
+    fn challenge(&self, case: &Case) -> (Hash, Signed) {
+        let fleet = self.first_fleet.unwrap_or(case.crypto.fleet());
+        let challenge = case.request.challenge(fleet, case.author);
+        (challenge, Signed::new(case.request.intended(case.made), case.author, challenge))
+    }
+
+    /// For each signature, whose it is, if it holds.
     fn signatories(&self, case: &Case) -> impl Iterator<Item = Result<Signatory<'_>, Refusal>> {
         case.request.signatures().iter().map(move |(name, signature)| {
             let register = self.register()?;
             let (person, first) = (register.person(name)?, self.first_fleet.map(Crypto::new));
             let crypto = first.as_ref().unwrap_or(case.crypto);
-            let challenge = case.request.challenge(crypto.fleet(), case.author);
+            let (challenge, signed) = self.challenge(case);
             let holds = |key| signature.holds(crypto, register.domain(), key, challenge);
             let has_new_key = matches!(&case.request.decision, Decision::Enrol { person: enrolled, key }
                 if register.person(enrolled) == Ok(person) && holds(key));
             if *name != person.name || !has_new_key && !person.key.as_ref().is_some_and(holds) {
                 return Err(Refusal::BadSignature { person: name.clone() });
             }
-            match self.spent.contains(name, case.request.intended(case.made)) {
-                true => Err(Refusal::SignatureUsed),
-                false => Ok(Signatory { person, has_new_key }),
-            }
+            let is_spent = person.key.as_ref().is_some_and(|key| self.spent.contains(key, signed));
+            Ok(Signatory { person, has_new_key, is_spent: is_spent && !has_new_key })
         })
     }
 
-    /// The people whose signatures hold under their enrolled keys, and are not yet spent. Anyone can
-    /// sign with a key of their own making, and that must move nothing of the person's.
-    pub fn signed_by(&self, case: &Case) -> Vec<String> {
-        let enrolled = self.signatories(case).map_while(Result::ok).filter(|it| !it.has_new_key);
-        enrolled.map(|it| it.person.name.clone()).collect()
+    /// Those whose signatures hold under their enrolled keys, whatever stands beside them. Anyone
+    /// can sign with a key of their own making, and that must move nothing of the person's.
+    fn enrolled_signatories(&self, case: &Case) -> Vec<Signatory<'_>> {
+        self.signatories(case).flatten().filter(|it| !it.has_new_key).collect()
+    }
+
+    pub fn has_spent_signature(&self, case: &Case) -> bool {
+        self.enrolled_signatories(case).iter().any(|it| it.is_spent)
+    }
+
+    /// Says whose they were.
+    pub fn spend_signatures(&mut self, case: &Case) -> Vec<String> {
+        let mut spent = Vec::new();
+        let unspent = self.enrolled_signatories(case).into_iter().filter(|it| !it.is_spent);
+        for Person { name, key, .. } in Vec::from_iter(unspent.map(|it| it.person.clone())) {
+            if let Some(key) = key.filter(|_| !spent.contains(&name)) {
+                self.spent.insert(&name, &key, self.challenge(case).1, case.time);
+                spent.push(name);
+            }
+        }
+        spent
     }
 
     /// Whose a new grant would be.

@@ -12,8 +12,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, MemberId, Roster, Timestamp};
 
-use crate::consent::Spent;
 use crate::lockouts::{self, Lockouts};
+use crate::spent::Spent;
+use crate::withdrawn::Withdrawn;
 use crate::{
     Amendment, Boarding, Decision, Dispatch, Flaw, Grant, Isolation, Lock, Lockout, Owner,
     PersonalKey, Proposal, Refusal, Register, Request, Retracted, Role, Scope, is_same_name,
@@ -35,6 +36,7 @@ pub(crate) struct Work {
     /// Oldest first.
     pub offers: Vec<Offer>,
     pub spent: Spent,
+    pub withdrawn: Withdrawn,
     /// If this one was refounded. People go on signing for the first, so that a lock that was
     /// pending there still holds here.
     pub first_fleet: Option<Hash>,
@@ -59,8 +61,16 @@ pub(crate) struct Case<'a> {
     pub author: MemberId,
     pub made: Timestamp,
     pub request: &'a Request,
-    /// What a withdrawal encloses, if that holds.
+    /// What a withdrawal encloses, if that can be withdrawn.
     pub enclosed: Option<&'a Proposal>,
+}
+
+impl<'a> Case<'a> {
+    /// For another proposal, at the same place in the order.
+    pub fn of(&self, other: &'a Proposal) -> Case<'a> {
+        let (id, author, made) = (other.id(), other.author(), other.made());
+        Case { id, author, made, request: other.request(), enclosed: None, ..*self }
+    }
 }
 
 pub(crate) enum Change {
@@ -72,8 +82,16 @@ pub(crate) enum Change {
 impl Work {
     /// All of it but the register, in the order of its binary form.
     pub fn after_register(&self) -> impl Serialize {
-        let Work { register: _, lockouts, offers, spent, first_fleet } = self;
-        (lockouts, offers, spent, first_fleet)
+        let Work { register: _, lockouts, offers, spent, withdrawn, first_fleet } = self;
+        (lockouts, offers, spent, withdrawn, first_fleet)
+    }
+
+    /// A small copy, on which to try what concerns one lockout.
+    pub fn with_only(&self, lockout: &Lockout) -> Work {
+        let (register, first_fleet) = (self.register.clone(), self.first_fleet);
+        let mut work = Work { register, first_fleet, ..Work::default() };
+        work.lockouts.make(lockouts::Change::Put(Box::new(lockout.clone())), lockout.changed_at);
+        work
     }
 
     fn register(&self) -> Result<&Register, Refusal> {
@@ -90,6 +108,7 @@ impl Work {
                         .is_ok_and(|person| person.key.as_ref() != Some(&it.key))
                 };
                 self.offers.retain(waits);
+                self.spent.forget_leavers(&register);
                 self.register = Some(Arc::new(register));
             }
             Change::Offer(offer) => {
@@ -231,6 +250,14 @@ impl Work {
         let none = Register::default();
         let before = self.register.as_deref().unwrap_or(&none);
         let after = before.amended(amendment, roster)?;
+        // Whoever is on a turbine is watched over by way of their vessel.
+        let keeps_vessel =
+            |name: &str, vessel: for<'a> fn(&'a Register, &str) -> Option<&'a String>| {
+                Flaw::InUse.unless(
+                    vessel(before, name).is_none_or(|it| vessel(&after, name) == Some(it)),
+                    name,
+                )
+            };
         for lockout @ Lockout { turbine, dispatch, .. } in self.lockouts.iter() {
             let holds = match (before.turbine(turbine), after.turbine(turbine)) {
                 // It would be boarded with no word, or on one that anyone could have given.
@@ -240,6 +267,10 @@ impl Work {
             Flaw::InUse.unless(holds, turbine)?;
             if let Some(Dispatch { crew, .. }) = dispatch {
                 Flaw::InUse.unless(before.crew(crew).is_err() || after.crew(crew).is_ok(), crew)?;
+                keeps_vessel(crew, Register::vessel_of_crew)?;
+            }
+            for Lock { person, .. } in &lockout.locks {
+                keeps_vessel(person, Register::vessel_of_person)?;
             }
             for person in lockout.people() {
                 let stays = !amendment.remove_people.iter().any(|it| is_same_name(it, person));
@@ -253,6 +284,11 @@ impl Work {
     pub fn check_grant(&self, grant: &Grant) -> Result<(), Refusal> {
         let lockout = self.lockouts.around(grant.id).ok_or(Refusal::NoSuchLockout)?;
         if Grant::of(lockout, grant.id) == *grant { Ok(()) } else { Err(Refusal::NotAsSigned) }
+    }
+
+    /// The crew whose dispatch a decision acts on.
+    pub fn crew(&self, decision: &Decision) -> Option<&String> {
+        Some(&self.lockouts.live_dispatch(decision.cites()?).ok()?.1.crew)
     }
 
     /// What a decision is about, as things stand before it.

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tidewatch_fleet::{
     Claim, Crypto, Equivocation, Evidence, Genesis, Hash, Height, MemberId, Purpose, SecretKey,
-    SignedClaim, StartId, Timestamp, trial,
+    SignedClaim, StartId, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{
-    Act, Approved, Certificate, Decision, Entry, Grant, Ledger, Motion, Origin, Proposal, Refusal,
-    Request, Retracted, Succession,
+    Act, Approved, Certificate, Decision, Entry, Grant, Ledger, Motion, Origin, Proposal,
+    Refounding, Refusal, Request, Retracted, Succession,
 };
 
 pub const MINUTE: Duration = Duration::from_secs(60);
@@ -41,6 +41,12 @@ impl Fleet {
         }
     }
 
+    /// The fleet that takes this one's place.
+    pub fn followed_by(self, refounding: Refounding) -> Fleet {
+        let new = Fleet::found(refounding.draft(&self.genesis).unwrap());
+        Fleet { time: self.time, sequence: self.sequence, entries: self.entries, ..new }
+    }
+
     pub fn wait(&mut self, span: Duration) {
         self.time = self.time.after(span);
     }
@@ -70,6 +76,12 @@ impl Fleet {
         Proposal::sign(&self.crypto, &key, origin, self.time, request)
     }
 
+    /// As a node does with the proposals in its log, each time that it starts.
+    pub fn sign_again(&self, proposal: &Proposal) -> Proposal {
+        let key = secret_of(&self.ledger.roster().members[proposal.author().index()].key);
+        proposal.clone().signed_with(&self.crypto, &key)
+    }
+
     /// Orders the proposals under one head.
     pub fn order(&mut self, proposals: &[&Proposal]) -> Vec<Result<Hash, Refusal>> {
         let before = self.ledger.roster().clone();
@@ -78,6 +90,9 @@ impl Fleet {
             let certificate = self.certificate_by(&before);
             self.successions.push(Succession::new(certificate, &before, self.ledger.roster()));
         }
+        // Or a node that fetched it would go on to judge otherwise than one that built it.
+        let copy: Ledger = codec::decode(&codec::encode(&self.ledger)).unwrap();
+        assert!(copy == self.ledger, "the ledger holds something that no hash covers");
         self.entries.extend(entries.clone());
         let verdict = |entry: Entry| entry.refusal.map_or(Ok(entry.proposal.id()), Err);
         entries.into_iter().map(verdict).collect()

@@ -1,9 +1,11 @@
 //! Limits that only the journal admits, held to what the documents promise.
 
+use tidewatch_fleet::{codec, trial};
 use tidewatch_ledger::Decision::{LockOn, Release};
-use tidewatch_ledger::Refusal;
+use tidewatch_ledger::{Act, Amendment, Crew, Decision, Flaw, Person, Refusal, Register, Role};
 
-use crate::fleet::{DAY, Fleet, MINUTE, lockout};
+use crate::fleet::{DAY, Fleet, MINUTE, dispatch, keys, lockout};
+use crate::site::{person, turbine};
 
 /// docs/promises.md: "Case, punctuation and leading zeros do not tell two names apart."
 #[test]
@@ -14,6 +16,74 @@ fn two_names_that_differ_only_by_a_hyphen_get_one_lockout() {
         let second = fleet.decide(1, lockout(other));
         assert_eq!(second, Err(Refusal::TurbineLocked { lockout: held }), "{one} and {other}");
     }
+}
+
+#[test]
+fn either_reading_of_such_a_name_finds_its_lockout_its_crew_and_its_row() {
+    let mut fleet = Fleet::of(4);
+    let [held, other] = ["A01-02", "B1"].map(|it| fleet.decide(0, lockout(it)).unwrap());
+    let crew = fleet.decide(0, dispatch(held, "C01-02")).unwrap();
+    for (turbine, name) in [("A1-2", "C1-2"), ("A0102", "C0102")] {
+        assert_eq!(fleet.ledger.lockout_on(turbine).map(|it| it.id), Some(held));
+        let busy = Err(Refusal::CrewBusy { dispatch: crew });
+        assert_eq!(fleet.decide(0, dispatch(other, name)), busy);
+    }
+
+    let listing = |names: &[&str]| {
+        let turbines = names.iter().map(|it| turbine(it, false)).collect();
+        let rows = Amendment { turbines, ..Amendment::default() };
+        Register::default().amended(&rows, fleet.ledger.roster())
+    };
+    assert!(listing(&["A01-02", "A0102"]).is_err());
+    assert_eq!(listing(&["A01-02"]).unwrap().turbine("A0102").unwrap().name, "A01-02");
+    assert!(listing(&["A12", "A102"]).unwrap().turbine("A01-02").is_err(), "it could be either");
+}
+
+/// docs/api.md: a change of the register touches "nothing that a live lockout relies on".
+#[test]
+fn nobody_who_is_on_a_turbine_loses_their_vessel() {
+    let crew = |name: &str, vessel: Option<&str>| Crew {
+        name: name.into(),
+        vessel: vessel.map(String::from),
+    };
+    let ada = |crew: Option<&str>| Person {
+        crew: crew.map(String::from),
+        key: None,
+        ..person("ada", Role::Technician)
+    };
+    let (mut fleet, id, _) = Fleet::at_work();
+    fleet.lock_on(id, "ada");
+    let mut change = |crews, people| {
+        let rows = Amendment { crews, people, ..Amendment::default() };
+        fleet.ask(0, &["cat", "cy"], Decision::Register(Box::new(rows))).map(drop)
+    };
+    change(vec![crew("C1", Some("p003")), crew("C2", Some("p004"))], vec![ada(Some("C2"))])
+        .unwrap();
+    for (crews, people, name) in [
+        (vec![crew("C1", None)], vec![], "C1"),
+        (vec![crew("C1", Some("p001"))], vec![], "C1"),
+        (vec![crew("C2", None)], vec![], "ada"),
+        (vec![], vec![ada(None)], "ada"),
+    ] {
+        let in_use = Refusal::UnsoundRegister { name: name.into(), flaw: Flaw::InUse };
+        assert_eq!(change(crews, people), Err(in_use));
+    }
+}
+
+/// The binary form, which is what is hashed, has no room for an IPv6 zone.
+#[test]
+fn a_zone_in_an_address_gets_into_no_ledger() {
+    let address = Some("[fd00::7%2]:7400".parse().unwrap());
+    let mut genesis = trial::genesis(&[1; 4]);
+    genesis.members[1].address = address;
+    let mut fleet = Fleet::found(genesis);
+    fleet.enact(Act::Address { member: "p002".into(), address }).unwrap();
+    assert_eq!(fleet.ledger.roster().epoch, 0);
+    let admit = Act::Admit { member: "p005".into(), keys: keys(4), weight: 1, address };
+    fleet.enact(admit.clone()).unwrap();
+
+    let read: Act = serde_json::from_str(&serde_json::to_string(&admit).unwrap()).unwrap();
+    assert_eq!(codec::decode(&codec::encode(&admit)), Ok(read));
 }
 
 /// docs/locks.md: "A lock or a lockout waits for as long as it takes."

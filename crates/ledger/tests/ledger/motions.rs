@@ -1,5 +1,6 @@
 //! A motion has one verdict, and it is the one that its stewards see.
 
+use tidewatch_fleet::codec;
 use tidewatch_ledger::{Act, Decision, Refusal, Request};
 
 use crate::fleet::{Fleet, MINUTE, lockout};
@@ -48,10 +49,28 @@ fn a_copy_by_another_member_neither_takes_effect_nor_spoils_it() {
 #[test]
 fn a_liar_can_have_only_a_few_unapproved_ones_remembered() {
     let mut fleet = Fleet::of(4);
+    let mut bytes = Vec::new();
     for _ in 0..100 {
         let unapproved = fleet.motion(Act::Remove { member: "p002".into() }, &[]);
-        let unapproved = fleet.sign(0, unapproved);
-        fleet.order(&[&unapproved]);
+        assert!(matches!(fleet.decide(0, unapproved), Err(Refusal::NotApproved { .. })));
+        bytes.push(codec::encoded_len(&fleet.ledger) - codec::encoded_len(fleet.ledger.order()));
     }
-    assert_eq!(fleet.entries.len(), 16);
+    // The marks of its origins may take another word.
+    assert!(bytes[99] <= bytes[16] + 10, "{bytes:?}");
+}
+
+#[test]
+fn one_that_there_was_no_room_to_remember_can_not_be_brought_back_either() {
+    let (mut fleet, motion) = overriding();
+    for _ in 0..16 {
+        let unapproved = fleet.motion(Act::Remove { member: "p002".into() }, &[]);
+        assert!(fleet.decide(0, unapproved).is_err());
+    }
+    let Decision::Motion(mut stripped) = motion.clone() else { panic!() };
+    stripped.approvals.clear();
+    assert!(fleet.decide(0, Decision::Motion(stripped)).is_err());
+    assert_eq!(fleet.decide(0, motion), Err(Refusal::ProposerBarred));
+
+    let grant = fleet.grant(fleet.live().id);
+    assert!(fleet.enact(Act::Override { grant }).is_ok(), "one that lapses later is taken");
 }

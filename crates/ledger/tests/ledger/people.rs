@@ -5,14 +5,14 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use p256::ecdsa::signature::Signer;
 use p256::ecdsa::{Signature, SigningKey};
 use sha2::{Digest, Sha256};
-use tidewatch_fleet::codec;
+use tidewatch_fleet::{MemberId, codec};
 use tidewatch_ledger::Decision::{
     Clear, Enrol, Handover, Isolation, LockOff, LockOn, OfferKey, Release, Relieve, Revoke,
 };
 use tidewatch_ledger::{Act, Assertion, Owner, Passkey, PersonalKey, PersonalSignature, Refusal};
 
 use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout, retraction};
-use crate::site::{DOMAIN, PLATFORM, founding, public};
+use crate::site::{DOMAIN, PLATFORM, founding, key, public};
 
 const CAPTURED: u16 = 3;
 
@@ -93,10 +93,40 @@ fn nobody_signs_for_one_turbine_under_the_name_of_another() {
     let (mut fleet, _, crew) = Fleet::at_work();
     let (mut request, _) = fleet.draft(CAPTURED, Clear { dispatch: crew });
     request.consent.as_mut().unwrap().turbine = Some("T001".into());
-    let challenge = request.challenge(fleet.ledger.fleet(), tidewatch_fleet::MemberId(CAPTURED));
-    let signature = PersonalSignature::sign(&fleet.crypto, &crate::site::key("sam"), challenge);
+    let challenge = request.challenge(fleet.ledger.fleet(), MemberId(CAPTURED));
+    let signature = PersonalSignature::sign(&fleet.crypto, &key("sam"), challenge);
     request.consent.as_mut().unwrap().signatures.push(("sam".into(), signature));
     assert_eq!(fleet.submit(CAPTURED, request), Err(Refusal::NotAsSigned));
+}
+
+#[test]
+fn nobody_signs_for_one_crew_under_the_name_of_another() {
+    let (mut fleet, _, dispatch) = Fleet::at_work();
+    let (relieve, to) = (Relieve { dispatch, crew: "C2".into() }, "sue".into());
+    for decision in [Clear { dispatch }, relieve, Handover { grant: dispatch, to }] {
+        let (mut request, _) = fleet.draft(CAPTURED, decision);
+        let shown = request.consent.as_mut().unwrap().crew.replace("C2".into());
+        assert_eq!(shown.as_deref(), Some("C1"));
+        let challenge = request.challenge(fleet.ledger.fleet(), MemberId(CAPTURED));
+        let signature = PersonalSignature::sign(&fleet.crypto, &key("sam"), challenge);
+        request.consent.as_mut().unwrap().signatures.push(("sam".into(), signature));
+        assert_eq!(fleet.submit(CAPTURED, request.clone()), Err(Refusal::NotAsSigned));
+        request.consent.as_mut().unwrap().crew = shown;
+        assert!(matches!(fleet.submit(CAPTURED, request), Err(Refusal::BadSignature { .. })));
+    }
+}
+
+#[test]
+fn a_lock_made_in_a_cut_outlasts_any_number_of_signatures_at_other_nodes() {
+    let (mut fleet, id, _) = Fleet::at_work();
+    let in_the_cut = fleet.signed(2, &["sam"], LockOn { lockout: id, person: "sam".into() });
+    let first = fleet.signed(0, &["sam"], lockout("T002"));
+    assert!(fleet.submit(0, first.clone()).is_err());
+    for _ in 0..300 {
+        assert!(fleet.ask(0, &["sam"], lockout("T002")).is_err());
+    }
+    assert_eq!(fleet.submit(0, first), Err(Refusal::SignatureUsed), "though it is forgotten");
+    fleet.submit(2, in_the_cut).unwrap();
 }
 
 #[test]

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Crypto, Hash, MemberId, SecretKey, trial};
 use tidewatch_ledger::{
-    Amendment, Consent, Crew, Decision, Ledger, Lockout, Override, Person, PersonalKey,
-    PersonalSignature, Refusal, Register, Request, Role, Turbine,
+    Amendment, Crew, Decision, Ledger, Lockout, Override, Person, PersonalKey, PersonalSignature,
+    Refusal, Register, Request, Role, Turbine,
 };
 
 use crate::fleet::{Fleet, dispatch, lockout};
@@ -66,8 +66,7 @@ impl Fleet {
         self.wait(Duration::from_secs(1));
         let mut request =
             Request { reason: Some("a test".into()), ..Request::by("desk", decision) };
-        let turbine = self.ledger.scope(&request).turbine;
-        request.consent = Some(Box::new(Consent { at: self.time, turbine, signatures: vec![] }));
+        request.consent = Some(Box::new(self.ledger.consent(&request, self.time)));
         let challenge = request.challenge(self.ledger.first_fleet(), MemberId(via));
         (request, challenge)
     }

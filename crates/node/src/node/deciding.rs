@@ -159,6 +159,8 @@ impl Node {
                 out.push(Effect::Ordered(entry));
             }
         }
+        let is_current = self.freshness.is_current(now.uptime);
+        self.clock.see(now.uptime, self.agreement.ledger.agreed_time(), is_current);
     }
 
     /// Takes a verified certificate for a height that this node has passed.

@@ -203,8 +203,8 @@ impl Node {
         if let Decision::Retraction(_) = request.decision {
             return self.retract(now, request, idempotency.map(|it| it.key), out);
         }
-        let ledger = &self.agreement.ledger;
-        match ledger.screen(self.me, &request, self.fleet_time(now), self.rivals()) {
+        let (ledger, made) = (&self.agreement.ledger, self.date_for(now, &request.decision));
+        match ledger.screen(self.me, &request, made, self.rivals()) {
             // A newcomer's ledger has yet to reach its own admission.
             Err(Refusal::NotAMember) if ledger.roster().epoch < self.sync.trust.roster().epoch => {}
             verdict => verdict.map_err(|refusal| self.refusing(refusal))?,
@@ -221,8 +221,8 @@ impl Node {
         if matches!(request.decision, Decision::Retraction(_)) && !self.has_been_live() {
             return Ok(Vec::new());
         }
-        let signers =
-            self.ledger().screen_draft(self.me, request, self.fleet_time(now), self.rivals());
+        let made = self.date_for(now, &request.decision);
+        let signers = self.ledger().screen_draft(self.me, request, made, self.rivals());
         signers.map_err(|refusal| self.refusing(refusal))
     }
 
@@ -246,12 +246,23 @@ impl Node {
         self.pending().chain(unpooled.map(|own| own.proposal.as_ref()))
     }
 
-    /// What requests are dated by: this node's clock, unless it can see that to be wrong. Otherwise
-    /// a wrong clock would have every clear refused, as expired or as dated ahead.
+    /// What a request is dated by. One that must not be granted late owes nothing to the wall clock.
+    pub fn date_for(&self, now: Now, decision: &Decision) -> Timestamp {
+        if decision.goes_stale() { self.time_reached(now) } else { self.fleet_time(now) }
+    }
+
+    /// A time that the fleet's has surely reached.
+    pub fn time_reached(&self, now: Now) -> Timestamp {
+        self.clock.read(now.uptime)
+    }
+
+    /// The best guess, for where late is worse than early: this node's clock, unless it can see that
+    /// to be wrong. Only a current node can see that it is fast.
     pub fn fleet_time(&self, now: Now) -> Timestamp {
-        let agreed = self.ledger().agreed_time();
-        let is_wrong = now.wall.since(agreed).max(agreed.since(now.wall)) > CLOCK_ERROR_MAX;
-        if is_wrong && self.freshness.is_current(now.uptime) { agreed } else { now.wall }
+        let reached = self.time_reached(now);
+        let is_fast =
+            now.wall > reached.after(CLOCK_ERROR_MAX) && self.freshness.is_current(now.uptime);
+        if is_fast { reached } else { now.wall.max(reached) }
     }
 
     pub(super) fn sign_proposal(
@@ -261,7 +272,7 @@ impl Node {
         idempotency_key: Option<String>,
         out: &mut Vec<Effect>,
     ) -> Hash {
-        let made = self.fleet_time(now);
+        let made = self.date_for(now, &request.decision);
         let memory = self.memory_needed(made);
         let signed = self.proposals.signed.entry(memory).or_default();
         let (start, sequence) = (memory.start(self.proposals.drawn), *signed);

@@ -70,6 +70,7 @@ impl Node {
             following: Default::default(),
             clearance: Clearance::at_start(Fence::default()),
             freshness: Freshness::new(now.uptime),
+            clock: Default::default(),
             roll_call: RollCall::new(me, rng.random(), rng.random()),
             mesh: Mesh::new(me, roster, tuning.mesh, rng.random()),
             budget: Budget::default(),

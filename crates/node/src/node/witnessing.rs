@@ -96,6 +96,10 @@ impl Node {
 
     /// To be called before the pool forgets what was pending at the entry's origin.
     pub(super) fn witness_entry(&mut self, now: Now, entry: &Entry) {
+        // A withdrawal may enclose a forgery, which must not keep out the real one at its origin.
+        if !self.ledger().has_judged(&entry.proposal.origin()) {
+            return;
+        }
         if self.pool.proposal(entry.proposal.origin()).is_some() {
             self.look_for_rival(now, &(&entry.proposal).into());
         }

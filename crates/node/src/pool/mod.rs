@@ -14,8 +14,8 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet, StartId, codec};
-use tidewatch_ledger::{Ledger, Origin, Proposal, UnverifiedProposal};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, StartId, codec};
+use tidewatch_ledger::{Decision, Ledger, Origin, Proposal, UnverifiedProposal};
 
 use self::shares::{Shares, Usage};
 use crate::voting::roll_call::{self, Word};
@@ -57,7 +57,7 @@ pub(crate) struct Pool {
     fresh: VecDeque<(Duration, NoteId)>,
     backlog: BTreeSet<Origin>,
     /// For each withdrawal here that would be granted, what it withdraws.
-    withdrawing: BTreeMap<Origin, Origin>,
+    withdrawing: BTreeMap<Origin, (Origin, Hash)>,
     /// Oldest first, with the time at which each is dropped.
     words: VecDeque<(Duration, NoteId)>,
     /// Notes that were dropped, and are refused for a while, lest they circulate for ever.
@@ -242,13 +242,21 @@ impl Pool {
 
     /// To be called for each proposal that has been inserted.
     pub fn heed_withdrawal(&mut self, proposal: &Proposal, ledger: &Ledger) {
-        self.withdrawing.extend(ledger.would_withdraw(proposal).map(|it| (proposal.origin(), it)));
+        if let Decision::Withdraw(enclosed) = proposal.decision()
+            && let Some(withdrawn) = ledger.would_withdraw(proposal).zip(enclosed.id())
+        {
+            self.withdrawing.insert(proposal.origin(), withdrawn);
+        }
     }
 
     /// These are neither carried nor offered, since they are older than their withdrawals and would
     /// be ordered first. A withdrawal encloses its proposal, so that still gets its verdict.
     pub fn withheld(&self) -> BTreeSet<Origin> {
-        self.withdrawing.values().copied().collect()
+        // What is enclosed may be a forgery that only bears another's origin.
+        let is_here = |(origin, id): &&(Origin, Hash)| {
+            self.proposal(*origin).is_some_and(|it| it.id() == *id)
+        };
+        self.withdrawing.values().filter(is_here).map(|&(origin, _)| origin).collect()
     }
 
     pub fn is_surplus(&self, origin: Origin) -> bool {

@@ -5,6 +5,7 @@ mod behind;
 mod cuts;
 mod deadlines;
 mod disks;
+mod lateness;
 mod long_chains;
 mod misled;
 mod poor_links;

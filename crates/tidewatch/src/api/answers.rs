@@ -176,7 +176,8 @@ pub struct Record {
     pub operator: String,
     /// The people who signed it. While it is pending, the fleet has not checked that.
     pub signed_by: Vec<String>,
-    /// When it was signed, by its author's clock.
+    /// When it was signed. What expires unless told is dated by the last agreed time that its author
+    /// had seen and the time that had run since, and the rest by its author's clock.
     pub made: Time,
     /// It is refused if the fleet's agreed time has passed this when its turn comes.
     pub expires_at: Option<Time>,
@@ -184,7 +185,8 @@ pub struct Record {
     /// Its place in the order, from 1.
     pub position: Option<u64>,
     pub agreed_time: Option<Time>,
-    /// Why it was refused, for programs.
+    /// Why it was refused, for programs: as in a 409, or `expired`, `withdrawn` or `dated_ahead`.
+    /// The last is for a kind that expires unless told, dated over a minute after its `agreed_time`.
     pub code: Option<String>,
     /// Why it was refused, for people.
     pub detail: Option<String>,

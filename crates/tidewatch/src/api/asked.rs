@@ -255,7 +255,17 @@ impl Kind {
                 return Err(Problem::invalid("true needs a `lockout`, and false a `turbine`"));
             }
             Kind::Withdraw { .. } => {
+                let id = cited.as_ref().map(|known| match known {
+                    Known::Pending(proposal) => proposal.id(),
+                    Known::Ordered(entry) => entry.proposal.id(),
+                });
                 match cited {
+                    // What it encloses may have been signed again since, with a new key.
+                    _ if let Some(Decision::Withdraw(first)) = first.filter(|_| id.is_some())
+                        && first.id() == id =>
+                    {
+                        Decision::Withdraw(first)
+                    }
                     Some(Known::Pending(proposal)) => Decision::Withdraw(Enclosed::of(&proposal)),
                     // It is too late, unless this repeats the withdrawal that came first.
                     Some(Known::Ordered(entry)) => {

@@ -38,6 +38,8 @@ pub struct Drafts(Mutex<BTreeMap<Hash, Arc<Held>>>);
 struct Held {
     operator: String,
     at: Timestamp,
+    /// By uptime, since requests are not all dated by one clock.
+    made: Duration,
     idempotency_key: String,
     /// Locked while a signature is checked, so that two who sign at once are both counted.
     draft: Mutex<Draft>,
@@ -142,24 +144,24 @@ pub async fn create(
     let key = idempotency_key(&headers)?;
     let request = asked.resolve(&api, &operator, key.clone()).await?;
     let resolved = api.node.with(move |node, now, _| {
-        let (ledger, time) = (node.ledger(), node.fleet_time(now));
+        let (ledger, time) = (node.ledger(), node.date_for(now, &request.decision));
         Ok::<_, Problem>((
-            ledger.scope(&request).turbine,
+            ledger.consent(&request, time),
             request,
-            time,
+            now.uptime,
             ledger.first_fleet(),
             node.me(),
         ))
     });
-    let (turbine, mut request, now, fleet, via) = resolved.await??;
+    let (consent, mut request, now, fleet, via) = resolved.await??;
 
     let mut all = api.drafts.0.lock().await;
-    all.retain(|_, held| now.since(held.at).max(held.at.since(now)) < LIFE);
-    // A person signs once for each time, so no two drafts here share one.
+    all.retain(|_, held| now < held.made + LIFE);
+    // Two like requests are told apart by their times, so no two drafts here share one.
     let is_free = |at: &Timestamp| all.values().all(|held| held.at != *at);
-    let at = (now.0..).map(Timestamp).find(is_free).unwrap_or(now);
-    request.consent =
-        Some(Box::new(Consent { at, turbine: turbine.clone(), signatures: Vec::new() }));
+    let at = (consent.at.0..).map(Timestamp).find(is_free).unwrap_or(consent.at);
+    let turbine = consent.turbine.clone();
+    request.consent = Some(Box::new(Consent { at, ..consent }));
     let (id, end) = (request.challenge(fleet, via), at.after(LIFE));
     let draft = Draft {
         id,
@@ -175,12 +177,13 @@ pub async fn create(
         via,
     };
     let own: Vec<_> =
-        all.iter().filter(|it| it.1.operator == operator).map(|(&id, it)| (it.at, id)).collect();
+        all.iter().filter(|it| it.1.operator == operator).map(|(&id, it)| (it.made, id)).collect();
     if let Some((_, oldest)) = own.iter().min().filter(|_| own.len() >= DRAFTS_MAX) {
         all.remove(oldest);
     }
     let idempotency_key = key.unwrap_or_else(|| format!("draft {id}"));
-    let held = Arc::new(Held { operator, at, idempotency_key, draft: Mutex::new(draft) });
+    let held =
+        Arc::new(Held { operator, at, made: now, idempotency_key, draft: Mutex::new(draft) });
     all.insert(id, held.clone());
     drop(all);
 
@@ -267,10 +270,10 @@ pub async fn open(
     State(api): State<Api>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<OpenDrafts>, Problem> {
-    let now = api.read(Tense::Past, staleness, |node, _, now| Ok(node.fleet_time(now))).await?;
+    let now = api.read(Tense::Past, staleness, |node, _, now| Ok(node.time_reached(now))).await?;
     let now = Time::from(now);
     let mut all: Vec<_> = api.drafts.0.lock().await.values().cloned().collect();
-    all.sort_by_key(|held| held.at);
+    all.sort_by_key(|held| (held.made, held.at));
     let mut drafts = Vec::new();
     for held in all {
         let draft = held.draft.lock().await;

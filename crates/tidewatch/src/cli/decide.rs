@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tidewatch_ledger::Decision;
 
-use super::signing::{self, Keys, Signer};
+use super::signing::{self, Keys, Named, Signer};
 use super::{Common, RETRY_PAUSE, lockouts, print};
 use crate::api::{Draft, HEARTBEAT, OpenDrafts, Outcome, Problem, Record, Time};
 use crate::client::{Client, ClientError};
@@ -51,15 +51,15 @@ pub enum Command {
     },
 }
 
-/// A decision as the API takes it, and the turbine that the user meant, if they named one.
+/// A decision as the API takes it, and what the user meant by the id in it, if they gave a name.
 pub struct Ask {
     pub body: Value,
-    pub turbine: Option<String>,
+    pub named: Option<Named>,
 }
 
 impl From<Value> for Ask {
     fn from(body: Value) -> Ask {
-        Ask { body, turbine: None }
+        Ask { body, named: None }
     }
 }
 
@@ -143,7 +143,7 @@ impl Terms {
         client.get::<Value>("/v1/whoami").context("nothing was proposed")?;
         let signers = self.keys.open(&client).context("nothing was proposed")?;
         let ask = ask(&client, signers.first().map(|signer| signer.person.as_str()));
-        let Ask { mut body, turbine } = ask.context("nothing was proposed")?;
+        let Ask { mut body, named } = ask.context("nothing was proposed")?;
         body["reason"] = json!(self.reason);
         body["expires_in_s"] = json!(self.expires_in);
         let fresh_key = || hex::encode(rand::random::<[u8; 12]>());
@@ -163,7 +163,7 @@ impl Terms {
             Err(refusal) => return Ok(waiter.refused(&refusal)),
         };
         ensure!(
-            signing::is_faithful(&draft.request, &body, turbine.as_deref()),
+            signing::is_faithful(&draft.request, &body, named.as_ref()),
             "the node drafted something else than was asked for. Nothing was signed. REPORT THIS, and use another node"
         );
         waiter.show(&client, &draft)?;

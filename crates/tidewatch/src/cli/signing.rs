@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewatch_fleet::{Crypto, Purpose};
-use tidewatch_ledger::{CLOCK_ERROR_MAX, Decision, Request, is_same_name};
+use tidewatch_ledger::{CLOCK_ERROR_MAX, Consent, Decision, Request, is_same_name};
 
 use super::print;
 use crate::api::{Changes, Draft, Register, Signing};
@@ -74,10 +74,29 @@ pub fn show(request: &Request) {
     words::request(request).iter().for_each(|line| eprintln!("{}", print::plain(line)));
 }
 
-/// Whether a node drafted what `asked` describes, on the turbine that the user named, if any.
-pub fn is_faithful(request: &Request, asked: &Value, turbine: Option<&str>) -> bool {
+/// A name that the user gave, and that a node has turned into an id.
+pub enum Named {
+    Turbine(String),
+    Crew(String),
+}
+
+impl Named {
+    /// The fleet grants nothing unless the id means what is signed beside it.
+    fn is_in(&self, Consent { turbine, crew, .. }: &Consent) -> bool {
+        let is = |signed: &Option<String>, name| {
+            signed.as_ref().is_some_and(|it| is_same_name(it, name))
+        };
+        match self {
+            // With a crew, the id is that of the turbine's dispatch.
+            Named::Turbine(name) => is(turbine, name) && crew.is_none(),
+            Named::Crew(name) => is(crew, name),
+        }
+    }
+}
+
+/// Whether a node drafted what `asked` describes, for what the user named, if anything.
+pub fn is_faithful(request: &Request, asked: &Value, named: Option<&Named>) -> bool {
     let span = |field: &str| asked[field].as_u64().map(Duration::from_secs);
-    let signed_turbine = request.consent.as_ref().and_then(|it| it.turbine.as_deref());
     let has_fields = match &request.decision {
         Decision::Withdraw(enclosed) => {
             enclosed.id().is_some_and(|id| agrees(&asked["decision"], &id.to_string().into()))
@@ -99,7 +118,7 @@ pub fn is_faithful(request: &Request, asked: &Value, turbine: Option<&str>) -> b
         && asked["kind"] == request.decision.kind()
         && asked["reason"].as_str() == request.reason.as_deref()
         && (span("expires_in_s"), span("due_in_s")) == (request.expires_in, request.due_in)
-        && turbine.is_none_or(|named| signed_turbine.is_some_and(|it| is_same_name(it, named)))
+        && named.is_none_or(|named| request.consent.as_deref().is_some_and(|it| named.is_in(it)))
 }
 
 /// The node may spell a name as the register does, and make an id whole.
@@ -120,7 +139,6 @@ fn agrees(asked: &Value, drafted: &Value) -> bool {
 mod tests {
     use serde_json::json;
     use tidewatch_fleet::{Hash, Timestamp};
-    use tidewatch_ledger::Consent;
 
     use super::*;
 
@@ -128,13 +146,14 @@ mod tests {
     fn a_node_can_not_have_something_else_signed() {
         let (ours, other) = (Hash([1; 32]), Hash([2; 32]));
         let drafted = |decision, turbine: &str| {
-            let consent =
-                Consent { at: Timestamp(0), turbine: Some(turbine.into()), signatures: vec![] };
+            let turbine = Some(turbine.into());
+            let consent = Consent { at: Timestamp(0), turbine, crew: None, signatures: vec![] };
             Request { consent: Some(consent.into()), ..Request::by("desk", decision) }
         };
         let lock_on = |lockout| Decision::LockOn { lockout, person: "ada".into() };
         let asked = json!({"kind": "lock_on", "lockout": print::short(ours), "person": "Ada"});
-        let holds = |request: Request| is_faithful(&request, &asked, Some("t42"));
+        let named = Named::Turbine("t42".into());
+        let holds = |request: Request| is_faithful(&request, &asked, Some(&named));
         assert!(holds(drafted(lock_on(ours), "T042")));
         assert!(!holds(drafted(lock_on(other), "T042")));
         assert!(!holds(drafted(lock_on(ours), "T043")));
@@ -143,5 +162,20 @@ mod tests {
             expires_in: Some(Duration::MAX),
             ..drafted(lock_on(ours), "T042")
         }));
+    }
+
+    #[test]
+    fn a_node_can_not_pass_off_another_grant_as_the_one_that_was_named() {
+        let grant = Hash([1; 32]);
+        let asked = json!({"kind": "handover", "grant": grant, "to": "sue"});
+        let holds = |named: Named, crew: Option<&str>| {
+            let (turbine, crew) = (Some("T042".into()), crew.map(String::from));
+            let consent = Consent { at: Timestamp(0), turbine, crew, signatures: vec![] };
+            let request = Request::by("desk", Decision::Handover { grant, to: "sue".into() });
+            is_faithful(&Request { consent: Some(consent.into()), ..request }, &asked, Some(&named))
+        };
+        let grants = [Some("C3"), Some("C4"), None];
+        assert_eq!(grants.map(|it| holds(Named::Crew("c-3".into()), it)), [true, false, false]);
+        assert_eq!(grants.map(|it| holds(Named::Turbine("t42".into()), it)), [false, false, true]);
     }
 }

@@ -10,6 +10,7 @@ use tidewatch_ledger::is_same_name;
 
 use super::decide::{Ask, EXIT_CODES, Terms};
 use super::print;
+use super::signing::Named;
 use crate::api::{Lockout, Lockouts};
 use crate::client::Client;
 
@@ -212,8 +213,12 @@ impl Cited<'_> {
         body: impl FnOnce(Hash) -> serde_json::Value,
     ) -> Result<Ask> {
         let id = self.find(client, given)?;
-        let is_turbine = !matches!(self, Cited::Dispatch) && !print::is_start_of(given, id);
-        Ok(Ask { body: body(id), turbine: is_turbine.then(|| given.into()) })
+        let named = match self {
+            _ if print::is_start_of(given, id) => None,
+            Cited::Dispatch => Some(Named::Crew(given.into())),
+            Cited::Lockout | Cited::LockOf(_) => Some(Named::Turbine(given.into())),
+        };
+        Ok(Ask { body: body(id), named })
     }
 
     fn find(self, client: &Client, given: &str) -> Result<Hash> {

@@ -1,0 +1,90 @@
+//! Which of people's signatures have been judged.
+//!
+//! As with proposals, memory is bounded, and what is forgotten counts as judged. So forgetting must
+//! touch as little as it can. It is by key, so that nothing a thief signs outlasts the key, and a
+//! key takes its past along to any other name. And it is by node, since a signature names its node:
+//! what waits at a dark one is not overtaken by what its signer does elsewhere.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Hash, MemberId, Timestamp};
+
+use crate::{PersonalKey, Register};
+
+/// A signature is remembered for this long after it is ordered, which is time for the rest of its
+/// node's backlog to follow in any order.
+const RECENT: Duration = Duration::from_secs(24 * 3600);
+/// Of each key, however recent,
+const KEPT_MAX: usize = 256;
+/// and however old.
+const KEPT_MIN: usize = 4;
+
+/// What was signed, whatever proposal carries it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Signed {
+    at: Timestamp,
+    via: MemberId,
+    /// Its first bytes. Two that shared them could only have one refused.
+    challenge: [u8; 8],
+}
+
+impl Signed {
+    pub fn new(at: Timestamp, via: MemberId, challenge: Hash) -> Signed {
+        Signed { at, via, challenge: std::array::from_fn(|index| challenge.0[index]) }
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Spent {
+    by_key: BTreeMap<Hash, Marks>,
+    /// By name: when, and at which node, each last signed something that was ordered.
+    last: BTreeMap<String, (Timestamp, MemberId)>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Marks {
+    /// By date, each with the time at which it was ordered.
+    kept: Vec<(Signed, Timestamp)>,
+    /// For each node, the date of the latest that was forgotten.
+    horizons: BTreeMap<MemberId, Timestamp>,
+}
+
+impl Spent {
+    pub fn contains(&self, key: &PersonalKey, signed: Signed) -> bool {
+        self.by_key.get(&key.hash()).is_some_and(|Marks { kept, horizons }| {
+            kept.iter().any(|(it, _)| *it == signed)
+                || Some(&signed.at) <= horizons.get(&signed.via)
+        })
+    }
+
+    pub fn insert(&mut self, person: &str, key: &PersonalKey, signed: Signed, now: Timestamp) {
+        let latest = (signed.at.min(now), signed.via);
+        let last = self.last.entry(person.into()).or_insert(latest);
+        *last = latest.max(*last);
+
+        let Marks { kept, horizons } = self.by_key.entry(key.hash()).or_default();
+        kept.insert(kept.partition_point(|(it, _)| *it < signed), (signed, now));
+        let (surplus, spare) =
+            (kept.len().saturating_sub(KEPT_MAX), kept.len().saturating_sub(KEPT_MIN));
+        let mut forgotten: Vec<_> = kept.drain(..surplus).collect();
+        // One that is dated ahead stays until its date, or its horizon would bar what is yet to come.
+        let is_old =
+            |(it, ordered): &mut (Signed, Timestamp)| now.since(it.at.max(*ordered)) > RECENT;
+        forgotten.extend(kept.extract_if(..spare - surplus, is_old));
+        for (Signed { at, via, .. }, _) in forgotten {
+            let horizon = horizons.entry(via).or_default();
+            *horizon = at.max(*horizon);
+        }
+    }
+
+    pub fn last(&self, person: &str) -> Option<(Timestamp, MemberId)> {
+        self.last.get(person).copied()
+    }
+
+    /// Their keys' marks stay, since a key may be enrolled again.
+    pub fn forget_leavers(&mut self, register: &Register) {
+        self.last.retain(|name, _| register.person(name).is_ok_and(|it| it.name == *name));
+    }
+}

@@ -1,0 +1,208 @@
+//! A withdrawal is of what was signed, whatever proposal carries that and whatever becomes of keys.
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use tidewatch_fleet::{MemberId, Signature, trial};
+use tidewatch_ledger::Decision::{LockOff, LockOn};
+use tidewatch_ledger::{
+    Act, Decision, Enclosed, Ledger, PersonalSignature, Proposal, Refounding, Refusal, Request,
+};
+
+use crate::fleet::{Fleet, keys, lockout};
+use crate::site::key;
+
+/// Where Ada signs her lock-off, and another node. Both outlive a refounding.
+const HERE: u16 = 2;
+const THERE: u16 = 0;
+
+fn withdraw(proposal: &Proposal) -> Decision {
+    Decision::Withdraw(Enclosed::of(proposal))
+}
+
+/// With Ada's lock on, and her signature on taking it off.
+fn leaving() -> (Fleet, Request) {
+    let (mut fleet, id, _) = Fleet::at_work();
+    let off = LockOff { lock: fleet.lock_on(id, "ada") };
+    let request = fleet.signed(HERE, &["ada"], off);
+    (fleet, request)
+}
+
+fn rotated(mut fleet: Fleet) -> Fleet {
+    let (time, keys) = (fleet.time, keys(9 + fleet.ledger.position() as usize));
+    let motion = fleet.motion(Act::Rotate { member: "p003".into(), keys, stolen: false }, &[0, 1]);
+    fleet.time = time;
+    fleet.decide(0, motion).unwrap();
+    fleet
+}
+
+fn refounded(old: Fleet) -> Fleet {
+    let refounding = Refounding {
+        lost: vec!["p002".into(), "p004".into()],
+        approvals: Vec::new(),
+        certificate: old.certificate(),
+        ledger: old.ledger.clone(),
+        successions: old.successions.clone(),
+    };
+    old.followed_by(refounding)
+}
+
+#[test]
+fn one_made_at_another_node_stands_through_a_new_key_and_a_refounding() {
+    for change in [rotated, refounded, |fleet| rotated(refounded(fleet))] {
+        let (mut fleet, request) = leaving();
+        let off = fleet.sign_request(HERE, request.clone());
+        let withdrawal = fleet.signed(THERE, &["ada"], withdraw(&off));
+        let mut fleet = change(fleet);
+        let (mut replayed, withdrawal) =
+            (fleet.ledger.clone(), fleet.sign_request(THERE, withdrawal));
+        assert_eq!(fleet.ledger.would_withdraw(&withdrawal), Some(off.origin()));
+        assert_eq!(fleet.order(&[&withdrawal]), [Ok(withdrawal.id()), Err(Refusal::Withdrawn)]);
+        replayed.replay(&fleet.crypto, fleet.time, &fleet.entries[fleet.entries.len() - 2..]);
+        assert_eq!(replayed, fleet.ledger);
+
+        let off = fleet.sign_again(&off);
+        assert!(fleet.ledger.is_spent(&off));
+        assert_eq!(fleet.order(&[&off]), [], "it has had its verdict");
+        assert_eq!(fleet.submit(HERE, request), Err(Refusal::SignatureUsed));
+    }
+}
+
+#[test]
+fn a_forgery_within_one_spends_no_origin_even_under_a_key_that_its_member_once_had() {
+    let (fleet, signed) = leaving();
+    let mut fleet = rotated(fleet);
+    let real = fleet.sign(HERE, lockout("T001"));
+    let thief = trial::member_key(HERE.into());
+    let [by_token, by_person] = [Request::by("ada", signed.decision.clone()), signed]
+        .map(|it| Proposal::sign(&fleet.crypto, &thief, real.origin(), fleet.time, it));
+    assert_eq!(fleet.decide(3, withdraw(&by_token)), Err(Refusal::NotOwner));
+    fleet.ask(3, &["ada"], withdraw(&by_person)).unwrap();
+    assert!(!fleet.ledger.is_spent(&real));
+    assert_eq!(fleet.order(&[&real]).len(), 1);
+}
+
+#[test]
+fn a_copy_that_its_signer_never_signed_can_not_be_withdrawn_in_place_of_the_real_one() {
+    let (mut fleet, mut copy) = leaving();
+    copy.consent.as_mut().unwrap().at.0 -= 1;
+    let shown = fleet.sign_request(HERE, copy);
+    assert_eq!(fleet.ask(THERE, &["ada"], withdraw(&shown)), Err(Refusal::NotWithdrawable));
+}
+
+#[test]
+fn another_signature_of_the_same_millisecond_does_not_make_it_too_late() {
+    let (mut fleet, request) = leaving();
+    let off = fleet.sign_request(HERE, request);
+    let lock_on = LockOn { lockout: fleet.live().id, person: "ada".into() };
+    let (mut twin, _) = fleet.draft(THERE, lock_on);
+    twin.consent.as_mut().unwrap().at = off.request().consent.as_ref().unwrap().at;
+    let challenge = twin.challenge(fleet.ledger.first_fleet(), MemberId(THERE));
+    let signature = PersonalSignature::sign(&fleet.crypto, &key("ada"), challenge);
+    twin.consent.as_mut().unwrap().signatures.push(("ada".into(), signature));
+    assert!(matches!(fleet.submit(THERE, twin), Err(Refusal::LockOn { .. })));
+    assert_eq!(fleet.ask(THERE, &["ada"], withdraw(&off)).map(drop), Ok(()));
+}
+
+/// What a captured node can make of one signature.
+#[derive(Debug, Clone, Copy)]
+enum Version {
+    True,
+    Spoilt,
+    Padded,
+    Redated,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Step {
+    Order(Version),
+    /// A copy is put in a proposal and shown to Ada, who signs its withdrawal at this node.
+    Withdraw(Version, u16),
+    /// The latest of those, and the proposal within it, as their nodes would sign them now.
+    OrderWithdrawal,
+    OrderShown,
+    Rotate,
+    Refound,
+    Wait(u64),
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let copies =
+        vec![Version::True, Version::True, Version::Spoilt, Version::Padded, Version::Redated];
+    let (copy, node) = (prop::sample::select(copies), prop::sample::select(vec![HERE, THERE]));
+    prop_oneof![
+        2 => copy.clone().prop_map(Step::Order),
+        4 => (copy, node).prop_map(|(copy, node)| Step::Withdraw(copy, node)),
+        4 => Just(Step::OrderWithdrawal),
+        2 => Just(Step::OrderShown),
+        2 => Just(Step::Rotate),
+        1 => Just(Step::Refound),
+        1 => (0..70u64).prop_map(Step::Wait),
+    ]
+}
+
+fn copied(real: &Request, copy: Version) -> Request {
+    let (mut request, junk) = (real.clone(), PersonalSignature::File(Signature([7; 64])));
+    let consent = request.consent.as_mut().unwrap();
+    match copy {
+        Version::True => {}
+        Version::Spoilt => consent.signatures[0].1 = junk,
+        Version::Padded => consent.signatures.push(("bo".into(), junk)),
+        Version::Redated => consent.at.0 += 60_000,
+    }
+    request
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(200))]
+
+    #[test]
+    fn a_lock_comes_off_only_in_time_and_if_no_withdrawal_came_first(
+        steps in prop::collection::vec(step(), 1..14),
+    ) {
+        let (mut fleet, real) = leaving();
+        let last = real.expires_at(fleet.time).unwrap();
+        let (mut pending, mut ids) = (None::<(Version, Proposal, Proposal)>, Vec::new());
+        let (mut is_withdrawn, mut is_judged) = (false, false);
+        for step in steps.into_iter().chain([Step::Order(Version::True)]) {
+            let (was_on, before) = (fleet.live().locks.len() == 1, fleet.entries.len());
+            let is_hers = |copy| matches!(copy, Version::True | Version::Padded);
+            match (step, pending.clone()) {
+                (Step::Order(copy), _) => {
+                    let _ = fleet.submit(HERE, copied(&real, copy));
+                    is_judged |= is_hers(copy);
+                }
+                (Step::Withdraw(copy, node), _) => {
+                    let shown = fleet.sign_request(HERE, copied(&real, copy));
+                    let request = fleet.signed(node, &["ada"], withdraw(&shown));
+                    pending = Some((copy, shown, fleet.sign_request(node, request)));
+                }
+                (Step::OrderWithdrawal, Some((copy, shown, withdrawal))) => {
+                    let is_final = fleet.order(&[&fleet.sign_again(&withdrawal)])[0].is_ok();
+                    prop_assert_eq!(is_final, is_hers(copy) && !is_judged && !is_withdrawn);
+                    prop_assert!(!is_final || was_on);
+                    is_withdrawn |= is_final;
+                    fleet.order(&[&fleet.sign_again(&shown)]);
+                    is_judged |= is_hers(copy);
+                    pending = None;
+                }
+                (Step::OrderShown, Some((copy, shown, _))) => {
+                    fleet.order(&[&fleet.sign_again(&shown)]);
+                    is_judged |= is_hers(copy);
+                }
+                (Step::Rotate, _) if fleet.weights() == [1; 4] => fleet = rotated(fleet),
+                (Step::Refound, _) if fleet.weights() == [1; 4] => fleet = refounded(fleet),
+                (Step::Wait(seconds), _) => fleet.wait(Duration::from_secs(seconds)),
+                _ => {}
+            }
+            let came_off = was_on && fleet.live().locks.is_empty();
+            prop_assert!(!came_off || !is_withdrawn && fleet.time <= last);
+            for entry in fleet.entries.iter().skip(before) {
+                prop_assert!(!ids.contains(&entry.proposal.id()), "a second verdict");
+                ids.push(entry.proposal.id());
+            }
+            let text = serde_json::to_string(&fleet.ledger).unwrap();
+            prop_assert!(serde_json::from_str::<Ledger>(&text).unwrap() == fleet.ledger);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! The fleet's time, as far as this node can be sure of it with no wall clock.
+//!
+//! An agreed time has passed by when a node sees it, and uptime measures what has passed since. So
+//! their sum may be behind, by the time to finality and by any time for which the node was down,
+//! but it is not ahead. What is dated by it may expire too soon, and can't be granted too late.
+
+use std::time::Duration;
+
+use tidewatch_fleet::Timestamp;
+
+/// Uptime is taken to gain up to one part in this many, which is twice a poor crystal's error.
+const DRIFT_PARTS: u32 = 10_000;
+/// The order of a current node is no older than this. A reading that is further ahead of it comes
+/// from an uptime that has raced, or from before the fleet's clocks were put back.
+const LAG_MAX: Duration = Duration::from_secs(25);
+
+#[derive(Default)]
+pub(crate) struct FleetClock {
+    agreed: Timestamp,
+    /// The best reading so far, and the uptime at which it held.
+    set: (Timestamp, Duration),
+}
+
+impl FleetClock {
+    /// To be called whenever the ledger may have moved on.
+    pub fn see(&mut self, now: Duration, agreed: Timestamp, is_current: bool) {
+        if agreed <= self.agreed {
+            return;
+        }
+        self.agreed = agreed;
+        let reading = self.read(now);
+        if reading < agreed || is_current && reading > agreed.after(LAG_MAX) {
+            self.set = (agreed, now);
+        }
+    }
+
+    pub fn read(&self, now: Duration) -> Timestamp {
+        let (time, at) = self.set;
+        let elapsed = now.saturating_sub(at);
+        time.after(elapsed - elapsed / DRIFT_PARTS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn at(seconds: u32) -> Timestamp {
+        Timestamp(1_800_000_000_000).after(SECOND * seconds)
+    }
+
+    #[test]
+    fn old_heads_that_are_fetched_after_a_cut_do_not_put_it_back() {
+        let mut clock = FleetClock::default();
+        clock.see(Duration::ZERO, at(0), true);
+        clock.see(SECOND * 10_000, at(5), false);
+        assert_eq!(clock.read(SECOND * 10_000), at(9_999));
+    }
+
+    #[test]
+    fn an_uptime_that_has_raced_is_put_right_once_the_node_is_current() {
+        let mut clock = FleetClock::default();
+        clock.see(Duration::ZERO, at(0), true);
+        clock.see(SECOND * 1_100, at(1_000), true);
+        assert_eq!(clock.read(SECOND * 1_100), at(1_000));
+    }
+}

@@ -1,0 +1,158 @@
+//! What frees a turbine is never granted late, nor after its withdrawal, whatever befalls its node.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewatch_ledger::trial::person;
+use tidewatch_sim::PROMISED;
+
+use super::*;
+
+/// Where the lock-off is signed, and its neighbour in the cut.
+const HERE: usize = 5;
+const MATE: usize = 6;
+const EXPIRY: Duration = seconds(120);
+/// Agreed time is that of the round before, in whole seconds.
+const SLACK: Duration = seconds(6);
+
+fn ask(fleet: &mut Fleet, host: usize, signer: usize, decision: Decision) -> Option<Hash> {
+    let request = fleet.signed(host, &[person(signer)], Request::by("crew", decision))?;
+    fleet.propose(host, request)?.ok()
+}
+
+/// A proposal is awaited only once it is flushed.
+fn settle(fleet: &mut Fleet) -> Outcome {
+    fleet.run(seconds(1))?;
+    fleet.settle(PROMISED).map(drop)
+}
+
+/// With a lock on, whose id it gives.
+fn at_work(seed: u64) -> Result<(Fleet, Hash), Violation> {
+    let layout = Layout { register: Some(8), ..Layout::new(7, Profile::GEO) };
+    let mut fleet = Fleet::started(layout, seed);
+    settle(&mut fleet)?;
+    let lockout = ask(&mut fleet, 1, 2, Decision::Lockout { turbine: "T1".into() }).unwrap();
+    settle(&mut fleet)?;
+    let lock = ask(&mut fleet, 1, 4, Decision::LockOn { lockout, person: person(4) }).unwrap();
+    settle(&mut fleet)?;
+    // Until every log has it.
+    fleet.run(seconds(10))?;
+    Ok((fleet, lock))
+}
+
+fn refusal(fleet: &Fleet, id: Hash) -> Option<Refusal> {
+    fleet.audit().entry_of(&id).expect("it is ordered").refusal.clone()
+}
+
+fn restart(fleet: &mut Fleet, host: usize) {
+    fleet.hosts[host].crash();
+    fleet.start(host);
+}
+
+/// A lock-off is signed in a cut, after `trouble`, under a clock that is ten minutes fast.
+fn after_waiting(span: Duration, trouble: fn(&mut Fleet)) -> Result<Option<Refusal>, Violation> {
+    let (mut fleet, lock) = at_work(1)?;
+    fleet.cut(&BTreeSet::from([HERE]));
+    fleet.hosts[HERE].clock_skew_ms = 600_000;
+    fleet.run(seconds(30))?;
+    trouble(&mut fleet);
+    let off = ask(&mut fleet, HERE, 4, Decision::LockOff { lock }).unwrap();
+    fleet.run(span)?;
+    fleet.heal();
+    settle(&mut fleet)?;
+    Ok(refusal(&fleet, off))
+}
+
+fn suspend(fleet: &mut Fleet) {
+    fleet.hosts[HERE].pause(true);
+    fleet.run(seconds(200)).unwrap();
+    fleet.hosts[HERE].pause(false);
+}
+
+#[test]
+fn a_fast_clock_neither_saves_nor_spoils_a_lock_off_after_a_restart_or_a_suspend() -> Outcome {
+    for trouble in [|fleet: &mut Fleet| restart(fleet, HERE), suspend] {
+        assert_eq!(after_waiting(seconds(10), trouble)?, None);
+        assert_eq!(after_waiting(seconds(600), trouble)?, Some(Refusal::Expired));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_slow_clock_does_not_put_the_time_of_alarms_back_in_a_cut() -> Outcome {
+    let (mut fleet, _) = at_work(1)?;
+    fleet.hosts[HERE].clock_skew_ms = -3_600_000;
+    fleet.cut(&BTreeSet::from([HERE]));
+    fleet.run(seconds(100))?;
+    let host = &fleet.hosts[HERE];
+    let time = host.node().unwrap().fleet_time(host.clock(fleet.now()));
+    assert!(fleet.genesis.founded.after(fleet.now()).since(time) < seconds(10));
+    Ok(())
+}
+
+/// Some time passes, in which the clock may step and the node be restarted or suspended.
+fn draw_trouble(fleet: &mut Fleet, old: Option<&Backup>, rng: &mut impl Rng) -> Outcome {
+    let skews = [0, 0, 20, 55, 150, 300, 86_400, -20, -600];
+    fleet.hosts[HERE].clock_skew_ms = skews[rng.random_range(0..skews.len())] * 1000;
+    let span = seconds(rng.random_range(1..40));
+    match (rng.random_range(0..6), old) {
+        (0 | 1, _) => fleet.hosts[HERE].crash(),
+        (2, _) => fleet.hosts[HERE].pause(true),
+        (3, Some(old)) => fleet.replace_disk(HERE, old.clone()),
+        _ => {}
+    }
+    fleet.run(span)?;
+    fleet.hosts[HERE].pause(false);
+    fleet.start(HERE);
+    Ok(())
+}
+
+/// Gives the lock-off's verdict, if the node took it.
+fn drawn_story(seed: u64) -> Result<Option<&'static str>, Violation> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let (mut fleet, lock) = at_work(seed)?;
+    let old = fleet.hosts[HERE].back_up();
+    fleet.run(seconds(rng.random_range(0..30)))?;
+    fleet.cut(&BTreeSet::from([HERE, MATE]));
+    let mut stewards = Stewards::default();
+    if rng.random() {
+        let act = stewards.rotation(HERE, SecretKey::from_seed(rng.random()));
+        assert!(stewards.propose(&mut fleet, 0, act));
+    }
+    fleet.run(seconds(30))?;
+    draw_trouble(&mut fleet, Some(&old), rng)?;
+    let asked_at = fleet.genesis.founded.after(fleet.now());
+    let Some(off) = ask(&mut fleet, HERE, 4, Decision::LockOff { lock }) else { return Ok(None) };
+    fleet.run(seconds(15))?;
+
+    let at = [None, Some(HERE), Some(MATE)][rng.random_range(0..3)];
+    let withdrawal = at.and_then(|host| {
+        let enclosed = Enclosed::of(fleet.hosts[host].node()?.undecided(&off)?);
+        ask(&mut fleet, host, 4, Decision::Withdraw(enclosed))
+    });
+    fleet.run(seconds(2))?;
+    draw_trouble(&mut fleet, None, rng)?;
+    fleet.run(seconds([0, 0, 100, 280][rng.random_range(0..4)]))?;
+    fleet.heal();
+    assert_eq!(stewards.welcome(&mut fleet, &BTreeSet::from([HERE, MATE])), None);
+    settle(&mut fleet)?;
+
+    let entry = fleet.audit().entry_of(&off).expect("it is ordered");
+    let waited = entry.agreed_time.since(asked_at);
+    assert!(entry.refusal.is_some() || waited <= EXPIRY + SLACK, "seed {seed}: {waited:?} late");
+    assert_ne!(entry.refusal, Some(Refusal::DatedAhead), "seed {seed}");
+    if let Some(withdrawal) = withdrawal.map(|id| fleet.audit().entry_of(&id).unwrap()) {
+        let verdicts = (&withdrawal.refusal, &entry.refusal);
+        match withdrawal.position < entry.position {
+            true => assert_eq!(verdicts, (&None, &Some(Refusal::Withdrawn)), "seed {seed}"),
+            false => assert_eq!(verdicts.0, &Some(Refusal::TooLate { decision: off }), "{seed}"),
+        }
+    }
+    Ok(Some(entry.refusal.as_ref().map_or("final", Refusal::code)))
+}
+
+#[test]
+fn under_drawn_clocks_keys_disks_and_restarts_nothing_stale_or_withdrawn_is_granted() {
+    let story = |seed| drawn_story(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    let verdicts: BTreeSet<_> = (0..48).into_par_iter().filter_map(story).collect();
+    assert_eq!(verdicts, BTreeSet::from(["expired", "final", "withdrawn"]));
+}
