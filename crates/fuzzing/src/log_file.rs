@@ -27,7 +27,7 @@ pub fn run(input: &[u8]) {
     let opened = Log::open(file.path()).map(|(_, contents)| contents.records).unwrap_or_default();
     // The fuzzer may learn a checksum by watching it compared, but only for noise of its own.
     let is_noise = |record: &Vec<u8>| record.len() <= noise.len() + lost;
-    for record in Log::read(file.path()).iter().chain(&opened) {
+    for record in Log::read(file.path()).unwrap_or_default().iter().chain(&opened) {
         assert!(RECORDS.contains(record) || is_noise(record));
     }
 }

@@ -100,6 +100,11 @@ pub trait Store: Send {
     fn put(&mut self, key: &[u8], value: &[u8]);
     /// The first `limit` pairs with `from <= key < to`.
     fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)>;
+
+    /// Grows whenever the store notices that something which was put may have read as missing.
+    fn mishaps(&self) -> u64 {
+        0
+    }
 }
 
 /// For a node that need not outlast its process.

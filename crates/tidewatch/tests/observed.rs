@@ -65,7 +65,7 @@ fn lockouts_go_on_while_telemetry_is_stuck_and_then_it_catches_up() {
     });
     let handle = started.recv().unwrap();
     let executor = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    executor.spawn(api::serve(listener, folder, handle.clone()));
+    executor.spawn(api::serve(listener, folder, handle.clone(), std::future::pending()));
     fleet.await_state(1, "live");
 
     let ((hold, held), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
@@ -74,12 +74,25 @@ fn lockouts_go_on_while_telemetry_is_stuck_and_then_it_catches_up() {
         async move { telemetry.with(move |_, _, _| (hold.send(()), released.recv())).await },
     );
     let (end, ended) = tokio::sync::oneshot::channel::<()>();
+    let spawner = executor.handle().clone();
     let serving = thread::spawn(move || executor.block_on(ended));
     held.recv().unwrap();
     write(&fleet.client(1), json!([{"key": "p002/wind", "set": 11}]));
     for turbine in ["T1", "T2", "T3"] {
         assert_eq!(decide(&fleet.client(0), lockout(turbine))["status"], "final");
     }
+    let state = || {
+        let metrics = ureq::get(format!("http://{}/metrics", fleet.nodes[0].api));
+        metrics.config().proxy(None).build().call().unwrap();
+        fleet.client(0).get::<Value>("/v1/status").unwrap()["state"].clone()
+    };
+    until("status and metrics to answer", || state() == "live");
+
+    // Nor do they wait for the voting thread, but they soon stop calling it live.
+    let ((resume, resumed), stuck) = (mpsc::channel::<()>(), handle.clone());
+    spawner.spawn(async move { stuck.with(move |_, _, _| resumed.recv()).await });
+    until("status to admit that the node is stuck", || state() == "isolated");
+    drop(resume);
 
     drop(release);
     until("the update arrives", || value(&fleet.client(0), "p002/wind") == Some(json!(11)));

@@ -2,11 +2,11 @@
 //!
 //! A damaged key reads as missing, just like one that was never there. So the first time in each
 //! start that an id is not found, all the keys are read, and each entry that none points to is
-//! filed again. Damage that comes later is left to the scrub.
+//! filed again. That is done anew whenever the store has met damage since.
 
 use super::Archive;
 
-/// A millisecond or two of work, and then one step follows in each tick.
+/// Ten milliseconds or so of work, and then one step follows in each tick.
 const KEYS_A_STEP: usize = 4096;
 /// Taken at once, so that whoever asks need not ask again unless the order is hours long.
 const FIRST_STEPS: usize = 16;
@@ -29,12 +29,19 @@ pub(super) enum Census {
 impl Archive {
     /// Begins the census if need be, and says whether it is complete.
     pub(super) fn is_index_sure(&mut self) -> bool {
-        if let Census::Unneeded = self.census {
+        let is_outdated = matches!(self.census, Census::Taken) && !self.is_unharmed();
+        if is_outdated || matches!(self.census, Census::Unneeded) {
+            self.mishaps = self.tables.mishaps();
             let is_filed = vec![false; self.positions().end as usize];
             self.census = Census::Reading { after: Vec::new(), is_filed };
             (0..FIRST_STEPS).for_each(|_| self.go_on_with_census());
         }
-        matches!(self.census, Census::Taken)
+        matches!(self.census, Census::Taken) && self.is_unharmed()
+    }
+
+    /// Since the census began.
+    pub(super) fn is_unharmed(&self) -> bool {
+        self.mishaps == self.tables.mishaps()
     }
 
     pub(super) fn go_on_with_census(&mut self) {

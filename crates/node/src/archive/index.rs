@@ -12,8 +12,8 @@ use rangemap::RangeSet;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{Entry, Origin};
 
-use super::Archive;
 use super::tables::Key;
+use super::{Archive, Missing};
 
 /// About 4 MB of memory, and a third of a second to read again.
 const UNFILED_MAX: usize = 32 * 1024;
@@ -41,6 +41,18 @@ impl Archive {
         let filed = filed.filter_map(|position| Some(self.entry_at(position)?.proposal.id()));
         let unfiled = self.unfiled.by_id.range(ids.clone()).take(2).map(|(&id, _)| id);
         filed.filter(|id| ids.contains(id)).chain(unfiled).collect()
+    }
+
+    /// As `ids_in`, but empty only if the whole order is here and has no such id.
+    pub fn find_ids(&mut self, ids: &RangeInclusive<Hash>) -> Result<Vec<Hash>, Missing> {
+        let found = self.ids_in(ids);
+        if !found.is_empty() {
+            return Ok(found);
+        }
+        // An id that is filed may lead to an entry that damage has taken.
+        self.tables.positions_in(ids, 2).into_iter().for_each(|at| self.scrub(at..at + 1));
+        let is_sure = self.missing() == 0 && self.is_index_sure() && self.missing() == 0;
+        Some(self.ids_in(ids)).filter(|found| is_sure || !found.is_empty()).ok_or(Missing)
     }
 
     pub(super) fn reopen_unfiled(&mut self) {

@@ -59,6 +59,8 @@ pub struct Missing;
 pub struct Idempotency {
     pub(crate) key: String,
     pub(crate) earlier: Option<Keyed>,
+    /// A second copy of the earlier one, in case damage has taken it from the log.
+    pub(crate) proposal: Option<Proposal>,
 }
 
 /// The proposal that was made under an idempotency key.
@@ -96,6 +98,8 @@ pub struct Archive {
     backfill: Backfill,
     scrub_at: Duration,
     census: Census,
+    /// The store's count, when the census began.
+    mishaps: u64,
     rivals: Rivals,
 }
 
@@ -116,6 +120,7 @@ impl Archive {
             backfill: Backfill::default(),
             scrub_at: Duration::ZERO,
             census: Census::default(),
+            mishaps: 0,
             rivals: Rivals::default(),
         };
         archive.reopen_unfiled();
@@ -170,8 +175,9 @@ impl Archive {
 
     /// What to propose with under this key. The node must be given it before any later report.
     pub fn recall(&self, idempotency_key: String) -> Idempotency {
-        let earlier = self.tables.get(Key::Idempotency(&idempotency_key));
-        Idempotency { key: idempotency_key, earlier }
+        let earlier: Option<Keyed> = self.tables.get(Key::Idempotency(&idempotency_key));
+        let proposal = earlier.and_then(|it| self.tables.get(Key::Proposed(&it.id)));
+        Idempotency { key: idempotency_key, earlier, proposal }
     }
 
     pub fn entry(&self, id: &Hash) -> Option<Entry> {
@@ -188,7 +194,7 @@ impl Archive {
         let is_sure = self.entry(id).is_some() || self.missing() == 0 && self.is_index_sure();
         // The census may have filed it again, or found a gap.
         let entry = self.entry(id);
-        if entry.is_some() || is_sure && self.missing() == 0 {
+        if entry.is_some() || is_sure && self.missing() == 0 && self.is_unharmed() {
             return Ok(entry);
         }
         if !self.wanted_ids.contains(id) && self.wanted_ids.len() < WANTS_MAX {

@@ -32,6 +32,8 @@ pub enum Key<'a> {
     Certificate,
     Succession(Epoch),
     Idempotency(&'a str),
+    /// Our own proposal with this id, which has an idempotency key.
+    Proposed(&'a Hash),
     Absentees,
     /// One round's, at the place that `Absentees` gives it.
     Sums(u16),
@@ -44,6 +46,7 @@ impl Key<'_> {
         match self {
             Key::Entry(position) => [b"e".as_slice(), &position.to_be_bytes()].concat(),
             Key::Position(id) => short(POSITION, id),
+            Key::Proposed(id) => short(b'm', id),
             Key::Origin(origin) => [b"o".as_slice(), &codec::encode(&origin)].concat(),
             Key::Hash(Subtree { level, index }) => {
                 [[HASH, level].as_slice(), &index.to_be_bytes()].concat()
@@ -64,6 +67,10 @@ pub struct Tables(Box<dyn Store>);
 impl Tables {
     pub fn new(store: Box<dyn Store>) -> Tables {
         Tables(store)
+    }
+
+    pub fn mishaps(&self) -> u64 {
+        self.0.mishaps()
     }
 
     pub fn get<T: Serialize + DeserializeOwned>(&self, key: Key) -> Option<T> {

@@ -63,6 +63,14 @@ pub struct Kept {
 }
 
 impl Task {
+    /// For a saved proposal of our own, and the idempotency key that it was made under.
+    pub(crate) fn remember(key: String, proposal: &Proposal) -> [Task; 2] {
+        [
+            Task::keep(Key::Proposed(&proposal.id()), proposal),
+            Task::Remember(key, Keyed::of(proposal)),
+        ]
+    }
+
     pub(crate) fn keep(key: Key, value: &impl Serialize) -> Task {
         Task::Keep(Kept { key: key.bytes(), value: codec::encode(value) })
     }

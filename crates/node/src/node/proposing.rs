@@ -195,6 +195,10 @@ impl Node {
         request.validate()?;
         self.mend_log(out);
         if let Some(earlier) = idempotency.as_ref().and_then(|it| self.earlier(it)) {
+            let copy = idempotency.and_then(|it| it.proposal);
+            if let Some(copy) = copy.filter(|_| earlier.was_for(&request.decision)) {
+                self.reopen(copy, out);
+            }
             return self.repeat(earlier, &request, out);
         }
         if let Some(failure) = &self.log.failure {
@@ -336,7 +340,7 @@ impl Node {
                 own.unflushed.take_if(|(ticket, _)| *ticket <= flushed)
             {
                 if let Some(key) = idempotency_key {
-                    out.push(Effect::Archive(Task::Remember(key, Keyed::of(&own.proposal))));
+                    out.extend(Task::remember(key, &own.proposal).map(Effect::Archive));
                 }
                 out.push(Effect::Saved(id));
                 released.extend((!self.proposals.held.contains(&id)).then(|| own.proposal.clone()));
@@ -354,6 +358,18 @@ impl Node {
 
     fn earlier(&self, idempotency: &Idempotency) -> Option<Keyed> {
         self.proposals.keys.get(&idempotency.key).copied().or(idempotency.earlier)
+    }
+
+    /// Takes back a proposal that damage took from the log. Peers may have it, so it keeps its id.
+    fn reopen(&mut self, proposal: Proposal, out: &mut Vec<Effect>) {
+        let id = proposal.id();
+        if !self.proposals.open.contains_key(&id) && !self.ledger().is_spent(&proposal) {
+            let proposal = Arc::new(proposal.signed_with(&self.agreement.crypto, &self.key));
+            let record = Record::Proposed { proposal: proposal.clone(), idempotency_key: None };
+            self.log.append(&record, out);
+            let unflushed = Some((self.log.flush(out), None));
+            self.proposals.open.insert(id, Own { proposal, unflushed });
+        }
     }
 
     fn repeat(

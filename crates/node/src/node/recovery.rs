@@ -13,7 +13,7 @@ use super::proposing::Proposals;
 use super::{Config, Node};
 use crate::agreement::Agreement;
 use crate::agreement::checkpoints::{Certified, Match};
-use crate::archive::{Archive, Keyed, Report, Task};
+use crate::archive::{Archive, Report, Task};
 use crate::freshness::Freshness;
 use crate::gossip::Gossip;
 use crate::log::Log;
@@ -134,7 +134,7 @@ impl Node {
                 }
                 Record::Proposed { proposal, idempotency_key } => {
                     if let Some(key) = idempotency_key {
-                        done.push(Effect::Archive(Task::Remember(key, Keyed::of(&proposal))));
+                        done.extend(Task::remember(key, &proposal).map(Effect::Archive));
                     }
                     // The key may have been replaced since. The id stays the same.
                     let (proposal, crypto) = (Proposal::clone(&proposal), &self.agreement.crypto);

@@ -38,6 +38,8 @@ struct Segment {
     /// The uptime at which this start first wrote to it.
     since: Option<Duration>,
     previous: Timestamp,
+    /// The least name that it may be closed under, if it has no opening.
+    name_min: Timestamp,
     /// Of all that was logged after the snapshots that it opens with.
     bytes: usize,
 }
@@ -100,6 +102,12 @@ impl Store {
         keyed.into_iter().for_each(|entry| store.remembered.insert(entry));
         store.authors.iter_mut().for_each(|author| author.claimed = author.holding.marks());
         store
+    }
+
+    /// A log that would sort before the `newest` closed segment is given a new name.
+    pub fn follow_segment(&mut self, newest: Timestamp) {
+        self.segment.opening.take_if(|opening| opening.name < newest);
+        self.segment.name_min = newest.after(Duration::from_millis(1));
     }
 
     pub fn holding(&self, author: MemberId) -> &Holding {
@@ -217,14 +225,15 @@ impl Store {
         // A log that has no opening, being new or damaged, is given one by starting it afresh.
         let lasted = now.uptime - *self.segment.since.get_or_insert(now.uptime);
         if self.segment.opening.is_none() || self.is_segment_full(now.wall, lasted) {
-            let first = Timestamp(now.wall.0.saturating_sub(1));
+            let first = Timestamp(now.wall.0.saturating_sub(1)).max(self.segment.name_min);
             let closed = self.segment.opening.map_or(first, |opening| opening.name);
             let opened = Opening {
                 name: closed.after(lasted.max(Duration::from_millis(1))),
                 wall: now.wall,
             };
             let since = Some(now.uptime);
-            self.segment = Segment { opening: Some(opened), since, previous: closed, bytes: 0 };
+            self.segment =
+                Segment { opening: Some(opened), since, previous: closed, ..Segment::default() };
             let replaces = |new: &Arc<Snapshot>, old: &Snapshot| {
                 new.author == old.author && new.vector().covers_all(old.vector())
             };

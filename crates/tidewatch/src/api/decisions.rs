@@ -182,10 +182,10 @@ pub(super) async fn known(api: &Api, id: Hash) -> Result<Result<Option<Known>, M
     });
     Ok(match held.await? {
         Some((pending, false)) => Ok(Some(pending)),
-        // It was judged while this node was away, and the archive may have fetched the verdict.
+        // It was judged while this node was away, so it is not pending if the verdict is yet to come.
         Some((pending, true)) => {
-            let entry = api.node.archive(move |archive| archive.entry(&id)).await?;
-            Ok(Some(entry.map_or(pending, Known::Ordered)))
+            let entry = api.node.archive(move |archive| archive.find(&id)).await?;
+            entry.map(|entry| Some(entry.map_or(pending, Known::Ordered)))
         }
         None => api
             .node

@@ -188,7 +188,8 @@ pub(super) async fn read(
         segments.page(me, &query, bookmark, bytes_max)
     })
     .await;
-    page.map_err(|error| Problem::unavailable("stopping", error))
+    let page = page.map_err(|error| Problem::unavailable("stopping", error))?;
+    page.map_err(|error| Problem::unavailable("disk_failed", error))
 }
 
 /// If the author does not answer, the gap stays a gap.
@@ -235,7 +236,7 @@ pub async fn answer_questions(api: Api) -> Result<(), Problem> {
         };
         let began = Instant::now();
         let query = history::Query { author: Some(question.author), ..question.query.clone() };
-        let page = read(&api, query, question.bookmark, PAGE_BYTES_MAX).await?;
+        let Ok(page) = read(&api, query, question.bookmark, PAGE_BYTES_MAX).await else { continue };
         api.node.telemetry().with(move |replica, _, _| replica.answer(&question, &page)).await?;
         sleep(began.elapsed() * REST_SHARE).await;
     }

@@ -2,23 +2,28 @@
 //! operator has said otherwise.
 
 use std::io;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::{AsFd, OwnedFd};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
 use axum::extract::Request;
+use axum::http::{HeaderValue, header};
+use futures_util::TryFutureExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustix::net::sockopt;
+use rustix::net::{Shutdown, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::watch;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -44,6 +49,11 @@ const SEND_BUFFER_BYTES: usize = 128 << 10;
 
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
+/// At the end, how long a connection with no call under way has to bring one that is on its way.
+const LAST_CALLS: Duration = Duration::from_millis(250);
+/// How long all calls then have to be answered. One that waits for news looks up every second.
+const PARTING_MAX: Duration = Duration::from_secs(3);
+
 /// Opened before the node starts, so that a bad setting or a busy port changes nothing.
 pub struct Listener {
     socket: TcpListener,
@@ -53,7 +63,8 @@ pub struct Listener {
 impl Listener {
     pub fn open(folder: &Folder, config: &Config) -> Result<Listener> {
         let tls = security(folder, config)?;
-        let socket = TcpListener::bind(config.api).with_context(|| {
+        let socket = inherited(config.api).map_or_else(|| TcpListener::bind(config.api), Ok);
+        let socket = socket.with_context(|| {
             let path = folder.config_path();
             format!(
                 "can't serve the API on {}; stop what uses it, or change `api` in {}",
@@ -71,7 +82,27 @@ impl Listener {
         Ok(Listener { socket, tls })
     }
 
-    pub(super) async fn serve(self, router: Router) -> io::Result<()> {
+    /// For the next start, which takes it from its standard input.
+    pub fn socket(&self) -> io::Result<OwnedFd> {
+        self.socket.as_fd().try_clone_to_owned()
+    }
+
+    pub(super) async fn serve(
+        self,
+        router: Router,
+        until: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let is_parting = watch::Sender::new(false);
+        tokio::select! {
+            outcome = self.accept(router, &is_parting) => return outcome,
+            () = until => {}
+        }
+        is_parting.send_replace(true);
+        let _ = timeout(PARTING_MAX, is_parting.closed()).await;
+        Ok(())
+    }
+
+    async fn accept(self, router: Router, is_parting: &watch::Sender<bool>) -> io::Result<()> {
         let socket = tokio::net::TcpListener::from_std(self.socket)?;
         let (room, mut accepted) = (connections_max(), 0);
         let connections = Connections::new(room);
@@ -81,12 +112,15 @@ impl Listener {
                 continue;
             };
             let connection = Arc::new(connections.accept(from.ip()));
-            let (tls, router) = (self.tls.clone(), router.clone());
+            let (tls, router, is_parting) =
+                (self.tls.clone(), router.clone(), is_parting.subscribe());
             tokio::spawn(async move {
                 let answering = async {
-                    let Some(tls) = tls else { return answer(stream, &connection, router).await };
+                    let Some(tls) = tls else {
+                        return answer(stream, &connection, router, is_parting).await;
+                    };
                     if let Ok(Ok(stream)) = timeout(IDLE_TIME_MAX, tls.accept(stream)).await {
-                        answer(stream, &connection, router).await;
+                        answer(stream, &connection, router, is_parting).await;
                     }
                 };
                 tokio::select! {
@@ -109,17 +143,50 @@ async fn answer(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     connection: &Arc<Connection>,
     router: Router,
+    mut is_parting: watch::Receiver<bool>,
 ) {
+    let is_last = is_parting.clone();
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
-        router.clone().oneshot(request)
+        router.clone().oneshot(request).map_ok(|mut response| {
+            if *is_last.borrow() {
+                response
+                    .headers_mut()
+                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
-    let _ = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIME_MAX)
-        .max_buf_size(BUFFER_BYTES_MAX)
-        .serve_connection(TokioIo::new(stream), service)
-        .await;
+    let mut answering = pin!(
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIME_MAX)
+            .max_buf_size(BUFFER_BYTES_MAX)
+            .serve_connection(TokioIo::new(stream), service)
+    );
+    let last_calls = async {
+        let _ = is_parting.wait_for(|&it| it).await;
+        sleep(LAST_CALLS).await;
+    };
+    tokio::select! {
+        biased;
+        _ = &mut answering => return,
+        () = last_calls => answering.as_mut().graceful_shutdown(),
+    }
+    let _ = answering.await;
+}
+
+/// The socket that the start before this one listened on, if the API's address is still the same.
+fn inherited(address: SocketAddr) -> Option<TcpListener> {
+    let socket = TcpListener::from(io::stdin().as_fd().try_clone_to_owned().ok()?);
+    if !sockopt::socket_acceptconn(&socket).ok()? {
+        return None;
+    }
+    if socket.local_addr().ok()? != address {
+        let _ = rustix::net::shutdown(&socket, Shutdown::Both);
+        return None;
+    }
+    Some(socket)
 }
 
 /// Anyone can connect, token or not, and must not use up the descriptors that the log needs.

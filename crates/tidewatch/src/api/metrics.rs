@@ -14,15 +14,16 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-use tidewatch_fleet::{Now, Standing};
+use tidewatch_fleet::Standing;
 use tidewatch_mesh::{Class, Direction, Reading};
-use tidewatch_node::Node;
 use tidewatch_observed::Progress;
 use tokio::sync::broadcast::error::RecvError;
+use tokio::time::timeout;
 
+use super::vitals::{self, Vitals};
 use super::{Api, NodeState, Problem, alarms};
 use crate::meters::Meters;
-use crate::runtime::need_to_upgrade;
+use crate::runtime::Glance;
 use crate::{clock, release};
 
 /// Finest around the seconds that a decision takes on satellite links. The last ones are for cuts.
@@ -49,21 +50,19 @@ pub async fn time_proposals(api: Api) -> Result<(), Problem> {
 }
 
 pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Problem> {
-    let observed = api.node.telemetry().with(|replica, _, _| {
-        (replica.progress(), replica.view().cells(), replica.disk_failure().is_some())
-    });
-    let (observed, cells, has_failed) = observed.await?;
-    let handle = api.node.clone();
-    let read = api.node.with(move |node, now, _| {
-        (Scrape::of(node, now, has_failed), need_to_upgrade(node, handle.meters()).is_some())
-    });
-    let (mut scrape, is_outdated) = read.await?;
+    let vitals = vitals::vitals(&api).await?;
+    let Glance { progress, view, disk_failure } = api.node.telemetry().glance();
+    let mut scrape = Scrape::of(&vitals, disk_failure.is_some());
+    let is_outdated = vitals.must_upgrade.is_some();
     scrape.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
     let hearing = api.hearing.clone();
-    let alarms =
-        api.node.with(move |node, now, _| alarms::standing(node, &hearing, now).len()).await?;
-    scrape.gauge("alarms", "Alarms that stand for crews, as /v1/alarms lists them", alarms as f64);
-    scrape.add_observed(observed, cells);
+    let alarms = api.node.with(move |node, now, _| alarms::standing(node, &hearing, now).len());
+    // An old count could hide an alarm, so a stuck node gives none.
+    if let Ok(alarms) = timeout(vitals::WAIT_MAX, alarms).await {
+        let help = "Alarms that stand for crews, as /v1/alarms lists them";
+        scrape.gauge("alarms", help, alarms? as f64);
+    }
+    scrape.add_observed(progress, view.map_or(0, |view| view.cells()));
     scrape.add_meters(api.node.meters());
     if let Ok((free, size)) = api.folder.room().bytes() {
         scrape.gauge("disk_free_bytes", "Space left for the node's data", free as f64);
@@ -87,9 +86,9 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
 struct Scrape(Registry);
 
 impl Scrape {
-    fn of(node: &Node, now: Now, observed_disk_failed: bool) -> Scrape {
+    fn of(vitals: &Vitals, observed_disk_failed: bool) -> Scrape {
         let mut scrape = Scrape(Registry::with_prefix("tidewatch"));
-        let (status, ledger) = (node.status(now), node.ledger());
+        let Vitals { status, now, .. } = vitals;
         let states = [NodeState::CatchingUp, NodeState::Live, NodeState::Isolated];
         let states = states.map(|state| (state.word(), state == status.state.into()));
         scrape.choice("state", "1 for the state that the node is in", "state", states);
@@ -120,13 +119,13 @@ impl Scrape {
             ),
             ("weight_needed", "Voting weight that a decision needs", status.needed_weight),
             ("weight_roster", "All voting weight", status.total_weight),
-            ("lockouts", "Live lockouts that the node knows of", ledger.lockouts().count() as u64),
-            ("equivocations", "Equivocations proven", ledger.convictions() as u64),
+            ("lockouts", "Live lockouts that the node knows of", vitals.lockouts as u64),
+            ("equivocations", "Equivocations proven", vitals.convictions as u64),
         ] {
             scrape.gauge(name, help, value as f64);
         }
         scrape.add_link(&status.link);
-        let lead = (now.wall.0 as f64 - ledger.agreed_time().0 as f64) / 1000.;
+        let lead = (now.wall.0 as f64 - vitals.agreed_time.0 as f64) / 1000.;
         let help = "The node's clock less agreed time. A few rounds, while it is live";
         scrape.gauge("clock_lead_seconds", help, lead);
         scrape

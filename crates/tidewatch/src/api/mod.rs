@@ -34,6 +34,7 @@ mod time;
 mod trend;
 mod unions;
 mod values;
+mod vitals;
 
 use std::io;
 use std::sync::Arc;
@@ -85,15 +86,21 @@ pub struct Api {
     folder: Folder,
     tokens: Tokens,
     time_to_order: Histogram,
+    vitals: Arc<vitals::Last>,
     history: Arc<history::Shared>,
     limits: Arc<limits::Limits>,
     drafts: Arc<drafts::Drafts>,
     hearing: Arc<alarms::LastHeard>,
 }
 
-/// Answers clients until the future is dropped.
-pub async fn serve(listener: Listener, folder: Folder, node: Handle) -> io::Result<()> {
-    listener.serve(start(folder, node)?).await
+/// Answers clients `until` that has come, and then those whose calls are under way.
+pub async fn serve(
+    listener: Listener,
+    folder: Folder,
+    node: Handle,
+    until: impl Future<Output = ()>,
+) -> io::Result<()> {
+    listener.serve(start(folder, node)?, until).await
 }
 
 /// Spawns the API's chores, and gives what answers its requests.
@@ -105,11 +112,13 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         folder,
         tokens,
         time_to_order: metrics::time_to_order(),
+        vitals: Arc::default(),
         history: Arc::default(),
         limits: Arc::default(),
         drafts: Arc::default(),
         hearing: Arc::default(),
     };
+    tokio::spawn(vitals::follow(api.clone()));
     tokio::spawn(history::answer_questions(api.clone()));
     tokio::spawn(history::expire(api.clone(), retention));
     tokio::spawn(alarms::listen(api.clone()));

@@ -44,7 +44,12 @@ impl ShortId {
             // In this order, one that is ordered meanwhile is found twice and not never.
             let (id, range) = (self.clone(), self.range());
             found.extend(api.node.with(move |node, _, _| id.live_ids(node)).await?);
-            found.extend(api.node.archive(move |archive| archive.ids_in(&range)).await?);
+            let is_live = !found.is_empty();
+            let ordered = api.node.archive(move |archive| match is_live {
+                true => Ok(archive.ids_in(&range)),
+                false => archive.find_ids(&range),
+            });
+            found.extend(ordered.await??);
         }
         self.only(|| found)
     }

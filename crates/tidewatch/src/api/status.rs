@@ -2,13 +2,15 @@
 
 use axum::Extension;
 use axum::extract::State;
+use tidewatch_fleet::Hash;
 
 use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
+use super::vitals::{Vitals, vitals};
 use super::{Api, Behind, Identity, Member, Members, NodeState, Problem, Status, Weights};
 use crate::folder::tokens::Bearer;
 use crate::release;
-use crate::runtime::need_to_upgrade;
+use crate::runtime::Glance;
 
 impl From<tidewatch_node::State> for NodeState {
     fn from(state: tidewatch_node::State) -> NodeState {
@@ -23,51 +25,47 @@ impl From<tidewatch_node::State> for NodeState {
 /// Whether this node is current, and how much of the fleet it hears. It always answers.
 #[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = OK, body = Status)))]
 pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
-    let observed = api.node.telemetry().with(|replica, _, _| {
-        (replica.progress(), replica.view().digest(), replica.disk_failure().cloned())
-    });
-    let (observed, observed_digest, observed_failure) = observed.await?;
-    let handle = api.node.clone();
-    let status = api.node.with(move |node, now, _| {
-        let status = node.status(now);
-        Status {
-            name: status.name,
-            state: status.state.into(),
-            standing: status.standing,
-            has_been_live: status.has_been_live,
-            as_of: status.as_of.into(),
-            time: now.wall.into(),
-            position: status.position,
-            order_hash: status.order_hash,
-            observed_digest,
-            observed_caught_up: observed.has_caught_up,
-            observed_behind: observed.authors_behind,
-            certified_position: status.certified_position,
-            epoch: status.epoch,
-            round: status.round,
-            voting: status.voting,
-            following: status.following,
-            pending: status.pending,
-            peers: status.peers,
-            link: (&status.link).into(),
-            weight: Weights {
-                reachable: status.reachable_weight,
-                needed: status.needed_weight,
-                total: status.total_weight,
-            },
-            behind: Behind {
-                checkpoint_percent: status.fetching.map(|(held, all)| held * 100 / all.max(1)),
-                observed_s: observed.time_to_fetch.as_secs(),
-                history_entries: status.history_missing.0,
-                history_s: status.history_missing.1.as_secs(),
-            },
-            fleet: node.ledger().fleet(),
-            disk_failure: status.disk_failure.or(observed_failure),
-            version: release::running().name.into(),
-            must_upgrade: need_to_upgrade(node, handle.meters()),
-        }
-    });
-    Ok(Json(status.await?))
+    let Vitals { status, now, fleet, must_upgrade, .. } = vitals(&api).await?;
+    let Glance { progress: observed, view, disk_failure } = api.node.telemetry().glance();
+    // Until its log has been read, its state is equal to no other node's.
+    let observed_digest =
+        view.map_or_else(|| Hash::of("unread state", &status.name), |view| view.digest());
+    Ok(Json(Status {
+        name: status.name,
+        state: status.state.into(),
+        standing: status.standing,
+        has_been_live: status.has_been_live,
+        as_of: status.as_of.into(),
+        time: now.wall.into(),
+        position: status.position,
+        order_hash: status.order_hash,
+        observed_digest,
+        observed_caught_up: observed.has_caught_up,
+        observed_behind: observed.authors_behind,
+        certified_position: status.certified_position,
+        epoch: status.epoch,
+        round: status.round,
+        voting: status.voting,
+        following: status.following,
+        pending: status.pending,
+        peers: status.peers,
+        link: (&status.link).into(),
+        weight: Weights {
+            reachable: status.reachable_weight,
+            needed: status.needed_weight,
+            total: status.total_weight,
+        },
+        behind: Behind {
+            checkpoint_percent: status.fetching.map(|(held, all)| held * 100 / all.max(1)),
+            observed_s: observed.time_to_fetch.as_secs(),
+            history_entries: status.history_missing.0,
+            history_s: status.history_missing.1.as_secs(),
+        },
+        fleet,
+        disk_failure: status.disk_failure.or(disk_failure),
+        version: release::running().name.into(),
+        must_upgrade,
+    }))
 }
 
 /// Whose token this is, and what it may do.

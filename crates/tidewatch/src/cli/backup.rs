@@ -1,6 +1,7 @@
 //! `tidewatch backup`: a copy of a node's folder that is safe to take while the node runs.
 //!
-//! A log only grows until it is replaced whole, so reading an open one gives a true prefix. The
+//! A log only grows until it is replaced whole, so reading an open one gives a true prefix. History
+//! is copied after the observed log, so it has every segment that was closed before that one. The
 //! databases are copied last, each in one transaction, so they hold all that the logs' copies rely
 //! on. Put back, the copy is an old disk like any other: the node notices, and catches up before it
 //! votes.
@@ -14,7 +15,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 
 use super::print;
-use crate::disk::{self, Database};
+use crate::disk::{self, Database, Segments};
 use crate::files;
 use crate::folder::Folder;
 
@@ -50,7 +51,8 @@ pub fn command(Args { dir, to }: &Args) -> Result<ExitCode> {
 }
 
 fn copy(node: &Folder, backup: &Folder) -> Result<()> {
-    copy_all_but_the_databases(node.path(), backup.path())?;
+    copy_logs_and_small_files(node.path(), backup.path(), &node.data())?;
+    Segments::at(&node.data()).copy_closed(&Segments::at(&backup.data()))?;
     for name in DATABASES.into_iter().filter(|name| node.data().join(name).exists()) {
         let (database, database_copy) = (node.data().join(name), backup.data().join(name));
         Database::copy(&database, &database_copy)?;
@@ -60,14 +62,21 @@ fn copy(node: &Folder, backup: &Folder) -> Result<()> {
     Ok(files::flush_folder_of(backup.path())?)
 }
 
-fn copy_all_but_the_databases(from: &Path, to: &Path) -> io::Result<()> {
+/// Leaves out the history and the databases in `data`. Others, as a refounding leaves them, are
+/// not in use, and are copied like any file.
+fn copy_logs_and_small_files(from: &Path, to: &Path, data: &Path) -> io::Result<()> {
+    let is_in_use = from == data;
+    let later = [disk::OBSERVED_HISTORY, disk::DATABASE, disk::SPARE_DATABASE];
     for entry in fs::read_dir(from)? {
         let name = entry?.file_name();
         let (from, to) = (from.join(&name), to.join(&name));
+        if is_in_use && later.iter().any(|it| name.to_string_lossy().starts_with(it)) {
+            continue;
+        }
         if from.is_dir() {
             fs::create_dir(&to)?;
-            copy_all_but_the_databases(&from, &to)?;
-        } else if !DATABASES.iter().any(|database| name.to_string_lossy().starts_with(database)) {
+            copy_logs_and_small_files(&from, &to, data)?;
+        } else {
             match fs::copy(&from, &to) {
                 Ok(_) => File::open(&to)?.sync_all()?,
                 // A draft that has since taken its final name.

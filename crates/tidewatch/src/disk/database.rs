@@ -5,7 +5,8 @@
 //!
 //! Peers or the spare database hold all that is here, so damage is never fatal. SQLite has no
 //! checksums, so each value carries one, and a value that fails it reads as missing. A file too
-//! damaged to write to is set aside, and what can still be read of it moves to a new one.
+//! damaged to write to is set aside, and what can still be read of it moves to a new one. So is one
+//! whose index misleads, which shows when a value that was just scanned or written is not found.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io, mem, thread};
 
-use rusqlite::{Connection, ErrorCode, OpenFlags, Row};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row};
 use tracing::warn;
 
 use super::{DiskError, with_suffix};
@@ -61,6 +62,10 @@ struct View {
     flushing: Arc<Values>,
     reader: Connection,
     unflushed_bytes: usize,
+    /// Reads that failed, and files that were replaced.
+    mishaps: u64,
+    /// The next flush is to replace the file.
+    is_damaged: bool,
 }
 
 impl Database {
@@ -77,8 +82,14 @@ impl Database {
             connections => connections,
         }
         .map_err(failure("open", path))?;
-        let view =
-            View { unflushed: Values::new(), flushing: Arc::default(), reader, unflushed_bytes: 0 };
+        let view = View {
+            unflushed: Values::new(),
+            flushing: Arc::default(),
+            reader,
+            unflushed_bytes: 0,
+            mishaps: 0,
+            is_damaged: false,
+        };
         Ok(Database(Arc::new(Shared {
             path: path.into(),
             writer: writer.into(),
@@ -111,13 +122,23 @@ impl Database {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        let view = locked(&self.0.view);
+        let view = &mut *locked(&self.0.view);
         if let Some(value) = view.unflushed.get(key).or_else(|| view.flushing.get(key)) {
             return Some(value.clone());
         }
-        let mut get = view.reader.prepare_cached(GET).ok()?;
-        let (found, value) = get.query_row([key], |row| Ok(sound(row))).ok()??;
-        (found == key).then_some(value)
+        look_up(&view.reader, key).unwrap_or_else(|error| {
+            view.mishaps += 1;
+            // A value that fails its checksum is mended by the next put, and a broken page is not.
+            if error.sqlite_error_code().is_some() && is_damage(&error) {
+                self.condemn(view);
+            }
+            None
+        })
+    }
+
+    /// Grows whenever something that was put may have read as missing.
+    pub fn mishaps(&self) -> u64 {
+        locked(&self.0.view).mishaps
     }
 
     /// The first `limit` entries with `from <= key < to`.
@@ -125,13 +146,21 @@ impl Database {
         if from >= to {
             return Vec::new();
         }
-        let (view, range) = (locked(&self.0.view), from.to_vec()..to.to_vec());
+        let (view, range) = (&mut *locked(&self.0.view), from.to_vec()..to.to_vec());
         let mut found = Values::new();
         if let Ok(mut scan) = view.reader.prepare_cached(SCAN)
             && let Ok(rows) = scan.query_map([from, to], |row| Ok(sound(row)))
         {
             let rows = rows.map_while(Result::ok).flatten();
             found.extend(rows.filter(|(key, _)| range.contains(key)).take(limit));
+        }
+        for (key, value) in &found {
+            let is_lost =
+                look_up(&view.reader, key).map_or_else(|it| is_damage(&it), |it| it.is_none());
+            if is_lost && !view.flushing.contains_key(key) {
+                view.unflushed.entry(key.clone()).or_insert_with(|| value.clone());
+                self.condemn(view);
+            }
         }
         for layer in [&*view.flushing, &view.unflushed] {
             let entries = layer.range(range.clone()).take(limit);
@@ -159,17 +188,20 @@ impl Database {
     /// Returns once every earlier put is durable.
     pub fn flush(&self) -> Result<(), DiskError> {
         let mut writer = locked(&self.0.writer);
-        let batch = {
+        let (batch, is_damaged) = {
             let view = &mut *locked(&self.0.view);
             Arc::make_mut(&mut view.flushing).extend(mem::take(&mut view.unflushed));
             view.unflushed_bytes = 0;
-            view.flushing.clone()
+            (view.flushing.clone(), view.is_damaged)
         };
-        match write(&mut writer, &batch) {
-            Err(error) if is_damage(&error) => {
-                self.replace_file(&mut writer).and_then(|()| write(&mut writer, &batch))
-            }
-            outcome => outcome,
+        let is_sound = || -> rusqlite::Result<bool> {
+            write(&mut writer, &batch)?;
+            batch.keys().try_fold(true, |all, key| Ok(all && look_up(&writer, key)?.is_some()))
+        };
+        match (!is_damaged).then(is_sound) {
+            Some(Ok(true)) => Ok(()),
+            Some(Err(error)) if !is_damage(&error) => Err(error),
+            _ => self.replace_file(&mut writer).and_then(|()| write(&mut writer, &batch)),
         }
         .map_err(failure("write", &self.0.path))?;
         locked(&self.0.view).flushing = Arc::default();
@@ -190,15 +222,33 @@ impl Database {
         convert().map_err(failure("convert", &self.0.path))
     }
 
+    /// Has the file replaced soon. A failure is reported by the next flush that matters.
+    fn condemn(&self, view: &mut View) {
+        if !mem::replace(&mut view.is_damaged, true) {
+            let database = self.clone();
+            thread::spawn(move || database.flush());
+        }
+    }
+
+    /// Reads wait for it, since they would find nothing meanwhile.
     fn replace_file(&self, writer: &mut Connection) -> rusqlite::Result<()> {
+        let view = &mut *locked(&self.0.view);
+        view.mishaps += 1;
         // Both connections must let go of the file before it moves.
-        *writer = Connection::open_in_memory()?;
-        locked(&self.0.view).reader = Connection::open_in_memory()?;
+        (*writer, view.reader) = (Connection::open_in_memory()?, Connection::open_in_memory()?);
         salvage(&self.0.path)?;
-        *writer = connect(&self.0.path)?;
-        let reader = connect(&self.0.path)?;
-        locked(&self.0.view).reader = reader;
+        (*writer, view.reader) = (connect(&self.0.path)?, connect(&self.0.path)?);
+        view.is_damaged = false;
         Ok(())
+    }
+}
+
+/// A row that is not sound, or is another key's, is an error with no code of SQLite's.
+fn look_up(connection: &Connection, key: &[u8]) -> rusqlite::Result<Option<Vec<u8>>> {
+    match connection.prepare_cached(GET)?.query_row([key], |row| Ok(sound(row))).optional()? {
+        None => Ok(None),
+        Some(Some((found, value))) if found == key => Ok(Some(value)),
+        Some(_) => Err(rusqlite::Error::InvalidQuery),
     }
 }
 
@@ -333,6 +383,26 @@ mod tests {
             }
             fill(&database);
             assert_eq!(database.scan(&[], &[255, 0], 999).len(), 256, "byte {at}");
+        }
+    }
+
+    #[test]
+    fn after_any_flip_what_a_scan_finds_and_what_is_put_can_be_looked_up() {
+        let (_dir, path, whole) = filled();
+        // The schema, and then the page that holds the index.
+        for at in (3900..4096).chain((2 * 4096..3 * 4096).step_by(13)) {
+            let mut bytes = whole.clone();
+            bytes[at] ^= 4;
+            let path = path.with_added_extension(at.to_string());
+            fs::write(&path, bytes).unwrap();
+            let database = Database::open(&path).unwrap();
+            for (key, value) in database.scan(&[], &[255, 0], 999) {
+                let is_found = database.get(&key) == Some(value);
+                assert!(is_found || database.mishaps() > 0, "byte {at}");
+            }
+            database.put(b"key", b"new");
+            database.flush().unwrap();
+            assert_eq!(database.get(b"key").unwrap(), b"new", "byte {at}");
         }
     }
 

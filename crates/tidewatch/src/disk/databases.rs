@@ -57,6 +57,10 @@ impl tidewatch_node::Store for Databases {
         self.main.get(key).or_else(|| self.spare_for(key)?.get(key))
     }
 
+    fn mishaps(&self) -> u64 {
+        self.main.mishaps()
+    }
+
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.main.put(key, value);
         self.spare_for(key).inspect(|spare| spare.put(key, value));

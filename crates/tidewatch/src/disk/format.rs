@@ -15,6 +15,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 
 use super::identity::Identity;
+use crate::release;
 
 const BUFFER_BYTES: usize = 64 << 10;
 const MAGIC: &[u8; 14] = b"tidewatch log\n";
@@ -38,6 +39,25 @@ impl Header {
         let identity = Identity(*header[IDENTITY_AT..].first_chunk()?);
         whole.then_some(Header { version: header[MAGIC.len()], identity })
     }
+
+    /// Read even from a damaged header, if that still names a format.
+    pub fn version_of(file: &[u8]) -> Option<u8> {
+        let mended = mended(file).map(|header| header[MAGIC.len()]);
+        let is_known = |&version: &u8| release::running().disk_format(version).is_some();
+        mended.or(file.get(MAGIC.len()).copied().filter(is_known))
+    }
+}
+
+/// The header as it was written, if at most one bit has flipped since. No record can be read
+/// without its version and its salt.
+fn mended(file: &[u8]) -> Option<[u8; HEADER_BYTES]> {
+    let header = *file.first_chunk::<HEADER_BYTES>()?;
+    let flipped = (0..HEADER_BYTES * 8).map(|bit| {
+        let mut header = header;
+        header[bit / 8] ^= 1 << (bit % 8);
+        header
+    });
+    [header].into_iter().chain(flipped).find(|header| Header::read(header).is_some())
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -56,7 +76,8 @@ impl Salt {
 
     /// Read even from a damaged header, whose frames may still be sound.
     pub fn of(file: &[u8]) -> Salt {
-        Salt(word(file, SALT_AT).unwrap_or_default())
+        let mended = mended(file);
+        Salt(word(mended.as_ref().map_or(file, |it| it), SALT_AT).unwrap_or_default())
     }
 
     /// A file that is put to use only once all of it is durable, so none of it can be torn. It is

@@ -5,6 +5,7 @@
 //! go only when they have expired in their turn and another node holds what they led to. Current
 //! state never depends on any of these files, for the open log begins with the whole of it.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -73,12 +74,22 @@ impl Segments {
     /// Keeps the log as it now is, before it is replaced.
     pub fn close(&self, opened: Timestamp) -> Result<(), DiskError> {
         let path = self.path(opened, WHOLE);
+        // Whatever was noted under a later name, no other node has this one yet.
+        if let Some(noted) = self.shared_before().filter(|&noted| noted > opened) {
+            let noted = self.path(noted, SHARED);
+            fs::rename(&noted, self.path(opened, SHARED)).map_err(DiskError::at("move", &noted))?;
+        }
         // A crash may have come between an earlier closing and its replacement.
         let _ = fs::remove_file(&path);
         fs::create_dir_all(&self.folder)
             .and_then(|()| fs::hard_link(&self.log, &path))
             .and_then(|()| flush_folder_of(&path))
             .map_err(DiskError::at("create", &path))
+    }
+
+    /// The name of the last that was closed.
+    pub fn newest(&self) -> Option<Timestamp> {
+        [WHOLE, THINNED].into_iter().filter_map(|kind| Some(self.list(kind).pop()?.0)).max()
     }
 
     /// Reads from the disk, so call it where that holds nobody up. This node is `me`.
@@ -88,9 +99,12 @@ impl Segments {
         query: &Query,
         bookmark: Option<Bookmark>,
         bytes_max: usize,
-    ) -> Page {
+    ) -> Result<Page, DiskError> {
         // The open log is read first: if it is closed meanwhile, it is in the list as well.
-        let open = Log::read(&self.log);
+        let open = match Log::read(&self.log) {
+            Err(error) if error.is_gone() => Vec::new(),
+            open => open?,
+        };
         let open_since = record::opened(&open);
         let mut segments: Vec<_> = self.list(WHOLE).into_iter().map(|(opened, _)| opened).collect();
         if query.author == Some(me) {
@@ -99,13 +113,14 @@ impl Segments {
         segments.extend(open_since);
         segments.sort_unstable();
         segments.dedup();
-        history::page(query, (bookmark, bytes_max), &segments, |opened| {
+        Ok(history::page(query, (bookmark, bytes_max), &segments, |opened| {
             let files = [WHOLE, THINNED].map(|kind| self.path(opened, kind));
             match files.iter().find(|path| path.exists()) {
-                Some(path) if Some(opened) != open_since => Log::read(path),
-                _ => open.clone(),
+                _ if Some(opened) == open_since => open.clone(),
+                // One that can't be read shows as a gap.
+                path => path.and_then(|path| Log::read(path).ok()).unwrap_or_default(),
             }
-        })
+        }))
     }
 
     /// Another node holds what we wrote in the segments opened before `shared_before`.
@@ -116,12 +131,13 @@ impl Segments {
         shared_before: Timestamp,
     ) -> Result<(), DiskError> {
         self.note_shared(shared_before)?;
-        for opened in self.expired(WHOLE, retention.fleet_days, retention.fleet_mb) {
-            self.thin(opened, me)?;
-        }
+        // One that can't be read stays, and must not keep the rest from going.
+        let expired = self.expired(WHOLE, retention.fleet_days, retention.fleet_mb);
+        let thinned =
+            expired.into_iter().map(|opened| self.thin(opened, me)).fold(Ok(()), Result::and);
         let expired = self.expired(THINNED, retention.own_days, retention.own_mb);
         let mut shared = expired.into_iter().filter(|&opened| opened < shared_before);
-        shared.try_for_each(|opened| self.remove(opened, THINNED))
+        shared.try_for_each(|opened| self.remove(opened, THINNED)).and(thinned)
     }
 
     /// For the fleet's history and for that of this node, `me`, with `room` bytes for both. None
@@ -133,7 +149,7 @@ impl Segments {
         room: u64,
         now: Timestamp,
     ) -> Option<[Outlook; 2]> {
-        let open = Log::read(&self.log);
+        let open = Log::read(&self.log).ok()?;
         let opening = record::opening_of(&open)?;
         let mut recent = self.list(WHOLE);
         recent.retain(|&(name, _)| opening.name.since(name) <= DAY);
@@ -141,7 +157,7 @@ impl Segments {
             + now.since(opening.wall).min(record::SEGMENT_AGE_MAX);
         let size = |records: &[Vec<u8>]| records.iter().map(Vec::len).sum::<usize>() as f64;
         // The open segment may have only just begun, and so be nearly all opening.
-        let last = recent.last().map(|&(name, _)| Log::read(&self.path(name, WHOLE)));
+        let last = recent.last().and_then(|&(name, _)| Log::read(&self.path(name, WHOLE)).ok());
         let sample: Vec<_> = last.into_iter().flatten().chain(open).collect();
         let own_share = 1.0 / size(&sample) * size(&record::thin(sample, me));
         let bytes = recent.iter().map(|(_, bytes)| bytes).sum::<u64>()
@@ -178,10 +194,47 @@ impl Segments {
         .map_err(DiskError::at("create", &path))
     }
 
+    /// For a backup that has its copy of the log already, and while the node may be running. Only
+    /// those before that log are copied, so the backup is the disk as it stood at one moment.
+    pub fn copy_closed(&self, backup: &Segments) -> Result<(), DiskError> {
+        let copy = |opened, kind| {
+            let to = backup.path(opened, kind);
+            fs::copy(self.path(opened, kind), &to).and_then(|_| fs::File::open(&to)?.sync_all())
+        };
+        let end = Log::read(&backup.log).ok().and_then(|log| record::opened(&log));
+        let is_earlier = |&opened: &Timestamp| end.is_none_or(|end| opened < end);
+        let copy_all = || {
+            fs::create_dir(&backup.folder)?;
+            let shared = self.shared_before();
+            // In this order, one that is thinned meanwhile is listed twice and not never.
+            let listed = [WHOLE, THINNED].into_iter().flat_map(|kind| self.list(kind));
+            for opened in BTreeSet::from_iter(listed.map(|(opened, _)| opened).filter(is_earlier)) {
+                let is_gone = |it: &io::Result<()>| {
+                    it.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+                };
+                let mut attempts = [WHOLE, THINNED].into_iter().map(|kind| copy(opened, kind));
+                attempts.find(|it| !is_gone(it)).transpose()?;
+            }
+            shared.map(|before| fs::write(backup.path(before, SHARED), "")).transpose()?;
+            fs::File::open(&backup.folder)?.sync_all()?;
+            flush_folder_of(&backup.folder)
+        };
+        match self.folder.exists() {
+            true => copy_all().map_err(DiskError::at("copy", &self.folder)),
+            false => Ok(()),
+        }
+    }
+
     /// False if none was left to thin.
     pub(super) fn thin_oldest(&self, me: MemberId) -> Result<bool, DiskError> {
-        let Some(&(opened, _)) = self.list(WHOLE).first() else { return Ok(false) };
-        self.thin(opened, me).map(|()| true)
+        let mut outcome = Ok(false);
+        for (opened, _) in self.list(WHOLE) {
+            outcome = self.thin(opened, me).map(|()| true);
+            if outcome.as_ref().err().is_none_or(DiskError::is_full) {
+                break;
+            }
+        }
+        outcome
     }
 
     /// Only ever the very oldest, since a hole would not show as a gap. False if it may not go.
@@ -205,7 +258,7 @@ impl Segments {
 
     fn thin(&self, opened: Timestamp, me: MemberId) -> Result<(), DiskError> {
         let (whole, thinned) = (self.path(opened, WHOLE), self.path(opened, THINNED));
-        let (own, draft) = (record::thin(Log::read(&whole), me), with_suffix(&thinned, ".new"));
+        let (own, draft) = (record::thin(Log::read(&whole)?, me), with_suffix(&thinned, ".new"));
         let _ = fs::remove_file(&draft);
         // Half a draft would take the last of a disk that is nearly full.
         Log::create(&draft, &own).inspect_err(|_| _ = fs::remove_file(&draft))?;
@@ -230,8 +283,7 @@ impl Segments {
     /// The oldest segments of a kind, as many as must go. Their age is the time for which the node
     /// has run since, which their names give, so a wrong clock deletes nothing.
     fn expired(&self, kind: &str, days: Option<u32>, megabytes: u32) -> Vec<Timestamp> {
-        let newest = [WHOLE, THINNED].into_iter().flat_map(|kind| self.list(kind).pop()).max();
-        let now = newest.map_or(Timestamp(0), |(name, _)| name);
+        let now = self.newest().unwrap_or(Timestamp(0));
         let segments = self.list(kind);
         let mut bytes: u64 = segments.iter().map(|(_, bytes)| bytes).sum();
         let must_go = |&(opened, size): &(Timestamp, u64)| {

@@ -24,11 +24,16 @@ impl SavedShares {
         &self.last
     }
 
-    /// Nearly every write moves a charge by some bytes, and that is not worth a flush.
-    pub fn save(&mut self, shares: &Shares) {
+    /// What to run where the disk holds nobody up. Nearly every write moves a charge by some bytes,
+    /// and that is not worth a flush.
+    pub fn saving(&mut self, shares: &Shares) -> Option<impl FnOnce() + Send + use<>> {
         if shares.has_moved_since(&self.last) {
             self.last = shares.clone();
-            let _ = files::write_json(&self.path, shares).inspect_err(|error| warn!("{error:#}"));
+            let (path, shares) = (self.path.clone(), shares.clone());
+            return Some(move || {
+                let _ = files::write_json(&path, &shares).inspect_err(|error| warn!("{error:#}"));
+            });
         }
+        None
     }
 }

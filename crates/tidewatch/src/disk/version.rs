@@ -75,16 +75,23 @@ pub fn roll_back(data: &Path, format: &'static Format) -> Result<()> {
     set_stamp(data, format.version)
 }
 
+/// None if it is damaged. Releases before disk format 5 wrote no checksum.
 fn stamp(data: &Path) -> Option<u8> {
-    fs::read_to_string(data.join(STAMP)).ok()?.trim().parse().ok()
+    let text = fs::read_to_string(data.join(STAMP)).ok()?;
+    let version = text.split_whitespace().next()?.parse().ok()?;
+    [stamped(version), format!("{version}\n")].contains(&text).then_some(version)
 }
 
 fn set_stamp(data: &Path, version: u8) -> Result<()> {
-    files::write(&data.join(STAMP), &format!("{version}\n")).context("nothing else was changed")
+    files::write(&data.join(STAMP), &stamped(version)).context("nothing else was changed")
+}
+
+fn stamped(version: u8) -> String {
+    format!("{version} {:08x}\n", crc32fast::hash(&[version]))
 }
 
 fn version_of(log: &Path) -> Option<u8> {
     let mut header = [0; HEADER_BYTES];
     File::open(log).and_then(|mut file| file.read_exact(&mut header)).ok()?;
-    Some(Header::read(&header)?.version)
+    Header::version_of(&header)
 }

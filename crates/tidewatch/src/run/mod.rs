@@ -2,6 +2,7 @@
 
 mod rotation;
 
+use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
@@ -21,8 +22,6 @@ use crate::folder::{Folder, Lock};
 use crate::runtime::{Handle, Runtime, Step};
 use crate::{disk, logging};
 
-/// Time for the last answers, such as that the disk is full, to reach their clients.
-const PARTING: Duration = Duration::from_millis(100);
 const ROOM_CHECK_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
@@ -42,7 +41,9 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     let (config, _) = (folder.config()?, folder.genesis()?);
     let _lock = Lock::take(folder)?;
     let listener = Listener::open(folder, &config)?;
+    let socket = listener.socket()?;
     disk::version::check(&folder.data())?;
+    rotation::resume(folder)?;
     if folder.room().is_full() {
         folder.room().reclaim();
     }
@@ -64,10 +65,14 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     drop(running);
     match outcome.and(clients.join().expect("the API's thread does not panic"))? {
         Ending::Stop => info!("stopped"),
-        Ending::NextKey => rotation::start_again(folder)?,
+        Ending::NextKey => {
+            rotation::switch(folder)?;
+            start_afresh(socket)
+                .context("the key is switched, but the node must be started again by hand")?;
+        }
         Ending::RoomOnDisk => {
             info!("the disk has room again; starting afresh from what was saved");
-            start_afresh().context("the node must be started again by hand")?;
+            start_afresh(socket).context("the node must be started again by hand")?;
         }
     }
     Ok(())
@@ -80,13 +85,14 @@ enum Ending {
 }
 
 /// Replaces this process with a new run of the same command, and so returns only if that fails.
-fn start_afresh() -> io::Result<()> {
+/// The API's socket stays open as its standard input, so callers wait and are not refused.
+fn start_afresh(socket: OwnedFd) -> io::Result<()> {
     // If an upgrade has replaced the file, the kernel still has this release. It is for whoever
     // installs the next one to say when that starts.
     let program = env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
     let mut arguments = env::args_os();
-    Err(command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec())
+    Err(command.arg0(arguments.next().unwrap_or_default()).args(arguments).stdin(socket).exec())
 }
 
 /// A node does not carry on after a failed write, for its memory is then ahead of its disk. It
@@ -112,16 +118,16 @@ async fn serve(
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut ending = Ending::Stop;
-    let answering = api::serve(listener, folder.clone(), handle.clone());
-    tokio::select! {
-        outcome = answering => outcome.context("the API failed")?,
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-        _ = ended => {}
-        () = rotation::await_next_key(&folder, &handle) => ending = Ending::NextKey,
-        () = await_room(&folder, &handle) => ending = Ending::RoomOnDisk,
-    }
-    handle.stop();
-    tokio::time::sleep(PARTING).await;
+    let until = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+            _ = ended => {}
+            () = rotation::await_next_key(&folder, &handle) => ending = Ending::NextKey,
+            () = await_room(&folder, &handle) => ending = Ending::RoomOnDisk,
+        }
+        handle.stop();
+    };
+    api::serve(listener, folder.clone(), handle.clone(), until).await.context("the API failed")?;
     Ok(ending)
 }

@@ -14,7 +14,6 @@ use tidewatch_fleet::{Crypto, PublicKey};
 use tidewatch_node::{Node, State};
 use tracing::{debug, info};
 
-use super::start_afresh;
 use crate::chain;
 use crate::files;
 use crate::folder::{self, Folder};
@@ -57,14 +56,22 @@ fn addresses(node: &Node, state: State, next: &PublicKey) -> Vec<SocketAddr> {
     others.filter_map(|(_, member)| member.address).collect()
 }
 
-/// Starts this process afresh with the next key. The old one is destroyed,
-/// since the fleet's promises count on retired keys too.
-pub fn start_again(folder: &Folder) -> Result<()> {
+/// Finishes a switch that a kill or a power cut came into, after the chain was saved.
+pub fn resume(folder: &Folder) -> Result<()> {
+    let Ok(next) = folder::read_key(&folder.next_key_path()) else { return Ok(()) };
+    match folder.chain(&folder.genesis()?)?.roster().by_key(&next.public()) {
+        Some(_) => switch(folder),
+        None => Ok(()),
+    }
+}
+
+/// The old key is destroyed, since the fleet's promises count on retired keys too.
+pub fn switch(folder: &Folder) -> Result<()> {
     let (next, current) = (folder.next_key_path(), folder.key_path());
     fs::rename(&next, &current)
         .and_then(|()| files::flush_folder_of(&current))
         .with_context(|| format!("can't move {} to {}", next.display(), current.display()))?;
     let _ = fs::remove_file(next.with_added_extension("pub"));
     info!("the fleet has taken this node's next key; starting again with it");
-    start_afresh().context("the key is switched, but the node must be started again by hand")
+    Ok(())
 }

@@ -9,10 +9,10 @@ use std::thread::{self, JoinHandle};
 
 use tidewatch_fleet::Now;
 use tidewatch_observed::{
-    Briefing, Chore, Config, IdempotencyKey, Output, Question, Receipt, Replica, Report, Update,
-    WriteError,
+    Briefing, Chore, Config, IdempotencyKey, Output, Progress, Question, Receipt, Replica, Report,
+    Update, View, WriteError,
 };
-use tokio::sync::{Semaphore, broadcast, oneshot};
+use tokio::sync::{Semaphore, broadcast, oneshot, watch};
 use tracing::warn;
 
 use super::Stopped;
@@ -39,16 +39,31 @@ enum Message {
     Stop,
 }
 
+/// How observed state stood after the thread's last step.
+#[derive(Clone, Default)]
+pub struct Glance {
+    pub progress: Progress,
+    /// None until the log has been read.
+    pub view: Option<View>,
+    pub disk_failure: Option<String>,
+}
+
 /// How the API reaches observed state.
 #[derive(Clone)]
 pub struct Telemetry {
     inbox: mpsc::Sender<Message>,
     questions: broadcast::Sender<Question>,
+    glance: watch::Sender<Glance>,
     calls: Arc<Semaphore>,
     writes: Arc<Semaphore>,
 }
 
 impl Telemetry {
+    /// Waits for nothing, and takes in every write that has been answered.
+    pub fn glance(&self) -> Glance {
+        self.glance.borrow().clone()
+    }
+
     /// Runs `call` on the replica's thread.
     pub async fn with<T: Send + 'static>(
         &self,
@@ -71,7 +86,9 @@ impl Telemetry {
             let client = tidewatch_observed::Client { name: &token, key };
             let receipt =
                 worker.replica.write_for(Some(client), now, &updates, &mut worker.outputs)?;
-            worker.shares.save(worker.replica.shares());
+            if let Some(save) = worker.shares.saving(worker.replica.shares()) {
+                worker.log.run(save);
+            }
             worker.unsaved.push_back((receipt, tell));
             Ok::<_, E>(updates.len())
         });
@@ -125,6 +142,7 @@ impl Thread {
         let telemetry = Telemetry {
             inbox: post.clone(),
             questions: broadcast::Sender::new(QUESTIONS_UNREAD_MAX),
+            glance: watch::Sender::default(),
             calls: Semaphore::new(CALLS_MAX).into(),
             writes: Semaphore::new(WRITES_MAX).into(),
         };
@@ -132,7 +150,7 @@ impl Thread {
         let log = Writer::spawn("observed log", log, move |outcome| {
             let _ = post.send(Message::Flushed(outcome));
         });
-        let questions = telemetry.questions.clone();
+        let (questions, glance) = (telemetry.questions.clone(), telemetry.glance.clone());
         let work = move || {
             // On Linux this is the thread's own.
             if let Err(error) = rustix::process::nice(NICENESS) {
@@ -141,6 +159,7 @@ impl Thread {
             let (mut replica, outputs, unsaved) =
                 (Replica::start(config, records), Vec::new(), VecDeque::new());
             *replica.shares() = shares.last().clone();
+            segments.newest().inspect(|&newest| replica.follow_segment(newest));
             let worker = Worker {
                 replica,
                 outputs,
@@ -150,6 +169,7 @@ impl Thread {
                 shares,
                 on_failure,
                 questions,
+                glance,
                 unsaved,
             };
             worker.run(clock, &inbox, &report);
@@ -188,6 +208,7 @@ struct Worker {
     shares: SavedShares,
     on_failure: Box<dyn Fn(&DiskError) -> String + Send>,
     questions: broadcast::Sender<Question>,
+    glance: watch::Sender<Glance>,
     /// Clients who wait to hear that a batch is saved, the oldest first.
     unsaved: VecDeque<(Receipt, Client)>,
 }
@@ -199,6 +220,7 @@ impl Worker {
         inbox: &mpsc::Receiver<Message>,
         reports: &mpsc::Sender<Report>,
     ) {
+        self.publish();
         for message in inbox {
             let now = clock.now();
             match message {
@@ -209,13 +231,15 @@ impl Worker {
                 Message::Flushed(Ok(())) => self.replica.flushed(now, &mut self.outputs),
                 Message::Flushed(Err(failure)) => {
                     let failure = (self.on_failure)(&failure);
+                    self.replica.flush_failed(failure.clone());
+                    self.publish();
                     for (_, client) in self.unsaved.drain(..) {
                         let _ = client.send(Err(WriteError::Disk(failure.clone())));
                     }
-                    self.replica.flush_failed(failure);
                 }
                 Message::Stop => break,
             }
+            self.publish();
             let outputs = std::mem::take(&mut self.outputs);
             let saves = outputs.iter().any(|it| matches!(it, Output::Disk(Chore::Save(_))));
             outputs.into_iter().for_each(|output| self.carry_out(output));
@@ -226,6 +250,14 @@ impl Worker {
             }
         }
         self.log.finish();
+    }
+
+    fn publish(&self) {
+        self.glance.send_replace(Glance {
+            progress: self.replica.progress(),
+            view: Some(self.replica.view()),
+            disk_failure: self.replica.disk_failure().cloned(),
+        });
     }
 
     fn carry_out(&mut self, output: Output) {

@@ -198,3 +198,16 @@ fn fill_the_disk(fleet: &Fleet) {
     fleet.limit_files(VICTIM, Some(size + 3000));
     fleet.process(VICTIM).prints("The disk is full");
 }
+
+#[test]
+fn a_backup_has_the_archive_that_a_refounding_left() {
+    let fleet = Fleet::found(1);
+    let (former, backup) =
+        (fleet.folder(0).join("fleet-0123/data"), fleet.dir.path().join("backup"));
+    fs::create_dir_all(&former).unwrap();
+    fs::write(former.join("archive.sqlite"), "the former order").unwrap();
+    let mut command = Command::new(TIDEWATCH);
+    output_of(command.args(["backup", "--dir"]).arg(fleet.folder(0)).arg(&backup));
+    let copy = fs::read_to_string(backup.join("fleet-0123/data/archive.sqlite"));
+    assert_eq!(copy.unwrap(), "the former order");
+}

@@ -65,6 +65,17 @@ fn report(fleet: &Fleet, node: usize) -> Result<Value, ClientError> {
     fleet.client(node).post("/v1/observed", &batch)
 }
 
+/// Each batch has a wait of its own, since a busy machine saves few of them in one.
+fn report_until(fleet: &Fleet, is_enough: impl Fn() -> bool) {
+    for _ in 0..DISK_MB / 2 {
+        (0..20).for_each(|_| until("a batch to be saved", || report(fleet, 0).is_ok()));
+        if is_enough() {
+            return;
+        }
+    }
+    panic!("twice the disk was not enough");
+}
+
 /// Four nodes, of which the first is on a small disk and the last is down: every vote is needed.
 fn fleet_that_needs_a_small_disk() -> (Fleet, SmallDisk) {
     let mut fleet = Fleet::found(4);
@@ -117,10 +128,7 @@ fn a_node_whose_disk_something_else_has_filled_makes_room_unaided() {
     let (mut fleet, disk) = fleet_that_needs_a_small_disk();
     let load = Load::on(&fleet);
     // Until it has begun to give up history, and so has noted what others hold of it.
-    until("the disk to fill with history", || {
-        (0..20).for_each(|_| _ = report(&fleet, 0));
-        disk.segments("own") > 0
-    });
+    report_until(&fleet, || disk.segments("own") > 0);
 
     disk.fill("while-it-runs");
     load.makes_progress();
@@ -138,10 +146,7 @@ fn stopped_with_history() -> (Fleet, SmallDisk) {
     let mut fleet = Fleet::found(1);
     let disk = SmallDisk::under(&fleet, 0);
     disk.start(&mut fleet, 0);
-    until("eight segments", || {
-        (0..20).for_each(|_| _ = report(&fleet, 0));
-        disk.segments("log") >= 8
-    });
+    report_until(&fleet, || disk.segments("log") >= 8);
     fleet.stop(0);
     Segments::at(&disk.data).note_shared(Timestamp(u64::MAX)).unwrap();
     (fleet, disk)

@@ -217,3 +217,15 @@ fn a_log_is_not_read_back_until_all_that_it_holds_is_flushed() {
         assert_eq!(fixture.contents(), sound(&"abcd"[..4 - torn_bytes]));
     }
 }
+
+#[test]
+fn no_record_is_lost_to_one_bit_of_the_header() {
+    let log = log_of("a b c");
+    let whole = fs::read(&log.path).unwrap();
+    for bit in 0..HEADER_BYTES * 8 {
+        let mut bytes = whole.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        fs::write(&log.path, bytes).unwrap();
+        assert_eq!(log.contents(), suspect("abc"), "bit {bit}");
+    }
+}

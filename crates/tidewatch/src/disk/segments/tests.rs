@@ -49,9 +49,9 @@ fn twenty_days_by(data: &Path, clock: impl Fn(u32) -> Timestamp) -> Segments {
 fn history(segments: &Segments, author: Option<MemberId>) -> Vec<i64> {
     let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
     let query = Query { key: "p001/n".into(), author, from, to, after: None, through: None };
-    let first = segments.page(ME, &query, None, usize::MAX);
+    let first = segments.page(ME, &query, None, usize::MAX).unwrap();
     let pages = std::iter::successors(Some(first), |page| {
-        Some(segments.page(ME, &query, Some(page.next?), usize::MAX))
+        Some(segments.page(ME, &query, Some(page.next?), usize::MAX).unwrap())
     });
     let amount = |item| match item {
         Item::Update { action: Action::Add(amount), .. } => amount,
@@ -72,7 +72,7 @@ fn own_updates_outlast_every_limit_until_another_node_holds_them() {
     segments.expire(ME, nothing, day(16)).unwrap();
     assert_eq!(history(&segments, Some(ME)), [-1, 17, 18, 19]);
     segments.expire(ME, nothing, day(400)).unwrap();
-    let state = replica(Log::read(&segments.log)).view();
+    let state = replica(Log::read(&segments.log).unwrap()).view();
     assert_eq!(state.get("p001/n").unwrap().content, Content::Counter(190));
 }
 
