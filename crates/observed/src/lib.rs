@@ -14,6 +14,7 @@ mod changes;
 pub mod history;
 pub mod idempotency;
 mod port;
+mod precedence;
 pub mod record;
 mod replica;
 mod shares;

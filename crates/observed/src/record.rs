@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Timestamp, codec};
 
 use crate::idempotency::Entry;
+use crate::precedence::Note;
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
 use crate::state::holding::Holding;
@@ -46,6 +47,10 @@ pub enum Record {
     Discard(Hash),
     /// Writes of our own that had idempotency keys.
     Keyed(Vec<Entry>),
+    /// What clients wrote on this disk, as far as a lost branch must give way to it.
+    Noted(Vec<Note>),
+    /// The disk was put back from a copy, so what was noted before may be older than a lost branch.
+    Restored,
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -101,6 +106,14 @@ pub fn keyed(entries: Vec<Entry>) -> Vec<u8> {
     frame(None, &Record::Keyed(entries))
 }
 
+pub(crate) fn noted(notes: Vec<Note>) -> Vec<u8> {
+    frame(None, &Record::Noted(notes))
+}
+
+pub(crate) fn restored() -> Vec<u8> {
+    frame(None, &Record::Restored)
+}
+
 /// Whose record it is, without reading the rest.
 pub fn author(record: &[u8]) -> Option<MemberId> {
     Unpack(record).narrow::<u16>().ok()?.checked_sub(1).map(MemberId)
@@ -118,6 +131,7 @@ impl Record {
     pub fn replay(&self, mut pages: Unpack, holding: &Holding) -> Option<Arc<Snapshot>> {
         let snapshot = match self {
             Record::Opening(..) | Record::Discard(_) | Record::Keyed(_) => return None,
+            Record::Noted(_) | Record::Restored => return None,
             Record::Run(run, expected) => {
                 let snapshot =
                     run.fold(Owner::Checked, holding.base_of(run)?, &mut Effort::unbounded()).ok();

@@ -16,14 +16,13 @@ use crate::state::batch::{Batch, Op, Step};
 use crate::state::cell::Kind;
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::{self, Definition, KEY_BYTES_MAX, SHARED, Slot};
+use crate::state::limits::{self, Excess, TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 use crate::state::snapshot::Snapshot;
-use crate::state::source::{Source, UNIT_BYTES_MAX};
+use crate::state::source::Source;
 use crate::state::value::Value;
 
 /// A batch is folded in one go. This keeps that to milliseconds.
 pub const BATCH_UPDATES_MAX: usize = 10_000;
-/// For a register's string and for a set's element.
-pub const TEXT_BYTES_MAX: usize = 4096;
 
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct Update {
@@ -52,8 +51,21 @@ impl Action {
         }
     }
 
+    pub(crate) fn within_limits(&self) -> Result<(), Excess> {
+        match self {
+            Action::Set(value) => limits::reading(value, &Source::default()),
+            Action::Measure(value, source) => limits::reading(value, source),
+            Action::Insert(element) | Action::Remove(element) => limits::text(element),
+            Action::Add(_) | Action::Delete => Ok(()),
+        }
+    }
+
     pub(crate) fn takes_away(&self) -> bool {
         matches!(self, Action::Remove(_) | Action::Delete)
+    }
+
+    fn takes_the_unit_away(&self) -> bool {
+        matches!(self, Action::Measure(_, source) if source.unit.as_deref() == Some(""))
     }
 }
 
@@ -106,26 +118,14 @@ impl Update {
         if !dictionary::may_write(name, &self.key) {
             return Err(WriteError::Namespace { key: key(), name: name.into() });
         }
-        match &self.action {
-            _ if !dictionary::is_well_formed(&self.key) => Err(WriteError::BadKey(key())),
-            Action::Measure(_, Source { unit: Some(unit), .. }) if unit.len() > UNIT_BYTES_MAX => {
-                Err(WriteError::UnitTooLong(key()))
-            }
-            Action::Set(Value::Float(number)) | Action::Measure(Value::Float(number), _)
-                if !number.is_finite() =>
-            {
-                Err(WriteError::NotFinite(key()))
-            }
-            Action::Set(Value::Text(text))
-            | Action::Measure(Value::Text(text), _)
-            | Action::Insert(text)
-            | Action::Remove(text)
-                if text.len() > TEXT_BYTES_MAX =>
-            {
-                Err(WriteError::TextTooLong(key()))
-            }
-            _ => Ok(()),
+        if !dictionary::is_well_formed(&self.key) {
+            return Err(WriteError::BadKey(key()));
         }
+        self.action.within_limits().map_err(|excess| match excess {
+            Excess::NotFinite => WriteError::NotFinite(key()),
+            Excess::Text => WriteError::TextTooLong(key()),
+            Excess::Unit => WriteError::UnitTooLong(key()),
+        })
     }
 }
 
@@ -155,35 +155,37 @@ pub(crate) fn compose_with<'a>(
     if !(1..=BATCH_UPDATES_MAX).contains(&updates.len()) {
         return Err(WriteError::BatchSize(updates.len()));
     }
-    let mut meets_others = BTreeMap::<&String, bool>::new();
+    // By key: whether its updates bear on other cells, and their positions in the batch.
+    let mut by_key = BTreeMap::<&String, (bool, Vec<usize>)>::new();
     for update @ Update { key, action } in updates {
         update.validate(name)?;
         // A plain value for a private register is most of all updates, and needs no reading.
         if key.starts_with(SHARED) || !matches!(action, Action::Set(_)) {
-            *meets_others.entry(key).or_default() |= key.starts_with(SHARED) || action.takes_away();
+            by_key.entry(key).or_default().0 |= key.starts_with(SHARED) || action.takes_away();
         }
     }
-    indexes.begin_batch();
-    let others = meets_others
-        .into_iter()
-        .map(|(key, meets)| (key, if meets { others(key) } else { Vec::new() }));
-    let others: Vec<_> = others.collect();
-    for (key, snapshots) in others.iter().filter(|(_, snapshots)| !snapshots.is_empty()) {
-        indexes.refresh(me, key, snapshots);
+    for (at, Update { key, action }) in updates.iter().enumerate() {
+        if let Some((meets_others, positions)) = by_key.get_mut(key) {
+            *meets_others |= action.takes_the_unit_away();
+            positions.push(at);
+        }
     }
-    let (mut contexts, nobody) = (BTreeMap::new(), Index::default());
-    for (key, snapshots) in others {
-        let index = indexes.get(key).filter(|_| !snapshots.is_empty()).unwrap_or(&nobody);
-        contexts.insert(key, Context::new(me, own.cell(key), snapshots, index));
+    // One key at a time, since what all authors say of every key in a batch may not fit in memory.
+    indexes.begin_batch();
+    let (mut ops, nobody) = (BTreeMap::new(), Index::default());
+    for (key, (meets_others, positions)) in by_key {
+        let snapshots = if meets_others { others(key) } else { Vec::new() };
+        let index = if snapshots.is_empty() { &nobody } else { indexes.of(me, key, &snapshots) };
+        let mut context = Context::new(me, own.cell(key), snapshots, index);
+        for at in positions {
+            let said = context.ops(&updates[at].action, time);
+            ops.insert(at, said.ok_or_else(|| WriteError::Overflow(key.clone()))?);
+        }
     }
     let mut draft = Draft::new(own, updates.len());
-    for Update { key, action } in updates {
-        match (contexts.get_mut(key), action) {
-            (Some(context), action) => {
-                let ops =
-                    context.ops(action, time).ok_or_else(|| WriteError::Overflow(key.clone()))?;
-                ops.into_iter().for_each(|op| draft.push(key, op));
-            }
+    for (at, Update { key, action }) in updates.iter().enumerate() {
+        match (ops.remove(&at), action) {
+            (Some(ops), _) => ops.into_iter().for_each(|op| draft.push(key, op)),
             (None, Action::Set(value)) => {
                 draft.push(key, Op::Set(value.clone(), Source::default()))
             }

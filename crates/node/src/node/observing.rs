@@ -9,8 +9,8 @@ use tidewatch_fleet::{MemberId, MemberSet, Now, codec};
 use tidewatch_observed::{Config, Report, Routes};
 
 use super::Node;
-use crate::Effect;
 use crate::wire::Message;
+use crate::{Effect, State};
 
 impl Node {
     /// What to start this node's replica with.
@@ -27,7 +27,7 @@ impl Node {
     pub(super) fn tick_observed(&mut self, now: Now, out: &mut Vec<Effect>) {
         if self.port.is_due(now.uptime) {
             let fleet = (self.latest_roster().clone(), self.ledger().vouches().snapshots().clone());
-            let routes = self.routes();
+            let routes = self.routes(now);
             out.push(Effect::Brief(self.port.brief(now.uptime, fleet, routes).into()));
         }
     }
@@ -55,11 +55,12 @@ impl Node {
         self.mesh.informed()
     }
 
-    fn routes(&self) -> Routes {
+    fn routes(&self, now: Now) -> Routes {
         let (mesh, neighbours) = (&self.mesh, self.neighbours.members());
         let authors = (0..self.latest_roster().members.len() as u16).map(MemberId);
         let down_bits_s = |peer| Some((peer, mesh.capacity(peer)?.down_bits_s));
         Routes {
+            is_live: self.state(now) == State::Live,
             neighbours: neighbours.clone(),
             ready: mesh.responsive().intersection(&self.may_hear_updates()),
             feeds: authors.map(|author| mesh.feed(author)).collect(),

@@ -25,6 +25,8 @@ pub struct Claims {
     /// its snapshot lost a fork, would be crowded out, or lacks a vouch. We ask for one branch at a
     /// time, so it would be asked for again and again, and hide those behind it.
     useless: BTreeMap<MemberId, VecDeque<Hash>>,
+    /// The authors of which some of those lack only a vouch, which may be on its way.
+    shut_out: MemberSet,
 }
 
 impl Claims {
@@ -48,6 +50,14 @@ impl Claims {
         let is_useless = |mark: &Mark| useless.iter().any(|&content| mark.names(content));
         let marks = marks.iter().copied().filter(|it| holding.holds(it) || !is_useless(it));
         holding.lacking(&Vec::from_iter(marks))
+    }
+
+    /// Whether these marks may reach anything that readers should be shown, and `holding` does not.
+    pub fn is_owed(&self, author: MemberId, marks: &[Mark], holding: &Holding) -> bool {
+        match self.shut_out.contains(author) {
+            true => holding.lacking(marks).is_some(),
+            false => self.lacking(author, marks, holding).is_some(),
+        }
     }
 
     /// It replaces that peer's last. With `since`, a push may yet bring the same.
@@ -84,6 +94,7 @@ impl Claims {
     /// The author has moved on, so what was useless may no longer be.
     pub fn admitted(&mut self, author: MemberId, holding: &Holding) {
         self.useless.remove(&author);
+        self.shut_out.remove(author);
         self.need_pages.remove(author);
         self.retain(author, |_, marks| holding.lacking(marks).is_some());
     }
@@ -100,9 +111,14 @@ impl Claims {
         self.retain(author, |peer, _| lacking.contains(peer));
     }
 
+    pub fn note_shut_out(&mut self, author: MemberId, content: Hash, holding: &Holding) {
+        self.shut_out.insert(author);
+        self.note_useless(author, content, holding);
+    }
+
     /// For when the vouches change, or something is discarded.
     pub fn reconsider_useless(&mut self) {
-        self.useless.clear();
+        (self.useless, self.shut_out) = Default::default();
     }
 
     fn retain(&mut self, author: MemberId, keep: impl Fn(MemberId, &[Mark]) -> bool) {

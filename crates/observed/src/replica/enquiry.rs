@@ -14,7 +14,7 @@ use tidewatch_mesh::Class;
 use super::message::Message;
 use super::outbox::Outbox;
 use super::{Output, Replica};
-use crate::history::{Bookmark, PAGE_BYTES_MAX, Page, Query};
+use crate::history::{Bookmark, Item, PAGE_BYTES_MAX, Page, Query};
 use crate::state::dictionary::KEY_BYTES_MAX;
 
 /// Long enough for three satellite hops each way, and for the author to read its disk.
@@ -117,7 +117,7 @@ impl Replica {
         match self.enquiries.open.get(&id).map(|open| &open.stage) {
             Some(Stage::Unsent | Stage::Asked(_)) => Enquiry::Waiting,
             Some(Stage::Answered(answer)) => {
-                let page = codec::decode(&answer.page);
+                let page = codec::decode(&answer.page).ok().filter(is_within_limits);
                 self.enquiries.open.remove(&id);
                 page.map_or(Enquiry::Failed, Enquiry::Answered)
             }
@@ -171,6 +171,13 @@ impl Replica {
         }
         open.stage = Stage::Answered(answer);
     }
+}
+
+fn is_within_limits(page: &Page) -> bool {
+    page.items.iter().all(|item| match item {
+        Item::Update { action, .. } => action.within_limits().is_ok(),
+        Item::Gap(gap) => gap.key.len() <= KEY_BYTES_MAX,
+    })
 }
 
 fn digest(question: &Question, page: &[u8]) -> Hash {

@@ -256,8 +256,12 @@ impl Replica {
         self.cross_examine(author, &seal);
         self.note_claim((author, marks), peer, None);
         let holding = self.store.holding(author);
-        if holding.supersedes(&manifest.vector, seal.content) || self.shuts_out(author, &seal) {
+        if holding.supersedes(&manifest.vector, seal.content) {
             self.claims.note_useless(author, seal.content, holding);
+            return self.settle(receipt, Verdict::Lacking);
+        }
+        if self.shuts_out(author, &seal) {
+            self.claims.note_shut_out(author, seal.content, holding);
             return self.settle(receipt, Verdict::Lacking);
         }
         let mut held = holding.pages();

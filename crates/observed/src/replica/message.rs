@@ -75,10 +75,21 @@ pub struct Probe {
     pub fingerprints: Vec<[u8; 4]>,
 }
 
+/// How much the speaker's claims are worth to a node that is catching up.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has started, and may be on an old or empty disk itself.
+    #[default]
+    Behind,
+    /// It has started, is live, and holds all that every one of its neighbours claimed.
+    Level,
+    CaughtUp,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     /// What is on disk of the groups of authors whose fingerprints differ, and of the asker.
-    Differences(Vec<Claimed>),
+    Differences(Vec<Claimed>, Standing),
     /// No deltas if the speaker has nothing that was asked for.
     Deltas(Claimed, Vec<Delta>),
     Manifest(Vec<Mark>, Box<Manifest>),

@@ -12,8 +12,9 @@ use tidewatch_fleet::{MemberId, MemberSet, Now};
 use tidewatch_mesh::Class;
 
 use super::Replica;
-use super::message::{Claimed, Message, Probe, Request};
-use super::outbox::Outbox;
+use super::message::{Claimed, Message, Probe, Request, Standing};
+use super::outbox::{Outbox, PACKET_BYTES};
+use super::readiness::Haste;
 use super::store::Store;
 use crate::state::snapshot::Mark;
 
@@ -21,18 +22,24 @@ use crate::state::snapshot::Mark;
 const GROUP: usize = 8;
 /// Answers to probes take at most one part in so many of the downlink.
 const ANSWERS_ONE_IN: u32 = 16;
+/// While pushes are queued, probes are so many times further apart at most.
+const FULL_WAITS: u32 = 4;
 
 impl Replica {
     /// A probe is never sent again. The next goes to another neighbour anyway.
     pub(super) fn probe(&mut self, now: Now, outbox: &mut Outbox) {
-        let (unheard, is_urgent) = self.readiness.unheard(&outbox.routes.neighbours);
-        let unprobed = unheard.difference(&self.probed);
-        let wait = match is_urgent && !unprobed.is_empty() {
-            true => self.cadence.round_trip / 2,
-            false => {
-                self.cadence.settle.max(self.cadence.time_for(self.answer_bytes) * ANSWERS_ONE_IN)
-            }
+        let (unprobed, haste) =
+            self.readiness.unheard(&outbox.routes.neighbours.difference(&self.probed));
+        let (answer, soonest) =
+            (self.cadence.time_for(self.answer_bytes), self.cadence.round_trip / 2);
+        let wait = match haste {
+            Haste::Urgent => soonest,
+            Haste::Soon => soonest.max(answer * ANSWERS_ONE_IN / 4),
+            Haste::None => self.cadence.settle.max(answer * ANSWERS_ONE_IN),
         };
+        // Pushes that fill the uplink may be of updates that are on no other disk.
+        let is_full = outbox.routes.link.queued_bytes[Class::Observed as usize] > PACKET_BYTES / 2;
+        let wait = if is_full && self.readiness.has_caught_up() { wait * FULL_WAITS } else { wait };
         if now.uptime < self.probed_at + wait {
             return;
         }
@@ -55,7 +62,7 @@ impl Replica {
         &mut self,
         now: Now,
         peer: MemberId,
-        claimed: Vec<Claimed>,
+        (claimed, standing): (Vec<Claimed>, Standing),
         bytes: usize,
     ) {
         if !self.probed.remove(peer) {
@@ -63,7 +70,7 @@ impl Replica {
         }
         // A liar's bloated answer should not stop the next probe for long.
         self.answer_bytes = bytes.min(self.roster.members.len() * 2 * size_of::<Mark>());
-        self.readiness.heard(now.uptime, peer, &claimed, &self.store);
+        self.readiness.heard(now.uptime, (peer, standing), &claimed, &self.store);
         for claimed in claimed {
             if !self.is_on_its_way(now, &claimed) {
                 self.note_claim(claimed, peer, Some(now.uptime));

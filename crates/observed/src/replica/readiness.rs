@@ -5,6 +5,11 @@
 //! to answer are waited for a little longer, in case they know more. Every answer counts, so a claim
 //! that is never made good costs that one short wait, however many liars there are.
 //!
+//! Nodes that lost their disks together must not vouch for each other. So the three must have caught
+//! up themselves, and are asked only once this node is live, when they are not on an island either.
+//! After a start of the whole fleet nobody has, so it is as good to hold all that every neighbour
+//! claimed, once each of them can say the same.
+//!
 //! *Does anybody else hold what it wrote?* Until somebody does, none of that history may go.
 
 use std::collections::BTreeMap;
@@ -13,8 +18,9 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
 
 use super::cadence::Cadence;
-use super::message::Claimed;
+use super::message::{Claimed, Standing};
 use super::store::Store;
+use crate::port::Routes;
 use crate::state::snapshot::Mark;
 use crate::state::vector::Place;
 
@@ -27,13 +33,26 @@ const SILENCE_WAIT: Duration = Duration::from_secs(30);
 #[derive(Debug)]
 struct Witness {
     peer: MemberId,
+    standing: Standing,
+    heard_at: Duration,
     owed: BTreeMap<MemberId, Vec<Mark>>,
+}
+
+/// How soon to probe again.
+#[derive(Debug, Clone, Copy)]
+pub enum Haste {
+    Urgent,
+    Soon,
+    None,
 }
 
 #[derive(Debug)]
 pub struct Readiness {
     me: MemberId,
-    has_caught_up: bool,
+    standing: Standing,
+    /// The same, with the count of flushes by which all that was held then is on disk.
+    to_tell: (Standing, u64),
+    has_been_live: bool,
     /// In the order heard.
     witnesses: Vec<Witness>,
     /// When anything that is waited for last came.
@@ -45,25 +64,53 @@ pub struct Readiness {
 
 impl Readiness {
     pub fn new(me: MemberId) -> Readiness {
-        let (witnesses, moved_at, shared_before) = Default::default();
-        Readiness { me, has_caught_up: false, witnesses, moved_at, awaited: None, shared_before }
+        let (standing, to_tell, witnesses, moved_at, shared_before) = Default::default();
+        Readiness {
+            me,
+            standing,
+            to_tell,
+            has_been_live: false,
+            witnesses,
+            moved_at,
+            awaited: None,
+            shared_before,
+        }
     }
 
     pub fn has_caught_up(&self) -> bool {
-        self.has_caught_up
+        self.standing == Standing::CaughtUp
+    }
+
+    /// What to tell neighbours. Only what is flushed is claimed, so a rise waits for that.
+    pub fn standing(&mut self, store: &Store) -> Standing {
+        let (standing, flushes) = &mut self.to_tell;
+        if *standing != self.standing {
+            (*standing, *flushes) = (self.standing, store.flushes + store.flushes_owed());
+        }
+        if store.flushes >= *flushes { *standing } else { Standing::Behind }
     }
 
     pub fn witnesses(&self) -> usize {
         self.witnesses.len()
     }
 
-    /// Those of these neighbours that it would help to hear from, and whether that is urgent.
-    pub fn unheard(&self, neighbours: &MemberSet) -> (MemberSet, bool) {
-        let heard = self.witnesses.iter().map(|it| it.peer).collect();
-        match self.has_caught_up {
-            true => (MemberSet::new(), false),
-            false => (neighbours.difference(&heard), self.witnesses.len() < WITNESSES),
+    /// Those of these neighbours that it would help to hear from, and how soon.
+    pub fn unheard(&self, neighbours: &MemberSet) -> (MemberSet, Haste) {
+        if self.has_caught_up() {
+            return (MemberSet::new(), Haste::None);
         }
+        let mut unheard = neighbours.difference(&self.heard_of(Standing::Behind));
+        let sure = self.heard_of(Standing::CaughtUp);
+        if unheard.is_empty() && self.has_been_live {
+            unheard = neighbours.difference(&self.heard_of(Standing::Level));
+        }
+        let haste = match self.witnesses.len() {
+            _ if unheard.is_empty() => Haste::None,
+            ..WITNESSES => Haste::Urgent,
+            _ if self.has_been_live && sure.len() < WITNESSES => Haste::Soon,
+            _ => Haste::None,
+        };
+        (unheard, haste)
     }
 
     /// Another node holds all that we wrote in the segments opened before this.
@@ -71,20 +118,29 @@ impl Readiness {
         self.shared_before
     }
 
-    pub fn heard(&mut self, now: Duration, peer: MemberId, claimed: &[Claimed], store: &Store) {
+    pub fn heard(
+        &mut self,
+        now: Duration,
+        (peer, standing): (MemberId, Standing),
+        claimed: &[Claimed],
+        store: &Store,
+    ) {
         let ours = claimed.iter().filter(|(author, _)| *author == self.me).flat_map(|(_, it)| it);
         self.note_shared(&ours.map(|mark| mark.place).collect::<Vec<_>>(), store);
-        if self.has_caught_up {
+        if self.has_caught_up() {
             return;
         }
         let mut owed: BTreeMap<_, _> = claimed.iter().cloned().collect();
         owed.retain(|&author, marks| store.holding(author).lacking(marks).is_some());
         match self.witnesses.iter_mut().find(|it| it.peer == peer) {
+            Some(witness) if standing > witness.standing => {
+                *witness = Witness { peer, standing, heard_at: now, owed }
+            }
             // A liar's branch may since have been crowded out everywhere. To hold all that the
             // witness has now is as good.
             Some(witness) => witness.owed.retain(|author, _| owed.contains_key(author)),
             None => {
-                self.witnesses.push(Witness { peer, owed });
+                self.witnesses.push(Witness { peer, standing, heard_at: now, owed });
                 self.moved_at = if self.witnesses.len() <= WITNESSES { now } else { self.moved_at };
             }
         }
@@ -108,38 +164,62 @@ impl Readiness {
     pub fn review(
         &mut self,
         now: Duration,
-        (neighbours, others): (&MemberSet, usize),
+        (Routes { neighbours, is_live, .. }, others): (&Routes, usize),
         cadence: &Cadence,
         is_lacking: impl Fn(MemberId, &[Mark]) -> bool,
     ) {
-        if self.has_caught_up {
+        if self.has_caught_up() {
             return;
+        }
+        if *is_live && !std::mem::replace(&mut self.has_been_live, true) {
+            (self.witnesses, self.moved_at) = (Vec::new(), now);
         }
         let mut met = MemberSet::new();
         for witness in &mut self.witnesses {
             let now_held = witness.owed.extract_if(.., |&author, marks| !is_lacking(author, marks));
             met.extend(now_held.map(|(author, _)| author));
         }
-        if met.contains(self.me) || !met.is_empty() && self.content() < WITNESSES {
+        if !is_live || met.contains(self.me) || !met.is_empty() && self.content() < WITNESSES {
             self.moved_at = now;
         }
         // By then a feed has had its time, and each claimant has been asked.
         let (still, patience) = (now - self.moved_at, cadence.quiet + 8 * cadence.round_trip);
         let first_are_met = self.witnesses.iter().take(WITNESSES).all(|it| it.owed.is_empty());
-        let heard_all = self.unheard(neighbours).0.is_empty() && !neighbours.is_empty();
-        self.has_caught_up = match self.content() >= WITNESSES.min(others) {
+        let (met, unmet): (Vec<_>, Vec<_>) =
+            self.witnesses.iter().partition(|it| it.owed.is_empty());
+        let is_given_up = |it: &&Witness| still.min(now - it.heard_at) > patience;
+        let are_met = unmet.is_empty() || met.len() >= WITNESSES && unmet.iter().all(is_given_up);
+        let has_met = |standing| {
+            *is_live
+                && are_met
+                && !neighbours.is_empty()
+                && neighbours.is_subset(&self.heard_of(standing))
+        };
+        let has_caught_up = match self.content() >= WITNESSES {
+            _ if others == 0 => true,
+            _ if !self.has_been_live => false,
             true => first_are_met || still > patience,
-            false if heard_all && self.content() == self.witnesses.len() => still > LINKS_WAIT,
+            // There is nobody else who could know more.
+            false if neighbours.len() >= others && has_met(Standing::Behind) => true,
+            false if has_met(Standing::Level) => still > LINKS_WAIT,
             // Most of any node's neighbours may be liars, and must not keep it from its work.
             false => !self.witnesses.is_empty() && still > patience + SILENCE_WAIT,
         };
-        if self.has_caught_up {
-            self.witnesses = Vec::new();
+        self.standing = if has_met(Standing::Behind) { Standing::Level } else { Standing::Behind };
+        if has_caught_up {
+            (self.standing, self.witnesses) = (Standing::CaughtUp, Vec::new());
         }
     }
 
+    /// Those that have answered with at least this standing.
+    fn heard_of(&self, standing: Standing) -> MemberSet {
+        self.witnesses.iter().filter(|it| it.standing >= standing).map(|it| it.peer).collect()
+    }
+
+    /// How many that had caught up themselves have had their claims met.
     fn content(&self) -> usize {
-        self.witnesses.iter().filter(|it| it.owed.is_empty()).count()
+        let is_content = |it: &&Witness| it.standing == Standing::CaughtUp && it.owed.is_empty();
+        self.witnesses.iter().filter(is_content).count()
     }
 
     fn note_shared(&mut self, theirs: &[Place], store: &Store) {

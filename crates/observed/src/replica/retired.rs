@@ -47,18 +47,17 @@ impl Replica {
         let mut unvouched = Vec::new();
         for author in self.retired.unchecked.clone().iter() {
             let holding = self.store.holding(author);
-            if self.store.has_unsaved(author) || self.store.claimed(author) != holding.marks() {
-                continue;
-            }
             let seals = holding.branches().iter().map(|branch| branch.seal);
             let snapshots: Vec<_> = seals
                 .filter(|seal| self.shuts_out(author, seal))
                 .map(|seal| seal.content)
                 .take(BRANCHES_MAX)
                 .collect();
+            let is_flushed =
+                |&it: &Hash| self.store.claimed(author).iter().any(|mark| mark.names(it));
             if snapshots.is_empty() {
                 self.retired.unchecked.remove(author);
-            } else {
+            } else if snapshots.iter().all(is_flushed) {
                 unvouched.push((author, snapshots));
             }
         }

@@ -14,7 +14,7 @@ use tidewatch_mesh::fetch::{self, Requests};
 use super::assembly::SPAN_PAGES_MAX;
 use super::cadence::{AUTHOR_BYTES, Cadence};
 use super::diff::{Terms, diff};
-use super::message::{Message, REPLY_BYTES_MAX, Reply, Request, Span};
+use super::message::{Message, REPLY_BYTES_MAX, Reply, Request, Span, Standing};
 use super::outbox::Outbox;
 use super::probe;
 use super::store::Store;
@@ -46,6 +46,8 @@ pub struct Server {
     favourite: Option<Favourite>,
     /// What the rest have earned while a favourite was served.
     shared_bytes: isize,
+    /// What answers to probes are to say of this node.
+    pub standing: Standing,
 }
 
 impl Server {
@@ -120,7 +122,7 @@ impl Server {
             Request::Probe(probe) => {
                 let members = outbox.routes.feeds.len();
                 outbox.charge_reading(CLASS, members * AUTHOR_BYTES / 16);
-                Reply::Differences(probe::differences(&probe, peer, members, store))
+                Reply::Differences(probe::differences(&probe, peer, members, store), self.standing)
             }
             Request::Snapshot { author, place, held, mut footings, deltas_bytes_max } => {
                 let holding = store.holding(author);

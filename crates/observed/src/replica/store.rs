@@ -4,7 +4,7 @@
 //! *claims* to hold a snapshot only once that is flushed, because on such a claim the author may
 //! let go of its own history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +14,13 @@ use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Time
 use super::{Chore, Output};
 use crate::changes::Changes;
 use crate::idempotency::{Entry, IdempotencyKey, Remembered};
+use crate::precedence::Precedence;
 use crate::record::{self, Opening, Record};
 use crate::state::holding::Holding;
 use crate::state::run::Run;
 use crate::state::snapshot::{Mark, Snapshot};
+use crate::state::vector::Place;
+use crate::update::Update;
 
 /// What was received can be had again, so it waits this long for a flush to share.
 const FLUSH_EVERY: Duration = Duration::from_secs(1);
@@ -50,6 +53,7 @@ pub struct Store {
     nobody: Kept,
     pub changes: Changes,
     remembered: Remembered,
+    pub precedence: Precedence,
     segment: Segment,
     /// Nodes that see the same traffic should not all write out their state in the same second.
     segment_bytes: usize,
@@ -70,6 +74,7 @@ impl Store {
             nobody: Kept::default(),
             changes: Changes::new(start),
             remembered: Remembered::default(),
+            precedence: Precedence::default(),
             segment: Segment::default(),
             segment_bytes: SEGMENT_BYTES - start.0 as usize % (SEGMENT_BYTES / 2),
             unsaved: Vec::new(),
@@ -82,11 +87,15 @@ impl Store {
         store.segment.opening = record::opening_of(&records);
         let later = records.iter().skip(1 + record::opening_snapshots(&records));
         store.segment.bytes = later.map(Vec::len).sum();
-        let mut keyed = Vec::new();
+        let (mut keyed, mut noted) = (Vec::new(), Vec::new());
         for bytes in records {
             let Some((record, pages)) = record::decode(&bytes) else { continue };
             if let Record::Keyed(entries) = record {
                 keyed.extend(entries);
+            } else if let Record::Noted(notes) = record {
+                noted.extend(notes);
+            } else if let Record::Restored = record {
+                noted.clear();
             } else if let Some(author) =
                 record::author(&bytes).filter(|it| it.index() < MEMBERS_MAX)
             {
@@ -100,6 +109,8 @@ impl Store {
         }
         keyed.retain(|entry| store.holding(me).covers(entry.place));
         keyed.into_iter().for_each(|entry| store.remembered.insert(entry));
+        noted.retain(|note| store.holding(me).covers(note.place));
+        noted.iter().for_each(|note| store.precedence.insert(note));
         store.authors.iter_mut().for_each(|author| author.claimed = author.holding.marks());
         store
     }
@@ -193,7 +204,7 @@ impl Store {
 
     pub fn discard(&mut self, now: Duration, author: MemberId, content: Hash) {
         if let Some(old) = self.kept_mut(author).holding.discard(content) {
-            self.changes.note(now, || all_keys(&old));
+            self.note_all_keys(now, &old, &[]);
             self.log(record::discard(author, content));
             self.unsaved_authors.insert(author);
         }
@@ -207,6 +218,19 @@ impl Store {
     pub fn remember(&mut self, entry: Entry) {
         self.remembered.insert(entry);
         self.log(record::keyed(vec![entry]));
+    }
+
+    /// For a client's batch that is yet to be logged.
+    pub fn note(&mut self, place: Place, updates: &[Update]) {
+        if let Some(note) = self.precedence.note(place, updates) {
+            self.log(record::noted(vec![note]));
+        }
+    }
+
+    pub fn restored(&mut self) {
+        if mem::take(&mut self.precedence).last_stream().is_some() {
+            self.log(record::restored());
+        }
     }
 
     pub fn log(&mut self, record: Vec<u8>) {
@@ -246,6 +270,8 @@ impl Store {
             opening.insert(0, record::opening(opened, opening.len()));
             let keyed = Some(self.remembered.entries()).filter(|entries| !entries.is_empty());
             opening.extend(keyed.map(record::keyed));
+            let noted = Some(self.precedence.notes()).filter(|notes| !notes.is_empty());
+            opening.extend(noted.map(record::noted));
             out.push(Output::Disk(Chore::Roll { closed, opening }));
         }
     }
@@ -274,11 +300,25 @@ impl Store {
     fn show(&mut self, now: Duration, snapshot: &Arc<Snapshot>, run: Option<&Arc<Run>>) -> bool {
         let kept = self.kept_mut(snapshot.author);
         let Some(replaced) = kept.holding.admit(snapshot, run) else { return false };
-        self.changes.note(now, || match &replaced[..] {
-            [old] => snapshot.contribution.changes_since(&old.contribution),
-            _ => replaced.iter().chain([snapshot]).flat_map(|it| all_keys(it)).collect(),
-        });
+        let is_alone = kept.holding.branches_near(snapshot.seal.place).count() == 1;
+        match &replaced[..] {
+            [old] if is_alone || run.is_some() => {
+                self.changes.note(now, || snapshot.contribution.changes_since(&old.contribution))
+            }
+            _ => self.note_all_keys(now, snapshot, &replaced),
+        }
         true
+    }
+
+    /// A branch that comes or goes changes the keys of those beside it too: it may have deleted
+    /// them, and since compacted them away.
+    fn note_all_keys(&mut self, now: Duration, branch: &Arc<Snapshot>, replaced: &[Arc<Snapshot>]) {
+        let beside = self.authors[branch.author.index()].holding.branches_near(branch.seal.place);
+        self.changes.note(now, || {
+            let entries =
+                beside.chain([branch]).chain(replaced).map(|it| it.contribution.entries());
+            Vec::from_iter(BTreeSet::from_iter(entries.flatten().map(|(key, _)| key)))
+        });
     }
 
     fn kept(&self, author: MemberId) -> &Kept {
@@ -291,8 +331,4 @@ impl Store {
         }
         &mut self.authors[author.index()]
     }
-}
-
-fn all_keys(snapshot: &Snapshot) -> Vec<&str> {
-    snapshot.contribution.entries().map(|(key, _)| key).collect()
 }

@@ -4,6 +4,7 @@
 //! that gather during one flush share the next, and its one signature. Until that flush is done
 //! nobody is told of them: not the client, not a reader here, not a neighbour.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
@@ -19,10 +20,12 @@ use crate::record;
 use crate::shares::{Change, Shares};
 use crate::state::Flaw;
 use crate::state::batch::{Batch, Op, Step};
+use crate::state::cell::{Body, Cell};
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED};
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
+use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
 use crate::state::vector::{KeyId, Place};
 use crate::update::{self, Action, Indexes, Update, WriteError};
@@ -43,6 +46,10 @@ pub struct Writer {
     tip: Contribution,
     /// Branches that are too large to join, until something is taken away.
     apart: BTreeSet<Hash>,
+    /// Those, and the branches of former keys, once the tip has buried what it takes from them.
+    outranked: BTreeSet<Hash>,
+    /// This start's last batch for a client.
+    written: Option<Place>,
     /// The signed snapshot that the tip grew from, and the unsigned batches since.
     base: Option<Place>,
     open: Option<Run>,
@@ -64,6 +71,8 @@ impl Writer {
             indexes,
             tip,
             apart,
+            outranked: BTreeSet::new(),
+            written: None,
             base: None,
             open: None,
             logged,
@@ -103,6 +112,8 @@ impl Writer {
         }
         self.tip = next;
         let place = Place { start: self.start, sequence: after + 1 };
+        self.written = Some(place);
+        store.note(place, updates);
         if let Some(key) = client.and_then(|client| client.key) {
             store.remember(Entry::new(key, updates, place));
         }
@@ -205,32 +216,109 @@ impl Writer {
         self.crypto.sign(&self.key, Purpose::History, digest)
     }
 
+    /// Whether readers here are yet to see the join of some branch that they are shown.
+    pub fn is_joining(&self) -> bool {
+        self.logged.iter().chain(&self.saving).any(|(_, run)| run.is_none())
+    }
+
+    /// Joins a lost branch as soon as it is back, since until then readers go by the clock. One that
+    /// has our last write waits for the next, so that two nodes with one key fall quiet in the end.
+    pub fn welcome(&mut self, me: MemberId, store: &mut Store) {
+        let branches = store.holding(me).branches();
+        let before_this_start = || {
+            let start = store.precedence.last_stream()?;
+            let sequence = branches.iter().map(|it| it.vector().reached(start)).max()?;
+            Some(Place { start, sequence })
+        };
+        let Some(last) = self.written.or_else(before_this_start) else { return };
+        if branches.iter().any(|it| {
+            !it.vector().covers(last)
+                && !self.tip.vector.covers_all(it.vector())
+                && !self.outranked.contains(&it.seal.content)
+        }) {
+            self.take_back(me, store);
+        }
+    }
+
     /// Brings into the tip whatever this key signed in other starts, be it from the log or from
-    /// the fleet. That waits for a write, so that two nodes with one key fall quiet in the end.
+    /// the fleet.
     ///
     /// What a former key signed is never taken in, so it can use up none of this one's room.
     fn take_back(&mut self, me: MemberId, store: &mut Store) {
-        let key = KeyId::of(&self.key.public());
-        for branch in store.holding(me).branches().to_vec() {
-            if branch.key() != key
-                || self.tip.vector.covers_all(branch.vector())
-                || self.apart.contains(&branch.seal.content)
+        let (key, last) = (KeyId::of(&self.key.public()), store.precedence.last_stream());
+        let mut branches = store.holding(me).branches().to_vec();
+        self.outranked.retain(|&content| branches.iter().any(|it| it.seal.content == content));
+        // The tip must begin as what was written on this disk, for the rest to give way to it.
+        branches.sort_by_key(|it| (it.key() != key, Reverse(last.map(|s| it.vector().reached(s)))));
+        for branch in branches {
+            let content = branch.seal.content;
+            if self.tip.vector.covers_all(branch.vector())
+                || branch.key() == key
+                    && !self.apart.contains(&content)
+                    && self.join(&branch, store)
             {
-                continue;
-            }
-            // A stream's hash chain must be unbroken, so the tip is replaced only before it has one.
-            if self.tip.vector.reached(self.start) == 0
-                && branch.vector().covers_all(&self.tip.vector)
-            {
-                (self.tip, self.base) = (branch.contribution.clone(), Some(branch.seal.place));
                 continue;
             }
             // Branches too large to be one stay apart, and readers go on joining them.
-            let joined = self.tip.join(me, &branch.contribution).ok();
-            let joined = joined.filter(|it| !it.outgrows(&self.tip, QUOTA));
-            if !joined.is_some_and(|joined| self.leap(me, joined, store)) {
-                self.apart.insert(branch.seal.content);
+            self.apart.extend((branch.key() == key).then_some(content));
+            if self.outranked.insert(content) {
+                self.outrank(&branch, store);
             }
+        }
+    }
+
+    fn join(&mut self, branch: &Snapshot, store: &mut Store) -> bool {
+        // A stream's hash chain must be unbroken, so the tip is replaced only before it has one.
+        if self.tip.vector.reached(self.start) == 0 && branch.vector().covers_all(&self.tip.vector)
+        {
+            (self.tip, self.base) = (branch.contribution.clone(), Some(branch.seal.place));
+            return true;
+        }
+        let (me, since) = (branch.author, store.precedence.since(branch.vector(), branch.key()));
+        let joined =
+            self.tip.join(&branch.contribution, |key, ours, lost| since.join(me, key, ours, lost));
+        let joined = joined.ok().filter(|it| !it.outgrows(&self.tip, QUOTA));
+        joined.is_some_and(|joined| self.leap(me, joined, store))
+    }
+
+    /// Leaves a tombstone for each write in a branch that can't be joined, which this disk has since
+    /// taken away or replaced.
+    fn outrank(&mut self, branch: &Snapshot, store: &mut Store) {
+        let (author, signer) = (branch.author, KeyId::of(&self.key.public()));
+        let since = store.precedence.since(branch.vector(), signer);
+        let Some(&place) = self.tip.vector.places().last().filter(|_| !since.is_empty()) else {
+            return;
+        };
+        let (dot, time, mut cells) = (Dot { place, nonce: 0 }, self.tip.time, BTreeMap::new());
+        for (key, packed) in branch.contribution.entries() {
+            let lost = Cell::unpack(packed, branch.vector()).ok();
+            let Some(lost) = lost.filter(|it| it.body != Body::Deleted) else { continue };
+            let (mut taken, mut own) = (since.takes(key, &lost), self.tip.cell(key));
+            if let Some(Body::Register(_, source)) =
+                own.as_mut().filter(|it| taken.is_empty() && since.wrote(it)).map(|it| &mut it.body)
+                && let Some(earlier) = lost.source()
+            {
+                let described = since.describe(key, source, earlier);
+                // Readers know that a later key's value hides an earlier key's, for as long as it
+                // lasts, and keeps its unit.
+                let is_plain = branch.key() != signer && !key.starts_with(SHARED);
+                if !is_plain || described != source.clone().after(earlier.clone()) {
+                    *source = described;
+                    taken.insert(lost.dot);
+                }
+            }
+            let (body, overrides, tombstones) = Default::default();
+            let mut own = own.unwrap_or(Cell { dot, time, body, overrides, tombstones });
+            let before = own.tombstones.len();
+            own.tombstones.extend(taken.into_iter().map(|dot| (Tag { author, dot }, time)));
+            if own.tombstones.len() > before {
+                cells.insert(key, own);
+            }
+        }
+        if !cells.is_empty()
+            && let Ok(next) = self.tip.with_cells(&cells)
+        {
+            self.leap(author, next, store);
         }
     }
 

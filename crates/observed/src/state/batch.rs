@@ -12,6 +12,7 @@ use tidewatch_fleet::Timestamp;
 
 use super::Flaw;
 use super::dictionary::{Definition, Slot, Spelling};
+use super::limits;
 use super::pack::{Pack, Unpack, unzigzag, zigzag};
 use super::source::Source;
 use super::tag::Tag;
@@ -33,6 +34,14 @@ pub enum Op {
 }
 
 impl Op {
+    pub(super) fn is_within_limits(&self) -> bool {
+        match self {
+            Op::Set(value, source) => limits::reading(value, source).is_ok(),
+            Op::Insert(element) | Op::Remove(element) => limits::text(element).is_ok(),
+            _ => true,
+        }
+    }
+
     /// How many it may add to a cell.
     pub(super) fn entries(&self) -> usize {
         match self {
@@ -47,8 +56,8 @@ impl Op {
 pub struct Garbage {
     /// Another member has deleted the key, and had seen all that this cell says.
     pub is_deleted: bool,
-    /// Those that another member has removed.
-    pub insertions: Vec<u32>,
+    /// The insertions or totals that another member has removed.
+    pub parts: Vec<u32>,
     /// Those of writes that their own authors have dropped.
     pub tombstones: Vec<u32>,
 }
@@ -170,10 +179,10 @@ fn pack_op(op: &Op, to: &mut Vec<u8>, head: impl FnOnce(&mut Vec<u8>, u8) + Copy
             extended(to, if matches!(op, Op::Bury(_)) { BURY } else { OVERRIDE });
             to.list(tags, Tag::pack);
         }
-        Op::Prune(Garbage { is_deleted, insertions, tombstones }) => {
+        Op::Prune(Garbage { is_deleted, parts, tombstones }) => {
             extended(to, PRUNE);
             to.push((*is_deleted).into());
-            for positions in [insertions, tombstones] {
+            for positions in [parts, tombstones] {
                 to.list(positions, |&at, to| to.uint(at.into()));
             }
         }
@@ -191,7 +200,7 @@ fn unpack_op(code: u8, from: &mut Unpack) -> Result<Op, Flaw> {
             BURY => Op::Bury(from.list(Tag::unpack)?),
             PRUNE => Op::Prune(Garbage {
                 is_deleted: from.byte()? != 0,
-                insertions: from.list(Unpack::narrow)?,
+                parts: from.list(Unpack::narrow)?,
                 tombstones: from.list(Unpack::narrow)?,
             }),
             tag => Op::Set(Value::unpack(tag, from)?, Source::unpack(Timestamp(0), from)?),

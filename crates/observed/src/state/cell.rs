@@ -17,6 +17,7 @@ use tidewatch_fleet::{MemberId, Timestamp};
 use super::Flaw;
 use super::batch::{Garbage, Op};
 use super::insertions::Insertions;
+use super::limits;
 use super::pack::{Pack, Unpack};
 use super::source::Source;
 use super::tag::{Dot, Tag};
@@ -42,8 +43,8 @@ pub struct Cell {
     pub body: Body,
     /// The writes that the last one had seen, and whose clocks were ahead of its own.
     pub overrides: Vec<Tag>,
-    /// Others' writes that were removed here, each with the time. One that names a cell's last
-    /// write deletes that cell.
+    /// Others' writes that were removed or replaced here, each with the time. A cell is deleted
+    /// once all its [dots](Cell::dots) are named.
     pub tombstones: BTreeMap<Tag, Timestamp>,
 }
 
@@ -53,9 +54,20 @@ pub enum Body {
     Deleted,
     Register(Value, Source),
     /// A total for each stream, as of its last add, so that a join counts nothing twice.
-    Counter(BTreeMap<Place, i64>),
+    Counter(BTreeMap<Place, Total>),
     Set(Insertions),
 }
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Total {
+    pub amount: i64,
+    /// If a join brought it from another branch, that branch's last write. Whoever deletes the
+    /// cell's own last write may never have seen this.
+    pub joined: Option<Dot>,
+}
+
+/// One branch's cell for a key, and that branch's version vector.
+pub type Side<'a> = (Option<Cell>, &'a VersionVector);
 
 pub enum Misfit {
     TypeClash,
@@ -65,6 +77,7 @@ pub enum Misfit {
 const COUNTER: u8 = VALUE_TAGS;
 const SET: u8 = VALUE_TAGS + 1;
 const DELETED: u8 = VALUE_TAGS + 2;
+const JOINED_COUNTER: u8 = VALUE_TAGS + 3;
 /// Added to the tag of a register's value.
 const HAS_SOURCE: u8 = 16;
 
@@ -78,14 +91,6 @@ impl Body {
         }
     }
 
-    /// Of a counter.
-    pub fn total(&self) -> i128 {
-        match self {
-            Body::Counter(totals) => totals.values().copied().map(i128::from).sum(),
-            _ => 0,
-        }
-    }
-
     /// `dot` names the op itself.
     fn after(self, op: Op, dot: Dot, time: Timestamp) -> Result<Body, Misfit> {
         Ok(match (self, op) {
@@ -96,11 +101,15 @@ impl Body {
             (Body::Register(_, earlier), Op::Set(value, source)) => {
                 Body::Register(value, source.resolved_at(time).after(earlier))
             }
-            (Body::Deleted, Op::Add(amount)) => Body::Counter([(dot.place, amount)].into()),
+            (Body::Deleted, op @ Op::Add(_)) => {
+                Body::Counter(BTreeMap::new()).after(op, dot, time)?
+            }
             (Body::Counter(mut totals), Op::Add(amount)) => {
                 let stream = Place { sequence: 0, ..dot.place }..=dot.place;
-                let total = totals.extract_if(stream, |_, _| true).last().map_or(0, |it| it.1);
-                totals.insert(dot.place, total.checked_add(amount).ok_or(Misfit::Overflow)?);
+                let total = totals.extract_if(stream, |_, _| true).last();
+                let amount = total.map_or(0, |it| it.1.amount).checked_add(amount);
+                let amount = amount.ok_or(Misfit::Overflow)?;
+                totals.insert(dot.place, Total { amount, joined: None });
                 Body::Counter(totals)
             }
             (Body::Deleted, op @ (Op::Insert(_) | Op::Remove(_))) => {
@@ -146,12 +155,11 @@ impl Cell {
     }
 
     fn prune(&mut self, garbage: &Garbage) {
-        let (mut listed, mut positions) = (garbage.tombstones.iter().peekable(), 0..);
-        self.tombstones
-            .retain(|_, _| positions.next().and_then(|at| listed.next_if_eq(&&at)).is_none());
+        remove_at(&mut self.tombstones, &garbage.tombstones);
         match &mut self.body {
             body if garbage.is_deleted => *body = Body::Deleted,
-            Body::Set(set) if !garbage.insertions.is_empty() => set.remove_at(&garbage.insertions),
+            Body::Set(set) if !garbage.parts.is_empty() => set.remove_at(&garbage.parts),
+            Body::Counter(totals) => remove_at(totals, &garbage.parts),
             _ => {}
         }
     }
@@ -163,7 +171,54 @@ impl Cell {
 
     /// The writes in it that a tombstone can name.
     pub fn dots(&self) -> impl Iterator<Item = Dot> {
-        self.insertions().map(|(_, dot)| dot).chain([self.dot])
+        self.parts().chain([self.dot])
+    }
+
+    /// For each insertion of a set or total of a counter, the write that it stands or falls with.
+    pub fn parts(&self) -> impl Iterator<Item = Dot> {
+        self.insertions().map(|(_, dot)| dot).chain(self.totals().map(|(_, dot)| dot))
+    }
+
+    /// Of a counter, leaving out what `is_buried`.
+    pub fn total(&self, is_buried: impl Fn(Dot) -> bool) -> i128 {
+        self.totals().filter(|it| !is_buried(it.1)).map(|(amount, _)| i128::from(amount)).sum()
+    }
+
+    fn totals(&self) -> impl Iterator<Item = (i64, Dot)> {
+        let totals = match &self.body {
+            Body::Counter(totals) => Some(totals.values()),
+            _ => None,
+        };
+        totals.into_iter().flatten().map(|it| (it.amount, it.joined.unwrap_or(self.dot)))
+    }
+
+    /// Of a register.
+    pub fn source(&self) -> Option<&Source> {
+        match &self.body {
+            Body::Register(_, source) => Some(source),
+            _ => None,
+        }
+    }
+
+    /// Whether anything is left of it beside what `is_buried`.
+    pub fn is_live(&self, is_buried: impl Fn(Dot) -> bool) -> bool {
+        self.body != Body::Deleted && !(is_buried(self.dot) && self.parts().all(is_buried))
+    }
+
+    /// What is left of it beside what `is_buried`.
+    pub fn without(mut self, is_buried: impl Fn(Dot) -> bool) -> Cell {
+        if !self.is_live(&is_buried) {
+            self.body = Body::Deleted;
+        } else if self.parts().any(&is_buried) {
+            match &mut self.body {
+                Body::Set(set) => *set = set.iter().filter(|it| !is_buried(it.1)).collect(),
+                Body::Counter(totals) => {
+                    totals.retain(|_, it| !is_buried(it.joined.unwrap_or(self.dot)))
+                }
+                _ => {}
+            }
+        }
+        self
     }
 
     pub fn insertions(&self) -> impl Iterator<Item = (&str, Dot)> {
@@ -174,24 +229,44 @@ impl Cell {
         insertions.into_iter().flatten()
     }
 
-    /// Joins one author's cells from two branches, each with the version vector of its branch.
-    pub fn join(
+    /// Joins one author's cells from two branches. Of two writes that had not seen each other, a
+    /// reader can only take that with the later time.
+    pub fn join(author: MemberId, a: Side, b: Side) -> Option<Cell> {
+        Cell::join_by(author, a, b, false)
+    }
+
+    /// For the author, which knows that one is the `later` whatever its clock said.
+    pub fn join_later(author: MemberId, later: Side, earlier: Side) -> Option<Cell> {
+        Cell::join_by(author, later, earlier, true)
+    }
+
+    fn join_by(
         author: MemberId,
-        (a, knows_a): (Option<Cell>, &VersionVector),
-        (b, knows_b): (Option<Cell>, &VersionVector),
+        (a, knows_a): Side,
+        (b, knows_b): Side,
+        is_a_later: bool,
     ) -> Option<Cell> {
         let left_of_a = a.as_ref().map(|a| a.left_by(author, knows_a, (b.as_ref(), knows_b)));
         let left_of_b = b.as_ref().map(|b| b.left_by(author, knows_b, (a.as_ref(), knows_a)));
-        let mut both: Vec<_> = left_of_a.into_iter().chain(left_of_b).collect();
-        both.sort_by_key(|(is_current, it)| {
-            (it.body != Body::Deleted, *is_current, it.time, it.dot)
+        let mut both: Vec<_> = left_of_a.into_iter().zip([is_a_later]).collect();
+        both.extend(left_of_b.zip(Some(false)));
+        both.sort_by_key(|((is_current, it), is_later)| {
+            (it.body != Body::Deleted, *is_current, *is_later, it.time, it.dot)
         });
-        let (_, mut joined) = both.pop()?;
-        if let Some((_, other)) = both.pop() {
+        let ((_, mut joined), _) = both.pop()?;
+        if let Some(((is_current, other), _)) = both.pop() {
             joined.tombstones.extend(other.tombstones);
             match (&mut joined.body, other.body) {
-                (Body::Counter(totals), Body::Counter(more)) => totals.extend(more),
+                (Body::Counter(totals), Body::Counter(more)) => {
+                    for (place, total) in more {
+                        let joined = total.joined.or(Some(other.dot));
+                        totals.entry(place).or_insert(Total { joined, ..total });
+                    }
+                }
                 (Body::Set(set), Body::Set(more)) => *set = set.iter().chain(more.iter()).collect(),
+                (Body::Register(_, source), Body::Register(_, earlier)) if is_current => {
+                    *source = std::mem::take(source).after(earlier);
+                }
                 _ => {}
             }
         }
@@ -209,11 +284,11 @@ impl Cell {
         ours: &VersionVector,
         (other, theirs): (Option<&Cell>, &VersionVector),
     ) -> (bool, Cell) {
-        let mut left = self.clone();
         let is_buried =
             |dot| other.is_some_and(|it| it.tombstones.contains_key(&Tag { author, dot }));
-        let is_replaced =
-            theirs.covers(self.dot.place) && other.is_none_or(|it| !ours.covers(it.dot.place));
+        let mut left = self.clone().without(is_buried);
+        let is_replaced = theirs.covers(self.dot.place)
+            && other.is_none_or(|it| it.body == Body::Deleted || !ours.covers(it.dot.place));
         let is_emptied = match (&mut left.body, other.map(|other| &other.body)) {
             (Body::Counter(totals), other) => {
                 let has = |it| matches!(other, Some(Body::Counter(more)) if more.contains_key(&it));
@@ -222,15 +297,13 @@ impl Cell {
             }
             (Body::Set(insertions), _) => {
                 let also: BTreeSet<_> = other.into_iter().flat_map(Cell::insertions).collect();
-                let is_left = |it: &(_, Dot)| {
-                    (!theirs.covers(it.1.place) || also.contains(it)) && !is_buried(it.1)
-                };
-                *insertions = self.insertions().filter(is_left).collect();
+                let is_left = |it: &(&str, Dot)| !theirs.covers(it.1.place) || also.contains(it);
+                *insertions = insertions.iter().filter(is_left).collect();
                 insertions.iter().next().is_none()
             }
             _ => true,
         };
-        if is_replaced && is_emptied || is_buried(self.dot) {
+        if is_replaced && is_emptied {
             left.body = Body::Deleted;
         }
         (!is_replaced, left)
@@ -248,10 +321,17 @@ impl Cell {
                 source.pack(self.time, to);
             }
             Body::Counter(totals) => {
-                to.push(COUNTER);
+                let is_joined = totals.values().any(|it| it.joined.is_some());
+                to.push(if is_joined { JOINED_COUNTER } else { COUNTER });
                 to.list(totals, |(place, total), to| {
                     vector.pack_place(*place, to);
-                    to.int(*total);
+                    to.int(total.amount);
+                    if is_joined {
+                        to.list(total.joined, |dot, to| {
+                            vector.pack_place(dot.place, to);
+                            to.uint(dot.nonce.into());
+                        });
+                    }
                 });
             }
             Body::Set(insertions) => {
@@ -278,15 +358,27 @@ impl Cell {
         let (place, time) = (vector.unpack_place(from)?, Timestamp(from.uint()?));
         let body = match from.byte()? {
             DELETED => Body::Deleted,
-            COUNTER => Body::Counter(BTreeMap::from_iter(
-                from.list(|from| Ok((vector.unpack_place(from)?, from.int()?)))?,
-            )),
+            tag @ (COUNTER | JOINED_COUNTER) => {
+                let dot = |from: &mut Unpack| {
+                    Ok(Dot { place: vector.unpack_place(from)?, nonce: from.narrow()? })
+                };
+                let totals = from.list(|from| {
+                    let (place, amount) = (vector.unpack_place(from)?, from.int()?);
+                    let joined = if tag == COUNTER { None } else { from.list(dot)?.pop() };
+                    Ok((place, Total { amount, joined }))
+                })?;
+                Body::Counter(totals.into_iter().collect())
+            }
             SET => Body::Set(Insertions::unpack(from.chunk()?, vector)),
             tag @ HAS_SOURCE.. => {
                 Body::Register(Value::unpack(tag - HAS_SOURCE, from)?, Source::unpack(time, from)?)
             }
             tag => Body::Register(Value::unpack(tag, from)?, Source::default()),
         };
+        if matches!(&body, Body::Register(value, source) if limits::reading(value, source).is_err())
+        {
+            return Err(Flaw::Malformed);
+        }
         let (nonce, overrides, tombstones) = match from.is_empty() {
             true => Default::default(),
             false => (
@@ -297,6 +389,12 @@ impl Cell {
         };
         Ok(Cell { dot: Dot { place, nonce }, time, body, overrides, tombstones })
     }
+}
+
+/// Takes out the entries at these positions, which are in order.
+fn remove_at<K: Ord, V>(entries: &mut BTreeMap<K, V>, positions: &[u32]) {
+    let (mut listed, mut positions) = (positions.iter().peekable(), 0..);
+    entries.retain(|_, _| positions.next().and_then(|at| listed.next_if_eq(&&at)).is_none());
 }
 
 /// Whether a packed cell is absent or [void](Cell::is_void), without unpacking one that is neither.

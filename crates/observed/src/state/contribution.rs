@@ -3,14 +3,15 @@
 //! A contribution is a value: folding gives a new one and leaves the old as it was. That is what
 //! makes a batch all or nothing, and lets a run be folded before its signature has been checked.
 
+use std::collections::BTreeMap;
 use std::iter;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp, hash_chain};
+use tidewatch_fleet::{Hash, StartId, Timestamp, hash_chain};
 
 use super::Flaw;
 use super::batch::{Batch, Op, Step};
-use super::cell::{CELL_BYTES_MAX, Cell, Misfit};
+use super::cell::{CELL_BYTES_MAX, Cell, Misfit, Side};
 use super::dictionary::{Dictionary, Owner, SHARED, Slot};
 use super::effort::Effort;
 use super::pack::{Pack, Unpack};
@@ -137,6 +138,11 @@ impl Contribution {
             for (step, position) in batch.steps.into_iter().zip(0..) {
                 match step {
                     Step::Define(it) => new_keys.push(it.key(&self.keys, &new_keys)?),
+                    Step::Apply(_, op)
+                        if matches!(owner, Owner::Named(_)) && !op.is_within_limits() =>
+                    {
+                        return Err(Flaw::Malformed);
+                    }
                     Step::Apply(slot, op) if (slot as usize) < self.keys.len() + new_keys.len() => {
                         writes.push(Write { slot, op, batch: dot, position, time });
                     }
@@ -155,8 +161,8 @@ impl Contribution {
     /// step of some stream, by folding a batch on top, before it is signed.
     pub(crate) fn join(
         &self,
-        author: MemberId,
         other: &Contribution,
+        join_cells: impl Fn(&str, Side, Side) -> Option<Cell>,
     ) -> Result<Contribution, Flaw> {
         let mut joined = self.clone();
         joined.vector.absorb(&other.vector);
@@ -167,12 +173,27 @@ impl Contribution {
         let cells = self.entries().chain(theirs).filter_map(|(key, _)| {
             let [ours, theirs] = [self, other].map(|it| (it.cell(key), &it.vector));
             let mut packed = Vec::new();
-            Cell::join(author, ours, theirs)
+            join_cells(key, ours, theirs)
                 .filter(|it| !it.is_void())?
                 .pack(&joined.vector, &mut packed);
             Some((key, packed))
         });
         joined.holding_only(cells)
+    }
+
+    /// This, with `cells` in the place of what it has for their keys. Like a join, it is no step of
+    /// a stream.
+    pub(crate) fn with_cells(&self, cells: &BTreeMap<&str, Cell>) -> Result<Contribution, Flaw> {
+        let new = cells.keys().filter(|key| self.keys.slot(key).is_none());
+        let entries = self.entries().chain(new.map(|&key| (key, &[][..]))).map(|(key, old)| {
+            let mut packed = Vec::new();
+            match cells.get(key) {
+                Some(cell) => cell.pack(&self.vector, &mut packed),
+                None => packed.extend(old),
+            }
+            (key, packed)
+        });
+        self.holding_only(entries)
     }
 
     /// This, with other keys and packed cells in the place of its own.

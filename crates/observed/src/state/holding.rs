@@ -3,8 +3,8 @@
 //! One snapshot supersedes another if its version vector takes in all of the other's, and the
 //! greater hash breaks a tie. That is a partial order whatever the author signs, so the set of
 //! greatest snapshots does not depend on the order in which they came, and a fork needs no special
-//! case. Nearly always there is just one. An author that lost its disk has two *branches* until its
-//! next write joins them, and readers join them meanwhile. Each key that the author has signed with
+//! case. Nearly always there is just one. An author that lost its disk has two *branches* until it
+//! has the lost one back and joins them, and readers join them meanwhile. Each key that the author has signed with
 //! has branches of its own, which those of another key can neither supersede nor crowd out.
 
 use std::cmp::Reverse;

@@ -7,9 +7,10 @@
 //! insertions = (element, position of its stream in the version vector, sequence, nonce)..., sorted
 //! ```
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::iter;
 
+use super::limits::{self, INSERTIONS_MAX};
 use super::pack::{Pack, Unpack};
 use super::tag::Dot;
 use super::vector::VersionVector;
@@ -24,7 +25,7 @@ pub struct Insertions {
 }
 
 impl Insertions {
-    /// They end at the first that is malformed, on every node alike.
+    /// They end at the first that is malformed, out of order or past a limit, on every node alike.
     pub(super) fn unpack(packed: &[u8], vector: &VersionVector) -> Insertions {
         Insertions { packed: packed.into(), vector: vector.clone(), changed: BTreeMap::new() }
     }
@@ -53,9 +54,14 @@ impl Insertions {
 
     /// In order.
     pub fn iter(&self) -> impl Iterator<Item = (&str, Dot)> {
-        let mut rest = Unpack(&self.packed);
+        let (mut rest, mut last, mut times) = (Unpack(&self.packed), "", 0);
         let unpack = move || {
             let element = str::from_utf8(rest.chunk().ok()?).ok()?;
+            times = if element == last { times + 1 } else { 1 };
+            if element < last || times > INSERTIONS_MAX || limits::text(element).is_err() {
+                return None;
+            }
+            last = element;
             let place = self.vector.unpack_place(&mut rest).ok()?;
             Some((element, Dot { place, nonce: rest.narrow().ok()? }))
         };
@@ -95,12 +101,17 @@ impl PartialEq for Insertions {
     }
 }
 
+/// Of too many of one element, the first are kept.
 impl<'a> FromIterator<(&'a str, Dot)> for Insertions {
     fn from_iter<I: IntoIterator<Item = (&'a str, Dot)>>(insertions: I) -> Insertions {
         let mut changed = BTreeMap::<_, Vec<_>>::new();
-        for (element, dot) in BTreeSet::from_iter(insertions) {
-            changed.entry(element.to_owned()).or_default().push(dot);
+        for (element, dot) in insertions {
+            let dots = changed.entry(element.to_owned()).or_default();
+            if dots.len() < INSERTIONS_MAX && !dots.contains(&dot) {
+                dots.push(dot);
+            }
         }
+        changed.values_mut().for_each(|dots| dots.sort_unstable());
         Insertions { changed, ..Insertions::default() }
     }
 }
@@ -116,6 +127,8 @@ fn take_while<'a>(rest: &mut Unpack<'a>, test: impl Fn(&[u8]) -> bool) -> &'a [u
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use proptest::prelude::*;
     use tidewatch_fleet::StartId;
 

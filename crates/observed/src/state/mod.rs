@@ -18,6 +18,7 @@ pub mod dictionary;
 pub mod effort;
 pub mod holding;
 pub mod insertions;
+pub mod limits;
 pub mod pack;
 pub mod page;
 pub mod patch;

@@ -167,6 +167,18 @@ impl Patch {
     }
 }
 
+/// About the most effort that an honest patch from `base` to `next` takes.
+pub(crate) fn worth(base: &Contribution, next: &Contribution) -> usize {
+    let changed = |old: &[Page], new: &[Page]| -> usize {
+        let is_new = |&(at, page): &(usize, &Page)| old.get(at).map(Page::id) != Some(page.id());
+        new.iter().enumerate().filter(is_new).map(|(_, page)| page.bytes().len()).sum()
+    };
+    let keys = changed(base.keys.pages(), next.keys.pages());
+    CELL_EFFORT * (keys + changed(&base.cells, &next.cells))
+        + 64 * (base.cells.len() + base.vector.places().len())
+        + if keys > 0 { base.keys.bytes() / 4 } else { 0 }
+}
+
 /// `cells` are in the order of their slots. Those that one batch left share its write.
 fn pack_cells(cells: Vec<(Write, i64, &[u8])>, to: &mut Vec<u8>) {
     let mut writes: Vec<Write> = cells.iter().map(|&(write, ..)| write).collect();

@@ -7,8 +7,6 @@ use tidewatch_fleet::Timestamp;
 use super::Flaw;
 use super::pack::{Pack, Unpack};
 
-pub const UNIT_BYTES_MAX: usize = 32;
-
 /// OPC UA's three severities, and Sparkplug's word for the last value of a source that has gone.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Quality {

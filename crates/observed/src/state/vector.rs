@@ -9,7 +9,8 @@
 //! wrote.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::fmt;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{PublicKey, StartId};
@@ -56,12 +57,45 @@ impl Place {
 }
 
 /// The last batch taken from each stream. Streams keep their positions, by which cells name them.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VersionVector(Arc<Vec<Place>>);
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<Place>", into = "Vec<Place>")]
+pub struct VersionVector(Arc<Vec<Place>>, Positions);
+
+/// Of a long vector's streams. It is made when first needed, and shared until a stream is added.
+type Positions = Arc<OnceLock<BTreeMap<StartId, usize>>>;
+
+/// The last streams, which are the most asked for, are found without an index.
+const SCANNED_MAX: usize = 16;
+
+impl From<Vec<Place>> for VersionVector {
+    fn from(places: Vec<Place>) -> VersionVector {
+        VersionVector(places.into(), Positions::default())
+    }
+}
+
+impl From<VersionVector> for Vec<Place> {
+    fn from(vector: VersionVector) -> Vec<Place> {
+        Arc::unwrap_or_clone(vector.0)
+    }
+}
+
+impl PartialEq for VersionVector {
+    fn eq(&self, other: &VersionVector) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for VersionVector {}
+
+impl fmt::Debug for VersionVector {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        to.debug_tuple("VersionVector").field(&self.0).finish()
+    }
+}
 
 impl VersionVector {
     pub fn of(places: Vec<Place>) -> Result<VersionVector, Flaw> {
-        let vector = VersionVector(places.into());
+        let vector = VersionVector::from(places);
         vector.validate().map(|()| vector)
     }
 
@@ -70,7 +104,12 @@ impl VersionVector {
     }
 
     pub fn position(&self, start: StartId) -> Option<usize> {
-        self.0.iter().rposition(|place| place.start == start)
+        let first = self.0.len().saturating_sub(SCANNED_MAX);
+        match self.0[first..].iter().rposition(|place| place.start == start) {
+            Some(at) => Some(first + at),
+            None if first == 0 => None,
+            None => self.1.get_or_init(|| self.starts().zip(0..).collect()).get(&start).copied(),
+        }
     }
 
     /// Zero for a stream of which it has nothing.
@@ -99,12 +138,20 @@ impl VersionVector {
         let (position, places) = (self.position(to.start), Arc::make_mut(&mut self.0));
         match position {
             Some(at) => places[at] = places[at].max(to),
-            None => places.push(to),
+            None => {
+                places.push(to);
+                self.1 = Positions::default();
+            }
         }
     }
 
     pub fn absorb(&mut self, other: &VersionVector) {
-        other.0.iter().for_each(|&place| self.advance(place));
+        let (known, new): (Vec<_>, Vec<Place>) =
+            other.0.iter().partition(|it| self.position(it.start).is_some());
+        known.into_iter().for_each(|place| self.advance(place));
+        if !new.is_empty() {
+            *self = VersionVector::from([self.places(), &new].concat());
+        }
     }
 
     pub fn validate(&self) -> Result<(), Flaw> {

@@ -8,6 +8,7 @@
 //! Nobody waits for anybody, so a member that is away holds up only the tombstones of its own
 //! writes. All the cells of a set together are thus about as large as the set, however old it is.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
@@ -36,6 +37,7 @@ pub struct Context<'a> {
     /// The rest follows our cell through the batch.
     is_written: bool,
     is_deleted: bool,
+    is_replaced: bool,
     buried: BTreeSet<Tag>,
     total: i128,
     described: Source,
@@ -48,11 +50,10 @@ impl<'a> Context<'a> {
         others: Vec<&'a Snapshot>,
         index: &'a Index,
     ) -> Self {
-        let live = own.as_ref().filter(|it| !index.is_buried(&Tag { author: me, dot: it.dot }));
-        let (total, described) = match live.map(|cell| &cell.body) {
-            Some(Body::Register(_, source)) => (0, source.clone()),
-            body => (body.map_or(0, Body::total), Source::default()),
-        };
+        let is_buried = |dot| index.is_buried(&Tag { author: me, dot });
+        let live = own.as_ref().filter(|it| it.is_live(is_buried));
+        let total = live.map_or(0, |cell| cell.total(is_buried));
+        let described = live.and_then(Cell::source).cloned().unwrap_or_default();
         let buried = BTreeSet::new();
         Context {
             me,
@@ -61,6 +62,7 @@ impl<'a> Context<'a> {
             index,
             is_written: false,
             is_deleted: false,
+            is_replaced: false,
             buried,
             total,
             described,
@@ -69,14 +71,9 @@ impl<'a> Context<'a> {
 
     /// The ops that say `action`. None if it would take our adds past 64 bits.
     pub fn ops(&mut self, action: &Action, now: Timestamp) -> Option<Vec<Op>> {
-        let buried = self.bury(action);
         let op = match action.clone() {
-            Action::Set(value) => Op::Set(value, Source::default()),
-            Action::Measure(value, source) => {
-                let news = source.clone().less(&self.described);
-                self.described = source.after(mem::take(&mut self.described));
-                Op::Set(value, news.relative_to(now))
-            }
+            Action::Set(value) => Op::Set(value, self.describe(Source::default(), now)),
+            Action::Measure(value, source) => Op::Set(value, self.describe(source, now)),
             Action::Add(amount) => {
                 // Branches may have met in a total that is out of range. A way back is let through.
                 let after = self.total + i128::from(amount);
@@ -86,15 +83,15 @@ impl<'a> Context<'a> {
             }
             Action::Insert(element) => Op::Insert(element),
             Action::Remove(element) => Op::Remove(element),
-            Action::Delete if buried.is_empty() && self.own.is_none() && !self.is_written => {
-                return Some(Vec::new());
-            }
             Action::Delete => {
                 (self.total, self.described) = Default::default();
                 Op::Delete
             }
         };
-        let mut ops = Vec::new();
+        let (mut ops, buried) = (Vec::new(), self.bury(action));
+        if op == Op::Delete && buried.is_empty() && self.own.is_none() && !self.is_written {
+            return Some(ops);
+        }
         if !mem::replace(&mut self.is_written, true) {
             ops.extend(self.garbage(now).map(Op::Prune));
             ops.extend(action.kind().and_then(|kind| self.ahead(kind, now)).map(Op::Override));
@@ -104,13 +101,30 @@ impl<'a> Context<'a> {
         Some(ops)
     }
 
+    /// What an op must say of a reading's source. The key keeps the unit and the age limit of the
+    /// values that this one replaces.
+    fn describe(&mut self, mut source: Source, now: Timestamp) -> Source {
+        if !self.is_replaced && !self.is_deleted {
+            let mut replaced: Vec<_> =
+                self.registers().filter(|(tag, _)| !self.is_buried(tag)).collect();
+            replaced.sort_by_key(|(_, cell)| Reverse(cell.time));
+            let earlier = replaced.into_iter().filter_map(|(_, cell)| cell.source()).cloned();
+            let kept = earlier.fold(self.described.clone(), Source::after);
+            source.unit = source.unit.or(kept.unit);
+            source.stale_after_s = source.stale_after_s.or(kept.stale_after_s);
+        }
+        let news = source.clone().less(&self.described);
+        self.described = source.after(mem::take(&mut self.described));
+        news.relative_to(now)
+    }
+
     fn garbage(&self, now: Timestamp) -> Option<Garbage> {
         let own = self.own.as_ref()?;
         let (mut writes, author) = (BTreeMap::new(), self.me);
         let is_buried = |dot| self.index.is_buried(&Tag { author, dot });
         let garbage = Garbage {
-            is_deleted: is_buried(own.dot),
-            insertions: positions(own.insertions(), |(_, dot)| is_buried(dot)),
+            is_deleted: own.dots().all(is_buried),
+            parts: positions(own.parts(), is_buried),
             tombstones: positions(&own.tombstones, |(tag, buried)| {
                 now.since(*buried).max(buried.since(now)) >= TOMBSTONE_AGE_MIN
                     // That we don't see a write is not enough: we may be yet to fetch it.
@@ -133,20 +147,33 @@ impl<'a> Context<'a> {
     }
 
     /// The writes in other cells that `action` takes away, and that nobody has taken yet.
+    ///
+    /// A register's value takes away those that it replaces. To hide them would not do, since it may
+    /// itself be deleted by a member that never saw them.
     fn bury(&mut self, action: &Action) -> Vec<Tag> {
         let mut tags: Vec<_> = match action {
             Action::Remove(element) => self.index.insertions_of(element).collect(),
+            Action::Set(_) | Action::Measure(..) if !mem::replace(&mut self.is_replaced, true) => {
+                self.registers().map(|(tag, _)| tag).collect()
+            }
             Action::Delete if !mem::replace(&mut self.is_deleted, true) => (self.index.cells())
                 .filter(|(_, cell)| cell.body != Body::Deleted)
                 .flat_map(|(author, cell)| cell.dots().map(move |dot| Tag { author, dot }))
                 .collect(),
             _ => Vec::new(),
         };
-        let is_buried = |tag: &Tag| {
-            self.index.is_buried(tag) || self.own.iter().any(|it| it.tombstones.contains_key(tag))
-        };
-        tags.retain(|tag| !is_buried(tag) && self.buried.insert(*tag));
+        tags.retain(|tag| !self.is_buried(tag) && self.buried.insert(*tag));
         tags
+    }
+
+    /// Before the batch.
+    fn is_buried(&self, tag: &Tag) -> bool {
+        self.index.is_buried(tag) || self.own.iter().any(|it| it.tombstones.contains_key(tag))
+    }
+
+    fn registers(&self) -> impl Iterator<Item = (Tag, &Cell)> {
+        let registers = self.index.cells().filter(|(_, cell)| cell.source().is_some());
+        registers.map(|(author, cell)| (Tag { author, dot: cell.dot }, cell))
     }
 
     fn branches(&self, author: MemberId) -> impl Iterator<Item = (&Snapshot, Option<&Cell>)> {

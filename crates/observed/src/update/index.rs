@@ -21,6 +21,9 @@ pub struct Indexes {
     /// Each with the batch that last used it.
     by_key: BTreeMap<String, (u64, Index)>,
     batches: u64,
+    /// How many keys this batch has used. Those past the bound take turns with the spare index.
+    used: usize,
+    spare: Index,
 }
 
 #[derive(Debug, Default)]
@@ -42,7 +45,7 @@ struct Part {
 
 impl Indexes {
     pub(super) fn begin_batch(&mut self) {
-        self.batches += 1;
+        (self.batches, self.used, self.spare) = (self.batches + 1, 0, Index::default());
         if self.by_key.len() > KEYS_MAX {
             let mut used: Vec<_> = self.by_key.values().map(|(used, _)| *used).collect();
             let surplus = used.len() - KEYS_MAX;
@@ -52,14 +55,18 @@ impl Indexes {
     }
 
     /// This node is `me`.
-    pub(super) fn refresh(&mut self, me: MemberId, key: &str, snapshots: &[&Snapshot]) {
-        let (used, index) = self.by_key.entry(key.into()).or_default();
-        *used = self.batches;
+    pub(super) fn of(&mut self, me: MemberId, key: &str, snapshots: &[&Snapshot]) -> &Index {
+        self.used += 1;
+        let index = if self.used <= KEYS_MAX {
+            let (used, index) = self.by_key.entry(key.into()).or_default();
+            *used = self.batches;
+            index
+        } else {
+            self.spare = Index::default();
+            &mut self.spare
+        };
         index.refresh(me, key, snapshots);
-    }
-
-    pub(super) fn get(&self, key: &str) -> Option<&Index> {
-        self.by_key.get(key).map(|(_, index)| index)
+        index
     }
 }
 

@@ -348,3 +348,38 @@ fn a_large_lost_branch_reaches_a_node_that_holds_its_beginning_in_another() {
     network.settle(|node| node != 0, 30);
     assert!(network.read(2, "p001/3/399").is_some() && network.read(1, "p001/r").is_some());
 }
+
+/// Four of them have only each other for a minute. Or they have a way to the rest all along, but
+/// only by a neighbour that is slow to answer.
+#[test]
+fn nodes_that_lost_their_disks_together_do_not_vouch_for_each_other() {
+    for is_cut_off in [true, false] {
+        let mut network = Network::ring(9, &[1, 2, 3, 4]);
+        network.write(0, &sweep(0, 3000, 1));
+        network.run(20.0);
+        let lost = vec![(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)];
+        let with_the_rest = [&lost[..], &[(3, 4), (4, 5), (5, 6), (6, 7), (7, 8)]].concat();
+        network.link(if is_cut_off { lost } else { with_the_rest.clone() });
+        for node in 0..4 {
+            network.restart_on(node, Disk::default());
+            network.nodes[node].is_isolated = is_cut_off;
+        }
+        network.nodes[4].is_mute = true;
+        let has_caught_up =
+            |network: &Network, node: usize| network.nodes[node].replica.progress().has_caught_up;
+        network.run(if is_cut_off { 60.0 } else { 20.0 });
+        assert!((0..4).all(|node| !has_caught_up(&network, node)), "cut off: {is_cut_off}");
+
+        network.link(with_the_rest);
+        network.restart(4);
+        (0..4).for_each(|node| network.nodes[node].is_isolated = false);
+        let began = network.uptime;
+        while !(0..4).all(|node| has_caught_up(&network, node)) {
+            network.tick();
+            for node in (0..4).filter(|&node| has_caught_up(&network, node)) {
+                assert_eq!(network.read(node, "p001/WROT/s2999"), register(3000), "at {node}");
+            }
+            assert!((network.uptime - began).as_secs() < 30);
+        }
+    }
+}

@@ -215,6 +215,28 @@ fn twins_on_one_key_fall_quiet_with_both_their_writes() {
 }
 
 #[test]
+fn twins_that_both_run_stop_joining_each_other_once_their_clients_stop() {
+    let mut network = Network::ring(4, &[1]);
+    network.twins.insert(2, 0);
+    network.restart(2);
+    for step in 0..20 {
+        network.write(step % 2 * 2, &[add("p001/n", 1), set("p001/r", step as i64)]);
+        network.run(0.7);
+    }
+    for restarted in [0, 2] {
+        network.run(30.0);
+        let flushes =
+            |network: &Network| Vec::from_iter(network.nodes.iter().map(|it| it.disk.flushes));
+        let before = flushes(&network);
+        network.run(60.0);
+        assert_eq!(flushes(&network), before);
+        network.settle(all, 1);
+        assert_eq!(network.read(1, "p001/n"), counter(20));
+        network.restart(restarted);
+    }
+}
+
+#[test]
 fn a_small_run_that_would_repack_megabytes_comes_as_pages_instead() {
     let mut network = Network::ring(2, &[1]);
     let sets = || (0..4).map(|set| format!("p001/set{set}"));

@@ -62,6 +62,8 @@ pub struct Node {
     pub is_mute: bool,
     /// Decisions take the whole of its uplink.
     pub is_swamped: bool,
+    /// It hears no supermajority.
+    pub is_isolated: bool,
     /// No flush finishes.
     pub disk_is_stuck: bool,
     pub clock_ahead: Duration,
@@ -98,6 +100,8 @@ pub struct Network {
     pub nodes: Vec<Node>,
     pub roster: Arc<Roster>,
     pub vouched: Vouched,
+    /// Whatever a node holds under a retired key is vouched for as soon as it says so.
+    pub vouches_at_once: bool,
     pub crypto: Crypto,
     pub rng: ChaCha8Rng,
     pub uptime: Duration,
@@ -107,6 +111,8 @@ pub struct Network {
     pub capacities: BTreeMap<usize, Capacity>,
     /// Of those that have been given new ones, from their next start.
     pub keys: BTreeMap<usize, SecretKey>,
+    /// Of those that, from their next start, write as another member and with its key.
+    pub twins: BTreeMap<usize, usize>,
     links: Vec<(usize, usize)>,
     in_flight: VecDeque<(Duration, usize, usize, Envelope)>,
 }
@@ -121,12 +127,14 @@ impl Network {
             nodes: Vec::new(),
             roster: Arc::new(trial::genesis(&vec![1; members]).roster()),
             vouched: Vouched::default(),
+            vouches_at_once: false,
             crypto,
             rng: ChaCha8Rng::seed_from_u64(seed),
             uptime: Duration::ZERO,
             owed: Duration::ZERO,
             capacities: BTreeMap::new(),
             keys: BTreeMap::new(),
+            twins: BTreeMap::new(),
             links: Vec::new(),
             in_flight: VecDeque::new(),
         };
@@ -285,6 +293,11 @@ impl Network {
             if let Some(mut report) = node.report.take() {
                 node.port.debrief(&mut report);
                 node.proofs.extend(report.equivocations);
+                for (author, snapshots) in report.unvouched.iter().filter(|_| self.vouches_at_once)
+                {
+                    let new = snapshots.iter().map(|&content| (*author, content));
+                    self.vouched = Arc::new(self.vouched.iter().copied().chain(new).collect());
+                }
                 report.mail.into_iter().for_each(|mail| node.post(now.uptime, mail));
             }
             if self.nodes[index].port.is_due(now.uptime) {
@@ -332,7 +345,12 @@ impl Network {
         }
         let down_bits_s =
             node.paths.neighbours.iter().map(|it| (it, self.capacity(it.index()).down_bits_s));
-        Routes { link, down_bits_s: down_bits_s.collect(), ..node.paths.clone() }
+        Routes {
+            is_live: !node.is_isolated,
+            link,
+            down_bits_s: down_bits_s.collect(),
+            ..node.paths.clone()
+        }
     }
 
     /// Lanes take turns, a packet at a time, while both ends have room.
@@ -382,12 +400,13 @@ impl Network {
     }
 
     fn boot(&mut self, index: usize, disk: Disk) -> Node {
+        let member = self.twins.get(&index).copied().unwrap_or(index);
         let config = Config {
-            me: id(index),
+            me: id(member),
             roster: self.roster.clone(),
             // The first node checks every signature itself, so its time is that of a real node.
             crypto: if index == 0 { Crypto::new(self.crypto.fleet()) } else { self.crypto.clone() },
-            key: self.keys.get(&index).cloned().unwrap_or_else(|| trial::member_key(index)),
+            key: self.keys.get(&index).cloned().unwrap_or_else(|| trial::member_key(member)),
             seed: self.rng.random(),
         };
         Node {
@@ -403,6 +422,7 @@ impl Network {
             answers_only_probes: false,
             is_mute: false,
             is_swamped: false,
+            is_isolated: false,
             disk_is_stuck: false,
             clock_ahead: Duration::ZERO,
             clock_behind: Duration::ZERO,
@@ -462,7 +482,7 @@ impl Node {
     fn post(&mut self, since: Duration, (peer, class, envelope): (MemberId, Class, Envelope)) {
         let is_withheld = match envelope.open().unwrap() {
             Message::Push { .. } => self.withholds,
-            Message::Reply(Reply::Differences(_)) => false,
+            Message::Reply(Reply::Differences(..)) => false,
             Message::Reply(_) => self.answers_only_probes,
             _ => false,
         };

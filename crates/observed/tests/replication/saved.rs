@@ -175,6 +175,99 @@ fn control_counters_and_sets_on_an_empty_disk_do_not_go_by_the_clock() {
     assert_eq!(network.read(2, "p001/s"), elements(&["a", "b"]));
 }
 
+/// Member 0 writes, loses its disk, and takes it all away again before it has heard from anybody.
+#[test]
+fn a_removal_or_deletion_before_catching_up_takes_what_the_node_wrote_on_its_lost_disk() {
+    for (owner, has_new_key) in [("p001", false), ("fleet", false), ("p001", true), ("fleet", true)]
+    {
+        let mut network = Network::ring(3, &[1]);
+        let (links, [r, n, s]) =
+            (network.links(), ["r", "n", "s"].map(|it| format!("{owner}/{it}")));
+        network.vouches_at_once = true;
+        network.write(0, &[set(&r, 1), add(&n, 1), insert(&s, "a"), insert(&s, "b")]);
+        rest(&mut network);
+        if has_new_key {
+            rotate(&mut network);
+        }
+        network.cut_off(|node| node == 0);
+        network.restart_on(0, Disk::default());
+        network.write(0, &[delete(&r), delete(&n), add(&n, 10), crate::remove(&s, "a")]);
+        network.restart(0);
+        network.link(links);
+        let expected = [None, counter(10), elements(&["b"])];
+        while !network.nodes[0].replica.progress().has_caught_up {
+            network.tick();
+        }
+        assert_eq!([&r, &n, &s].map(|key| network.read(0, key)), expected);
+        rest(&mut network);
+        assert_eq!([&r, &n, &s].map(|key| network.read(2, key)), expected);
+    }
+}
+
+/// The backup has a write that never left it, and is put back after an empty disk has been used.
+#[test]
+fn a_backup_that_is_put_back_does_not_pass_for_later_than_the_disk_that_came_between() {
+    let mut network = Network::ring(3, &[]);
+    network.write(0, &[set("p001/r", 1), delete("p001/q")]);
+    let backup = network.nodes[0].disk.clone();
+    network.restart_on(0, Disk::default());
+    network.link(vec![(0, 1), (1, 2)]);
+    network.write(0, &[set("p001/r", 2), set("p001/q", 2)]);
+    rest(&mut network);
+    network.restart_on(0, backup);
+    network.nodes[0].replica.restored();
+    network.write(0, &[set("p001/other", 3)]);
+    network.restart(0);
+    rest(&mut network);
+    assert_eq!(["p001/r", "p001/q"].map(|key| network.read(2, key)), [register(2), register(2)]);
+}
+
+/// The deleter holds the second value and not the first.
+#[test]
+fn a_deletion_does_not_bring_back_a_value_that_had_been_replaced() {
+    let mut network = Network::ring(3, &[]);
+    network.link(vec![(0, 1)]);
+    network.write(0, &[set("fleet/r", 1)]);
+    network.settle(|node| node < 2, 10);
+    network.write(1, &[set("fleet/r", 2)]);
+    let log = record::thin(network.nodes[1].disk.log.clone(), id(1));
+    network.restart_on(2, Disk { log, ..Disk::default() });
+    assert_eq!(network.nodes[2].replica.view().cells(), 1);
+    network.write(2, &[delete("fleet/r")]);
+    network.link(vec![(0, 1), (1, 2)]);
+    rest(&mut network);
+    assert_eq!(network.read(0, "fleet/r"), None);
+}
+
+#[test]
+fn a_subscriber_hears_of_deletions_that_an_old_disk_has_compacted_away() {
+    let mut network = Network::ring(2, &[1]);
+    let keys = Vec::from_iter((0..=BATCH_UPDATES_MAX).map(|key| format!("p001/{key}")));
+    let write = |network: &mut Network, update: fn(&str) -> Update| {
+        let updates = Vec::from_iter(keys.iter().map(|key| update(key)));
+        updates.chunks(BATCH_UPDATES_MAX).for_each(|batch| network.write(0, batch));
+    };
+    write(&mut network, |key| set(key, 1));
+    let backup = network.nodes[0].disk.clone();
+    network.write(0, &[set("p001/later", 1)]);
+    rest(&mut network);
+    network.link(Vec::new());
+    network.restart_on(0, backup);
+    write(&mut network, delete);
+
+    let changes = |network: &mut Network, cursor| {
+        let now = network.now();
+        network.nodes[1].replica.changes(now, cursor, "", usize::MAX).unwrap()
+    };
+    let (_, begun) = changes(&mut network, None);
+    network.link(vec![(0, 1)]);
+    while network.read(1, &keys[0]).is_some() {
+        network.tick();
+    }
+    let (changed, _) = changes(&mut network, Some(begun));
+    assert!(changed.iter().any(|(_, key)| *key == keys[0]), "{} were announced", changed.len());
+}
+
 // A deletion takes what it never saw.
 
 /// Member 0's first write reaches only the vessel, 3. Member 1 deletes the key after the second.
@@ -323,6 +416,24 @@ fn a_key_keeps_its_unit_and_its_age_limit_through_a_new_signing_key() {
 fn a_key_keeps_its_unit_and_its_age_limit_through_a_lost_disk() {
     let lose = |network: &mut Network| network.restart_on(0, Disk::default());
     assert_eq!(description_after(lose), (Some("rpm".into()), true));
+}
+
+#[test]
+fn a_unit_that_was_changed_on_a_lost_disk_stands_unless_another_has_been_given_since() {
+    let measure = |key: &str, unit: &str| {
+        let source = Source { unit: Some(unit.into()), ..Source::default() };
+        Update { key: key.into(), action: Action::Measure(Value::Int(1), source) }
+    };
+    let (mut network, keys) = (Network::ring(3, &[1]), ["p001/a", "p001/b", "p001/c"]);
+    network.write(0, &keys.map(|key| measure(key, "rpm")));
+    let backup = network.nodes[0].disk.clone();
+    network.write(0, &keys.map(|key| measure(key, "rad/s")));
+    rest(&mut network);
+    network.restart_on(0, backup);
+    network.write(0, &[set(keys[0], 2), measure(keys[1], "rpm"), measure(keys[2], "")]);
+    rest(&mut network);
+    let units = keys.map(|key| network.nodes[2].replica.view().get(key).unwrap().source.unit);
+    assert_eq!(units, [Some("rad/s".into()), Some("rpm".into()), None]);
 }
 
 #[test]

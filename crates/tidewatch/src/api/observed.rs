@@ -1,8 +1,10 @@
 //! Observed state: writing it, reading it, and following its changes.
 //!
-//! This thread also answers crews, so parsing, reading and printing are all done on the replica's.
+//! This thread also answers crews, so parsing is done on the replica's, and reading and printing on
+//! threads of their own.
 
 use std::convert::Infallible;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
@@ -15,6 +17,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tidewatch_fleet::StartId;
 use tidewatch_observed::{Cursor, IdempotencyKey, Lagged, View, WriteError};
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 use utoipa::IntoParams;
 
@@ -25,6 +28,9 @@ use super::freshness::{Staleness, Tense};
 use super::{Api, Batch, HEARTBEAT, Problem, Reading, Readings, Saved, limits};
 
 const PAGE_VALUES_MAX: usize = 2000;
+/// So one slow read holds up no other, and all together leave the cores to decisions.
+const READERS_MAX: usize = 2;
+const READER_NICENESS: i32 = 10;
 /// How long a read waits for a live node to catch up. An empty disk should need no longer.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(300);
 /// Changes reach a node in beats, so looking more often would find nothing.
@@ -106,10 +112,21 @@ pub async fn read(
 ) -> Result<Response, Problem> {
     let after = last_key(after.as_deref().unwrap_or_default())?;
     await_freshness(&api, staleness).await?;
-    let page = api.node.telemetry().with(move |replica, _, _| {
-        Json(page(&replica.view(), key.as_deref(), &prefix, &after)).into_response()
+    let view = api.node.telemetry().with(|replica, _, _| replica.view()).await?;
+    aside(move || Json(page(&view, key.as_deref(), &prefix, &after)).into_response()).await
+}
+
+/// A liar's key may be slow to read, so no view is read on the thread that saves writes.
+async fn aside<T: Send + 'static>(read: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+    static READERS: Semaphore = Semaphore::const_new(READERS_MAX);
+    let (turn, (answer, answered)) = (READERS.acquire().await, oneshot::channel());
+    let _ = thread::Builder::new().name("observed read".into()).spawn(move || {
+        // On Linux this is the thread's own.
+        let _ = rustix::process::nice(READER_NICENESS);
+        let _ = answer.send(read());
+        drop(turn);
     });
-    Ok(page.await?)
+    answered.await.map_err(|_| Problem::unavailable("overloaded", "no thread could read it"))
 }
 
 fn page(view: &View, key: Option<&str>, prefix: &str, after: &str) -> Readings {
@@ -214,14 +231,15 @@ async fn changes(
     let prefix = prefix.to_owned();
     let event = |at: Cursor| Event::default().id(format!("{:x}-{}", at.start.0, at.changes));
     let changed = api.node.telemetry().with(move |replica, now, _| {
-        match replica.changes(now, cursor, &prefix, PAGE_VALUES_MAX) {
-            Err(Lagged { resume }) => (vec![event(resume).event("lagged").data("{}")], resume),
-            Ok((_, next)) if cursor.is_none() => {
-                (vec![event(next).event("begun").data("{}")], next)
-            }
-            Ok((keys, next)) if keys.is_empty() => (Vec::new(), next),
-            Ok((keys, next)) => {
-                let view = replica.view();
+        let changed = replica.changes(now, cursor, &prefix, PAGE_VALUES_MAX);
+        changed.map(|(keys, next)| ((!keys.is_empty()).then(|| (keys, replica.view())), next))
+    });
+    Ok(match changed.await? {
+        Err(Lagged { resume }) => (vec![event(resume).event("lagged").data("{}")], resume),
+        Ok((_, next)) if cursor.is_none() => (vec![event(next).event("begun").data("{}")], next),
+        Ok((None, next)) => (Vec::new(), next),
+        Ok((Some((keys, view)), next)) => {
+            let read = move || {
                 let value = |(at, key): (Cursor, String)| (at, Reading::of(&view, &key), key);
                 let mut values = keys.into_iter().map(value);
                 let page = limits::page(&mut values, |(_, reading, _)| reading);
@@ -231,10 +249,10 @@ async fn changes(
                     None => event(at).event("deleted").json_data(json!({"key": key})).ok(),
                 });
                 (events.collect(), next)
-            }
+            };
+            aside(read).await?
         }
-    });
-    Ok(changed.await?)
+    })
 }
 
 fn parse_id(id: &str) -> Option<Cursor> {

@@ -17,7 +17,7 @@ use tracing::warn;
 
 use super::Stopped;
 use crate::clock::Clock;
-use crate::disk::{DiskError, Log, SavedShares, Segments, Writer};
+use crate::disk::{Contents, DiskError, Log, SavedShares, Segments, Writer};
 
 /// Against a busy voting thread, this one gets a tenth of a core that they share.
 const NICENESS: i32 = 10;
@@ -128,7 +128,7 @@ pub(super) struct Thread {
 /// What the replica keeps on disk.
 pub(super) struct Disk {
     pub log: Log,
-    pub records: Vec<Vec<u8>>,
+    pub contents: Contents,
     pub segments: Segments,
     pub shares: SavedShares,
     /// Tells the operator, and gives the words for clients.
@@ -146,7 +146,7 @@ impl Thread {
             calls: Semaphore::new(CALLS_MAX).into(),
             writes: Semaphore::new(WRITES_MAX).into(),
         };
-        let Disk { log, records, segments, shares, on_failure } = disk;
+        let Disk { log, contents, segments, shares, on_failure } = disk;
         let log = Writer::spawn("observed log", log, move |outcome| {
             let _ = post.send(Message::Flushed(outcome));
         });
@@ -157,7 +157,10 @@ impl Thread {
                 warn!("telemetry runs at the priority of decisions: {error}");
             }
             let (mut replica, outputs, unsaved) =
-                (Replica::start(config, records), Vec::new(), VecDeque::new());
+                (Replica::start(config, contents.records), Vec::new(), VecDeque::new());
+            if contents.suspect {
+                replica.restored();
+            }
             *replica.shares() = shares.last().clone();
             segments.newest().inspect(|&newest| replica.follow_segment(newest));
             let worker = Worker {
