@@ -28,6 +28,15 @@ impl Permit {
         self.certificate.checkpoint.height.epoch
     }
 
+    /// Whether those who attest to it under `own`, the roster of its epoch, still hold the same keys
+    /// and over a third of the weight in `newest`. Retired keys can sign anything, of any date.
+    pub fn is_still_attested(&self, own: &Roster, newest: &Roster) -> bool {
+        let key = |roster: &Roster, id| roster.get(id).map(|member| member.sum_key);
+        let attesters = self.certificate.attesters();
+        let remaining = attesters.iter().filter(|&id| key(own, id) == key(newest, id)).collect();
+        3 * newest.weight_of(&remaining) > newest.total_weight()
+    }
+
     /// The turbine and who might board it, given a trusted roster of its epoch or an earlier one.
     pub fn verify(&self, crypto: &Crypto, known: Roster) -> Result<(&str, &Boarding), ProofError> {
         let unknown = self.successions.partition_point(|it| it.epoch() < known.epoch);

@@ -10,6 +10,7 @@ use tidewatch_observed::Envelope;
 
 pub use crate::agreement::payload::Marker;
 pub use crate::gossip::{Branch, Bundle, Comparison, Draft, PackedItem, Response, Rumour};
+pub use crate::node::SignOfLife;
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 use crate::{Effect, Lane, sync};
 
@@ -37,6 +38,7 @@ pub enum Message {
     Orphans(Height, Rumour),
     /// It follows the last response to a [`Wanted::Round`].
     RoundSent(Height),
+    SignOfLife(SignOfLife),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.
@@ -102,13 +104,17 @@ impl Message {
     pub(crate) fn is_for_members_only(&self) -> bool {
         matches!(
             self,
-            Message::Events(_) | Message::Response(_) | Message::Note(_) | Message::Backlog(_)
+            Message::Events(_)
+                | Message::Response(_)
+                | Message::Note(_)
+                | Message::Backlog(_)
+                | Message::SignOfLife(_)
         )
     }
 
     /// Whether it is of a kind that flows to every node unasked.
     pub(crate) fn is_push(&self) -> bool {
-        matches!(self, Message::Events(_) | Message::Note(_))
+        matches!(self, Message::Events(_) | Message::Note(_) | Message::SignOfLife(_))
     }
 }
 

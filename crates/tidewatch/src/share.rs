@@ -30,12 +30,16 @@ impl Pool {
     }
 
     /// A token that is under its share gets any `amount`, so that one large answer is possible.
+    /// But that is booked at no more than half of what is free, or it could shut everyone out. It
+    /// still ends the token's own share.
     pub fn claim(&self, token: &str, amount: usize) -> Option<Claim> {
         let mut accounts = self.accounts();
         let held = accounts.held.get(token).copied().unwrap_or(0);
-        if held >= accounts.size.saturating_sub(accounts.used) {
+        let free = accounts.size.saturating_sub(accounts.used);
+        if held >= free {
             return None;
         }
+        let amount = amount.min(free.div_ceil(2));
         accounts.used += amount;
         accounts.held.insert(token.into(), held + amount);
         Some(Claim { pool: self.clone(), token: token.into(), amount })
@@ -76,5 +80,13 @@ mod tests {
         assert_eq!(taken.each_ref().map(Vec::len), [512, 256, 128]);
         drop(taken);
         assert_eq!(take_all("third").len(), 512);
+    }
+
+    #[test]
+    fn one_large_claim_ends_its_own_tokens_share_and_nobody_elses() {
+        let pool = Pool::new(1024);
+        let _held = [500, 5000].map(|amount| pool.claim("greedy", amount).unwrap());
+        assert!(pool.claim("greedy", 1).is_none());
+        assert!(pool.claim("other", 1).is_some());
     }
 }

@@ -16,7 +16,7 @@ use super::{Bundle, Draft, Gossip, News, Surroundings, Timing, is_report, respon
 use crate::agreement::Agreement;
 use crate::agreement::payload::LIGHT_BYTES_MAX;
 use crate::pool::Pool;
-use crate::wire::{Message, Note, Post, Want, Wanted};
+use crate::wire::{Message, Note, Post, SignOfLife, Want, Wanted};
 use crate::{DATAGRAM_BYTES_MAX, Lane, Payload, TICK};
 
 /// A payload this small travels whole, so that reading it waits for nothing. It has room for a
@@ -114,11 +114,24 @@ impl Gossip {
 
     /// A note takes the same two hops as an event. Offers make up for what that misses.
     pub fn spread_note(&mut self, from: MemberId, note: Note, mesh: &Mesh) {
-        let (author, grid) = (note.id().author(), mesh.grid());
         // Hundreds of words come at once, and a large note takes long enough by one path.
         let is_large = codec::encoded_len(&note) > DATAGRAM_BYTES_MAX;
         let paths = if is_large || matches!(note, Note::Word(_)) { 1 } else { 2 };
-        let mut peers = MemberSet::new();
+        self.spread((note.id().author(), from), paths, Message::Note(note), mesh);
+    }
+
+    pub fn spread_sign(&mut self, from: MemberId, sign: SignOfLife, mesh: &Mesh) {
+        self.spread((sign.author, from), 2, Message::SignOfLife(sign), mesh);
+    }
+
+    fn spread(
+        &mut self,
+        (author, from): (MemberId, MemberId),
+        paths: usize,
+        message: Message,
+        mesh: &Mesh,
+    ) {
+        let (mut peers, grid) = (MemberSet::new(), mesh.grid());
         if author == self.me {
             peers.extend(grid.lines_of(self.me).take(paths).flat_map(|line| grid.relays(line)));
             let is_unsure = peers.overlap(mesh.responsive()) * 2 < peers.len();
@@ -131,7 +144,7 @@ impl Gossip {
             peers.extend(shared.flat_map(|(relay, _)| relay.subscribers.iter()));
             peers.remove(author);
         }
-        self.outbox.push((peers, Message::Note(note)));
+        self.outbox.push((peers, message));
     }
 
     /// The second hop.
@@ -198,7 +211,9 @@ impl Gossip {
         }
         let listeners = around.listeners();
         for (peers, message) in self.outbox.drain(..) {
-            if matches!(message, Message::Note(_)) && !post.has_room(Class::Decisions) {
+            if matches!(message, Message::Note(_) | Message::SignOfLife(_))
+                && !post.has_room(Class::Decisions)
+            {
                 continue;
             }
             // Nobody is always the last to hear.

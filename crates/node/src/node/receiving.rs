@@ -87,6 +87,7 @@ impl Node {
                 ids.retain(|&id| self.is_lacking(now, id));
                 self.sync.offered(peer, ids.into_iter());
             }
+            Message::SignOfLife(sign) => self.receive_sign_of_life(now, peer, sign),
             Message::LastRounds(sums) => self.receive_last_rounds(now, peer, sums),
         }
     }

@@ -57,6 +57,7 @@ impl Node {
             accusations: Default::default(),
             judged: Default::default(),
             vouching: Default::default(),
+            signs_of_life: Default::default(),
             owed: Default::default(),
             sync: Syncer::new(trust),
             progress: Progress { frontier: agreement.frontier(), since: now.uptime },

@@ -114,7 +114,8 @@ impl Node {
     /// but a liar can make them up, so where they promise a quorum a voter counts only if it is
     /// also seen to sign. A node with no current rounds to look at has only its routes.
     pub fn in_reach(&self, now: Now) -> MemberSet {
-        let (routed, dag) = (self.mesh.reachable(), &self.agreement.dag);
+        let routed = self.mesh.reachable().difference(&self.unheard_non_voters(now));
+        let dag = &self.agreement.dag;
         let claims_quorum = dag.roster().weight_of(&routed) >= dag.roster().quorum();
         if !claims_quorum || self.following.is_on() || self.state(now) == State::CatchingUp {
             return routed;

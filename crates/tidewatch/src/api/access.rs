@@ -1,7 +1,8 @@
-//! Tokens are checked once, in front of all of `/v1`, so a new route can't forget to. Any token
+//! Tokens are checked in front of all of `/v1`, so a new route can't forget to. Any token
 //! reads. A handler that writes says who may by taking [`Operator`] or [`Reporter`].
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, Request, State};
@@ -17,12 +18,15 @@ use super::{Api, Problem};
 use crate::folder::tokens::{Bearer, Role, Tokens};
 use crate::share::Claim;
 
+/// A read that takes longer has waited, and its token may have been revoked meanwhile.
+const HELD_BACK: Duration = Duration::from_millis(50);
+
 pub async fn guard(
     State(api): State<Api>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let (mut head, sent) = request.into_parts();
+    let ((mut head, sent), began) = (request.into_parts(), Instant::now());
     let needs_token = head.uri.path().split('/').nth(1) == Some("v1");
     let bearer = needs_token.then(|| authenticate(&api.tokens, &head.headers)).transpose();
     let token = bearer.iter().flatten().next().map(|bearer| bearer.name.clone());
@@ -31,7 +35,12 @@ pub async fn guard(
     let (body, _claim) = match bearer.and_then(|bearer| Ok(bearer.zip(admitted?))) {
         Ok(Some((bearer, claim))) => {
             head.extensions.insert(bearer);
-            (body::read(sent, BODY_BYTES_MAX).await?, Some(claim))
+            let body = body::read(sent, BODY_BYTES_MAX).await?;
+            // The sender may have held the body back until after its token was revoked.
+            if !body.is_end_stream() {
+                head.extensions.insert(authenticate(&api.tokens, &head.headers)?);
+            }
+            (body, Some(claim))
         }
         // Nobody gets memory without a token.
         outsider => {
@@ -39,12 +48,18 @@ pub async fn guard(
             (outsider.map(|_| Body::empty())?, None)
         }
     };
-    let is_read = head.method.is_safe();
+    let (is_read, headers) = (head.method.is_safe(), head.headers.clone());
     let answer = next.run(Request::from_parts(head, body));
     let mut response = match token {
         // What became of a write is always told, and is short.
         Some(_) if !is_read => answer.await,
-        Some(name) => api.limits.charge(name, api.limits.in_turn(token, answer).await).await?,
+        Some(name) => {
+            let answer = api.limits.in_turn(token, answer).await;
+            if began.elapsed() > HELD_BACK {
+                authenticate(&api.tokens, &headers)?;
+            }
+            api.limits.charge(name, answer).await?
+        }
         None => api.limits.in_turn(None, answer).await,
     };
     // A cached "current" would be a lie.

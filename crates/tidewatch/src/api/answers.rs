@@ -213,6 +213,9 @@ pub struct Subject {
     /// The crew that a relief replaced.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub relieved: Option<String>,
+    /// The crew that was already there, when another was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub aboard: Option<String>,
     /// Whose lock is hung, or whose key is offered, enrolled or revoked.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub person: Option<String>,
@@ -245,6 +248,9 @@ pub struct Subject {
     /// What it does to the register, in sentences.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<String>,
+    /// The rows of the register that it puts or removes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rows: Option<Rows>,
     /// The lockout or dispatch that is handed over, or that the stewards override.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -253,6 +259,13 @@ pub struct Subject {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub act: Option<serde_json::Value>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Rows {
+    pub turbines: Vec<String>,
+    pub crews: Vec<String>,
+    pub people: Vec<String>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]

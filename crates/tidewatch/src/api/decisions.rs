@@ -146,6 +146,35 @@ pub async fn decision(
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+pub struct ByKey {
+    /// An `Idempotency-Key`. A draft that was given none has `draft ` and its id.
+    key: String,
+}
+
+/// The decision that this node made under an idempotency key.
+///
+/// A 404 does not prove that there was none: the keys are lost with the node's disk.
+#[utoipa::path(
+    get, path = "/v1/decisions", tag = "decisions", params(ByKey, Staleness),
+    responses((status = OK, body = Record)),
+)]
+pub async fn keyed(
+    State(api): State<Api>,
+    Query(ByKey { key }): Query<ByKey>,
+    Query(staleness): Query<Staleness>,
+) -> Result<Json<Record>, Problem> {
+    api.admit(Tense::Past, staleness).await?;
+    let id = api.node.recalling(key, |_, _, id| id).await?;
+    let id =
+        id.ok_or_else(|| Problem::not_found("this node knows of no decision with that key"))?;
+    let record = record(&api, id).await?.ok().flatten();
+    record.map(Json).ok_or_else(|| {
+        Problem::unavailable("history_missing", format!("it was signed as {id}; ask again"))
+    })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub struct AfterId {
     /// The `next` of the page before.
     #[param(value_type = Option<String>)]

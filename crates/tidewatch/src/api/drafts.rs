@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::extract::State;
@@ -24,7 +25,7 @@ use super::freshness::{Staleness, Tense};
 use super::register::explain;
 use super::short_id::ShortId;
 use super::{Api, Asked, Problem, Time};
-use crate::runtime::WriteError;
+use crate::runtime::{Stopped, WriteError};
 use crate::words;
 
 const LIFE: Duration = Duration::from_secs(600);
@@ -43,6 +44,20 @@ struct Held {
     idempotency_key: String,
     /// Locked while a signature is checked, so that two who sign at once are both counted.
     draft: Mutex<Draft>,
+    /// It was handed to the node, which could not say whether it was saved.
+    is_in_doubt: AtomicBool,
+}
+
+impl Held {
+    /// A draft with no `decision` tells people that nothing is proposed, so that must be certain.
+    fn shown(&self, draft: &Draft) -> Result<Draft, Problem> {
+        if draft.decision.is_none() && self.is_in_doubt.load(Ordering::Relaxed) {
+            let detail =
+                "this node failed while saving it, so it may or may not have been proposed";
+            return Err(Problem::unavailable("disk_failed", detail));
+        }
+        Ok(draft.clone())
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -120,7 +135,10 @@ impl Drafts {
         let all = self.0.lock().await;
         match all.range(id.range()).take(2).collect::<Vec<_>>()[..] {
             [(_, held)] => Ok(held.clone()),
-            _ => Err(Problem::not_found("this node has no such draft, or no longer. Make another")),
+            _ => Err(Problem::not_found(
+                "this node has no such draft, or no longer. If it had, that may or may not have been \
+                 proposed: look at what is pending, and at the order",
+            )),
         }
     }
 }
@@ -182,17 +200,33 @@ pub async fn create(
         all.remove(oldest);
     }
     let idempotency_key = key.unwrap_or_else(|| format!("draft {id}"));
-    let held =
-        Arc::new(Held { operator, at, made: now, idempotency_key, draft: Mutex::new(draft) });
+    let held = Arc::new(Held {
+        operator,
+        at,
+        made: now,
+        idempotency_key,
+        draft: Mutex::new(draft),
+        is_in_doubt: AtomicBool::new(false),
+    });
     all.insert(id, held.clone());
     drop(all);
 
-    let mut draft = held.draft.lock().await;
-    if let Err(problem) = advance(&api, &held, &mut draft, request).await {
-        api.drafts.0.lock().await.remove(&id);
-        return Err(problem);
-    }
-    Ok((StatusCode::CREATED, Json(draft.clone())))
+    to_the_end(async move {
+        let mut draft = held.draft.lock().await;
+        if let Err(problem) = advance(&api, &held, &mut draft, request).await {
+            api.drafts.0.lock().await.remove(&id);
+            return Err(problem);
+        }
+        Ok((StatusCode::CREATED, Json(draft.clone())))
+    })
+    .await
+}
+
+/// A handler is dropped when its client hangs up, but a proposal that is being flushed goes on.
+async fn to_the_end<T: Send + 'static>(
+    work: impl Future<Output = Result<T, Problem>> + Send + 'static,
+) -> Result<T, Problem> {
+    tokio::spawn(work).await.map_err(|_| Stopped)?
 }
 
 /// Takes `request` as the draft's if it breaks no rule, and proposes it if nobody is left to sign.
@@ -211,7 +245,11 @@ async fn advance(
     if needs.is_empty() {
         let consent = request.consent.clone().filter(|it| !it.signatures.is_empty());
         let whole = Request { consent, ..request.clone() };
-        draft.decision = Some(api.node.propose(whole, Some(held.idempotency_key.clone())).await?);
+        let saved = api.node.propose(whole, Some(held.idempotency_key.clone())).await;
+        if let Err(WriteError::Disk(_) | WriteError::Stopped) = saved {
+            held.is_in_doubt.store(true, Ordering::Relaxed);
+        }
+        draft.decision = Some(saved?);
     }
     draft.needs = needs.iter().map(ToString::to_string).collect();
     draft.signed_by = request.signatures().iter().map(|(person, _)| person.clone()).collect();
@@ -238,13 +276,16 @@ pub async fn sign(
         register.as_ref().ok_or(Refusal::NoRegister).and_then(|it| it.person(&signing.person));
     let person = person.map_err(|refusal| explain(refusal, register.as_deref()))?.name.clone();
 
-    let mut draft = held.draft.lock().await;
-    let (signed, mut request) = ((person, signing.signature(draft.id)?), draft.request.clone());
-    if draft.decision.is_none() && !request.signatures().contains(&signed) {
-        request.consent.iter_mut().for_each(|consent| consent.signatures.push(signed.clone()));
-        advance(&api, &held, &mut draft, request).await?;
-    }
-    Ok(Json(draft.clone()))
+    to_the_end(async move {
+        let mut draft = held.draft.lock().await;
+        let (signed, mut request) = ((person, signing.signature(draft.id)?), draft.request.clone());
+        if draft.decision.is_none() && !request.signatures().contains(&signed) {
+            request.consent.iter_mut().for_each(|consent| consent.signatures.push(signed.clone()));
+            advance(&api, &held, &mut draft, request).await?;
+        }
+        held.shown(&draft).map(Json)
+    })
+    .await
 }
 
 /// A draft, and the decision that it became.
@@ -258,7 +299,8 @@ pub async fn draft(
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Draft>, Problem> {
     api.read(Tense::Past, staleness, |_, _, _| Ok(())).await?;
-    Ok(Json(api.drafts.get(&id).await?.draft.lock().await.clone()))
+    let held = api.drafts.get(&id).await?;
+    held.shown(&*held.draft.lock().await).map(Json)
 }
 
 /// The drafts at this node that someone has signed and that wait for someone else, oldest first.
@@ -278,7 +320,7 @@ pub async fn open(
     for held in all {
         let draft = held.draft.lock().await;
         if draft.decision.is_none() && !draft.signed_by.is_empty() && now <= draft.expires_at {
-            drafts.push(draft.clone());
+            drafts.extend(held.shown(&draft));
         }
     }
     Ok(Json(OpenDrafts { drafts }))

@@ -144,7 +144,7 @@ fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(proofs::finality))
         .routes(routes!(proofs::equivocations))
         .routes(routes!(proofs::checkpoint))
-        .routes(routes!(decisions::propose))
+        .routes(routes!(decisions::propose, decisions::keyed))
         .routes(routes!(decisions::decision))
         .routes(routes!(decisions::pending))
         .routes(routes!(observed::write, observed::read))

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Hash;
 use utoipa::ToSchema;
 
+const DETAIL_BYTES_MAX: usize = 1024;
+
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{detail} ({code})")]
 pub struct Problem {
@@ -38,7 +40,7 @@ impl Problem {
             title: status.canonical_reason().unwrap_or_default().into(),
             status: status.as_u16(),
             code: code.into(),
-            detail: detail.to_string(),
+            detail: shortened(detail.to_string()),
             conflicts_with: None,
             nearest: Box::default(),
         }
@@ -80,6 +82,17 @@ impl Problem {
     pub fn unavailable(code: &str, detail: impl Display) -> Problem {
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, code, detail)
     }
+}
+
+/// A refusal may quote what was sent, and answers to writes are charged to nobody. Both ends are
+/// kept, since the reason often follows the quotation.
+fn shortened(detail: String) -> String {
+    if detail.len() <= DETAIL_BYTES_MAX {
+        return detail;
+    }
+    let start = detail.floor_char_boundary(DETAIL_BYTES_MAX / 2);
+    let end = detail.ceil_char_boundary(detail.len() - DETAIL_BYTES_MAX / 2);
+    format!("{} ... {}", &detail[..start], &detail[end..])
 }
 
 impl IntoResponse for Problem {

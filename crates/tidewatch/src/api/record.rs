@@ -1,9 +1,11 @@
 //! The ledger's proposals and entries, as clients read them.
 
 use tidewatch_fleet::{Evidence, MemberId, MemberSet, Roster};
-use tidewatch_ledger::{Act, Decision, Entry, Ledger, Proposal, Refusal, Request, Scope};
+use tidewatch_ledger::{
+    Act, Amendment, Decision, Entry, Ledger, Proposal, Refusal, Request, Scope,
+};
 
-use super::{Outcome, Record, Subject};
+use super::{Outcome, Record, Rows, Subject};
 use crate::words;
 
 impl Record {
@@ -72,7 +74,7 @@ fn subject(
     match decision.clone() {
         Decision::Lockout { turbine } => Subject { turbine: Some(turbine), ..none },
         Decision::Dispatch { lockout, crew } => {
-            Subject { lockout: Some(lockout), crew: Some(crew), ..none }
+            Subject { lockout: Some(lockout), crew: Some(crew), aboard: none.crew, ..none }
         }
         Decision::Clear { dispatch } => Subject { dispatch: Some(dispatch), ..none },
         Decision::Release { lockout } => Subject { lockout: Some(lockout), ..none },
@@ -99,7 +101,7 @@ fn subject(
             Subject { person: Some(person), key: Some(key.to_string()), ..none }
         }
         Decision::Revoke { person } => Subject { person: Some(person), ..none },
-        Decision::Register(amendment) => Subject { changes: words::amendment(&amendment), ..none },
+        Decision::Register(amendment) => amending(&amendment, none),
         Decision::Expel(evidence) => Subject { member: Some(accused(roster, &evidence)), ..none },
         Decision::Announce(_) => none,
         Decision::Vouch(vouch) => Subject { member: Some(name(roster, vouch.member)), ..none },
@@ -112,11 +114,25 @@ fn subject(
                 | Act::Address { member, .. }
                 | Act::Rotate { member, .. }
                 | Act::Readmit { member, .. } => (Some(member), None),
-                Act::Stewards(_) | Act::Register(_) | Act::Rules { .. } => (None, None),
+                Act::Register(amendment) => return amending(&amendment, Subject { act, ..none }),
+                Act::Stewards(_) | Act::Rules { .. } => (None, None),
                 Act::Handover { grant, to } => (Some(to), Some(grant.id)),
                 Act::Override { grant } => (None, Some(grant.id)),
             };
             Subject { member, grant, act, ..none }
         }
     }
+}
+
+fn amending(changes: &Amendment, subject: Subject) -> Subject {
+    let names = |put: Vec<&String>, removed| put.into_iter().chain(removed).cloned().collect();
+    let rows = Rows {
+        turbines: names(
+            changes.turbines.iter().map(|it| &it.name).collect(),
+            &changes.remove_turbines,
+        ),
+        crews: names(changes.crews.iter().map(|it| &it.name).collect(), &changes.remove_crews),
+        people: names(changes.people.iter().map(|it| &it.name).collect(), &changes.remove_people),
+    };
+    Subject { changes: words::amendment(changes), rows: Some(rows), ..subject }
 }

@@ -5,17 +5,19 @@
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewatch_ledger::is_same_name;
 use utoipa::IntoParams;
 
+use super::access::authenticate;
 use super::extract::Query;
 use super::freshness::{Staleness, Tense};
 use super::order::whole_page;
 use super::{Api, OrderPage, Outcome, PAGE_RECORDS_MAX, Problem, Record, Subject, Time};
+use crate::cli::print;
 
 /// How much of the order one answer reads: about an hour of it.
 const PAGES_READ_MAX: usize = 64;
@@ -45,11 +47,15 @@ impl Filter {
         fn has<'a>(wanted: &Option<String>, mut names: impl Iterator<Item = &'a String>) -> bool {
             wanted.as_ref().is_none_or(|wanted| names.any(|name| is_same_name(name, wanted)))
         }
-        let Subject { turbine, crew, relieved, people, .. } = &record.subject;
+        let Subject { turbine, crew, relieved, aboard, people, rows, .. } = &record.subject;
+        let rows = rows.clone().unwrap_or_default();
         let token = record.signed_by.is_empty().then_some(&record.operator);
-        has(&self.turbine, turbine.iter())
-            && has(&self.crew, crew.iter().chain(relieved))
-            && has(&self.person, people.iter().chain(&record.signed_by).chain(token))
+        has(&self.turbine, turbine.iter().chain(&rows.turbines))
+            && has(&self.crew, crew.iter().chain(relieved).chain(aboard).chain(&rows.crews))
+            && has(
+                &self.person,
+                people.iter().chain(&record.signed_by).chain(token).chain(&rows.people),
+            )
             && record.agreed_time >= self.from
             && !self.is_past(record)
     }
@@ -70,7 +76,10 @@ impl Filter {
             let Some(after) = found.next.filter(|_| found.entries.len() < PAGE_RECORDS_MAX) else {
                 break;
             };
-            let OrderPage { entries, next } = whole_page(api, after, staleness).await?;
+            let OrderPage { mut entries, next } = whole_page(api, after, staleness).await?;
+            if self.turbine.is_some() {
+                entries = with_turbines(api, entries).await?;
+            }
             found.next = next.filter(|_| !entries.iter().any(|record| self.is_past(record)));
             found.entries.extend(entries.into_iter().filter(|record| self.admits(record)));
         }
@@ -97,9 +106,25 @@ impl Filter {
     }
 }
 
+/// What cites a grant that had ended has no turbine of its own, but that grant's entry has one.
+async fn with_turbines(api: &Api, mut records: Vec<Record>) -> Result<Vec<Record>, Problem> {
+    let named = api.node.archive(move |archive| {
+        for Record { subject, position, .. } in &mut records {
+            let cited = subject.lockout.or(subject.dispatch).or(subject.lock).or(subject.grant);
+            if let Some(id) = cited.filter(|_| subject.turbine.is_none()) {
+                let grant = archive.find(&id)?.filter(|grant| Some(grant.position) < *position);
+                subject.turbine = grant.and_then(|grant| grant.scope.turbine);
+            }
+        }
+        Ok(records)
+    });
+    named.await?
+}
+
 /// The order, or the part of it that a filter picks, as one CSV file.
 ///
-/// If history turns out to be missing the connection is broken off, so a file that ends is whole.
+/// If history turns out to be missing, or the token is revoked, the connection is broken off. So a
+/// file that ends is whole.
 #[utoipa::path(
     get, path = "/v1/order.csv", tag = "order", params(Filter, Staleness),
     responses((status = OK, body = String, content_type = "text/csv")),
@@ -108,14 +133,16 @@ pub async fn order_csv(
     State(api): State<Api>,
     Query(filter): Query<Filter>,
     Query(staleness): Query<Staleness>,
+    headers: HeaderMap,
 ) -> Result<Response, Problem> {
     let rows = |page: &OrderPage| page.entries.iter().map(csv_row).collect::<String>();
     let first = filter.page(&api, 0, staleness).await?;
     let rest = stream::try_unfold(first.next, move |next| {
-        let (api, filter) = (api.clone(), filter.clone());
+        let (api, filter, headers) = (api.clone(), filter.clone(), headers.clone());
         async move {
             let Some(after) = next else { return Ok::<_, Problem>(None) };
             let page = filter.page(&api, after, staleness).await?;
+            authenticate(&api.tokens, &headers)?;
             Ok(Some((rows(&page), page.next)))
         }
     });
@@ -124,7 +151,7 @@ pub async fn order_csv(
 }
 
 pub fn csv_header() -> String {
-    "position,agreed_time,status,code,kind,turbine,crew,people,signed_by,operator,author,reason,made,id\n".into()
+    "position,agreed_time,status,code,kind,turbine,crew,people,signed_by,operator,author,reason,made,id,decision\n".into()
 }
 
 pub fn csv_row(record: &Record) -> String {
@@ -150,12 +177,21 @@ pub fn csv_row(record: &Record) -> String {
         text(&record.reason),
         record.made.to_string(),
         record.id.to_string(),
+        match &record.subject.changes[..] {
+            [] => print::decision(record).replace(", ", "; "),
+            changes => changes.join(" "),
+        },
     ];
     // Other members wrote these, and a spreadsheet would run one that looks like a formula.
     let inert = |cell: String| match cell.trim_start().starts_with(['=', '+', '-', '@']) {
         true => format!("'{cell}"),
         false => cell,
     };
+    // A terminal would obey control characters, and those that reorder text.
+    let is_active =
+        |c: char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let spelt = |c: char| if is_active(c) { c.escape_debug().to_string() } else { c.into() };
+    let cells = cells.map(|cell| cell.chars().map(spelt).collect());
     let mut line = Vec::new();
     csv::Writer::from_writer(&mut line)
         .write_record(cells.map(inert))

@@ -1,16 +1,19 @@
 //! Proposing a decision, and waiting to see what becomes of it.
 //!
 //! Exit 0 means final and nothing else, so `tidewatch lockout T042 && start-work` is safe.
+//!
+//! A failure says what became of the request. Once any try has gone unanswered, nothing but the
+//! decision itself settles that: a later refusal may come from a node that has lost the first.
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
-use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tidewatch_fleet::Hash;
 use tidewatch_ledger::Decision;
 
 use super::signing::{self, Keys, Named, Signer};
@@ -27,6 +30,9 @@ pub const EXIT_CODES: &str =
 
 /// Sending again is safe, because every try has the same idempotency key.
 const SEND_TRIES: usize = 3;
+/// The failures of a node that come before it signs anything.
+const NEVER_SIGNED: [&str; 3] = ["not_current", "overloaded", "tokens_unreadable"];
+const FIND_OUT: &str = "See `tidewatch pending` and `tidewatch log`, at a live node";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -61,6 +67,13 @@ impl From<Value> for Ask {
     fn from(body: Value) -> Ask {
         Ask { body, named: None }
     }
+}
+
+/// What a command can find ids in.
+pub struct Lookup<'a> {
+    pub client: &'a Client,
+    /// What an earlier run made with the same idempotency key.
+    pub earlier: Option<&'a Record>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -111,16 +124,21 @@ pub fn command(command: &Command) -> Result<ExitCode> {
                 client.get(&format!("/v1/drafts/{}?stale=true", print::segment(id)))?;
             let challenge = draft.request.challenge(draft.fleet, draft.via);
             ensure!(print::is_start_of(id, challenge), "the node gave another draft than {id}");
-            waiter.show(&client, &draft)?;
+            if let Some(decision) = draft.decision {
+                return waiter.follow_id(&client, decision);
+            }
+            waiter.show(&client, &draft).context("nothing was signed")?;
             ensure!(*yes || confirms()?, "nothing was signed");
             let signers = keys.open(&client)?;
             ensure!(!signers.is_empty(), "give --key");
-            waiter.sign(&client, draft, &signers)
+            let key = format!("draft {}", draft.id);
+            waiter.sign(&client, draft, &signers, &key)
         }
         Command::Wait { id, waiter } => {
             let client = waiter.common.connection.client()?;
             let path = format!("/v1/decisions/{}?stale=true", print::segment(id));
-            waiter.follow(&client, client.get(&path)?)
+            let unknown = "what became of it is unknown. Ask again, or at a live node";
+            waiter.follow(&client, client.get(&path).context(unknown)?)
         }
     }
 }
@@ -136,14 +154,27 @@ impl Terms {
     /// the first key is.
     pub fn propose(
         &self,
-        ask: impl FnOnce(&Client, Option<&str>) -> Result<Ask>,
+        ask: impl FnOnce(&Lookup, Option<&str>) -> Result<Ask>,
     ) -> Result<ExitCode> {
         let (waiter, client) = (&self.waiter, self.waiter.common.connection.client()?);
-        // Finds a node that is down while it is still certain that nothing was sent.
-        client.get::<Value>("/v1/whoami").context("nothing was proposed")?;
-        let signers = self.keys.open(&client).context("nothing was proposed")?;
-        let ask = ask(&client, signers.first().map(|signer| signer.person.as_str()));
-        let Ask { mut body, named } = ask.context("nothing was proposed")?;
+        let earlier = self.idempotency_key.as_deref().and_then(|key| made_under(&client, key));
+        let nothing = match (&earlier, &self.idempotency_key) {
+            (Some(Record { id, .. }), _) => format!(
+                "nothing was proposed by this run, but that key has made a decision (see `tidewatch wait {id}`)"
+            ),
+            (None, Some(_)) => format!(
+                "nothing was proposed by this run. An earlier one with that key may or may not have. {FIND_OUT}"
+            ),
+            (None, None) => "nothing was proposed".into(),
+        };
+        let prepare = || {
+            // Finds a node that is down while it is still certain that nothing was sent.
+            client.get::<Value>("/v1/whoami")?;
+            let signers = self.keys.open(&client)?;
+            let lookup = Lookup { client: &client, earlier: earlier.as_ref() };
+            anyhow::Ok((ask(&lookup, signers.first().map(|it| it.person.as_str()))?, signers))
+        };
+        let (Ask { mut body, named }, signers) = prepare().context(nothing.clone())?;
         body["reason"] = json!(self.reason);
         body["expires_in_s"] = json!(self.expires_in);
         let fresh_key = || hex::encode(rand::random::<[u8; 12]>());
@@ -152,40 +183,71 @@ impl Terms {
             "it may or may not have been proposed. Run this again with --idempotency-key {key}"
         );
 
-        if signers.is_empty() {
-            return match send(|| client.propose(&body, &key), &advice)? {
-                Ok(record) => waiter.follow(&client, record),
-                Err(refusal) => Ok(waiter.refused(&refusal)),
-            };
-        }
-        let draft = match send(|| client.draft(&body, &key), &advice)? {
-            Ok(draft) => draft,
-            Err(refusal) => return Ok(waiter.refused(&refusal)),
+        let settle = |failure| match failure {
+            Failure::Refused(problem) => Ok(waiter.refused(&problem)),
+            Failure::NotTaken(problem) => Err(anyhow!(problem).context(nothing.clone())),
+            Failure::Unknown(trouble) => Err(anyhow!(trouble).context(advice.clone())),
         };
+
+        if signers.is_empty() {
+            return send(|| client.propose(&body, &key))
+                .map_or_else(settle, |record| waiter.follow(&client, record));
+        }
+        let draft = match send(|| client.draft(&body, &key)) {
+            Ok(draft) => draft,
+            Err(failure) => return settle(failure),
+        };
+        // It needs nobody's signature, or it repeats one that had them all.
+        if let Some(decision) = draft.decision {
+            return waiter.follow_id(&client, decision);
+        }
         ensure!(
             signing::is_faithful(&draft.request, &body, named.as_ref()),
             "the node drafted something else than was asked for. Nothing was signed. REPORT THIS, and use another node"
         );
-        waiter.show(&client, &draft)?;
-        waiter.sign(&client, draft, &signers)
+        waiter.show(&client, &draft).context(nothing)?;
+        waiter.sign(&client, draft, &signers, &key)
     }
 }
 
-/// The answer, or the rule that it broke.
-fn send<T: DeserializeOwned>(
-    attempt: impl Fn() -> Result<T, ClientError>,
-    advice: &str,
-) -> Result<Result<T, Problem>> {
-    for _ in 0..SEND_TRIES {
-        match attempt() {
-            Ok(answer) => return Ok(Ok(answer)),
-            Err(ClientError::Problem(problem)) if problem.status == 409 => return Ok(Err(problem)),
-            Err(ClientError::Problem(problem)) if problem.status < 500 => bail!(problem),
-            Err(trouble) => eprintln!("{}", print::plain(&trouble.to_string())),
+fn made_under(client: &Client, key: &str) -> Option<Record> {
+    let query = serde_urlencoded::to_string([("key", key), ("stale", "true")]).ok()?;
+    client.get(&format!("/v1/decisions?{query}")).ok()
+}
+
+enum Failure {
+    /// It breaks a rule.
+    Refused(Problem),
+    NotTaken(Problem),
+    /// Some try may have been taken.
+    Unknown(ClientError),
+}
+
+fn send<T>(attempt: impl Fn() -> Result<T, ClientError>) -> Result<T, Failure> {
+    let (mut is_in_doubt, mut tries_left) = (false, SEND_TRIES);
+    loop {
+        let trouble = match attempt() {
+            Ok(answer) => return Ok(answer),
+            Err(trouble) => trouble,
+        };
+        let (is_lasting, is_unsigned) = match &trouble {
+            ClientError::Problem(it) => (it.status < 500, NEVER_SIGNED.contains(&it.code.as_str())),
+            ClientError::NoAnswer { .. } => (false, false),
+        };
+        is_in_doubt |= !is_lasting && !is_unsigned;
+        tries_left -= 1;
+        if is_lasting || tries_left == 0 {
+            return Err(match trouble {
+                ClientError::Problem(it) if !is_in_doubt && it.status == 409 => {
+                    Failure::Refused(it)
+                }
+                ClientError::Problem(it) if !is_in_doubt => Failure::NotTaken(it),
+                trouble => Failure::Unknown(trouble),
+            });
         }
+        eprintln!("{}", print::plain(&trouble.to_string()));
         sleep(RETRY_PAUSE);
     }
-    bail!("{advice}")
 }
 
 impl Waiter {
@@ -206,16 +268,31 @@ impl Waiter {
         Ok(())
     }
 
-    /// Signs, waits for whoever else must, and follows the decision.
-    fn sign(&self, client: &Client, mut draft: Draft, signers: &[Signer]) -> Result<ExitCode> {
+    /// Signs, waits for whoever else must, and follows the decision. A draft does not outlive its
+    /// node, but what it became does, and may be found under `key`.
+    fn sign(
+        &self,
+        client: &Client,
+        mut draft: Draft,
+        signers: &[Signer],
+        key: &str,
+    ) -> Result<ExitCode> {
         let (id, path) = (print::short(draft.id), format!("/v1/drafts/{}", draft.id));
-        let advice = format!("it may or may not have been signed. Run: tidewatch sign {id}");
+        let lost = |trouble: ClientError| match made_under(client, key) {
+            Some(record) => self.follow(client, record),
+            None => Err(anyhow!(trouble)
+                .context(format!("draft {id} may or may not have been proposed. {FIND_OUT}"))),
+        };
         // All of the draft that was shown, and none of what the node answers with.
-        let signings: Vec<_> = signers.iter().map(|it| it.sign(&draft)).collect::<Result<_>>()?;
-        for signing in signings {
-            match send(|| client.post(&format!("{path}/signatures"), &signing), &advice)? {
+        let signings: Result<Vec<_>> = signers.iter().map(|it| it.sign(&draft)).collect();
+        for signing in signings.context("nothing was signed")? {
+            match send(|| client.post(&format!("{path}/signatures"), &signing)) {
                 Ok(signed) => draft = signed,
-                Err(refusal) => return Ok(self.refused(&refusal)),
+                Err(Failure::Refused(problem)) => return Ok(self.refused(&problem)),
+                Err(Failure::NotTaken(problem)) => {
+                    bail!(anyhow!(problem).context("the signature was not taken"))
+                }
+                Err(Failure::Unknown(trouble)) => return lost(trouble),
             }
         }
         if draft.decision.is_none() {
@@ -225,10 +302,14 @@ impl Waiter {
         let deadline = Instant::now() + Duration::from_secs(self.wait.into());
         while draft.decision.is_none() && Instant::now() < deadline {
             sleep(RETRY_PAUSE);
-            draft = client.get(&format!("{path}?stale=true"))?;
+            draft = match send(|| client.get(&format!("{path}?stale=true"))) {
+                Ok(later) => later,
+                Err(Failure::Refused(it) | Failure::NotTaken(it)) => return lost(it.into()),
+                Err(Failure::Unknown(trouble)) => return lost(trouble),
+            };
         }
         match draft.decision {
-            Some(id) => self.follow(client, client.get(&format!("/v1/decisions/{id}?stale=true"))?),
+            Some(id) => self.follow_id(client, id),
             None => {
                 match self.common.json {
                     true => print::json(&draft),
@@ -241,6 +322,13 @@ impl Waiter {
         }
     }
 
+    fn follow_id(&self, client: &Client, id: Hash) -> Result<ExitCode> {
+        let record = client.get(&format!("/v1/decisions/{id}?stale=true")).with_context(|| {
+            format!("it WAS proposed, and its outcome is unknown. Run: tidewatch wait {id}")
+        })?;
+        self.follow(client, record)
+    }
+
     /// Waits for `record` to be ordered, and reports.
     pub fn follow(&self, client: &Client, mut record: Record) -> Result<ExitCode> {
         let spinner =
@@ -249,13 +337,16 @@ impl Waiter {
         spinner.set_message(waiting.clone());
         spinner.enable_steady_tick(Duration::from_millis(100));
 
+        let mut is_out_of_touch = false;
         let was_pending = record.status == Outcome::Pending;
         let deadline = Instant::now() + Duration::from_secs(self.wait.into());
         while record.status == Outcome::Pending && Instant::now() < deadline {
             let wait = deadline.saturating_duration_since(Instant::now()).min(HEARTBEAT);
             let (id, wait) = (record.id, wait.as_secs_f32());
             // Final and refused are for ever, so they hold even at a node that is not current.
-            match client.get(&format!("/v1/decisions/{id}?stale=true&wait={wait}")) {
+            let answer = client.get(&format!("/v1/decisions/{id}?stale=true&wait={wait}"));
+            is_out_of_touch = answer.is_err();
+            match answer {
                 Ok(newer) => {
                     spinner.set_message(waiting.clone());
                     record = newer;
@@ -270,6 +361,11 @@ impl Waiter {
         match self.common.json {
             true => print::json(&record),
             false => report(&record),
+        }
+        if is_out_of_touch {
+            eprintln!(
+                "UNKNOWN: the node no longer answers for it, so it may be final or refused by now."
+            );
         }
         let now = Time::from(clock::wall());
         let has_expired = record.expires_at.is_some_and(|expiry| expiry < now);
@@ -289,7 +385,9 @@ fn report(record: &Record) {
     let (status, decision) = (print::outcome(record.status), print::decision(record));
     print::line(print::plain(&match (position, detail.as_ref().zip(code.as_ref())) {
         (None, None) => {
-            format!("{status}: {decision}. It grants nothing yet, but may become final.")
+            format!(
+                "{status}: {decision}. It grants nothing yet, but may become final, or be so where this node has not heard."
+            )
         }
         (Some(position), None) => format!("{status}: {decision}, at position {position}"),
         (_, Some((detail, code))) => format!("{status}: {decision}: {detail} ({code})"),

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::thread::sleep;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use serde_json::{Value as Json, json};
 use tidewatch_observed::Value;
 
@@ -13,7 +13,7 @@ use crate::api::{
     Batch, History, NodeState, Quality, Reading, Readings, Saved, Scalar, Status, Time, Trend,
     Update,
 };
-use crate::client::{Client, Event};
+use crate::client::{Client, ClientError, Event};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -160,7 +160,10 @@ pub fn command(command: Command) -> Result<ExitCode> {
 impl Target {
     fn write(self, update: Update) -> Result<()> {
         let batch = Batch { updates: vec![Update { key: self.key, ..update }] };
-        let saved: Saved = self.common.connection.client()?.post("/v1/observed", &batch)?;
+        let saved: Saved = match self.common.connection.client()?.post("/v1/observed", &batch) {
+            Err(ClientError::Problem(problem)) if problem.status < 500 => bail!(problem),
+            answer => answer.context("it may or may not have been saved. Read the key to see")?,
+        };
         if self.common.json {
             print::json(&saved)
         } else {

@@ -71,16 +71,21 @@ fn verify(file: &Path, genesis: &Path, rosters: Option<&Path>) -> Result<()> {
     let text = if file == "-" { io::read_to_string(io::stdin())? } else { files::read(file)? };
     let (permit, genesis) = (permit::decode(&text)?, folder::read_genesis(genesis)?);
     let chain = rosters.map(|file| files::read_json(file, "a chain of rosters")).transpose()?;
-    let mut chain: Vec<Succession> = chain.unwrap_or_default();
-    chain.retain(|succession| succession.epoch() < permit.epoch());
+    let chain: Vec<Succession> = chain.unwrap_or_default();
+    let (before, since) = chain.split_at(chain.partition_point(|it| it.epoch() < permit.epoch()));
     let crypto = Crypto::new(genesis.fleet());
-    let known = Succession::follow_all(&chain, &crypto, genesis.roster())?;
+    let known = Succession::follow_all(before, &crypto, genesis.roster())?;
     let first_carried = permit.successions.first().map_or(permit.epoch(), Succession::epoch);
     anyhow::ensure!(
         first_carried <= known.epoch,
         "it is of a later roster than is known here. Give --rosters"
     );
-    permit.verify(&crypto, known)?;
+    permit.verify(&crypto, known.clone())?;
+    let newest = Succession::follow_all(since, &crypto, known.clone())?;
+    anyhow::ensure!(
+        since.is_empty() || permit.is_still_attested(&known, &newest),
+        "it rests on keys or weights that have been replaced since, so it could be forged. Get a new one at a live node"
+    );
     show("The permit holds", &permit.leaf)
 }
 

@@ -8,11 +8,10 @@ use serde_json::json;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::is_same_name;
 
-use super::decide::{Ask, EXIT_CODES, Terms};
+use super::decide::{Ask, EXIT_CODES, Lookup, Terms};
 use super::print;
 use super::signing::Named;
-use crate::api::{Lockout, Lockouts};
-use crate::client::Client;
+use crate::api::{Lockout, Lockouts, Record};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -133,9 +132,9 @@ pub struct Work {
 }
 
 impl Work {
-    fn propose(&self, ask: impl FnOnce(&Client) -> Result<Ask>) -> Result<ExitCode> {
-        self.terms.propose(|client, _| {
-            let mut ask = ask(client)?;
+    fn propose(&self, ask: impl FnOnce(&Lookup) -> Result<Ask>) -> Result<ExitCode> {
+        self.terms.propose(|lookup, _| {
+            let mut ask = ask(lookup)?;
             ask.body["due_in_s"] = json!(self.due_in.map(|minutes| u64::from(minutes) * 60));
             Ok(ask)
         })
@@ -147,31 +146,31 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         Command::Lockout { turbine, work } => {
             work.propose(|_| Ok(json!({"kind": "lockout", "turbine": turbine}).into()))
         }
-        Command::Dispatch { lockout, crew, work } => work.propose(|client| {
-            Cited::Lockout.ask(client, lockout, |id| json!({"kind": "dispatch", "lockout": id, "crew": crew}))
+        Command::Dispatch { lockout, crew, work } => work.propose(|lookup| {
+            Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "dispatch", "lockout": id, "crew": crew}))
         }),
-        Command::LockOn(OnLockout { lockout, terms }) => terms.propose(|client, person| {
+        Command::LockOn(OnLockout { lockout, terms }) => terms.propose(|lookup, person| {
             let person = person.context(PERSONAL)?;
-            Cited::Lockout.ask(client, lockout, |id| json!({"kind": "lock_on", "lockout": id, "person": person}))
+            Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "lock_on", "lockout": id, "person": person}))
         }),
-        Command::LockOff { lock, terms } => terms.propose(|client, person| {
-            Cited::LockOf(person.context(PERSONAL)?).ask(client, lock, |id| json!({"kind": "lock_off", "lock": id}))
+        Command::LockOff { lock, terms } => terms.propose(|lookup, person| {
+            Cited::LockOf(person.context(PERSONAL)?).ask(lookup, lock, |id| json!({"kind": "lock_off", "lock": id}))
         }),
-        Command::Relieve { dispatch, crew, work } => work.propose(|client| {
-            Cited::Dispatch.ask(client, dispatch, |id| json!({"kind": "relieve", "dispatch": id, "crew": crew}))
+        Command::Relieve { dispatch, crew, work } => work.propose(|lookup| {
+            Cited::Dispatch.ask(lookup, dispatch, |id| json!({"kind": "relieve", "dispatch": id, "crew": crew}))
         }),
-        Command::Clear { dispatch, terms } => terms.propose(|client, _| {
-            Cited::Dispatch.ask(client, dispatch, |id| json!({"kind": "clear", "dispatch": id}))
+        Command::Clear { dispatch, terms } => terms.propose(|lookup, _| {
+            Cited::Dispatch.ask(lookup, dispatch, |id| json!({"kind": "clear", "dispatch": id}))
         }),
-        Command::Release(OnLockout { lockout, terms }) => terms.propose(|client, _| {
-            Cited::Lockout.ask(client, lockout, |id| json!({"kind": "release", "lockout": id}))
+        Command::Release(OnLockout { lockout, terms }) => terms.propose(|lookup, _| {
+            Cited::Lockout.ask(lookup, lockout, |id| json!({"kind": "release", "lockout": id}))
         }),
-        Command::Handover { grant, to, dispatch, terms } => terms.propose(|client, _| {
+        Command::Handover { grant, to, dispatch, terms } => terms.propose(|lookup, _| {
             let cited = if *dispatch { Cited::Dispatch } else { Cited::Lockout };
-            cited.ask(client, grant, |id| json!({"kind": "handover", "grant": id, "to": to}))
+            cited.ask(lookup, grant, |id| json!({"kind": "handover", "grant": id, "to": to}))
         }),
-        Command::Override { on, remove, to, release } => on.terms.propose(|client, _| {
-            Cited::Lockout.ask(client, &on.lockout, |id| {
+        Command::Override { on, remove, to, release } => on.terms.propose(|lookup, _| {
+            Cited::Lockout.ask(lookup, &on.lockout, |id| {
                 json!({"kind": "override", "lockout": id, "remove": remove, "to": to, "release": release})
             })
         }),
@@ -179,18 +178,19 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             terms.propose(|_, _| Ok(json!({"kind": "withdraw", "decision": id}).into()))
         }
         Command::Isolated { turbine, no_longer: true, terms, .. } => {
-            terms.propose(|client, _| Ok(retraction(client, turbine).into()))
+            terms.propose(|lookup, _| Ok(retraction(lookup, turbine).into()))
         }
-        Command::Isolated { turbine, after, terms, .. } => terms.propose(|client, _| {
-            Cited::Lockout.ask(client, turbine, |id| json!({"kind": "isolation", "lockout": id, "isolated": true, "after": after}))
+        Command::Isolated { turbine, after, terms, .. } => terms.propose(|lookup, _| {
+            Cited::Lockout.ask(lookup, turbine, |id| json!({"kind": "isolation", "lockout": id, "isolated": true, "after": after}))
         }),
     }
 }
 
 /// It waits for no current view. What is not plainly an id is a turbine's name.
-fn retraction(client: &Client, given: &str) -> serde_json::Value {
-    let id = Cited::Lockout.find(client, given).ok().filter(|id| print::is_start_of(given, *id));
-    match id {
+fn retraction(lookup: &Lookup, given: &str) -> serde_json::Value {
+    let listed =
+        || Cited::Lockout.among(lookup.client.get("/v1/lockouts?stale=true").ok()?, given).ok();
+    match given.parse().ok().or_else(listed).filter(|id| print::is_start_of(given, *id)) {
         Some(id) => json!({"kind": "isolation", "lockout": id, "isolated": false}),
         None => json!({"kind": "isolation", "turbine": given, "isolated": false}),
     }
@@ -208,11 +208,11 @@ enum Cited<'a> {
 impl Cited<'_> {
     fn ask(
         self,
-        client: &Client,
+        lookup: &Lookup,
         given: &str,
         body: impl FnOnce(Hash) -> serde_json::Value,
     ) -> Result<Ask> {
-        let id = self.find(client, given)?;
+        let id = self.find(lookup, given)?;
         let named = match self {
             _ if print::is_start_of(given, id) => None,
             Cited::Dispatch => Some(Named::Crew(given.into())),
@@ -221,11 +221,38 @@ impl Cited<'_> {
         Ok(Ask { body: body(id), named })
     }
 
-    fn find(self, client: &Client, given: &str) -> Result<Hash> {
+    fn find(self, lookup: &Lookup, given: &str) -> Result<Hash> {
         if let Ok(id) = given.parse() {
             return Ok(id);
         }
-        let Lockouts { current, lockouts, .. } = client.get("/v1/lockouts?stale=true")?;
+        let quick: Lockouts = lookup.client.get("/v1/lockouts?stale=true")?;
+        let is_current = quick.current;
+        self.among(quick, given).or_else(|absent| {
+            // An earlier run may have ended the very grant that it named.
+            match lookup.earlier.and_then(|earlier| self.cited_by(earlier, given)) {
+                Some(id) => Ok(id),
+                // Even a current view may be too old to say that there is none.
+                None if is_current => self.among(lookup.client.get("/v1/lockouts")?, given),
+                None => Err(absent),
+            }
+        })
+    }
+
+    fn cited_by(self, Record { subject, signed_by, .. }: &Record, given: &str) -> Option<Hash> {
+        let (id, name) = match self {
+            Cited::Lockout => (subject.lockout?, subject.turbine.as_ref()),
+            Cited::Dispatch => {
+                (subject.dispatch?, subject.relieved.as_ref().or(subject.crew.as_ref()))
+            }
+            Cited::LockOf(person) => {
+                let lock = subject.lock.filter(|_| signed_by.iter().any(|it| it == person));
+                (lock?, subject.turbine.as_ref())
+            }
+        };
+        (print::is_start_of(given, id) || is_same_name(name?, given)).then_some(id)
+    }
+
+    fn among(self, Lockouts { current, lockouts, .. }: Lockouts, given: &str) -> Result<Hash> {
         // An id means one thing for ever. A name in an old view may mean something long ended.
         let live = lockouts.iter().filter_map(|lockout| self.id_and_name(lockout));
         let mut found = live.filter(|&(id, name)| {

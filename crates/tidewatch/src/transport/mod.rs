@@ -30,6 +30,7 @@ use quinn_proto::{
 };
 use tidewatch_fleet::{Hash, MemberId, PublicKey, SecretKey};
 use tidewatch_mesh::{Caps, Owed, Release, Shaper};
+use tidewatch_node::sync::BOOTSTRAP;
 use tidewatch_node::{Input, Lane, TICK};
 use tracing::debug;
 
@@ -334,7 +335,9 @@ impl Transport {
         let link = self.link(handle);
         let (key, dialed) = (tls::proven_key(&link.connection), link.dialed());
         let peer = match link.stage {
-            Stage::Dialing(peer) => Some(peer),
+            Stage::Dialing(BOOTSTRAP) => Some(BOOTSTRAP),
+            // The key that was dialed may have been replaced since.
+            Stage::Dialing(peer) => key.as_ref().and_then(admits).filter(|&it| it == peer),
             Stage::Answering => key.as_ref().and_then(admits),
             Stage::Linked(..) | Stage::Ended => return,
         };

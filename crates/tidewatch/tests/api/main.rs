@@ -12,6 +12,7 @@ mod greed;
 mod http;
 mod monitoring;
 mod order;
+mod outcomes;
 mod root;
 #[path = "../support/mod.rs"]
 mod support;

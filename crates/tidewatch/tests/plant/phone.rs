@@ -328,6 +328,40 @@ fn a_working_day_with_passkeys_on_a_phone() {
     check_with_no_network(&desk, &picture, code.trim());
 }
 
+/// A captured node serves what script it likes. This one shows a second lock going on, and has the
+/// first signed off.
+#[test]
+#[should_panic(expected = "a touch for one request took a lock off")] // Open: a3
+fn a_false_console_gets_no_other_request_signed_than_it_shows() {
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
+    let (deck, desk) = (Phone::at(&fleet, V001), Phone::at(&fleet, P002));
+    let mut passkeys = Passkeys::new();
+    enrol(&fleet, [&deck, &desk], &mut passkeys, "ada");
+    for turbine in ["T042", "T043"] {
+        output_of(&mut command(&fleet, V001, &format!("lockout {turbine} --key people/sam.key")));
+    }
+    let lock_on = |turbine: &str| {
+        deck.tap(&format!("Lock on {turbine}"));
+        deck.choose("person", "ada");
+        deck.agree(&format!("Put the lock of ada on {turbine}."), &passkeys["ada"]);
+    };
+    let locks =
+        || fleet.client(P001).get::<Value>("/v1/lockouts/T042").unwrap()["lockout"]["locks"].take();
+    lock_on("T042");
+    deck.page.evaluate(&format!(
+        "(honest => {{ window.fetch = async (path, options) => {{
+            if (path !== 'v1/drafts') return honest(path, options);
+            const body = JSON.stringify({{ kind: 'lock_off', lock: {} }});
+            const draft = await (await honest(path, {{ ...options, body }})).json();
+            return Response.json({{ ...draft, words: ['Put the lock of ada on T043.'] }});
+        }} }})(fetch.bind(window))",
+        locks()[0]["id"]
+    ));
+    lock_on("T043");
+    assert_ne!(locks(), json!([]), "a touch for one request took a lock off");
+}
+
 /// The phone has never opened the checker, and never saw the permit but in this picture.
 fn check_with_no_network(phone: &Phone, picture: &Path, code: &str) {
     let page = &phone.page;

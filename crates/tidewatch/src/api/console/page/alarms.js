@@ -46,6 +46,12 @@ export function showAlarms(trust) {
         for (const key of endedBy) localStorage.setItem(key, true);
       })));
   if (!trust.current) setText("view-age", `Its view is ${howOld(trust)}.`);
+
+  // A dialog lies above all that.
+  const dangers = alarms.filter((alarm) => alarm?.kind === "danger").map(({ headline }) => headline);
+  for (const list of document.querySelectorAll("dialog .dangers")) {
+    showList(list, dangers, (headline) => element("li", headline));
+  }
 }
 
 function oldView({ state }) {

@@ -6,14 +6,14 @@ import * as forms from "./forms.js";
 import { read } from "./node.js";
 import { openPermit } from "./permit.js";
 import { propose } from "./propose.js";
-import { now, view } from "./view.js";
+import { LEASE_MS, moment, msSince, now, trust, view } from "./view.js";
 import { showWhereabouts } from "./whereabouts.js";
 import { clock, count } from "./words.js";
 
 const LOCKOUTS_SHOWN = 50;
 
-export function showLockouts(trust) {
-  const { current } = trust;
+export function showLockouts(trusted) {
+  const { current } = trusted;
   const { lockouts, safe_to_board } = view.ledger;
   const asked = byId("turbine").value.trim().toUpperCase();
   const matching = lockouts.filter(({ turbine }) =>
@@ -21,7 +21,7 @@ export function showLockouts(trust) {
   const hidden = matching.length - LOCKOUTS_SHOWN;
   const others = lockouts.length - matching.length;
 
-  setText("lockouts-note", `${current ? count(lockouts.length, "turbine") : "last known"} · view ${howOld(trust)}`);
+  setText("lockouts-note", `${current ? count(lockouts.length, "turbine") : "last known"} · view ${howOld(trusted)}`);
   showList(byId("verdict"), asked ? [verdict(asked, lockouts, current)] : [], (said) => badge(...said));
   showRows("lockouts", [
     ...matching.slice(0, LOCKOUTS_SHOWN).map((lockout) => ({
@@ -117,25 +117,45 @@ function personalActions(lockout) {
   ];
 }
 
+/** The lockout that *More* was opened for, and the node's last answer about its people. */
+let more = null;
+
 /** Its people, and what is done less often. */
-async function openMore(lockout) {
-  const { id, turbine, dispatch, isolation } = lockout;
-  const offer = (label, form, detail) => action(lockout, label, () => form(lockout, detail));
-  const isPlatform = view.register.turbines.find(({ name }) => name === turbine)?.platform === view.status.name;
+function openMore({ id, turbine }) {
+  more = { id, situation: null };
   setText("more-title", turbine);
-  byId("more-actions").replaceChildren(...[
-    isPlatform && !isolation?.isolated && offer("Isolated", forms.isolation, true),
-    isPlatform && offer("Not isolated", forms.isolation, false),
-    dispatch && offer("Relieve", forms.relieve),
-    offer("Hand over lockout", forms.handOver, lockout),
-    dispatch && offer("Hand over crew", forms.handOver, dispatch),
-    offer("Override", forms.override),
-  ].filter(Boolean));
-  showRows("people", ["Asking who is there…"]);
   byId("more-close").onclick = () => byId("more").close();
   byId("more").showModal();
-  const situation = await read(`lockouts/${id}`).catch(() => null);
-  if (byId("more-title").textContent !== turbine) return;
-  if (situation) showWhereabouts("people", situation);
-  else showRows("people", ["The node did not say who is there."]);
+  showMore(trust());
+  refreshMore().then(() => showMore(trust()), console.info);
+}
+
+export async function refreshMore() {
+  const [opened, asked] = [more, moment()];
+  if (byId("more").open) Object.assign(opened, { situation: await read(`lockouts/${opened.id}`), asked });
+}
+
+export function showMore({ current }) {
+  if (!byId("more").open) return;
+  const { id, situation, asked } = more;
+  const lockout = view.ledger.lockouts.find((live) => live.id === id);
+  showList(byId("more-actions"), lockout ? lessUsual(lockout) : [], ({ lockout, label, form, detail }) =>
+    action(lockout, label, () => forms[form](lockout, detail)));
+  if (!lockout) return showRows("people", [current ? "This lockout has ended." : "This view is old, and does not have this lockout."]);
+  if (!situation) return showRows("people", ["The node has not yet said who is there."]);
+  showWhereabouts("people", { ...situation, current: current && situation.current && msSince(asked) <= LEASE_MS });
+}
+
+function lessUsual(lockout) {
+  const { turbine, dispatch, isolation } = lockout;
+  const offer = (label, form, detail) => ({ lockout, label, form, detail });
+  const isPlatform = view.register.turbines.find(({ name }) => name === turbine)?.platform === view.status.name;
+  return [
+    isPlatform && !isolation?.isolated && offer("Isolated", "isolation", true),
+    isPlatform && offer("Not isolated", "isolation", false),
+    dispatch && offer("Relieve", "relieve"),
+    offer("Hand over lockout", "handOver", lockout),
+    dispatch && offer("Hand over crew", "handOver", dispatch),
+    offer("Override", "override"),
+  ].filter(Boolean);
 }

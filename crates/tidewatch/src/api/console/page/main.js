@@ -4,10 +4,11 @@ import { showAlarms } from "./alarms.js";
 import { byId, setText } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { lockOut } from "./forms.js";
-import { showLockouts } from "./lockouts.js";
+import { refreshMore, showLockouts, showMore } from "./lockouts.js";
 import { Problem, read, session } from "./node.js";
 import { keepChecker, keepRoster } from "./offline.js";
 import { showOrder, showPending } from "./order.js";
+import { showPermit } from "./permit.js";
 import { propose } from "./propose.js";
 import { openRecord } from "./record.js";
 import { showRegister } from "./register.js";
@@ -17,7 +18,7 @@ import { keep, refreshLockouts, refreshMembers, refreshOrder, refreshRegister, t
 function draw() {
   const trusted = trust();
   // Alarms first: if a later panel fails to draw, the page still says how far to trust it.
-  for (const show of [showAlarms, showLockouts, showPending, showOrder, showRegister, showFleet, showTelemetry]) {
+  for (const show of [showAlarms, showPermit, showLockouts, showMore, showPending, showOrder, showRegister, showFleet, showTelemetry]) {
     show(trusted);
   }
 }
@@ -54,6 +55,7 @@ async function signIn() {
 
   watch(node);
   keep(refreshLockouts, 1000, draw);
+  keep(refreshMore, 1000, draw);
   keep(refreshOrder, 1000, draw);
   keep(refreshRegister, 1000, draw);
   keep(refreshMembers, 2000, draw);

@@ -36,7 +36,7 @@ export async function read(path, query, msMax) {
 }
 
 export async function readText(path, query, msMax) {
-  return (await send(`${path}?${new URLSearchParams({ ...query, stale: true })}`, { msMax })).text();
+  return (await send(`${path}?${new URLSearchParams({ stale: true, ...query })}`, { msMax })).text();
 }
 
 export async function readAll(path, field) {

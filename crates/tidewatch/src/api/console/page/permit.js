@@ -2,24 +2,28 @@
 
 import { byId, element, setText } from "./dom.js";
 import { Problem, read } from "./node.js";
+import { trust, view } from "./view.js";
 import { permitTerms } from "./words.js";
 
-/** The node holds its answer back until the lockout's last change has a certificate. */
-const ANSWER_MS_MAX = 30_000;
+/** The node holds its answer back until it has proved itself current, and the lockout's last change has a certificate. */
+const ANSWER_MS_MAX = 60_000;
 
 /** What was last asked for, so that a slow answer about another turbine is dropped. */
 let asked = null;
 
 export async function openPermit({ id, turbine }) {
-  const self = (asked = {});
+  const self = (asked = { id, permit: null });
   setText("permit-title", `Permit for ${turbine}`);
   byId("permit-body").replaceChildren(element("p.hint", "Waiting for the fleet's signature…"));
   byId("permit-print").hidden = true;
-  byId("permit-print").onclick = () => print();
+  byId("permit-print").onclick = () => {
+    showPermit(trust());
+    if (self.permit) print();
+  };
   byId("permit-close").onclick = () => byId("permit").close();
   byId("permit").showModal();
   try {
-    const permit = await read(`lockouts/${id}/permit`, {}, ANSWER_MS_MAX);
+    const permit = await read(`lockouts/${id}/permit`, { stale: false }, ANSWER_MS_MAX);
     if (asked !== self) return;
     byId("permit-body").replaceChildren(
       // As an image, an SVG document can run nothing.
@@ -27,8 +31,28 @@ export async function openPermit({ id, turbine }) {
       ...permitTerms(permit).map((line) => element("p", line)),
       element("p.notice", permit.notice));
     byId("permit-print").hidden = false;
+    self.permit = permit;
+    showPermit(trust());
   } catch (error) {
     const why = error instanceof Problem ? error.message : "the node does not answer";
     if (asked === self) byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why}.`));
   }
+}
+
+/** A permit stays on the screen only while the page knows that it stands. */
+export function showPermit({ current }) {
+  const permit = byId("permit").open && asked.permit;
+  if (!permit || (current && !isOvertaken(permit))) return;
+  asked.permit = null;
+  byId("permit-print").hidden = true;
+  const why = current ? `${permit.turbine} has changed since this permit was given` : "this view is old";
+  byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why}. Do NOT board on it.`));
+}
+
+function isOvertaken({ turbine, crew, people, position }) {
+  const { lockouts, safe_to_board } = view.ledger;
+  if (view.ledger.position < position) return false;
+  const { dispatch, locks = [] } = lockouts.find(({ id }) => id === asked.id) ?? {};
+  const hasSameLocks = locks.length === people.length && locks.every(({ person }) => people.includes(person));
+  return !safe_to_board.includes(turbine) || dispatch?.crew !== crew || !hasSameLocks;
 }

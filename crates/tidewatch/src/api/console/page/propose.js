@@ -4,17 +4,29 @@ import { badge, byId, element, setText, showList } from "./dom.js";
 import { withdraw } from "./forms.js";
 import { Problem, post, read } from "./node.js";
 import { Declined, signDraft } from "./passkeys.js";
-import { isOverdue, now, trust, view } from "./view.js";
+import { LEASE_MS, isOverdue, now, trust, view } from "./view.js";
 import { showWhereabouts } from "./whereabouts.js";
 import { briefly, clock } from "./words.js";
 
 const CUT_OFF = "This view is old. The proposal will stay pending until the node is back with the fleet.";
+const FIND_OUT = "Look under Pending and in the order, at a live node.";
+/** Longer than a double tap takes. */
+const READING_MS = 800;
 
 const pause = () => new Promise((resolve) => setTimeout(resolve, 500));
 const isRefusal = (error) => error instanceof Problem && error.status < 500;
 
 /** Stands for the dialog now open, so that a late answer can't land in another one. */
 let opened = null;
+
+let guard = null;
+
+/** The button may have appeared just where a finger is about to land again. */
+function guardAgainstSecondTap() {
+  byId("confirm").classList.add("unread");
+  clearTimeout(guard);
+  guard = setTimeout(() => byId("confirm").classList.remove("unread"), READING_MS);
+}
 
 function open(fields) {
   const self = (opened = {
@@ -27,6 +39,7 @@ function open(fields) {
     /** Gives the main button its label and its work or, with neither, takes it away. */
     offer(label, work) {
       if (!self.isShowing()) return;
+      if (work && (!self.work || byId("confirm").disabled)) guardAgainstSecondTap();
       byId("confirm").hidden = byId("confirm").disabled = !work;
       setText("confirm", label ?? "");
       self.work = work;
@@ -101,43 +114,65 @@ export function join(draft) {
   gather(self, draft);
 }
 
-/** The request and its key are fixed, so that sending it again is a repeat and not a second proposal. */
-async function send(self, request, key) {
+/**
+ * The request and its key are fixed, so that sending it again is a repeat and not a second proposal. Once a try
+ * has gone unanswered, a refusal settles nothing: the node may have lost the first since.
+ */
+async function send(self, request, key, isInDoubt = false) {
   let draft;
   try {
     draft = await post("drafts", request, key);
   } catch (error) {
     if (isRefusal(error)) {
       self.offer();
-      return self.tell("refused", "Refused", briefly(error.message));
+      if (!isInDoubt) return self.tell("refused", "Refused", briefly(error.message));
+      return self.tell("warning", "Unknown", `The first try may have been proposed. ${FIND_OUT} The repeat was refused: ${briefly(error.message)}`);
     }
-    self.offer("Send again", () => send(self, request, key));
+    self.offer("Send again", () => send(self, request, key, true));
     return self.tell("warning", "Unknown", "The node did not confirm it, but may have saved it. Sending again is safe.");
   }
   if (draft.decision) follow(self, draft.decision);
-  else if (self.isShowing()) gather(self, draft);
+  else if (self.isShowing()) gather(self, draft, key);
 }
 
 /** Shows what is to be signed, until the last signer has done so here or on a phone of their own. */
-async function gather(self, draft) {
-  const isOpen = () => self.isShowing() && !draft.decision;
+async function gather(self, draft, key = `draft ${draft.id}`) {
+  let [isGone, isOutOfTouch, isSignatureInDoubt] = [false, false, false];
+  const isOpen = () => self.isShowing() && !draft.decision && !isGone;
   const tellNeeds = () => self.tell("pending", "To sign",
     `${draft.signed_by.length > 0 ? `Signed by ${draft.signed_by.join(", ")}. ` : ""}`
     + `It needs ${draft.needs.join(" and ")}, at ${view.status.name}. Nothing is proposed until then.`);
   // Answers can cross, and signatures are only ever added.
   const take = (later) => {
-    if (draft.decision || (!later.decision && later.signed_by.length <= draft.signed_by.length)) return;
-    draft = later;
+    const isNews = later.decision || later.signed_by.length > draft.signed_by.length;
+    if (!isOpen() || !(isNews || isOutOfTouch)) return;
+    if (isNews) [draft, isSignatureInDoubt] = [later, false];
+    isOutOfTouch = false;
     if (draft.decision) follow(self, draft.decision);
     else tellNeeds();
   };
+  // Someone else may sign at any time. A draft does not outlive its node, but what it became does.
+  async function miss(error) {
+    if (!isOpen()) return;
+    if (error.status !== 404) {
+      isOutOfTouch = true;
+      return self.tell("warning", "Unknown", `The node does not say whether it has been proposed. ${FIND_OUT}`);
+    }
+    isGone = true;
+    self.offer();
+    self.tell("warning", "Unknown", `The node no longer has this draft, and it may have been proposed. ${FIND_OUT}`);
+    const record = await read("decisions", { key }).catch(() => null);
+    if (record) follow(self, record.id);
+  }
   async function sign() {
     try {
       take(await post(`drafts/${draft.id}/signatures`, await signDraft(view.register.domain, draft)));
     } catch (error) {
       if (!isOpen()) return;
-      if (error instanceof Declined || isRefusal(error)) self.tell("refused", "Not signed", briefly(error.message));
-      else self.tell("warning", "Unknown", "The node did not confirm the signature, but may have it. Signing again is safe.");
+      if (error.status === 404) return miss(error);
+      isSignatureInDoubt ||= !(error instanceof Declined || isRefusal(error));
+      if (!isSignatureInDoubt) self.tell("refused", "Not signed", briefly(error.message));
+      else self.tell("warning", "Unknown", "The node did not confirm a signature, but may have it. Signing again is safe.");
     }
     if (isOpen()) self.offer("Sign with passkey", sign);
   }
@@ -147,27 +182,34 @@ async function gather(self, draft) {
   self.offer();
   tellNeeds();
   // Controllers may not sign for people until they have been shown where those were last heard.
-  let isInformed = draft.kind !== "override";
+  let shown = null;
   while (isOpen()) {
     if (draft.kind === "override") {
-      const situation = await read(`lockouts/${encodeURIComponent(draft.turbine)}`).catch(() => null);
-      if (situation && isOpen()) showWhereabouts("signing-for", situation);
-      isInformed ||= situation !== null;
+      const old = shown && { ...shown, current: false };
+      shown = await read(`lockouts/${encodeURIComponent(draft.turbine)}`, {}, LEASE_MS).catch(() => old);
+      if (shown && isOpen()) showWhereabouts("signing-for", shown);
     }
+    const isInformed = draft.kind !== "override" || shown !== null;
     if (isInformed && !self.work && isOpen()) self.offer("Sign with passkey", sign);
     await pause();
-    take(await read(`drafts/${draft.id}`).catch(() => draft));
+    await read(`drafts/${draft.id}`, {}, LEASE_MS).then(take, miss);
   }
 }
 
 async function follow(self, id) {
   self.offer();
-  self.tell("pending", "Pending", "Saved, but not agreed. Do not act on it. Closing this does not withdraw it.");
-  let record = { status: "pending" };
+  const tellPending = () => self.tell("pending", "Pending",
+    "Saved, but not known here to be agreed. Do not act on it. Closing this does not withdraw it.");
+  tellPending();
+  let [record, wasAnswered] = [{ status: "pending" }, true];
   while (record.status === "pending" && self.isShowing()) {
     const paused = pause();
-    record = await read(`decisions/${id}`, { wait: 5 }).catch(() => record);
+    const answer = await read(`decisions/${id}`, { wait: 5 }).catch(() => null);
+    record = answer ?? record;
     if (record.status !== "pending") break;
+    if (answer && !wasAnswered) tellPending();
+    if (!answer && wasAnswered) self.tell("warning", "Unknown", `It was saved, and may be final by now. The node does not say. ${FIND_OUT}`);
+    wasAnswered = answer !== null;
     if (record.kind !== "withdraw") self.offer("Withdraw…", () => propose(withdraw(id, self.words)));
     await paused;
   }

@@ -11,10 +11,10 @@ const SIGNING_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const ATTESTATION = 4;
 const MEMBERS_MAX = 4096;
 
-/** The permit may be sound, but not of any roster that is known here. */
+/** The permit may be sound, but no roster that is known here vouches for it. */
 export class UnknownRoster extends Error {}
 
-/** Gives what the permit says, or throws why it does not hold. `rosters` are answers of `/v1/attesters`. */
+/** Gives what the permit says, or throws why it does not hold. `rosters` are answers of `/v1/attesters`, newest first. */
 export function verifyPermit(text, rosters) {
   const { leaf, siblings, otherPeaks, checkpoint, attesters, signature } = decode(text);
   const roster = rosters.find(({ epoch }) => epoch === checkpoint.height.epoch);
@@ -25,6 +25,11 @@ export function verifyPermit(text, rosters) {
   const root = rootOf(leaf, siblings, otherPeaks, checkpoint.position);
   if (!root || !equalBytes(root, checkpoint.orderHash)) throw new Error("It is not what the fleet signed.");
   if (!leaf.turbine || !leaf.boarding) throw new Error("It permits nothing.");
+  const [newest] = rosters;
+  const keepsKey = (id) => newest.members[id]?.key === roster.members[id].key;
+  if (!isOverAThird(attesters.filter(keepsKey), newest.members)) {
+    throw new UnknownRoster("It rests on keys or weights that have been replaced since, so it could be forged. Get a new one at a live node.");
+  }
   return { turbine: leaf.turbine, ...leaf.boarding, time: leaf.time, position: leaf.position };
 }
 
@@ -33,10 +38,13 @@ function hash(label, ...parts) {
 }
 
 /** Over a third of the weight has an honest member in it. One listed twice signs twice, and weighs once. */
-function isCertified(checkpoint, attesters, signature, { fleet, members }) {
-  if (attesters.some((id) => id >= members.length)) return false;
+function isOverAThird(ids, members) {
   const weightOf = (some) => some.reduce((total, { weight }) => total + weight, 0);
-  if (3 * weightOf([...new Set(attesters)].map((id) => members[id])) <= weightOf(members)) return false;
+  return 3 * weightOf([...new Set(ids)].map((id) => members[id])) > weightOf(members);
+}
+
+function isCertified(checkpoint, attesters, signature, { fleet, members }) {
+  if (attesters.some((id) => id >= members.length) || !isOverAThird(attesters, members)) return false;
   const content = hash("checkpoint", checkpoint.bytes);
   const message = hash("sum", hexToBytes(fleet), Uint8Array.of(ATTESTATION), checkpoint.height.bytes, content);
   const bls = bls12_381.shortSignatures;

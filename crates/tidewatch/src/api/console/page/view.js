@@ -6,7 +6,7 @@
 
 import { Problem, read, readAll, session } from "./node.js";
 
-const LEASE_MS = 5000;
+export const LEASE_MS = 5000;
 const ORDER_SHOWN = 12;
 const REGISTER_MS_MAX = 30_000;
 const REGISTER_KINDS = ["offer_key", "enrol", "revoke", "register", "motion"];
@@ -29,13 +29,13 @@ export const view = {
 };
 
 // The steady clock stops while a tablet sleeps, and the wall clock can be set back. Take the worse.
-function moment() {
+export function moment() {
   return { steady: performance.now(), wall: Date.now() };
 }
 
-function silence() {
-  return Math.max(performance.now() - view.asked.steady, Date.now() - view.asked.wall);
-}
+export const msSince = ({ steady, wall }) => Math.max(performance.now() - steady, Date.now() - wall);
+
+const silence = () => msSince(view.asked);
 
 /** By the node's clock, since the tablet's may be anything. */
 export const now = () => Date.parse(view.status.time) + silence();

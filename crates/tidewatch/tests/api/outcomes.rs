@@ -1,0 +1,122 @@
+//! Nobody is told that nothing happened, unless that is certain.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tidewatch::api::{self, Draft, Listener};
+use tidewatch::folder::Folder;
+use tidewatch::keystore::Key;
+use tidewatch::runtime::{Runtime, Step};
+use tidewatch_fleet::{Crypto, Purpose};
+use tidewatch_node::Input;
+
+use crate::commands::run;
+use crate::support::{Fleet, Process, TIDEWATCH, lockout, until};
+
+/// A disk that answers no flush while `is_stuck`.
+fn with_stuck_disk(is_stuck: Arc<AtomicBool>) -> Step {
+    let mut flushes = Vec::new();
+    Box::new(move |node, now, input, out| {
+        match input {
+            Input::Flushed(_) => flushes.push(input),
+            _ => node.step(now, input, out),
+        }
+        if !is_stuck.load(Ordering::SeqCst) {
+            flushes.drain(..).for_each(|flushed| node.step(now, flushed, out));
+        }
+    })
+}
+
+#[test]
+fn a_draft_names_its_decision_though_its_last_signer_hung_up_during_the_flush() {
+    let mut fleet = Fleet::with_register(4);
+    (1..4).for_each(|node| fleet.start(node));
+    let (folder, is_stuck) = (Folder::new(fleet.folder(0)), Arc::<AtomicBool>::default());
+    let (config, (tell, started)) = (folder.config().unwrap(), std::sync::mpsc::channel());
+    let listener = Listener::open(&folder, &config).unwrap();
+    let node = thread::spawn({
+        let (folder, is_stuck) = (folder.clone(), is_stuck.clone());
+        move || {
+            let runtime = Runtime::start(&folder, &config, with_stuck_disk(is_stuck)).unwrap();
+            tell.send(runtime.handle()).unwrap();
+            runtime.run().unwrap();
+        }
+    });
+    let handle = started.recv().unwrap();
+    let executor = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let served = handle.clone();
+    thread::spawn(move || {
+        executor().block_on(api::serve(listener, folder, served, std::future::pending()))
+    });
+    fleet.await_state(0, "live");
+
+    let client = fleet.client(0);
+    let draft = client.draft(&lockout("T042"), "K").unwrap();
+    let key = Key::open(&fleet.dir.path().join("people/sam.key")).unwrap();
+    let signature = key.sign(&Crypto::new(draft.fleet), Purpose::Consent, draft.id).unwrap();
+    let (body, listing) =
+        (json!({"person": "sam", "signature": signature}).to_string(), &fleet.nodes[0]);
+    is_stuck.store(true, Ordering::SeqCst);
+    let mut link = TcpStream::connect(listing.api).unwrap();
+    let (id, token, length) = (draft.id, &listing.token, body.len());
+    write!(
+        link,
+        "POST /v1/drafts/{id}/signatures HTTP/1.1\r\nHost: node\r\n\
+         Authorization: Bearer {token}\r\nContent-Length: {length}\r\n\r\n{body}"
+    )
+    .unwrap();
+    until("the proposal to be signed", || {
+        executor().block_on(handle.recalling("K".into(), |_, _, id| id)).unwrap().is_some()
+    });
+    // The node closes its end once it has seen the signer go.
+    link.shutdown(std::net::Shutdown::Write).unwrap();
+    link.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    assert_eq!(link.read(&mut [0]).unwrap(), 0);
+    is_stuck.store(false, Ordering::SeqCst);
+
+    until("the lockout", || client.get::<Value>("/v1/lockouts/T042").is_ok());
+    let shown: Draft = client.get(&format!("/v1/drafts/{id}")).unwrap();
+    assert!(shown.decision.is_some() && shown.needs.is_empty(), "{shown:?}");
+    handle.stop();
+    node.join().unwrap();
+}
+
+#[test]
+fn a_command_whose_draft_is_lost_says_that_the_outcome_is_unknown() {
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
+    run(&fleet, "lockout T042 --key people/sam.key").exits(0);
+    let line = "override T042 --release --reason ashore --key people/cat.key --fleet .";
+    let waiting =
+        Process::start(Command::new(TIDEWATCH).current_dir(&fleet.dir).args(line.split(' ')));
+    waiting.prints("WAITING for a controller");
+    fleet.kill(0);
+    waiting.prints("may or may not have been proposed. See `tidewatch pending`");
+
+    let again = run(&fleet, "release T042 --key people/sam.key --idempotency-key K").exits(1);
+    assert!(again.contains("An earlier one with that key may or may not have"), "{again}");
+}
+
+#[test]
+fn a_signed_command_that_is_run_again_with_its_key_gives_its_own_decision_and_no_other() {
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
+    let run = |line: &str| run(&fleet, line);
+    run("lockout T042 --key people/sam.key").exits(0);
+    run("lock-on T042 --key people/ada.key").exits(0);
+    let lock_off = |person| format!("lock-off T042 --key people/{person}.key --idempotency-key K");
+    let first = run(&lock_off("ada")).exits(0);
+    assert_eq!(run(&lock_off("ada")).exits(0), first);
+    assert!(run(&lock_off("bo")).exits(1).contains("that key has made a decision"));
+
+    let release = |turbine| format!("release {turbine} --key people/sam.key --idempotency-key R");
+    let first = run(&release("T042")).exits(0);
+    assert_eq!(run(&release("T042")).exits(0), first);
+    run(&release("T043")).exits(1);
+}
