@@ -381,33 +381,65 @@ impl Lockouts {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use tidewatch_fleet::codec;
 
     use super::*;
+
+    fn id(number: usize) -> Hash {
+        Hash::of("test", &number)
+    }
+
+    fn lockout(number: usize, holder: &Owner) -> Lockout {
+        Lockout {
+            id: id(number),
+            turbine: format!("T{number}"),
+            holder: holder.clone(),
+            reason: None,
+            since: Timestamp(0),
+            due: None,
+            dispatch: None,
+            locks: Vec::new(),
+            needs_isolation: false,
+            isolation: None,
+            retraction: None,
+            changed_at: 0,
+        }
+    }
+
+    /// It compares the best of many tries, on which a busy machine has no effect.
+    #[test]
+    fn it_takes_no_longer_to_send_a_crew_among_thousands_than_among_a_few() {
+        let holder = Owner::Token(MemberId(0), None);
+        let crew = |number: usize| {
+            let (crew, dispatcher) = (format!("{}{number}", "C".repeat(58)), holder.clone());
+            Dispatch { id: id(!number), crew, dispatcher, since: Timestamp(0), due: Timestamp(0) }
+        };
+        let [few, thousands] = [8, 8000].map(|crews| {
+            let (mut lockouts, empty) = (Lockouts::default(), lockout(0, &holder));
+            for number in 1..=crews {
+                let crewed = Lockout { dispatch: Some(crew(number)), ..lockout(number, &holder) };
+                lockouts.make(Change::Put(Box::new(crewed)), 0);
+            }
+            let time_one = |_| {
+                let began = Instant::now();
+                assert!(lockouts.send(&empty, crew(0)).is_ok());
+                began.elapsed()
+            };
+            (0..100).map(time_one).min().unwrap()
+        });
+        assert!(thousands < few * 30, "{thousands:?}, against {few:?}");
+    }
 
     #[test]
     fn once_crowded_a_holder_is_kept_to_its_share_by_a_count_that_survives_storage() {
         let mut lockouts = Lockouts::default();
         let [greedy, modest] = [0, 1].map(|member| Owner::Token(MemberId(member), None));
-        let id = |number: usize| Hash::of("test", &number);
         let mut taken = 0..;
         let mut lock_out = |lockouts: &mut Lockouts, holder: &Owner| {
             let number = taken.next().unwrap();
-            let lockout = Lockout {
-                id: id(number),
-                turbine: format!("T{number}"),
-                holder: holder.clone(),
-                reason: None,
-                since: Timestamp(0),
-                due: None,
-                dispatch: None,
-                locks: Vec::new(),
-                needs_isolation: false,
-                isolation: None,
-                retraction: None,
-                changed_at: 0,
-            };
-            lockouts.lock_out(lockout).map(|it| lockouts.make(it, 0))
+            lockouts.lock_out(lockout(number, holder)).map(|it| lockouts.make(it, 0))
         };
         (0..CROWDED).for_each(|_| lock_out(&mut lockouts, &greedy).unwrap());
         assert_eq!(lock_out(&mut lockouts, &greedy), Err(Refusal::TooManyLockouts));

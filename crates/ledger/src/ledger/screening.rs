@@ -44,9 +44,10 @@ impl Ledger {
             return Err(Refusal::Expired);
         }
         // A rival that is itself bound to lose blocks nothing, or a liar could block everything.
+        let lockout = decision.cites().and_then(|grant| self.work.lockouts.around(grant));
         let conflict = rivals.find_map(|rival| {
-            let refusal =
-                self.clash(decision, rival).or_else(|| self.defeat(author, request, now, rival))?;
+            let defeat = || self.defeat(lockout?, (author, request, now), rival);
+            let refusal = self.clash(decision, rival).or_else(defeat)?;
             let unsigned = self.would_grant(rival.author(), rival.request(), now).ok()?;
             unsigned.is_empty().then_some(refusal)
         });
@@ -106,12 +107,10 @@ impl Ledger {
     /// As `clash`, for two that act on one lockout. The rules themselves say, on a copy of it.
     fn defeat(
         &self,
-        author: MemberId,
-        request: &Request,
-        made: Timestamp,
+        lockout: &Lockout,
+        (author, request, made): (MemberId, &Request, Timestamp),
         rival: &Proposal,
     ) -> Option<Refusal> {
-        let lockout = self.work.lockouts.around(request.decision.cites()?)?;
         let cited = rival.decision().cites()?;
         let is_word =
             matches!(request.decision, Decision::Isolation { .. } | Decision::Retraction(_));

@@ -85,13 +85,18 @@ impl Work {
                 let enclosed = case.enclosed.ok_or(Refusal::NotWithdrawable)?;
                 let (request, author) = (enclosed.request(), enclosed.author());
                 // Only the very signature that is to be spent shows that this is what its owner
-                // signed, and not a copy that its node has made up to be withdrawn in its place.
-                let signed = self.enrolled_signatories(&case.of(enclosed));
+                // signed, and not a copy that its node has spoilt or stripped to be withdrawn instead.
+                let case = case.of(enclosed);
+                let signed = self.enrolled_signatories(&case);
                 let signers: Vec<_> = signed.iter().map(|it| it.person.name.clone()).collect();
-                match (request.signatures(), &signers[..]) {
-                    ([], _) => (Token(author, Some(request.operator.clone())), Refusal::NotOwner),
-                    (_, []) => return Err(Refusal::NotWithdrawable),
-                    _ => (People(vec![Signer::OneOf(signers)]), Refusal::NotOwner),
+                if !signers.is_empty() {
+                    (People(vec![Signer::OneOf(signers)]), Refusal::NotOwner)
+                } else if request.signatures().is_empty()
+                    && !matches!(self.authority(&case), Ok((People(_), _)))
+                {
+                    (Token(author, Some(request.operator.clone())), Refusal::NotOwner)
+                } else {
+                    return Err(Refusal::NotWithdrawable);
                 }
             }
             _ => (AnyToken, Refusal::NotOwner),

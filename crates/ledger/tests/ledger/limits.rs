@@ -1,8 +1,10 @@
 //! Limits that only the journal admits, held to what the documents promise.
 
-use tidewatch_fleet::{codec, trial};
+use tidewatch_fleet::{StartId, codec, trial};
 use tidewatch_ledger::Decision::{LockOn, Release};
-use tidewatch_ledger::{Act, Amendment, Crew, Decision, Flaw, Person, Refusal, Register, Role};
+use tidewatch_ledger::{
+    Act, Amendment, Crew, Decision, Flaw, Memory, Person, Refusal, Register, Role,
+};
 
 use crate::fleet::{DAY, Fleet, MINUTE, dispatch, keys, lockout};
 use crate::site::{person, turbine};
@@ -84,6 +86,19 @@ fn a_zone_in_an_address_gets_into_no_ledger() {
 
     let read: Act = serde_json::from_str(&serde_json::to_string(&admit).unwrap()).unwrap();
     assert_eq!(codec::decode(&codec::encode(&admit)), Ok(read));
+}
+
+/// docs/promises.md: "A saved proposal ends final or refused, exactly once."
+#[test]
+#[should_panic(expected = "it has no verdict")] // Open: a15
+fn a_proposal_that_waits_through_a_thousand_later_starts_still_gets_a_verdict() {
+    let mut fleet = Fleet::of(4);
+    let lasting = |start| Memory::Lasting.start(StartId(start)).0;
+    let waiting = fleet.sign_as(0, lasting(0), 0, lockout("T1"));
+    fleet.wait(MINUTE);
+    let later = (1..=1025).map(|start| fleet.sign_as(0, lasting(start), 0, lockout("T2")));
+    fleet.order(&Vec::from_iter(&Vec::from_iter(later)));
+    assert_eq!(fleet.order(&[&waiting]).len(), 1, "it has no verdict");
 }
 
 /// docs/locks.md: "A lock or a lockout waits for as long as it takes."
