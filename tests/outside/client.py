@@ -8,6 +8,8 @@ import time
 from urllib.parse import urlencode
 
 PATIENCE_S = 10
+# A plain read of lockouts may wait 25 s for proof that it is current.
+PROOF_PATIENCE_S = 25 + PATIENCE_S
 LONG_BYTES = 50_000
 NO_ANSWER = (OSError, http.client.HTTPException, ValueError)
 
@@ -21,6 +23,10 @@ def read_answer(response):
     """In the end every node gives the same long pages of values, and one copy of each will do."""
     text = response.read()
     return dict(parse_once(text)) if len(text) > LONG_BYTES and text.startswith(b'{"values"') else json.loads(text)
+
+
+def as_fields(note):
+    return {field: value for field, value in vars(note).items() if field not in ("kind", "at")}
 
 
 def until(holds, seconds):
@@ -46,7 +52,8 @@ class Client:
         if self.token:
             headers["Authorization"] = f"Bearer {self.token}"
         sent, status, answer = self.record.now(), None, None
-        connection = http.client.HTTPConnection(self.address, timeout=PATIENCE_S)
+        awaits_proof = path.startswith("/v1/lockouts") and "stale" not in query
+        connection = http.client.HTTPConnection(self.address, timeout=PROOF_PATIENCE_S if awaits_proof else PATIENCE_S)
         try:
             target = f"{path}?{urlencode(query)}" if query else path
             connection.request(method, target, body and json.dumps(body), headers)
@@ -95,6 +102,21 @@ class Client:
         if self.people:
             return self.people.propose(self, request)
         return self.call("POST", "/v1/decisions", body=request, headers={"Idempotency-Key": request["reason"]})
+
+    def say(self, turbine, lockout, **word):
+        """Gives the platform's word, or takes it back. The record also gets that as a proposal."""
+        word = {"lockout": lockout, "reason": f"word {next(self.tags)} at {self.name}", **word}
+        path = f"/v1/turbines/{turbine}/isolation"
+        call = self.call("POST", path, body=word, headers={"Idempotency-Key": word["reason"]})
+        request = word | {"kind": "isolation", "turbine": turbine}
+        return self.record.note("call", **as_fields(call) | {"path": "/v1/decisions", "body": request})
+
+    def permit(self, turbine):
+        def without_picture(response):
+            return json.load(response) | {"svg": None}
+
+        call = self.call("GET", f"/v1/lockouts/{turbine}/permit", read=without_picture)
+        return call.answer if call.status == 200 else {}
 
     def lock_out_unused_turbine(self):
         turbine = next(self.people.unused) if self.people else f"U{next(self.tags)}-{self.name}"

@@ -9,11 +9,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import boarding
 import deletions
 import limits
 import membership
 import overload
 import retirement
+import returns
 import shares
 from client import until
 from faults import (
@@ -153,7 +155,6 @@ def new_machine(trial):
     with blocked(trial, "alone", *apart([node], trial.fleet.others([node]))):
         with stopped([node]):
             spoil(trial, node, lose)
-            trial.record.note("skew", node=node.name)
             node.set_clock(-86400)
         until(lambda: node.get("/v1/status"), FINAL_WITHIN_S)
         proposal = node.lock_out_unused_turbine()
@@ -173,7 +174,7 @@ def change_roster(trial, story):
         story(trial, trial.fleet.others(victims))
 
 
-ALL = {
+SHUFFLED = {
     **{name: partial(local, first=name) for name in LOCAL},
     **{fault.__name__: fault for fault in [restart_all, one_too_many, split, lost_author, storm, new_machine]},
     **{story.__name__: partial(change_roster, story=story) for story in membership.STORIES},
@@ -181,3 +182,6 @@ ALL = {
     **{story.__name__: story for story in [deletions.deletions, shares.greedy_token]},
     **{story.__name__: story for story in retirement.STORIES},
 }
+# Each was written for a bug that the others missed. They come last, so that an old seed still tells its story first.
+IN_TURN = {story.__name__: story for story in boarding.STORIES + returns.STORIES}
+ALL = SHUFFLED | IN_TURN

@@ -4,10 +4,14 @@ import contextlib
 import os
 import shutil
 import threading
+import time
 
+from checks.history import MENDS_WITHIN_S
 from client import until
 
 FINAL_WITHIN_S = 60
+# A running node reads its faked clock again after a second.
+CLOCK_TAKES_S = 2.1
 
 
 def names(nodes):
@@ -131,7 +135,6 @@ def flap(trial, victims):
 @contextlib.contextmanager
 def skew(trial, victims):
     for node in victims:
-        trial.record.note("skew", node=node.name)
         node.set_clock(trial.chance.choice([-86400, -3600, -45, 45, 3600, 86400]))
     yield
     for node in victims:
@@ -139,15 +142,39 @@ def skew(trial, victims):
 
 
 @contextlib.contextmanager
+def skew_by(node, ahead_s):
+    node.set_clock(ahead_s)
+    time.sleep(CLOCK_TAKES_S)
+    yield
+    node.set_clock(0)
+    time.sleep(CLOCK_TAKES_S)
+
+
+@contextlib.contextmanager
 def full_disk(trial, victims):
+    """Once there is room, a node must come back by itself. Some are restarted by hand instead."""
     for node in victims:
         trial.record.note("fill", node=node.name)
         node.fill_disk()
     yield
     for node in victims:
         node.free_disk()
-    with stopped(victims):
+    with stopped(by_hand := victims[1::2]):
         pass
+    for node in victims:
+        if node not in by_hand:
+            await_mending(trial, node)
+
+
+def await_mending(trial, node):
+    def saves():
+        body = {"updates": [{"key": f"{node.name}/mended", "set": True}]}
+        is_saved = node.call("POST", "/v1/observed", body=body).status == 200
+        status = node.get("/v1/status")
+        return is_saved and status.get("state") == "live" and not status["disk_failure"]
+
+    trial.record.probe("mended", f"{node.name} saves again by itself", until(saves, MENDS_WITHIN_S), True)
+    trial.record.note("mended", node=node.name)
 
 
 @contextlib.contextmanager
@@ -159,7 +186,7 @@ def failing_flush(trial, victims):
         proposal = node.lock_out_unused_turbine()
         update = node.call("POST", "/v1/observed", body={"updates": [{"key": f"{node.name}/unflushed", "set": 1}]})
         for write in proposal, update:
-            trial.record.probe("saved", f"{node.name} answers {write.path} unflushed", write.status, 503, None)
+            trial.record.probe("flushed", f"{node.name} answers {write.path} unflushed", write.status, 503, None)
     yield
     with stopped(victims):
         pass

@@ -83,6 +83,7 @@ class Node(Client):
 
     def set_clock(self, ahead_s):
         """It takes effect if the node was started after the first call."""
+        self.record.note("clock", node=self.name, ahead=ahead_s)
         draft = self.clock.with_suffix(".draft")
         draft.write_text(f"{ahead_s:+}")
         draft.replace(self.clock)
@@ -126,10 +127,11 @@ class Fleet:
         self.programs, self.folder, self.record = programs, folder / "fleet", record
         self.genesis = self.folder / "genesis.json"
         shell("ip", "link", "set", "lo", "up", "mtu", 1500)
-        init = "fleet", "init", self.folder, "--nodes", count, "--vessels", count // 6
+        vessels = count // 6
+        init = "fleet", "init", self.folder, "--nodes", count, "--vessels", vessels
         if has_register:
             record.note("register")
-            self.people = People(folder / "register", count)
+            self.people = People(folder / "register", count, count - vessels)
             self.command(*init, "--register", folder / "register", "--domain", "localhost").check_returncode()
             self.people.take_keys(self.folder / "people")
         else:

@@ -1,14 +1,14 @@
 """For each check, a way to falsify a true record so that the check must object.
 
-Every clean run ends by trying them all on its own record. A check that stays silent has gone blind,
-or the run gave it nothing to look at, and either way the run proves less than it seems to.
+Every run ends by trying them on its own record, for each check that had something to examine. A check that
+finds nothing new in the forgery has gone blind, and the run proves less than it seems to.
 """
 
 import copy
 from types import SimpleNamespace as Note
 
-from checks import access, batches, bursts, currency, observed, order, rules
-from checks.history import History
+from checks import access, batches, boarding, bursts, currency, observed, order, past, refusals, rules
+from checks.history import KINDS, History
 
 
 def last_call(record, path, holds=lambda call: True, method="GET", status=200):
@@ -51,8 +51,14 @@ def everyone_in_minority(record):
 
 
 def late_grant(record):
-    append_entry(record, id="new", expires_at="2001-01-01T00:00:00Z")
-    everyone_in_minority(record)
+    """A release turns out to have been saved an hour earlier. Its record is left as it is."""
+    granted = {entry["id"] for entry in History(record).order.values() if entry["status"] == "final"}
+
+    def is_granted_release(call):
+        return call.body["kind"] == "release" and call.answer["id"] in granted
+
+    call = last_call(record, "/v1/decisions", is_granted_release, method="POST", status=202)
+    call.sent, call.at = call.sent - 3600, call.at - 3600
 
 
 def blind_override(record):
@@ -93,7 +99,6 @@ def half_batch(record):
 
 
 def stale_gauge(record):
-    """A run with no burst has nothing to falsify, so this adds a read of one."""
     call = copy.copy(last_call(record, "/v1/observed"))
     state = bursts.state_after(50) | {"gauge000": bursts.state_after(10)["gauge000"]}
     call.query = {"prefix": "p001/burst0/"}
@@ -140,42 +145,149 @@ def lasts_in(call):
     return [value for value in call.answer["values"] if value["key"].endswith("/last")]
 
 
+def last_note(record, kind, holds):
+    """As `last_call`, for any note."""
+    index = max(index for index, note in enumerate(record.notes) if note.kind == kind and holds(note))
+    record.notes[index] = copy.deepcopy(record.notes[index])
+    return record.notes[index]
+
+
+def after_the_end(record, call, **changes):
+    """A copy of the call, made at a member once all else is over."""
+    ended = record.of("ended")[0]
+    when = {"node": ended.nodes[0], "sent": ended.at + 1000, "at": ended.at + 1001}
+    record.notes.append(Note(**vars(copy.deepcopy(call)) | when | changes))
+    return record.notes[-1]
+
+
+def last_granted(record):
+    history = History(record)
+    entries = (history.by_id.get(call.answer["id"]) for call in reversed(history.proposals) if call.status == 202)
+    entry = next(
+        entry for entry in entries if entry and entry["status"] == "final" and entry["reason"] in history.saved
+    )
+    return history.saved[entry["reason"]]
+
+
+def repeat_across_disks(record):
+    first = last_granted(record)
+    repeat = after_the_end(record, first, node=first.node, status=409, answer={"code": "turbine_locked"})
+    record.notes.append(Note(kind="forget", at=repeat.sent - 1, node=first.node))
+
+
+def false_refusal(record):
+    live = last_call(record, "/v1/lockouts").answer["lockouts"][0]["id"]
+    body = {"kind": "dispatch", "lockout": live, "crew": "C0", "reason": "forged"}
+    after_the_end(record, last_granted(record), body=body, status=409, answer={"code": "no_such_lockout"})
+
+
+def deny_decision(record):
+    after_the_end(
+        record, last_call(record, "/v1/status"), status=404, path=f"/v1/decisions/{last_page(record)[0]['id']}"
+    )
+
+
+def call_it_free(record):
+    call = last_call(record, "/v1/lockouts")
+    after_the_end(record, call, status=404, query={}, path=f"/v1/lockouts/{call.answer['lockouts'][0]['turbine']}")
+
+
+def old_list(record):
+    last_call(record, "/v1/lockouts", lambda call: "stale" not in call.query).answer["position"] -= 1
+
+
+def undo_retraction(record):
+    """The platform's first word turns out to have been granted again, after all that it said since."""
+    history = History(record)
+    words = [entry for entry in history.order.values() if entry["kind"] == "isolation" and entry.get("turbine")]
+    last = next(entry for entry in reversed(words) if not entry["isolated"])
+    asked = history.asked[last["reason"]]
+    earlier = after_the_end(record, asked, sent=0, body=asked.body | {"isolated": True, "reason": "forged"})
+    append_entry(record, id="new", kind="isolation", isolated=True, reason=earlier.body["reason"])
+
+
+def lose_held_proposal(record):
+    history = History(record)
+
+    def is_owed(one):
+        return one["kind"] in KINDS and not history.happened("liar", one["author"])
+
+    call = last_call(
+        record, "/v1/pending", lambda c: any(map(is_owed, c.answer["pending"])) and order.keeps(history, c)
+    )
+    next(filter(is_owed, call.answer["pending"]))["id"] = "lost"
+
+
+def blank_after_start(record):
+    ended = record.of("ended")[0]
+    page = last_call(record, "/v1/observed", lambda call: "/page" in call.query["prefix"] and call.answer["values"])
+    for node in ended.nodes[1:]:
+        after_the_end(record, page, node=node, sent=ended.at + 1, at=ended.at + 2)
+    record.notes.append(Note(kind="start", at=ended.at + 3, node=ended.nodes[0]))
+    after_the_end(record, page, query={"prefix": page.query["prefix"]}, answer={"values": []})
+
+
+def last_review(record, field):
+    judged = {id(note) for note in past.reviews(History(record))}
+    return last_note(record, "review", lambda note: id(note) in judged and note.shown and getattr(note, field))
+
+
+def list_twice(record):
+    review = last_review(record, "listed")
+    review.listed.append(review.listed[0])
+
+
+def count_twice(record):
+    last_review(record, "buckets").buckets[0] |= {"count": 2 * batches.PER_PAGE, "mean": 0}
+
+
 FORGERIES = {
     order.one_order: lambda record: last_page(record)[0].update(status="overturned"),
     order.no_gaps: lambda record: last_page(record).pop(1),
     order.only_what_was_asked: lambda record: append_entry(record, id="new", turbine="another"),
     order.once: append_entry,
+    order.once_across_disks: repeat_across_disks,
     order.proposals_survive: lose_proposal,
+    order.held_proposals_survive: lose_held_proposal,
+    order.nothing_final_is_denied: deny_decision,
     order.nobody_framed: lambda r: (
         last_call(r, "/v1/equivocations").answer["equivocations"].append({"member": "honest"})
     ),
     rules.rules_hold: lambda record: append_entry(record, id="new", expires_at=None),
+    rules.personal_rules_hold: lambda record: append_entry(record, id="new", kind="lock_off", lock="another's"),
+    rules.overrides_saw_every_lock: blind_override,
     rules.lockouts_follow_order: lambda record: last_call(record, "/v1/lockouts").answer["lockouts"].pop(),
     rules.withdrawals_are_exact: lambda record: append_entry(record, id="new", code="withdrawn"),
     rules.nothing_is_granted_late: late_grant,
-    rules.boarding_is_safe: lambda record: last_call(record, "/v1/lockouts").answer["safe_to_board"].append("free"),
     rules.time_is_sound: lambda record: append_entry(record, agreed_time="2001-01-01T00:00:00Z"),
+    refusals.refusals_are_true: false_refusal,
+    boarding.boarding_is_safe: lambda record: last_call(record, "/v1/lockouts").answer["safe_to_board"].append("free"),
+    boarding.lists_are_fresh: old_list,
+    boarding.turbines_are_fresh: call_it_free,
+    boarding.permits_are_true: lambda record: last_note(record, "call", boarding.is_permit).answer.update(crew="other"),
+    boarding.the_latest_word_stands: undo_retraction,
     currency.minority_decides_nothing: everyone_in_minority,
     currency.isolation_is_admitted: everyone_in_minority,
+    currency.margin_is_honest: wide_margin,
     currency.current_is_recent: lambda record: old_view(record, after_start=False),
     currency.catches_up_before_answering: lambda record: old_view(record, after_start=True),
     currency.rejoins_in_two_minutes: lambda record: record.notes.append(Note(kind="healed", at=1, nodes=["absent"])),
+    currency.followers_keep_up: lagging_follower,
     currency.writes_are_taken: turn_away,
+    currency.nobody_hangs: lambda record: setattr(last_call(record, "/v1/status"), "status", None),
+    currency.nobody_errs: lambda record: setattr(last_call(record, "/v1/status"), "status", 500),
     currency.nobody_crashes: lambda record: record.notes.append(Note(kind="exit", at=1, node="p001", code=101)),
     observed.updates_survive: lose_batch,
     observed.same_state: lambda record: own_state(record, "/last").update(time="another"),
     observed.batches_are_whole: half_batch,
     bursts.bursts_are_exact: stale_gauge,
     observed.merges_are_right: lambda record: own_state(record, "fleet/total").update(value=None),
+    observed.gauges_are_right: stale_reading,
+    observed.reads_wait_for_a_start: blank_after_start,
+    past.history_is_exact: list_twice,
+    past.trends_are_exact: count_twice,
     access.outsiders_leave_no_trace: lambda record: record.notes.append(
         Note(kind="outsider", at=1, node=last_page(record)[0]["author"])
     ),
     access.intruders_hear_nothing: shut_out_a_member,
-}
-WITH_REGISTER = FORGERIES | {rules.overrides_saw_every_lock: blind_override}
-AT_FULL_SIZE = FORGERIES | {
-    currency.margin_is_honest: wide_margin,
-    currency.nobody_hangs: lambda record: setattr(last_call(record, "/v1/status"), "status", None),
-    currency.followers_keep_up: lagging_follower,
-    observed.gauges_are_right: stale_reading,
 }

@@ -25,7 +25,6 @@ from types import SimpleNamespace
 import verdict
 from checks import observed
 from checks.history import History
-from forgeries import AT_FULL_SIZE
 from record import Record
 from spread import clients, fragile, machine, part, timetable
 
@@ -113,7 +112,7 @@ def judge(chosen):
     proposals = len({call.answer["id"] for call in calls if call.status == 202})
     print(f"Clients saved {saved * clients.UPDATES_A_BATCH / seconds:.0f} updates a second.")
     print(f"They saved {proposals / seconds * 60:.0f} proposals a minute.")
-    held = verdict.report(record, AT_FULL_SIZE)
+    held = verdict.report(record)
     print(*cases(History(record)), sep="\n")
     return held
 

@@ -3,11 +3,16 @@
 import random
 import threading
 import time
+from datetime import datetime, timedelta, timezone
 
 from checks import batches
+from checks.order import SHORT_ID_DIGITS
+from people import is_for_a_story
 
 RACE_GAP_S = 0.5
 BATCHES_A_SECOND = 60
+# Wider than any clock is set wrong.
+TREND_REACH = timedelta(days=2)
 
 
 class Reporter:
@@ -19,7 +24,8 @@ class Reporter:
 
     def send(self):
         """Whether batch `number` is now saved."""
-        # A lost or old disk has lost the keys too.
+        # A batch that counted twice would hide every other fault of the counters. So the episode `repeats` tries
+        # a repeat across a lost disk, on keys of its own.
         if (forgettings := self.node.record.forgettings[self.node.name]) != self.forgettings:
             self.is_saved, self.first_on_disk, self.forgettings = True, self.number + 1, forgettings
         self.number += self.is_saved
@@ -37,6 +43,8 @@ class Reporter:
 
 class Load:
     decisions_a_second = 30
+    plain_read_gap_s = 0.3
+    recall_gap_s = 1
 
     def __init__(self, fleet, seed):
         self.fleet, self.seed = fleet, seed
@@ -45,6 +53,7 @@ class Load:
         self.last_batch = {}
         self.lockouts = {}
         self.authors = {}
+        self.decisions = []
 
     def size(self):
         return len(self.fleet.members)
@@ -54,8 +63,8 @@ class Load:
 
     def add(self, node):
         for threads, clients in [
-            (self.writers, [self.decide, self.report]),
-            (self.readers, [self.watch, self.follow]),
+            (self.writers, [self.decide, self.report, self.give_words]),
+            (self.readers, [self.watch, self.follow, self.board, self.recall, self.review]),
         ]:
             for client in clients:
                 chance = random.Random(f"{self.seed} {node.name} {client.__name__}")
@@ -94,6 +103,7 @@ class Load:
             if call.status == 202:
                 asked.append(call.body)
                 self.authors[call.answer["id"]] = node.name
+                self.decisions.append(call.answer["id"])
                 if call.answer["status"] == "pending" and chance.random() < 0.1:
                     self.withdraw(node, call, chance)
 
@@ -135,11 +145,30 @@ class Load:
             choices += [{"kind": "relieve", "dispatch": chance.choice(sent)["id"], "crew": crew}]
         return chance.choice(choices)
 
+    def give_words(self, node, chance):
+        """A platform's plant, which changes its mind, and now and then says an old word again."""
+        said = []
+        for _ in self.turns(node, chance, self.writes_end, 1) if node.people else []:
+            live = self.lockouts.get(node.name, [])
+            own = [one for one in live if one["needs_isolation"] and node.people.platforms[one["turbine"]] == node.name]
+            if said and chance.random() < 0.1:
+                node.say(**chance.choice(said))
+            elif own:
+                lockout, is_isolated = chance.choice(own), chance.random() < 0.7
+                named = {"after": lockout["retraction"]} if is_isolated and lockout.get("retraction") else {}
+                call = node.say(lockout["turbine"], lockout["id"], isolated=is_isolated, **named)
+                said.append({field: value for field, value in call.body.items() if field != "kind"})
+
     def report(self, node, chance):
         reporter = Reporter(node, batches.updates)
         for _ in self.turns(node, chance, self.writes_end, self.writing_nodes() / BATCHES_A_SECOND):
             if reporter.send():
                 self.last_batch[node.name] = reporter.number
+
+    def last_batches(self, author, count):
+        """The bounds of the range of that many of its latest batches."""
+        last = self.last_batch.get(author.name, 0)
+        return max(0, last - count), last + 1
 
     def witness(self, node, author):
         """Has the record show which of the author's latest batches this node holds."""
@@ -150,8 +179,8 @@ class Load:
         position = 0
         for _ in self.turns(node, chance, self.reads_end, 0.5):
             node.get("/v1/status")
-            view = node.get("/v1/lockouts") or node.get("/v1/lockouts", stale="true")
-            self.lockouts[node.name] = view.get("lockouts", [])
+            live = node.get("/v1/lockouts", stale="true").get("lockouts", [])
+            self.lockouts[node.name] = [lockout for lockout in live if not is_for_a_story(lockout["turbine"])]
             entries = node.get("/v1/order", after=position).get("entries")
             position = entries[-1]["position"] if entries else position
             self.witness(node, chance.choice(self.fleet.everyone))
@@ -159,6 +188,46 @@ class Load:
                 node.get("/v1/pending", stale="true")
                 node.get("/v1/members")
                 node.get("/v1/equivocations")
+
+    def board(self, node, chance):
+        """Asks what a crew asks before it boards, about what this node or any other has lately listed."""
+        for _ in self.turns(node, chance, self.reads_end, self.plain_read_gap_s):
+            live = self.lockouts.get(chance.choice(self.fleet.members).name)
+            draw = chance.random()
+            if not live or draw < 0.5:
+                node.get("/v1/lockouts")
+            elif draw < 0.8:
+                node.get(f"/v1/lockouts/{chance.choice(live)['turbine']}")
+            else:
+                node.permit(chance.choice([lockout for lockout in live if lockout["dispatch"]] or live)["turbine"])
+
+    def recall(self, node, chance):
+        for _ in self.turns(node, chance, self.reads_end, self.recall_gap_s):
+            if self.decisions:
+                node.get(f"/v1/decisions/{chance.choice(self.decisions)[: chance.choice([SHORT_ID_DIGITS, None])]}")
+
+    def review(self, node, chance):
+        for _ in self.turns(node, chance, self.reads_end, self.size()):
+            author = chance.choice(self.fleet.members)
+            number = chance.randrange(*self.last_batches(author, chance.choice([100, 10_000])))
+            self.review_page(node, author.name, number // batches.PER_PAGE)
+
+    def review_page(self, node, author, page):
+        """Reads a page of an author's batches three ways: as state, as history and as a trend."""
+        sent, prefix = node.record.now(), batches.prefix(author, page * batches.PER_PAGE)
+        if not (state := node.get("/v1/observed", prefix=prefix)):
+            return
+        listed, gaps, query = [], [], {"key": prefix + "numbers"}
+        while query and (past := node.get("/v1/observed/history", **query)):
+            listed += [int(one["update"]["insert"]) for one in past["updates"]]
+            gaps += past["gaps"]
+            query = past["next"] and query | {"after": past["next"]}
+        now = datetime.now(timezone.utc)
+        span = {"from": (now - TREND_REACH).isoformat(), "to": (now + TREND_REACH).isoformat()}
+        trend = node.get("/v1/observed/trend", key=prefix + "sum", bucket_s=86400, **span)
+        shown = sorted(number for _, number in batches.shown_by(state["values"]))
+        found = {"shown": shown, "listed": None if query else listed, "gaps": gaps, "buckets": trend.get("buckets")}
+        node.record.note("review", node=node.name, sent=sent, author=author, page=page, **found)
 
     def follow(self, node, chance):
         position = 0

@@ -110,14 +110,14 @@ def admit(trial, well):
     for stewards in [(1,), (2, 2)]:
         code = move(trial, via, *act, stewards=stewards)
         trial.record.probe("access", f"an admission approved only by stewards {stewards}", code, 1, 3)
-    trial.record.probe("membership", f"{newcomer.name} is admitted", move(trial, via, *act), 0)
+    trial.record.probe("admitted", f"{newcomer.name} is admitted", move(trial, via, *act), 0)
     joined = fleet.command("join", "--dir", newcomer.folder, "--genesis", fleet.genesis, "--via", via.peer)
-    trial.record.probe("membership", f"it joins by {via.name} {joined.stderr}", joined.returncode, 0)
+    trial.record.probe("admitted", f"it joins by {via.name} {joined.stderr}", joined.returncode, 0)
     newcomer.start()
     fleet.members.append(newcomer)
     trial.load.add(newcomer)
     votes = until(lambda: newcomer.get("/v1/status").get("voting"), AGREED_WITHIN_S)
-    trial.record.probe("membership", "it votes", votes, True)
+    trial.record.probe("admitted", "it votes", votes, True)
 
 
 def remove(trial, well):

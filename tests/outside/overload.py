@@ -58,7 +58,7 @@ def burst(trial):
             return [node.name for node in fleet.members if count_at(node, prefix) not in saved]
 
         until(lambda: not lacking(), SPREAD_WITHIN_S)
-        trial.record.probe("saved", f"these lack some of the {saved[0]} batches of {prefix}", lacking(), [])
+        trial.record.probe("burst", f"these lack some of the {saved[0]} batches of {prefix}", lacking(), [])
 
 
 def flood(trial):
@@ -69,11 +69,11 @@ def flood(trial):
     with ThreadPoolExecutor(8) as aside:
         proposals = list(aside.map(lambda _: flooder.lock_out_unused_turbine(), range(FLOOD)))
     outcome = other.outcome(other.lock_out_unused_turbine(), FINAL_WITHIN_S)
-    trial.record.probe("progress", f"a lockout at {other.name} during a flood", outcome, "final")
+    trial.record.probe("flood", f"a lockout at {other.name} during a flood", outcome, "final")
     for proposal in proposals:
         if proposal.status == 202:
             outcome = flooder.outcome(proposal, FINAL_WITHIN_S)
-            trial.record.probe("progress", f"a lockout of {flooder.name}'s flood", outcome, "final")
+            trial.record.probe("flood", f"a lockout of {flooder.name}'s flood", outcome, "final")
             if outcome != "final":
                 break
             # Left in force, they would swell every later read of the lockouts.

@@ -2,31 +2,59 @@
 
 import itertools
 
-TURBINES_A_NODE, UNUSED_TURBINES = 2, 3000
+TURBINES_A_NODE, UNUSED_TURBINES, STORY_TURBINES = 2, 3000, 200
 TECHNICIANS = [f"tech{letter}" for letter in "abcdef"]
 SUPERVISORS = [f"super{letter}" for letter in "abc"]
 CONTROLLERS = [f"control{letter}" for letter in "abc"]
 ROLES = {"technician": TECHNICIANS, "supervisor": SUPERVISORS, "controller": CONTROLLERS}
 
 
+def is_unused(turbine):
+    """No client has asked for it before, so no disk can speak against it."""
+    return (turbine or "").startswith("U")
+
+
+def story_turbine(number):
+    """The load leaves these alone. They belong to the first platform."""
+    return f"W{number % STORY_TURBINES}"
+
+
+def story_crew(number):
+    return f"K{number % STORY_TURBINES}"
+
+
+def is_for_a_story(turbine):
+    return turbine.startswith("W")
+
+
+def needs_isolation(turbine):
+    """In a register: the stories' turbines, and every second one of those that are raced for."""
+    return is_for_a_story(turbine) or turbine.startswith("T") and int(turbine[1:]) % 2 == 1
+
+
 class People:
-    def __init__(self, folder, count):
+    def __init__(self, folder, count, platforms):
         """Writes a register for that many nodes into the folder."""
         self.turbines = [f"T{number}" for number in range(TURBINES_A_NODE * count)]
         self.crews = [f"C{number}" for number in range(count)]
         unused = [f"U{number}" for number in range(UNUSED_TURBINES)]
         self.unused = itertools.cycle(unused)
         self.keys = {}
+        self.platforms = {name: f"p{number // 2 % platforms + 1:03}" for number, name in enumerate(self.turbines)}
+        turbines = self.turbines + unused + [story_turbine(number) for number in range(STORY_TURBINES)]
+        crews = self.crews + [story_crew(number) for number in range(STORY_TURBINES)]
         rows = {
-            "turbines": ["name,latitude,longitude,platform,needs_isolation"]
-            + [f"{name},54.3,6.2,p001,false" for name in self.turbines + unused],
-            "crews": ["name,vessel"] + [f"{name},v001" for name in self.crews],
+            "turbines": ["name,latitude,longitude,platform,needs_isolation"] + [self.row(name) for name in turbines],
+            "crews": ["name,vessel"] + [f"{name},v001" for name in crews],
             "people": ["name,full_name,role,crew,key"]
             + [f"{name},{name},{role},," for role, names in ROLES.items() for name in names],
         }
         folder.mkdir()
         for name, lines in rows.items():
             (folder / f"{name}.csv").write_text("\n".join(lines) + "\n")
+
+    def row(self, turbine):
+        return f"{turbine},54.3,6.2,{self.platforms.get(turbine, 'p001')},{str(needs_isolation(turbine)).lower()}"
 
     def take_keys(self, folder):
         # Only a run with a register needs this package.

@@ -3,14 +3,14 @@
 Each note has a `kind`, and `at`: seconds into the run when it was written.
 
     run       wall: the time of day at second 0
-    register  the fleet has one, so people sign. A draft and its signatures are also noted as one proposal
+    register  the fleet has one, so people sign. A draft and its signatures, or a word, are also noted as a proposal
     call      node, sent, method, path, query, body, status (None with no answer), answer
     start     node: about to be started
     kill      node: about to be killed
     pause     node: about to be paused
     resume    node: it has been resumed
     forget    node: what it alone held may be lost (a lost, old or damaged disk, or a removal)
-    skew      node: its clock is about to be set wrong
+    clock     node, ahead: its clock is about to be set, that many seconds ahead
     fill      node: its disk is about to be full, or to fail
     mended    node: its disk has had room again for long enough
     rekey     node: about to get a new key, with which it will start itself again
@@ -23,6 +23,9 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
     healed    nodes: no fault is left that touches these members
     following nodes, since: until now these followers had nothing in their way
     ended     nodes, followers: writes have stopped, and the calls that follow to these nodes read everything
+    episode   name: it is about to be played
+    review    node, sent, author, page: what its state had `shown` of that page of batches, then what its history
+              `listed`, with its `gaps`, and then the `buckets` of its trend. None where there was no answer
     probe     promise, what, wanted, got: one experiment, with the outcomes that the promise allows
     powered   a machine whose power will be cut has had it until now
     stall     seconds: this program was itself held up, so the machine was starved

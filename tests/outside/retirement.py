@@ -13,7 +13,7 @@ FLUSHED_S = 15
 
 def rotate(trial, member, at, stolen=False):
     code = give_new_key(trial, "rotate", member, at, stolen)
-    trial.record.probe("membership", f"{member.name} gets a new key", code, 0)
+    trial.record.probe("new key", f"{member.name} gets a new key", code, 0)
 
 
 def all_know_of(trial, at, nodes):

@@ -27,6 +27,7 @@ class Trial:
         self.side_chance = random.Random(f"side {chosen.seed}")
         self.fleet = Fleet(chosen.programs, folder, record, chosen.nodes, chosen.register)
         self.load = Load(self.fleet, chosen.seed)
+        self.stories = itertools.count()
 
     def say(self, *words):
         print(f"{self.record.now():6.0f} s ", *words)
@@ -100,7 +101,8 @@ def note_stalls(record):
 def story(chosen, chance, record):
     """Every fault once, shuffled. Given a time, more such rounds until it is up."""
     for _ in itertools.count() if chosen.seconds else range(1):
-        for fault in chance.sample(chosen.faults, len(chosen.faults)):
+        shuffled = [fault for fault in chosen.faults if fault in episodes.SHUFFLED]
+        for fault in chance.sample(shuffled, len(shuffled)) + [one for one in chosen.faults if one not in shuffled]:
             if chosen.seconds and record.now() > chosen.seconds:
                 return
             yield fault
@@ -121,6 +123,7 @@ def run(chosen, folder, record):
                 trial.copy_disks()
                 time.sleep(trial.chance.uniform(1, 5))
                 trial.say(fault.upper())
+                record.note("episode", name=fault)
                 episodes.ALL[fault](trial)
                 if not trial.recover():
                     break

@@ -1,21 +1,44 @@
-"""Holds a record against every check, and prints what was found."""
+"""Holds a record against every check, and prints what was found, by check and then by promise."""
 
 import multiprocessing
+import re
+import textwrap
 from collections import Counter, defaultdict
+from pathlib import Path
 
 from checks import currency, observed
 from checks.history import History
-from forgeries import FORGERIES, WITH_REGISTER
+from forgeries import FORGERIES
 from record import Record
 
 SHOWN_MAX = 4
 JUDGES = 6
-
-
-def notices(check, forge, record):
-    forged = Record(record.notes)
-    forge(forged)
-    return any(check(History(forged)))
+# The promises of PROMISES.md that each kind of probe tries. The last two are about the check itself.
+PROBES = {
+    "access": "M8 O8 S1",
+    "admitted": "M5 M7",
+    "burst": "O14",
+    "deleted": "O6 O7",
+    "expelled": "B10 B11",
+    "flood": "D18",
+    "flushed": "B1 K1",
+    "limits": "O5 O21",
+    "membership": "M5",
+    "mended": "K2",
+    "new key": "M9",
+    "pending": "B8",
+    "permit": "L8",
+    "portable": "D22",
+    "progress": "D17",
+    "rejoined": "B9 D17",
+    "repeated": "B19 B21",
+    "returned": "B22 O4 O10",
+    "saved": "B3",
+    "settled": "D5 O13",
+    "shares": "S2",
+    "power": "",
+    "timetable": "",
+}
 
 
 def take_case(*given):
@@ -23,36 +46,53 @@ def take_case(*given):
     case = given
 
 
-def breaches_of(check):
-    record, history, forgeries = case
-    if breaches := list(check(history)):
-        return breaches
-    return [] if notices(check, forgeries[check], record) else ["it also passes a forged record, so it proves nothing"]
+def notices_forgery(check, record, breaches):
+    forged = Record(record.notes)
+    try:
+        FORGERIES[check](forged)
+    except (LookupError, StopIteration, ValueError):
+        return False
+    return any(breach not in breaches for breach in check(History(forged)))
 
 
-def line(name, breaches, about):
-    print(f"{'BROKEN' if breaches else 'held':7}{name:29}{about}", flush=True)
-    for breach in breaches[:SHOWN_MAX]:
+def judge(check):
+    """How many things it examined, its breaches, and why it proves nothing, if so."""
+    record, history = case
+    history.examined = 0
+    breaches = list(check(history))
+    if not history.examined:
+        return 0, breaches, check.is_due(history) and "it examined nothing, though this run should have given it cause"
+    is_blind = not notices_forgery(check, record, set(breaches))
+    return history.examined, breaches, is_blind and "it also passes a forged record, so it proves nothing"
+
+
+def line(name, promises, examined, breaches, blindness=None, about=""):
+    """Prints an outcome, and gives it with its promises."""
+    outcome = "BROKEN" if breaches else "BLIND" if blindness else "held" if examined else "idle"
+    print(f"{outcome:7}{name:29}{examined:>8} {' '.join(promises):28} {about}".rstrip(), flush=True)
+    for breach in breaches[:SHOWN_MAX] + ([blindness] if blindness else []):
         print(f"         {breach}")
     if len(breaches) > SHOWN_MAX:
         print(f"         and {len(breaches) - SHOWN_MAX} more")
-    return not breaches
+    return outcome, promises
 
 
-def report(record, forgeries=None):
-    history, held = History(record), []
-    forgeries = forgeries or (WITH_REGISTER if history.has_register else FORGERIES)
-    # Forked, the judges share the record and need no copy of it.
-    with multiprocessing.get_context("fork").Pool(JUDGES, take_case, (record, history, forgeries)) as judges:
-        for check, breaches in zip(forgeries, judges.imap(breaches_of, forgeries)):
-            held.append(line(check.__name__, breaches, check.__doc__))
-    probes = defaultdict(list)
-    for probe in record.of("probe"):
-        probes[probe.promise].append(probe)
-    for promise, tried in sorted(probes.items()):
-        breaches = [f"at {p.at:.0f} s, {p.what}: {p.got}, not {p.wanted}" for p in tried if p.got not in p.wanted]
-        held.append(line(f"probe: {promise}", breaches, f"{len(tried)} tried."))
+def print_promises(outcomes):
+    def those(wanted):
+        return {id for outcome, promises in outcomes if outcome == wanted for id in promises}
 
+    listed = re.findall(r"^\| ([A-Z]\d+) \|", (Path(__file__).parent / "PROMISES.md").read_text(), re.MULTILINE)
+    broken, held = those("BROKEN"), those("held") - those("BROKEN") - those("BLIND")
+    groups = {
+        "Named by a check that is BROKEN": broken,
+        "Held, as far as the checks that name them go": held,
+        "Not examined in this run": set(listed) - broken - held,
+    }
+    for title, ids in groups.items():
+        print(textwrap.fill(f"{title} ({len(ids)}): {' '.join(sorted(ids, key=listed.index))}", 120))
+
+
+def print_summary(record, history):
     outcomes = Counter(entry["code"] or "final" for entry in history.order.values())
     saved = sum(call.status == 200 for call in observed.writes(history).values())
     print(f"{history.ended.at:.0f} s, {len(history.calls)} calls, {saved} batches saved. Ordered: {dict(outcomes)}")
@@ -62,5 +102,24 @@ def report(record, forgeries=None):
     if stalls := [stall.seconds for stall in record.of("stall")]:
         print(f"The machine held this program up {len(stalls)} times, for {max(stalls):.1f} s at worst.")
         print("That may explain a missed deadline, but never a wrong answer.")
-    print(f"{sum(held)} passed, {len(held) - sum(held)} failed")
-    return all(held)
+
+
+def report(record):
+    history, outcomes = History(record), []
+    print(f"{'':7}{'Check':29}{'Examined':>8} Promises")
+    # Forked, the judges share the record and need no copy of it.
+    with multiprocessing.get_context("fork").Pool(JUDGES, take_case, (record, history)) as judges:
+        for check, found in zip(FORGERIES, judges.imap(judge, FORGERIES)):
+            outcomes.append(line(check.__name__, check.promises, *found, about=check.__doc__))
+    probes = defaultdict(list)
+    for probe in record.of("probe"):
+        probes[probe.promise].append(probe)
+    for kind, tried in sorted(probes.items()):
+        breaches = [f"at {p.at:.0f} s, {p.what}: {p.got}, not {p.wanted}" for p in tried if p.got not in p.wanted]
+        outcomes.append(line(f"probe: {kind}", PROBES[kind].split(), len(tried), breaches))
+    print_promises(outcomes)
+    print_summary(record, history)
+    counts = Counter(outcome for outcome, _ in outcomes)
+    failed = counts["BROKEN"] + counts["BLIND"]
+    print(f"{counts['held']} passed, {failed} failed, and {counts['idle']} had nothing to examine")
+    return not failed

@@ -7,6 +7,7 @@ first unanswered batch, so its `count` tells which batches a node holds, and wha
 import random
 import re
 
+from . import after_episode, check
 from .history import where
 
 GAUGES = 300
@@ -41,10 +42,12 @@ def shown(prefix, values):
     return {value["key"].removeprefix(prefix): value["value"] for value in values if value["key"].startswith(prefix)}
 
 
+@check("O1 O14", due=after_episode("burst"))
 def bursts_are_exact(history):
     """A read during a burst shows exactly what some of its first batches add up to."""
     for call in history.reads("/v1/observed"):
         if PREFIX.fullmatch(call.query["prefix"]):
+            history.examined += 1
             state = shown(call.query["prefix"], call.answer["values"])
             wanted = state_after(state.get("count", 0))
             if wrong := sorted(key for key in state | wanted if state.get(key) != wanted.get(key)):

@@ -3,6 +3,9 @@
 import math
 from collections import defaultdict
 
+from people import is_unused
+
+from . import after, check
 from .history import where
 
 NOTICE_S = 30
@@ -17,14 +20,18 @@ def claims_to_be_current(history):
     return statuses + [call for call in lists if call.answer["current"] or "stale" not in call.query]
 
 
+def after_a_long_cut(history):
+    return any(spell.deaf and spell.at - spell.since > NOTICE_S + 5 for spell in history.of("minority"))
+
+
+@check("B7", due=after("minority"))
 def minority_decides_nothing(history):
     """What is proposed without a supermajority stays pending there."""
-    made = {}
-    for call in history.proposals:
-        made.setdefault(call.body["reason"], call)
+    made = history.asked
     for spell in history.of("minority"):
         nodes = set(spell.nodes)
         inside = {key for key, call in made.items() if call.node in nodes and call.sent > spell.since}
+        history.examined += sum(made[key].sent < spell.at for key in inside)
         for call, entries in history.showings:
             if spell.since < call.at < spell.at and call.node in nodes:
                 for entry in entries:
@@ -32,15 +39,22 @@ def minority_decides_nothing(history):
                         yield f"{where(call)}, with no supermajority since {spell.since:.1f} s, shows {entry}"
 
 
+@check("C1", due=after_a_long_cut)
 def isolation_is_admitted(history):
     """Within 30 s of losing its supermajority, a node says so."""
     claims = claims_to_be_current(history)
     for spell in history.of("minority"):
+
+        def is_late(call):
+            return spell.deaf and spell.since + NOTICE_S < call.sent and call.at < spell.at and call.node in spell.nodes
+
+        history.examined += sum(map(is_late, history.reads("/v1/status")))
         for call in claims:
-            if spell.deaf and spell.since + NOTICE_S < call.sent and call.at < spell.at and call.node in spell.nodes:
+            if is_late(call):
                 yield f"{where(call)} says it is current, {call.sent - spell.since:.0f} s after it was cut off"
 
 
+@check("C8", due=after("following"))
 def margin_is_honest(history):
     """A live node does not count on members that have been cut off for 30 s, whatever liars say of them."""
     live = [call for call in history.reads("/v1/status") if call.answer["state"] == "live"]
@@ -49,24 +63,27 @@ def margin_is_honest(history):
             spell for spell in history.of("minority") if spell.since + NOTICE_S < call.sent and call.at < spell.at
         )
         away = set().union(*(spell.nodes for spell in spells if call.node not in spell.nodes))
+        history.examined += bool(away)
         if (weight := call.answer["weight"])["reachable"] > weight["total"] - len(away):
             yield f"{where(call)} has {weight}, with {len(away)} cut off"
 
 
+@check("C2")
 def current_is_recent(history):
     """A view called current lacks nothing that was final 30 s before, after a pause too."""
-    for call in claims_to_be_current(history):
+    for call in history.each(claims_to_be_current(history)):
         if call.answer["position"] < (due := history.position_by(call.sent - NOTICE_S)):
             yield f"{where(call)} calls position {call.answer['position']} current, 30 s after {due} was final"
 
 
+@check("B21 C4")
 def catches_up_before_answering(history):
     """After a start, nothing is answered from a disk that is behind what was final before it."""
     pages = [call for call in history.reads("/v1/order") if "stale" not in call.query]
     last_pages = [call for call in pages if call.answer["next"] is None]
     reaches = [(call, call.answer["position"]) for call in claims_to_be_current(history)]
     reaches += [(call, int(call.query.get("after", 0)) + len(call.answer["entries"])) for call in last_pages]
-    for call, position in reaches:
+    for call, position in history.each(reaches):
         started = max(at for at in history.times["start", call.node] if at <= call.at)
         # A call that spans a start may have been answered by the process before.
         if started < call.sent and position < (due := history.position_by(started)):
@@ -88,22 +105,27 @@ def rejoins(history):
         yield healed, {node: back(node, healed.at, due) - healed.at for node in healed.nodes}
 
 
+@check("B9")
 def rejoins_in_two_minutes(history):
     """Once faults end, every member is live at the fleet's order within 120 s."""
     for healed, took in rejoins(history):
+        history.examined += len(took)
         if late := {node: f"{seconds:.0f} s" for node, seconds in took.items() if seconds > REJOIN_S}:
             yield f"after the heal at {healed.at:.0f} s, these were late to be live at the fleet's order: {late}"
 
 
+@check("C9", due=after("following"))
 def followers_keep_up(history):
     """A node whose link is too thin to vote holds each entry within a minute."""
     for spell in history.of("following"):
         for call in history.reads("/v1/status"):
             if call.node in spell.nodes and spell.since < call.sent and call.at < spell.at:
+                history.examined += 1
                 if call.answer["position"] < (due := history.position_by(call.sent - FOLLOW_S)):
                     yield f"{where(call)} is at {call.answer['position']}, {FOLLOW_S} s after {due} was final"
 
 
+@check("C5")
 def writes_are_taken(history):
     """A node takes writes in every state, bar overload, a bad disk or a restart of its own."""
     saved = {(call.body["reason"], call.answer["id"]) for call in history.proposals if call.status == 202}
@@ -112,10 +134,21 @@ def writes_are_taken(history):
         """A repeat is no new write. Its record may have to be fetched, but its id must be known."""
         return any(key == call.body.get("reason") and id in call.answer.get("detail", "") for key, id in saved)
 
-    for call in history.calls:
-        # A draft's answers are judged as the proposal that they came to.
-        if call.method == "POST" and (call.status or 0) >= 500 and not call.path.startswith("/v1/drafts"):
+    def may_doubt_its_disk(call):
+        """Until it has been live, a node neither signs nor refuses what only its disk speaks against."""
+        if call.path != "/v1/decisions" or call.body.get("isolated") is False or is_unused(call.body.get("turbine")):
+            return False
+        node, status = call.node, history.last_status(call.node, call.sent)
+        if not status or not status.answer["has_been_live"] or history.happened("start", node, status.sent, call.at):
+            return True
+        return any(history.is_changing_key(node, at) or history.is_full(node, at) for at in (status.sent, call.at))
+
+    # The answers to a draft or a word are judged as the proposal that they came to.
+    writes = (call for call in history.calls if call.method == "POST")
+    for call in history.each(call for call in writes if not call.path.startswith(("/v1/drafts", "/v1/turbines"))):
+        if (call.status or 0) >= 500:
             excused = {
+                "not_current": may_doubt_its_disk(call),
                 "overloaded": True,
                 "disk_failed": history.is_full(call.node, call.at),
                 "disk_low": history.is_full(call.node, call.at),
@@ -126,18 +159,29 @@ def writes_are_taken(history):
                 yield f"{where(call)} turns away a write: {call.answer}"
 
 
+@check("C5 C6 D8")
 def nobody_hangs(history):
-    """From 5 s after its start, a running node answers every write and every call for its status."""
+    """From 5 s after its start, a running node answers every write and every call for its status or its lockouts."""
     for call in history.calls:
-        if call.status is None and (call.method == "POST" or call.path == "/v1/status"):
+        if call.method == "POST" or call.path == "/v1/status" or call.path.startswith("/v1/lockouts"):
+            history.examined += 1
             node, at = call.node, call.at
-            starts_itself = history.is_changing_key(node, at) or history.is_mending(node, at)
-            if history.ran(node, call.sent - START_S, at) and not starts_itself and not history.is_lying(node, at):
+            if call.status is None and history.ran(node, call.sent - START_S, at) and not history.is_lying(node, at):
                 yield f"{where(call)} has left {call.method} {call.path} unanswered for {at - call.sent:.1f} s"
 
 
+@check("S3")
+def nobody_errs(history):
+    """An error is a typed problem, and never a 500."""
+    for call in history.each(call for call in history.calls if (call.status or 0) >= 400):
+        if (call.status == 500 or not call.answer.get("code")) and not history.is_lying(call.node, call.at):
+            yield f"{where(call)} answers {call.path} with {call.status}: {call.answer}"
+
+
+@check("S3")
 def nobody_crashes(history):
     """No node stops unless it is killed."""
+    history.examined += len(history.of("start"))
     for note in history.of("exit"):
         if not history.is_lying(note.node, note.at):
             yield f"{note.node} had stopped by itself, with code {note.code}, before {note.at:.0f} s"

@@ -5,10 +5,13 @@ import itertools
 import math
 from collections import defaultdict
 from datetime import datetime
+from functools import cached_property
 from types import SimpleNamespace
 
 # The decisions that clients ask for.
-KINDS = "lockout", "dispatch", "clear", "release", "relieve", "withdraw", "lock_on", "lock_off", "handover", "override"
+KINDS = "lockout dispatch clear release relieve withdraw lock_on lock_off handover override isolation".split()
+# Several machines keep their clocks this close.
+MACHINES_SLACK_S = 0.1
 MENDS_WITHIN_S = 30
 
 
@@ -43,7 +46,11 @@ class History:
             if note.kind != "call" and hasattr(note, "node"):
                 self.times[note.kind, note.node].append(note.at)
         self.wall = self.of("run")[0].wall
+        self.slack = MACHINES_SLACK_S if len(self.of("run")) > 1 else 0
+        self.examined = 0
         self.has_register = bool(self.of("register"))
+        # Only at full size do batches carry gauges, and only there does a node follow.
+        self.has_gauges = bool(self.of("following"))
         endings = self.of("ended")
         self.ended = SimpleNamespace(
             at=endings[0].at,
@@ -60,6 +67,9 @@ class History:
             if call.sent >= ended_at.get(call.node, math.inf):
                 self.last_answers[call.method, call.path, call.node].append(call)
         self.proposals = [call for call in self.calls if (call.method, call.path) == ("POST", "/v1/decisions")]
+        # Each request by its reason, as it was first sent and as it was first saved.
+        self.asked = {call.body["reason"]: call for call in reversed(self.proposals)}
+        self.saved = {call.body["reason"]: call for call in reversed(self.proposals) if call.status == 202}
 
         self.showings = [(call, entries) for call in honest if (entries := decided_in(call))]
         # Each entry of each list, at the first call that showed that list.
@@ -68,13 +78,24 @@ class History:
         for _, entry in self.sightings:
             if entry["position"]:
                 self.order.setdefault(entry["position"], entry)
-        positions = [(call.at, call.answer["position"]) for call in self.reads("/v1/status")]
+        self.by_id = {entry["id"]: entry for entry in self.order.values()}
+        self.places = {entry["reason"]: position for position, entry in self.order.items()}
+        self.operators = {
+            entry["author"]: entry["operator"] for entry in self.order.values() if entry["reason"] in self.asked
+        }
+        positions = [(call.at, call.answer["position"]) for call in self.reads("/v1/status", "/v1/lockouts")]
         positions = sorted(positions + [(call.at, entry["position"] or 0) for call, entry in self.sightings])
         self.instants = [at for at, _ in positions]
         self.furthest = list(itertools.accumulate((position for _, position in positions), max))
 
     def of(self, kind):
         return self.notes[kind]
+
+    def each(self, things):
+        """Counts what a check judges."""
+        for thing in things:
+            self.examined += 1
+            yield thing
 
     def reads(self, *paths):
         """What honest nodes answered."""
@@ -102,6 +123,44 @@ class History:
         index = bisect.bisect(self.instants, at)
         return self.furthest[index - 1] if index else 0
 
+    def position_due(self, at):
+        """The same, for certain, whichever machine's client had seen it."""
+        return self.position_by(at - self.slack)
+
+    def first_told(self, position):
+        return self.instants[bisect.bisect_left(self.furthest, position)]
+
+    @cached_property
+    def all_asked_by(self):
+        """For each position, when the last of the requests up to it was first sent."""
+        calls = (self.asked.get(entry["reason"]) for _, entry in sorted(self.order.items()))
+        return list(itertools.accumulate((call.sent if call else -math.inf for call in calls), max))
+
+    def position_possible(self, at):
+        """How far the order can have reached: not to a request that had yet to be sent."""
+        return bisect.bisect(self.all_asked_by, at + self.slack)
+
+    @cached_property
+    def statuses(self):
+        found = defaultdict(list)
+        for call in self.reads("/v1/status"):
+            found[call.node].append(call)
+        return found
+
+    def last_start(self, node, by):
+        return max((at for at in self.times["start", node] if at <= by), default=-math.inf)
+
+    def last_status(self, node, by):
+        """The last that it had given since it was started, if any."""
+        index = bisect.bisect(self.statuses[node], by, key=lambda call: call.at)
+        last = self.statuses[node][index - 1] if index else None
+        return last if last and last.sent > self.last_start(node, by) else None
+
+    def position_known(self, node, at):
+        """What a node that has been live must hold: all that it has shown, and all that was final when it started."""
+        status = self.last_status(node, at)
+        return max(self.position_due(self.last_start(node, at)), status.answer["position"] if status else 0)
+
     def ran(self, node, since, until):
         """It had been started or resumed before that time, and was neither killed nor paused in it."""
 
@@ -117,7 +176,8 @@ class History:
         filled = [time for time in self.times["fill", node] if time <= at]
         if not filled:
             return False
-        mended = [time for time in self.times["mended", node] if time > filled[-1]]
+        refilled = min((time for time in self.times["fill", node] if time > at), default=math.inf)
+        mended = [time for time in self.times["mended", node] if filled[-1] < time < refilled]
         return at < mended[0] if mended else not self.happened("start", node, filled[-1], at)
 
     def is_mending(self, node, at):

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from types import SimpleNamespace
 
-from . import batches
+from . import after, after_episode, batches, check
 from .history import unrepeated, where
 
 
@@ -23,11 +23,9 @@ def last_states(history):
     return [(last_state(history, nodes[0]), nodes) for nodes in holders.values()]
 
 
-def follows(history, first, second):
-    """The second write was sent after the first was saved, to a node that still had it."""
-    if not first or not second or first.status != 200 or second.status != 200:
-        return False
-    return not history.happened("forget", first.node, first.sent, second.at)
+def both_saved(first, second):
+    """A node's client sends its batches in turn. So the second must stand, whatever became of the disk or the clock."""
+    return bool(first and second) and first.status == second.status == 200
 
 
 def writes(history):
@@ -43,6 +41,7 @@ def writes(history):
     return best
 
 
+@check("B2 B3 B22")
 def updates_survive(history):
     """A batch is everywhere in the end if its author, or anyone seen to hold it, kept its disk."""
     owed = {}
@@ -53,12 +52,14 @@ def updates_survive(history):
     for call, values in unrepeated((call, call.answer["values"]) for call in kept):
         for batch in batches.shown_by(values):
             owed.setdefault(batch, f"held by {where(call)}")
+    history.examined += len(owed)
     for state, nodes in last_states(history):
         if lost := sorted(owed.keys() - batches.shown_by(state)):
             who = f"{nodes[0]} and {len(nodes) - 1} more"
             yield f"in the end {who} lack {len(lost)} batches, such as {lost[0]}, {owed[lost[0]]}"
 
 
+@check("B4 O13")
 def same_state(history):
     """In the end every node shows the same values, authors, times and digest."""
     first = history.ended.nodes[0]
@@ -69,6 +70,7 @@ def same_state(history):
     wanted = {value["key"]: value for value in last_state(history, first)}
     for values, nodes in last_states(history):
         state = {value["key"]: value for value in values}
+        history.examined += len(nodes) * len(state)
         if differing := sorted(key for key in wanted | state if wanted.get(key) != state.get(key)):
             key, node = differing[0], nodes[0]
             yield f"{first} and {node} differ on {len(differing)} keys: {wanted.get(key)} against {state.get(key)}"
@@ -76,6 +78,7 @@ def same_state(history):
             yield f"{first} and {others} show the same state with different digests"
 
 
+@check("O1 O2")
 def batches_are_whole(history):
     """No read shows part of a batch, or a batch that nobody sent or that was turned away."""
     sent = writes(history)
@@ -83,7 +86,7 @@ def batches_are_whole(history):
     for call in {(call.query["prefix"], id(call.answer["values"])): call for call in reads}.values():
         values = {value["key"]: value["value"] for value in call.answer["values"]}
         shown = batches.shown_by(call.answer["values"])
-        for batch in shown:
+        for batch in history.each(shown):
             if batch not in sent or 400 <= (sent[batch].status or 0) < 500:
                 yield f"{where(call)} shows batch {batch}, which was never taken"
         if "/page" in call.query["prefix"]:
@@ -92,6 +95,7 @@ def batches_are_whole(history):
                 yield f"{where(call)} shows {values}, whose batches add up to {total}"
 
 
+@check("B22 O2 O4 O5 O6 O7 O10")
 def merges_are_right(history):
     """Counters are exact sums, a register holds its last value, and what was removed or deleted stays out."""
     sent = writes(history)
@@ -105,20 +109,15 @@ def merges_are_right(history):
         yield f"fleet/total is {values.get('fleet/total')}, and the batches add up to {total}"
 
     def in_turn(author, earlier, later):
-        return follows(history, sent.get((author, earlier)), sent.get((author, later)))
+        return both_saved(sent.get((author, earlier)), sent.get((author, later)))
 
     for author, held in numbers.items():
+        history.examined += len(held)
         last = values.get(f"{author}/last")
         if last not in held:
             yield f"{author}/last is {last}, which no batch left it as"
-        # With a lost disk between two writes only the clock orders them, and it may have been wrong.
         elif last != (newest := max(n for n in held if sent[author, n].status == 200 or n == last)):
-            if (
-                in_turn(author, last, newest)
-                or sent[author, last].status == 200
-                and not history.happened("skew", author)
-            ):
-                yield f"{author}/last is {last}, though {newest} was saved after it"
+            yield f"{author}/last is {last}, though {newest} was saved after it"
         alarms = {int(alarm) for alarm in values.get(f"{author}/alarms", [])}
         notes = {n for n in held if f"{author}/note{n}" in values}
         for what, shown in ("alarms", alarms), ("notes", notes):
@@ -128,17 +127,38 @@ def merges_are_right(history):
                 yield f"{author} lacks the {what} {gone}, which were never taken away"
 
 
+@check("B22 O4", due=after("following"))
 def gauges_are_right(history):
     """In the end each gauge has the value of a batch that was kept, and not of one that a later batch replaced."""
     sent, state = writes(history), last_state(history, history.ended.nodes[0])
     values = {value["key"]: value["value"] for value in state}
     settings = defaultdict(list)
-    for author, number in sorted(batches.shown_by(state) & sent.keys()):
+    for author, number in sorted(batches.shown_by(state) & sent.keys()) if history.has_gauges else []:
         for update in batches.gauges(author, number):
             settings[update["key"]].append((update["set"], sent[author, number]))
-    for key, setters in settings.items():
+    for key, setters in history.each(settings.items()):
         shown = [index for index, (value, _) in enumerate(setters) if value == values.get(key)]
         if not shown:
             yield f"{key} is {values.get(key)}, which no batch set it to"
-        elif later := [call for _, call in setters[shown[-1] + 1 :] if follows(history, setters[shown[-1]][1], call)]:
+        elif later := [call for _, call in setters[shown[-1] + 1 :] if both_saved(setters[shown[-1]][1], call)]:
             yield f"{key} is {values[key]}, though {where(later[-1])} saved a later value"
+
+
+@check("B21 O11", due=after_episode("lost_together"))
+def reads_wait_for_a_start(history):
+    """A plain read lacks no batch that most nodes had shown before its node started, and that they kept."""
+    pages = defaultdict(list)
+    for call in history.reads("/v1/observed"):
+        if "/page" in call.query["prefix"]:
+            pages[call.query["prefix"]].append(call)
+    for prefix, reads in pages.items():
+        for call in (call for call in reads if "stale" not in call.query):
+            started, holders = history.last_start(call.node, call.sent), defaultdict(set)
+            for earlier in (read for read in reads if read.at < started and read.node != call.node):
+                if not history.happened("forget", earlier.node, earlier.sent, call.at):
+                    for batch in batches.shown_by(earlier.answer["values"]):
+                        holders[batch].add(earlier.node)
+            if due := {batch for batch, nodes in holders.items() if len(nodes) > len(history.ended.nodes) / 2}:
+                history.examined += 1
+                if missing := due - batches.shown_by(call.answer["values"]):
+                    yield f"{where(call)}, started at {started:.1f} s, lacks {len(missing)} batches of {prefix}"

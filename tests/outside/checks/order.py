@@ -2,14 +2,21 @@
 
 from collections import defaultdict
 
+from . import after_episode, check
 from .history import KINDS, seconds, where
 
 ASKED_FIELDS = "kind", "turbine", "lockout", "crew", "dispatch", "decision", "person", "lock", "grant", "to"
 # A record also says what its ids meant. `rules_hold` checks that.
 DERIVED_FIELDS = {"lockout": (), "dispatch": ("turbine",), "relieve": ("turbine",)}
+# A node may show what it has heard a second before it has flushed it.
+FLUSHES_WITHIN_S = 2
+SHORT_ID_DIGITS = 12
 
 
 def is_as_asked(entry, body):
+    if entry["kind"] == "isolation":
+        about = "lockout" if entry["isolated"] else "turbine"
+        return all(body.get(field) == entry.get(field) for field in ("kind", "isolated", about))
     derived = DERIVED_FIELDS.get(entry["kind"], ("turbine", "crew"))
     return (
         all(body.get(field) == entry.get(field) for field in ASKED_FIELDS if field not in derived)
@@ -19,9 +26,14 @@ def is_as_asked(entry, body):
     )
 
 
+def was_never_signed(call):
+    return call.status in (401, 403, 409) or call.status == 503 and call.answer["code"] == "not_current"
+
+
+@check("B5 B6 B12 B14")
 def one_order(history):
     """One position holds one record, on every node and at all times."""
-    for call, entry in history.sightings:
+    for call, entry in history.each(history.sightings):
         if not entry["position"]:
             yield f"{where(call)} gives a verdict with no place in the order: {entry}"
         elif entry != history.order[entry["position"]]:
@@ -33,9 +45,10 @@ def one_order(history):
             yield f"{where(call)} and {where(first)} differ on the hash of position {call.answer['position']}"
 
 
+@check("D20")
 def no_gaps(history):
     """Pages and streams skip nothing, and in the end every node serves the whole order."""
-    for call in history.reads("/v1/order", "/v1/order/stream"):
+    for call in history.each(history.reads("/v1/order", "/v1/order/stream")):
         first = int(call.query.get("after", 0)) + 1
         positions = [entry["position"] for entry in call.answer["entries"]]
         if positions != list(range(first, first + len(positions))):
@@ -47,12 +60,13 @@ def no_gaps(history):
             yield f"in the end {node} does not serve {len(missing)} entries, the first at {min(missing)}"
 
 
+@check("D6")
 def only_what_was_asked(history):
     """Each entry is a request that was sent, and not one that was turned away."""
     requests = defaultdict(list)
     for call in history.proposals:
         requests[call.body["reason"]].append(call)
-    for entry in history.order.values():
+    for entry in history.each(history.order.values()):
         if entry["kind"] not in KINDS or history.is_usurpation(entry):
             continue
         calls = requests[entry["reason"]]
@@ -62,55 +76,101 @@ def only_what_was_asked(history):
                 yield f"nobody asked for {entry}"
         elif calls[0].node != entry["author"] or not is_as_asked(entry, calls[0].body):
             yield f"{calls[0].node} was asked for {calls[0].body}, and the order has {entry}"
-        elif all(call.status in (401, 403, 409) for call in calls):
+        elif all(map(was_never_signed, calls)):
             yield f"{where(calls[0])} answered {calls[0].status}, and yet the order has {entry}"
 
 
+def wrong_repeats(history, across_disks):
+    """Requests that were ordered twice, or whose repeat got another answer: across a lost disk, or with none."""
+    requests, entries = defaultdict(list), defaultdict(list)
+    for call in history.proposals:
+        requests[call.body["reason"]].append(call)
+    for _, entry in sorted(history.order.items()):
+        if not history.is_usurpation(entry):
+            entries[entry["reason"]].append(entry)
+    for key, calls in requests.items():
+        node, ordered, saved = calls[0].node, entries[key], None
+        if history.happened("forget", node, calls[0].sent, calls[-1].at) == across_disks and len(ordered) > 1:
+            yield f"'{key}' is ordered {len(ordered)} times: {[(one['position'], one['status']) for one in ordered]}"
+        for call in (call for call in calls if call.status in (202, 409)):
+            if saved and history.happened("forget", node, saved.sent, call.at) == across_disks:
+                history.examined += 1
+                # What was lost with the disk, and never ordered, may be proposed anew.
+                is_owed = not across_disks or saved.answer["id"] in history.by_id
+                if is_owed and call.answer.get("id") != saved.answer["id"]:
+                    yield f"{where(call)} answers a repeat of '{key}' ({saved.at:.1f} s) with {call.answer}"
+            saved = call if call.status == 202 else saved
+
+
+@check("D5 D7")
 def once(history):
-    """No id is ordered twice, and a repeat gives the same decision unless the disk was lost."""
+    """No id is ordered twice, and a repeat gives the same decision."""
     places = {}
     for position, entry in history.order.items():
         if places.setdefault(entry["id"], position) != position:
             yield f"{entry['id']} is at both {places[entry['id']]} and {position}"
-    first_sent, saved = {}, {}
-    for call in history.proposals:
-        key = call.body["reason"]
-        first_sent.setdefault(key, call.sent)
-        before = saved.get(key)
-        if before and call.status in (202, 409) and not history.happened("forget", call.node, before.sent, call.at):
-            if call.answer.get("id") != before.answer["id"]:
-                yield f"{where(call)} answers a repeat of '{key}' ({before.at:.1f} s) with {call.answer}"
-        if call.status == 202:
-            saved[key] = call
-    ordered = {}
-    for entry in history.order.values():
-        if history.is_usurpation(entry):
-            continue
-        if (key := entry["reason"]) in first_sent and ordered.setdefault(key, entry) is not entry:
-            if not history.happened("forget", entry["author"], first_sent[key]):
-                yield f"'{key}' is at both {ordered[key]['position']} and {entry['position']}"
+    yield from wrong_repeats(history, across_disks=False)
 
 
+@check("B19 B21", due=after_episode("repeats"))
+def once_across_disks(history):
+    """A repeat gives the same decision after a lost or old disk too."""
+    yield from wrong_repeats(history, across_disks=True)
+
+
+@check("B2 B22 D5")
 def proposals_survive(history):
-    """A saved proposal gets its verdict, unless all who were seen to hold it lost it."""
-    ordered = {entry["id"] for entry in history.order.values()}
+    """A saved proposal gets its verdict, unless its node lost its disk."""
     stayed = history.ended.nodes + history.ended.followers
     for call in history.proposals:
-        if call.status == 202 and call.answer["id"] not in ordered and call.node in stayed:
-            if not history.happened("forget", call.node, call.sent) and not history.is_lying(call.node, call.at):
-                yield f"{where(call)} saved {call.answer['id']}, which was never ordered"
-    for call in history.reads("/v1/pending"):
-        if not any(history.happened(kind, call.node, call.sent) for kind in ("kill", "forget")):
-            for record in call.answer["pending"]:
-                # A member's second expulsion is dropped, and so is what a liar signed.
-                if record["id"] not in ordered and not history.happened("liar", record["author"]):
-                    if record["kind"] in KINDS:
-                        yield f"{where(call)} held {record['id']} of {record['author']}, which was never ordered"
+        if call.status == 202 and call.node in stayed and not history.is_lying(call.node, call.at):
+            if not history.happened("forget", call.node, call.sent):
+                history.examined += 1
+                if call.answer["id"] not in history.by_id:
+                    yield f"{where(call)} saved {call.answer['id']}, which was never ordered"
 
 
+def keeps(history, call):
+    """Its node had the time and the room to flush what it showed, and never lost its disk."""
+    node, flushed_by = call.node, call.at + FLUSHES_WITHIN_S
+    is_unflushed = not history.ran(node, call.sent, flushed_by) and history.happened(
+        "kill", node, call.sent, history.ended.at
+    )
+    is_full = history.is_full(node, call.sent) or history.is_full(node, flushed_by)
+    return not (is_unflushed or is_full or history.happened("forget", node, call.sent))
+
+
+@check("B3 B14 D5")
+def held_proposals_survive(history):
+    """A proposal that another node holds gets its verdict, whatever becomes of its author."""
+    lost = {}
+    for call in (call for call in history.reads("/v1/pending") if keeps(history, call)):
+        # A member's second expulsion is dropped, and so is what a liar signed.
+        owed = (one for one in call.answer["pending"] if one["kind"] in KINDS)
+        for record in history.each(one for one in owed if not history.happened("liar", one["author"])):
+            if record["id"] not in history.by_id:
+                lost.setdefault(record["id"], f"{where(call)} held this, which was never ordered: {record}")
+    yield from lost.values()
+
+
+@check("B21 D21")
+def nothing_final_is_denied(history):
+    """A node never answers 404 or `pending` for a decision that it must know of, by its whole id or a short one."""
+    short = {id[:SHORT_ID_DIGITS]: entry for id, entry in history.by_id.items()}
+    for call in history.calls:
+        is_plain = call.path.startswith("/v1/decisions/") and "stale" not in call.query and call.status in (200, 404)
+        if is_plain and not call.path.endswith("/proof") and not history.is_lying(call.node, call.at):
+            entry = short.get(call.path.split("/")[3][:SHORT_ID_DIGITS])
+            if entry and entry["position"] <= history.position_known(call.node, call.sent):
+                history.examined += 1
+                if call.status == 404 or call.answer["status"] == "pending":
+                    yield f"{where(call)} answers {call.path}, of position {entry['position']}, with {call.answer}"
+
+
+@check("M1 C7")
 def nobody_framed(history):
     """No honest member is convicted, whatever was done to its disk."""
-    for call in history.reads("/v1/equivocations"):
+    for call in history.each(history.reads("/v1/equivocations")):
         for caught in call.answer["equivocations"]:
             if not history.happened("liar", caught["member"], until=call.at):
                 yield f"{where(call)} convicts the honest {caught['member']}"

@@ -1,10 +1,12 @@
 """The rules of lockouts and personal locks, written again from docs/api.md, and the order replayed through them."""
 
+import functools
 import re
 from collections import defaultdict
 
-from people import CONTROLLERS, SUPERVISORS
+from people import CONTROLLERS, SUPERVISORS, needs_isolation
 
+from . import after, check
 from .history import KINDS, seconds, unrepeated, where
 
 CLOCK_SLACK_S = 1
@@ -13,8 +15,14 @@ LEAD_MAX_S = 5
 STALL_SLACK_S = 5
 OVERTAKING_SIGNATURES_MAX = 256
 FREEING = "clear", "release", "lock_off", "override"
+# How long each kind may wait, unless its request says. Granting a lockout, a lock or a retraction late harms nobody.
+LIFETIMES_S = {"clear": 120, "release": 120, "lock_off": 120, "isolation": 120, "override": 300}
+LIFETIMES_S |= {"dispatch": 600, "relieve": 600, "handover": 600}
+PERSONAL = "lock_on", "lock_off", "handover", "override"
+NOT_LIVE = "what it names was not live"
 
 
+@functools.cache
 def plain(name):
     """Case, punctuation and leading zeros do not tell names apart."""
     for dropped in (r"(?<!\d)0+(?=\d)", r"[^a-z0-9]", r"(?<!\d)0+(?=\d)"):
@@ -37,6 +45,15 @@ class Turbines:
     def crew_at(self, lockout):
         return next((one for one in self.dispatches.values() if one["lockout"] == lockout), None)
 
+    def lockout_at(self, turbine):
+        return next((id for id, one in self.lockouts.items() if plain(one["turbine"]) == plain(turbine)), None)
+
+    def is_safe(self, lockout):
+        one = self.lockouts[lockout]
+        return bool(self.crew_at(lockout)) and one.get(
+            "word", not (self.has_register and needs_isolation(one["turbine"]))
+        )
+
     def locks_at(self, lockout):
         return {one["person"]: one for one in self.locks.values() if one["lockout"] == lockout}
 
@@ -56,13 +73,14 @@ class Turbines:
             return "it had expired"
         if kind == "withdraw":
             return None  # `withdrawals_are_exact` has its rule.
+        if kind == "isolation" and not entry["isolated"]:
+            return None
         if kind in ("lockout", "dispatch") and self.has_register and by[0] not in SUPERVISORS + CONTROLLERS:
             return "no supervisor signed it"
         if kind == "lockout":
-            is_locked = any(plain(one["turbine"]) == plain(entry["turbine"]) for one in self.lockouts.values())
-            return is_locked and "the turbine was locked out"
+            return self.lockout_at(entry["turbine"]) and "the turbine was locked out"
         if lockout not in self.lockouts:
-            return "what it names was not live"
+            return NOT_LIVE
         locks, crews = self.locks_at(lockout), [plain(one["crew"]) for one in self.dispatches.values()]
         if kind in ("dispatch", "release") and self.crew_at(lockout):
             return "a crew was aboard"
@@ -101,6 +119,10 @@ class Turbines:
             self.locks[entry["id"]] = kept
         elif kind == "lock_off":
             self.locks.pop(entry["lock"], None)
+        elif kind == "isolation" and entry["isolated"] and lockout in self.lockouts:
+            self.lockouts[lockout]["word"] = True
+        elif kind == "isolation" and not entry["isolated"] and (lockout := self.lockout_at(entry["turbine"])):
+            self.lockouts[lockout] |= {"word": False, "retraction": entry["position"]}
         elif kind == "handover" and lockout in self.lockouts:
             self.lockouts[lockout]["owner"] = entry["to"]
         elif kind == "override" and lockout in self.lockouts:
@@ -141,36 +163,39 @@ def replay(history):
     yield None, turbines
 
 
-def signature_was_spent(history, entry):
-    """A person signs once for each millisecond, and only so many later signatures may overtake one."""
+def signature_was_spent(history, reason, entry=None):
+    """A person signs once for each millisecond, and only so many later signatures may overtake one.
+    With no entry, the request was turned away, and its twin may have been pending."""
     drafts = defaultdict(set)
     for call in history.calls:
         if (call.path, call.status) == ("/v1/drafts", 201):
             drafts[call.answer["request"]["consent"]["at"]].add(call.body["reason"])
-    earlier = [one for one in history.order.values() if one["position"] < entry["position"]]
-    [by] = {tuple(call.body["by"]) for call in history.proposals if call.body["reason"] == entry["reason"]}
-    theirs = [one for one in earlier if set(one["signed_by"]) & set(by)]
-    twins = set().union(*(reasons for reasons in drafts.values() if entry["reason"] in reasons))
-    overtaking = sum(seconds(one["made"]) > seconds(entry["made"]) for one in theirs)
+    earlier = [one for one in history.order.values() if not entry or one["position"] < entry["position"]]
+    theirs = [one for one in earlier if set(one["signed_by"]) & set(history.asked[reason].body["by"])]
+    twins = set().union(*(reasons for reasons in drafts.values() if reason in reasons))
+    overtaking = sum(seconds(one["made"]) > seconds(entry["made"]) for one in theirs) if entry else 0
     return any(one["reason"] in twins for one in theirs) or overtaking >= OVERTAKING_SIGNATURES_MAX
 
 
-def rules_hold(history):
-    """Nothing is granted against a rule, or refused without one."""
+def against_the_rules(history, kinds):
     for entry, turbines in replay(history):
-        if entry is None or entry["kind"] not in KINDS or history.is_usurpation(entry):
+        if entry is None or entry["kind"] not in kinds or history.is_usurpation(entry):
             continue
+        history.examined += 1
         kind, objection = entry["kind"], turbines.objection(entry)
-        if kind not in ("lockout", "withdraw") and (entry.get("turbine"), entry.get("crew")) != turbines.meaning(entry):
+        cites = kind not in ("lockout", "withdraw", "isolation")
+        if cites and (entry.get("turbine"), entry.get("crew")) != turbines.meaning(entry):
             yield f"it is about {turbines.meaning(entry)}, and does not say so: {entry}"
         is_on_the_instant = entry["code"] == "expired" and entry["agreed_time"] == entry["expires_at"]
         has_left = entry["code"] == "not_a_member" and history.happened("forget", entry["author"])
-        is_checked_apart = entry["code"] in ("withdrawn", "too_late") or kind == "override"
+        is_checked_apart = entry["code"] in ("withdrawn", "too_late", "superseded") or kind == "override"
         if kind in FREEING and not entry["expires_at"]:
             yield f"it frees a turbine, and could have waited for ever: {entry}"
         is_ahead = seconds(entry["made"]) - seconds(entry["agreed_time"]) > CLOCK_ERROR_MAX_S
         objection = objection or (is_ahead and entry["expires_at"] and kind != "lockout" and "it was dated ahead")
-        objection = objection or (entry["code"] == "signature_used" and signature_was_spent(history, entry))
+        objection = objection or (
+            entry["code"] == "signature_used" and signature_was_spent(history, entry["reason"], entry)
+        )
         # A liar may try to withdraw what is not its own, or what never gets an entry.
         is_checked_apart |= kind == "withdraw" and history.happened("liar", entry["author"])
         if entry["status"] == "final" and objection:
@@ -179,12 +204,25 @@ def rules_hold(history):
             yield f"refused though no rule is against it: {entry}"
 
 
+@check("B13 D1 D2 D3 D4 D9 D16")
+def rules_hold(history):
+    """Nothing is granted against a rule, or refused without one."""
+    yield from against_the_rules(history, [kind for kind in KINDS if kind not in PERSONAL])
+
+
+@check("D4 L1 L2 L4 L5", due=after("register"))
+def personal_rules_hold(history):
+    """The same for locks, handovers and overrides, which only a fleet with a register has."""
+    yield from against_the_rules(history, PERSONAL)
+
+
+@check("D11")
 def withdrawals_are_exact(history):
     """Of a proposal and its withdrawal the first stands, and nothing else is called withdrawn."""
-    by_id = {entry["id"]: entry for entry in history.order.values()}
     for position, entry in history.order.items():
         if entry["kind"] == "withdraw":
-            target = by_id.get(entry["decision"], {})
+            history.examined += 1
+            target = history.by_id.get(entry["decision"], {})
             if entry["status"] == "final" and (target.get("position"), target.get("code")) != (
                 position + 1,
                 "withdrawn",
@@ -193,13 +231,15 @@ def withdrawals_are_exact(history):
             elif entry["status"] == "final" and not set(askers(entry)) & set(askers(target)):
                 yield f"position {position} withdraws another's {target}"
             elif entry["code"] == "too_late" and target.get("position", position) >= position:
-                if target.get("code") != "signature_used":
-                    yield f"position {position} is too late for {target or entry['decision']}, which was not before it"
+                yield f"position {position} is too late for {target or entry['decision']}, which was not before it"
+            elif entry["code"] == "not_withdrawable" and not history.happened("liar", entry["author"]):
+                yield f"position {position} could not withdraw {target or entry['decision']}"
         before = history.order.get(position - 1, {})
         if entry["code"] == "withdrawn" and (before.get("decision"), before.get("status")) != (entry["id"], "final"):
             yield f"nobody withdrew {entry}"
 
 
+@check("L5", due=after("register"))
 def overrides_saw_every_lock(history):
     """No override is granted over a lock that was asked for after its controllers had signed."""
     first_sent, last_answered = {}, {}
@@ -209,32 +249,44 @@ def overrides_saw_every_lock(history):
             last_answered.setdefault(call.answer["id"], call.at)
     for entry, turbines in replay(history):
         if entry and (entry["kind"], entry["status"]) == ("override", "final") and entry["id"] in last_answered:
+            history.examined += 1
             for lock in turbines.locks_at(entry["lockout"]).values():
                 if first_sent.get(lock["reason"], 0) > last_answered[entry["id"]]:
                     yield f"{lock['person']} locked on at {lock['position']}, unknown to {entry}"
 
 
+def expiry_of(history, entry):
+    """When it ran out, in seconds of the run: by its record, or by our own clock from when it was saved if sooner."""
+    expiries = [seconds(entry["expires_at"]) - history.wall] if entry["expires_at"] else []
+    saved = history.saved.get(entry["reason"])
+    if saved and saved.answer["id"] == entry["id"] and entry["kind"] in LIFETIMES_S and entry.get("isolated", True):
+        expiries.append(saved.at + saved.body.get("expires_in_s", LIFETIMES_S[entry["kind"]]))
+    return min(expiries, default=None)
+
+
+@check("D9 D10 D14")
 def nothing_is_granted_late(history):
-    """What ran out while no supermajority could hear of it is refused, however the fleet's time stood still."""
-    made = {}
-    for call in history.proposals:
-        made.setdefault(call.body["reason"], call)
+    """What had run out is refused, whatever its node's clock said, and however the fleet's time stood still."""
     spells = [spell for spell in history.of("minority") if spell.mute]
     for entry in history.order.values():
-        if entry["status"] == "final" and entry["expires_at"] and (call := made.get(entry["reason"])):
-            expiry = seconds(entry["expires_at"]) - history.wall
+        call = history.asked.get(entry["reason"])
+        if call and entry["status"] == "final" and (expiry := expiry_of(history, entry)) is not None:
+            history.examined += 1
+            if expiry + LEAD_MAX_S < (agreed := seconds(entry["agreed_time"]) - history.wall):
+                yield f"it ran out at {expiry:.1f} s, and is granted at {agreed:.1f} s: {entry}"
             for spell in spells:
                 if spell.since < call.sent and expiry + STALL_SLACK_S < spell.at and call.node in spell.nodes:
                     yield f"it ran out at {expiry:.1f} s, unheard until {spell.at:.1f} s, and is granted: {entry}"
 
 
+@check("D23")
 def lockouts_follow_order(history):
     """Any list of lockouts and locks is what the order makes it at that position, so none ever lapses."""
     lists = defaultdict(list)
     for call in history.reads("/v1/lockouts"):
         lists[call.answer["position"]].append((call, call.answer["lockouts"]))
     for position, (_, turbines) in enumerate(replay(history)):
-        for call, lockouts in unrepeated(lists[position]):
+        for call, lockouts in history.each(unrepeated(lists[position])):
             wanted = turbines.view()
             shown = {
                 (
@@ -250,18 +302,10 @@ def lockouts_follow_order(history):
                 yield f"{where(call)}, position {position}, lacks {wanted - shown} and adds {shown - wanted}"
 
 
-def boarding_is_safe(history):
-    """A turbine is called safe to board only in a current list, and only with a crew sent to it."""
-    for call in history.reads("/v1/lockouts"):
-        if safe := set(call.answer["safe_to_board"]):
-            crewed = {one["turbine"] for one in call.answer["lockouts"] if one["dispatch"] and call.answer["current"]}
-            if safe - crewed:
-                yield f"{where(call)} calls {safe - crewed} safe to board"
-
-
+@check("D12 D13")
 def time_is_sound(history):
     """Agreed time never runs backwards, and wrong clocks can't take it into the future."""
-    for position, entry in history.order.items():
+    for position, entry in history.each(history.order.items()):
         before = history.order.get(position - 1)
         if before and seconds(entry["agreed_time"]) < seconds(before["agreed_time"]):
             yield f"agreed time falls at position {position}"

@@ -19,6 +19,7 @@ UPDATES_A_BATCH = len(full_batch("", 0))
 class FullLoad(Load):
     # Many requests are rivals or repeats, and over 200 a minute must be left.
     decisions_a_second = 9
+    plain_read_gap_s = recall_gap_s = 30
 
     def __init__(self, fleet, seed, timetable):
         super().__init__(fleet, seed)
@@ -65,6 +66,9 @@ class FullLoad(Load):
             if chance.random() < 0.01:
                 node.get("/v1/pending", stale="true")
                 node.get("/v1/equivocations")
+
+    def review(self, node, chance):
+        """A trend would read millions of updates here, so none is asked for."""
 
     def follow(self, node, chance):
         if chance.random() < 0.1:

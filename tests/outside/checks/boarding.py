@@ -1,0 +1,114 @@
+"""No turbine is called free or safe to board when it is not."""
+
+import bisect
+from collections import defaultdict, namedtuple
+
+from . import after, after_episode, check
+from .history import where
+from .rules import plain, replay
+
+Situation = namedtuple("Situation", "lockout crew people is_safe")
+
+
+@check("L7")
+def boarding_is_safe(history):
+    """Only a current list calls a turbine safe to board, with a crew sent and, if needed, its platform's word."""
+    lists = defaultdict(list)
+    for call in history.reads("/v1/lockouts"):
+        if safe := set(call.answer["safe_to_board"]):
+            lists[call.answer["position"]].append(call)
+            crewed = {one["turbine"] for one in call.answer["lockouts"] if one["dispatch"] and call.answer["current"]}
+            if safe - crewed:
+                yield f"{where(call)} calls {safe - crewed} safe to board"
+    for position, (_, turbines) in enumerate(replay(history)):
+        safe = lists[position] and {one["turbine"] for id, one in turbines.lockouts.items() if turbines.is_safe(id)}
+        for call in history.each(lists[position]):
+            if unsafe := set(call.answer["safe_to_board"]) - safe:
+                yield f"{where(call)} calls {unsafe} safe to board, which position {position} does not"
+
+
+@check("B19 C3 L7 D23")
+def lists_are_fresh(history):
+    """A plain read of the lockouts shows all that any node had called final when it was sent."""
+    for call in history.each(call for call in history.reads("/v1/lockouts") if "stale" not in call.query):
+        if (shown := call.answer["position"]) < (due := history.position_due(call.sent)):
+            age = call.sent - history.first_told(shown + 1)
+            yield f"{where(call)} lists position {shown}, and {due} was final when it was sent. It is {age:.2f} s old"
+
+
+def timelines(history):
+    """For each turbine, the positions that changed it, and how each left it: None if free."""
+    found, touched = defaultdict(lambda: ([0], [None])), None
+    for entry, turbines in replay(history):
+        if touched:
+            positions, situations = found[plain(touched["turbine"])]
+            id = turbines.lockout_at(touched["turbine"])
+            crew = (turbines.crew_at(id) or {}).get("crew")
+            positions.append(touched["position"])
+            situations.append(id and Situation(id, crew, frozenset(turbines.locks_at(id)), turbines.is_safe(id)))
+        touched = entry if entry and entry["status"] == "final" and entry.get("turbine") else None
+    return found
+
+
+def fits(call, situation):
+    """A node may hold `safe to board` back, as for a retraction that is pending. It may never add it."""
+    answer = call.answer
+    if call.status == 404:
+        return situation is None
+    if situation is None:
+        return False
+    if call.path.endswith("/permit"):
+        return situation.is_safe and (answer["crew"], set(answer["people"])) == (situation.crew, situation.people)
+    lockout = answer["lockout"]
+    shown = lockout["id"], (lockout["dispatch"] or {}).get("crew"), {lock["person"] for lock in lockout["locks"]}
+    return shown == situation[:3] and (situation.is_safe or not answer["safe_to_board"])
+
+
+def unfitting(history, is_judged):
+    """The plain reads of one turbine that show it as it never was between their sending and their answer."""
+    lines = timelines(history)
+    reads = (call for call in history.calls if call.path.startswith("/v1/lockouts/") and "stale" not in call.query)
+    honest = (call for call in reads if not history.is_lying(call.node, call.at))
+    for call in history.each(call for call in honest if call.status in (200, 404) and is_judged(call)):
+        positions, situations = lines[plain(call.path.split("/")[3])]
+        due, most = history.position_due(call.sent), history.position_possible(call.at)
+        possible = situations[bisect.bisect(positions, due) - 1 : bisect.bisect(positions, max(due, most))]
+        if not any(fits(call, situation) for situation in possible):
+            yield f"{where(call)} answers {call.path} with {call.answer}, and from position {due} it was {possible}"
+
+
+def is_permit(call):
+    return call.path.endswith("/permit") and call.status == 200
+
+
+@check("B19 C3 L7")
+def turbines_are_fresh(history):
+    """A plain read of one turbine shows it as it was at some time between the request and the answer."""
+    yield from unfitting(history, lambda call: not is_permit(call))
+
+
+@check("B19 L7", due=after_episode("overtaken"))
+def permits_are_true(history):
+    """A permit is given only for a turbine that was safe to board, for that crew, after it was asked for."""
+    yield from unfitting(history, is_permit)
+
+
+@check("L6 C5", due=after("register"))
+def the_latest_word_stands(history):
+    """A platform's retraction is always taken and always final, and nothing that it said before undoes it."""
+    for call in history.each(call for call in history.proposals if call.body.get("isolated") is False):
+        if 400 <= (call.status or 0) < 500:
+            yield f"{where(call)} turns away a retraction: {call.answer}"
+    retractions = defaultdict(list)
+    for _, entry in sorted(history.order.items()):
+        if entry["kind"] != "isolation" or not (said := history.asked.get(entry["reason"])):
+            continue
+        earlier = retractions[said.body["turbine"]]
+        if not entry["isolated"]:
+            earlier.append((said.sent, entry["position"]))
+            if entry["status"] != "final":
+                yield f"a retraction is refused: {entry}"
+        elif entry["status"] == "final" and (undone := [position for sent, position in earlier if sent > said.sent]):
+            yield f"a word at {entry['position']} undoes the retraction at {undone[0]}, which was said after it: {entry}"
+        elif entry["code"] == "superseded" and all(position <= said.body.get("after", 0) for _, position in earlier):
+            yield f"no retraction came after the one that it names, and yet it is superseded: {entry}"

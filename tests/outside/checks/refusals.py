@@ -1,0 +1,93 @@
+"""A 409 tells a client that a rule is against its request, and a client acts on that. So it must be true.
+
+A node that is cut off can't know the latest order. But it knows all that it has shown, and it refuses on its disk's
+word only once it has been live, so it knows all that was final when it started. Between there and the furthest that
+the order can have come, the refusal must be true somewhere.
+"""
+
+from collections import defaultdict
+
+from . import check
+from .history import where
+from .rules import NOT_LIVE, plain, replay, signature_was_spent
+
+CITING_FIELDS = "lockout", "dispatch", "lock", "grant"
+
+
+def turbine_of(history, request):
+    if turbine := request.get("turbine"):
+        return plain(turbine)
+    cited = next((history.by_id[request[field]] for field in CITING_FIELDS if request.get(field) in history.by_id), {})
+    return cited and turbine_of(history, cited)
+
+
+def are_rivals(history, request, other):
+    if request["kind"] == "withdraw":
+        return request["decision"] in (other["id"], other.get("decision"))
+    turbines = [turbine_of(history, one) for one in (request, other)]
+    crews = [plain(one.get("crew") or "") for one in (request, other)]
+    return not all(turbines) or turbines[0] == turbines[1] or crews[0] == crews[1] != ""
+
+
+def rival_is_real(history, call, turbines, known):
+    """What it `conflicts_with` is about the same thing, and was in force or could be pending."""
+    id = call.answer["conflicts_with"]
+    if not (rival := history.by_id.get(id)):
+        # It was lost with a disk. `proposals_survive` says whether it may be.
+        return bool(history.of("forget"))
+    if not are_rivals(history, call.body, rival):
+        return False
+    if call.answer["code"] == "too_late":
+        return rival["position"] <= history.position_possible(call.at)
+    if rival["position"] > known:
+        return rival["reason"] not in history.asked or history.asked[rival["reason"]].sent < call.at + history.slack
+    return any(id in live for live in (turbines.lockouts, turbines.dispatches, turbines.locks))
+
+
+def could_be_overtaken(history, call, known):
+    """A refusal that cites nothing may be for a change to its turbine that was pending, or came while people signed."""
+    turbine = turbine_of(history, call.body)
+    return any(
+        call.body["reason"] != reason
+        and asked.sent < call.at
+        and history.places.get(reason, known + 1) > known
+        and (call.answer["code"] != "superseded" or asked.body.get("isolated") is False)
+        and turbine_of(history, asked.body) == turbine
+        for reason, asked in history.asked.items()
+        if reason in history.places or asked.status != 409
+    )
+
+
+def rule_is_against(history, call, turbines):
+    body, code = call.body, call.answer["code"]
+    who = {"author": call.node, "operator": history.operators.get(call.node), "signed_by": body.get("by", [])}
+    if body["kind"] == "withdraw":
+        return False
+    if code == "superseded":
+        return turbines.lockouts.get(body["lockout"], {}).get("retraction") != body.get("after")
+    objection = turbines.objection(body | who | {"expires_at": None})
+    return objection == NOT_LIVE if code.startswith("no_such_") else objection
+
+
+@check("B8 B21 C5 D4 D6")
+def refusals_are_true(history):
+    """Each 409 is true of an order that its node could hold, or of a proposal that could be pending there."""
+    waiting, open_calls = defaultdict(list), []
+    for call in history.proposals:
+        if call.status == 409 and not history.is_lying(call.node, call.at):
+            waiting[history.position_known(call.node, call.sent)].append(call)
+    for position, (entry, turbines) in enumerate(replay(history)):
+        for call in history.each(waiting[position]):
+            code = call.answer["code"]
+            if call.answer.get("conflicts_with"):
+                if not rival_is_real(history, call, turbines, position):
+                    yield f"{where(call)}, which knew position {position}, refuses {call.body} with {call.answer}"
+            elif code == "signature_used" and signature_was_spent(history, call.body["reason"]):
+                pass
+            elif code not in ("not_as_signed", "superseded") or not could_be_overtaken(history, call, position):
+                open_calls.append((call, position, history.position_possible(call.at)))
+        open_calls = [one for one in open_calls if not rule_is_against(history, one[0], turbines)]
+        for call, known, most in open_calls:
+            if most <= position or entry is None:
+                yield f"{where(call)} refuses {call.body} as {call.answer['code']}, untrue from {known} to {position}"
+        open_calls = [(call, known, most) for call, known, most in open_calls if most > position]
