@@ -74,7 +74,8 @@ def unfitting(history, is_judged):
         due, most = history.position_due(call.sent), history.position_possible(call.at)
         possible = situations[bisect.bisect(positions, due) - 1 : bisect.bisect(positions, max(due, most))]
         if not any(fits(call, situation) for situation in possible):
-            yield f"{where(call)} answers {call.path} with {call.answer}, and from position {due} it was {possible}"
+            answer = {field: value for field, value in call.answer.items() if field not in ("notice", "svg", "code")}
+            yield f"from position {due} it was {possible}, and {where(call)} answers {call.path} with {answer}"
 
 
 def is_permit(call):

@@ -65,6 +65,8 @@ def rule_is_against(history, call, turbines):
         return False
     if code == "superseded":
         return turbines.lockouts.get(body["lockout"], {}).get("retraction") != body.get("after")
+    if code == "no_such_lock" and body["kind"] == "override":
+        return set(body["remove"]) - turbines.locks_at(body["lockout"]).keys()
     objection = turbines.objection(body | who | {"expires_at": None})
     return objection == NOT_LIVE if code.startswith("no_such_") else objection
 
