@@ -4,32 +4,36 @@
 //! let a segment go, it has only their sum. Such a *gap* is always reported, never passed over,
 //! and the author, who keeps its own history longest, can be asked to fill it.
 //!
+//! Every batch has a place in one of its author's streams, and each place is accounted for once:
+//! by the first run that brings it, or else by a gap at the first snapshot that takes it in. The
+//! next segment's opening is such a snapshot, so what damage or a missing segment took is a gap too.
+//!
 //! Updates are sought by their author's clock, which may have jumped either way. So no segment is
 //! passed over by its own date, but only when the snapshots around it show that its updates all lie
 //! outside the span: each says its time, and how far its author's clock had gone back by then.
 
-use std::collections::BTreeMap;
+mod scan;
+mod shelf;
+mod stand;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, Timestamp, codec};
+use tidewatch_fleet::{MemberId, StartId, Timestamp, codec};
 
-use crate::record::{self, Record};
-use crate::state::batch::{Batch, Garbage, Op, Step};
-use crate::state::cell::Body;
-use crate::state::contribution::Contribution;
-use crate::state::holding::Holding;
-use crate::state::pack::Unpack;
-use crate::state::run::Run;
-use crate::state::snapshot::{Manifest, Snapshot};
-use crate::state::source::Source;
-use crate::state::vector::{KeyId, Place};
+use self::scan::Scan;
+use self::shelf::Shelf;
+use crate::state::dictionary::Owner;
+use crate::state::effort::Effort;
+use crate::state::vector::Place;
 use crate::update::Action;
-use crate::view;
 
 /// Of a page that crosses a link: about 1,500 readings, and a sixteenth of a second.
 pub const PAGE_BYTES_MAX: usize = 16 << 10;
+/// A gap in more streams is given as several, so that each fits a page and a bookmark.
+pub(crate) const GAP_STREAMS_MAX: usize = 32;
 /// Bounds the work of one page, which may therefore be empty and yet not the last.
 const PAGE_SEGMENTS_MAX: usize = 8;
+/// For one segment of a copy, about a second. What is left of it after that is a gap.
+const COPY_EFFORT_MAX: usize = 1_000_000_000;
 
 /// Both times are by the author's clock, and both are included.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,9 +43,10 @@ pub struct Query {
     pub author: Option<MemberId>,
     pub from: Timestamp,
     pub to: Timestamp,
-    /// The exact ends of a gap, since two batches may share a millisecond.
-    pub after: Option<Place>,
-    pub through: Option<Place>,
+    /// The exact ends of a gap in each of its streams. One that `after` lacks is wanted from its
+    /// beginning, and one that `through` lacks is not wanted.
+    pub after: Option<Vec<Place>>,
+    pub through: Option<Vec<Place>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -63,6 +68,8 @@ pub struct Bookmark {
     items: u32,
     /// Nothing is kept from before this segment, so what it opens with is a gap.
     first: bool,
+    /// Only the gaps at the end of history are left, and `items` counts those.
+    is_ending: bool,
 }
 
 /// A gap is always its page's last item, so that it can be filled before the next page is read.
@@ -75,270 +82,130 @@ pub struct Page {
 /// `segments` are their names, in order, and `read` gives one's records.
 pub fn page(
     query: &Query,
+    limits: (Option<Bookmark>, usize),
+    segments: &[Timestamp],
+    read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
+) -> Page {
+    page_within((Owner::Checked, Effort::unbounded()), query, limits, segments, read)
+}
+
+/// The same for copies that the member called `name` has sent, which nobody has checked.
+pub fn page_of_copies(
+    name: &str,
+    query: &Query,
+    limits: (Option<Bookmark>, usize),
+    segments: &[Timestamp],
+    read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
+) -> Page {
+    page_within((Owner::Named(name), Effort::up_to(COPY_EFFORT_MAX)), query, limits, segments, read)
+}
+
+fn page_within(
+    trust: (Owner, Effort),
+    query: &Query,
     (bookmark, bytes_max): (Option<Bookmark>, usize),
     segments: &[Timestamp],
-    mut read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
+    read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
 ) -> Page {
-    let Some(&newest) = segments.last() else { return Page::default() };
-    let mut at = match bookmark {
-        Some(bookmark) => segments.partition_point(|&name| name < bookmark.segment),
-        None => first_of_interest(query, segments, &mut read),
-    };
-    let (mut page, mut bytes, mut last_clocks) = (Page::default(), 0, None);
+    if segments.is_empty() {
+        let asked = query.through.as_ref().map(|_| Item::Gap(query.clone()));
+        return Page { items: asked.into_iter().collect(), next: None };
+    }
+    let mut shelf = Shelf::new(query, segments, read);
+    let mut at = bookmark.map_or(0, |it| segments.partition_point(|&name| name < it.segment));
+    let mut pager = Pager { page: Page::default(), room_bytes: bytes_max, skip: 0, given: 0 };
     for turn in 0.. {
         let Some(&segment) = segments.get(at) else { break };
         // If retention has taken the bookmarked segment, the next one is now the first.
         let resumed = bookmark.filter(|bookmark| bookmark.segment == segment);
-        let mut next = resumed.unwrap_or(Bookmark { segment, items: 0, first: at == 0 });
+        let mut here =
+            resumed.unwrap_or(Bookmark { segment, items: 0, first: at == 0, is_ending: false });
         if turn == PAGE_SEGMENTS_MAX {
-            return Page { next: Some(next), ..page };
+            return Page { next: Some(here), ..pager.page };
         }
-        let records = read(segment);
-        let opening = record::opening_snapshots(&records);
-        let opened = record::opening_of(&records).map_or(Timestamp(u64::MAX), |it| it.wall);
-        let mut scan = Scan { query, opened, holdings: BTreeMap::new(), found: Vec::new() };
-        let mut skip = next.items as usize;
-        for (position, record) in records.iter().enumerate() {
-            scan.take(record, next.first || position > opening);
-            let skipped = skip.min(scan.found.len());
-            skip -= skipped;
-            for item in scan.found.drain(..).skip(skipped) {
-                let is_gap = matches!(item, Item::Gap(_));
-                (bytes, next.items) = (bytes + codec::encoded_len(&item), next.items + 1);
-                page.items.push(item);
-                if is_gap || bytes >= bytes_max {
-                    return Page { next: Some(next), ..page };
-                }
+        let this = shelf.get(at);
+        let following = (at + 1 < segments.len() && !here.is_ending).then(|| shelf.get(at + 1));
+        let mut scan = Scan::new(query, trust);
+        if !here.first {
+            shelf.mend_opening(at, &this, following.as_deref(), &mut scan);
+        }
+        pager.begin(if here.is_ending { u32::MAX } else { here.items });
+        for (position, record) in this.records.iter().enumerate() {
+            scan.take(record, here.first || position >= this.opening.end, &mut pager);
+        }
+        match &following {
+            Some(next) => {
+                next.opening().iter().for_each(|it| scan.check(it, &mut pager));
+                scan.give_owed(|author| next.may_lack(author), &mut pager);
+            }
+            None if pager.is_full() => {}
+            None => {
+                pager.begin(if here.is_ending { here.items } else { 0 });
+                here.is_ending = true;
+                scan.finish(&mut pager);
             }
         }
-        at += 1;
-        // Only the newest segment can tell whether a clock has gone back since it was opened.
-        if at + 1 < segments.len()
-            && scan.is_past_the_end(last_clocks.get_or_insert_with(|| clocks(query, &read(newest))))
-        {
-            at = segments.len() - 1;
+        if pager.is_full() {
+            return Page { next: Some(Bookmark { items: pager.given, ..here }), ..pager.page };
+        }
+        if following.is_none() {
+            break;
+        }
+        at = shelf.next_of_interest(at + 1);
+    }
+    pager.page
+}
+
+/// A page in the making. It is offered all of a segment's items, from the first.
+struct Pager {
+    page: Page,
+    room_bytes: usize,
+    /// How many of them earlier pages had, and how many have been offered.
+    skip: u32,
+    given: u32,
+}
+
+impl Pager {
+    fn begin(&mut self, skip: u32) {
+        (self.skip, self.given) = (skip, 0);
+    }
+
+    fn is_full(&self) -> bool {
+        self.room_bytes == 0 && !self.page.items.is_empty()
+    }
+
+    fn offer(&mut self, item: Item) {
+        if self.is_full() {
+            return;
+        }
+        self.given += 1;
+        if self.given > self.skip {
+            self.room_bytes = match item {
+                Item::Gap(_) => 0,
+                _ => self.room_bytes.saturating_sub(codec::encoded_len(&item)),
+            };
+            self.page.items.push(item);
         }
     }
-    page
-}
-
-/// An author's clock at one of its snapshots.
-#[derive(Debug, Clone, Copy)]
-struct Clock {
-    place: Place,
-    time: Timestamp,
-    rewound_ms: u64,
-}
-
-type Clocks = Vec<(MemberId, Clock)>;
-
-impl Clock {
-    fn of(snapshot: &Snapshot) -> Clock {
-        let Contribution { time, rewound_ms, .. } = snapshot.contribution;
-        Clock { place: snapshot.seal.place, time, rewound_ms }
-    }
-
-    fn of_manifest(manifest: &Manifest) -> Clock {
-        let (start, time, rewound_ms) = (manifest.start, manifest.time, manifest.rewound_ms);
-        Clock { place: Place { start, sequence: manifest.vector.reached(start) }, time, rewound_ms }
-    }
-
-    /// How far it went back since an `earlier` snapshot, or since its first batch.
-    fn rewound_since(self, earlier: Option<Clock>) -> u64 {
-        self.rewound_ms.saturating_sub(earlier.map_or(0, |it| it.rewound_ms))
-    }
-}
-
-/// Those of the snapshots that a segment opens with, for the authors in question.
-fn clocks(query: &Query, records: &[Vec<u8>]) -> Clocks {
-    let opening = records.iter().skip(1).take(record::opening_snapshots(records));
-    let wanted = opening.filter(|it| record::author(it).is_some_and(|author| query.wants(author)));
-    let clock = |bytes: &Vec<u8>| match record::decode(bytes)? {
-        (Record::Snapshot(it), _) => Some((it.author, Clock::of_manifest(&it))),
-        _ => None,
-    };
-    wanted.filter_map(clock).collect()
-}
-
-/// Of one author's branches under one key, that whose clock has gone back the least.
-fn least_rewound(clocks: impl Iterator<Item = Clock>, key: KeyId) -> Option<Clock> {
-    clocks.filter(|clock| clock.place.key() == key).min_by_key(|clock| clock.rewound_ms)
-}
-
-/// The last segment before which every update is earlier than the span.
-fn first_of_interest(
-    query: &Query,
-    segments: &[Timestamp],
-    mut read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
-) -> usize {
-    let first = read(segments[0]);
-    let (oldest, opened) = (clocks(query, &first), record::opening_of(&first).map(|it| it.wall));
-    let lost_until = |it: &Clock| lost_until(it.time, it.rewound_ms, opened.unwrap_or(it.time));
-    if query.from == Timestamp(0) || oldest.iter().any(|(_, it)| lost_until(it) >= query.from) {
-        return 0;
-    }
-    let is_earlier = |&(author, clock): &(MemberId, Clock)| {
-        let own = oldest.iter().filter(|it| it.0 == author).map(|it| it.1);
-        let rewound_ms = clock.rewound_since(least_rewound(own, clock.place.key()));
-        clock.time.0.saturating_add(rewound_ms) < query.from.0
-    };
-    segments[1..].partition_point(|&segment| {
-        let records = read(segment);
-        record::opening_of(&records).is_some() && clocks(query, &records).iter().all(is_earlier)
-    })
-}
-
-/// The latest time of the updates that a segment's opening stands for. A clock that was once years
-/// ahead would leave a gap over all those years, so ours at the opening bounds it.
-fn lost_until(last_write: Timestamp, rewound_ms: u64, opened: Timestamp) -> Timestamp {
-    Timestamp(last_write.0.saturating_add(rewound_ms)).min(opened.max(last_write))
 }
 
 impl Query {
     fn wants(&self, author: MemberId) -> bool {
         self.author.is_none_or(|only| only == author)
     }
-}
 
-struct Scan<'a> {
-    query: &'a Query,
-    /// When the segment was opened, by our clock.
-    opened: Timestamp,
-    holdings: BTreeMap<MemberId, Holding>,
-    found: Vec<Item>,
-}
+    /// Whether it names no more streams than a gap does.
+    pub fn is_bounded(&self) -> bool {
+        [&self.after, &self.through].into_iter().flatten().all(|it| it.len() <= GAP_STREAMS_MAX)
+    }
 
-impl Scan<'_> {
-    /// A snapshot that `brings_news` stands for updates that no earlier record has shown.
-    fn take(&mut self, bytes: &[u8], brings_news: bool) {
-        let query = self.query;
-        let Some(author) = record::author(bytes).filter(|&it| query.wants(it)) else { return };
-        let Some((record, pages)) = record::decode(bytes) else { return };
-        let holding = self.holdings.entry(author).or_default();
-        if let Record::Discard(content) = record {
-            return drop(holding.discard(content));
-        }
-        let whole = Query { author: Some(author), through: None, ..query.clone() };
-        let snapshot = record.replay(pages, holding);
-        let gap = match (&record, &snapshot) {
-            (Record::Run(run, _), Some(snapshot)) => {
-                let base = holding.base_of(run);
-                self.found
-                    .extend(base.into_iter().flat_map(|it| updates(query, run, it, snapshot)));
-                None
-            }
-            (_, Some(snapshot)) if brings_news => gap(whole, holding, snapshot, self.opened),
-            // Damage has taken a record, and nothing after it can be read. Say so once.
-            (_, None) if !std::mem::take(holding).branches().is_empty() => Some(whole),
-            _ => None,
+    /// What it wants of a stream's batches that come `after` one sequence and go `through` another.
+    fn within(&self, start: StartId, after: u64, through: u64) -> Option<(u64, u64)> {
+        let end = |ends: &Vec<Place>| {
+            ends.iter().find(|place| place.start == start).map_or(0, |place| place.sequence)
         };
-        self.found.extend(gap.filter(|gap| gap.from <= gap.to).map(Item::Gap));
-        if let Some(snapshot) = snapshot {
-            holding.admit(&snapshot, None);
-        }
+        let after = after.max(self.after.as_ref().map_or(0, end));
+        let through = through.min(self.through.as_ref().map_or(u64::MAX, end));
+        (after < through).then_some((after, through))
     }
-
-    /// Whether every update from here to the snapshots with these clocks is later than the span.
-    fn is_past_the_end(&self, later: &Clocks) -> bool {
-        !later.is_empty()
-            && later.iter().all(|&(author, later)| {
-                let branches = self.holdings.get(&author).map_or(&[][..], Holding::branches);
-                let clocks = || branches.iter().map(|it| Clock::of(it));
-                clocks().any(|here| here.place == later.place)
-                    || least_rewound(clocks(), later.place.key()).is_some_and(|here| {
-                        here.time.0.saturating_sub(later.rewound_since(Some(here)))
-                            > self.query.to.0
-                    })
-            })
-    }
-}
-
-/// The part of `whole` that may have been written between what is `held` and `snapshot`.
-fn gap(whole: Query, held: &Holding, snapshot: &Snapshot, opened: Timestamp) -> Option<Query> {
-    let of_its_key = held.branches().iter().filter(|it| it.key() == snapshot.key());
-    let earlier: Vec<_> = of_its_key.cloned().collect();
-    let before = view::cells(&earlier, &whole.key).pop().map(|(_, cell)| cell);
-    let clock = Clock::of(snapshot);
-    let (last, last_write) = match snapshot.contribution.cell(&whole.key) {
-        Some(cell) if !held.covers(cell.dot.place) => (cell.dot.place, cell.time),
-        // It was deleted and then compacted away, at some time up to the snapshot's own.
-        None if before
-            .as_ref()
-            .is_some_and(|it| !it.is_void() && snapshot.vector().covers(it.dot.place)) =>
-        {
-            (clock.place, clock.time)
-        }
-        _ => return None,
-    };
-    let since = least_rewound(earlier.iter().map(|it| Clock::of(it)), snapshot.key());
-    let rewound_ms = clock.rewound_since(since);
-    let to = match since {
-        Some(_) => Timestamp(last_write.0.saturating_add(rewound_ms)),
-        None => lost_until(last_write, rewound_ms, opened),
-    };
-    // What came after the cell's last write also came after the snapshot that had it.
-    let before = before.filter(|it| snapshot.vector().covers(it.dot.place)).zip(since);
-    let from = before.as_ref().map_or(0, |(cell, it)| cell.time.min(it.time).0);
-    Some(Query {
-        from: whole.from.max(Timestamp(from.saturating_sub(rewound_ms))),
-        to: whole.to.min(to),
-        after: before.map(|(cell, _)| cell.dot.place).or(whole.after),
-        through: Some(last),
-        ..whole
-    })
-}
-
-/// The updates that `query` asks for, among those that took `base` to `snapshot`.
-fn updates(query: &Query, run: &Run, base: &Contribution, snapshot: &Snapshot) -> Vec<Item> {
-    let (Some(key), Ok(batches)) = (
-        snapshot.contribution.keys.slot(&query.key),
-        run.batches_after(base.vector.reached(run.start)),
-    ) else {
-        return Vec::new();
-    };
-    let ends =
-        |end: Option<Place>| end.filter(|end| end.start == run.start).map(|end| end.sequence);
-    let sequences =
-        ends(query.after).unwrap_or(0).saturating_add(1)..=ends(query.through).unwrap_or(u64::MAX);
-    let (mut rest, mut found) = (Unpack(batches), Vec::new());
-    let (mut time, mut sequence) = (base.time, base.vector.reached(run.start));
-    let mut described = match base.cell(&query.key).map(|cell| cell.body) {
-        Some(Body::Register(_, source)) => source,
-        _ => Source::default(),
-    };
-    while let Ok((batch, _)) = Batch::unpack(&mut rest) {
-        (time, sequence) = (batch.time(time), sequence + 1);
-        let is_wanted = (query.from..=query.to).contains(&time) && sequences.contains(&sequence);
-        for step in batch.steps {
-            if let Step::Apply(slot, op) = step
-                && slot == key
-                && let Some(action) = action(op, time, &mut described)
-                && is_wanted
-            {
-                found.push(Item::Update { author: run.author, time, action });
-            }
-        }
-    }
-    found
-}
-
-/// What a client had asked for. A register is `described` by the readings before this one.
-fn action(op: Op, time: Timestamp, described: &mut Source) -> Option<Action> {
-    if matches!(op, Op::Delete | Op::Prune(Garbage { is_deleted: true, .. })) {
-        *described = Source::default();
-    }
-    Some(match op {
-        Op::Set(value, source) => {
-            *described = source.resolved_at(time).after(std::mem::take(described));
-            match described.is_empty() {
-                true => Action::Set(value),
-                false => Action::Measure(value, described.clone()),
-            }
-        }
-        Op::Add(amount) => Action::Add(amount),
-        Op::Insert(element) => Action::Insert(element),
-        Op::Remove(element) => Action::Remove(element),
-        Op::Delete => Action::Delete,
-        Op::Override(_) | Op::Bury(_) | Op::Prune(_) => return None,
-    })
 }

@@ -26,6 +26,7 @@ mod view;
 pub use changes::{Cursor, Lagged};
 pub use idempotency::IdempotencyKey;
 pub use port::{Briefing, Envelope, Port, Report, Routes, Vouched};
+pub use replica::copies::{Label, Parcel, Part};
 pub use replica::enquiry::{Enquiry, Question};
 pub use replica::message::{Message, Reply, Request, Span};
 pub use replica::{Chore, Client, Config, Output, Progress, Receipt, Replica};

@@ -24,6 +24,10 @@ use crate::state::snapshot::{Manifest, Snapshot};
 /// Retention goes by whole segments, so even a slow one must end.
 pub const SEGMENT_AGE_MAX: Duration = Duration::from_secs(6 * 3600);
 
+/// What replaying a snapshot costs, for each of its pages of keys and for each page held before.
+const KEY_PAGE_EFFORT: usize = 50_000;
+const PAGE_EFFORT: usize = 200;
+
 /// The start of a content hash. If damage took an earlier record, it shows that a later one no
 /// longer folds to what it did, without the cost of checking signatures again.
 type Check = [u8; 4];
@@ -128,21 +132,32 @@ pub fn decode(record: &[u8]) -> Option<(Record, Unpack<'_>)> {
 
 impl Record {
     /// The snapshot that this record gave when `holding` was as it is now.
-    pub fn replay(&self, mut pages: Unpack, holding: &Holding) -> Option<Arc<Snapshot>> {
+    pub fn replay(&self, pages: Unpack, holding: &Holding) -> Option<Arc<Snapshot>> {
+        self.replay_within((Owner::Checked, &mut Effort::unbounded()), pages, holding)
+    }
+
+    /// The same for a record that may be a liar's.
+    pub(crate) fn replay_within(
+        &self,
+        (owner, effort): (Owner, &mut Effort),
+        mut pages: Unpack,
+        holding: &Holding,
+    ) -> Option<Arc<Snapshot>> {
         let snapshot = match self {
             Record::Opening(..) | Record::Discard(_) | Record::Keyed(_) => return None,
             Record::Noted(_) | Record::Restored => return None,
             Record::Run(run, expected) => {
-                let snapshot =
-                    run.fold(Owner::Checked, holding.base_of(run)?, &mut Effort::unbounded()).ok();
+                let snapshot = run.fold(owner, holding.base_of(run)?, effort).ok();
                 snapshot.filter(|snapshot| check(snapshot) == *expected)?
             }
             Record::Snapshot(manifest) => {
                 let mut held = holding.pages();
+                let key_pages = manifest.keys.len() + holding.branches().len();
+                effort.spend(KEY_PAGE_EFFORT * key_pages + PAGE_EFFORT * held.len()).ok()?;
                 while let Ok(page) = pages.chunk().map(Page::new) {
                     held.insert(page.id(), page);
                 }
-                holding.assemble(Owner::Checked, manifest, &held).ok()?
+                holding.assemble(owner, manifest, &held).ok()?
             }
         };
         Some(Arc::new(snapshot))

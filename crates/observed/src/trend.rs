@@ -1,6 +1,6 @@
 //! A key's history as the least, mean and greatest of its numbers in equal spans of time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_fleet::Timestamp;
 
@@ -37,19 +37,36 @@ pub struct Trend {
     buckets: Vec<Bucket>,
     /// Of the numbers that were counted.
     units: BTreeSet<String>,
+    /// The most that a reading was written after it was measured.
+    lateness_ms: u64,
+    /// By bucket, and for the time after the last, the earliest gap that begins in it.
+    gaps_from: BTreeMap<usize, Timestamp>,
 }
 
 impl Trend {
     /// Each bucket takes in its start and not its end.
     pub fn new(from: Timestamp, width_ms: u64, buckets: usize) -> Trend {
         let buckets = vec![Bucket::default(); buckets];
-        Trend { from, width_ms: width_ms.max(1), buckets, units: BTreeSet::new() }
+        Trend {
+            from,
+            width_ms: width_ms.max(1),
+            buckets,
+            units: BTreeSet::new(),
+            lateness_ms: 0,
+            gaps_from: BTreeMap::new(),
+        }
     }
 
-    /// Each with its start.
+    /// Each with its start. A gap is in the times of writing, and what it hides may have been
+    /// measured as long before as any reading that was seen.
     pub fn buckets(&self) -> impl Iterator<Item = (Timestamp, Bucket)> {
         let starts = (0..).map(|at| Timestamp(self.from.0 + at * self.width_ms));
-        starts.zip(self.buckets.iter().copied())
+        let mut buckets = self.buckets.clone();
+        for (&last, from) in &self.gaps_from {
+            let first = self.index(Timestamp(from.0.saturating_sub(self.lateness_ms))).unwrap_or(0);
+            buckets.iter_mut().take(last).skip(first).for_each(|bucket| bucket.has_gap = true);
+        }
+        starts.zip(buckets)
     }
 
     /// More than one means that the numbers can't be compared.
@@ -61,6 +78,8 @@ impl Trend {
         let (written, value, source) = match item {
             Item::Gap(gap) => {
                 let (first, last) = (self.index(gap.from).unwrap_or(0), self.index(gap.to));
+                let from = self.gaps_from.entry(first.min(self.buckets.len())).or_insert(gap.from);
+                *from = gap.from.min(*from);
                 let gapped =
                     self.buckets.iter_mut().take(last.map_or(0, |at| at.saturating_add(1)));
                 return gapped.skip(first).for_each(|bucket| bucket.has_gap = true);
@@ -72,7 +91,9 @@ impl Trend {
                 Action::Insert(_) | Action::Remove(_) | Action::Delete => return,
             },
         };
-        let at = self.index(source.measured(written));
+        let measured = source.measured(written);
+        self.lateness_ms = self.lateness_ms.max(written.0.saturating_sub(measured.0));
+        let at = self.index(measured);
         let Some(bucket) = at.and_then(|at| self.buckets.get_mut(at)) else { return };
         if matches!(source.quality, Some(Quality::Bad | Quality::Stale)) {
             bucket.bad += 1;

@@ -173,7 +173,7 @@ impl Files {
     }
 
     fn measure(&mut self, fleet: &mut Fleet) -> Result<Disk> {
-        let data = self.dir.path();
+        let (data, now) = (self.dir.path(), fleet.now());
         let (host, segments) = (&mut fleet.hosts[self.host], Segments::at(data));
         let mut unsaved = Vec::new();
         for chore in host.chores.replace(Vec::new()).unwrap_or_default() {
@@ -187,7 +187,10 @@ impl Files {
             }
         }
         self.log.append(&unsaved)?;
-        let shared_before = host.replica().context("it is down")?.shared_before();
+        // A simulated disk keeps no copies. A real node has sent them within seconds of a closing.
+        let is_live = host.status(now).context("it is down")?.state == State::Live;
+        let shared_before = segments.newest().filter(|_| is_live).or(segments.shared_before());
+        let shared_before = shared_before.unwrap_or(tidewatch_fleet::Timestamp(0));
         segments.expire(host.member, RETENTION, shared_before)?;
         let (decision_log, store) = host.disk_bytes();
         let observed = bytes_in(data) + bytes_in(&data.join(OBSERVED_HISTORY));

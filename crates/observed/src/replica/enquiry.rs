@@ -142,7 +142,11 @@ impl Replica {
         let open = &mut self.enquiries.open;
         let busy = open.values().filter(|open| open.asker == asker).count() >= OPEN_PER_PEER_MAX;
         // A question that comes round a loop in the routes finds itself here, and ends.
-        if busy || open.contains_key(&question.id) || question.query.key.len() > KEY_BYTES_MAX {
+        if busy
+            || !question.query.is_bounded()
+            || open.contains_key(&question.id)
+            || question.query.key.len() > KEY_BYTES_MAX
+        {
             return;
         }
         let stage = if question.author == self.me {

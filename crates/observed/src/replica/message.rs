@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, MemberSet};
 
+use super::copies::{Label, Part};
 use super::enquiry::{Answer, Question};
 use crate::state::delta::Delta;
 use crate::state::patch::Footing;
@@ -33,6 +34,10 @@ pub enum Message {
     Answer(Answer),
     /// "I held these, and have moved on without the runs that would show them to be no forks."
     Skipped(Vec<(MemberId, Seal)>),
+    /// "Keep this of my own history."
+    Copy(Part),
+    /// "I hold so many bytes of that copy", and if that is all of them, "it is flushed."
+    Copied(Label, u64),
 }
 
 impl Message {

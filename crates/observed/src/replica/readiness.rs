@@ -1,4 +1,4 @@
-//! The two things that a node learns about itself from the answers to its probes.
+//! What a node learns about itself from the answers to its probes.
 //!
 //! *Has it caught up since it started?* It can't tell an old disk from a current one. So it has
 //! once it holds all that three neighbours claimed, its own lost updates among them. The first three
@@ -9,20 +9,17 @@
 //! up themselves, and are asked only once this node is live, when they are not on an island either.
 //! After a start of the whole fleet nobody has, so it is as good to hold all that every neighbour
 //! claimed, once each of them can say the same.
-//!
-//! *Does anybody else hold what it wrote?* Until somebody does, none of that history may go.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet, Timestamp};
+use tidewatch_fleet::{MemberId, MemberSet};
 
 use super::cadence::Cadence;
 use super::message::{Claimed, Standing};
 use super::store::Store;
 use crate::port::Routes;
 use crate::state::snapshot::Mark;
-use crate::state::vector::Place;
 
 const WITNESSES: usize = 3;
 /// For more links to come up, or silent neighbours to speak, when too few have been heard.
@@ -57,24 +54,12 @@ pub struct Readiness {
     witnesses: Vec<Witness>,
     /// When anything that is waited for last came.
     moved_at: Duration,
-    /// Where our own branches stood during some segment, until a neighbour claims as much.
-    awaited: Option<(Timestamp, Vec<Place>)>,
-    shared_before: Timestamp,
 }
 
 impl Readiness {
     pub fn new(me: MemberId) -> Readiness {
-        let (standing, to_tell, witnesses, moved_at, shared_before) = Default::default();
-        Readiness {
-            me,
-            standing,
-            to_tell,
-            has_been_live: false,
-            witnesses,
-            moved_at,
-            awaited: None,
-            shared_before,
-        }
+        let (standing, to_tell, witnesses, moved_at) = Default::default();
+        Readiness { me, standing, to_tell, has_been_live: false, witnesses, moved_at }
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -113,11 +98,6 @@ impl Readiness {
         (unheard, haste)
     }
 
-    /// Another node holds all that we wrote in the segments opened before this.
-    pub fn shared_before(&self) -> Timestamp {
-        self.shared_before
-    }
-
     pub fn heard(
         &mut self,
         now: Duration,
@@ -125,8 +105,6 @@ impl Readiness {
         claimed: &[Claimed],
         store: &Store,
     ) {
-        let ours = claimed.iter().filter(|(author, _)| *author == self.me).flat_map(|(_, it)| it);
-        self.note_shared(&ours.map(|mark| mark.place).collect::<Vec<_>>(), store);
         if self.has_caught_up() {
             return;
         }
@@ -220,20 +198,5 @@ impl Readiness {
     fn content(&self) -> usize {
         let is_content = |it: &&Witness| it.standing == Standing::CaughtUp && it.owed.is_empty();
         self.witnesses.iter().filter(is_content).count()
-    }
-
-    fn note_shared(&mut self, theirs: &[Place], store: &Store) {
-        let ours: Vec<_> = store.holding(self.me).marks().iter().map(|mark| mark.place).collect();
-        let reach = |places: &[Place], place: &Place| {
-            places.iter().any(|it| it.start == place.start && it.sequence >= place.sequence)
-        };
-        if let Some((segment, places)) = &self.awaited {
-            if places.iter().all(|place| reach(theirs, place)) {
-                self.shared_before = *segment;
-            } else if places.iter().all(|place| reach(&ours, place)) {
-                return;
-            }
-        }
-        self.awaited = Some((store.admitted_before(), ours));
     }
 }

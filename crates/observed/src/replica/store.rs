@@ -1,8 +1,7 @@
 //! Every author's holding, and the log that makes them durable.
 //!
 //! What a node admits it may show and pass on at once, since its author has it saved. But it
-//! *claims* to hold a snapshot only once that is flushed, because on such a claim the author may
-//! let go of its own history.
+//! *claims* to hold a snapshot only once that is flushed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -40,7 +39,6 @@ struct Segment {
     opening: Option<Opening>,
     /// The uptime at which this start first wrote to it.
     since: Option<Duration>,
-    previous: Timestamp,
     /// The least name that it may be closed under, if it has no opening.
     name_min: Timestamp,
     /// Of all that was logged after the snapshots that it opens with.
@@ -137,13 +135,6 @@ impl Store {
     pub fn snapshots(&self, author: Option<MemberId>) -> impl Iterator<Item = &Snapshot> {
         let kept = author.map_or(&self.authors[..], |it| std::slice::from_ref(self.kept(it)));
         kept.iter().flat_map(|it| it.holding.branches()).map(|snapshot| &**snapshot)
-    }
-
-    /// All that we wrote in the segments opened before this is among the snapshots held.
-    pub fn admitted_before(&self) -> Timestamp {
-        // A commit that is still being flushed belongs to the segment before, if one just closed.
-        let opening = self.segment.opening.filter(|_| !self.is_saving());
-        opening.map_or(self.segment.previous, |opening| opening.name)
     }
 
     pub fn is_saving(&self) -> bool {
@@ -256,8 +247,7 @@ impl Store {
                 wall: now.wall,
             };
             let since = Some(now.uptime);
-            self.segment =
-                Segment { opening: Some(opened), since, previous: closed, ..Segment::default() };
+            self.segment = Segment { opening: Some(opened), since, ..Segment::default() };
             let replaces = |new: &Arc<Snapshot>, old: &Snapshot| {
                 new.author == old.author && new.vector().covers_all(old.vector())
             };

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::Timestamp;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewatch_fleet::{Hash, Timestamp};
 use tidewatch_observed::history::{self, Bookmark, Item, Page, Query};
-use tidewatch_observed::{Enquiry, Quality, Source, record};
+use tidewatch_observed::{Enquiry, Label, Parcel, Quality, Source, record};
 
 use super::network::{Disk, Network, id};
 use super::*;
@@ -103,33 +105,69 @@ fn what_a_cut_hid_is_a_gap_that_the_author_fills_exactly() {
     assert_eq!(ask(&mut network, 4, &query, None), Enquiry::Failed);
 }
 
-#[test]
-fn a_segment_counts_as_shared_only_once_a_neighbour_has_flushed_what_it_led_to() {
-    let mut network = Network::ring(3, &[1]);
-    let links = network.links();
-    network.write(0, &[add("p001/n", 1)]);
-    network.run(5.0);
-    network.cut_off(|node| node == 0);
-    let cut_at = network.now().wall;
-    for _ in 0..3 {
-        network.uptime += tidewatch_observed::record::SEGMENT_AGE_MAX * 2;
-        network.write(0, &[add("p001/n", 1)]);
-        network.run(5.0);
-    }
-    let last_closed = *network.nodes[0].disk.history.keys().last().unwrap();
-    assert!(network.nodes[0].replica.shared_before() <= cut_at);
-    network.link(links);
-    network.nodes[1..].iter_mut().for_each(|node| node.disk_is_stuck = true);
-    network.run(10.0);
-    assert_eq!(network.read(1, "p001/n"), counter(4));
-    assert!(network.nodes[0].replica.shared_before() <= cut_at);
-    network.nodes[1..].iter_mut().for_each(|node| node.disk_is_stuck = false);
-    while network.nodes[0].replica.shared_before() <= last_closed {
+/// What a node's disk has of a copy, and whether it only says that it has it all.
+#[derive(Default)]
+struct Keeper {
+    bytes: Vec<u8>,
+    lies: bool,
+}
+
+/// Gives whether member 0 then counts its parcel as shared.
+fn keep_for(network: &mut Network, keepers: &mut [Keeper], seconds: u32) -> bool {
+    for _ in 0..seconds * 25 {
         network.tick();
-        assert!(network.now().wall.since(last_closed).as_secs() < 12 * 3600 + 60);
+        for (node, keeper) in network.nodes.iter_mut().zip(&mut *keepers) {
+            for (author, part) in node.replica.take_parts() {
+                if !node.disk_is_stuck && !keeper.lies && part.offset == keeper.bytes.len() as u64 {
+                    keeper.bytes.extend(part.bytes);
+                }
+                let held = if keeper.lies { part.label.bytes } else { keeper.bytes.len() as u64 };
+                node.replica.copied(author, part.label, held);
+            }
+        }
     }
-    [1, 2].into_iter().for_each(|node| network.restart(node));
-    assert!([1, 2].into_iter().any(|node| network.read(node, "p001/n") == counter(4)));
+    network.nodes[0].replica.is_shared()
+}
+
+#[test]
+fn a_segment_counts_as_shared_only_once_more_have_flushed_it_than_can_lie() {
+    for (members, liars) in [(4, 1), (7, 2), (16, 3)] {
+        share_beside_liars(members, liars);
+    }
+}
+
+#[test]
+#[should_panic(expected = "on the word of 4")] // Open: streams-1
+fn four_liars_can_not_make_a_segment_count_as_shared_in_a_large_fleet() {
+    share_beside_liars(16, 4);
+}
+
+fn share_beside_liars(members: usize, liars: usize) {
+    let mut network = Network::ring(members, &[]);
+    let mut keepers = Vec::from_iter((0..members).map(|_| Keeper::default()));
+    for _ in 0..3 {
+        network.uptime += record::SEGMENT_AGE_MAX * 2;
+        network.write(0, &vec![set("p001/other", i64::MAX); 2000]);
+        network.write(0, &[add("p001/n", 1)]);
+    }
+    let (&name, records) = network.nodes[0].disk.history.last_key_value().unwrap();
+    let own = record::thin(records.clone(), id(0));
+    let parcel = Parcel::of(name, records.clone(), id(0)).unwrap();
+    network.nodes[0].replica.share(parcel);
+    assert!(!keep_for(&mut network, &mut keepers, 5), "in a cut");
+
+    network.link((1..members).map(|other| (0, other)).collect());
+    keepers[1..=liars].iter_mut().for_each(|keeper| keeper.lies = true);
+    network.nodes[liars + 1..].iter_mut().for_each(|node| node.disk_is_stuck = true);
+    assert!(!keep_for(&mut network, &mut keepers, 200), "on the word of {liars}");
+    assert_eq!(network.read(members - 1, "p001/n"), counter(3));
+
+    network.nodes[members - 1].disk_is_stuck = false;
+    assert!(keep_for(&mut network, &mut keepers, 500), "{members} members");
+    let bytes = &keepers[members - 1].bytes;
+    let label = Label { segment: name, content: Hash::of_bytes(bytes), bytes: 0 };
+    assert_eq!(label.unpack(bytes, id(0)), Some(own));
+    assert_eq!(label.unpack(bytes, id(1)), None);
 }
 
 /// It writes each day's number, with a clock that is wrong by so many days.
@@ -215,4 +253,88 @@ fn a_reading_keeps_its_source_in_history_and_its_unit_is_sent_once() {
     let runs = log.flatten().filter_map(|it| record::decode(it)?.0.as_run().cloned());
     let sent: Vec<_> = runs.flat_map(|run| run.batches.clone()).collect();
     assert_eq!(sent.windows(11).filter(|it| it == b"revolutions").count(), 1);
+}
+
+#[test]
+fn what_came_before_the_oldest_segment_is_a_gap_though_its_authors_clock_went_back() {
+    let (mut network, times) = days_with_a_wrong_clock(&[0, 900, 0, 0, 0, 0]);
+    let kept = network.nodes[1].disk.history.pop_last().unwrap();
+    network.nodes[1].disk.history = [kept].into();
+    let found = local(&network, 1, &Query { from: times[1], to: times[1], ..all_of("p001/r") });
+    assert!(matches!(found[..], [Item::Gap(_)]), "{found:?}");
+}
+
+/// Member 0 adds to a counter, through whatever befalls it and its readers. The model is the time
+/// of each add that the counter has in the end.
+#[test]
+fn history_has_each_update_once_or_a_gap_for_it_whatever_happens() {
+    (0..200).for_each(drawn_history);
+}
+
+fn drawn_history(seed: u64) {
+    let (mut rng, mut network) = (ChaCha8Rng::seed_from_u64(seed), Network::ring(3, &[1]));
+    let (links, mut backup, mut added) = (network.links(), Disk::default(), Vec::new());
+    let (mut has_lost, mut lost_disks) = (false, 0);
+    for _ in 0..50 {
+        let node = rng.random_range(0..3);
+        match rng.random_range(0..16) {
+            0 => network.link(links.iter().copied().filter(|_| rng.random()).collect()),
+            1 => network.link(links.clone()),
+            2 => network.restart(node),
+            3 => backup = network.nodes[0].disk.clone(),
+            4 if seed % 2 == 1 && lost_disks < 5 => {
+                let disk = if rng.random() { backup.clone() } else { Disk::default() };
+                network.restart_on(0, disk);
+                (has_lost, lost_disks) = (true, lost_disks + 1);
+            }
+            5 => network.nodes[0].clock_ahead = Duration::from_secs(rng.random_range(0..9000)),
+            6 | 7 => {
+                network.uptime += record::SEGMENT_AGE_MAX * 2;
+                network.write(node, &[set(&format!("p00{}/r", node + 1), 0)]);
+            }
+            // So much that the next delta is no run.
+            8 => network.write(0, &vec![set("p001/r", i64::MAX); 2000]),
+            9 => {
+                let history = &mut network.nodes[1 + node % 2].disk.history;
+                let at = rng.random_range(0..history.len().max(1));
+                let segment = history.values_mut().nth(at).filter(|it| !it.is_empty());
+                segment.map(|it| it.remove(rng.random_range(0..it.len())));
+            }
+            _ => {
+                // A bit of its own, so that the counter shows which adds have survived.
+                let amount = 1 << added.len();
+                added.push((amount, network.now().wall.after(network.nodes[0].clock_ahead)));
+                network.write(0, &[add("p001/n", amount)]);
+            }
+        }
+        network.run(rng.random_range(0.1..4.0));
+    }
+    network.link(links);
+    network.settle(all, 60);
+    network.run(5.0);
+    let Some(Content::Counter(sum)) = network.read(0, "p001/n") else { return };
+    added.retain(|(amount, _)| sum as i64 & amount != 0);
+
+    let moments = added.iter().map(|&(_, time)| (time, time)).step_by(4);
+    let spans = Vec::from_iter(moments.chain([(Timestamp(0), Timestamp(u64::MAX))]));
+    for (node, &(from, to)) in (0..3).flat_map(|node| spans.iter().map(move |it| (node, it))) {
+        let query = Query { from, to, author: Some(id(0)), ..all_of("p001/n") };
+        let fill = |item| match item {
+            Item::Gap(gap) => local(&network, 0, &gap),
+            update => vec![update],
+        };
+        let found = Vec::from_iter(local(&network, node, &query).into_iter().flat_map(fill));
+        let story = format!("seed {seed}, node {node}, {from:?} to {to:?}: {found:?}");
+        assert!(has_lost || !found.iter().any(|it| matches!(it, Item::Gap(_))), "a gap, {story}");
+        for &(amount, time) in &added {
+            let is_it = |item: &&Item| !matches!(item, Item::Gap(_)) && value(item) == amount;
+            let is_over_it =
+                |item: &Item| matches!(item, Item::Gap(it) if (it.from..=it.to).contains(&time));
+            match (found.iter().filter(is_it).count(), (from..=to).contains(&time)) {
+                (1, true) | (0, false) => {}
+                (0, true) => assert!(found.iter().any(is_over_it), "no {amount}, {story}"),
+                (times, _) => panic!("{amount} {times} times, {story}"),
+            }
+        }
+    }
 }

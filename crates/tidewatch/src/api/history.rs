@@ -1,4 +1,5 @@
-//! A key's past updates: from this node's disk, and from their author where that has a gap.
+//! A key's past updates: from this node's disk, from their author where that has a gap, and from
+//! the copies that the author left here where it has one too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -26,7 +27,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 const EXPIRE_EVERY: Duration = Duration::from_secs(60);
 const MEASURE_DISK_EVERY: Duration = Duration::from_secs(1);
 /// Pages of the disk's or of an author's that one answer may take.
-const STEPS_MAX: usize = 4;
+const STEPS_MAX: usize = 6;
+/// After the time for asking authors, how long their copies are read for. They may be a liar's.
+const COPIES_MAX: Duration = Duration::from_secs(5);
 /// Between answers to other nodes, so that their questions can't keep a core busy.
 const REST_SHARE: u32 = 4;
 
@@ -66,7 +69,56 @@ pub struct Span {
 #[derive(Serialize, Deserialize)]
 struct Position {
     here: Option<Bookmark>,
-    gap: Option<(history::Query, Option<Bookmark>)>,
+    gap: Filling,
+}
+
+/// What is left to ask about a gap, and how far each has been read.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Filling {
+    of_author: Option<(history::Query, Option<Bookmark>)>,
+    /// A part that the author did not supply, which comes before the rest.
+    of_copies: Option<(history::Query, Option<Bookmark>)>,
+}
+
+impl Filling {
+    pub fn of(gap: history::Query) -> Filling {
+        Filling { of_author: Some((gap, None)), of_copies: None }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.of_author.is_none() && self.of_copies.is_none()
+    }
+
+    /// The next page of it. Any gaps in that are final. The author is waited for `until` then.
+    pub async fn step(&mut self, api: &Api, until: Option<Instant>) -> Result<Vec<Item>, Problem> {
+        if let Some((gap, bookmark)) = self.of_copies.take() {
+            if until.is_some_and(|until| Instant::now() >= until + COPIES_MAX) {
+                return Ok(vec![Item::Gap(gap)]);
+            }
+            let page = read_copies(api, gap.clone(), bookmark).await?;
+            self.of_copies = page.next.map(|next| (gap, Some(next)));
+            return Ok(page.items);
+        }
+        let Some((gap, bookmark)) = self.of_author.take() else { return Ok(Vec::new()) };
+        let Some(Page { mut items, next }) = ask_author(api, gap.clone(), bookmark, until).await?
+        else {
+            // If the author has given a part, the copies would give that again.
+            return Ok(match bookmark {
+                Some(_) => vec![Item::Gap(gap)],
+                None => {
+                    self.of_copies = Some((gap, None));
+                    Vec::new()
+                }
+            });
+        };
+        let is_gap =
+            |item: &mut Item| matches!(item, Item::Gap(it) if it.key == gap.key && it.is_bounded());
+        if let Some(Item::Gap(part)) = items.pop_if(is_gap) {
+            self.of_copies = Some((part, None));
+        }
+        self.of_author = next.map(|next| (gap, Some(next)));
+        Ok(items)
+    }
 }
 
 /// A key's past updates, each author's in the order that it made them.
@@ -88,28 +140,26 @@ pub async fn history(
     let mut position = match &span.after {
         Some(next) => (hex::decode(next).ok().and_then(|bytes| codec::decode(&bytes).ok()))
             .ok_or_else(|| Problem::invalid("`after` must be the `next` of an earlier page"))?,
-        None => await_flush(&api).await.map(|()| Position { here: None, gap: None })?,
+        None => {
+            await_flush(&api).await.map(|()| Position { here: None, gap: Filling::default() })?
+        }
     };
     let mut answer = History { updates: Vec::new(), gaps: Vec::new(), next: None };
     for _ in 0..STEPS_MAX {
-        let items = match position.gap.take() {
-            Some((gap, bookmark)) => {
-                let page = ask_author(&api, gap.clone(), bookmark).await?;
-                position.gap = page.next.map(|next| (gap, Some(next)));
-                page.items
-            }
-            None => {
+        let items = match position.gap.is_done() {
+            false => position.gap.step(&api, None).await?,
+            true => {
                 let Page { mut items, next } =
                     read(&api, query.clone(), position.here, PAGE_BYTES_MAX).await?;
                 position.here = next;
                 if let Some(Item::Gap(gap)) = items.pop_if(|item| matches!(item, Item::Gap(_))) {
-                    position.gap = Some((gap, None));
+                    position.gap = Filling::of(gap);
                 }
                 items
             }
         };
         items.into_iter().for_each(|item| answer.add(item, &span.key, &roster));
-        if position.here.is_none() && position.gap.is_none() {
+        if position.here.is_none() && position.gap.is_done() {
             return Ok(Json(answer));
         }
         // An author that gave no answer may have kept the client waiting already.
@@ -178,28 +228,50 @@ pub(super) async fn read(
     bookmark: Option<Bookmark>,
     bytes_max: usize,
 ) -> Result<Page, Problem> {
-    let (me, segments) = (api.node.with(|node, _, _| node.me()).await?, segments(api));
-    // A segment is read into memory whole, so one at a time.
-    let turn = api.history.queue.clone().lock_owned().await;
-    let files = api.history.files.clone().lock_owned().await;
-    // The locks go with the work, which carries on if the client hangs up.
-    let page = spawn_blocking(move || {
-        let _held = (turn, files);
-        segments.page(me, &query, bookmark, bytes_max)
-    })
-    .await;
-    let page = page.map_err(|error| Problem::unavailable("stopping", error))?;
-    page.map_err(|error| Problem::unavailable("disk_failed", error))
+    let me = api.node.with(|node, _, _| node.me()).await?;
+    let page = with_files(api, move |segments| segments.page(me, &query, bookmark, bytes_max));
+    page.await?.map_err(|error| Problem::unavailable("disk_failed", error))
 }
 
-/// If the author does not answer, the gap stays a gap.
-pub(super) async fn ask_author(
+async fn read_copies(
     api: &Api,
     gap: history::Query,
     bookmark: Option<Bookmark>,
 ) -> Result<Page, Problem> {
-    let unanswered = Page { items: vec![Item::Gap(gap.clone())], next: None };
-    let Some(author) = gap.author else { return Ok(unanswered) };
+    let roster = api.node.with(|node, _, _| node.latest_roster().clone()).await?;
+    let Some(author) = gap.author else {
+        return Ok(Page { items: vec![Item::Gap(gap)], next: None });
+    };
+    let read = move |segments: Segments| {
+        segments.page_of_copies((author, &name(&roster, author)), &gap, (bookmark, PAGE_BYTES_MAX))
+    };
+    with_files(api, read).await
+}
+
+/// A segment is read into memory whole, so one piece of `work` at a time.
+pub(super) async fn with_files<T: Send + 'static>(
+    api: &Api,
+    work: impl FnOnce(Segments) -> T + Send + 'static,
+) -> Result<T, Problem> {
+    let turn = api.history.queue.clone().lock_owned().await;
+    let (files, segments) = (api.history.files.clone().lock_owned().await, segments(api));
+    // The locks go with the work, which carries on if the client hangs up.
+    let done = spawn_blocking(move || {
+        let _held = (turn, files);
+        work(segments)
+    });
+    done.await.map_err(|error| Problem::unavailable("stopping", error))
+}
+
+/// None if it does not answer.
+async fn ask_author(
+    api: &Api,
+    gap: history::Query,
+    bookmark: Option<Bookmark>,
+    until: Option<Instant>,
+) -> Result<Option<Page>, Problem> {
+    let is_late = || until.is_some_and(|until| Instant::now() >= until);
+    let Some(author) = gap.author.filter(|_| !is_late()) else { return Ok(None) };
     let telemetry = api.node.telemetry();
     let asked =
         telemetry.with(move |it, now, out| it.ask_author(now.uptime, (author, gap), bookmark, out));
@@ -207,11 +279,11 @@ pub(super) async fn ask_author(
     loop {
         sleep(LOOK_EVERY).await;
         match telemetry.with(move |replica, _, _| replica.enquiry(id)).await? {
-            Enquiry::Waiting => {}
-            Enquiry::Failed => return Ok(unanswered),
+            Enquiry::Waiting if !is_late() => {}
+            Enquiry::Waiting | Enquiry::Failed => return Ok(None),
             Enquiry::Answered(mut page) => {
                 page.items.retain(|item| speaker(item) == Some(author));
-                return Ok(page);
+                return Ok(Some(page));
             }
         }
     }
@@ -248,11 +320,11 @@ pub async fn expire(api: Api, retention: Retention) -> Result<(), Problem> {
     loop {
         let is_due = Instant::now() >= due;
         if is_due || room.is_short() || api.history.is_closed() {
-            let known = api.node.telemetry().with(|it, _, _| (it.me(), it.shared_before()));
-            let ((me, shared_before), segments) = (known.await?, segments(&api));
+            let (me, segments) = (api.node.with(|node, _, _| node.me()).await?, segments(&api));
             let (room, history) = (room.clone(), api.history.clone());
             let expiry = spawn_blocking(move || {
                 let _files = history.files.blocking_lock();
+                let shared_before = segments.shared_before().unwrap_or(Timestamp(0));
                 let expired = segments.expire(me, retention, shared_before);
                 let made = room.make(me);
                 history.is_closed.store(room.is_closed_to_telemetry(), Ordering::Relaxed);
@@ -271,6 +343,6 @@ pub async fn expire(api: Api, retention: Retention) -> Result<(), Problem> {
     }
 }
 
-fn segments(api: &Api) -> Segments {
+pub(super) fn segments(api: &Api) -> Segments {
     Segments::at(&api.folder.data())
 }

@@ -16,6 +16,7 @@ pub mod extract;
 pub mod freshness;
 mod history;
 mod isolation;
+mod keeping;
 mod limits;
 mod listen;
 mod lockouts;
@@ -120,6 +121,8 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     };
     tokio::spawn(vitals::follow(api.clone()));
     tokio::spawn(history::answer_questions(api.clone()));
+    tokio::spawn(keeping::share(api.clone()));
+    tokio::spawn(keeping::keep(api.clone()));
     tokio::spawn(history::expire(api.clone(), retention));
     tokio::spawn(alarms::listen(api.clone()));
     tokio::spawn(metrics::time_proposals(api.clone()));

@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Timestamp;
 use tidewatch_observed::history::{Item, Page};
 use tidewatch_observed::trend;
-use tokio::time::timeout_at;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Json, Query};
 use super::freshness::Staleness;
+use super::history::Filling;
 use super::{Api, Problem, Time, history};
 use crate::clock;
 
@@ -117,7 +117,11 @@ pub async fn trend(
     }
     let deadline = Instant::now() + ASKING_MAX;
     for gap in gaps {
-        fill(&api, gap, deadline, &mut found).await?;
+        let Item::Gap(gap) = gap else { continue };
+        let mut filling = Filling::of(gap);
+        while !filling.is_done() {
+            filling.step(&api, Some(deadline)).await?.into_iter().for_each(|item| found.take(item));
+        }
     }
 
     let units = found.units().map(String::from).collect();
@@ -146,30 +150,6 @@ impl Buckets {
             count => Ok((from, bucket_s, count)),
         }
     }
-}
-
-/// Takes in what the author has of a gap, or the gap itself if it does not say all of it in time.
-async fn fill(
-    api: &Api,
-    gap: Item,
-    deadline: Instant,
-    found: &mut trend::Trend,
-) -> Result<(), Problem> {
-    let mut bookmark = None;
-    while let Item::Gap(query) = &gap
-        && Instant::now() < deadline
-        && let Ok(page) =
-            timeout_at(deadline.into(), history::ask_author(api, query.clone(), bookmark)).await
-    {
-        let Page { items, next } = page?;
-        items.into_iter().for_each(|item| found.take(item));
-        bookmark = next;
-        if bookmark.is_none() {
-            return Ok(());
-        }
-    }
-    found.take(gap);
-    Ok(())
 }
 
 fn bucket((start, trend::Bucket { summary, bad, has_gap }): (Timestamp, trend::Bucket)) -> Bucket {

@@ -1,7 +1,8 @@
 //! Keeping room on the disk for decisions, and getting it back if something else has taken it.
 //!
 //! History is the one thing here that is both large and dispensable, so it gives way: first the
-//! fleet's, which its authors keep too, and then what of our own another node has taken in.
+//! fleet's, which its authors keep too, and then what of our own other nodes have flushed, and our
+//! copies of theirs.
 
 use std::fs;
 use std::io::{self, ErrorKind, Read};

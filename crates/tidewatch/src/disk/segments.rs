@@ -2,8 +2,10 @@
 //!
 //! Closing a segment copies nothing: the log gets a second name here, and is then replaced. When
 //! a segment expires it is *thinned* to this node's own records, a small fraction of it, and those
-//! go only when they have expired in their turn and another node holds what they led to. Current
+//! go only when they have expired in their turn and other nodes have flushed `copies`. Current
 //! state never depends on any of these files, for the open log begins with the whole of it.
+
+mod copies;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -16,12 +18,13 @@ use tidewatch_fleet::{MemberId, Timestamp};
 use tidewatch_observed::history::{self, Bookmark, Page, Query};
 use tidewatch_observed::record;
 
+pub use self::copies::Arrivals;
 use super::{DiskError, Log, OBSERVED_HISTORY, OBSERVED_LOG, with_suffix};
 use crate::files::flush_folder_of;
 
 const WHOLE: &str = "log";
 const THINNED: &str = "own";
-/// An empty file, whose name says that another node holds what we wrote in earlier segments.
+/// An empty file, whose name says that other nodes have flushed what we wrote in earlier segments.
 const SHARED: &str = "shared";
 /// A shorter log says more about a start than about the fleet.
 const OUTLOOK_NEEDS: Duration = Duration::from_secs(60);
@@ -34,7 +37,8 @@ pub struct Retention {
     /// Of the whole fleet's updates, which at 5,000 a second take about 6 GB a day.
     pub fleet_mb: u32,
     pub fleet_days: Option<u32>,
-    /// Of this node's own, after that. Other nodes fill their gaps from these.
+    /// Of this node's own, after that. Other nodes fill their gaps from these. The copies that it
+    /// keeps for its neighbours have the same limits.
     pub own_mb: u32,
     pub own_days: Option<u32>,
 }
@@ -113,10 +117,14 @@ impl Segments {
         segments.extend(open_since);
         segments.sort_unstable();
         segments.dedup();
+        let last = segments.last().copied();
         Ok(history::page(query, (bookmark, bytes_max), &segments, |opened| {
             let files = [WHOLE, THINNED].map(|kind| self.path(opened, kind));
             match files.iter().find(|path| path.exists()) {
-                _ if Some(opened) == open_since => open.clone(),
+                // It may have grown and been closed since it was read.
+                path if Some(opened) == open_since && (path.is_none() || open_since == last) => {
+                    open.clone()
+                }
                 // One that can't be read shows as a gap.
                 path => path.and_then(|path| Log::read(path).ok()).unwrap_or_default(),
             }
@@ -137,7 +145,8 @@ impl Segments {
             expired.into_iter().map(|opened| self.thin(opened, me)).fold(Ok(()), Result::and);
         let expired = self.expired(THINNED, retention.own_days, retention.own_mb);
         let mut shared = expired.into_iter().filter(|&opened| opened < shared_before);
-        shared.try_for_each(|opened| self.remove(opened, THINNED)).and(thinned)
+        shared.try_for_each(|opened| self.remove(opened, THINNED))?;
+        self.expire_copies(retention).and(thinned)
     }
 
     /// For the fleet's history and for that of this node, `me`, with `room` bytes for both. None
@@ -197,23 +206,24 @@ impl Segments {
     /// For a backup that has its copy of the log already, and while the node may be running. Only
     /// those before that log are copied, so the backup is the disk as it stood at one moment.
     pub fn copy_closed(&self, backup: &Segments) -> Result<(), DiskError> {
-        let copy = |opened, kind| {
+        let copy = |opened, kind: &str| {
             let to = backup.path(opened, kind);
             fs::copy(self.path(opened, kind), &to).and_then(|_| fs::File::open(&to)?.sync_all())
         };
         let end = Log::read(&backup.log).ok().and_then(|log| record::opened(&log));
         let is_earlier = |&opened: &Timestamp| end.is_none_or(|end| opened < end);
+        let is_gone = |it: &io::Result<()>| {
+            it.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        };
         let copy_all = || {
             fs::create_dir(&backup.folder)?;
             let shared = self.shared_before();
-            // In this order, one that is thinned meanwhile is listed twice and not never.
-            let listed = [WHOLE, THINNED].into_iter().flat_map(|kind| self.list(kind));
-            for opened in BTreeSet::from_iter(listed.map(|(opened, _)| opened).filter(is_earlier)) {
-                let is_gone = |it: &io::Result<()>| {
-                    it.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)
-                };
+            for opened in self.names(&[WHOLE, THINNED]).into_iter().filter(is_earlier) {
                 let mut attempts = [WHOLE, THINNED].into_iter().map(|kind| copy(opened, kind));
                 attempts.find(|it| !is_gone(it)).transpose()?;
+            }
+            for (name, kind, _) in self.list_where(copies::is_copy) {
+                Some(copy(name, &kind)).filter(|it| !is_gone(it)).transpose()?;
             }
             shared.map(|before| fs::write(backup.path(before, SHARED), "")).transpose()?;
             fs::File::open(&backup.folder)?.sync_all()?;
@@ -237,37 +247,44 @@ impl Segments {
         outcome
     }
 
-    /// Only ever the very oldest, since a hole would not show as a gap. False if it may not go.
+    /// Of our own, only ever the very oldest. Or else a copy, first if those take more room than our
+    /// own. False if nothing may go.
     pub(super) fn remove_oldest_shared(&self) -> Result<bool, DiskError> {
         let oldest = |kind| Some((self.list(kind).first()?.0, kind));
         let is_shared = |&(opened, _): &(Timestamp, _)| Some(opened) < self.shared_before();
-        let Some((opened, kind)) = [THINNED, WHOLE].into_iter().find_map(oldest).filter(is_shared)
-        else {
-            return Ok(false);
-        };
-        self.remove(opened, kind).map(|()| true)
+        let own = [THINNED, WHOLE].into_iter().find_map(oldest).filter(is_shared);
+        let mut copies = self.copies();
+        let own = own.filter(|_| self.bytes() >= copies.bytes());
+        match (own, copies.take_next_to_go()) {
+            (Some((opened, kind)), _) => self.remove(opened, kind).map(|()| true),
+            (None, Some((kind, (name, _)))) => self.remove(name, &kind).map(|()| true),
+            (None, None) => Ok(false),
+        }
     }
 
     pub(super) fn bytes(&self) -> u64 {
         [WHOLE, THINNED].into_iter().flat_map(|kind| self.list(kind)).map(|(_, bytes)| bytes).sum()
     }
 
-    fn shared_before(&self) -> Option<Timestamp> {
+    /// Other nodes have flushed what we wrote in the segments opened before this.
+    pub fn shared_before(&self) -> Option<Timestamp> {
         self.list(SHARED).last().map(|&(before, _)| before)
     }
 
     fn thin(&self, opened: Timestamp, me: MemberId) -> Result<(), DiskError> {
-        let (whole, thinned) = (self.path(opened, WHOLE), self.path(opened, THINNED));
-        let (own, draft) = (record::thin(Log::read(&whole)?, me), with_suffix(&thinned, ".new"));
+        self.put(opened, THINNED, &record::thin(Log::read(&self.path(opened, WHOLE))?, me))?;
+        self.remove(opened, WHOLE)
+    }
+
+    /// Returns once the file is durable. A crash leaves it whole or as it was.
+    fn put(&self, name: Timestamp, kind: &str, records: &[Vec<u8>]) -> Result<(), DiskError> {
+        let path = self.path(name, kind);
+        let draft = with_suffix(&self.path(Timestamp(0), kind), ".new");
         let _ = fs::remove_file(&draft);
         // Half a draft would take the last of a disk that is nearly full.
-        Log::create(&draft, &own).inspect_err(|_| _ = fs::remove_file(&draft))?;
-        let replace = || -> io::Result<()> {
-            fs::rename(&draft, &thinned)?;
-            flush_folder_of(&thinned)?;
-            fs::remove_file(&whole)
-        };
-        replace().map_err(DiskError::at("thin", &whole))
+        Log::create(&draft, records).inspect_err(|_| _ = fs::remove_file(&draft))?;
+        let moved = fs::rename(&draft, &path).and_then(|()| flush_folder_of(&path));
+        moved.map_err(DiskError::at("write", &path))
     }
 
     fn remove(&self, opened: Timestamp, kind: &str) -> Result<(), DiskError> {
@@ -294,12 +311,23 @@ impl Segments {
         segments.into_iter().take_while(must_go).map(|(opened, _)| opened).collect()
     }
 
+    /// Of the segments of these kinds, oldest first. One that changes from an earlier kind to a
+    /// later meanwhile is not missed.
+    fn names(&self, kinds: &[&str]) -> Vec<Timestamp> {
+        let listed = kinds.iter().flat_map(|kind| self.list(kind));
+        BTreeSet::from_iter(listed.map(|(name, _)| name)).into_iter().collect()
+    }
+
     /// When each segment of a kind was opened, and its size, oldest first.
     fn list(&self, kind: &str) -> Vec<(Timestamp, u64)> {
+        self.list_where(|it| it == kind).into_iter().map(|(name, _, bytes)| (name, bytes)).collect()
+    }
+
+    fn list_where(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<(Timestamp, String, u64)> {
         let describe = |entry: fs::DirEntry| {
             let name = entry.file_name().into_string().ok()?;
-            let (opened, _) = name.split_once('.').filter(|(_, suffix)| *suffix == kind)?;
-            Some((Timestamp(opened.parse().ok()?), entry.metadata().ok()?.len()))
+            let (opened, kind) = name.split_once('.').filter(|(_, kind)| is_wanted(kind))?;
+            Some((Timestamp(opened.parse().ok()?), kind.into(), entry.metadata().ok()?.len()))
         };
         let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
         let mut segments: Vec<_> = entries.filter_map(describe).collect();

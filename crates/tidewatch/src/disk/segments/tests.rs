@@ -115,3 +115,29 @@ fn the_outlook_names_the_limit_that_will_be_met_first() {
     assert_eq!((week.days, week.limit), (7.0, Limit::Days));
     assert_eq!(fleet(Retention::default(), 1000).limit, Limit::Disk);
 }
+
+#[test]
+fn a_segment_that_can_not_be_read_is_kept_and_shows_as_a_gap() {
+    let data = tempfile::tempdir().unwrap();
+    let segments = twenty_days(data.path());
+    let unreadable = segments.path(segments.list(WHOLE)[5].0, WHOLE);
+    fs::remove_file(&unreadable).and_then(|()| fs::create_dir(&unreadable)).unwrap();
+    let nothing = Retention { fleet_mb: 0, ..Retention::default() };
+    segments.expire(ME, nothing, Timestamp(0)).unwrap_err();
+    assert_eq!(segments.list(WHOLE).len(), 1);
+    let expected = (0..20).map(|number| if number == 5 { -1 } else { number });
+    assert_eq!(history(&segments, Some(ME)), Vec::from_iter(expected));
+}
+
+#[test]
+fn the_member_that_has_sent_most_loses_its_oldest_copies() {
+    let data = tempfile::tempdir().unwrap();
+    let segments = Segments::at(data.path());
+    fs::create_dir(&segments.folder).unwrap();
+    for (kind, count) in [("from-1", 3), ("from-2", 30)] {
+        (0..count).for_each(|at| fs::write(segments.path(day(at), kind), [0; 100_000]).unwrap());
+    }
+    segments.expire(ME, Retention { own_mb: 1, ..Retention::default() }, day(0)).unwrap();
+    assert_eq!(segments.list("from-1").len(), 3);
+    assert_eq!(segments.names(&["from-2"]), Vec::from_iter((23..30).map(day)));
+}

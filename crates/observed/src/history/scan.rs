@@ -1,0 +1,247 @@
+//! One segment's records, turned into the updates and gaps that a query asks for.
+
+use std::collections::BTreeMap;
+
+use tidewatch_fleet::{MemberId, StartId, Timestamp};
+
+use super::stand::{Bounds, Stand};
+use super::{GAP_STREAMS_MAX, Item, Pager, Query};
+use crate::record::{self, Record};
+use crate::state::batch::{Batch, Garbage, Op, Step};
+use crate::state::cell::Body;
+use crate::state::contribution::Contribution;
+use crate::state::dictionary::{Owner, SHARED};
+use crate::state::effort::Effort;
+use crate::state::holding::Holding;
+use crate::state::pack::Unpack;
+use crate::state::run::Run;
+use crate::state::snapshot::Snapshot;
+use crate::state::source::Source;
+use crate::state::vector::Place;
+use crate::update::Action;
+
+/// The last batch of each stream.
+#[derive(Default)]
+struct Reach(BTreeMap<StartId, u64>);
+
+#[derive(Default)]
+struct Author {
+    holding: Holding,
+    /// What has been given, as updates or as a gap.
+    accounted: Reach,
+    /// What records have named that could not be read.
+    owed: Reach,
+}
+
+pub struct Scan<'a> {
+    query: &'a Query,
+    owner: Owner<'a>,
+    effort: Effort,
+    authors: BTreeMap<MemberId, Author>,
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(query: &'a Query, (owner, effort): (Owner<'a>, Effort)) -> Scan<'a> {
+        Scan { query, owner, effort, authors: BTreeMap::new() }
+    }
+
+    /// For a record of an earlier segment.
+    pub fn assume(&mut self, bytes: &[u8]) {
+        if let Some((author, (record, _))) = record::author(bytes).zip(record::decode(bytes)) {
+            self.authors.entry(author).or_default().accounted.extend(&places(&record));
+        }
+    }
+
+    /// For a snapshot that the next segment opens with, which is news only if records are missing.
+    pub(super) fn check(&mut self, bytes: &[u8], pager: &mut Pager) {
+        let Some(author) = record::author(bytes).filter(|&it| self.query.wants(it)) else { return };
+        let accounted = &self.authors.entry(author).or_default().accounted;
+        if record::decode(bytes).is_some_and(|(record, _)| !accounted.covers(&places(&record))) {
+            self.take(bytes, true, pager);
+        }
+    }
+
+    /// A snapshot that `brings_news` may stand for updates that no earlier record has shown.
+    pub(super) fn take(&mut self, bytes: &[u8], brings_news: bool, pager: &mut Pager) {
+        let query = self.query;
+        let id = record::author(bytes).filter(|&it| query.wants(it) && !pager.is_full());
+        let Some((id, (record, pages))) = id.and_then(|id| Some((id, record::decode(bytes)?)))
+        else {
+            return;
+        };
+        let author = self.authors.entry(id).or_default();
+        if let Record::Discard(content) = record {
+            return drop(author.holding.discard(content));
+        }
+        let snapshot = record.replay_within((self.owner, &mut self.effort), pages, &author.holding);
+        match (&record, &snapshot) {
+            (Record::Run(..), None) => return author.owed.extend(&places(&record)),
+            (Record::Run(run, _), Some(snapshot)) => {
+                author.give_updates(query, run, snapshot, pager)
+            }
+            _ if !brings_news => {}
+            (_, Some(snapshot)) => {
+                if let Some(span) = author.span_of_gap(&query.key, snapshot) {
+                    author.give_gaps(query, id, span, snapshot.vector().places(), pager);
+                }
+            }
+            (_, None) => {
+                author.give_gaps(query, id, (query.from, query.to), &places(&record), pager)
+            }
+        }
+        author.accounted.extend(&places(&record));
+        if let Some(snapshot) = snapshot {
+            author.holding.admit(&snapshot, None);
+        }
+    }
+
+    /// After the last segment: what damage has taken from its end, and what was asked for by its
+    /// place and never came.
+    pub(super) fn finish(mut self, pager: &mut Pager) {
+        let query = self.query;
+        if let Some((author, through)) = query.author.zip(query.through.as_ref()) {
+            self.authors.entry(author).or_default().owed.extend(through);
+        }
+        self.give_owed(|_| true, pager);
+    }
+
+    /// Gaps for the records that could not be read, of authors that no later snapshot speaks for.
+    pub(super) fn give_owed(&self, is_last: impl Fn(MemberId) -> bool, pager: &mut Pager) {
+        let query = self.query;
+        for (&id, author) in self.authors.iter().filter(|(id, _)| is_last(**id)) {
+            let owed = author.owed.0.iter().map(|(&start, &sequence)| Place { start, sequence });
+            author.give_gaps(query, id, (query.from, query.to), &Vec::from_iter(owed), pager);
+        }
+    }
+}
+
+impl Author {
+    /// When `key` may have been written, by batches that `snapshot` is the first to take in.
+    fn span_of_gap(&self, key: &str, snapshot: &Snapshot) -> Option<(Timestamp, Timestamp)> {
+        let (branches, vector) = (self.holding.branches(), snapshot.vector());
+        let earlier: Vec<_> = branches.iter().map(|branch| Stand::of(branch)).collect();
+        let Bounds { from, to, rewound_ms } = Stand::of(snapshot).bounds(&earlier);
+        let before = branches.iter().filter_map(|branch| branch.contribution.cell(key));
+        let before = before.filter(|cell| vector.covers(cell.dot.place)).min_by_key(|it| it.time);
+        let unaccounted = |it: &Place| it.sequence.saturating_sub(self.accounted.reached(it.start));
+        // The author's own joining or compacting is a step of one batch, which writes nothing.
+        let is_one_step = unaccounted(&snapshot.seal.place) == 1
+            && vector.places().iter().map(unaccounted).sum::<u64>() == 1;
+        let to = match snapshot.contribution.cell(key) {
+            Some(cell) if unaccounted(&cell.dot.place) > 0 && rewound_ms == 0 => cell.time,
+            Some(cell) if unaccounted(&cell.dot.place) > 0 => to,
+            _ if is_one_step => return None,
+            // After a join, the cell's last write may hide those of another branch.
+            Some(_) => Some(to).filter(|_| rewound_ms > 0)?,
+            // It may have been deleted and compacted away. Most authors never wrote a shared key.
+            None => Some(to).filter(|_| before.is_some() || !key.starts_with(SHARED))?,
+        };
+        // It begins at the last write that is known, so that a trend can see how late that was.
+        Some((from.min(before.map_or(from, |cell| cell.time)), to))
+    }
+
+    /// For those of the batches up to `places` that are wanted and not yet accounted for.
+    fn give_gaps(
+        &self,
+        query: &Query,
+        author: MemberId,
+        (from, to): (Timestamp, Timestamp),
+        places: &[Place],
+        pager: &mut Pager,
+    ) {
+        let (from, to) = (from.max(query.from), to.min(query.to));
+        let ends = places.iter().filter(|_| from <= to).filter_map(|&Place { start, sequence }| {
+            let (after, through) = query.within(start, self.accounted.reached(start), sequence)?;
+            Some((Place { start, sequence: after }, Place { start, sequence: through }))
+        });
+        for ends in Vec::from_iter(ends).chunks(GAP_STREAMS_MAX) {
+            let (after, through) = ends.iter().copied().unzip();
+            let (key, author) = (query.key.clone(), Some(author));
+            let (after, through) = (Some(after), Some(through));
+            pager.offer(Item::Gap(Query { key, author, from, to, after, through }));
+        }
+    }
+
+    /// Those of a run's updates that are wanted and not yet accounted for. It led to `snapshot`.
+    fn give_updates(&self, query: &Query, run: &Run, snapshot: &Snapshot, pager: &mut Pager) {
+        let (Some(key), Some(base), Some((after, through))) = (
+            snapshot.contribution.keys.slot(&query.key),
+            self.holding.base_of(run),
+            query.within(run.start, self.accounted.reached(run.start), u64::MAX),
+        ) else {
+            return;
+        };
+        let (mut time, mut sequence) = (base.time, base.vector.reached(run.start));
+        let mut rest = Unpack(run.batches_after(sequence).unwrap_or_default());
+        let mut described = description(base, &query.key);
+        while let Ok((batch, _)) = Batch::unpack(&mut rest) {
+            (time, sequence) = (batch.time(time), sequence + 1);
+            let is_wanted =
+                (query.from..=query.to).contains(&time) && sequence > after && sequence <= through;
+            for step in batch.steps {
+                if let Step::Apply(slot, op) = step
+                    && slot == key
+                    && !pager.is_full()
+                    && let Some(action) = action(op, time, &mut described)
+                    && is_wanted
+                {
+                    pager.offer(Item::Update { author: run.author, time, action });
+                }
+            }
+        }
+    }
+}
+
+impl Reach {
+    fn reached(&self, start: StartId) -> u64 {
+        self.0.get(&start).copied().unwrap_or(0)
+    }
+
+    fn covers(&self, places: &[Place]) -> bool {
+        places.iter().all(|place| self.reached(place.start) >= place.sequence)
+    }
+
+    fn extend(&mut self, places: &[Place]) {
+        for place in places {
+            let reached = self.0.entry(place.start).or_default();
+            *reached = place.sequence.max(*reached);
+        }
+    }
+}
+
+/// How far a record says that its author had come.
+fn places(record: &Record) -> Vec<Place> {
+    match record {
+        Record::Run(run, _) => vec![run.end()],
+        Record::Snapshot(manifest) => manifest.vector.places().into(),
+        _ => Vec::new(),
+    }
+}
+
+fn description(base: &Contribution, key: &str) -> Source {
+    match base.cell(key).map(|cell| cell.body) {
+        Some(Body::Register(_, source)) => source,
+        _ => Source::default(),
+    }
+}
+
+/// What a client had asked for. A register is `described` by the readings before this one.
+fn action(op: Op, time: Timestamp, described: &mut Source) -> Option<Action> {
+    if matches!(op, Op::Delete | Op::Prune(Garbage { is_deleted: true, .. })) {
+        *described = Source::default();
+    }
+    Some(match op {
+        Op::Set(value, source) => {
+            *described = source.resolved_at(time).after(std::mem::take(described));
+            match described.is_empty() {
+                true => Action::Set(value),
+                false => Action::Measure(value, described.clone()),
+            }
+        }
+        Op::Add(amount) => Action::Add(amount),
+        Op::Insert(element) => Action::Insert(element),
+        Op::Remove(element) => Action::Remove(element),
+        Op::Delete => Action::Delete,
+        Op::Override(_) | Op::Bury(_) | Op::Prune(_) => return None,
+    })
+}

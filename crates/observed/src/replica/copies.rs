@@ -1,0 +1,241 @@
+//! Copies of a node's own history, which its neighbours take before it may let go of any.
+//!
+//! That a neighbour holds our *state* says nothing of our history: after a cut or in a burst it
+//! takes the sum of the updates, and not the updates. So each closed segment's own records are sent
+//! whole to some *keepers*, and count as shared once those say that they have flushed them.
+//!
+//! Nobody can prove that of its disk, so the word of one is never enough. The keepers have more
+//! weight than liars can, or else they are [`KEEPERS`]. We choose them, in an order drawn at each
+//! start, and pass one over only after a long silence. So answering first gains a liar nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Roster, Timestamp};
+use tidewatch_mesh::Class;
+
+use super::Replica;
+use super::message::Message;
+use super::outbox::{Outbox, PACKET_BYTES};
+use crate::record;
+use crate::state::pack::{Pack, Unpack};
+
+/// As many neighbours as a node on the thinnest link has.
+const KEEPERS: usize = 4;
+/// A segment is seldom over 8 MB, but it opens with the author's whole state.
+const COPY_BYTES_MAX: u64 = 64 << 20;
+/// Every record of an author's has a hash or a signature.
+const RECORD_BYTES_MIN: usize = 32;
+const PART_BYTES_MAX: usize = 32 << 10;
+/// Sent and not yet answered. Well within what a port keeps of one neighbour's mail.
+const WINDOW_BYTES: u64 = 256 << 10;
+/// With no progress for so long, a keeper is sent the rest again. After thrice that it is replaced.
+const PATIENCE: Duration = Duration::from_secs(10);
+const ATTEMPTS: u32 = 3;
+
+/// Names the copy of one segment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub segment: Timestamp,
+    pub content: Hash,
+    pub bytes: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub label: Label,
+    pub offset: u64,
+    pub bytes: Vec<u8>,
+}
+
+/// One author's records of one segment, put end to end.
+#[derive(Debug)]
+pub struct Parcel {
+    label: Label,
+    bytes: Vec<u8>,
+}
+
+impl Parcel {
+    /// None if the segment has no updates of `author`'s.
+    pub fn of(segment: Timestamp, records: Vec<Vec<u8>>, author: MemberId) -> Option<Parcel> {
+        let (own, mut bytes) = (record::thin(records, author), Vec::new());
+        own.iter().find(|it| record::decode(it).is_some_and(|it| it.0.as_run().is_some()))?;
+        own.iter().for_each(|record| bytes.chunk(record));
+        let label = Label { segment, content: Hash::of_bytes(&bytes), bytes: bytes.len() as u64 };
+        Some(Parcel { label, bytes })
+    }
+}
+
+impl Part {
+    pub fn end(&self) -> u64 {
+        self.offset + self.bytes.len() as u64
+    }
+}
+
+impl Label {
+    /// The records, if these are the bytes that it names and they speak of `author` alone.
+    pub fn unpack(&self, bytes: &[u8], author: MemberId) -> Option<Vec<Vec<u8>>> {
+        let (mut rest, mut records) = (Unpack(bytes), Vec::new());
+        while !rest.is_empty() {
+            let record = rest.chunk().ok()?;
+            let is_own = record::author(record) == Some(author) && record.len() >= RECORD_BYTES_MIN;
+            let is_opening = || record::opening_of(&[record.into()]).is_some();
+            (is_own || records.is_empty() && is_opening()).then(|| records.push(record.into()))?;
+        }
+        (Hash::of_bytes(bytes) == self.content).then_some(records)
+    }
+}
+
+#[derive(Debug)]
+struct Transfer {
+    sent: u64,
+    answered: u64,
+    moved_at: Duration,
+    attempts: u32,
+}
+
+#[derive(Debug)]
+pub struct Copies {
+    parcel: Option<Parcel>,
+    transfers: BTreeMap<MemberId, Transfer>,
+    keepers: MemberSet,
+    /// Those who were passed over, and when. They come after all others.
+    silent_at: BTreeMap<MemberId, Duration>,
+    /// Secret, and so is the order of keepers that it gives.
+    salt: Hash,
+    /// Of others' copies: what waits for the disk, and what that has said.
+    unwritten: BTreeMap<MemberId, Part>,
+    receipts: BTreeMap<MemberId, (Label, u64)>,
+}
+
+impl Copies {
+    pub fn new(seed: &[u8; 32]) -> Copies {
+        Copies {
+            salt: Hash::of("keepers", seed),
+            parcel: None,
+            transfers: BTreeMap::new(),
+            keepers: MemberSet::new(),
+            silent_at: BTreeMap::new(),
+            unwritten: BTreeMap::new(),
+            receipts: BTreeMap::new(),
+        }
+    }
+
+    pub fn forget(&mut self, peer: MemberId) {
+        self.transfers.remove(&peer);
+    }
+
+    pub fn take_receipt(&mut self, now: Duration, peer: MemberId, label: Label, held: u64) {
+        let is_current = self.parcel.as_ref().is_some_and(|parcel| parcel.label == label);
+        let Some(transfer) = self.transfers.get_mut(&peer).filter(|_| is_current) else { return };
+        if held == label.bytes {
+            self.transfers.remove(&peer);
+            self.keepers.insert(peer);
+        } else if held < label.bytes {
+            // A liar could keep its place for ever by taking a byte at a time.
+            if held / PART_BYTES_MAX as u64 > transfer.answered / PART_BYTES_MAX as u64 {
+                (transfer.moved_at, transfer.attempts) = (now, 0);
+            }
+            // Only a new attempt goes back, so that a liar can't have the same part sent for ever.
+            transfer.answered = transfer.answered.max(held);
+            transfer.sent = transfer.sent.max(held);
+        }
+    }
+
+    pub fn send(&mut self, now: Duration, (me, roster): (MemberId, &Roster), outbox: &mut Outbox) {
+        self.receipts.retain(|&peer, &mut (label, held)| {
+            let is_ready = outbox.routes.ready.contains(peer);
+            is_ready.then(|| outbox.send(peer, Class::Observed, &Message::Copied(label, held)));
+            !is_ready
+        });
+        let Some(parcel) = &self.parcel else { return };
+        self.transfers.retain(|&peer, transfer| {
+            if now > transfer.moved_at + PATIENCE {
+                (transfer.sent, transfer.moved_at) = (transfer.answered, now);
+                transfer.attempts += 1;
+            }
+            self.silent_at.extend((transfer.attempts == ATTEMPTS).then_some((peer, now)));
+            transfer.attempts < ATTEMPTS
+        });
+        let mut chosen = self.keepers.union(&self.transfers.keys().copied().collect());
+        while !are_enough(&chosen, me, roster) {
+            let others = outbox.routes.ready.difference(&chosen);
+            let others = others.iter().filter(|&peer| roster.active(peer).is_some());
+            let turn = |peer: &MemberId| {
+                (self.silent_at.get(peer), Hash::of("keeper", &(self.salt, peer)))
+            };
+            let Some(peer) = others.min_by_key(turn) else { break };
+            chosen.insert(peer);
+            self.transfers
+                .insert(peer, Transfer { sent: 0, answered: 0, moved_at: now, attempts: 0 });
+        }
+        // The keeper that is furthest behind goes first, or a narrow link would starve it.
+        let mut transfers = Vec::from_iter(&mut self.transfers);
+        transfers.sort_by_key(|(_, transfer)| transfer.sent);
+        for (&peer, transfer) in transfers {
+            let end = parcel.label.bytes.min(transfer.answered + WINDOW_BYTES);
+            while transfer.sent < end && outbox.may_send(peer, Class::History) {
+                let length = PART_BYTES_MAX.min(outbox.room(Class::History).max(PACKET_BYTES));
+                let (label, offset) = (parcel.label, transfer.sent);
+                transfer.sent = end.min(offset + length as u64);
+                let bytes = parcel.bytes[offset as usize..transfer.sent as usize].to_vec();
+                outbox.send(peer, Class::History, &Message::Copy(Part { label, offset, bytes }));
+            }
+            // Our own link's slowness is not the keeper's silence.
+            if transfer.sent == transfer.answered && outbox.room(Class::History) == 0 {
+                transfer.moved_at = now;
+            }
+        }
+    }
+}
+
+fn are_enough(keepers: &MemberSet, me: MemberId, roster: &Roster) -> bool {
+    let others: MemberSet = roster.all_active().map(|(id, _)| id).filter(|&id| id != me).collect();
+    let count = keepers.iter().filter(|&keeper| others.contains(keeper)).count();
+    count > 0
+        && (count >= KEEPERS.min(others.len())
+            || roster.weight_of(keepers) >= roster.honest_minimum())
+}
+
+impl Replica {
+    /// Sends this to keepers, in place of the last, until [`Replica::is_shared`].
+    pub fn share(&mut self, parcel: Parcel) {
+        (self.copies.transfers, self.copies.keepers) = Default::default();
+        self.copies.parcel = Some(parcel);
+    }
+
+    /// Whether enough others have flushed the last parcel.
+    pub fn is_shared(&mut self) -> bool {
+        let is_shared = are_enough(&self.copies.keepers, self.me, &self.roster);
+        self.copies.parcel.take_if(|_| is_shared);
+        is_shared
+    }
+
+    /// What has come of others' copies, for the caller to write down.
+    pub fn take_parts(&mut self) -> BTreeMap<MemberId, Part> {
+        std::mem::take(&mut self.copies.unwritten)
+    }
+
+    /// Answers such a part with how many bytes are `held`. All of them means flushed.
+    pub fn copied(&mut self, author: MemberId, label: Label, held: u64) {
+        self.copies.receipts.insert(author, (label, held));
+    }
+
+    /// One that does not follow on from what waits is dropped, and will be sent again.
+    pub(super) fn take_part(&mut self, author: MemberId, part: Part) {
+        let end = part.offset.saturating_add(part.bytes.len() as u64);
+        if end > part.label.bytes || part.label.bytes > COPY_BYTES_MAX {
+            return;
+        }
+        match self.copies.unwritten.get_mut(&author).filter(|it| it.label == part.label) {
+            Some(waiting)
+                if waiting.end() == part.offset && end - waiting.offset <= WINDOW_BYTES =>
+            {
+                waiting.bytes.extend(part.bytes);
+            }
+            Some(_) => {}
+            None => drop(self.copies.unwritten.insert(author, part)),
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Giving this node's own history to other nodes, and keeping theirs.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use tidewatch_fleet::{MemberId, Timestamp};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use tracing::warn;
+
+use super::{Api, Problem, history};
+use crate::disk::{Arrivals, DiskError};
+
+/// While a copy is under way, and while none is.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+const IDLE_LOOK_EVERY: Duration = Duration::from_millis(500);
+const BUSY_FOR: Duration = Duration::from_secs(2);
+/// A folder may hold months of segments, and listing it takes no more than this part of the time.
+const LISTING_ONE_IN: u32 = 200;
+const RETRY_EVERY: Duration = Duration::from_secs(5);
+
+/// Has each closed segment copied, the oldest first, and notes how far that has come.
+pub async fn share(api: Api) -> Result<(), Problem> {
+    let (me, mut failed) = (api.node.with(|node, _, _| node.me()).await?, None);
+    loop {
+        let (segments, began) = (history::segments(&api), Instant::now());
+        let unshared = spawn_blocking(move || segments.unshared()).await.unwrap_or_default();
+        let mut rest = (began.elapsed() * LISTING_ONE_IN).max(IDLE_LOOK_EVERY);
+        for name in unshared {
+            if let Err(error) = share_one(&api, name, me).await? {
+                if failed.replace(name) != Some(name) {
+                    warn!(
+                        "history can't be shared, so none that is later will be removed: {error}"
+                    );
+                }
+                rest = rest.max(RETRY_EVERY);
+                break;
+            }
+        }
+        sleep(rest).await;
+    }
+}
+
+async fn share_one(
+    api: &Api,
+    name: Timestamp,
+    me: MemberId,
+) -> Result<Result<(), DiskError>, Problem> {
+    let telemetry = api.node.telemetry();
+    match history::with_files(api, move |segments| segments.parcel(name, me)).await? {
+        Err(error) => return Ok(Err(error)),
+        Ok(None) => {}
+        Ok(Some(parcel)) => {
+            telemetry.with(|replica, _, _| replica.share(parcel)).await?;
+            let began = Instant::now();
+            while !telemetry.with(|replica, _, _| replica.is_shared()).await? {
+                sleep(pause(began)).await;
+            }
+        }
+    }
+    let next = name.after(Duration::from_millis(1));
+    history::with_files(api, move |segments| segments.note_shared(next)).await
+}
+
+/// Writes down what neighbours send. A disk that is short takes none, so they look elsewhere.
+pub async fn keep(api: Api) -> Result<(), Problem> {
+    let (telemetry, mut arrivals) = (api.node.telemetry(), Arrivals::default());
+    let (mut receipts, mut busy_at) = (BTreeMap::new(), Instant::now());
+    loop {
+        let parts = telemetry.with(|replica, _, _| {
+            receipts
+                .into_iter()
+                .for_each(|(author, (label, held))| replica.copied(author, label, held));
+            replica.take_parts()
+        });
+        let (parts, segments, room) = (parts.await?, history::segments(&api), api.folder.room());
+        if parts.is_empty() {
+            receipts = BTreeMap::new();
+            sleep(pause(busy_at)).await;
+            continue;
+        }
+        let written = spawn_blocking(move || {
+            let parts = parts.into_iter().filter(|_| !room.is_short());
+            let receipts = parts.filter_map(|(author, part)| {
+                Some((author, (part.label, segments.keep(&mut arrivals, author, &part).ok()?)))
+            });
+            (receipts.collect(), arrivals)
+        });
+        (receipts, arrivals) = written.await.unwrap_or_default();
+        busy_at = Instant::now();
+    }
+}
+
+fn pause(busy_at: Instant) -> Duration {
+    if busy_at.elapsed() < BUSY_FOR { LOOK_EVERY } else { IDLE_LOOK_EVERY }
+}

@@ -1,0 +1,148 @@
+//! What this node keeps of its neighbours' own history, and which of its own they are to get next.
+//!
+//! A copy lies beside the segments, as `NAME.from-MEMBER`. When there are too many, the member that
+//! has most loses its oldest, so one that sends more than its share crowds out only itself.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use tidewatch_fleet::{MemberId, Timestamp};
+use tidewatch_observed::history::{self, Bookmark, Page, Query};
+use tidewatch_observed::{Label, Parcel, Part};
+
+use super::{DAY, Retention, Segments, THINNED, WHOLE};
+use crate::disk::{DiskError, Log};
+use crate::files::flush_folder_of;
+
+const FROM: &str = "from-";
+/// What the smallest copy counts as, which bounds the number of files.
+const FILE_BYTES_MIN: u64 = 16 << 10;
+/// The name of a member's copy that is still arriving.
+const ARRIVING: Timestamp = Timestamp(u64::MAX);
+
+/// Each member's latest copy in this start, and how much of it is here.
+#[derive(Default)]
+pub struct Arrivals(BTreeMap<MemberId, (Label, u64)>);
+
+impl Segments {
+    /// The oldest closed segments that no other node is known to hold.
+    pub fn unshared(&self) -> Vec<Timestamp> {
+        let (shared_before, inode) =
+            (self.shared_before(), |path| fs::metadata(path).map(|it| it.ino()));
+        let mut names = self.names(&[WHOLE, THINNED]);
+        names.retain(|&name| Some(name) >= shared_before);
+        // After a crash in its closing, the last is still the log, and will grow.
+        names.pop_if(|&mut name| {
+            matches!((inode(self.path(name, WHOLE)), inode(self.log.clone())), (Ok(it), Ok(log)) if it == log)
+        });
+        names
+    }
+
+    /// None if this node, `me`, wrote nothing in that segment.
+    pub fn parcel(&self, name: Timestamp, me: MemberId) -> Result<Option<Parcel>, DiskError> {
+        let records = match Log::read(&self.path(name, WHOLE)) {
+            Err(error) if error.is_gone() => Log::read(&self.path(name, THINNED))?,
+            records => records?,
+        };
+        Ok(Parcel::of(name, records, me))
+    }
+
+    /// Gives how many bytes of the copy are here. That is all of them only once it is flushed.
+    pub fn keep(
+        &self,
+        arrivals: &mut Arrivals,
+        author: MemberId,
+        part: &Part,
+    ) -> Result<u64, DiskError> {
+        let (label, arriving) = (part.label, self.path(ARRIVING, &kind(author)));
+        let last = arrivals.0.remove(&author).filter(|(last, _)| *last == label);
+        let mut held = last.map_or(0, |(_, held)| held);
+        if (part.offset..part.end()).contains(&held) && label.segment != ARRIVING {
+            let write = || {
+                fs::create_dir_all(&self.folder)?;
+                let mut options = File::options();
+                let file =
+                    options.write(true).create(held == 0).truncate(held == 0).open(&arriving)?;
+                file.write_all_at(&part.bytes, part.offset)?;
+                (part.end() == label.bytes).then(|| fs::read(&arriving)).transpose()
+            };
+            if let Some(bytes) = write().map_err(DiskError::at("write", &arriving))? {
+                self.remove(ARRIVING, &kind(author))?;
+                let Some(records) = label.unpack(&bytes, author) else { return Ok(0) };
+                self.put(label.segment, &kind(author), &records)?;
+                flush_folder_of(&self.folder).map_err(DiskError::at("create", &self.folder))?;
+            }
+            held = part.end();
+        }
+        arrivals.0.insert(author, (label, held));
+        Ok(held)
+    }
+
+    /// As [`Segments::page`], from the copies that `author`, who is called `name`, has sent.
+    pub fn page_of_copies(
+        &self,
+        (author, name): (MemberId, &str),
+        query: &Query,
+        limits: (Option<Bookmark>, usize),
+    ) -> Page {
+        let mut names = self.names(&[&kind(author)]);
+        names.pop_if(|last| *last == ARRIVING);
+        let read = |name| Log::read(&self.path(name, &kind(author))).unwrap_or_default();
+        history::page_of_copies(name, query, limits, &names, read)
+    }
+
+    /// They are kept as a node's own history is, and in as much room again.
+    pub(super) fn expire_copies(&self, retention: Retention) -> Result<(), DiskError> {
+        let mut copies = self.copies();
+        for (kind, held) in &mut copies.0 {
+            let newest = held.iter().rev().find(|(name, _)| *name != ARRIVING).map(|it| it.0);
+            let is_old = |(name, _): &mut (Timestamp, u64)| {
+                newest
+                    .zip(retention.own_days)
+                    .is_some_and(|(now, days)| now.since(*name) >= DAY * days)
+            };
+            held.extract_if(.., is_old).try_for_each(|(name, _)| self.remove(name, kind))?;
+        }
+        let mut bytes = copies.bytes();
+        while bytes > u64::from(retention.own_mb) * 1_000_000
+            && let Some((kind, (name, size))) = copies.take_next_to_go()
+        {
+            self.remove(name, &kind)?;
+            bytes -= size;
+        }
+        Ok(())
+    }
+
+    pub(super) fn copies(&self) -> Copies {
+        let mut copies = Copies::default();
+        for (name, kind, bytes) in self.list_where(is_copy) {
+            copies.0.entry(kind).or_default().push((name, bytes.max(FILE_BYTES_MIN)));
+        }
+        copies
+    }
+}
+
+/// By kind, which names their author: each one's name and size, oldest first.
+#[derive(Default)]
+pub(super) struct Copies(BTreeMap<String, Vec<(Timestamp, u64)>>);
+
+impl Copies {
+    pub fn bytes(&self) -> u64 {
+        self.0.values().flatten().map(|(_, bytes)| bytes).sum()
+    }
+
+    pub fn take_next_to_go(&mut self) -> Option<(String, (Timestamp, u64))> {
+        let some = self.0.iter_mut().filter(|(_, held)| !held.is_empty());
+        let (kind, held) = some.max_by_key(|(_, held)| held.iter().map(|it| it.1).sum::<u64>())?;
+        Some((kind.clone(), held.remove(0)))
+    }
+}
+
+pub(super) fn is_copy(kind: &str) -> bool {
+    kind.strip_prefix(FROM).is_some_and(|member| member.parse::<u16>().is_ok())
+}
+
+fn kind(author: MemberId) -> String {
+    format!("{FROM}{}", author.0)
+}
