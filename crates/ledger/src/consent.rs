@@ -78,6 +78,8 @@ pub struct Consent {
     pub turbine: Option<String>,
     /// Likewise, the one whose dispatch it clears, relieves or hands over.
     pub crew: Option<String>,
+    /// The last withdrawal of the same at this node, which shows that it was signed since.
+    pub after: Option<Hash>,
     pub signatures: Vec<(String, PersonalSignature)>,
 }
 

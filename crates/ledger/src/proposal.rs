@@ -78,7 +78,7 @@ impl Request {
     /// What people sign, for the member `via` to propose.
     pub fn challenge(&self, fleet: Hash, via: MemberId) -> Hash {
         let Request { decision, operator: _, reason, expires_in, due_in, consent } = self;
-        let consent = consent.as_ref().map(|it| (it.at, &it.turbine, &it.crew));
+        let consent = consent.as_ref().map(|it| (it.at, &it.turbine, &it.crew, it.after));
         Hash::of("consent", &(fleet, via, decision, reason, expires_in, due_in, consent))
     }
 

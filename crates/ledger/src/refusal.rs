@@ -83,7 +83,9 @@ pub enum Refusal {
     SignatureNeeded,
     #[error("the signature is not by the enrolled key of {person}, or not of this request")]
     BadSignature { person: String },
-    #[error("that signature was used before, or is older than many since at this node; sign again")]
+    #[error(
+        "that signature was used or taken back before, or is older than many since at this node; sign again"
+    )]
     SignatureUsed,
     #[error("the turbine, or who is aboard it, is not as the signers were shown")]
     NotAsSigned,

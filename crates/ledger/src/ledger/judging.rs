@@ -82,6 +82,7 @@ impl Ledger {
                 } else {
                     self.work.withdrawn.insert(withdrawn, proposal.author());
                 }
+                self.work.heed_withdrawal(&case, withdrawn);
                 let case = self.case(crypto, &before, withdrawn);
                 entries.extend(self.record(&case, withdrawn, Err(Refusal::Withdrawn)));
             }

@@ -60,10 +60,11 @@ impl Ledger {
         self.work.scope(enclosed.as_ref().map_or(&request.decision, Proposal::decision))
     }
 
-    /// What people are to sign along with a request that is drafted at this time.
-    pub fn consent(&self, request: &Request, at: Timestamp) -> Consent {
+    /// What people are to sign along with a request that is drafted at this node and time.
+    pub fn consent(&self, request: &Request, via: MemberId, at: Timestamp) -> Consent {
         let (turbine, crew) = (self.scope(request).turbine, self.work.crew(&request.decision));
-        Consent { at, turbine, crew: crew.cloned(), signatures: Vec::new() }
+        let after = self.work.retakes.last(&request.decision, via);
+        Consent { at, turbine, crew: crew.cloned(), after, signatures: Vec::new() }
     }
 
     /// What a proposal would withdraw, if it is a withdrawal that would now be granted.

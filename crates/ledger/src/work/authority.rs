@@ -147,7 +147,20 @@ impl Work {
         if consent.turbine != turbine && !has_ended || !is_of_its_crew {
             return Err(Refusal::NotAsSigned);
         }
+        let withdrawal = self.retakes.last(&case.request.decision, case.author);
+        if withdrawal.is_some_and(|it| consent.after != Some(it)) {
+            return Err(Refusal::SignatureUsed);
+        }
         Ok(needed)
+    }
+
+    /// For a withdrawal that was granted. Its signer's other signatures of the same go with it.
+    pub fn heed_withdrawal(&mut self, case: &Case, withdrawn: &Proposal) {
+        let Ok((Authority::People(owner), _)) = self.authority(&case.of(withdrawn)) else { return };
+        let signer = case.request.signatures().first().map(|(name, _)| name.clone());
+        if owner == [Signer::OneOf(Vec::from_iter(signer))] {
+            self.retakes.insert(withdrawn.decision(), withdrawn.author(), case.id, &self.lockouts);
+        }
     }
 
     fn challenge(&self, case: &Case) -> (Hash, Signed) {

@@ -5,6 +5,7 @@
 //! token stands where a person would.
 
 mod authority;
+mod retakes;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, MemberId, Roster, Timestamp};
 
+use self::retakes::Retakes;
 use crate::lockouts::{self, Lockouts};
 use crate::spent::Spent;
 use crate::withdrawn::Withdrawn;
@@ -37,6 +39,7 @@ pub(crate) struct Work {
     pub offers: Vec<Offer>,
     pub spent: Spent,
     pub withdrawn: Withdrawn,
+    pub retakes: Retakes,
     /// If this one was refounded. People go on signing for the first, so that a lock that was
     /// pending there still holds here.
     pub first_fleet: Option<Hash>,
@@ -82,8 +85,8 @@ pub(crate) enum Change {
 impl Work {
     /// All of it but the register, in the order of its binary form.
     pub fn after_register(&self) -> impl Serialize {
-        let Work { register: _, lockouts, offers, spent, withdrawn, first_fleet } = self;
-        (lockouts, offers, spent, withdrawn, first_fleet)
+        let Work { register: _, lockouts, offers, spent, withdrawn, retakes, first_fleet } = self;
+        (lockouts, offers, spent, withdrawn, retakes, first_fleet)
     }
 
     /// A small copy, on which to try what concerns one lockout.

@@ -98,6 +98,29 @@ fn nor_can_a_node_withdraw_an_unsigned_copy_by_itself() {
 }
 
 #[test]
+fn a_node_that_had_it_signed_twice_can_not_play_the_one_that_was_not_withdrawn() {
+    let (mut fleet, shown) = leaving();
+    let (now, off) = (fleet.time, shown.decision.clone());
+    fleet.wait(Duration::from_secs(50));
+    let kept = fleet.signed(HERE, &["ada"], off.clone());
+    fleet.time = now;
+    let shown = fleet.sign_request(HERE, shown);
+    fleet.ask(THERE, &["ada"], withdraw(&shown)).unwrap();
+    fleet.wait(Duration::from_secs(60));
+    assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignatureUsed));
+    assert_eq!(fleet.ask(HERE, &["ada"], off).map(drop), Ok(()), "she may sign again");
+}
+
+#[test]
+fn nobody_else_can_take_her_signature_back_by_withdrawing_one_of_their_own() {
+    let (mut fleet, hers) = leaving();
+    let his = fleet.signed(HERE, &["bo"], hers.decision.clone());
+    let his = fleet.sign_request(HERE, his);
+    fleet.ask(THERE, &["bo"], withdraw(&his)).unwrap();
+    assert_eq!(fleet.submit(HERE, hers).map(drop), Ok(()));
+}
+
+#[test]
 fn another_signature_of_the_same_millisecond_does_not_make_it_too_late() {
     let (mut fleet, request) = leaving();
     let off = fleet.sign_request(HERE, request);

@@ -147,7 +147,8 @@ mod tests {
         let (ours, other) = (Hash([1; 32]), Hash([2; 32]));
         let drafted = |decision, turbine: &str| {
             let turbine = Some(turbine.into());
-            let consent = Consent { at: Timestamp(0), turbine, crew: None, signatures: vec![] };
+            let consent =
+                Consent { at: Timestamp(0), turbine, crew: None, after: None, signatures: vec![] };
             Request { consent: Some(consent.into()), ..Request::by("desk", decision) }
         };
         let lock_on = |lockout| Decision::LockOn { lockout, person: "ada".into() };
@@ -170,7 +171,8 @@ mod tests {
         let asked = json!({"kind": "handover", "grant": grant, "to": "sue"});
         let holds = |named: Named, crew: Option<&str>| {
             let (turbine, crew) = (Some("T042".into()), crew.map(String::from));
-            let consent = Consent { at: Timestamp(0), turbine, crew, signatures: vec![] };
+            let consent =
+                Consent { at: Timestamp(0), turbine, crew, after: None, signatures: vec![] };
             let request = Request::by("desk", Decision::Handover { grant, to: "sue".into() });
             is_faithful(&Request { consent: Some(consent.into()), ..request }, &asked, Some(&named))
         };
