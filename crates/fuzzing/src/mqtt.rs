@@ -17,7 +17,7 @@ const PACKET_BYTES_MAX: u32 = 1 << 16;
 /// repeating.
 pub fn run(input: &[u8]) {
     if let Ok(mapping) = String::from_utf8_lossy(input).parse::<Mapping>() {
-        let _ = (mapping.filter(), mapping.check("p001"));
+        let _ = (mapping.check("p001"), mapping::filters(&[mapping]));
     }
     let mappings = ["scada/=p001/plant/".parse().expect("it is a mapping")];
     let mut group = Group::new("p001", "wind");

@@ -143,6 +143,7 @@ struct Spread {
 }
 
 fn main() -> ExitCode {
+    tidewatch::logging::abort_on_panic();
     let done = match Cli::parse().command {
         Command::Run { setup, keep } => confined(Network::Private, |life| run(&setup, keep, life)),
         Command::Report { record } => report_again(&record),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use opcua::client::Session;
 use opcua::types::NodeId;
 use serde::Deserialize;
@@ -83,7 +83,9 @@ impl Address {
 
 impl Config {
     pub fn read(path: &Path) -> Result<Config> {
-        let config: Config = toml::from_str(&tidewatch::files::read(path)?)
+        let text = tidewatch::files::read(path)?;
+        let config: Config = toml::from_str(&text)
+            .map_err(|error| anyhow!(without_quoting(&error, &text)))
             .with_context(|| format!("{} is not this bridge's settings", path.display()))?;
         // Otherwise the loss of one source would mark another's readings stale.
         let mut names = BTreeSet::new();
@@ -93,4 +95,14 @@ impl Config {
         }
         Ok(Config { pki: path.with_file_name("").join(&config.pki), ..config })
     }
+}
+
+/// The library's own words show the line, and the value that it stumbled on. Either may be a password.
+fn without_quoting(error: &toml::de::Error, text: &str) -> String {
+    let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+    let flaw = match error.message() {
+        missing if missing.starts_with("missing field") => missing,
+        other => other.split(['"', '`']).next().unwrap_or_default(),
+    };
+    format!("line {}: {}", before.matches('\n').count() + 1, flaw.trim_end())
 }

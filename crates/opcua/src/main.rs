@@ -12,16 +12,20 @@ mod readings;
 mod server;
 mod session;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::thread;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use tidewatch::bridge::{self, Watch, Writer, for_ever};
 use tidewatch::client::Connection;
 
 use self::config::Config;
 use self::identity::Identity;
+
+#[cfg(panic = "abort")]
+compile_error!("one bad handshake would end this program, and the retractions that it carries");
 
 /// Bridge a plant's OPC UA servers and clients to a Tidewatch node.
 #[derive(Parser)]
@@ -50,7 +54,7 @@ fn main() -> Result<()> {
     }
     let watch = &Watch::start(node);
     let dropped_key = format!("{name}/opcua/dropped");
-    let writer = &Writer { node: node.clone(), dropped_key, stale_after_s: *stale_after_s };
+    let writer = &Writer::new(node, dropped_key, *stale_after_s);
 
     thread::scope(|threads| {
         for (serve, turbines) in &served {
@@ -75,7 +79,10 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-/// A runtime for one attempt at one job. Whatever the attempt started ends with it.
+/// A runtime for one attempt at one job. Whatever the attempt started ends with it, and so does a
+/// panic in the library, which a stranger's bytes can cause.
 fn block_on<T>(job: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(job)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let attempt = AssertUnwindSafe(|| runtime.block_on(job));
+    catch_unwind(attempt).unwrap_or_else(|_| bail!("it panicked"))
 }

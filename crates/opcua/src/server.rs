@@ -94,7 +94,13 @@ fn add_turbines(nodes: &SimpleNodeManager, namespace: u16, watch: &Watch, turbin
                     // With no value, as the standard asks. Were the old one kept, the library would
                     // not tell a subscriber that its quality had changed.
                     State::Unknown => Err(StatusCode::BadNoCommunication),
-                    State::Locked | State::Free => Ok(DataValue::new_now(field(&state))),
+                    // With no source time: the library holds back a change that is dated before the
+                    // last one, as all are after a clock is put back.
+                    State::Locked | State::Free => Ok(DataValue {
+                        source_timestamp: None,
+                        source_picoseconds: None,
+                        ..DataValue::new_now(field(&state))
+                    }),
                 }
             });
         }

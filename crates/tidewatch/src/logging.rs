@@ -1,7 +1,7 @@
 //! The log for people, on standard error. `TIDEWATCH_LOG` says how much of it to write.
 
-use std::env;
 use std::io::{self, IsTerminal};
+use std::{env, panic, process};
 
 use anyhow::{Context, Result};
 use tracing_subscriber::filter::Targets;
@@ -21,4 +21,13 @@ pub fn start() -> Result<()> {
         // Its way to report a full disk under the log is to panic.
         .log_internal_errors(false);
     Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
+}
+
+/// A broken invariant must stop the whole program, not one of its threads.
+pub fn abort_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |broken| {
+        report(broken);
+        process::abort()
+    }));
 }

@@ -22,6 +22,7 @@ pub struct Status {
     pub name: String,
     pub state: State,
     pub standing: Standing,
+    pub first_fleet: Hash,
     /// Since this start.
     pub has_been_live: bool,
     /// The order here is at least as new as this.
@@ -65,6 +66,7 @@ impl Node {
         Status {
             name: me.map(|me| me.name.clone()).unwrap_or_default(),
             standing: me.map(|me| me.standing).unwrap_or_default(),
+            first_fleet: ledger.first_fleet(),
             state: self.state(now),
             has_been_live: proven.is_some(),
             as_of: proven.map_or(ledger.agreed_time(), on_our_clock),

@@ -32,7 +32,7 @@ fn main() -> ExitCode {
         Some(named) if named.is_empty() => Character::all(),
         named => named.as_deref().unwrap_or_default(),
     };
-    // A release build aborts on a panic, so the seed must be out before then.
+    // A panic is of no use without its seed.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         println!("seed {}: {}", SEED.get(), panic.to_string().replace('\n', " "));

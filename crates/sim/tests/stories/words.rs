@@ -177,6 +177,32 @@ fn a_node_that_holds_a_retraction_calls_that_turbine_unsafe_and_takes_no_word_ag
 }
 
 #[test]
+fn a_word_that_is_taken_back_in_a_cut_is_never_granted_however_much_waits_between_them() -> Outcome
+{
+    for restarts in [false, true] {
+        let mut site = Site::at_work(1)?;
+        site.cut();
+        site.fleet.run(seconds(10))?;
+        let word = site.isolate(None).unwrap();
+        for number in 0..35 {
+            let other = Decision::Retraction(Retracted::Turbine(format!("T{}", 1 + number % 7)));
+            let request = Request { reason: Some("x".repeat(500)), ..Request::by("plant", other) };
+            site.fleet.propose(PLATFORM, request).unwrap().unwrap();
+        }
+        site.fleet.run(seconds(25))?;
+        site.retract()?;
+        site.fleet.run(seconds(25))?;
+        if restarts {
+            site.restart(None);
+        }
+        site.fleet.heal();
+        site.settle()?;
+        assert_eq!(verdict(&site.fleet, 1, word), Some(Err(Refusal::Superseded)));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_node_on_an_empty_disk_takes_a_retraction_and_refuses_nothing_by_that_disk() -> Outcome {
     let mut site = Site::at_work(1)?;
     site.isolate(None).unwrap();

@@ -73,6 +73,9 @@ pub struct Status {
     /// The hash of the genesis file.
     #[schema(value_type = String)]
     pub fleet: Hash,
+    /// The same, unless the fleet was refounded. It never changes.
+    #[schema(value_type = String)]
+    pub first_fleet: Hash,
     /// Why it can save nothing, if it can't.
     pub disk_failure: Option<String>,
     /// The release that it runs.

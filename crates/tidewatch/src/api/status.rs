@@ -34,6 +34,7 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
         name: status.name,
         state: status.state.into(),
         standing: status.standing,
+        first_fleet: status.first_fleet,
         has_been_live: status.has_been_live,
         as_of: status.as_of.into(),
         time: now.wall.into(),

@@ -10,8 +10,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use rumqttc::Transport;
+use tidewatch_fleet::Hash;
 
 use super::{v3, v5};
+use crate::cli::print;
 use crate::files;
 
 /// How many messages the broker is asked to send ahead of their acknowledgements.
@@ -60,7 +62,8 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn for_bridge(&self, bridge: &str) -> Result<Broker> {
+    /// Nodes of two fleets may have one name, and must not have one session.
+    pub fn for_bridge(&self, bridge: &str, fleet: Hash) -> Result<Broker> {
         let (host, port) = (self.broker.rsplit_once(':'))
             .and_then(|(host, port)| Some((host.into(), port.parse().ok()?)))
             .with_context(|| format!("--broker is HOST:PORT, not {:?}", self.broker))?;
@@ -70,7 +73,7 @@ impl Settings {
         };
         let password = self.broker_password.clone().unwrap_or_default();
         let login = self.broker_user.clone().map(|user| (user, password));
-        let (version, bridge) = (self.mqtt_version, bridge.into());
+        let (version, bridge) = (self.mqtt_version, format!("{}-{bridge}", print::short(fleet)));
         Ok(Broker { host, port, transport, login, version, bridge })
     }
 }
@@ -141,14 +144,20 @@ pub struct Message {
     payload: Option<Bytes>,
     /// It was published before this subscription, perhaps days before.
     pub is_retained: bool,
+    /// The broker says that it has sent it before.
+    pub is_resent: bool,
     /// Zero for one that takes no acknowledgement.
-    id: u16,
+    pub id: u16,
 }
 
 impl Message {
     pub fn new(topic: String, payload: Bytes, is_retained: bool, id: u16) -> Message {
         let payload = (payload.len() <= PAYLOAD_BYTES_MAX).then_some(payload);
-        Message { topic, payload, is_retained, id }
+        Message { topic, payload, is_retained, is_resent: false, id }
+    }
+
+    pub fn resent(self, is_resent: bool) -> Message {
+        Message { is_resent, ..self }
     }
 
     pub fn payload(&self) -> Result<&[u8]> {

@@ -9,16 +9,24 @@ use anyhow::Result;
 
 use super::broker::{Broker, Delivery, Message, OnDisconnect};
 use super::mapping::{self, Mapping};
+use super::replays::Saved;
 use super::sparkplug::Group;
 use crate::bridge::{Change, Writer};
 
-pub fn save_messages(writer: &Writer, broker: &Broker, map: &[Mapping]) -> Result<Infallible> {
+pub fn save_messages(
+    writer: &Writer,
+    broker: &Broker,
+    map: &[Mapping],
+    saved: &mut Saved,
+) -> Result<Infallible> {
     let session = broker.connect("in", OnDisconnect::Queue)?;
-    session.requests.subscribe(map.iter().map(Mapping::filter).collect())?;
+    session.requests.subscribe(mapping::filters(map))?;
+    saved.reconnect();
     loop {
         let messages = session.messages(Duration::MAX)?;
         // Saving a retained message would make it look new.
-        writer.apply(messages.iter().filter(|message| !message.is_retained).flat_map(|message| {
+        let news = messages.iter().filter(|message| saved.is_news(message) && !message.is_retained);
+        writer.apply(news.flat_map(|message| {
             match message.payload().and_then(|it| mapping::updates(map, &message.topic, it)) {
                 Ok(updates) => updates.into_iter().map(Change::Update).collect(),
                 Err(why) => vec![Change::dropped(&message.topic, why)],

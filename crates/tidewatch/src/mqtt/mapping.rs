@@ -3,6 +3,7 @@
 //! A broker delivers at least once, so only updates that bear repeating are offered. There is no
 //! `add`: a meter publishes its running total.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -68,10 +69,6 @@ impl FromStr for Mapping {
 }
 
 impl Mapping {
-    pub fn filter(&self) -> String {
-        format!("{}#", self.topics)
-    }
-
     pub fn covers(&self, topic: &str) -> bool {
         topic.starts_with(&self.topics)
     }
@@ -109,6 +106,14 @@ impl Mapping {
         ensure!(!updates.is_empty(), "the payload has none of the fields that its mapping picks");
         Ok(updates)
     }
+}
+
+/// What to subscribe to. No two overlap, since a broker may send a message once for each.
+pub fn filters(mappings: &[Mapping]) -> Vec<String> {
+    let is_within =
+        |it: &Mapping, wider: &Mapping| it.topics != wider.topics && wider.covers(&it.topics);
+    let widest = mappings.iter().filter(|it| !mappings.iter().any(|wider| is_within(it, wider)));
+    Vec::from_iter(BTreeSet::from_iter(widest.map(|it| format!("{}#", it.topics))))
 }
 
 /// The updates that a message asks for, by the first mapping that covers its topic.

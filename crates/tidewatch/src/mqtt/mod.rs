@@ -8,6 +8,7 @@ mod broker;
 mod inbound;
 pub mod mapping;
 pub mod outbound;
+mod replays;
 pub mod sparkplug;
 mod turbines;
 mod v3;
@@ -24,6 +25,7 @@ use tidewatch_fleet::Hash;
 
 use self::mapping::Mapping;
 use self::outbound::Bookmark;
+use self::replays::Saved;
 use self::turbines::Isolations;
 use crate::bridge::{self, Watch, Writer, for_ever};
 use crate::client::Connection;
@@ -101,14 +103,14 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     let served = bridge::wait_for(node, writes)?;
     let name = &served.name;
     let bridge = args.name.as_ref().map_or(name.clone(), |own| format!("{name}.{own}"));
-    let broker = &args.broker.for_bridge(&bridge)?;
+    let broker = &args.broker.for_bridge(&bridge, served.first_fleet)?;
     for mapping in &args.map {
         mapping.check(name)?;
         for own in [&args.publish, &args.state, &args.isolation].into_iter().flatten() {
             ensure!(!mapping.covers(own), "{own} is not for readings, and --map covers it");
         }
     }
-    let _name = claim_name(served.fleet, &bridge)?;
+    let _name = claim_name(served.first_fleet, &bridge)?;
     let outbound = match (&args.publish, &args.bookmark) {
         (Some(topic), Some(path)) => Some((topic, Bookmark::open(path, served.fleet)?)),
         _ => None,
@@ -119,11 +121,12 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     };
     turbines.iter().try_for_each(|turbine| topic(turbine).map(drop))?;
     let dropped_key = format!("{name}/mqtt/malformed");
-    let writer = &Writer { node: node.clone(), dropped_key, stale_after_s: args.stale_after };
+    let writer = &Writer::new(node, dropped_key, args.stale_after);
 
     thread::scope(|threads| {
         if !args.map.is_empty() {
-            let run = || inbound::save_messages(writer, broker, &args.map);
+            let (writer, mut saved) = (writer.waiting_for_room(), Saved::default());
+            let run = move || inbound::save_messages(&writer, broker, &args.map, &mut saved);
             threads.spawn(move || for_ever("saving messages", run));
         }
         for group in &args.sparkplug {

@@ -46,8 +46,8 @@ fn packet(event: Event) -> Option<Packet> {
             }
         }
         Incoming::PubAck(_) => Packet::Published { refusal: None },
-        Incoming::Publish(Publish { topic, payload, retain, pkid, .. }) => {
-            Packet::Message(Message::new(topic, payload, retain, pkid))
+        Incoming::Publish(Publish { topic, payload, retain, dup, pkid, .. }) => {
+            Packet::Message(Message::new(topic, payload, retain, pkid).resent(dup))
         }
         _ => return None,
     })

@@ -61,9 +61,9 @@ fn packet(event: Event) -> Option<Packet> {
                 reason => Some(format!("{reason:?}")),
             },
         },
-        Incoming::Publish(Publish { topic, payload, retain, pkid, .. }) => {
+        Incoming::Publish(Publish { topic, payload, retain, dup, pkid, .. }) => {
             let topic = String::from_utf8_lossy(&topic).into_owned();
-            Packet::Message(Message::new(topic, payload, retain, pkid))
+            Packet::Message(Message::new(topic, payload, retain, pkid).resent(dup))
         }
         _ => return None,
     })

@@ -535,3 +535,14 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
         named = retraction;
     }
 }
+
+#[test]
+fn a_set_that_is_full_holds_up_no_removal_behind_it() {
+    let plant = Plant::new();
+    let (_broker, _bridge) = (plant.broker(""), plant.bridge());
+    let inserts = (0..70).map(|it| json!({"insert": format!("{it:4000}")}).to_string());
+    plant.publish("scada/alarms", &inserts.collect::<Vec<_>>().join("\n"));
+    plant.publish("scada/last", "1");
+    until("the message behind them", || plant.value("p001/last") == 1);
+    until("the count", || plant.value("p001/mqtt/malformed") == 5);
+}

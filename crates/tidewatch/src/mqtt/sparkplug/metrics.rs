@@ -1,6 +1,6 @@
 //! The metrics of one edge node or device, as its birth declared them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use srad_types::constants::BDSEQ;
@@ -9,7 +9,7 @@ use tidewatch_fleet::Timestamp;
 use tidewatch_observed::Value;
 
 use crate::api::{Quality, Scalar, Time, Update};
-use crate::bridge::Change;
+use crate::bridge::{Change, check_texts};
 
 /// A key is no longer. It also bounds how deep templates can nest.
 const NAME_BYTES_MAX: usize = 256;
@@ -32,8 +32,8 @@ struct Pass<'a> {
     time: Option<u64>,
     changes: &'a mut Vec<Change>,
     all_declared: bool,
-    /// The metrics whose last write was historical.
-    overwritten: BTreeSet<String>,
+    /// The metrics whose last write was historical, and that write.
+    overwritten: BTreeMap<String, Update>,
 }
 
 impl Metrics {
@@ -53,11 +53,17 @@ impl Metrics {
     }
 
     fn take(&mut self, payload: &Payload, is_birth: bool, changes: &mut Vec<Change>) -> bool {
-        let (time, overwritten) = (payload.timestamp, BTreeSet::new());
+        let (time, overwritten) = (payload.timestamp, BTreeMap::new());
         let mut pass = Pass { is_birth, time, changes, all_declared: true, overwritten };
         self.take_all("", &payload.metrics, &mut pass);
-        // History is made of writes, and the last write stands. So the live value is put back.
-        let live = pass.overwritten.iter().filter_map(|name| self.declared[name].live.clone());
+        // History is made of writes, and the last write stands. So the live value is put back, and
+        // where there is none the old one is marked as no present reading.
+        let live = pass.overwritten.into_iter().map(|(name, old)| {
+            self.declared[&name]
+                .live
+                .clone()
+                .unwrap_or(Update { quality: Some(Quality::Bad), ..old })
+        });
         pass.changes.extend(live.map(Change::Update));
         pass.all_declared
     }
@@ -102,6 +108,12 @@ impl Metrics {
         };
         let (set, quality) = match (value(metric, declared.datatype)?, &declared.live) {
             (Some(value), _) => (Some(Scalar(value)), quality(metric)),
+            // A null takes a few bytes, so a run of them must not each copy a long text.
+            (None, Some(Update { set: Some(Scalar(Value::Text(_))), quality, .. }))
+                if *quality == Some(Quality::Bad) || metric.is_historical() =>
+            {
+                return Ok(());
+            }
             (None, Some(live)) => (live.set.clone(), Quality::Bad),
             (None, None) => return Ok(()),
         };
@@ -116,8 +128,9 @@ impl Metrics {
             },
             ..Update::default()
         };
+        check_texts(&update)?;
         if metric.is_historical() {
-            pass.overwritten.insert(name.into());
+            pass.overwritten.insert(name.into(), update.clone());
         } else {
             pass.overwritten.remove(name);
             declared.live = Some(update.clone());

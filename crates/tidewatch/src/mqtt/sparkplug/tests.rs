@@ -94,3 +94,22 @@ fn a_template_is_a_folder_and_properties_give_unit_and_quality() {
         ["p/wind/e/d/ gone", "p/wind/e/d/rotor/speed 1.5rpm Bad"]
     );
 }
+
+#[test]
+fn history_is_no_good_reading_of_a_sensor_that_is_down() {
+    let mut group = group();
+    let down = Metric { is_null: Some(true), ..declare("t", 1, DataType::Int8, IntValue(0)) };
+    hear(&mut group, "NBIRTH/e", 0, &[down]);
+    let old = Metric { is_historical: Some(true), ..by_alias(1, IntValue(3)) };
+    assert_eq!(hear(&mut group, "NDATA/e", 1, &[old]), ["p/wind/e/t 3 Good", "p/wind/e/t 3 Bad"]);
+}
+
+#[test]
+fn nulls_copy_a_text_once_and_an_oversized_one_never() {
+    let nulls = vec![Metric { is_null: Some(true), ..by_alias(1, IntValue(0)) }; 100];
+    for (bytes, copies) in [(4096, 1), (4097, 0)] {
+        let (mut group, text) = (group(), metric::Value::StringValue("x".repeat(bytes)));
+        hear(&mut group, "NBIRTH/e", 0, &[declare("t", 1, DataType::String, text)]);
+        assert_eq!(hear(&mut group, "NDATA/e", 1, &nulls).len(), copies);
+    }
+}

@@ -1,0 +1,13 @@
+# edges-8: a handshake aborts the bridge
+
+**How it showed.** A stranger's handshake of 255 bytes ended the OPC UA bridge, which also carries retractions.
+
+**Cause.** The library panics on it, and release builds aborted on any panic.
+
+**Fix.** Release builds unwind, so the panic ends one connection, or one attempt at one job. The node and the lab abort from a
+panic hook instead, in every build. The library's slices are still unchecked.
+
+**Tests.** The case `opcua_short_handshake`, which now plays the same on debug and release builds. The bridge does not compile
+with `panic = "abort"`.
+
+**Cost.** Release programs carry unwinding code. What that costs in size or speed was not measured.
