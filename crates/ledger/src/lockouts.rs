@@ -145,7 +145,7 @@ impl Lockout {
 pub(crate) struct Lockouts {
     /// By the canonical name.
     by_turbine: BTreeMap<String, Lockout>,
-    /// The turbines, by that name too, whose last word is a retraction. It outlasts their lockouts.
+    /// Both forms of each turbine's name whose last word is a retraction. It outlasts a lockout.
     retracted: BTreeSet<String>,
     /// Counting afresh for each lockout of a flood would take seconds in every round.
     #[serde(skip)]
@@ -196,7 +196,7 @@ impl Lockouts {
     }
 
     pub fn is_retracted(&self, turbine: &str) -> bool {
-        self.retracted.contains(&canonical(turbine))
+        self.retracted.contains(&canonical(turbine)) || self.retracted.contains(&joined(turbine))
     }
 
     pub fn make(&mut self, change: Change, position: u64) {
@@ -209,8 +209,8 @@ impl Lockouts {
             }
             Change::Free { turbine } => self.free(&turbine),
             Change::Word { turbine, word } => {
-                let turbine = self.on(&turbine).map_or(&turbine, |live| &live.turbine);
-                self.note(canonical(turbine), word, position);
+                let turbine = self.on(&turbine).map_or(turbine, |live| live.turbine.clone());
+                self.note(&turbine, word, position);
             }
         }
     }
@@ -229,17 +229,19 @@ impl Lockouts {
         lockout.dispatch.iter().for_each(|dispatch| self.crews.remove(&dispatch.crew));
     }
 
-    fn note(&mut self, turbine: String, word: Isolation, position: u64) {
-        if let Some(lockout) = self.by_turbine.get_mut(&turbine) {
+    fn note(&mut self, turbine: &str, word: Isolation, position: u64) {
+        if let Some(lockout) = self.by_turbine.get_mut(&canonical(turbine)) {
             (lockout.isolation, lockout.changed_at) = (Some(word), position);
             if !word.isolated {
                 lockout.retraction = Some(position);
             }
         }
-        if word.isolated {
-            self.retracted.remove(&turbine);
-        } else if self.retracted.len() < RETRACTED_MAX {
-            self.retracted.insert(turbine);
+        for form in [canonical(turbine), joined(turbine)] {
+            if word.isolated {
+                self.retracted.remove(&form);
+            } else if self.retracted.len() < RETRACTED_MAX {
+                self.retracted.insert(form);
+            }
         }
     }
 

@@ -34,5 +34,5 @@ pub use shares::Shares;
 pub use state::cell::Kind;
 pub use state::source::{Quality, Source};
 pub use state::value::Value;
-pub use update::{Action, BATCH_UPDATES_MAX, TEXT_BYTES_MAX, Update, WriteError, compose};
+pub use update::{Action, BATCH_UPDATES_MAX, Update, WriteError, compose};
 pub use view::{Content, Reading, STALE_AFTER, View};

@@ -58,6 +58,8 @@ pub(crate) struct Pool {
     backlog: BTreeSet<Origin>,
     /// For each withdrawal here that would be granted, what it withdraws.
     withdrawing: BTreeMap<Origin, (Origin, Hash)>,
+    /// For each word of isolation here, a retraction by its author that takes it back.
+    retracted: BTreeMap<Origin, Origin>,
     /// Oldest first, with the time at which each is dropped.
     words: VecDeque<(Duration, NoteId)>,
     /// Notes that were dropped, and are refused for a while, lest they circulate for ever.
@@ -247,16 +249,40 @@ impl Pool {
         {
             self.withdrawing.insert(proposal.origin(), withdrawn);
         }
+        self.heed_retraction(proposal, ledger);
+    }
+
+    /// Either of the two may have come first, as after a restart.
+    fn heed_retraction(&mut self, new: &Proposal, ledger: &Ledger) {
+        if !matches!(new.decision(), Decision::Isolation { .. } | Decision::Retraction(_)) {
+            return;
+        }
+        let first = Origin { author: new.author(), start: StartId(0), sequence: 0 };
+        let its_authors =
+            self.notes.range(NoteId::Proposal(first)..).map_while(|(_, held)| match &held.note {
+                Verified::Proposal(it) if it.author() == new.author() => Some(it.as_ref()),
+                _ => None,
+            });
+        for (word, retraction) in its_authors.flat_map(|old| [(old, new), (new, old)]) {
+            if let Decision::Isolation { lockout, .. } = word.decision()
+                && ledger.would_retract(retraction).is_some_and(|it| it.id == *lockout)
+            {
+                self.retracted.insert(word.origin(), retraction.origin());
+            }
+        }
     }
 
     /// These are neither carried nor offered, since they are older than their withdrawals and would
-    /// be ordered first. A withdrawal encloses its proposal, so that still gets its verdict.
+    /// be ordered first. A withdrawal encloses its proposal, so that still gets its verdict. A word
+    /// of isolation would be a permit meanwhile, and waits until its retraction is ordered.
     pub fn withheld(&self) -> BTreeSet<Origin> {
         // What is enclosed may be a forgery that only bears another's origin.
         let is_here = |(origin, id): &&(Origin, Hash)| {
             self.proposal(*origin).is_some_and(|it| it.id() == *id)
         };
-        self.withdrawing.values().filter(is_here).map(|&(origin, _)| origin).collect()
+        let withdrawn = self.withdrawing.values().filter(is_here).map(|&(origin, _)| origin);
+        let retracted = self.retracted.iter().filter(|(_, by)| self.proposal(**by).is_some());
+        withdrawn.chain(retracted.map(|(&word, _)| word)).collect()
     }
 
     pub fn is_surplus(&self, origin: Origin) -> bool {
@@ -325,6 +351,7 @@ impl Pool {
             if let NoteId::Proposal(origin) = id {
                 self.backlog.remove(&origin);
                 self.withdrawing.remove(&origin);
+                self.retracted.remove(&origin);
             }
         }
     }

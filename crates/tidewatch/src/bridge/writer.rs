@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use anyhow::ensure;
 use serde_json::json;
 use tidewatch_observed::state::Flaw;
-use tidewatch_observed::{TEXT_BYTES_MAX, Value, WriteError};
+use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
+use tidewatch_observed::{Value, WriteError};
 
 use super::Backoff;
 use crate::api::{Kind, Problem, Quality, Reading, Readings, Saved, Scalar, Update};

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::canonical;
+use tidewatch_ledger::{canonical, is_same_name};
 
 use super::broker::{Broker, Delivery, KEEP_ALIVE, Message, OnDisconnect};
 use crate::api::Time;
@@ -66,12 +66,12 @@ fn word_in(message: &Message) -> Result<Word> {
     Ok(Word::Isolated { lockout, after })
 }
 
-/// Each turbine's word, by its canonical name.
+/// Each turbine's word, by its name.
 pub struct Isolations(BTreeMap<String, IsolationWord>);
 
 impl Isolations {
     pub fn of(turbines: &[String]) -> Isolations {
-        Isolations(turbines.iter().map(|it| (canonical(it), IsolationWord::on(it))).collect())
+        Isolations(turbines.iter().map(|it| (it.clone(), IsolationWord::on(it))).collect())
     }
 
     /// The session has no queue. What the broker has retained is the latest word that it knows.
@@ -113,11 +113,12 @@ impl Isolations {
         prefix: &str,
         changed: &mut BTreeSet<String>,
     ) -> Result<()> {
-        let turbine = canonical(message.topic.strip_prefix(prefix).unwrap_or_default());
-        let word = self.0.get_mut(&turbine).context("that is not one of this bridge's turbines")?;
+        let named = message.topic.strip_prefix(prefix).unwrap_or_default();
+        let ours = self.0.iter_mut().find(|(turbine, _)| is_same_name(turbine, named));
+        let (turbine, word) = ours.context("that is not one of this bridge's turbines")?;
         let said = word_in(message);
         if word.hear(*said.as_ref().unwrap_or(&Word::NotIsolated)) {
-            changed.insert(turbine);
+            changed.insert(turbine.clone());
         }
         said.map(drop).context("it is taken for NOT isolated")
     }
