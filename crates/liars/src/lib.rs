@@ -5,12 +5,14 @@
 //! level with the fleet, so each character is only its lie. The same code runs in the simulator
 //! and, through `tidewatch-lab liar`, as a real process.
 
+mod amplifiers;
 mod bluffer;
 mod floods;
 mod forkers;
 mod garbler;
 mod misleader;
 mod relays;
+mod short_cuts;
 mod stage;
 mod streams;
 mod timing;
@@ -79,9 +81,20 @@ pub enum Character {
     Scatter,
     /// Tries to free every turbine: by token, by forgery, and with signatures that it has seen.
     Usurp,
+    /// Has half of the fleet fill in a mention with the wrong proposal, and falls silent.
+    FalseMention,
+    /// Forks once, passes on what cites the fork with a false hint, and falls silent.
+    FalseHint,
+    /// Pads the unsigned hints of its events, for its relays to multiply.
+    PadHints,
+    /// Signs each round long before its time, to take up its relays' places.
+    SignEarly,
+    /// Says the longest words of a roll call, as often as they are taken.
+    WordFlood,
 }
 
 impl Character {
+    /// A seed draws its liars by their places here, so new ones go last.
     pub fn all() -> &'static [Character] {
         Character::value_variants()
     }
@@ -121,6 +134,11 @@ impl Character {
             Character::Heckle => staged(timing::Heckler::default(), config, seed),
             Character::Scatter => staged(timing::Scatterer, config, seed),
             Character::Usurp => staged(usurper::Usurper::default(), config, seed),
+            Character::FalseMention => staged(short_cuts::Mentioner::default(), config, seed),
+            Character::FalseHint => staged(short_cuts::Hinter::default(), config, seed),
+            Character::PadHints => staged(amplifiers::Padder::default(), config, seed),
+            Character::SignEarly => amplifiers::sign_early(config, seed),
+            Character::WordFlood => staged(amplifiers::Chatterer::default(), config, seed),
             Character::Mislead => staged(misleader::Misleader::default(), config, seed),
         }
     }

@@ -9,7 +9,7 @@ use tidewatch_mesh::{Budget, Class, PACKET_OVERHEAD_BYTES};
 use tidewatch_observed::Envelope;
 
 pub use crate::agreement::payload::Marker;
-pub use crate::gossip::{Branch, Bundle, Comparison, Draft, PackedItem, Response, Rumour};
+pub use crate::gossip::{Branch, Bundle, Comparison, Draft, PackedItem, Response, Rumour, Sought};
 pub use crate::node::SignOfLife;
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 use crate::{Effect, Lane, sync};
@@ -39,6 +39,10 @@ pub enum Message {
     /// It follows the last response to a [`Wanted::Round`].
     RoundSent(Height),
     SignOfLife(SignOfLife),
+    /// From a node that has long been without a new round. It is answered once, by `Whole`.
+    WantWhole(Height, Sought),
+    /// Events with nothing left out: every proposal, every parent's hash, and sums that hold as they are.
+    Whole(Bundle),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.
@@ -80,7 +84,7 @@ pub enum Wanted {
     /// Every event of each.
     Branches(MemberSet),
     Bodies(Vec<Hash>),
-    /// Bodies that have come, and that cite a fork which the asker can't make out.
+    /// As `Bodies`, with their parents: they have come, and the asker can't make them out.
     Parents(Vec<Hash>),
     /// As `Authors`, of a round that is over. It is answered once, and on a stream.
     Round(MemberSet),
@@ -109,6 +113,7 @@ impl Message {
                 | Message::Note(_)
                 | Message::Backlog(_)
                 | Message::SignOfLife(_)
+                | Message::Whole(_)
         )
     }
 

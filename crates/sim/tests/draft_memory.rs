@@ -63,6 +63,8 @@ fn megabytes_for(mentions: usize) -> Result<usize, Violation> {
 #[test]
 fn a_draft_of_32_kilobytes_does_not_take_hundreds_of_megabytes_to_read() -> Result<(), Violation> {
     assert!(megabytes_for(1)? < 50, "the control");
+    let more = megabytes_for(MENTIONS / 4)?;
+    assert!(more < 50, "a draft that is small enough to be kept took {more} MB");
     let more = megabytes_for(MENTIONS)?;
     assert!(more < 50, "one draft took {more} MB");
     Ok(())

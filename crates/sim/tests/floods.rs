@@ -100,6 +100,7 @@ fn vessel_alone_holds(
     [lost, late]: [usize; 2],
 ) -> Result<(), Violation> {
     let (mut fleet, vessel) = (live_fleet(25, seed)?, 24);
+    fleet.close_slow_path();
     // Only the vessel hears the busy, and nobody hears the vessel.
     for host in (0..vessel).filter(|host| !busy.contains(host)) {
         fleet.hosts[host].deaf_to = busy.iter().copied().chain([vessel]).collect();

@@ -40,6 +40,7 @@ impl Story {
 
     fn among(members: usize) -> Result<Story, Violation> {
         let mut fleet = Fleet::started(Layout::new(members, Profile::GEO), 1);
+        fleet.close_slow_path();
         fleet.settle(PROMISED)?;
         let mut story = Story { fleet, crews: Crews::new(200, 40, 1), seen: Arc::default() };
         let (seen, hosts) = (story.seen.clone(), &mut story.fleet.hosts);

@@ -79,6 +79,15 @@ pub(crate) fn may_carry_bulk(roster: &Roster, round: Round, author: MemberId) ->
     ranking(roster, round).take(BULKY_CANDIDATES).any(|candidate| candidate == author)
 }
 
+/// No payload that [`fits`] one of `authors` is longer.
+pub(crate) fn bytes_max_of_any(roster: &Roster, round: Round, authors: &MemberSet) -> usize {
+    match ranking(roster, round).take(HEAVY_CANDIDATES).position(|it| authors.contains(it)) {
+        Some(..BULKY_CANDIDATES) => HEAVY_BYTES_MAX + EXPULSION_BYTES_MAX,
+        Some(_) => HEAVY_BYTES_MAX,
+        None => LIGHT_BYTES_MAX,
+    }
+}
+
 /// A rule of validity: it depends on nothing but the event and the roster.
 pub(crate) fn fits(roster: &Roster, round: Round, author: MemberId, payload: &Payload) -> bool {
     let bytes = codec::encoded_len(payload);

@@ -16,6 +16,8 @@ use crate::{Item, Payload};
 
 /// A few bytes can name every parent of every body, so this bounds what a bundle unpacks to.
 pub(super) const NAMES_MAX: usize = 64 * 1024;
+/// What it takes to name one parent, in memory, and about the same on the wire.
+pub(super) const NAME_BYTES: usize = size_of::<(MemberId, Hash)>();
 
 /// Some of the events of one round. Nothing about them has been checked.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,13 @@ pub enum PackedItem {
     Mention(Origin),
 }
 
+/// Why a draft could not be unpacked.
+pub(super) enum Unpacking {
+    /// It mentions a proposal that is not in the pool.
+    Lacking,
+    TooLong,
+}
+
 impl Draft {
     pub fn whole(reading: &Reading<Payload>, hint: Hint) -> Draft {
         Draft::mentioning(reading, hint, |_| false)
@@ -61,15 +70,48 @@ impl Draft {
         Draft { hash: reading.hash(), body, hint }
     }
 
-    /// The body as it was signed, unless it mentions a proposal that is not in `pool`.
-    pub(crate) fn unpack(&self, pool: &Pool) -> Option<Body<Payload>> {
-        let unpack = |item: &PackedItem| match item {
-            PackedItem::Whole(item) => Some(item.clone()),
-            PackedItem::Mention(origin) => {
-                pool.proposal(*origin).map(|it| Item::Proposal(it.clone().into()))
+    /// The body as it was signed, if each mention means what `pool` has under that origin. Four bytes
+    /// can mention the longest proposal, so it stops at the first length that `may_be_valid` refuses.
+    pub(super) fn unpack(
+        &self,
+        pool: &Pool,
+        mut may_be_valid: impl FnMut(usize) -> bool,
+    ) -> Result<Body<Payload>, Unpacking> {
+        let (mut payload, mut bytes) = (Payload::new(), 0);
+        for item in &self.body.payload {
+            let item = match item {
+                PackedItem::Whole(item) => item.clone(),
+                PackedItem::Mention(origin) => {
+                    Item::Proposal(pool.proposal(*origin).ok_or(Unpacking::Lacking)?.clone().into())
+                }
+            };
+            bytes += codec::encoded_len(&item);
+            if !may_be_valid(bytes) {
+                return Err(Unpacking::TooLong);
             }
-        };
-        Some(self.body.with_payload(self.body.payload.iter().map(unpack).collect::<Option<_>>()?))
+            payload.push(item);
+        }
+        Ok(self.body.with_payload(payload))
+    }
+
+    /// The body, if it mentions nothing.
+    pub(super) fn as_whole(&self) -> Option<Body<Payload>> {
+        self.unpack(&Pool::default(), |_| true).ok()
+    }
+
+    /// About what it adds to a bundle, with all that nobody has signed.
+    pub(super) fn wire_bytes(&self) -> usize {
+        self.payload_bytes() + codec::encoded_len(&self.body.cites) + self.hint_bytes()
+    }
+
+    /// Roughly what it takes to hold.
+    pub(super) fn memory_bytes(&self) -> usize {
+        let payload = self.payload_bytes() + size_of_val(self.body.payload.as_slice());
+        size_of::<Draft>() + payload + heap_bytes(&self.body.cites) + self.hint_bytes()
+    }
+
+    fn hint_bytes(&self) -> usize {
+        size_of_val(self.hint.named.as_slice()) + size_of_val(self.hint.prints.as_slice())
     }
 
     pub(super) fn payload_bytes(&self) -> usize {
@@ -102,18 +144,16 @@ impl Bundle {
         bundles.insert(0, Bundle { height, sums, drafts });
         bundles
     }
+}
 
-    /// Roughly what it takes to hold.
-    pub(super) fn memory_bytes(&self) -> usize {
-        let draft = |it: &Draft| {
-            size_of::<Draft>()
-                + it.payload_bytes()
-                + size_of_val(it.hint.named.as_slice())
-                + size_of_val(it.hint.prints.as_slice())
-        };
-        let sum = |it: &Sum| size_of::<Sum>() + size_of_val(it.parts.as_slice());
-        self.drafts.iter().map(draft).chain(self.sums.iter().map(sum)).sum()
-    }
+/// What a set takes beside itself, at most. One high id is four bytes on the wire, and 512 here.
+pub(super) fn heap_bytes(set: &MemberSet) -> usize {
+    set.span() / 8
+}
+
+/// Roughly what it takes to hold who signed which body.
+pub(super) fn parts_bytes(parts: &[(Hash, MemberSet)]) -> usize {
+    size_of_val(parts) + parts.iter().map(|(_, signers)| heap_bytes(signers)).sum::<usize>()
 }
 
 /// A place in [`Packed::hashes`].

@@ -21,7 +21,7 @@ use tidewatch_fleet::{
 };
 use tidewatch_order::MANY_FORKS;
 
-use super::Timing;
+use super::{EARLY_ROUNDS, Timing};
 
 /// In round trips, for each round. Or forkers that came out one by one would stop the fleet.
 const WAIT_MAX: u32 = 6;
@@ -33,8 +33,8 @@ const LULL_ROUND_TRIPS: std::ops::Range<f32> = 1.5..3.0;
 const PAIRS_PER_WANT: usize = 24;
 /// From each neighbour: what it shows of its two lines, and an answer.
 const HEARD_MAX: usize = 128;
-/// Of the branches that this node has relayed.
-const ROUNDS_KEPT: usize = 6;
+/// Of the branches that this node has relayed. Those that a liar signs early take no others' place.
+const ROUNDS_KEPT: usize = 6 + EARLY_ROUNDS as usize;
 
 /// What a node tells a neighbour about the forks of an epoch. Nothing about it has been checked.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

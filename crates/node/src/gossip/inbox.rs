@@ -4,6 +4,7 @@
 //! or has gone quiet. Until then their authors are only *claimed*, which steers waiting and asking
 //! and nothing else.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,16 +14,19 @@ use tidewatch_fleet::{
 };
 use tidewatch_order::{Dag, Event, Reading, Signatures, Unfit};
 
+use super::bundle::{Unpacking, parts_bytes};
 use super::checking::{self, Verdicts};
 use super::timing::Burst;
 use super::{Bundle, Draft, PackedItem};
 use crate::agreement::payload::{self, Payload};
 use crate::pool::Pool;
 
-/// From one neighbour between checks: a few of the largest answers.
+/// Held for one neighbour, unchecked or unread: a few of the largest answers.
 const BYTES_PER_PEER_MAX: usize = 4 << 20;
 /// The same for what was not asked for: a line with full payloads.
-const PUSHED_BYTES_PER_PEER_MAX: usize = 128 << 10;
+const PUSHED_BYTES_PER_PEER_MAX: usize = 192 << 10;
+/// Of either, one part in this many is for sums alone, so that no bodies can keep those out.
+const SUMS_ONE_IN: usize = 4;
 /// By so many must a neighbour's false drafts outnumber its true ones. A relay does not read what
 /// it passes on, so a few may be their authors' doing.
 const FALSE_DRAFTS_MIN: i32 = 3;
@@ -51,7 +55,8 @@ pub(super) struct Inbox {
     drafts: BTreeMap<Hash, Vec<Candidate>>,
     /// The bodies that have signers who are not yet in the DAG, with the sums that list them.
     unread: BTreeMap<Hash, Vec<Arc<CheckedSum>>>,
-    bytes: BTreeMap<MemberId, usize>,
+    /// No less than is held for each neighbour, by whether it was asked for.
+    bytes: BTreeMap<(MemberId, bool), usize>,
     /// For each neighbour, its drafts that differed from the body once that was read, less the others.
     false_drafts: BTreeMap<MemberId, i32>,
 }
@@ -102,14 +107,19 @@ impl Inbox {
         bundle: Bundle,
         dag: &Dag<Payload>,
     ) {
-        let bytes = self.bytes.entry(source.peer).or_default();
+        let account = (source.peer, source.was_asked);
         let limit = if source.was_asked { BYTES_PER_PEER_MAX } else { PUSHED_BYTES_PER_PEER_MAX };
-        let after = *bytes + bundle.memory_bytes();
-        if after > limit {
-            return;
-        }
-        *bytes = after;
-        for sum in bundle.sums {
+        let drafts_limit = limit - limit / SUMS_ONE_IN;
+        let sums = bundle.sums.iter().map(Arrival::memory_bytes);
+        let more: usize = sums.chain(bundle.drafts.iter().map(Draft::memory_bytes)).sum();
+        let counted = self.bytes.get(&account).copied().filter(|it| it + more <= drafts_limit);
+        let mut bytes = counted.unwrap_or_else(|| self.bytes_held(account));
+        let mut fits = |more: usize, limit: usize| {
+            let fits = bytes + more <= limit;
+            bytes += if fits { more } else { 0 };
+            fits
+        };
+        for sum in bundle.sums.into_iter().filter(|it| fits(Arrival::memory_bytes(it), limit)) {
             let signers = sum.signers();
             if !source.was_asked {
                 self.pushed = self.pushed.union(&signers);
@@ -120,9 +130,18 @@ impl Inbox {
                 self.unchecked.push(Arrival { source, at: now, signers, sum });
             }
         }
-        for draft in bundle.drafts {
+        for draft in bundle.drafts.into_iter().filter(|it| fits(it.memory_bytes(), drafts_limit)) {
             self.add_candidate(source.peer, source.was_asked, draft);
         }
+        self.bytes.insert(account, bytes);
+    }
+
+    fn bytes_held(&self, account: (MemberId, bool)) -> usize {
+        let sums =
+            self.unchecked.iter().filter(|it| (it.source.peer, it.source.was_asked) == account);
+        let drafts = self.drafts.values().flatten().filter(|it| (it.from, it.was_asked) == account);
+        let sums = sums.map(|it| Arrival::memory_bytes(&it.sum));
+        sums.chain(drafts.map(|it| it.draft.memory_bytes())).sum()
     }
 
     pub fn is_echo(&self, peer: MemberId, bundle: &Bundle) -> bool {
@@ -212,6 +231,8 @@ impl Inbox {
             for (at, arrival) in chosen.into_iter().enumerate() {
                 match false_at.contains(&at) {
                     true => culprits.push((arrival.source, arrival.is_own())),
+                    // Parts that list nobody new take nothing from a signature, and are only padding.
+                    false if arrival.sum.parts.len() > arrival.signers.len() => {}
                     false => self.terms.push(arrival.sum),
                 }
             }
@@ -220,7 +241,6 @@ impl Inbox {
         }
         self.claimed = self.signatures.authors().clone();
         self.drafts.retain(|hash, _| self.unread.contains_key(hash));
-        self.bytes.clear();
         culprits
     }
 
@@ -280,26 +300,28 @@ impl Inbox {
 
     /// Moves into the DAG each checked event whose body can be read.
     pub fn admit(&mut self, round: Round, dag: &mut Dag<Payload>, pool: &Pool, news: &mut News) {
-        let roster = dag.roster().clone();
         self.unread.retain(|hash, sums| {
-            let held = dag.body(round, hash).cloned();
             let mut candidates = self.drafts.get_mut(hash).into_iter().flatten();
-            let read = || candidates.find_map(|candidate| candidate.read(dag, pool));
-            let Some(reading) = held.clone().or_else(read) else { return true };
-            let before = news.events.len();
-            let is_light = codec::encoded_len(&reading.payload) <= payload::LIGHT_BYTES_MAX;
-            let may_carry =
-                |author| is_light || payload::fits(&roster, round, author, &reading.payload);
-            news.events.extend(sums.iter().flat_map(|sum| dag.admit(&reading, sum, may_carry)));
-            if held.is_none() && news.events.len() > before {
-                news.bodies.push(reading.clone());
-            }
+            let signers = self.signatures.signers_of(hash);
+            let read = || candidates.find_map(|candidate| candidate.read(signers, dag, pool));
+            let Some(reading) = dag.body(round, hash).cloned().or_else(read) else { return true };
+            admit_signers(&reading, sums, dag, news);
             for Candidate { from, draft, .. } in self.drafts.remove(hash).into_iter().flatten() {
                 let is_true = draft.body.time == reading.time && draft.body.cites == reading.cites;
                 *self.false_drafts.entry(from).or_default() += if is_true { -1 } else { 1 };
             }
             false
         });
+    }
+
+    /// Moves into the DAG the checked events of a body that has been read elsewhere.
+    pub fn admit_read(
+        &self,
+        reading: &Arc<Reading<Payload>>,
+        dag: &mut Dag<Payload>,
+        news: &mut News,
+    ) {
+        admit_signers(reading, self.signatures.sums(), dag, news);
     }
 
     /// The bodies that were signed and are not in the DAG, with their signers and what is here of each.
@@ -316,7 +338,27 @@ impl Inbox {
     }
 }
 
+fn admit_signers(
+    reading: &Arc<Reading<Payload>>,
+    sums: &[Arc<CheckedSum>],
+    dag: &mut Dag<Payload>,
+    news: &mut News,
+) {
+    let (roster, round) = (dag.roster().clone(), reading.height.round);
+    let (was_held, before) = (dag.body(round, &reading.hash()).is_some(), news.events.len());
+    let is_light = codec::encoded_len(&reading.payload) <= payload::LIGHT_BYTES_MAX;
+    let may_carry = |author| is_light || payload::fits(&roster, round, author, &reading.payload);
+    news.events.extend(sums.iter().flat_map(|sum| dag.admit(reading, sum, may_carry)));
+    if !was_held && news.events.len() > before {
+        news.bodies.push(reading.clone());
+    }
+}
+
 impl Arrival {
+    fn memory_bytes(sum: &Sum) -> usize {
+        size_of::<Arrival>() + parts_bytes(&sum.parts)
+    }
+
     fn is_own(&self) -> bool {
         self.sum.parts.len() == 1 && self.signers.iter().eq([self.source.peer])
     }
@@ -342,12 +384,58 @@ impl Candidate {
         matches!(self.obstacle(), Some(Misread | NeedsVariants(_) | NeedsBranches(_)))
     }
 
-    fn read(&mut self, dag: &Dag<Payload>, pool: &Pool) -> Option<Arc<Reading<Payload>>> {
-        let below = self.draft.body.height.round.checked_sub(1).map_or(0, |below| dag.len(below));
+    fn read(
+        &mut self,
+        signers: &MemberSet,
+        dag: &Dag<Payload>,
+        pool: &Pool,
+    ) -> Option<Arc<Reading<Payload>>> {
+        let round = self.draft.body.height.round;
+        let below = round.checked_sub(1).map_or(0, |below| dag.len(below));
         if self.obstacle.as_ref().is_some_and(|&(_, tried_on)| tried_on == below) {
             return None;
         }
-        let read = dag.read(self.draft.unpack(pool)?, &self.draft.hint, self.draft.hash);
+        let bytes_max = LazyCell::new(|| payload::bytes_max_of_any(dag.roster(), round, signers));
+        let may_be_valid = |bytes| bytes <= payload::LIGHT_BYTES_MAX || bytes <= *bytes_max;
+        let read = match self.draft.unpack(pool, may_be_valid) {
+            Ok(body) => dag.read(body, &self.draft.hint, self.draft.hash),
+            Err(Unpacking::TooLong) => Err(Unfit::Malformed),
+            Err(Unpacking::Lacking) => return None,
+        };
         read.map_err(|unfit| self.obstacle = Some((unfit, below))).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::{Purpose, Timestamp, trial};
+    use tidewatch_order::{Body, Hint};
+
+    use super::*;
+
+    const PUSHED: Source = Source { peer: MemberId(0), was_asked: false, may_branch: false };
+
+    /// Nobody can read it, and it takes 68 kB to hold.
+    fn padded_event(crypto: &Crypto, author: u16) -> Bundle {
+        let (height, hash) = (Height::default(), Hash::of("test", &author));
+        let key = trial::member_key(author.into());
+        let sum = crypto.sign_sum(&key, MemberId(author), Purpose::Event, height, hash);
+        let cites: MemberSet = (0..2000).map(MemberId).collect();
+        let named = cites.iter().map(|parent| (parent, Hash::ZERO)).collect();
+        let body = Body { height, time: Timestamp(0), cites, payload: Vec::new() };
+        let hint = Hint { named, ..Hint::default() };
+        Bundle::single(sum.into_inner(), Draft { hash, body, hint })
+    }
+
+    #[test]
+    fn unread_drafts_count_against_their_sender_for_as_long_as_they_are_held_and_keep_out_no_sum() {
+        let (crypto, mut inbox) = (Crypto::simulated(Hash::ZERO), Inbox::default());
+        let dag = Dag::new(trial::genesis(&[1; 20]).roster().into(), 0);
+        for author in 0..20 {
+            inbox.receive(Duration::ZERO, (PUSHED, false), padded_event(&crypto, author), &dag);
+            inbox.check(&crypto, &dag, &mut News::default());
+        }
+        assert_eq!(inbox.signatures.authors().len(), 20);
+        assert!(inbox.bytes_held((PUSHED.peer, false)) <= PUSHED_BYTES_PER_PEER_MAX);
     }
 }

@@ -3,6 +3,7 @@
 //! Members sit in a grid. Each sends its event to the relays of its row and its column. A `relay`
 //! adds up the signatures of a whole line, and each node takes every line's sum from one of its
 //! `feeds`. So an event comes by two paths, and what both miss is asked for (`repair`, `serve`).
+//! Under all of that is a `slow_path`, which believes nothing that is not signed.
 //! Paths decide how soon an event reaches the DAG, and nothing else: it is the same signed event
 //! whichever way it came.
 
@@ -22,10 +23,12 @@ mod repair;
 mod response;
 mod sending;
 mod serve;
+mod slow_path;
 mod surroundings;
 mod timing;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 pub use bundle::{Bundle, Draft, PackedItem};
@@ -34,6 +37,7 @@ pub(crate) use inbox::News;
 pub(crate) use orphans::FAN_OUT as RUMOUR_FAN_OUT;
 pub use orphans::Rumour;
 pub use response::Response;
+pub use slow_path::Sought;
 pub(crate) use surroundings::{Standing, Surroundings};
 use tidewatch_fleet::{CheckedSum, Epoch, Height, MemberId, MemberSet, Purpose, Round, Sum, codec};
 use tidewatch_mesh::{Grid, ROUND_TRIP_GUESS};
@@ -51,6 +55,7 @@ use self::orphans::Orphans;
 use self::relay::Relay;
 use self::repair::Repair;
 use self::serve::Server;
+use self::slow_path::SlowPath;
 use crate::Payload;
 use crate::agreement::Agreement;
 use crate::pool::Pool;
@@ -60,6 +65,8 @@ use crate::wire::{Message, Want};
 const ROUNDS_KEPT: usize = 128;
 /// The fleet may be this far into an epoch before a node that is level sees the last one end.
 const NEXT_EPOCH_ROUNDS: Round = 4;
+/// How far above its frontier a node relays. Any further behind the fleet, it is nobody's relay.
+const EARLY_ROUNDS: Round = 4;
 /// Bounds the signature checks of one tick, unless a single round has more.
 const BODIES_PER_TICK_MAX: usize = 256;
 
@@ -83,6 +90,7 @@ pub(crate) struct Gossip {
     /// The checkpoint that this node is about to jump to. It will need the rounds above it.
     pub goal: Option<Height>,
     server: Server,
+    slow_path: SlowPath,
     forgers: Forgers,
     /// Pushes, in order, each with whom it is for.
     outbox: Vec<(MemberSet, Message)>,
@@ -118,6 +126,7 @@ impl Gossip {
             catch_up: CatchUp::default(),
             goal: None,
             server: Server::default(),
+            slow_path: SlowPath::default(),
             forgers: Forgers::default(),
             outbox: Vec::new(),
             echoes: Vec::new(),
@@ -160,8 +169,10 @@ impl Gossip {
         if self.shunned.contains(peer) {
             return;
         }
+        let is_early = bundle.height > dag.at(dag.frontier() + EARLY_ROUNDS)
+            && !start_of_next_epoch(dag).contains(&bundle.height);
         // Each branch that is cited must be fetched by the whole fleet, so a forker gets no help.
-        if is_own && !dag.forkers().contains(peer) {
+        if is_own && !is_early && !dag.forkers().contains(peer) {
             let timing = self.timing;
             let gather =
                 |(relay, line): (&mut Relay, _)| relay.gather((now, timing), peer, &bundle, line);
@@ -229,6 +240,16 @@ impl Gossip {
         if !self.shunned.contains(peer) {
             self.server.accept(now, peer, want);
         }
+    }
+
+    pub fn receive_want_whole(&mut self, peer: MemberId, height: Height, sought: Sought) {
+        if !self.shunned.contains(peer) {
+            self.slow_path.receive_question(peer, height, sought);
+        }
+    }
+
+    pub fn receive_whole(&mut self, peer: MemberId, answer: Bundle, dag: &Dag<Payload>) {
+        self.slow_path.receive_answer(peer, answer, dag);
     }
 
     pub fn receive_comparison(&mut self, now: Duration, peer: MemberId, told: (Epoch, Comparison)) {
@@ -315,6 +336,7 @@ impl Gossip {
         let Agreement { crypto, dag, .. } = agreement;
         forgers.iter().for_each(|forger| self.catch_forger(now, forger, true));
 
+        self.slow_path.admit((crypto, dag), &mut self.rounds, &mut news);
         let epoch_end = Height { round: Round::MAX, ..self.live };
         let is_due = |(&height, inbox): (&Height, &Inbox)| {
             self.check_at(height, inbox, dag, (timing, is_eager)).is_some_and(|at| now >= at)
@@ -425,9 +447,8 @@ impl Gossip {
     }
 
     fn is_in_reach(&self, height: Height, dag: &Dag<Payload>) -> bool {
-        let next_epoch = Height { epoch: dag.roster().epoch + 1, round: 0 };
         (dag.at(dag.floor())..dag.at(dag.frontier() + WINDOW_ROUNDS)).contains(&height)
-            || (next_epoch..Height { round: NEXT_EPOCH_ROUNDS, ..next_epoch }).contains(&height)
+            || start_of_next_epoch(dag).contains(&height)
             || self.goal.is_some_and(|it| {
                 (it..Height { round: it.round + WINDOW_ROUNDS, ..it }).contains(&height)
             })
@@ -453,6 +474,11 @@ impl Gossip {
         let lines = self.relays.iter_mut().zip(grid.lines_of(self.me).map(|it| grid.members(it)));
         lines.filter(move |(relay, line)| !relay.subscribers.is_empty() && line.contains(author))
     }
+}
+
+fn start_of_next_epoch(dag: &Dag<Payload>) -> Range<Height> {
+    let first = Height { epoch: dag.roster().epoch + 1, round: 0 };
+    first..Height { round: NEXT_EPOCH_ROUNDS, ..first }
 }
 
 /// In an idle fleet a few sign long before the rest, and a sum of those says nothing of who is missing.

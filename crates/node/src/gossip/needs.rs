@@ -4,7 +4,7 @@
 //! bring it, when this node is stalled, and when a body that is needed cites it. Needs
 //! flow down from the live round, so nothing is fetched for the sake of a body that nobody cites.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round};
@@ -20,6 +20,8 @@ use crate::wire::Wanted;
 pub(super) const WINDOW_ROUNDS: Round = 32;
 /// A head is normally three rounds under the frontier. Further down, an election is dragging on.
 const ELECTION_ROUNDS: Round = 4;
+/// Of a round, on one neighbour's word at a time. A few bytes of hint can name thousands.
+const BRANCHES_PER_SENDER_MAX: usize = 128;
 
 /// What this node holds, as of one tick.
 pub(super) struct Holdings<'a> {
@@ -124,6 +126,9 @@ pub(super) struct Body {
     /// send the same, and that would use up the allowance which the parents need.
     pub answered: MemberSet,
     pub fault: Fault,
+    /// Some draft of it has its parents here, and another hash. Whatever else a draft says that it
+    /// is waiting for, this one may be the true one.
+    pub is_misread: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -157,6 +162,8 @@ pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, 
         let is_wanted = wants_all || dag.at(round) >= held.live;
         let (cited_here, unwanted) = (std::mem::take(&mut cited), held.unwanted(round));
         let inbox = held.rounds.get(&dag.at(round)).filter(|_| round <= frontier);
+        // What a relay passes on unread must not crowd out what it answers.
+        let mut named = BTreeMap::<(MemberId, bool), BTreeSet<(MemberId, Hash)>>::new();
         for (&hash, signers, candidates) in inbox.into_iter().flat_map(Inbox::unread) {
             if signers.overlap(&cited_here) == 0 && (!is_wanted || signers.is_subset(&unwanted)) {
                 continue;
@@ -165,9 +172,10 @@ pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, 
                 continue;
             }
             let (mut holders, mut fault) = (signers.clone(), Fault::Missing);
-            let mut answered = MemberSet::new();
+            let (mut answered, mut is_misread) = (MemberSet::new(), false);
             for candidate in candidates {
                 holders.insert(candidate.from);
+                is_misread |= candidate.obstacle() == Some(&Unfit::Misread);
                 match candidate.obstacle() {
                     Some(Unfit::NeedsParents) => {
                         let lacking = candidate.draft.body.cites.difference(dag.authors(round - 1));
@@ -180,8 +188,13 @@ pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, 
                     }
                     Some(Unfit::NeedsVariants(variants)) => {
                         cited.extend(variants.iter().map(|&(author, _)| author));
-                        let branch = |&(author, hash): &(_, _)| (author, hash, candidate.from);
-                        from_above.branches.extend(variants.iter().map(branch));
+                        let named = named.entry((candidate.from, candidate.was_asked)).or_default();
+                        for &(author, hash) in variants {
+                            if named.len() < BRANCHES_PER_SENDER_MAX && named.insert((author, hash))
+                            {
+                                from_above.branches.push((author, hash, candidate.from));
+                            }
+                        }
                         fault = Fault::Waiting;
                     }
                     Some(Unfit::NeedsBranches(authors)) => {
@@ -196,7 +209,8 @@ pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, 
                     _ => {}
                 }
             }
-            needs.bodies.push(Body { hash, signers: signers.clone(), holders, answered, fault });
+            let signers = signers.clone();
+            needs.bodies.push(Body { hash, signers, holders, answered, fault, is_misread });
         }
         if needs.sought.is_some()
             || !needs.parents.is_empty()

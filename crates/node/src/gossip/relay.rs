@@ -7,6 +7,7 @@
 //! If it cited what the rest of the fleet could not, every relay would sign a body of its own.
 //! A newcomer's first event counts as late: nobody waits for it, so it would make only some sums.
 
+use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,11 +16,17 @@ use tidewatch_fleet::{CheckedSum, Crypto, Height, MemberId, MemberSet, Roster, S
 
 use super::checking::{self, Verdicts};
 use super::timing::Timing;
-use super::{Bundle, Draft};
+use super::{Bundle, Draft, EARLY_ROUNDS, NEXT_EPOCH_ROUNDS};
 use crate::agreement::payload::LIGHT_BYTES_MAX;
 
-/// Of heights. Anything older is left to repair.
-const GATHERINGS_MAX: usize = 12;
+/// Of heights: the last few rounds, and all those above them that a liar may sign before anyone else
+/// does. Anything older is left to repair.
+const GATHERINGS_MAX: usize = 11 + (EARLY_ROUNDS + NEXT_EPOCH_ROUNDS) as usize;
+/// Of a draft that is passed on: a light payload, its citations, and the names of a few forks.
+const DRAFT_BYTES_MAX: usize = LIGHT_BYTES_MAX + 512;
+/// Of the checkpoints that a line has attested to, those that are passed on at a time. The honest
+/// are seldom spread over two, and liars can't all be in each of three.
+const CHECKPOINTS_MAX: usize = 3;
 
 /// This node's work for one of its two lines.
 #[derive(Default)]
@@ -98,7 +105,9 @@ impl Relay {
                 event.drafts.iter().find(|draft| Some(draft.hash) == event.sole_event_of(author));
             // Or a liar's body would leave this node once for each subscriber.
             let is_light = |draft: &&Draft| {
-                draft.payload_bytes() <= LIGHT_BYTES_MAX && draft.hint.prints.is_empty()
+                draft.payload_bytes() <= LIGHT_BYTES_MAX
+                    && draft.wire_bytes() <= DRAFT_BYTES_MAX
+                    && draft.hint.prints.is_empty()
             };
             round.unsent.push((author, sum.clone(), draft.filter(is_light).cloned()));
             round.peaked_at = round
@@ -178,7 +187,13 @@ impl Relay {
             // A certificate lists one checkpoint alone, so no other may be added to its sums.
             let subject = |(_, sum): &(MemberId, Sum)| (sum.height, sum.parts[0].0);
             signed.sort_by_key(subject);
-            for same in signed.chunk_by(|one, other| subject(one) == subject(other)) {
+            let mut alike =
+                Vec::from_iter(signed.chunk_by(|one, other| subject(one) == subject(other)));
+            // Each costs every subscriber a check, and a liar can make one up for every round.
+            alike.sort_by_key(|same| {
+                Reverse(roster.weight_of(&same.iter().map(|it| it.0).collect()))
+            });
+            for same in alike.into_iter().take(CHECKPOINTS_MAX) {
                 summed.attestations.extend(add(crypto, roster, same, &mut summed.forgers));
             }
         }
@@ -388,6 +403,17 @@ mod tests {
         rig.take(0, &heavy);
         let summed = rig.sum(LATER, 0);
         assert_eq!((sizes(&summed), summed.events[0].1.len()), (vec![(0, 1)], 0));
+    }
+
+    #[test]
+    fn a_body_with_a_padded_hint_is_left_out_too() {
+        for (names, passed_on) in [(8, 1), (100, 0)] {
+            let mut rig = Rig::new();
+            let mut padded = rig.event(0, at(0), 1);
+            padded.drafts[0].hint.named = (0..names).map(|it| (MemberId(it), Hash::ZERO)).collect();
+            rig.take(0, &padded);
+            assert_eq!(rig.sum(LATER, 0).events[0].1.len(), passed_on);
+        }
     }
 
     #[test]

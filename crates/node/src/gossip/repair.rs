@@ -33,6 +33,8 @@ const SUSPECT_FOR: Duration = Duration::from_secs(120);
 const DOUBTED_MAX: usize = 32;
 /// In answer to a want for a known forker. It bounds how fast a fork bomb can grow the DAG.
 const BRANCHES_MAX: usize = 64;
+/// In one want for branches by hash. It takes 9 kB.
+const EVENTS_MAX: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Repair {
@@ -312,7 +314,6 @@ impl<R: Rng> Asking<'_, R> {
             if retry.tries == 0 && body.fault != Fault::Waiting {
                 retry.again_at = now;
             }
-            let is_misread = matches!(body.fault, Fault::Misread | Fault::Misprinted);
             let is_worth_it = body.fault != Fault::Waiting
                 || self.held.stalled_for.is_some()
                 || self.height < self.held.live;
@@ -321,7 +322,7 @@ impl<R: Rng> Asking<'_, R> {
                 let holder = holder.filter(|_| !retry.tries.is_multiple_of(3));
                 // Naming every parent takes sixteen times the bytes of their prints.
                 let is_thorough = retry.tries > 2 * BRIEF_TRIES && body.fault != Fault::Misread;
-                bodies.entry((holder, is_misread, is_thorough)).or_default().push(body.hash);
+                bodies.entry((holder, body.is_misread, is_thorough)).or_default().push(body.hash);
             }
         }
         for ((holder, is_misread, is_thorough), hashes) in bodies {
@@ -361,6 +362,9 @@ impl<R: Rng> Asking<'_, R> {
             authors.insert(author);
             senders.insert(sender);
         }
+        self.asked
+            .branches
+            .retain(|hash, retry| branches.contains_key(hash) || now < retry.again_at);
         let mut events = BTreeMap::<(Option<MemberId>, bool), Vec<(Hash, MemberSet)>>::new();
         for (hash, (authors, senders)) in branches {
             let sender = self.best_of(&senders);
@@ -371,7 +375,9 @@ impl<R: Rng> Asking<'_, R> {
             }
         }
         for ((sender, is_thorough), events) in events {
-            self.ask(sender, Wanted::Events(events), is_thorough);
+            for some in events.chunks(EVENTS_MAX) {
+                self.ask(sender, Wanted::Events(some.into()), is_thorough);
+            }
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberSet, Sum, codec};
+use tidewatch_fleet::{Hash, MemberSet, Sum, SumSignature, codec};
 use tidewatch_order::{Dag, Signatures};
 
 use super::bundle::NAMES_MAX;
@@ -19,6 +19,8 @@ use crate::{DATAGRAM_BYTES_MAX, MESSAGE_BYTES_MAX, Payload};
 const PAYLOAD_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
 /// A sum's signature and framing take about as many bytes as this many of its parts.
 const SUM_COST: usize = 2;
+/// An answer has one sum, or as many as fit a datagram. Each may expand to a whole round.
+const SUMS_MAX: usize = DATAGRAM_BYTES_MAX / size_of::<SumSignature>();
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Response {
@@ -46,6 +48,7 @@ impl Response {
     /// Lists each elided signer under what it is known here to have signed.
     pub(super) fn expand(self, known: &Signatures) -> Bundle {
         let Response { mut bundle, elided } = self;
+        bundle.sums.truncate(SUMS_MAX);
         for (sum, elided) in bundle.sums.iter_mut().zip(elided).filter(|(_, it)| !it.is_empty()) {
             let parts = known.parts().filter(|(_, signers)| signers.overlap(&elided) > 0);
             sum.parts.extend(parts.map(|(&hash, signers)| (hash, signers.intersection(&elided))));
@@ -95,7 +98,8 @@ pub(super) fn responses(want: &Want, dag: &Dag<Payload>, inbox: &Inbox) -> Vec<R
                 + size_of_val(hint.prints.as_slice()),
         );
         // Several are asked for one author, and nearly every asker has a bulky proposal already.
-        let is_for_bodies = matches!(want.wanted, Wanted::Bodies(_));
+        // But one that asks for a body may have filled in a mention with another of the same origin.
+        let is_for_bodies = matches!(want.wanted, Wanted::Bodies(_) | Wanted::Parents(_));
         Some(Draft::mentioning(reading, hint, |proposal| proposal.is_bulky() && !is_for_bodies))
     };
 
@@ -131,7 +135,7 @@ pub(super) fn responses(want: &Want, dag: &Dag<Payload>, inbox: &Inbox) -> Vec<R
 }
 
 /// Few and small sums that list all of `events`.
-fn proofs_of(
+pub(super) fn proofs_of(
     mut events: BTreeMap<Hash, MemberSet>,
     inbox: &Inbox,
     checked_only: bool,
@@ -162,4 +166,27 @@ fn proofs_of(
         events.retain(|_, left| !left.is_empty());
     }
     proofs
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::{Crypto, Height, MemberId, Purpose, trial};
+
+    use super::*;
+
+    #[test]
+    fn an_answer_of_many_sums_does_not_expand_each_to_a_whole_round() {
+        let (crypto, mut known) = (Crypto::simulated(Hash::ZERO), Signatures::default());
+        for id in 0..100 {
+            let (key, body) = (trial::member_key(id.into()), Hash::of("test", &id));
+            let sum = crypto.sign_sum(&key, MemberId(id), Purpose::Event, Height::default(), body);
+            known.add(sum.into());
+        }
+        let empty = Sum { parts: Vec::new(), ..Sum::clone(&known.sums()[0]) };
+        let bundle = Bundle { sums: vec![empty; 4000], ..Bundle::default() };
+        let answer = Response { bundle, elided: vec![known.authors().clone(); 4000] };
+        assert!(codec::encoded_len(&answer) < MESSAGE_BYTES_MAX);
+        let parts: usize = answer.expand(&known).sums.iter().map(|sum| sum.parts.len()).sum();
+        assert_eq!(parts, SUMS_MAX * 100);
+    }
 }

@@ -12,6 +12,7 @@ use tidewatch_order::{Dag, Hint, Reading};
 use super::needs::Holdings;
 use super::orphans::Orphans;
 use super::relay::{Haste, Summed};
+use super::slow_path::Stall;
 use super::{Bundle, Draft, Gossip, News, Surroundings, Timing, is_report, response};
 use crate::agreement::Agreement;
 use crate::agreement::payload::LIGHT_BYTES_MAX;
@@ -55,6 +56,8 @@ impl Gossip {
     pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
         self.set_subscribed(peer, [false; 2]);
         self.catch_up.unlink(peer, peers);
+        self.server.unlink(peer);
+        self.slow_path.unlink(peer);
     }
 
     /// The first hop of an event that this node has signed, flushed and admitted.
@@ -175,7 +178,8 @@ impl Gossip {
                 if bundle.height >= self.live && codec::encoded_len(&bundle) <= ECHO_BYTES_MAX {
                     self.echoes.push((now, subscribers.clone(), bundle.clone()));
                 }
-                self.outbox.push((subscribers.clone(), Message::Events(bundle)));
+                let pieces = bundle.split().into_iter();
+                self.outbox.extend(pieces.map(|it| (subscribers.clone(), Message::Events(it))));
             }
             for sum in attestations {
                 self.outbox.push((subscribers.clone(), Message::Attestations(Sum::clone(&sum))));
@@ -308,6 +312,16 @@ impl Gossip {
                 post.send(peer, Lane::Express, &Message::Want(want));
             }
         }
+        let stall = Stall {
+            lasted: stalled_for.filter(|_| !around.following),
+            neighbours: around.mesh.responsive(),
+            down_bits_s: post.budget.capacity().down_bits_s,
+        };
+        if let Some((peer, question)) = self.slow_path.ask((now, self.me), dag, stall) {
+            post.send(peer, Lane::Control, &question);
+        }
+        // First, so that wants which lead nowhere can't use up the asker's allowance.
+        self.slow_path.answer(agreement, &self.rounds, post);
         let stands_for = around.period + around.timing.answer() * 2;
         self.server.serve(agreement, &self.rounds, stands_for, post);
         self.orphans.answer(&self.rounds, post);

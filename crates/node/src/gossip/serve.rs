@@ -10,6 +10,7 @@ use tidewatch_fleet::{Height, MemberId, codec};
 use tidewatch_mesh::Class;
 use tidewatch_order::Dag;
 
+use super::bundle::{heap_bytes, parts_bytes};
 use super::inbox::Inbox;
 use super::response::responses;
 use crate::agreement::Agreement;
@@ -18,6 +19,8 @@ use crate::{DATAGRAM_BYTES_MAX, Lane, Payload};
 
 /// For each neighbour: two for each round that it may be fetching.
 const WANTS_MAX: usize = 2 * super::needs::WINDOW_ROUNDS as usize;
+/// What those may take to hold. The longest that a fleet of 1,000 has a use for takes a quarter.
+const WANTS_BYTES_MAX: usize = 256 * 1024;
 /// Of one answer for a live round or a hole, this much goes at once. The rest waits its turn on the link.
 const URGENT_BYTES_MAX: usize = 4 * DATAGRAM_BYTES_MAX;
 
@@ -29,6 +32,8 @@ pub(super) struct Server {
 
 struct Standing {
     want: Want,
+    /// What it took to hold when it came.
+    bytes: usize,
     /// When it came, or when its round began here if that was later.
     since: Duration,
     /// How many events its round had when it was last looked at.
@@ -39,11 +44,17 @@ struct Standing {
 
 impl Server {
     pub fn accept(&mut self, now: Duration, peer: MemberId, want: Want) {
-        let wants = self.wants.entry(peer).or_default();
-        if wants.len() == WANTS_MAX {
+        let (wants, bytes) = (self.wants.entry(peer).or_default(), memory_bytes(&want));
+        wants.push_back(Standing { want, bytes, since: now, seen: 0, is_heavy: false });
+        while wants.len() > WANTS_MAX
+            || wants.iter().map(|it| it.bytes).sum::<usize>() > WANTS_BYTES_MAX
+        {
             wants.pop_front();
         }
-        wants.push_back(Standing { want, since: now, seen: 0, is_heavy: false });
+    }
+
+    pub fn unlink(&mut self, peer: MemberId) {
+        self.wants.remove(&peer);
     }
 
     pub fn serve(
@@ -105,6 +116,15 @@ impl Server {
         }
         self.wants.retain(|_, wants| !wants.is_empty());
     }
+}
+
+fn memory_bytes(want: &Want) -> usize {
+    let wanted = match &want.wanted {
+        Wanted::Authors(set) | Wanted::Branches(set) | Wanted::Round(set) => heap_bytes(set),
+        Wanted::Events(events) => parts_bytes(events),
+        Wanted::Bodies(hashes) | Wanted::Parents(hashes) => size_of_val(hashes.as_slice()),
+    };
+    size_of::<Standing>() + heap_bytes(&want.known) + wanted
 }
 
 /// Says whether it has been answered.

@@ -67,7 +67,10 @@ impl Node {
         let news = self.gossip.admit(now.uptime, &mut self.agreement, &self.pool, urgency);
         let mut is_void = false;
         for own in news.sums.iter().filter(|sum| sum.contents_of(self.me).next().is_some()) {
-            is_void |= self.clearance.note_own(own.height);
+            // What the member signed under another key says nothing of what this one has signed.
+            let key =
+                self.agreement.roster().get(self.me).and_then(|me| me.key_in(own.height.epoch));
+            is_void |= key == Some(self.key.public()) && self.clearance.note_own(own.height);
         }
         if is_void {
             tracing::warn!(

@@ -6,10 +6,12 @@ use tidewatch_fleet::{MemberId, Now};
 use tidewatch_ledger::{Proposal, UnverifiedProposal};
 
 use super::Node;
+use super::signing::STALL;
 use crate::agreement::Agreement;
 use crate::pool::Verified;
 use crate::pool::shares::Usage;
-use crate::wire::{Message, Note, NoteId, Rumour};
+use crate::voting::word_shares::Way;
+use crate::wire::{Message, Note, NoteId, Rumour, Word};
 use crate::{Effect, sync};
 
 impl Node {
@@ -52,6 +54,10 @@ impl Node {
             Message::Response(answer) => {
                 self.gossip.receive_answer(now.uptime, peer, answer, &self.agreement.dag);
             }
+            Message::WantWhole(height, sought) => {
+                self.gossip.receive_want_whole(peer, height, sought)
+            }
+            Message::Whole(answer) => self.gossip.receive_whole(peer, answer, &self.agreement.dag),
             Message::RoundSent(height) => self.gossip.receive_round_sent(peer, height),
             Message::Attestations(sum) => {
                 self.gossip.receive_attestations(now.uptime, peer, sum, self.mesh.grid());
@@ -84,7 +90,7 @@ impl Node {
                 self.sync.heard_note(peer, id, self.is_lacking(now, id));
             }
             Message::OfferNotes(mut ids) => {
-                ids.retain(|&id| self.is_lacking(now, id));
+                ids.retain(|&id| self.is_lacking(now, id) && self.is_worth_fetching(now, id));
                 self.sync.offered(peer, ids.into_iter());
             }
             Message::SignOfLife(sign) => self.receive_sign_of_life(now, peer, sign),
@@ -94,6 +100,18 @@ impl Node {
 
     fn is_lacking(&self, now: Now, id: NoteId) -> bool {
         sync::is_lacking(now.uptime, &self.agreement.ledger, &self.pool, id)
+    }
+
+    fn is_worth_fetching(&self, now: Now, id: NoteId) -> bool {
+        let NoteId::Word(author, _) = id else { return true };
+        let members = self.agreement.roster().members.len();
+        !self.do_rounds_go_on(now)
+            && self.roll_call.shares.allow(now.uptime, (author, Way::Passed), members)
+    }
+
+    /// Then a marker clears whoever needs it, attestations go with events, and no word is of any use.
+    fn do_rounds_go_on(&self, now: Now) -> bool {
+        self.progress.has_moved_within(now, STALL) && self.freshness.is_current(now.uptime)
     }
 
     fn receive_note(&mut self, now: Now, from: MemberId, note: Note) {
@@ -108,9 +126,35 @@ impl Node {
                 if self.pool.has_room_for(now.uptime, note.id())
                     && word.verify(crypto, ledger.roster())
                 {
-                    self.take_note(now, Some(from), Verified::Word(word.clone()));
+                    self.receive_word(now, from, word);
                 }
             }
+        }
+    }
+
+    /// It is heard in any case, and passed on only in a stall and within its author's share.
+    fn receive_word(&mut self, now: Now, from: MemberId, word: &Arc<Word>) {
+        let way = match from == word.author {
+            true => Way::Direct,
+            false if word.floor < self.agreement.oldest() => Way::Stale,
+            false => Way::Passed,
+        };
+        let members = self.agreement.roster().members.len();
+        if !self.do_rounds_go_on(now)
+            && self.roll_call.shares.take(now.uptime, (word, way), members)
+        {
+            self.take_note(now, Some(from), Verified::Word(word.clone()));
+        } else {
+            self.hear_word(now, word);
+            self.pool.pass_over(now.uptime, word);
+        }
+    }
+
+    fn hear_word(&mut self, now: Now, word: &Word) {
+        self.roll_call.hear(now.uptime, word);
+        if let Some(attestation) = word.attestation {
+            let (head, crypto) = (self.agreement.head(), &self.agreement.crypto);
+            self.agreement.checkpoints.hear(crypto, word.author, attestation, head);
         }
     }
 
@@ -165,11 +209,7 @@ impl Node {
     /// `from` is whoever pushed it. One that came in an event has spread with that event.
     pub(super) fn take_note(&mut self, now: Now, from: Option<MemberId>, note: Verified) {
         if let Verified::Word(word) = &note {
-            self.roll_call.hear(now.uptime, word);
-            if let Some(attestation) = word.attestation {
-                let (head, crypto) = (self.agreement.head(), &self.agreement.crypto);
-                self.agreement.checkpoints.hear(crypto, word.author, attestation, head);
-            }
+            self.hear_word(now, word);
         }
         let is_surplus = match &note {
             Verified::Proposal(own) if own.author() == self.me => {

@@ -19,6 +19,8 @@ use crate::{Effect, Record, Ticket};
 
 /// Longer than an idle round. Without a new round for this long, the fleet is stalled.
 pub(super) const STALL: Duration = Duration::from_secs(4);
+/// Slow rounds take attestations along by themselves, and words would only make them slower.
+const LONG_STALL: Duration = Duration::from_secs(15);
 /// A head normally comes three rounds under the frontier, and a close election takes five.
 const ELECTION_ROUNDS_MAX: Round = 6;
 /// The longest that it may take to send an event's fresh proposals whole to every neighbour.
@@ -251,7 +253,9 @@ impl Node {
                 && self.roll_call.is_worth_calling(now.uptime, in_reach, may_be_left_behind);
             let calling = may_call.then_some(from);
             let (checkpoints, me) = (&self.agreement.checkpoints, (self.me, &self.key));
-            let attests = awaits_succession && self.may_attest();
+            // With a quorum in reach, the stall may be of members whose floors differ.
+            let is_stuck = in_reach && !self.progress.has_moved_within(now, LONG_STALL);
+            let attests = (awaits_succession || is_stuck) && self.may_attest();
             let attest =
                 || attests.then(|| checkpoints.attestation(crypto, me))?.map(|own| (&*own).into());
             if let Some(word) =

@@ -198,6 +198,12 @@ impl Pool {
         self.shun(now, NoteId::Proposal(origin));
     }
 
+    /// Counts a word that has been heard, and is not to be offered to anyone or heard again.
+    pub fn pass_over(&mut self, now: Duration, word: &Word) {
+        WORD_RATE.take(now, self.words_spent.entry(word.author).or_default());
+        self.shun(now, NoteId::Word(word.author, word.serial));
+    }
+
     fn shun(&mut self, now: Duration, id: NoteId) {
         if self.dropped.insert(id) {
             self.dropped_until.push_back((now + roll_call::WORD_LIFE * 3, id));

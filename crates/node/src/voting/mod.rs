@@ -9,3 +9,4 @@ pub mod resting;
 pub mod returning;
 pub mod roll_call;
 pub mod voter;
+pub mod word_shares;

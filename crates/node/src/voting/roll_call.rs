@@ -14,7 +14,8 @@
 //!
 //! A word also attests to the end of an epoch. Otherwise a fleet that restarts just then could wait
 //! for ever: the roll call needs a member with a new key, which can't join without the certificate,
-//! whose attestations travel with events that nobody is cleared to sign.
+//! whose attestations travel with events that nobody is cleared to sign. In a long stall it attests to
+//! any checkpoint that is awaited, since only a certificate brings members to the same floor.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +27,7 @@ use tidewatch_fleet::{
 };
 use tidewatch_order::Dag;
 
+use super::word_shares::{Way, WordShares};
 use crate::{Attestation, Payload};
 
 /// How long words are kept, and calls are worth answering.
@@ -118,6 +120,7 @@ impl Word {
 }
 
 pub(crate) struct RollCall {
+    pub shares: WordShares,
     me: MemberId,
     tag: Tag,
     serial: u32,
@@ -142,6 +145,7 @@ pub(crate) struct RollCall {
 impl RollCall {
     pub fn new(me: MemberId, tag: Tag, serial: u32) -> RollCall {
         RollCall {
+            shares: WordShares::default(),
             me,
             tag,
             serial,
@@ -232,9 +236,11 @@ impl RollCall {
         calling: Option<Height>,
         attest: impl FnOnce() -> Option<Attestation>,
     ) -> Option<Word> {
-        let gather = GATHER_MIN.max(GATHER_PER_VOTER * dag.roster().members.len() as u32);
+        let members = dag.roster().members.len();
+        let gather = GATHER_MIN.max(GATHER_PER_VOTER * members as u32);
         if self.spoke_at.is_some_and(|spoke_at| now < spoke_at + gather)
             || self.spent_until > now + WORD_INTERVAL * WORD_BURST
+            || !self.shares.may_speak(now, self.me, members)
         {
             return None;
         }
@@ -268,6 +274,7 @@ impl RollCall {
             signature: Signature([0; 64]),
         };
         word.signature = crypto.sign(key, Purpose::Word, word.digest());
+        self.shares.take(now, (&word, Way::Direct), members);
         Some(word)
     }
 

@@ -137,6 +137,12 @@ impl Host {
                 None => node.step(clock, input, &mut effects),
             }
         }
+        if self.lacks_slow_path {
+            effects.retain(|effect| {
+                !matches!(effect, Effect::Send { bytes, .. }
+                    if matches!(codec::decode(bytes), Ok(Message::WantWhole(..))))
+            });
+        }
         self.carry_out(now, effects, world);
         self.transmit(now);
     }

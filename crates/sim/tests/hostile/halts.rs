@@ -61,6 +61,7 @@ fn bulky_forgery(crypto: &Crypto, origin: Origin) -> Proposal {
 /// only half of the fleet is sent whole. It signs nothing twice, and uses no link but its own.
 fn a_bulky_forgery_is_carried(members: usize, shares_the_origin: bool) -> Outcome {
     let mut fleet = Fleet::started(Layout::new(members, Profile::GEO), 1);
+    fleet.close_slow_path();
     fleet.settle(PROMISED)?;
     let mut crews = Crews::new(200, 40, 1);
     fleet.hosts[LIAR.index()].is_captured = true;
@@ -125,6 +126,7 @@ fn control_a_bulky_forgery_under_an_origin_of_its_own_halts_nothing() -> Outcome
 /// truly, but for an unsigned hint that names a parent which does not exist.
 fn a_fork_is_shown_to_two_halves(adds_a_false_hint: bool) -> Outcome {
     let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
+    fleet.close_slow_path();
     fleet.settle(PROMISED)?;
     let mut crews = Crews::new(200, 40, 1);
     fleet.hosts[LIAR.index()].is_captured = true;

@@ -4,3 +4,4 @@ mod expulsions;
 mod halts;
 mod newcomers;
 mod progress;
+mod short_cuts;

@@ -205,6 +205,7 @@ fn a_follower_whose_entries_come_late_does_not_turn_to_the_ledgers_pieces() -> O
 fn a_member_whose_events_hung_on_a_hole_is_read_from_the_floor_when_its_vote_is_needed() -> Outcome
 {
     let (mut fleet, mut crews) = settled(4)?;
+    fleet.close_slow_path();
     let (unread, hole) = (fleet.hosts[1].member, status(&fleet, 0).round + 2);
     for host in [0, 2, 3] {
         lose(&mut fleet, host, move |message| match message {

@@ -128,16 +128,21 @@ fn a_backlog_is_ordered_in_time_however_narrow_the_uplink_and_long_the_reasons()
     })
 }
 
+/// A seed draws from a list, so it tells another story once the list is longer.
+fn characters_of_pinned_seeds() -> &'static [Character] {
+    &Character::all()[..=Character::Usurp as usize]
+}
+
 /// The same fault, as a seed found it.
 #[test]
 fn seed_5100010157_with_liars_settles() -> Outcome {
-    Trial::new(5100010157, Character::all()).run().map(drop)
+    Trial::new(5100010157, characters_of_pinned_seeds()).run().map(drop)
 }
 
 /// And again. This one does not settle when its liars are stopped, either.
 #[test]
 fn seed_7710003704_with_liars_settles() -> Outcome {
-    Trial::new(7710003704, Character::all()).run().map(drop)
+    Trial::new(7710003704, characters_of_pinned_seeds()).run().map(drop)
 }
 
 /// Seconds until a follower that has missed 2,000 entries has them.

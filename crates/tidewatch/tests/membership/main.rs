@@ -4,6 +4,7 @@ mod adoption;
 mod changes;
 mod forks;
 mod founding;
+mod halts;
 mod keys;
 mod office;
 mod recoveries;

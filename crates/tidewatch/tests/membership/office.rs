@@ -145,6 +145,11 @@ impl Office {
         self.running.insert(name.into(), Process::start(&mut lab));
     }
 
+    #[track_caller]
+    pub fn await_line(&self, name: &str, text: &str) {
+        self.running[name].prints(text);
+    }
+
     pub fn kill(&mut self, name: &str) {
         self.running.remove(name);
     }

@@ -1,0 +1,115 @@
+//! How many bytes of each member's words are passed on.
+//!
+//! Every word goes to every node, and one that answers a whole fleet by name is kilobytes long. So
+//! there is one rate for all, of which each member has an even share, however many of them lie. An
+//! honest member keeps within its own, and says the same in fewer, fuller words.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberId, codec};
+
+use super::roll_call::Word;
+
+/// For the whole roster: an eighth of the usual link.
+const BYTES_S: f64 = 32.0 * 1024.0;
+/// For each member, however many there are: a short word as often as one is ever said.
+const BYTES_S_MIN: f64 = 48.0;
+/// How far ahead of its share a member may be: some short words, and two that answer everyone by name.
+const BURST_BYTES: usize = 4096;
+const BURST_BYTES_PER_MEMBER: usize = 16;
+/// An author stops at this much of that, so that no delay on the way puts it over.
+const SPOKEN_MAX: f64 = 0.75;
+
+/// How a word came. Each has a share of its own, or whoever replayed a member's words could silence it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Way {
+    /// From its author. Only these are pushed on, and the others are only offered.
+    Direct,
+    Passed,
+    /// Passed on, and from a time that the fleet has left behind.
+    Stale,
+}
+
+/// Until when each share is spent.
+#[derive(Default)]
+pub(crate) struct WordShares(BTreeMap<(MemberId, Way), Duration>);
+
+impl WordShares {
+    pub fn allow(&self, now: Duration, share: (MemberId, Way), members: usize) -> bool {
+        self.used(now, share, members) < 1.0
+    }
+
+    pub fn may_speak(&self, now: Duration, me: MemberId, members: usize) -> bool {
+        self.used(now, (me, Way::Direct), members) < SPOKEN_MAX
+    }
+
+    /// Charges a verified word in full if any of its share is left, and says whether it did.
+    pub fn take(&mut self, now: Duration, (word, way): (&Word, Way), members: usize) -> bool {
+        let is_allowed = self.allow(now, (word.author, way), members);
+        if is_allowed {
+            let until = self.0.entry((word.author, way)).or_default();
+            let cost = codec::encoded_len(word) as f64 / bytes_s(members);
+            *until = now.max(*until) + Duration::from_secs_f64(cost);
+        }
+        is_allowed
+    }
+
+    /// As a part of the burst.
+    fn used(&self, now: Duration, share: (MemberId, Way), members: usize) -> f64 {
+        let ahead = self.0.get(&share).map(|until| until.saturating_sub(now)).unwrap_or_default();
+        let burst = BURST_BYTES + BURST_BYTES_PER_MEMBER * members;
+        ahead.as_secs_f64() * bytes_s(members) / burst as f64
+    }
+}
+
+fn bytes_s(members: usize) -> f64 {
+    (BYTES_S / members.max(1) as f64).max(BYTES_S_MIN)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::{Height, Signature};
+
+    use super::*;
+    use crate::wire::Answer;
+
+    const MEMBERS: usize = 480;
+
+    fn answering_everyone(author: u16) -> Word {
+        let answer = |caller| Answer { caller: MemberId(caller), tag: [0; 4], rounds: 20 };
+        Word {
+            author: MemberId(author),
+            serial: 0,
+            call: None,
+            floor: Height::default(),
+            answers: (0..MEMBERS as u16).map(answer).collect(),
+            crowds: Vec::new(),
+            attestation: None,
+            signature: Signature([0; 64]),
+        }
+    }
+
+    #[test]
+    fn a_third_of_the_fleet_gets_a_third_of_the_rate_and_takes_nothing_from_the_rest() {
+        let (mut shares, mut bytes) = (WordShares::default(), 0);
+        let words = Vec::from_iter((1..160).map(answering_everyone));
+        for second in 0..1200 {
+            let now = Duration::from_secs(second);
+            let taken = words.iter().filter(|word| shares.take(now, (word, Way::Direct), MEMBERS));
+            let taken: usize = taken.map(codec::encoded_len).sum();
+            bytes += if second < 200 { 0 } else { taken };
+        }
+        assert!(bytes as f64 / 1000.0 < BYTES_S * 0.4, "{bytes}");
+        assert!(shares.may_speak(Duration::from_secs(1200), MemberId(0), MEMBERS));
+    }
+
+    #[test]
+    fn replaying_a_members_words_does_not_silence_it() {
+        let (mut shares, word) = (WordShares::default(), answering_everyone(0));
+        while shares.take(Duration::ZERO, (&word, Way::Stale), MEMBERS) {}
+        assert!(shares.take(Duration::ZERO, (&word, Way::Passed), MEMBERS));
+        while shares.take(Duration::ZERO, (&word, Way::Passed), MEMBERS) {}
+        assert!(shares.take(Duration::ZERO, (&word, Way::Direct), MEMBERS));
+    }
+}
