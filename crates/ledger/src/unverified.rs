@@ -7,10 +7,10 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Roster, SignedClaim, Timestamp};
+use tidewatch_fleet::{Crypto, Evidence, Roster, SignedClaim, Sum, Timestamp};
 
 use crate::ledger::LEAD_MAX;
-use crate::{Origin, Proposal};
+use crate::{Decision, Origin, Proposal};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnverifiedProposal(Arc<Proposal>);
@@ -40,6 +40,18 @@ impl UnverifiedProposal {
     /// To be compared with another claim at its origin. Evidence is verified in its own right.
     pub fn signed_claim(&self) -> SignedClaim {
         self.0.signed_claim()
+    }
+
+    /// Those in its evidence, if it has any. They can take far more to hold than to send.
+    pub fn claimed_sums(&self) -> impl Iterator<Item = &Sum> {
+        let evidence = match self.0.decision() {
+            Decision::Expel(evidence) => evidence.as_slice(),
+            _ => &[],
+        };
+        evidence.iter().flat_map(|evidence| match evidence {
+            Evidence::Sums(sums) => sums.as_slice(),
+            _ => &[],
+        })
     }
 
     pub fn is_bulky(&self) -> bool {

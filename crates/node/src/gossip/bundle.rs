@@ -107,6 +107,13 @@ impl Draft {
     /// Roughly what it takes to hold.
     pub(super) fn memory_bytes(&self) -> usize {
         let payload = self.payload_bytes() + size_of_val(self.body.payload.as_slice());
+        let evidence = |item: &PackedItem| match item {
+            PackedItem::Whole(Item::Proposal(it)) => {
+                it.claimed_sums().map(|sum| parts_bytes(&sum.parts)).sum()
+            }
+            _ => 0,
+        };
+        let payload = payload + self.body.payload.iter().map(evidence).sum::<usize>();
         size_of::<Draft>() + payload + heap_bytes(&self.body.cites) + self.hint_bytes()
     }
 
@@ -296,6 +303,8 @@ impl TryFrom<Packed> for Bundle {
 mod tests {
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
+    use tidewatch_fleet::{Crypto, Evidence, StartId, trial};
+    use tidewatch_ledger::{Decision, Proposal, Request};
 
     use super::*;
     use crate::wire::Marker;
@@ -379,6 +388,19 @@ mod tests {
         let drafts: Vec<_> = pieces.iter().flat_map(|piece| &piece.drafts).collect();
         assert_eq!(drafts.len(), whole.drafts.len());
         assert!(whole.drafts.iter().all(|it| drafts.contains(&it)));
+    }
+
+    #[test]
+    fn the_sets_in_a_drafts_evidence_count_by_what_they_take_to_hold() {
+        let mut sum = bundle(Vec::new()).sums.remove(0);
+        sum.parts = vec![(Hash::ZERO, members([4095])); 100];
+        let request = Request::by("x", Decision::Expel(vec![Evidence::Sums(vec![sum])]));
+        let origin = Origin { author: MemberId(0), start: StartId(0), sequence: 0 };
+        let (crypto, key) = (Crypto::simulated(Hash::ZERO), trial::member_key(0));
+        let proposal = Proposal::sign(&crypto, &key, origin, Timestamp(0), request);
+        let mut draft = draft(0, members([]));
+        draft.body.payload.push(PackedItem::Whole(Item::Proposal((&proposal).into())));
+        assert!(draft.wire_bytes() < 4000 && draft.memory_bytes() > 100 * 512);
     }
 
     #[test]

@@ -118,11 +118,15 @@ impl CatchUp {
 
     fn choose_rounds(&mut self, held: &Holdings, around: &Surroundings) {
         let dag = held.dag;
-        let first = dag.last_whole_round().max(dag.floor());
-        self.rounds = self.rounds.split_off(&dag.at(first));
+        let whole = dag.last_whole_round().max(dag.floor());
+        // A latecomer's events hang on each other, and are cited only some rounds after the first.
+        let first = (dag.floor() + 1..=whole).rfind(|&round| !held.lacks_parents(round));
+        let first = first.unwrap_or(dag.floor());
+        self.rounds = self.rounds.split_off(&dag.at(dag.floor()));
+        self.rounds.range_mut(..dag.at(first)).for_each(|(_, fetch)| fetch.is_wanted = false);
         let is_over = |&round: &Round| !around.suppliers(dag.at(round + 2)).is_empty();
         let mut may_add = true;
-        for round in (first..first + WINDOW_ROUNDS).take_while(is_over) {
+        for round in (first..whole + WINDOW_ROUNDS).take_while(is_over) {
             let (height, here) = (dag.at(round), held.authors(round));
             let fetch = self.rounds.entry(height).or_default();
             let is_awaited = self.fetcher.in_flight().any(|it| it.want.height == height);

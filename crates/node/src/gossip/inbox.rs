@@ -25,6 +25,8 @@ use crate::pool::Pool;
 const BYTES_PER_PEER_MAX: usize = 4 << 20;
 /// The same for what was not asked for: a line with full payloads.
 const PUSHED_BYTES_PER_PEER_MAX: usize = 192 << 10;
+/// Of its answers, in all rounds together but the one that it is answering for.
+const BYTES_ELSEWHERE_MAX: usize = 2 << 20;
 /// Of either, one part in this many is for sums alone, so that no bodies can keep those out.
 const SUMS_ONE_IN: usize = 4;
 /// By so many must a neighbour's false drafts outnumber its true ones. A relay does not read what
@@ -338,6 +340,29 @@ impl Inbox {
     }
 }
 
+/// Drops a neighbour's unread answers of other rounds than `height`, if they take too much. Those that
+/// are needed will be asked for again.
+pub(super) fn limit_answers(rounds: &mut BTreeMap<Height, Inbox>, peer: MemberId, height: Height) {
+    let account = (peer, true);
+    let others = rounds
+        .iter_mut()
+        .filter(|(it, inbox)| **it != height && inbox.bytes.contains_key(&account));
+    let mut others = Vec::from_iter(others.map(|(_, inbox)| inbox));
+    if others.iter().map(|inbox| inbox.bytes[&account]).sum::<usize>() <= BYTES_ELSEWHERE_MAX {
+        return;
+    }
+    let is_over =
+        others.iter().map(|it| it.bytes_held(account)).sum::<usize>() > BYTES_ELSEWHERE_MAX;
+    for inbox in &mut others {
+        if is_over {
+            let is_kept = |it: &Candidate| (it.from, it.was_asked) != account;
+            inbox.drafts.values_mut().for_each(|candidates| candidates.retain(is_kept));
+            inbox.drafts.retain(|_, candidates| !candidates.is_empty());
+        }
+        inbox.bytes.insert(account, inbox.bytes_held(account));
+    }
+}
+
 fn admit_signers(
     reading: &Arc<Reading<Payload>>,
     sums: &[Arc<CheckedSum>],
@@ -437,5 +462,21 @@ mod tests {
         }
         assert_eq!(inbox.signatures.authors().len(), 20);
         assert!(inbox.bytes_held((PUSHED.peer, false)) <= PUSHED_BYTES_PER_PEER_MAX);
+    }
+
+    #[test]
+    fn a_neighbours_answers_are_limited_over_all_rounds() {
+        let (crypto, mut rounds) = (Crypto::simulated(Hash::ZERO), BTreeMap::new());
+        let dag = Dag::new(trial::genesis(&[1; 20]).roster().into(), 0);
+        let asked = (Source { was_asked: true, ..PUSHED }, false);
+        for height in (0..30).map(|round| dag.at(round)) {
+            for author in 0..20 {
+                limit_answers(&mut rounds, PUSHED.peer, height);
+                let inbox: &mut Inbox = rounds.entry(height).or_default();
+                inbox.receive(Duration::ZERO, asked, padded_event(&crypto, author), &dag);
+            }
+        }
+        let held: usize = rounds.values().map(|it| it.bytes_held((PUSHED.peer, true))).sum();
+        assert!((1 << 20..BYTES_ELSEWHERE_MAX + BYTES_PER_PEER_MAX).contains(&held), "{held}");
     }
 }

@@ -73,6 +73,8 @@ const BODIES_PER_TICK_MAX: usize = 256;
 pub(crate) struct Gossip {
     me: MemberId,
     rounds: BTreeMap<Height, Inbox>,
+    /// How long the roster is in each epoch that can be served.
+    members_in: BTreeMap<Epoch, usize>,
     /// The lowest round that this node has not signed above, or the frontier if it is not signing.
     live: Height,
     timing: Timing,
@@ -113,6 +115,7 @@ impl Gossip {
         Gossip {
             me,
             rounds: BTreeMap::new(),
+            members_in: BTreeMap::new(),
             live: Height::default(),
             timing: Timing::of(ROUND_TRIP_GUESS, Patience::default()),
             patience: Patience::default(),
@@ -166,7 +169,7 @@ impl Gossip {
         if !self.is_in_reach(bundle.height, dag) || self.forgers.refuses(now, peer, is_own) {
             return;
         }
-        if self.shunned.contains(peer) {
+        if self.shunned.contains(peer) || self.lists_a_stranger(&bundle) {
             return;
         }
         let is_early = bundle.height > dag.at(dag.frontier() + EARLY_ROUNDS)
@@ -214,9 +217,11 @@ impl Gossip {
     ) {
         let height = answer.bundle.height;
         if self.is_in_reach(height, dag)
+            && !self.lists_a_stranger(&answer.bundle)
             && let Some(source) = self.repair.answered(peer, height, answer.bundle.sums.len())
         {
             self.catch_up.weigh(height, codec::encoded_len(&answer));
+            inbox::limit_answers(&mut self.rounds, peer, height);
             let inbox = self.rounds.entry(height).or_default();
             inbox.receive(now, (source, true), answer.expand(&inbox.signatures), dag);
         }
@@ -258,13 +263,12 @@ impl Gossip {
 
     pub fn receive_rumour(
         &mut self,
-        told @ (peer, height, _): (MemberId, Height, Rumour),
+        told @ (_, height, _): (MemberId, Height, Rumour),
         dag: &Dag<Payload>,
     ) {
         if self.is_in_reach(height, dag) {
             let held = self.rounds.get(&height).map(|inbox| &inbox.signatures);
-            let reply = self.orphans.receive(told, held);
-            self.outbox.extend(reply.map(|want| (MemberSet::from_iter([peer]), want)));
+            self.orphans.receive(told, held, dag.roster().members.len());
         }
     }
 
@@ -323,6 +327,8 @@ impl Gossip {
             (dag.floor()..=dag.frontier()).rfind(|&round| dag.authors(round).contains(self.me));
         let frontier = dag.frontier();
         self.timing = timing;
+        let rosters = agreement.dags().map(Dag::roster);
+        self.members_in = rosters.map(|roster| (roster.epoch, roster.members.len())).collect();
         self.live = dag.at(own.filter(|own| own + 1 >= frontier).unwrap_or(frontier));
         self.forks.update(self.live.epoch, dag.forkers().union(&dag.newcomers(self.live.round)));
         // A newcomer's signature on the epoch before it would spoil this relay's sum.
@@ -453,6 +459,13 @@ impl Gossip {
                 (it..Height { round: it.round + WINDOW_ROUNDS, ..it }).contains(&height)
             })
             || self.rounds.contains_key(&height)
+    }
+
+    /// A later roster would pass such a sum, which those who are still in its epoch must refuse.
+    fn lists_a_stranger(&self, bundle: &Bundle) -> bool {
+        let mut parts = bundle.sums.iter().flat_map(|sum| &sum.parts);
+        let members = self.members_in.get(&bundle.height.epoch);
+        members.is_some_and(|&members| parts.any(|(_, signers)| signers.span() > members))
     }
 
     fn catch_forger(&mut self, now: Duration, peer: MemberId, was_own: bool) {

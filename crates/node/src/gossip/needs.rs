@@ -53,6 +53,15 @@ impl Holdings<'_> {
         drafted.fold(self.dag.authors(round).clone(), |all, (_, signers, _)| all.union(signers))
     }
 
+    /// Whether an event of a round seems to be cited, and to be waiting for its own parents.
+    pub fn lacks_parents(&self, round: Round) -> bool {
+        let inbox = |round| self.rounds.get(&self.dag.at(round));
+        let Some((here, above)) = inbox(round).zip(inbox(round + 1)) else { return false };
+        let waits = |it: &Candidate| it.obstacle() == Some(&Unfit::NeedsParents);
+        let mut cited = here.unread().filter(|(_, signers, _)| signers.overlap(&above.cited) > 0);
+        cited.any(|(.., candidates)| candidates.iter().any(waits))
+    }
+
     /// Those whose events of a round are fetched only if they are cited.
     pub fn unwanted(&self, round: Round) -> MemberSet {
         if self.shunned.is_empty() {

@@ -38,15 +38,17 @@ pub enum Rumour {
 #[derive(Default)]
 pub(super) struct Orphans {
     wanted: BTreeMap<(Height, MemberId), MemberSet>,
+    /// What each neighbour has offered that is not here, and has yet to be asked for.
+    offered: BTreeMap<(Height, MemberId), MemberSet>,
 }
 
 impl Orphans {
-    /// Gives the reply, if there is one.
     pub fn receive(
         &mut self,
         (peer, height, rumour): (MemberId, Height, Rumour),
         held: Option<&Signatures>,
-    ) -> Option<Message> {
+        members: usize,
+    ) {
         match rumour {
             Rumour::Offer(parts) => {
                 let mut new = MemberSet::new();
@@ -54,13 +56,28 @@ impl Orphans {
                     let known = held.map(|it| it.signers_of(hash).union(it.forkers()));
                     new = new.union(&signers.difference(&known.unwrap_or_default()));
                 }
-                (!new.is_empty()).then_some(Message::Orphans(height, Rumour::Want(new)))
+                let new = new.iter().take_while(|it| it.index() < members).collect::<MemberSet>();
+                if !new.is_empty() {
+                    self.offered.entry((height, peer)).or_default().extend(new.iter());
+                }
             }
             Rumour::Want(authors) => {
-                self.wanted.insert((height, peer), authors.intersection(held?.authors()));
-                None
+                let authors = held.map(|held| authors.intersection(held.authors()));
+                self.wanted.extend(authors.map(|authors| ((height, peer), authors)));
             }
         }
+    }
+
+    /// An offer is shorter than the reply to it, so that counts as an answer.
+    pub fn ask(&mut self, oldest: Option<Height>, post: &mut Post) {
+        self.offered.retain(|&(height, peer), new| {
+            let may_ask = post.may_answer(peer, Class::Decisions);
+            if may_ask {
+                let want = Message::Orphans(height, Rumour::Want(std::mem::take(new)));
+                post.answer(peer, Lane::Express, &want);
+            }
+            !may_ask && Some(height) >= oldest
+        });
     }
 
     /// To be called once in each round.

@@ -45,7 +45,8 @@ impl Gossip {
             wanted: Wanted::Authors(me),
             known: MemberSet::new(),
             is_thorough: false,
-            is_wary: false,
+            // Whoever pushes a sum answers for it.
+            is_wary: true,
         };
         let own =
             self.rounds.get(&height).into_iter().flat_map(|it| response::responses(&want, dag, it));
@@ -324,6 +325,7 @@ impl Gossip {
         self.slow_path.answer(agreement, &self.rounds, post);
         let stands_for = around.period + around.timing.answer() * 2;
         self.server.serve(agreement, &self.rounds, stands_for, post);
+        self.orphans.ask(self.rounds.keys().next().copied(), post);
         self.orphans.answer(&self.rounds, post);
         sent
     }

@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Timestamp, codec, trial};
+use tidewatch_fleet::{
+    Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Sum, Timestamp, codec, trial,
+};
 use tidewatch_liars::Character;
-use tidewatch_node::wire::{Bundle, Draft, Message, Note};
+use tidewatch_node::wire::{Bundle, Draft, Message, Note, Rumour};
 use tidewatch_node::{Effect, Input};
 use tidewatch_order::{Body, Hint};
-use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
+use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 type Outcome = Result<(), Violation>;
 
@@ -45,6 +47,30 @@ fn tap(fleet: &mut Fleet, host: usize) -> Receiver<Message> {
         }
     }));
     sent
+}
+
+/// Hands host 0 a message from another.
+fn slip_in(fleet: &mut Fleet, from: usize, message: &Message) {
+    let (now, peer) = (fleet.hosts[0].clock(fleet.now()), fleet.hosts[from].member);
+    let input = Input::Received { peer, bytes: codec::encode(message) };
+    fleet.hosts[0].node_mut().unwrap().step(now, input, &mut Vec::new());
+}
+
+fn signed(fleet: &Fleet, signer: usize, height: Height, body: Hash) -> Sum {
+    let (key, signer) = (trial::member_key(signer), MemberId(signer as u16));
+    fleet.crypto.sign_sum(&key, signer, Purpose::Event, height, body).into_inner()
+}
+
+fn pushed(sum: Sum) -> Message {
+    Message::Events(Bundle { height: sum.height, sums: vec![sum], drafts: Vec::new() })
+}
+
+fn sums_in(sent: &Receiver<Message>) -> Vec<Sum> {
+    let sums = |message| match message {
+        Message::Events(bundle) => bundle.sums,
+        _ => Vec::new(),
+    };
+    sent.try_iter().flat_map(sums).collect()
 }
 
 /// Gives the longest that a host then stayed in one round.
@@ -166,12 +192,83 @@ fn false_hints_do_not_make_a_node_ask_for_branches_without_limit() -> Outcome {
         bundle.sums.push(sum.into_inner());
         bundle.drafts.push(Draft { hash, body, hint: Hint { named, ..Hint::default() } });
     }
-    let (now, bytes) = (fleet.hosts[0].clock(fleet.now()), codec::encode(&Message::Events(bundle)));
-    let input = Input::Received { peer: MemberId(LIAR as u16), bytes };
-    fleet.hosts[0].node_mut().unwrap().step(now, input, &mut Vec::new());
+    slip_in(&mut fleet, LIAR, &Message::Events(bundle));
     fleet.run(Duration::from_secs(10))?;
     let wants = sent.try_iter().filter(|message| matches!(message, Message::Want(_)));
     let longest = wants.map(|want| codec::encoded_len(&want)).max().unwrap();
     assert!((1000..5000).contains(&longest), "a want of {longest} bytes");
+    Ok(())
+}
+
+/// Each node of a small fleet is a relay, and passes on what a member of its line sends as its own.
+#[test]
+fn a_newcomers_signature_on_the_epoch_before_it_gets_into_no_sum_that_a_node_passes_on() -> Outcome
+{
+    let (mut fleet, mut stewards, newcomer) = (live_fleet(7)?, Stewards::default(), 7);
+    let admission = stewards.admission(&mut fleet, 1, true);
+    fleet.hosts[newcomer].is_captured = true;
+    assert!(stewards.propose(&mut fleet, 0, admission));
+    let mut last = Height::default();
+    while let status = fleet.hosts[0].status(fleet.now()).unwrap()
+        && status.epoch == 0
+    {
+        last.round = status.round - 1;
+        fleet.step()?;
+    }
+    fleet.run(Duration::from_millis(200))?;
+    let sent = tap(&mut fleet, 0);
+    let (liars, event) = ([LIAR, newcomer], |it| signed(&fleet, it, last, Hash::ZERO));
+    let [own, theirs] = liars.map(event).map(tidewatch_fleet::CheckedSum::from_own_disk);
+    let both = fleet.crypto.add_sums(&[&own, &theirs]).into_inner();
+    fleet.hosts[LIAR].is_captured = true;
+    slip_in(&mut fleet, LIAR, &pushed(both));
+    fleet.run(Duration::from_secs(2))?;
+    let everyone = (0..=newcomer as u16).map(MemberId).collect();
+    slip_in(&mut fleet, 2, &Message::Orphans(last, Rumour::Want(everyone)));
+    fleet.run(Duration::from_secs(1))?;
+    let mut old = sums_in(&sent);
+    old.retain(|sum| sum.height == last);
+    let holds = |sum| fleet.crypto.check_sums(&fleet.genesis.roster(), &[sum]).is_some();
+    assert!(!old.is_empty() && old.iter().all(holds), "{old:?}");
+    Ok(())
+}
+
+/// The fleet is stalled, and two liars swap the signatures of their sums. One also lists host 0.
+#[test]
+fn sums_whose_errors_cancel_are_not_pushed_on_a_new_link() -> Outcome {
+    let mut fleet = live_fleet(10)?;
+    fleet.hosts[4..].iter_mut().for_each(|host| host.crash());
+    fleet.hosts[8..].iter_mut().for_each(|host| host.is_captured = true);
+    let sent = tap(&mut fleet, 0);
+    fleet.run(MINUTE / 2)?;
+    let is_own = |sum: &Sum| sum.signers().iter().eq([MemberId(0)]);
+    let own = sums_in(&sent).into_iter().rfind(is_own).unwrap();
+    let [one, other] = [8, 9].map(|liar| signed(&fleet, liar, own.height, own.parts[0].0));
+    let one = fleet.crypto.check_sums(&fleet.genesis.roster(), &[&own, &one]).unwrap().into_inner();
+    slip_in(&mut fleet, 1, &pushed(Sum { signature: other.signature, ..one.clone() }));
+    slip_in(&mut fleet, 2, &pushed(Sum { signature: one.signature, ..other }));
+    fleet.run(MINUTE / 4)?;
+    fleet.hosts[3].crash();
+    fleet.run(MINUTE)?;
+    fleet.start(3);
+    fleet.run(MINUTE / 2)?;
+    let sums = sums_in(&sent);
+    let holds = |sum| fleet.crypto.check_sums(&fleet.genesis.roster(), &[sum]).is_some();
+    assert!(!sums.is_empty() && sums.iter().all(holds), "{sums:?}");
+    Ok(())
+}
+
+#[test]
+fn a_flood_of_offers_of_orphans_buys_few_replies() -> Outcome {
+    let mut fleet = live_fleet(7)?;
+    let sent = tap(&mut fleet, 0);
+    let height = Height { epoch: 0, round: fleet.hosts[0].status(fleet.now()).unwrap().round + 9 };
+    let everyone = (0..MEMBERS_MAX as u16).map(MemberId).collect();
+    let offer = Message::Orphans(height, Rumour::Offer(vec![(Hash::ZERO, everyone)]));
+    (0..100).for_each(|_| slip_in(&mut fleet, LIAR, &offer));
+    fleet.run(Duration::from_secs(1))?;
+    let replies = sent.try_iter().filter(|it| matches!(it, Message::Orphans(_, Rumour::Want(_))));
+    let voters = fleet.genesis.roster().voters();
+    assert_eq!(Vec::from_iter(replies), [Message::Orphans(height, Rumour::Want(voters))]);
     Ok(())
 }

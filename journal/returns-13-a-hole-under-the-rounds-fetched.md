@@ -1,0 +1,12 @@
+# returns-13: a node that lagged never fetched a hole under its last two rounds
+
+**How it showed.** A node that got no datagrams stood at one round until it jumped to a checkpoint, in one of nine seeds of an existing story. There was no liar.
+
+**Cause.** A latecomer's events hang on each other, and the fleet may cite one only some rounds after the first. Catching up on streams began two rounds under the frontier, and left anything
+lower to repair, whose answers are datagrams.
+
+**Fix.** It goes down for as long as a round has a cited event that lacks parents. No round is asked for more often than before.
+
+**Test.** `a_node_that_gets_no_datagram_of_a_round_keeps_up_on_streams`, in which it showed.
+
+**Cost.** None without a liar. With one, up to three short requests for each round down to the floor, while a node lags.
