@@ -5,7 +5,7 @@
 **Cause.** It read one page of the archive, which stops at a gap, and took the failure for an empty list.
 
 **Fix.** `Node::left_out` reads past gaps and names them. It also reads past the ledger, since the archive may know more than a damaged log. It lists
-each live lockout with a grant that the new fleet lacks. A lockout of one of the node's tokens whose proposal lies in a gap is made afresh, under a new id.
+each live lockout that is otherwise, or missing, in the new fleet. A lockout of one of the node's tokens whose proposal lies in a gap is made afresh, under a new id.
 One that a person signed can't be, and is only listed.
 
 A relative: the node proposed its own later releases again, though whoever had locked the turbine since was left out. Nothing that was granted

@@ -157,11 +157,8 @@ impl Rehearsal {
         let granted = self.order.iter().filter(|entry| entry.refusal.is_none()).take(4);
         self.proofs
             .extend(granted.map(|it| archive.prove_final(&it.proposal.id()).expect("final")));
-        let expulsion = tidewatch_ledger::Expulsion {
-            members: [LIAR].into_iter().collect(),
-            evidence: liars_fork().into(),
-        };
-        let proofs = archive.prove_equivocation(&expulsion).expect("a founder");
+        let (members, evidence) = ([LIAR].into_iter().collect(), liars_fork().into());
+        let proofs = archive.prove_equivocation(&members, &evidence).expect("a founder");
         self.proofs.extend(proofs.into_iter().map(|proof| Proof::Equivocation(proof.into())));
     }
 

@@ -18,6 +18,10 @@ use crate::Ledger;
 pub const PIECE_BYTES: RangeInclusive<usize> = 2048..=4096;
 /// Past the least length, a piece ends after about one byte in two to the power of this.
 const PIECE_END_BITS: u32 = 10;
+/// A longer list of pieces is itself fetched in pieces, its *pages*. This is a ledger of 1.5 MB.
+const LISTED_MAX: usize = 512;
+/// One message can list the pages of a ledger of 2 GB.
+const PAGE_HASHES: usize = *PIECE_BYTES.end() / size_of::<Hash>();
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +31,7 @@ pub struct Checkpoint {
     pub position: u64,
     pub agreed_time: Timestamp,
     pub order_hash: Hash,
-    /// Of the hashes of the ledger's pieces, so that each can be checked as it comes.
+    /// Of the hashes in the ledger's [`Listing`], so that each piece can be checked as it comes.
     pub ledger_hash: Hash,
     /// Of the roster in force after the head.
     pub roster_hash: Hash,
@@ -69,14 +73,41 @@ impl Checkpoint {
         ledger_hash(ledger) == self.ledger_hash
     }
 
-    /// Whether these are the hashes of its ledger's pieces. If they had to be taken on trust, a
+    /// Whether these are the hashes in its ledger's [`Listing`]. If they had to be taken on trust, a
     /// liar could list thousands and keep a returning node fetching them for hours.
-    pub fn lists(&self, pieces: &[Hash]) -> bool {
-        Hash::of("ledger", pieces) == self.ledger_hash
+    pub fn lists(&self, hashes: &[Hash]) -> bool {
+        Hash::of("ledger", hashes) == self.ledger_hash || self.lists_pages(hashes)
+    }
+
+    /// Whether they are, and are of pages.
+    pub fn lists_pages(&self, hashes: &[Hash]) -> bool {
+        Hash::of("ledger pages", hashes) == self.ledger_hash
+    }
+}
+
+/// A ledger as it is served.
+pub struct Listing {
+    /// What goes with its certificate: the hashes of its pages, or of its pieces if it has none.
+    pub hashes: Vec<Hash>,
+    /// Its pages, and then its own pieces.
+    pub pieces: Vec<Vec<u8>>,
+}
+
+impl Listing {
+    /// The hashes of pieces that a page holds.
+    pub fn read_page(page: &[u8]) -> impl Iterator<Item = Hash> {
+        page.as_chunks().0.iter().copied().map(Hash)
     }
 }
 
 impl Ledger {
+    pub fn listing(&self) -> Listing {
+        let (hashes, pieces): (Vec<_>, Vec<_>) = self.pieces().into_iter().unzip();
+        let Some(pages) = pages(&hashes) else { return Listing { hashes, pieces } };
+        let (hashes, pages): (Vec<_>, Vec<_>) = pages.unzip();
+        Listing { hashes, pieces: pages.into_iter().chain(pieces).collect() }
+    }
+
     /// Its binary form, in pieces to be fetched from several neighbours. They are cut by content,
     /// so a change leaves the other pieces as they were. Otherwise a large ledger could take longer
     /// to fetch than to go out of date, every time.
@@ -103,7 +134,16 @@ fn ledger_hash(ledger: &Ledger) -> Hash {
     let of_register = ledger.register().map_or(&[][..], |register| {
         register.piece_hashes.0.get_or_init(|| hashes(ledger.register_bytes()))
     });
-    Hash::of("ledger", &[of_register, &hashes(ledger.bytes_after_register())].concat())
+    let pieces = [of_register, &hashes(ledger.bytes_after_register())].concat();
+    match pages(&pieces) {
+        Some(pages) => Hash::of("ledger pages", &Vec::from_iter(pages.map(|(hash, _)| hash))),
+        None => Hash::of("ledger", &pieces),
+    }
+}
+
+fn pages(pieces: &[Hash]) -> Option<impl Iterator<Item = (Hash, Vec<u8>)>> {
+    let pages = pieces.chunks(PAGE_HASHES).map(|it| Vec::from_iter(it.iter().flat_map(|it| it.0)));
+    (pieces.len() > LISTED_MAX).then(|| pages.map(|page| (Hash::of_bytes(&page), page)))
 }
 
 fn roster_hash(roster: &Roster) -> Hash {

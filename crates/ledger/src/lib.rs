@@ -34,7 +34,7 @@ mod withdrawn;
 mod work;
 
 pub use chain::Chain;
-pub use checkpoint::{Certificate, CertificateError, Checkpoint, PIECE_BYTES};
+pub use checkpoint::{Certificate, CertificateError, Checkpoint, Listing, PIECE_BYTES};
 pub use consent::{Consent, MalformedKey, PersonalKey, PersonalSignature, Signer};
 pub use decision::{Aboard, Decision, Enclosed, Override, Retracted};
 pub use entry::{Boarding, Entry, Leaf, Scope};
@@ -49,7 +49,7 @@ pub use proof::{EquivocationProof, FinalityProof, Proof, ProofError};
 pub use proposal::{
     EXPULSION_BYTES_MAX, Invalid, Origin, PROPOSAL_BYTES_MAX, Proposal, REASON_BYTES_MAX, Request,
 };
-pub use readiness::Readiness;
+pub use readiness::{Call, Readiness};
 pub use refounding::{Refounding, RefoundingError};
 pub use refusal::Refusal;
 pub use register::{Amendment, Crew, Flaw, Person, Register, Role, Turbine};

@@ -325,6 +325,16 @@ impl Lockouts {
         Ok(Change::Word { turbine: turbine.into(), word })
     }
 
+    /// A refounding may leave out a retraction that no survivor knows of. So it counts as one, at
+    /// `position`, wherever a platform's word matters.
+    pub fn doubt_isolation(&mut self, position: u64) {
+        let all = self.by_turbine.values_mut();
+        for lockout in all.filter(|it| it.needs_isolation || it.isolation.is_some()) {
+            lockout.isolation.take_if(|word| word.isolated);
+            (lockout.needs_isolation, lockout.retraction) = (true, Some(position));
+        }
+    }
+
     /// The grant keeps its id and stays live throughout, so protection has no gap.
     pub fn hand_over(&self, grant: Hash, to: Owner) -> Verdict {
         match self.live_dispatch(grant) {

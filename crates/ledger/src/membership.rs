@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
-    Crypto, Evidence, Hash, Member, MemberId, MemberSet, PublicKey, Roster, Standing, Timestamp,
-    Weight, without_zone,
+    Crypto, Evidence, Hash, Member, MemberId, MemberSet, PublicKey, Roster, Rules, Standing,
+    Timestamp, Weight, without_zone,
 };
 
-use crate::{Act, Approval, Approved, Motion, Proposal, Readiness, Refusal};
+use crate::{Act, Approval, Approved, Motion, Proposal, Readiness, Refusal, Succession};
 
 /// Of one member's motions that lacked approvals, this many are remembered one by one. An honest
 /// member has one only if the stewards were replaced, or the fleet refounded, while it was pending,
@@ -26,11 +26,14 @@ const UNAPPROVED_MAX: usize = 16;
 /// old disks could expel the honest until liars were a third.
 pub const LIABLE_FOR: Duration = Duration::from_secs(600);
 
-/// Evidence, and those who lost their vote by it.
+/// Those who lost their vote by one piece of evidence. That stays in the order alone, since a liar
+/// chooses how long it is, and every node that returns must fetch the ledger.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expulsion {
     pub members: MemberSet,
-    pub evidence: Evidence,
+    /// The decision that holds the evidence, and its place there.
+    pub decision: Hash,
+    pub index: usize,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,10 +172,7 @@ impl Membership {
                 (member.standing, member.weight) = (Standing::Active, *weight);
             }
             Act::Stewards(stewards) => roster.stewards = stewards.clone(),
-            &Act::Rules { version } => {
-                self.readiness.allows(version, roster)?;
-                roster.rules = version;
-            }
+            &Act::Rules { version } => next.readiness.call_for(version, roster, time)?,
             Act::Handover { .. } | Act::Override { .. } | Act::Register(_) => {}
         }
         if let Some(rekeyed) = act.keys().and_then(|keys| roster.by_key(&keys.key)) {
@@ -192,7 +192,16 @@ impl Membership {
         if weight_staying(before, roster) < before.honest_minimum() {
             return Err(Refusal::TooMuchWeight { moved, allowed: 0 });
         }
+        if !Succession::has_room(before, roster) {
+            return Err(Refusal::TooManyChanges);
+        }
         Ok(next)
+    }
+
+    pub fn hear_announcement(&mut self, member: MemberId, rules: Rules, time: Timestamp) {
+        if let Some(rules) = self.readiness.hear(member, rules, &self.roster, time) {
+            Arc::make_mut(&mut self.roster).rules = rules;
+        }
     }
 
     /// The keys that can convict a member at `time`: its present one, and any that was just replaced.
@@ -224,7 +233,7 @@ impl Membership {
     pub fn expelling(
         &self,
         crypto: &Crypto,
-        accuser: MemberId,
+        (decision, accuser): (Hash, MemberId),
         evidence: &[Evidence],
         time: Timestamp,
     ) -> Result<Membership, Refusal> {
@@ -234,7 +243,7 @@ impl Membership {
             return Err(Refusal::NoConviction);
         }
         let mut next = self.clone();
-        for evidence in evidence {
+        for (index, evidence) in evidence.iter().enumerate() {
             evidence.verify(crypto, &self.roster).map_err(|_| Refusal::FalseEvidence)?;
             let members = next.convictable(evidence, time);
             for id in members.iter() {
@@ -244,7 +253,7 @@ impl Membership {
                 );
             }
             if !members.is_empty() {
-                next.expulsions.push(Expulsion { members, evidence: evidence.clone() });
+                next.expulsions.push(Expulsion { members, decision, index });
             }
         }
         Ok(next)

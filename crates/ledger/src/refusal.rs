@@ -52,6 +52,8 @@ pub enum Refusal {
          make the change in smaller steps"
     )]
     TooMuchWeight { moved: Weight, allowed: Weight },
+    #[error("too many members were changed at the same moment; draft this motion again")]
+    TooManyChanges,
     #[error(
         "the roster would be unsound: names and keys must be well formed, proven and new, \
          some weight and a platform must remain, and between one and all of the stewards must be needed"
@@ -151,6 +153,7 @@ impl Refusal {
             Refusal::NoSuchMember => "no_such_member",
             Refusal::NotFormerMember => "not_former_member",
             Refusal::TooMuchWeight { .. } => "too_much_weight",
+            Refusal::TooManyChanges => "too_many_changes",
             Refusal::UnsoundRoster => "unsound_roster",
             Refusal::NoConviction => "no_conviction",
             Refusal::FalseEvidence => "false_evidence",

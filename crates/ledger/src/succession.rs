@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
-    Crypto, Epoch, Member, MemberId, MemberSet, Roster, Rules, Standing, Stewards,
+    Crypto, Epoch, Member, MemberId, MemberSet, Roster, Rules, Standing, Stewards, codec,
 };
 
 use crate::membership::retire;
@@ -24,14 +24,12 @@ pub struct Succession {
 }
 
 impl Succession {
+    /// A succession travels whole, so it must fit one message with its certificate. This is some
+    /// 400 new keys in one head.
+    pub const CHANGES_BYTES_MAX: usize = 192 * 1024;
+
     pub fn new(certificate: Certificate, old: &Roster, new: &Roster) -> Succession {
-        let changed = new.iter().filter(|&(id, member)| old.get(id) != Some(member));
-        let is_expelled = |&(id, member): &(_, &Member)| {
-            let mut was = old.get(id).cloned();
-            was.iter_mut().for_each(|was| retire(was, Standing::Expelled));
-            was.as_ref() == Some(member)
-        };
-        let (expelled, changed): (Vec<_>, Vec<_>) = changed.partition(is_expelled);
+        let (expelled, changed) = changes(old, new);
         Succession {
             certificate,
             expelled: expelled.into_iter().map(|(id, _)| id).collect(),
@@ -39,6 +37,11 @@ impl Succession {
             stewards: (new.stewards != old.stewards).then(|| new.stewards.clone()),
             rules: new.rules,
         }
+    }
+
+    /// Whether one could hold all these changes.
+    pub(crate) fn has_room(old: &Roster, new: &Roster) -> bool {
+        codec::encoded_len(&changes(old, new).1) <= Succession::CHANGES_BYTES_MAX
     }
 
     /// The epoch that it closes.
@@ -80,4 +83,16 @@ impl Succession {
     ) -> Result<Roster, CertificateError> {
         chain.iter().try_fold(first, |roster, next| next.follow(crypto, &roster))
     }
+}
+
+type Members<'a> = Vec<(MemberId, &'a Member)>;
+
+/// Those who were only expelled, and the others that are new or changed.
+fn changes<'a>(old: &Roster, new: &'a Roster) -> (Members<'a>, Members<'a>) {
+    let changed = new.iter().filter(|&(id, member)| old.get(id) != Some(member));
+    changed.partition(|&(id, member)| {
+        let mut was = old.get(id).cloned();
+        was.iter_mut().for_each(|was| retire(was, Standing::Expelled));
+        was.as_ref() == Some(member)
+    })
 }

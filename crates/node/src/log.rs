@@ -44,6 +44,8 @@ pub enum Record {
     },
     /// The events so far have led to this epoch.
     Entered(Epoch),
+    /// The fleet certified another ledger at this position. Nothing on this disk is to be believed.
+    Diverged(u64),
 }
 
 #[derive(Debug, Clone, Default)]
@@ -73,6 +75,12 @@ pub enum StartError {
     NotAMember(PublicKey),
     #[error("the chain of rosters from joining does not hold ({0}). Run `tidewatch join` again.")]
     BadChain(#[from] CertificateError),
+    #[error(
+        "this node's ledger differs from the one that the fleet certified at position {0}. It has \
+         stopped, so that it gives no wrong answer. Move its data folder aside for study, and start \
+         it on an empty one."
+    )]
+    Diverged(u64),
 }
 
 pub fn first_record(genesis: &Genesis, key: &PublicKey) -> Vec<u8> {
@@ -120,6 +128,11 @@ impl Recovered {
             Some(Record::Opening { .. }) => records.len() == self.records.len(),
             _ => false,
         };
+        if let Some(&Record::Diverged(position)) =
+            records.iter().find(|it| matches!(it, Record::Diverged(_)))
+        {
+            return Err(StartError::Diverged(position));
+        }
         Ok((records, self.suspect || !whole))
     }
 }
@@ -136,6 +149,8 @@ pub(crate) struct Log {
     added_bytes: usize,
     /// Why a flush failed. From then on nothing is acknowledged or signed.
     pub failure: Option<String>,
+    /// It holds a [`Record::Diverged`], which no rewrite may take out.
+    has_diverged: bool,
 }
 
 impl Log {
@@ -171,12 +186,23 @@ impl Log {
         self.entered.0 >= epoch && self.flushed >= self.entered.1
     }
 
+    /// Stops the node, for good: a service manager would otherwise start it on the same ledger.
+    pub fn diverge(&mut self, position: u64, out: &mut Vec<Effect>) {
+        self.has_diverged = true;
+        self.append(&Record::Diverged(position), out);
+        self.flush(out);
+        out.push(Effect::Stop(StartError::Diverged(position).to_string()));
+    }
+
     pub fn is_overgrown(&self, me: MemberId) -> bool {
         let growth = GROWTH_BYTES_MIN.max(self.base_bytes * GROWTH_FACTOR);
         self.added_bytes > growth / 2 + growth * (me.index() % TURNS) / TURNS
     }
 
     pub fn rewrite(&mut self, records: &[Record], out: &mut Vec<Effect>) {
+        if self.has_diverged {
+            return;
+        }
         let records: Vec<_> = records.iter().map(codec::encode).collect();
         self.unsound = false;
         (self.base_bytes, self.added_bytes) = (records.iter().map(Vec::len).sum(), 0);

@@ -84,11 +84,14 @@ fn the_ledger_can_be_offered_after(liars: u16) {
         proposal_bytes / 1000
     );
 
+    assert!(size(&order) < 12_000, "no link of 2 Mbit/s brings that in a minute");
+
     let height = Height { epoch: ledger.roster().epoch, round: 12 };
     let honest =
         (usize::from(liars)..MEMBERS).map(|it| (MemberId(it as u16), trial::member_key(it)));
     let certificate = Certificate::by(crypto, ledger.checkpoint(height), honest);
-    let hashes: Vec<_> = ledger.pieces().into_iter().map(|(hash, _)| hash).collect();
+    let hashes = ledger.listing().hashes;
+    assert!(certificate.checkpoint.lists(&hashes));
     let (want, pieces) = (Want::Certificate { above: Height::default() }, hashes.len());
     let bytes =
         codec::encoded_len(&Message::Answer(want, Answer::Certificate(certificate.into(), hashes)));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewatch_fleet::Hash;
 use tidewatch_node::PROOF_WAIT;
 use ureq::http::Response;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
@@ -165,13 +166,14 @@ impl Client {
         self.parse(self.accept(request.send_json(body))?)
     }
 
-    /// The order from `after` on, as it grows. It ends only with an error: ask again from the last
-    /// position that it gave.
+    /// The order of `fleet` from `after` on, as it grows. It ends only with an error: ask again from
+    /// the last position that it gave.
     pub fn stream(
         &self,
+        fleet: Hash,
         after: u64,
     ) -> Result<impl Iterator<Item = Result<Record, ClientError>> + '_, ClientError> {
-        let events = self.events(&format!("/v1/order/stream?after={after}"))?;
+        let events = self.events(&format!("/v1/order/stream?fleet={fleet}&after={after}"))?;
         Ok(events
             .map(|event| serde_json::from_str(&event?.data).map_err(|bad| self.no_answer(bad))))
     }

@@ -1,7 +1,8 @@
 //! A trial fleet's stewards, who type the same commands as real ones.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
@@ -10,6 +11,7 @@ use crate::fleet::{Fleet, Program};
 
 /// What `tidewatch` exits with when a decision is saved and not yet final.
 const PENDING: i32 = 4;
+const CONFIRMATION_TIME_MAX: Duration = Duration::from_secs(60);
 
 pub struct Stewards {
     program: Program,
@@ -37,14 +39,24 @@ impl Stewards {
 
     /// Returns once they are in force.
     pub fn bring_in_next_rules(&self, at: &str) -> Result<()> {
-        let members = self.run(&format!("members --json --stale --fleet . --node {at}"))?;
-        let rules = serde_json::from_slice::<Value>(&members)?["rules"].as_u64();
-        self.approve(&format!("rules {}", rules.context("no rules are in force")? + 1), at)?;
+        let next = self.rules_in_force(at)? + 1;
+        self.approve(&format!("rules {next}"), at)?;
         let record =
             self.run(&format!("motion propose motion.json --json --fleet . --node {at}"))?;
         let record: Value = serde_json::from_slice(&record)?;
         ensure!(record["status"] == "final", "the new rules are not in force: {record}");
+        let give_up_at = Instant::now() + CONFIRMATION_TIME_MAX;
+        while self.rules_in_force(at)? < next {
+            ensure!(Instant::now() < give_up_at, "too few members confirmed the new rules");
+            thread::sleep(Duration::from_millis(250));
+        }
         Ok(())
+    }
+
+    fn rules_in_force(&self, at: &str) -> Result<u64> {
+        let members = self.run(&format!("members --json --stale --fleet . --node {at}"))?;
+        let rules = serde_json::from_slice::<Value>(&members)?["rules"].as_u64();
+        rules.context("no rules are in force")
     }
 
     fn propose(&self, act: &str, at: &str) -> Result<()> {

@@ -151,7 +151,9 @@ impl Ledger {
             Ok(Effect::Vouch(vouch)) => {
                 self.vouches.hear(case.author, vouch, &self.membership.roster)
             }
-            Ok(Effect::Announce(rules)) => self.membership.readiness.hear(case.author, rules),
+            Ok(Effect::Announce(rules)) => {
+                self.membership.hear_announcement(case.author, rules, case.time)
+            }
             Err(Refusal::FalseEvidence) => _ = self.membership.discredited.insert(case.author),
             Ok(Effect::Withdrawal) | Err(_) => {}
         }
@@ -172,7 +174,7 @@ impl Ledger {
         match &case.request.decision {
             Decision::Expel(evidence) => self
                 .membership
-                .expelling(case.crypto, case.author, evidence, case.time)
+                .expelling(case.crypto, (case.id, case.author), evidence, case.time)
                 .map(Effect::Membership),
             &Decision::Announce(rules) => Ok(Effect::Announce(rules)),
             Decision::Vouch(vouch) => Ok(Effect::Vouch(vouch.clone())),

@@ -70,7 +70,8 @@ impl Ledger {
     /// No member's signature holds in the next fleet, so evidence stays behind. The marks of what
     /// was judged come along, since a proposal that is signed again keeps its id.
     pub(crate) fn inheritance(&self) -> Inheritance {
-        let work = Work { first_fleet: Some(self.first_fleet()), ..self.work.clone() };
+        let mut work = Work { first_fleet: Some(self.first_fleet()), ..self.work.clone() };
+        work.lockouts.doubt_isolation(self.position());
         Inheritance(codec::encode(&(&self.order, self.agreed_time, work, &self.watermarks)))
     }
 

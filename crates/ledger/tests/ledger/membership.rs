@@ -201,3 +201,17 @@ fn each_member_has_one_say_for_each_retirement() {
     fleet.enact(Act::Rotate { member: "p006".into(), keys: keys(21), stolen: false }).unwrap();
     assert!(!vouch(&mut fleet, 0, 1, 8) && vouch(&mut fleet, 0, 2, 9), "a late vouch costs no say");
 }
+
+#[test]
+fn one_head_changes_no_more_members_than_a_succession_can_carry() {
+    let mut fleet = Fleet::found(trial::genesis(&[&[1], &[0; 999][..]].concat()));
+    let mut remove = |index| {
+        let motion = fleet.motion(Act::Remove { member: trial::member(index, 0).name }, &[0, 1]);
+        fleet.sign(0, motion)
+    };
+    let motions: Vec<_> = (1..1000).map(&mut remove).collect();
+    let verdicts = fleet.order(&Vec::from_iter(&motions));
+    assert!(verdicts[..400].iter().all(Result::is_ok));
+    assert_eq!(verdicts.last(), Some(&Err(Refusal::TooManyChanges)));
+    assert!(tidewatch_fleet::codec::encoded_len(&fleet.successions[0]) < 200 * 1024);
+}

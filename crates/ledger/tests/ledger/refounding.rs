@@ -67,3 +67,21 @@ fn a_lock_that_was_pending_in_the_old_fleet_holds_in_the_new() {
     new.submit(1, pending).unwrap();
     assert_eq!(new.live().aboard().people, ["bo", "ada"]);
 }
+
+/// Its platform may have taken that back after the checkpoint, and been lost with all who knew.
+#[test]
+fn a_turbine_that_was_isolated_is_not_safe_to_board_until_its_platform_says_so_again() {
+    let mut old = Fleet::of(4);
+    let held = old.decide(0, lockout("T1")).unwrap();
+    old.decide(0, dispatch(held, "C1")).unwrap();
+    let isolated = |after| Decision::Isolation { lockout: held, after };
+    old.decide(1, isolated(None)).unwrap();
+    let is_safe = |fleet: &Fleet| fleet.ledger.lockout_on("T1").unwrap().is_safe_to_board();
+    assert!(is_safe(&old));
+
+    let mut new = Fleet::found(draft(&old, &["p003", "p004"]).draft(&old.genesis).unwrap());
+    assert!(!is_safe(&new));
+    assert_eq!(new.decide(1, isolated(None)), Err(Refusal::Superseded));
+    new.decide(1, isolated(new.ledger.lockout_on("T1").unwrap().retraction)).unwrap();
+    assert!(is_safe(&new));
+}

@@ -1,7 +1,7 @@
 use tidewatch_fleet::RULES;
 use tidewatch_ledger::{Act, Decision, Refusal, Succession};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, MINUTE};
 
 fn announce(fleet: &mut Fleet, member: u16, rules: u16) {
     let proposal = fleet.sign(member, Decision::Announce(rules));
@@ -20,6 +20,10 @@ fn new_rules_take_four_fifths_of_the_weight_and_the_stewards_and_begin_an_epoch(
     let too_new = fleet.enact(Act::Rules { version: RULES + 2 });
     assert_eq!(too_new, Err(Refusal::NotReady { ready: 3, needed: 8 }));
     fleet.enact(next.clone()).unwrap();
+    for confirming in 0..8 {
+        assert_eq!(fleet.ledger.roster().rules, RULES);
+        announce(&mut fleet, confirming, RULES + 1);
+    }
 
     let certified =
         Succession::follow_all(&fleet.successions, &fleet.crypto, fleet.genesis.roster());
@@ -27,4 +31,31 @@ fn new_rules_take_four_fifths_of_the_weight_and_the_stewards_and_begin_an_epoch(
     for act in [next, Act::Rules { version: RULES }] {
         assert_eq!(fleet.enact(act), Err(Refusal::RulesNotNewer));
     }
+}
+
+fn called() -> Fleet {
+    let mut fleet = Fleet::of(5);
+    (0..4).for_each(|member| announce(&mut fleet, member, RULES + 1));
+    fleet.enact(Act::Rules { version: RULES + 1 }).unwrap();
+    fleet
+}
+
+#[test]
+fn a_call_for_new_rules_ends_once_too_few_have_them_or_after_an_hour() {
+    let endings: [fn(&mut Fleet); 2] =
+        [|fleet| announce(fleet, 0, RULES), |fleet| fleet.wait(MINUTE * 61)];
+    for end in endings {
+        let mut fleet = called();
+        end(&mut fleet);
+        (0..15).for_each(|turn| announce(&mut fleet, turn % 5, RULES + 1));
+        assert_eq!(fleet.ledger.roster().rules, RULES);
+    }
+}
+
+/// Its node may have been rolled back since, knowing nothing of the call.
+#[test]
+fn a_first_announcement_that_is_ordered_after_the_call_confirms_nothing() {
+    let mut fleet = called();
+    (1..5).for_each(|member| announce(&mut fleet, member, RULES + 1));
+    assert_eq!(fleet.ledger.roster().rules, RULES);
 }

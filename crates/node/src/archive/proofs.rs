@@ -1,8 +1,10 @@
 //! Putting together the files that `tidewatch proof verify` takes.
 
-use tidewatch_fleet::{Epoch, Hash, Member};
+use tidewatch_fleet::{Epoch, Evidence, Hash, Member, MemberSet};
 use tidewatch_ledger::merkle::{Inclusion, Subtree};
-use tidewatch_ledger::{EquivocationProof, Expulsion, FinalityProof, Proof, Refusal, Succession};
+use tidewatch_ledger::{
+    Decision, EquivocationProof, Expulsion, FinalityProof, Proof, Refusal, Succession,
+};
 
 use super::{Archive, Missing};
 
@@ -35,14 +37,24 @@ impl Archive {
         Ok(Proof::Finality(Box::new(proof)))
     }
 
-    /// For evidence that the ledger has accepted, whose keys some roster therefore names. There is
-    /// a proof for each member that it expelled.
+    /// There is a proof for each member that it expelled.
+    pub fn prove_expulsion(
+        &mut self,
+        Expulsion { members, decision, index }: &Expulsion,
+    ) -> Result<Vec<EquivocationProof>, Missing> {
+        let entry = self.find(decision)?.ok_or(Missing)?;
+        let Decision::Expel(evidence) = entry.proposal.decision() else { return Err(Missing) };
+        self.prove_equivocation(members, evidence.get(*index).ok_or(Missing)?)
+    }
+
+    /// For evidence that the ledger has accepted, whose keys some roster therefore names.
     pub fn prove_equivocation(
         &self,
-        expulsion: &Expulsion,
+        members: &MemberSet,
+        evidence: &Evidence,
     ) -> Result<Vec<EquivocationProof>, Missing> {
         let (mut roster, mut successions) = (self.founders.clone(), Vec::new());
-        while !expulsion.evidence.is_known_to(&roster) {
+        while !evidence.is_known_to(&roster) {
             let succession = self.succession(roster.epoch).ok_or(Missing)?.clone();
             roster = succession.successor(&roster).ok_or(Missing)?;
             successions.push(succession);
@@ -50,10 +62,10 @@ impl Archive {
         let prove = |member: &Member| EquivocationProof {
             fleet: self.crypto.fleet(),
             member: member.name.clone(),
-            evidence: expulsion.evidence.clone(),
+            evidence: evidence.clone(),
             successions: successions.clone(),
         };
-        Ok(expulsion.members.iter().filter_map(|id| roster.get(id)).map(prove).collect())
+        Ok(members.iter().filter_map(|id| roster.get(id)).map(prove).collect())
     }
 
     /// The chain from genesis to the roster of `epoch`.

@@ -171,11 +171,7 @@ impl Node {
         match self.agreement.checkpoints.compare(certificate) {
             Match::Ours(certified) => self.settle(certified, out),
             Match::Unknown => {}
-            Match::Differs => out.push(Effect::Stop(format!(
-                "this node's ledger differs from the one that the fleet certified at position {}. It has stopped, so that it gives \
-                 no wrong answer. Keep its data folder for study, and start it on an empty one.",
-                certificate.checkpoint.position
-            ))),
+            Match::Differs => self.log.diverge(certificate.checkpoint.position, out),
         }
     }
 

@@ -102,7 +102,7 @@ impl Node {
         let last_epoch = epochs.max();
         for record in records {
             match record {
-                Record::Opening { .. } | Record::Entered(_) => {}
+                Record::Opening { .. } | Record::Entered(_) | Record::Diverged(_) => {}
                 Record::Base(certificate, ledger) => {
                     let order = ledger.order().clone();
                     done.push(Effect::Archive(Task::Anchor(order, certificate.clone())));

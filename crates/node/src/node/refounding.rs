@@ -39,7 +39,7 @@ pub struct LeftOut {
     pub entries: Vec<Entry>,
     /// The positions of those that it knows of and does not hold.
     pub gaps: Vec<RangeInclusive<u64>>,
-    /// Live here, with a grant that the new fleet lacks.
+    /// Live here, and otherwise or not at all in the new fleet.
     pub lockouts: Vec<Lockout>,
 }
 
@@ -113,9 +113,8 @@ impl Node {
 
     pub fn left_out(&self, archive: &Archive, base: &Ledger) -> LeftOut {
         let (entries, gaps) = archive.all_after(base.position());
-        let kept: BTreeSet<Hash> = base.lockouts().flat_map(Lockout::grants).collect();
         let is_ahead = self.ledger().position() > base.position();
-        let is_left_out = |it: &&Lockout| is_ahead && it.grants().any(|id| !kept.contains(&id));
+        let is_left_out = |it: &&Lockout| is_ahead && base.lockout_on(&it.turbine) != Some(it);
         let lockouts = self.ledger().lockouts().filter(is_left_out).cloned().collect();
         LeftOut { entries, gaps, lockouts }
     }

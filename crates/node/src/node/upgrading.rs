@@ -1,7 +1,7 @@
 //! This node's part in a change of the rules (see the ledger's `readiness`).
 
 use tidewatch_fleet::{Now, Rules};
-use tidewatch_ledger::Decision;
+use tidewatch_ledger::{Call, Decision};
 
 use super::{Node, State};
 use crate::{Effect, Input};
@@ -12,11 +12,31 @@ impl Node {
         Some(self.latest_roster().rules).filter(|&rules| rules > self.rules)
     }
 
+    /// The newest rules that the fleet may be counting on this node to have.
+    pub fn promised_rules(&self) -> Rules {
+        let ledger = self.ledger();
+        let announced = ledger.readiness().of(self.me, ledger.roster());
+        let confirmed = self.call().filter(|it| it.confirmed.contains(self.me)).map(|it| it.rules);
+        let pending = self.proposals.open().filter_map(|it| match it.decision() {
+            &Decision::Announce(rules) if !ledger.is_spent(it) => Some(rules.min(announced)),
+            _ => None,
+        });
+        pending.chain(confirmed).fold(self.latest_roster().rules, Rules::max)
+    }
+
+    fn call(&self) -> Option<&Call> {
+        self.ledger().readiness().call(self.ledger().agreed_time())
+    }
+
     /// Speaks whenever the ledger is wrong about this node, so it corrects an announcement that an
-    /// earlier start left pending, too.
+    /// earlier start left pending, too. It speaks once more to confirm a call.
     pub(super) fn announce_rules(&mut self, now: Now, out: &mut Vec<Effect>) {
         let ledger = self.ledger();
-        if ledger.readiness().of(self.me, ledger.roster()) != self.rules
+        let is_awaited =
+            |call: &Call| call.rules <= self.rules && !call.confirmed.contains(self.me);
+        let is_wrong = ledger.readiness().of(self.me, ledger.roster()) != self.rules;
+        if (is_wrong || self.call().is_some_and(is_awaited))
+            && ledger.roster().active(self.me).is_some()
             && self.state(now) == State::Live
             && self.log.failure.is_none()
             && !self.proposals.open().any(|it| matches!(it.decision(), Decision::Announce(_)))

@@ -1,14 +1,15 @@
 //! Skipping an absence: fetching the latest certified ledger instead of the events that led to it.
 //!
 //! The certificate commits to the hashes of the ledger's pieces, so each piece is checked alone and
-//! may come from any neighbour. Pieces that this node's own ledger has are not fetched.
+//! may come from any neighbour. Pieces that this node's own ledger has are not fetched. A large
+//! ledger's list of pieces is too long for a message, and is fetched first, in the same way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_fleet::{Crypto, Hash, Height, codec};
-use tidewatch_ledger::{Certificate, Entry, Ledger, PIECE_BYTES};
+use tidewatch_ledger::{Certificate, Entry, Ledger, Listing, PIECE_BYTES};
 use tidewatch_mesh::fetch::{Receipt, Verdict};
 
 use super::message::ENTRY_BYTES;
@@ -38,7 +39,9 @@ pub(super) struct LedgerDownload {
 
 struct Goal {
     certificate: Certificate,
+    /// Of the pages, if there are any, and of the pieces, once those are known.
     hashes: Vec<Hash>,
+    pages: usize,
     /// No piece is asked for until this is over.
     replay: Option<Replay>,
     entries: Vec<Entry>,
@@ -66,17 +69,28 @@ impl LedgerDownload {
 
     /// Takes a verified certificate, and the hashes that it lists.
     pub fn begin(&mut self, certificate: Certificate, hashes: Vec<Hash>, ours: &Ledger) {
+        let pages = if certificate.checkpoint.lists_pages(&hashes) { hashes.len() } else { 0 };
+        let (replay, entries) = (None, Vec::new());
+        self.goal = Some(Goal { certificate, hashes, pages, replay, entries, is_stuck: false });
+        self.plan(ours);
+    }
+
+    /// Chooses between entries and pieces, if the goal's pages have all come.
+    fn plan(&mut self, ours: &Ledger) {
+        let Some(Goal { certificate, hashes, pages, replay, .. }) = &mut self.goal else { return };
+        let pages = hashes[..*pages].iter().map(|hash| self.pieces.get(hash));
+        let Some(pages) = pages.collect::<Option<Vec<_>>>() else { return };
+        hashes.extend(pages.into_iter().flat_map(|page| Listing::read_page(page)));
+        let listed = BTreeSet::from_iter(&*hashes);
         self.pieces.extend(ours.pieces());
-        self.pieces.retain(|hash, _| hashes.contains(hash));
+        self.pieces.retain(|hash, _| listed.contains(hash));
         let lacking_bytes = hashes.len().saturating_sub(self.pieces.len()) * PIECE_BYTES.start();
         let entries = certificate.checkpoint.position.saturating_sub(ours.position());
         // A large ledger can change faster than its pieces come, and would be chased for ever.
         let entries_pay = lacking_bytes > entries as usize * ENTRY_BYTES;
-        let replay = (self.is_following || entries_pay)
+        *replay = (self.is_following || entries_pay)
             .then(|| Replay::begin(ours, certificate.checkpoint))
             .flatten();
-        self.goal =
-            Some(Goal { certificate, hashes, replay, entries: Vec::new(), is_stuck: false });
     }
 
     pub fn take_piece(&mut self, height: Height, index: usize, bytes: Vec<u8>) -> Verdict {
@@ -106,10 +120,13 @@ impl LedgerDownload {
     }
 
     pub fn take_finished(&mut self) -> Option<Fetched> {
-        let is_whole = |it: &mut Goal| it.hashes.iter().all(|hash| self.pieces.contains_key(hash));
-        let Goal { certificate, hashes, entries, .. } = self.goal.take_if(is_whole)?;
+        let is_whole = |it: &mut Goal| {
+            it.is_listed() && it.hashes.iter().all(|hash| self.pieces.contains_key(hash))
+        };
+        let Goal { certificate, hashes, pages, entries, .. } = self.goal.take_if(is_whole)?;
         let pieces = std::mem::take(&mut self.pieces);
-        let bytes: Vec<u8> = hashes.iter().flat_map(|hash| &pieces[hash]).copied().collect();
+        let bytes: Vec<u8> =
+            hashes[pages..].iter().flat_map(|hash| &pieces[hash]).copied().collect();
         let ledger = codec::decode(&bytes).ok().filter(|it| certificate.checkpoint.matches(it))?;
         Some(Fetched { certified: Certified { certificate, ledger: Arc::new(ledger) }, entries })
     }
@@ -125,6 +142,9 @@ impl LedgerDownload {
         self.is_following = context.is_following;
         let head = context.agreement.head();
         self.goal.take_if(|goal| goal.height() <= head || !trust.can_check(goal.height()));
+        if self.goal.as_ref().is_some_and(|goal| !goal.is_listed()) {
+            self.plan(&context.agreement.ledger);
+        }
         let Some(goal) = &mut self.goal else {
             return self.certificate_wanted(now, context).into_iter().collect();
         };
@@ -137,7 +157,8 @@ impl LedgerDownload {
         let is_over = |replay: &mut Replay| next.is_none() || replay.wants().any(has_failed);
         if let Some(replay) = goal.replay.take_if(is_over) {
             let (guess, entries) = replay.finish(&context.agreement.crypto);
-            self.pieces.extend(guess.pieces().into_iter().filter(|it| goal.hashes.contains(&it.0)));
+            let listed = BTreeSet::from_iter(&goal.hashes);
+            self.pieces.extend(guess.pieces().into_iter().filter(|it| listed.contains(&it.0)));
             goal.entries = entries;
         }
         if let Some(replay) = &goal.replay {
@@ -167,6 +188,10 @@ impl LedgerDownload {
 }
 
 impl Goal {
+    fn is_listed(&self) -> bool {
+        self.hashes.len() > self.pages
+    }
+
     fn height(&self) -> Height {
         self.certificate.checkpoint.height
     }

@@ -43,7 +43,7 @@ pub enum Urgency {
 pub enum Answer {
     Lacking,
     Successions(Vec<Succession>),
-    /// With the hashes of its ledger's pieces.
+    /// With the hashes in its ledger's [`Listing`](tidewatch_ledger::Listing).
     Certificate(Box<Certificate>, Vec<Hash>),
     Piece(Vec<u8>),
     /// A [`Stretch`](crate::archive::Stretch) or an [`Excerpt`](crate::archive::Excerpt).

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
-use tidewatch_fleet::{Hash, Height, MemberId};
-use tidewatch_ledger::{Chain, Ledger, Proposal};
+use tidewatch_fleet::{Height, MemberId, codec};
+use tidewatch_ledger::{Chain, Ledger, Listing, Proposal, Succession};
 use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{Request, Requests};
 
@@ -15,12 +15,15 @@ use super::{Answer, Context, SUCCESSIONS_MAX, Want};
 use crate::archive::Task;
 use crate::pool::{FRESH, Pool, Verified};
 use crate::wire::{Message, NoteId, Post};
-use crate::{Effect, Lane};
+use crate::{Effect, Lane, MESSAGE_BYTES_MAX};
 
 /// A certificate may be out of date before its asker has come to us for any of its ledger.
 const RECENT_MAX: usize = 3;
 /// Answers that the archive is reading. The uplink has room for them only as of when it was asked.
 const READS_MAX: usize = 2;
+/// In one answer, unless the first alone is longer. A thin link carries this in a second or two.
+const SUCCESSIONS_BYTES_MAX: usize = 32 * 1024;
+const _: () = assert!(Succession::CHANGES_BYTES_MAX + 32 * 1024 <= MESSAGE_BYTES_MAX);
 
 #[derive(Default)]
 pub(super) struct Server {
@@ -35,7 +38,7 @@ struct CutLedger {
     height: Height,
     whole: Arc<Ledger>,
     /// Most ledgers are never asked for.
-    pieces: OnceLock<Vec<(Hash, Vec<u8>)>>,
+    listing: OnceLock<Listing>,
 }
 
 impl Server {
@@ -91,8 +94,8 @@ impl Server {
         let Some(certified) = context.agreement.certified() else { return };
         let height = certified.certificate.checkpoint.height;
         if self.recent.front().is_none_or(|latest| latest.height != height) {
-            let (whole, pieces) = (certified.ledger.clone(), OnceLock::new());
-            self.recent.push_front(Arc::new(CutLedger { height, whole, pieces }));
+            let (whole, listing) = (certified.ledger.clone(), OnceLock::new());
+            self.recent.push_front(Arc::new(CutLedger { height, whole, listing }));
             self.recent.truncate(RECENT_MAX);
         }
         self.kept.retain(|&peer, kept| {
@@ -104,18 +107,24 @@ impl Server {
         let latest = self.recent.front().filter(|latest| latest.height > above)?;
         self.kept.insert(peer, latest.clone());
         let certificate = Box::new(context.agreement.certified()?.certificate.clone());
-        Some(Answer::Certificate(certificate, latest.pieces().iter().map(|it| it.0).collect()))
+        Some(Answer::Certificate(certificate, latest.listing().hashes.clone()))
     }
 
     fn piece(&self, peer: MemberId, height: Height, index: usize) -> Option<Answer> {
         let ledger = self.kept.get(&peer).filter(|it| it.height == height)?;
-        Some(Answer::Piece(ledger.pieces().get(index)?.1.clone()))
+        Some(Answer::Piece(ledger.listing().pieces.get(index)?.clone()))
     }
 }
 
 fn successions(chain: &Chain, from: u64) -> Option<Answer> {
     let later = chain.successions().get(usize::try_from(from).ok()?..)?;
-    let some: Vec<_> = later.iter().take(SUCCESSIONS_MAX).cloned().collect();
+    let mut bytes = 0;
+    let fits = |&(at, next): &(usize, &Succession)| {
+        bytes += codec::encoded_len(next);
+        at == 0 || bytes <= SUCCESSIONS_BYTES_MAX
+    };
+    let some = later.iter().take(SUCCESSIONS_MAX).enumerate().take_while(fits);
+    let some: Vec<_> = some.map(|(_, next)| next.clone()).collect();
     (!some.is_empty()).then_some(Answer::Successions(some))
 }
 
@@ -137,7 +146,7 @@ fn send(Request { peer, class, want }: Request<Want>, answer: Answer, post: &mut
 }
 
 impl CutLedger {
-    fn pieces(&self) -> &[(Hash, Vec<u8>)] {
-        self.pieces.get_or_init(|| self.whole.pieces())
+    fn listing(&self) -> &Listing {
+        self.listing.get_or_init(|| self.whole.listing())
     }
 }

@@ -1,5 +1,5 @@
-use tidewatch_fleet::{Crypto, codec};
-use tidewatch_ledger::{Chain, Entry};
+use tidewatch_fleet::{Crypto, StartId, codec, trial};
+use tidewatch_ledger::{Chain, Decision, Entry, Origin, Proposal, Request};
 
 use super::rig::{History, Manner, Memory, Peer, certify, history, run};
 use super::*;
@@ -52,6 +52,29 @@ fn a_ledger_comes_once_whatever_most_neighbours_answer() {
     assert_eq!(fetched.certified.certificate, history.certificate);
     let needed = codec::encoded_len(&history.ledger);
     assert!(millis < 15_000 && bytes < needed * 3 / 2, "{millis} ms, {bytes} bytes for {needed}");
+}
+
+#[test]
+fn a_ledger_with_too_many_pieces_to_list_comes_by_its_pages() {
+    let mut history = history(3);
+    let (crypto, key) = (Crypto::new(history.genesis.fleet()), trial::member_key(0));
+    for sequence in 0..12_000 {
+        let decision = Decision::Lockout { turbine: format!("L{sequence}") };
+        let request = Request { reason: Some("r".repeat(100)), ..Request::by("ada", decision) };
+        let origin = Origin { author: MemberId(0), start: StartId(1), sequence };
+        let proposal = Proposal::sign(&crypto, &key, origin, history.genesis.founded, request);
+        history.entries.extend(history.ledger.apply(&crypto, history.genesis.founded, [&proposal]));
+    }
+    history.certificate = certify(&history.genesis, &history.ledger, 1);
+    assert!(history.certificate.checkpoint.lists_pages(&history.ledger.listing().hashes));
+    let falsify: Manner = |answer| match answer {
+        Answer::Piece(bytes) => Some(Answer::Piece(bytes.into_iter().rev().collect())),
+        answer => Some(answer),
+    };
+    return_among(&history, &[falsify, Some, Some], false);
+    let (_, millis, bytes) = return_among(&history, &[Some as Manner; 3], false);
+    let needed = codec::encoded_len(&history.ledger);
+    assert!(millis < 30_000 && bytes < needed * 11 / 10, "{millis} ms, {bytes} bytes for {needed}");
 }
 
 fn tamper(answer: Answer, change: fn(&mut Vec<Entry>)) -> Option<Answer> {

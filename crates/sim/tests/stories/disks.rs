@@ -1,7 +1,12 @@
 //! Nodes that start again, on whatever disk is left.
 
-use tidewatch_node::Input;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use tidewatch_fleet::{MemberId, RULES, StartId, codec, trial};
+use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_node::sync::Answer;
+use tidewatch_node::{Effect, Input, Node, Recovered};
 
 use super::*;
 
@@ -211,4 +216,49 @@ fn a_bluffer_does_not_put_off_the_roll_call_of_a_quorum_that_is_level() -> Outco
     fleet.hosts[..3].iter_mut().for_each(|host| host.crash());
     (0..3).for_each(|host| fleet.start(host));
     fleet.settle(seconds(18)).map(drop)
+}
+
+/// Its ledger has gone wrong in a way that no checksum shows, as by a flipped bit in memory.
+#[test]
+fn a_node_whose_ledger_differed_from_a_certificate_does_not_start_again() -> Outcome {
+    let (mut fleet, mut crews) = settled(4)?;
+    crews.work(&mut fleet, seconds(40))?;
+    // An empty disk jumps to a certified ledger, and starts its log with that.
+    fleet.replace_disk(0, Backup::default());
+    fleet.start(0);
+    fleet.settle(seconds(60))?;
+    let (mut disk, crypto) = (fleet.hosts[0].back_up(), fleet.crypto.clone());
+    let (origin, made) =
+        (Origin { author: MemberId(1), start: StartId(1), sequence: 0 }, fleet.genesis.founded);
+    let request = Request::by("ada", Decision::Announce(RULES));
+    let stray = Proposal::sign(&crypto, &trial::member_key(1), origin, made, request);
+    disk.alter(|record| {
+        if let Record::Base(_, ledger) = record {
+            Arc::make_mut(ledger).apply(&crypto, made, [&stray]);
+        }
+    });
+    let log = Arc::new(Mutex::new(Vec::new()));
+    disk.alter(|record| log.lock().unwrap().push(codec::encode(record)));
+    fleet.replace_disk(0, disk);
+    let written = log.clone();
+    fleet.hosts[0].meddler = Some(Box::new(move |node, now, input, out| {
+        let (before, mut log) = (out.len(), written.lock().unwrap());
+        node.step(now, input, out);
+        for effect in &out[before..] {
+            match effect {
+                Effect::Append(record) => log.push(record.clone()),
+                Effect::Rewrite(records) => log.clone_from(records),
+                _ => {}
+            }
+        }
+    }));
+    fleet.start(0);
+    let stop = crews.work(&mut fleet, seconds(120)).unwrap_err().to_string();
+    assert!(stop.contains("ledger differs"), "{stop}");
+
+    let (host, records) = (&fleet.hosts[0], log.lock().unwrap().clone());
+    let (recovered, now) = (Recovered { records, suspect: false }, host.clock(fleet.now()));
+    let again = Node::start(host.config.clone(), recovered, Box::new(BTreeMap::new()), now);
+    assert!(again.is_err_and(|why| why.to_string().contains("ledger differs")), "it started again");
+    Ok(())
 }

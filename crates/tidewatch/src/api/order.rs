@@ -6,10 +6,11 @@
 use std::convert::Infallible;
 
 use axum::extract::State;
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
+use tidewatch_fleet::Hash;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
@@ -25,6 +26,15 @@ pub struct After {
     #[serde(default)]
     #[param(required = false)]
     after: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct OfFleet {
+    /// The fleet whose order `after` is in, as status gives it. If the node has been refounded
+    /// since, the answer is 409 `other_fleet`.
+    #[param(value_type = Option<String>)]
+    fleet: Option<Hash>,
 }
 
 /// The one order, from position 1 with no gaps, refusals included.
@@ -79,35 +89,55 @@ async fn page(api: &Api, after: u64, staleness: Staleness) -> Result<OrderPage, 
 /// The order as it grows, as server-sent events.
 ///
 /// Each event's `id` is its position, and its `data` one record. A comment comes every 5 seconds
-/// while there is nothing else.
+/// while there is nothing else. In a refounded fleet the `id` also names the fleet, since positions
+/// are given out anew. A `Last-Event-ID` from another fleet gets 409 `other_fleet`.
 #[utoipa::path(
     get, path = "/v1/order/stream", tag = "order",
-    params(After, Staleness,
-        ("Last-Event-ID" = Option<u64>, Header, description = "Takes the place of `after`.")),
+    params(After, OfFleet, Staleness,
+        ("Last-Event-ID" = Option<String>, Header, description = "Takes the place of `after`.")),
     responses((status = OK, body = Record, content_type = "text/event-stream")),
 )]
 pub async fn order_stream(
     State(api): State<Api>,
     Query(After { after }): Query<After>,
+    Query(OfFleet { fleet }): Query<OfFleet>,
     Query(staleness): Query<Staleness>,
     headers: HeaderMap,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Problem> {
-    let after = match headers.get("last-event-id").map(|id| id.to_str().ok()?.parse().ok()) {
-        Some(id) => id.ok_or_else(|| Problem::invalid("Last-Event-ID must be a position"))?,
-        None => after,
-    };
-    api.read(Tense::Past, staleness, |_, _, _| Ok(())).await?;
+    let unreadable = || Problem::invalid("Last-Event-ID must be the id of an event");
+    let last = headers.get("last-event-id").map(|id| read_event_id(id.to_str().ok()?));
+    let last = last.map(|id| id.ok_or_else(unreadable)).transpose()?;
+    let fleets = api.read(Tense::Past, staleness, |node, _, _| {
+        Ok((node.ledger().fleet(), node.ledger().first_fleet()))
+    });
+    let (ours, first) = fleets.await?;
+    let suffix = if ours == first { String::new() } else { format!("@{ours}") };
+    if fleet.is_some_and(|it| it != ours) || last.is_some_and(|(_, it)| it != suffix) {
+        let detail = format!(
+            "this node is now of fleet {ours}, in whose order that position may hold another \
+             decision. Read the order again from the start; a bridge needs its bookmark deleted, \
+             and a restart"
+        );
+        return Err(Problem::new(StatusCode::CONFLICT, "other_fleet", detail));
+    }
+    let after = last.map_or(after, |(position, _)| position);
 
     let pages = stream::unfold((api, headers, after), move |(api, headers, after)| async move {
         let entries = more(&api, &headers, after, staleness).await.ok()?;
         let after = after + entries.len() as u64;
         Some((stream::iter(entries), (api, headers, after)))
     });
-    let events = pages.flatten().map(|record| {
-        let event = Event::default().id(record.position.unwrap_or_default().to_string());
+    let events = pages.flatten().map(move |record| {
+        let event = Event::default().id(format!("{}{suffix}", record.position.unwrap_or_default()));
         Ok(event.json_data(record).expect("a record has only text for keys"))
     });
     Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(HEARTBEAT)))
+}
+
+/// Gives its position, and what follows that.
+fn read_event_id(id: &str) -> Option<(u64, &str)> {
+    let (position, suffix) = id.split_at(id.find('@').unwrap_or(id.len()));
+    Some((position.parse().ok()?, suffix))
 }
 
 /// Waits for the entries that follow `after`. It fails once the token is revoked.

@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{Proof, Refounding};
-use tidewatch_node::archive::{Missing, Unproven};
+use tidewatch_node::archive::{Archive, Missing, Unproven};
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
@@ -86,19 +86,23 @@ pub async fn equivocations(
     let expulsions = api
         .read(Tense::Past, staleness, |node, _, _| Ok(node.ledger().expulsions().to_vec()))
         .await?;
-    let equivocations = api.node.archive(move |archive| {
-        let mut convictions = Vec::new();
-        for expulsion in expulsions {
-            convictions.extend(archive.prove_equivocation(&expulsion)?.into_iter().map(|proof| {
-                Conviction {
-                    member: proof.member.clone(),
-                    proof: Proof::Equivocation(proof.into()),
-                }
-            }));
+    let deadline = Instant::now() + CERTIFICATE_WAIT;
+    let proofs = loop {
+        let expulsions = expulsions.clone();
+        // Each is tried, so that all the entries that are missing are fetched together.
+        let prove = move |archive: &mut Archive| {
+            Vec::from_iter(expulsions.iter().map(|it| archive.prove_expulsion(it)))
+        };
+        match api.node.archive(prove).await?.into_iter().collect::<Result<Vec<_>, Missing>>() {
+            Err(Missing) if Instant::now() < deadline => sleep(RECHECK).await,
+            proofs => break proofs?,
         }
-        Ok::<_, Missing>(convictions)
+    };
+    let equivocations = proofs.into_iter().flatten().map(|proof| Conviction {
+        member: proof.member.clone(),
+        proof: Proof::Equivocation(proof.into()),
     });
-    Ok(Json(Equivocations { equivocations: equivocations.await?? }))
+    Ok(Json(Equivocations { equivocations: equivocations.collect() }))
 }
 
 /// The last certified checkpoint, with its ledger and the chain of rosters that vouches for it.

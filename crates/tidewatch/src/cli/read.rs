@@ -233,11 +233,11 @@ fn log(view: &View, after: u64, filter: &Filter, csv: bool) -> Result<()> {
 /// Outlives its node's restarts, and neither skips an entry nor repeats one.
 fn watch(common: &Common, after: Option<u64>) -> Result<()> {
     let client = common.connection.client()?;
-    let position = client.get::<Status>("/v1/status")?.position;
+    let Status { fleet, position, .. } = client.get("/v1/status")?;
     let mut after = after.unwrap_or(position);
     header(common);
     keep_watching(|connected| {
-        let records = client.stream(after)?;
+        let records = client.stream(fleet, after)?;
         connected();
         for record in records {
             let record = record?;

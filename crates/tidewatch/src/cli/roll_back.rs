@@ -8,15 +8,20 @@ use tidewatch_fleet::Crypto;
 use tidewatch_ledger::Succession;
 
 use super::print;
+use crate::clock::Clock;
 use crate::disk::version;
 use crate::folder::{Folder, Lock};
-use crate::release;
+use crate::{release, runtime};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The folder of a node that is stopped.
     #[arg(long, value_name = "NODE_DIR")]
     pub dir: PathBuf,
+    /// Don't ask the node's data whether it has confirmed new rules. If it has, and they come in,
+    /// it is shut out, and the fleet may stop for want of it.
+    #[arg(long)]
+    pub despite_confirmation: bool,
 }
 
 pub fn command(args: &Args) -> Result<ExitCode> {
@@ -32,6 +37,17 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         "the fleet has brought in rules {in_force}, which the release before lacks, so there is no \
          way back. Nothing was changed"
     );
+    if !args.despite_confirmation {
+        let (node, .., databases) = runtime::recover(&folder, Clock::start().now())
+            .context("can't tell whether it has confirmed new rules; see --despite-confirmation")?;
+        databases.flush()?;
+        ensure!(
+            node.promised_rules() <= rules,
+            "this node has confirmed rules {}, which the release before lacks, and the fleet counts \
+             on that. It was not rolled back. Start it, and see whether they come in",
+            node.promised_rules()
+        );
+    }
     version::roll_back(&folder.data(), format)?;
     print::line(format!(
         "The folder is in disk format {}. Install the release before this one, and start the node.",

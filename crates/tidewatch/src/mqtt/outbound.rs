@@ -21,6 +21,8 @@ use crate::files;
 struct Message {
     #[serde(flatten)]
     record: Record,
+    /// Whose order the positions are in. A refounding gives some of them out anew.
+    fleet: Hash,
     /// The position of the final decision before this one, or 0.
     previous: u64,
 }
@@ -31,12 +33,13 @@ pub fn run(
     topic: &str,
     bookmark: &mut Bookmark,
 ) -> Result<Infallible> {
-    let order = node.stream(bookmark.place.position)?;
+    let fleet = bookmark.place.fleet;
+    let order = node.stream(fleet, bookmark.place.position)?;
     let session = broker.connect("out", OnDisconnect::Forget)?;
     for record in order {
         let record = record?;
         if let (Outcome::Final, Some(position)) = (record.status, record.position) {
-            let message = Message { record, previous: bookmark.place.position };
+            let message = Message { record, fleet, previous: bookmark.place.position };
             session.deliver(topic, serde_json::to_vec(&message)?, Delivery::AtLeastOnce)?;
             bookmark.move_to(position)?;
         }

@@ -171,6 +171,10 @@ impl Office {
         format!("--url http://{} --token={}", self.config(name).api, self.tokens[name])
     }
 
+    pub fn token(&self, name: &str) -> &str {
+        &self.tokens[name]
+    }
+
     pub fn client(&self, name: &str) -> Client {
         Client::new(&format!("http://{}", self.config(name).api), &self.tokens[name])
     }

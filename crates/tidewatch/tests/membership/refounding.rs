@@ -1,3 +1,5 @@
+use std::process::Command;
+
 use serde_json::{Value, json};
 use tidewatch::clock::Clock;
 use tidewatch::disk::{DECISION_LOG, Log};
@@ -8,7 +10,7 @@ use tidewatch_ledger::Refounding;
 use tidewatch_node::{Record, first_record};
 
 use crate::office::Office;
-use crate::support::{TIDEWATCH, lockout};
+use crate::support::{Process, TIDEWATCH, lockout, until};
 
 #[test]
 fn survivors_refound_with_the_order_the_lockouts_and_what_was_pending() {
@@ -153,7 +155,9 @@ fn a_release_that_is_left_out_does_not_free_a_turbine_that_was_locked_again() {
     let first = grant_and_certify(&office, lockout("T1"));
     approved_refounding(&office, "b");
     office.grant("a", json!({"kind": "release", "lockout": first}));
+    office.await_status("b", "position", 2);
     office.grant("b", lockout("T1"));
+    office.await_status("a", "position", 3);
     ["a", "b"].iter().for_each(|name| office.stop(name));
 
     office.run("refound adopt new.json --dir a --abandon-later-decisions");
@@ -188,4 +192,34 @@ fn an_adoption_can_be_killed_at_any_step_and_run_again() {
             return assert!(step > 5, "it was killed at only {step} steps");
         }
     }
+}
+
+#[test]
+fn a_stream_of_the_order_does_not_resume_in_another_fleet() {
+    let mut office = Office::found(&["a", "b"]);
+    grant_and_certify(&office, lockout("T1"));
+    approved_refounding(&office, "b");
+    office.grant("b", lockout("T2"));
+    let client = office.client("a");
+    let id_after =
+        |after| client.events(&format!("/v1/order/stream?after={after}")).unwrap().next();
+    let old_id = id_after(1).unwrap().unwrap().id;
+    let watching = format!("watch --after 0 {}", office.at("a"));
+    let mut watch = Process::start(Command::new(TIDEWATCH).args(watching.split_whitespace()));
+    watch.prints("T2");
+    ["a", "b"].iter().for_each(|name| office.stop(name));
+    office.run("refound adopt new.json --dir a --abandon-later-decisions");
+    office.start("a");
+    office.await_status("a", "state", "live");
+    office.grant("a", lockout("T3"));
+
+    let resume = |id: &str| {
+        let request = ureq::get(format!("{}/v1/order/stream", client.url()));
+        let request = request.header("Authorization", format!("Bearer {}", office.token("a")));
+        let config = request.header("Last-Event-ID", id).config().proxy(None);
+        config.http_status_as_error(false).build().call().unwrap().status().as_u16()
+    };
+    assert_eq!([old_id, id_after(1).unwrap().unwrap().id].map(|id| resume(&id)), [409, 200]);
+    until("the watch to end", || watch.child.try_wait().unwrap().is_some());
+    watch.prints("is now of fleet");
 }

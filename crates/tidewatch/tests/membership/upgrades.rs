@@ -87,6 +87,7 @@ fn new_rules_come_in_once_enough_can_run_them_and_whoever_can_not_is_told_what_t
     office.grant("present", lockout("T1"));
 
     office.enact("a", &format!("rules {next}"));
+    until("the rules to be confirmed", || office.get("b", "/v1/members")["rules"] == next);
     office.grant("b", lockout("T2"));
     office.start("absent");
     let mut pending = Vec::new();
@@ -114,6 +115,31 @@ fn new_rules_come_in_once_enough_can_run_them_and_whoever_can_not_is_told_what_t
     office.kill("absent");
     let refusal = office.next_release("roll-back --dir absent").output().unwrap();
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("there is no way back"));
+}
+
+#[test]
+fn a_node_that_has_confirmed_new_rules_is_not_rolled_back() {
+    let (mut office, next) = (Office::found(&["a", "b", "c", "d"]), RULES + 1);
+    for name in ["a", "b", "c", "d"] {
+        office.upgrade(name, "");
+        await_announcement(&office, "a", name, next);
+    }
+    office.stop("d");
+    office.enact("a", &format!("rules {next}"));
+    office.grant("a", lockout("T1"));
+    office.stop("a");
+    let refusal = office.next_release("roll-back --dir a").output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("has confirmed rules"));
+
+    // One that has not may go back, and so calls them off.
+    output_of(&mut office.next_release("roll-back --dir d"));
+    office.start("d");
+    office.upgrade("a", "");
+    await_announcement(&office, "a", "d", RULES);
+    office.grant("d", lockout("T2"));
+    office.grant("a", lockout("T3"));
+    office.stop("a");
+    output_of(&mut office.next_release("roll-back --dir a"));
 }
 
 #[test]

@@ -29,7 +29,8 @@ THE RISK
  2. Decisions that became final after this checkpoint are not in the new order, and only the lost
     members may know of some. A CREW MAY BE ABOARD A TURBINE THAT THE NEW FLEET SHOWS AS FREE.
     Account for every crew, by other means, before any turbine is restarted.
- 3. Observed state starts empty. Proofs are checked with the genesis of the fleet that gave them.";
+ 3. Each platform must say again that its turbines are isolated.
+ 4. Observed state starts empty. Proofs are checked with the genesis of the fleet that gave them.";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -181,8 +182,12 @@ fn list(LeftOut { entries, gaps, lockouts }: &LeftOut, roster: &Roster) {
     for lockout @ Lockout { turbine, .. } in lockouts {
         let aboard = lockout.aboard();
         let crew = aboard.crew.iter().map(|crew| format!(", crew {crew}"));
+        let word = lockout.isolation.filter(|it| !it.isolated).map(|_| ", NOT isolated".into());
         let locks = aboard.people.iter().map(|person| format!(", the lock of {person}"));
-        print::line(format!("  lockout {turbine}{}", crew.chain(locks).collect::<String>()));
+        print::line(format!(
+            "  lockout {turbine}{}",
+            crew.chain(locks).chain(word).collect::<String>()
+        ));
     }
 }
 

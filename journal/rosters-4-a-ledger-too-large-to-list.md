@@ -1,0 +1,14 @@
+# rosters-4, a19: liars grew the ledger until no node could fetch it
+
+**How it showed.** 159 liars of 480 grew it to 23 MB, with marks of starts, long evidence against themselves, and vouches. The list of its 9,412 pieces did not fit a message.
+
+**Cause.** The list was sent whole, and the ledger kept all evidence for ever.
+
+**Fix.** A list of over 512 pieces is itself cut into pages, which the certificate commits to and which are fetched like pieces. That lifts the limit to about 2 GB.
+Evidence stays in the order alone, and the ledger says where. The same liars now reach under 12 MB.
+
+**Tests.** `liars_under_a_third_can_not_grow_the_ledger_past_what_can_be_fetched`, `a_ledger_with_too_many_pieces_to_list_comes_by_its_pages`.
+
+**Cost.** The ledger's form and hash. One more round trip for a ledger over about 1.5 MB. `/v1/equivocations` may wait for an entry to be fetched.
+
+**What is left.** The marks and vouches stay. Simulated, three neighbours at 2 Mbit/s gave a ledger at 100 kB/s, so an empty disk with so few would take two minutes over 12 MB.
