@@ -9,7 +9,7 @@ each live lockout that is otherwise, or missing, in the new fleet. A lockout of 
 One that a person signed can't be, and is only listed.
 
 A relative: the node proposed its own later releases again, though whoever had locked the turbine since was left out. Nothing that was granted
-and lessens protection is now proposed again.
+and lessens protection is now proposed again, and nor is a dispatch that has ended.
 
 **Tests.** `a_lockout_in_a_gap_is_listed_and_made_again`, `a_release_that_is_left_out_does_not_free_a_turbine_that_was_locked_again`, and the case
 `adopt_lists_and_proposes_again_what_follows_a_gap`.

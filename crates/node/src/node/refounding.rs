@@ -151,6 +151,9 @@ impl Node {
             self.proposals.saved().map(Arc::as_ref).partition(|it| self.ledger().is_spent(it));
         // A crew may have gone aboard since, by a decision that is left out for good.
         let judged = granted.chain(judged).filter(|it| !lessens_protection(it.decision()));
+        // Nor is a crew sent again that has come off, since its turbine may be running by now.
+        let live: BTreeSet<Hash> = self.ledger().lockouts().flat_map(Lockout::grants).collect();
+        let judged = judged.filter(|it| it.decision().crew().is_none() || live.contains(&it.id()));
         let is_due = |it: &&Proposal| {
             it.author() == self.me && !base.is_spent(it) && outlives_its_fleet(it.decision())
         };

@@ -154,17 +154,20 @@ fn a_release_that_is_left_out_does_not_free_a_turbine_that_was_locked_again() {
     let mut office = Office::found(&["a", "b"]);
     let first = grant_and_certify(&office, lockout("T1"));
     approved_refounding(&office, "b");
+    let sent = office.grant("a", json!({"kind": "dispatch", "lockout": first, "crew": "C1"}));
+    office.grant("a", json!({"kind": "clear", "dispatch": sent}));
     office.grant("a", json!({"kind": "release", "lockout": first}));
-    office.await_status("b", "position", 2);
+    office.await_status("b", "position", 4);
     office.grant("b", lockout("T1"));
-    office.await_status("a", "position", 3);
+    office.await_status("a", "position", 5);
     ["a", "b"].iter().for_each(|name| office.stop(name));
 
     office.run("refound adopt new.json --dir a --abandon-later-decisions");
     office.start("a");
     office.await_status("a", "state", "live");
     office.grant("a", lockout("T2"));
-    assert_eq!(office.get("a", "/v1/lockouts")["lockouts"][0]["id"], first);
+    let live = office.get("a", "/v1/lockouts")["lockouts"][0].take();
+    assert_eq!((&live["id"], &live["dispatch"]), (&json!(first), &Value::Null));
 }
 
 #[test]
