@@ -16,6 +16,7 @@ export class Problem extends Error {
   constructor(status, body) {
     super(body.detail ?? body.title);
     this.status = status;
+    this.code = body.code;
   }
 }
 

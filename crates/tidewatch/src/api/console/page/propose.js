@@ -15,6 +15,8 @@ const READING_MS = 800;
 
 const pause = () => new Promise((resolve) => setTimeout(resolve, 500));
 const isRefusal = (error) => error instanceof Problem && error.status < 500;
+/** The failures of a node that come before it signs anything. */
+const isPutOff = (error) => error instanceof Problem && ["not_current", "overloaded", "tokens_unreadable"].includes(error.code);
 
 /** Stands for the dialog now open, so that a late answer can't land in another one. */
 let opened = null;
@@ -128,7 +130,9 @@ async function send(self, request, key, isInDoubt = false) {
       if (!isInDoubt) return self.tell("refused", "Refused", briefly(error.message));
       return self.tell("warning", "Unknown", `The first try may have been proposed. ${FIND_OUT} The repeat was refused: ${briefly(error.message)}`);
     }
-    self.offer("Send again", () => send(self, request, key, true));
+    isInDoubt ||= !isPutOff(error);
+    self.offer("Send again", () => send(self, request, key, isInDoubt));
+    if (!isInDoubt) return self.tell("warning", "Not taken", briefly(error.message));
     return self.tell("warning", "Unknown", "The node did not confirm it, but may have saved it. Sending again is safe.");
   }
   if (draft.decision) follow(self, draft.decision);
@@ -170,7 +174,7 @@ async function gather(self, draft, key = `draft ${draft.id}`) {
     } catch (error) {
       if (!isOpen()) return;
       if (error.status === 404) return miss(error);
-      isSignatureInDoubt ||= !(error instanceof Declined || isRefusal(error));
+      isSignatureInDoubt ||= !(error instanceof Declined || isRefusal(error) || isPutOff(error));
       if (!isSignatureInDoubt) self.tell("refused", "Not signed", briefly(error.message));
       else self.tell("warning", "Unknown", "The node did not confirm a signature, but may have it. Signing again is safe.");
     }
