@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Evidence, Hash, Rules, codec};
 
-use crate::{Amendment, Approved, PersonalKey, Proposal, Vouch};
+use crate::{Amendment, Approved, Forward, PersonalKey, Proposal, Vouch};
 
 /// Whoever asked to free a turbine is still at the screen for about this long.
 const FREEING_EXPIRY: Duration = Duration::from_secs(120);
@@ -77,6 +77,8 @@ pub enum Decision {
     Register(Box<Amendment>),
     /// A platform's word that a turbine is not isolated. It never expires, and can't be withdrawn.
     Retraction(Retracted),
+    /// Another member's proposal, whose key was replaced while it was pending.
+    Forward(Box<Forward>),
 }
 
 /// Which turbine a retraction is about.
@@ -145,6 +147,7 @@ impl Decision {
             Decision::Motion(approved) => approved.motion.act.kind(),
             Decision::Vouch(_) => "vouch",
             Decision::Announce(_) => "announce",
+            Decision::Forward(_) => "forward",
             Decision::LockOn { .. } => "lock_on",
             Decision::LockOff { .. } => "lock_off",
             Decision::Relieve { .. } => "relieve",
@@ -161,10 +164,25 @@ impl Decision {
 
     /// It concerns turbines, crews and people alone, and can never change the roster.
     pub fn is_crew_work(&self) -> bool {
-        !matches!(
-            self,
-            Decision::Expel(_) | Decision::Motion(_) | Decision::Vouch(_) | Decision::Announce(_)
-        )
+        !self.is_unasked() && !matches!(self, Decision::Motion(_))
+    }
+
+    /// A node proposes it with no client asking, and it may leave no entry.
+    pub fn is_unasked(&self) -> bool {
+        use Decision::*;
+        matches!(self, Expel(_) | Vouch(_) | Announce(_) | Forward(_))
+    }
+
+    /// Granting it can put nobody in danger, whoever asked.
+    pub fn protects(&self) -> bool {
+        use Decision::*;
+        let is_guard = |it: &Decision| {
+            matches!(it, Lockout { .. } | LockOn { .. } | Retraction(_) | Revoke { .. })
+        };
+        match self {
+            Withdraw(enclosed) => enclosed.open().is_some_and(|it| !is_guard(it.decision())),
+            _ => is_guard(self),
+        }
     }
 
     /// Whether it could put someone at risk by coming late, and so must never be dated ahead.
@@ -188,7 +206,8 @@ impl Decision {
             | Expel(_)
             | Motion(_)
             | Vouch(_)
-            | Announce(_) => None,
+            | Announce(_)
+            | Forward(_) => None,
         }
     }
 

@@ -10,6 +10,7 @@ mod checkpoint;
 mod consent;
 mod decision;
 mod entry;
+mod forwarded;
 mod ledger;
 mod lockouts;
 mod membership;
@@ -38,6 +39,7 @@ pub use checkpoint::{Certificate, CertificateError, Checkpoint, Listing, PIECE_B
 pub use consent::{Consent, MalformedKey, PersonalKey, PersonalSignature, Signer};
 pub use decision::{Aboard, Decision, Enclosed, Override, Retracted};
 pub use entry::{Boarding, Entry, Leaf, Scope};
+pub use forwarded::Forward;
 pub use ledger::{CLOCK_ERROR_MAX, Ledger};
 pub use lockouts::{Dispatch, Isolation, Lock, Lockout, Owner};
 pub use membership::{Expulsion, LIABLE_FOR};

@@ -23,6 +23,8 @@ pub const EXPULSION_BYTES_MAX: usize = Evidence::BYTES_MAX + PROPOSAL_BYTES_MAX;
 
 /// A proposal's origin, time and signature.
 const ENVELOPE_BYTES_MAX: usize = 100;
+/// What a forward's request has beside the proposal in it. With its envelope, it still fits any event.
+const FORWARD_BYTES_MAX: usize = 64;
 const REQUEST_BYTES_MAX: usize = PROPOSAL_BYTES_MAX - ENVELOPE_BYTES_MAX;
 pub const REASON_BYTES_MAX: usize = 512;
 const EXPIRY_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
@@ -90,7 +92,7 @@ impl Request {
     /// The last agreed time at which it can be granted. Once granted, nothing lapses.
     pub fn expires_at(&self, made: Timestamp) -> Option<Timestamp> {
         let span = match &self.decision {
-            Decision::Expel(_) | Decision::Vouch(_) | Decision::Announce(_) => None,
+            decision if decision.is_unasked() => None,
             Decision::Retraction(_) => None,
             decision => self.expires_in.or(decision.default_expiry()),
         };
@@ -142,6 +144,7 @@ impl Request {
         }
         let bytes_max = match self.decision {
             Decision::Expel(_) => EXPULSION_BYTES_MAX - ENVELOPE_BYTES_MAX,
+            Decision::Forward(_) => PROPOSAL_BYTES_MAX + FORWARD_BYTES_MAX,
             _ => REQUEST_BYTES_MAX,
         };
         if codec::encoded_len(self) > bytes_max {

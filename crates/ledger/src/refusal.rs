@@ -115,6 +115,8 @@ pub enum Refusal {
     TooLate { decision: Hash },
     #[error("that can't be withdrawn")]
     NotWithdrawable,
+    #[error("its node's key was replaced while it was pending, and it was not signed again")]
+    KeyReplaced,
     #[error(
         "it is dated well ahead of the fleet's time, so its age can't be told; check the clock"
     )]
@@ -182,6 +184,7 @@ impl Refusal {
             Refusal::Withdrawn => "withdrawn",
             Refusal::TooLate { .. } => "too_late",
             Refusal::NotWithdrawable => "not_withdrawable",
+            Refusal::KeyReplaced => "key_replaced",
             Refusal::DatedAhead => "dated_ahead",
             Refusal::NoSuchOffer => "no_such_offer",
             Refusal::SameNode => "same_node",

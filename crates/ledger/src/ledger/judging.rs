@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, Roster, Rules, Timestamp};
+use tidewatch_fleet::{Crypto, MemberId, Roster, Rules, Timestamp};
 
 use super::{LEAD_MAX, Ledger};
 use crate::membership::Membership;
@@ -20,8 +20,8 @@ pub(super) enum Effect {
 }
 
 impl Ledger {
-    /// Judges what one winner orders. Replays, forgeries, stray motions, vouches, announcements and
-    /// needless expulsions leave no entry. If the roster changes, its epoch goes up by one. The
+    /// Judges what one winner orders. Replays, forgeries, stray motions, vouches, announcements,
+    /// forwards and needless expulsions leave no entry. If the roster changes, its epoch goes up by one. The
     /// whole head is judged by the rules that it began with.
     pub fn apply(
         &mut self,
@@ -35,7 +35,8 @@ impl Ledger {
         // After a cut, a withdrawal comes together with what it withdraws, and should win.
         // So should a retraction, or the word that it takes back would be a permit.
         proposals.sort_by_key(|it| {
-            !matches!(it.decision(), Decision::Withdraw(_) | Decision::Retraction(_))
+            use Decision::*;
+            !matches!(it.decision(), Withdraw(_) | Retraction(_) | Forward(_))
         });
         let dates = proposals.iter().filter(|it| !self.is_spent(it)).map(|it| it.made());
         let time = dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max);
@@ -61,6 +62,7 @@ impl Ledger {
         for proposal in proposals {
             if self.watermarks.cover(&proposal.origin(), proposal.made())
                 || self.work.withdrawn.contains(proposal)
+                || self.work.forwarded.contains(proposal)
             {
                 continue;
             }
@@ -70,27 +72,67 @@ impl Ledger {
             if is_second || self.is_stray_motion(proposal) {
                 continue;
             }
-            let enclosed = enclosed(&before, proposal.request());
-            let case = Case { enclosed: enclosed.as_ref(), ..self.case(crypto, &before, proposal) };
-            let verdict = self.judge(&case, proposal);
-            let is_granted = verdict.is_ok();
-            entries.extend(self.record(&case, proposal, verdict));
-            if let Some(withdrawn) = enclosed.as_ref().filter(|_| is_granted) {
-                // Only its author's word may spend an origin: on the withdrawal, or within it.
-                if withdrawn.author() == proposal.author() || withdrawn.verify(crypto, &before) {
-                    self.watermarks.mark(withdrawn.origin(), withdrawn.made());
-                } else {
-                    self.work.withdrawn.insert(withdrawn, proposal.author());
+            let via = proposal.author();
+            match proposal.decision() {
+                Decision::Forward(forward) => {
+                    let opened = forward
+                        .open(crypto, &before)
+                        .filter(|it| self.takes_forward(crypto, it, via));
+                    if let Some(forwarded) = opened {
+                        self.work.forwarded.insert(&forwarded, via);
+                        self.decide(crypto, &before, &forwarded, Some(via), &mut entries);
+                    }
                 }
-                self.work.heed_withdrawal(&case, withdrawn);
-                let case = self.case(crypto, &before, withdrawn);
-                entries.extend(self.record(&case, withdrawn, Err(Refusal::Withdrawn)));
+                _ => self.decide(crypto, &before, proposal, None, &mut entries),
             }
         }
         if *self.roster() != before {
             Arc::make_mut(&mut self.membership.roster).epoch += 1;
         }
         entries
+    }
+
+    /// Gives its verdict to a proposal that has had none, and to what that withdraws.
+    fn decide(
+        &mut self,
+        crypto: &Crypto,
+        before: &Roster,
+        proposal: &Proposal,
+        forwarded_by: Option<MemberId>,
+        entries: &mut Vec<Entry>,
+    ) {
+        let enclosed = enclosed(before, proposal.request());
+        let case = Case { enclosed: enclosed.as_ref(), ..self.case(crypto, before, proposal) };
+        let mut verdict = self.judge(&case, proposal);
+        if forwarded_by.is_some() && !proposal.decision().protects() {
+            verdict = verdict.and(Err(Refusal::KeyReplaced));
+        }
+        let is_granted = verdict.is_ok();
+        entries.extend(self.record(&case, proposal, verdict));
+        if let Some(withdrawn) = enclosed.as_ref().filter(|_| is_granted) {
+            // Only its author's word may spend an origin: on the withdrawal, or within it.
+            if let Some(via) = forwarded_by {
+                self.work.forwarded.insert(withdrawn, via);
+            } else if withdrawn.author() == proposal.author() || withdrawn.verify(crypto, before) {
+                self.watermarks.mark(withdrawn.origin(), withdrawn.made());
+            } else {
+                self.work.withdrawn.insert(withdrawn, proposal.author());
+            }
+            self.work.heed_withdrawal(&case, withdrawn);
+            let case = self.case(crypto, before, withdrawn);
+            entries.extend(self.record(&case, withdrawn, Err(Refusal::Withdrawn)));
+        }
+    }
+
+    /// A motion needs its approvals, or a thief's copy without them would pass for its verdict.
+    fn takes_forward(&self, crypto: &Crypto, proposal: &Proposal, via: MemberId) -> bool {
+        let is_approved = |it| {
+            let verdict = self.membership.check_approvals(crypto, it, Timestamp::default());
+            verdict.is_ok() && !self.is_stray_motion(proposal)
+        };
+        self.may_forward(via)
+            && !self.is_spent(proposal)
+            && !matches!(proposal.decision(), Decision::Motion(it) if !is_approved(it))
     }
 
     pub(super) fn case<'a>(
@@ -176,6 +218,7 @@ impl Ledger {
                 .membership
                 .expelling(case.crypto, (case.id, case.author), evidence, case.time)
                 .map(Effect::Membership),
+            Decision::Forward(_) => Err(Refusal::KeyReplaced),
             &Decision::Announce(rules) => Ok(Effect::Announce(rules)),
             Decision::Vouch(vouch) => Ok(Effect::Vouch(vouch.clone())),
             Decision::Motion(approved) => self.enact(&approved.motion.act, case),

@@ -184,6 +184,11 @@ impl Ledger {
         self.has_judged(&proposal.origin())
             || Some(proposal.made()) <= self.watermarks.horizon(&proposal.origin())
             || self.work.withdrawn.contains(proposal)
+            || self.work.forwarded.contains(proposal)
+    }
+
+    pub fn may_forward(&self, member: MemberId) -> bool {
+        self.roster().active(member).is_some() && self.work.forwarded.has_room(member)
     }
 
     /// Whether `author` can trust a proposal of this date to [`Memory::Passing`](crate::Memory).

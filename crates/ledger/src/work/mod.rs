@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, MemberId, Roster, Timestamp};
 
 use self::retakes::Retakes;
+use crate::forwarded::Forwarded;
 use crate::lockouts::{self, Lockouts};
 use crate::spent::Spent;
 use crate::withdrawn::Withdrawn;
@@ -40,6 +41,7 @@ pub(crate) struct Work {
     pub spent: Spent,
     pub withdrawn: Withdrawn,
     pub retakes: Retakes,
+    pub forwarded: Forwarded,
     /// If this one was refounded. People go on signing for the first, so that a lock that was
     /// pending there still holds here.
     pub first_fleet: Option<Hash>,
@@ -85,8 +87,17 @@ pub(crate) enum Change {
 impl Work {
     /// All of it but the register, in the order of its binary form.
     pub fn after_register(&self) -> impl Serialize {
-        let Work { register: _, lockouts, offers, spent, withdrawn, retakes, first_fleet } = self;
-        (lockouts, offers, spent, withdrawn, retakes, first_fleet)
+        let Work {
+            register: _,
+            lockouts,
+            offers,
+            spent,
+            withdrawn,
+            retakes,
+            forwarded,
+            first_fleet,
+        } = self;
+        (lockouts, offers, spent, withdrawn, retakes, forwarded, first_fleet)
     }
 
     /// A small copy, on which to try what concerns one lockout.
@@ -181,7 +192,8 @@ impl Work {
             | Decision::Expel(_)
             | Decision::Motion(_)
             | Decision::Vouch(_)
-            | Decision::Announce(_) => {
+            | Decision::Announce(_)
+            | Decision::Forward(_) => {
                 unreachable!("the ledger judges these itself")
             }
         };

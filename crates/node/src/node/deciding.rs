@@ -44,7 +44,7 @@ impl Node {
         }
         if self.agreement.roster().epoch != roster.epoch {
             self.mesh.set_roster(now, self.latest_roster().clone());
-            self.drop_proposals_of_retired_keys(&roster);
+            self.strand_proposals_of_retired_keys(now, &roster);
             self.accusations.renew_patience(now.uptime);
             self.review_accusations();
         }
@@ -53,12 +53,11 @@ impl Node {
         }
     }
 
-    /// Their authors sign them again. Those of a removed member stay, to be ordered and refused.
-    fn drop_proposals_of_retired_keys(&mut self, before: &Roster) {
+    fn strand_proposals_of_retired_keys(&mut self, now: Now, before: &Roster) {
+        let (me, after) = (self.me, self.agreement.roster().clone());
         let key = |roster: &Roster, author| roster.get(author).map(|member| member.key);
-        self.pool.remove_proposals(|proposal| {
-            let author = proposal.author();
-            author != self.me && key(before, author) != key(self.agreement.roster(), author)
+        self.strand(now, |it| {
+            it.author() != me && key(before, it.author()) != key(&after, it.author())
         });
     }
 

@@ -130,11 +130,7 @@ impl Proposals {
     /// A vouch or a needless accusation leaves no entry, and nobody is waiting for one.
     pub fn judged(&mut self, ledger: &Ledger) -> Vec<Hash> {
         self.open.retain(|_, Own { proposal, .. }| {
-            !ledger.is_spent(proposal)
-                || !matches!(
-                    proposal.decision(),
-                    Decision::Expel(_) | Decision::Vouch(_) | Decision::Announce(_)
-                )
+            !ledger.is_spent(proposal) || !proposal.decision().is_unasked()
         });
         self.open().filter(|it| ledger.is_spent(it)).map(Proposal::id).collect()
     }
@@ -330,7 +326,10 @@ impl Node {
 
     /// Every member's proposals that this node has heard of and not yet seen judged.
     pub fn pending(&self) -> impl Iterator<Item = &Proposal> {
-        self.pool.proposals().map(|(proposal, _)| proposal.as_ref())
+        let is_signed_again =
+            |it: &Proposal| self.pool.proposal(it.origin()).is_some_and(|new| new.id() == it.id());
+        let stranded = self.forwarding.proposals().filter(move |it| !is_signed_again(it));
+        self.pool.proposals().map(|(proposal, _)| proposal.as_ref()).chain(stranded)
     }
 
     pub(super) fn release_proposals(&mut self, now: Now, flushed: Ticket, out: &mut Vec<Effect>) {

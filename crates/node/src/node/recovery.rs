@@ -65,6 +65,7 @@ impl Node {
             agreement,
             pool: Default::default(),
             proposals: Proposals::new(StartId(rng.random())),
+            forwarding: Default::default(),
             voter: Default::default(),
             returning: Default::default(),
             resting: Default::default(),
@@ -155,10 +156,8 @@ impl Node {
             }
         }
         // The log's events may carry proposals under a key that has been replaced since.
-        let (crypto, roster) = (&self.agreement.crypto, self.agreement.roster());
-        self.pool.remove_proposals(|it| {
-            roster.active(it.author()).is_some() && !it.verify(crypto, roster)
-        });
+        let (crypto, roster) = (self.agreement.crypto.clone(), self.agreement.roster().clone());
+        self.strand(now, |it| roster.active(it.author()).is_some() && !it.verify(&crypto, &roster));
         for proposal in
             self.proposals.saved().filter(|proposal| !self.agreement.ledger.is_spent(proposal))
         {

@@ -103,7 +103,10 @@ impl Node {
         if self.pool.proposal(entry.proposal.origin()).is_some() {
             self.look_for_rival(now, &(&entry.proposal).into());
         }
-        self.judged.keep(&entry.proposal);
+        // What was only forwarded or withdrawn may be a forgery, and leaves its origin unspent.
+        if self.agreement.ledger.has_judged(&entry.proposal.origin()) {
+            self.judged.keep(&entry.proposal);
+        }
     }
 
     /// The same for all that a winner carried, since not all of it leaves an entry.

@@ -13,6 +13,7 @@ mod power_cuts;
 mod reads;
 mod replaced_machines;
 mod rosters;
+mod stranded;
 mod waiting;
 mod words;
 

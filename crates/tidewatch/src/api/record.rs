@@ -104,6 +104,7 @@ fn subject(
         Decision::Register(amendment) => amending(&amendment, none),
         Decision::Expel(evidence) => Subject { member: Some(accused(roster, &evidence)), ..none },
         Decision::Announce(_) => none,
+        Decision::Forward(forward) => Subject { decision: forward.proposal.id(), ..none },
         Decision::Vouch(vouch) => Subject { member: Some(name(roster, vouch.member)), ..none },
         Decision::Motion(approved) => {
             let act = serde_json::to_value(&approved.motion.act).ok();

@@ -1,0 +1,68 @@
+//! Proposals that outlive the key that signed them.
+//!
+//! A node that is given a new key signs its pending proposals again. One whose disk was lost can't,
+//! though other members may hold them. Such a member *forwards* each, inside a proposal of its own,
+//! and the order judges it.
+//!
+//! Nothing shows when a key signed, so a thief of the retired key and one liar can forward whatever
+//! they like. Therefore only what makes people safer can be granted, and the rest is refused. And it
+//! is remembered by its id, since to spend its origin would let them silence the member's new key.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster};
+
+use crate::{Decision, Enclosed, Proposal};
+
+/// For each member in its life, since no id can be forgotten. It is all that one node can have pending.
+const FORWARDED_MAX: usize = 1024;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Forward {
+    pub proposal: Enclosed,
+    /// Which of its author's former keys signed it.
+    pub key: PublicKey,
+}
+
+impl Forward {
+    /// `None` for what a node proposes unasked, which nobody is waiting for.
+    pub fn of(proposal: &Proposal, key: PublicKey) -> Option<Forward> {
+        match proposal.decision() {
+            Decision::Forward(forward) => Some(Forward::clone(forward)),
+            it if it.is_unasked() => None,
+            _ => Some(Forward { proposal: Enclosed::of(proposal), key }),
+        }
+    }
+
+    /// What it encloses, if a former key of its author signed that.
+    pub fn open(&self, crypto: &Crypto, roster: &Roster) -> Option<Proposal> {
+        let proposal = self.proposal.open().filter(|it| !it.decision().is_unasked())?;
+        let is_former = roster.get(proposal.author())?.former_keys.contains(&self.key);
+        (is_former && proposal.is_by(crypto, self.key)).then_some(proposal)
+    }
+}
+
+/// The ids that have had their verdict in this way.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Forwarded {
+    by_author: BTreeMap<MemberId, BTreeSet<Hash>>,
+    /// How many each member has brought.
+    counts: BTreeMap<MemberId, usize>,
+}
+
+impl Forwarded {
+    pub fn contains(&self, proposal: &Proposal) -> bool {
+        self.by_author.get(&proposal.author()).is_some_and(|ids| ids.contains(&proposal.id()))
+    }
+
+    pub fn has_room(&self, via: MemberId) -> bool {
+        self.counts.get(&via).is_none_or(|&count| count < FORWARDED_MAX)
+    }
+
+    pub fn insert(&mut self, proposal: &Proposal, via: MemberId) {
+        self.by_author.entry(proposal.author()).or_default().insert(proposal.id());
+        *self.counts.entry(via).or_default() += 1;
+    }
+}

@@ -1,0 +1,102 @@
+//! What a retired key can still do, when another member forwards what it signed.
+
+use tidewatch_fleet::{Hash, StartId, Timestamp, trial};
+use tidewatch_ledger::{Act, Decision, Enclosed, Forward, Origin, Proposal, Refusal, Request};
+
+use crate::fleet::{Fleet, keys, lockout, retraction};
+
+const AUTHOR: u16 = 1;
+const HOLDER: u16 = 2;
+
+fn replace_key(fleet: &mut Fleet) {
+    fleet.enact(Act::Rotate { member: "p002".into(), keys: keys(9), stolen: true }).unwrap();
+}
+
+fn forward(fleet: &mut Fleet, via: u16, proposal: &Proposal) -> Vec<Result<Hash, Refusal>> {
+    let key = trial::member_key(AUTHOR.into()).public();
+    let forward = Forward { proposal: Enclosed::of(proposal), key };
+    let forward = fleet.sign(via, Decision::Forward(forward.into()));
+    fleet.order(&[&forward])
+}
+
+#[test]
+fn what_protects_is_granted_and_the_rest_refused_and_each_once() {
+    let mut fleet = Fleet::of(4);
+    let held = fleet.decide(AUTHOR, lockout("T0")).unwrap();
+    let [locks, retracts, frees] =
+        [lockout("T1"), retraction("T0"), Decision::Release { lockout: held }]
+            .map(|decision| fleet.sign(AUTHOR, decision));
+    replace_key(&mut fleet);
+    for (proposal, verdict) in [
+        (&locks, Ok(locks.id())),
+        (&retracts, Ok(retracts.id())),
+        (&frees, Err(Refusal::KeyReplaced)),
+    ] {
+        assert_eq!(forward(&mut fleet, HOLDER, proposal), [verdict]);
+        assert_eq!(forward(&mut fleet, HOLDER + 1, proposal), []);
+        assert_eq!(fleet.order(&[&fleet.sign_again(proposal)]), []);
+    }
+    assert_eq!(fleet.ledger.lockouts().count(), 2);
+}
+
+#[test]
+fn what_was_judged_or_is_signed_again_first_gets_no_second_verdict() {
+    let mut fleet = Fleet::of(4);
+    let [before, after] = ["T1", "T2"].map(|turbine| fleet.sign(AUTHOR, lockout(turbine)));
+    fleet.order(&[&before]);
+    replace_key(&mut fleet);
+    assert_eq!(fleet.order(&[&fleet.sign_again(&after)]), [Ok(after.id())]);
+    assert_eq!([before, after].map(|it| forward(&mut fleet, HOLDER, &it).len()), [0, 0]);
+}
+
+#[test]
+fn only_a_former_key_of_the_author_will_do() {
+    let mut fleet = Fleet::of(4);
+    let pending = fleet.sign(AUTHOR, lockout("T1"));
+    assert_eq!(forward(&mut fleet, HOLDER, &pending), [], "it is still its present key");
+    replace_key(&mut fleet);
+    let forged = pending.signed_with(&fleet.crypto, &trial::member_key(HOLDER.into()));
+    assert_eq!(forward(&mut fleet, HOLDER, &forged), []);
+}
+
+#[test]
+fn a_thief_neither_silences_the_new_key_nor_withdraws_a_lockout() {
+    let mut fleet = Fleet::of(4);
+    replace_key(&mut fleet);
+    let real = fleet.sign(AUTHOR, lockout("T1"));
+    let (crypto, stolen) = (fleet.crypto.clone(), trial::member_key(AUTHOR.into()));
+    let forge = |origin, made, decision| {
+        Proposal::sign(&crypto, &stolen, origin, made, Request::by("ada", decision))
+    };
+    let starts = (0..40).map(|start| Origin { start: StartId(start), ..real.origin() });
+    for origin in starts.chain([real.origin()]) {
+        let forged = forge(origin, Timestamp(u64::MAX / 2), lockout("Far"));
+        assert_eq!(forward(&mut fleet, HOLDER, &forged).len(), 1);
+    }
+    let origin = Origin { sequence: 99, ..real.origin() };
+    let withdrawal = forge(origin, fleet.time, Decision::Withdraw(Enclosed::of(&real)));
+    assert_eq!(forward(&mut fleet, HOLDER, &withdrawal), [Err(Refusal::KeyReplaced)]);
+    assert_eq!(fleet.order(&[&real]), [Ok(real.id())]);
+}
+
+#[test]
+fn a_forwarded_withdrawal_stops_a_release() {
+    let mut fleet = Fleet::of(4);
+    let held = fleet.decide(AUTHOR, lockout("T0")).unwrap();
+    let release = fleet.sign(AUTHOR, Decision::Release { lockout: held });
+    let withdrawal = fleet.sign(AUTHOR, Decision::Withdraw(Enclosed::of(&release)));
+    replace_key(&mut fleet);
+    let verdicts = forward(&mut fleet, HOLDER, &withdrawal);
+    assert_eq!(verdicts, [Ok(withdrawal.id()), Err(Refusal::Withdrawn)]);
+    assert_eq!(fleet.order(&[&fleet.sign_again(&release)]), []);
+}
+
+#[test]
+fn a_liar_uses_up_only_its_own_forwards() {
+    let mut fleet = Fleet::of(4);
+    let pending =
+        Vec::from_iter((0..1100).map(|it| fleet.sign(AUTHOR, lockout(&format!("T{it}")))));
+    replace_key(&mut fleet);
+    let judged: usize = pending.iter().map(|it| forward(&mut fleet, HOLDER, it).len()).sum();
+    assert_eq!((judged, forward(&mut fleet, HOLDER + 1, &pending[1099]).len()), (1024, 1));
+}

@@ -1,0 +1,99 @@
+//! Others' proposals that were pending here when their author's key was replaced.
+//!
+//! An author that still has them signs them again, and then they need nothing from this node. One
+//! whose disk is lost can't, so this node forwards them (see the ledger's `forwarded`). It may be
+//! one holder of hundreds, so it waits its turn, and stays quiet while another's forward is pending.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewatch_fleet::{Hash, Now, PublicKey};
+use tidewatch_ledger::{Decision, Forward, Proposal};
+
+use super::Node;
+use crate::Effect;
+use crate::witness::{PATIENCE, wait_for_turn};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A forward gets most kinds refused, so their author first has as long as any node may take to return.
+const AUTHORS_TURN: Duration = Duration::from_secs(120);
+/// At a time. They share this node's way to the order with its own clients.
+const FORWARDS_PENDING_MAX: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Forwarding {
+    stranded: BTreeMap<Hash, Stranded>,
+    look_at: Duration,
+}
+
+struct Stranded {
+    proposal: Arc<Proposal>,
+    forward: Forward,
+    /// When this node is to forward it, until it has.
+    turn: Option<Duration>,
+}
+
+impl Forwarding {
+    pub fn proposals(&self) -> impl Iterator<Item = &Proposal> {
+        self.stranded.values().map(|it| it.proposal.as_ref())
+    }
+}
+
+impl Node {
+    /// Takes out of the pool what is under a replaced key, to make way for the same under the new one.
+    /// A removed member's stay, to be ordered and refused.
+    pub(super) fn strand(&mut self, now: Now, is_stranded: impl Fn(&Proposal) -> bool) {
+        let (crypto, roster) = (&self.agreement.crypto, self.agreement.roster());
+        let turn = now.uptime + wait_for_turn(roster.members.len(), &mut self.rng);
+        for (held, _) in self.pool.proposals().filter(|(it, _)| is_stranded(it)) {
+            let open = |&key: &PublicKey| {
+                let forward = Forward::of(held, key)?;
+                Some((Arc::new(forward.open(crypto, roster)?), forward))
+            };
+            let former_keys = &roster.members[held.author().index()].former_keys;
+            if let Some((proposal, forward)) = former_keys.iter().rev().find_map(open) {
+                let wait =
+                    if proposal.decision().protects() { Duration::ZERO } else { AUTHORS_TURN };
+                let stranded = Stranded { proposal, forward, turn: Some(turn + wait) };
+                self.forwarding.stranded.entry(stranded.proposal.id()).or_insert(stranded);
+            }
+        }
+        self.pool.remove_proposals(is_stranded);
+    }
+
+    pub(super) fn forward(&mut self, now: Now, out: &mut Vec<Effect>) {
+        let ledger = &self.agreement.ledger;
+        self.forwarding.stranded.retain(|_, it| !ledger.is_spent(&it.proposal));
+        if self.forwarding.stranded.is_empty() || now.uptime < self.forwarding.look_at {
+            return;
+        }
+        self.forwarding.look_at = now.uptime + LOOK_EVERY;
+        let forwarded = |proposal: &Proposal| match proposal.decision() {
+            Decision::Forward(it) if !ledger.is_spent(proposal) => it.proposal.id(),
+            _ => None,
+        };
+        let ours: BTreeSet<_> = self.proposals.open().filter_map(forwarded).collect();
+        let pooled = self.pool.proposals().map(|(it, _)| it);
+        let others: BTreeSet<_> = pooled.map(|it| forwarded(it).unwrap_or(it.id())).collect();
+        // The order has passed over this node's forward, so nothing more can be done for it here.
+        self.forwarding.stranded.retain(|id, it| it.turn.is_some() || ours.contains(id));
+        if self.log.failure.is_some() || !ledger.may_forward(self.me) {
+            return;
+        }
+        // Another's may be a liar's, and never be ordered.
+        let is_due = |id: &Hash, turn: Duration| {
+            now.uptime >= if others.contains(id) { turn + PATIENCE } else { turn }
+        };
+        let stranded = self.forwarding.stranded.iter_mut();
+        let mut due: Vec<_> =
+            stranded.filter(|(id, it)| it.turn.is_some_and(|turn| is_due(id, turn))).collect();
+        due.sort_by_key(|(_, it)| (!it.proposal.decision().protects(), it.proposal.made()));
+        let mut forwards = Vec::new();
+        for (_, it) in due.into_iter().take(FORWARDS_PENDING_MAX.saturating_sub(ours.len())) {
+            it.turn = None;
+            forwards.push(Decision::Forward(it.forward.clone().into()));
+        }
+        forwards.into_iter().for_each(|forward| self.propose_unasked(now, forward, out));
+    }
+}
