@@ -11,4 +11,3 @@ under one origin loses its own. What bounds a pool is what it lets in: the share
 **Tests.** `thirty_saved_lockouts_that_other_members_hold_outlive_their_author`, and `whatever_another_member_holds_of_a_burst_outlives_its_author`.
 
 **Cost.** What a flooder that can't be convicted gets into the pools is now ordered in the end, at the pace of backlog. It could already send as much as backlog.
-A pool is in memory, so a holder that restarts holds only what its logged events carry.

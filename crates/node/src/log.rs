@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
@@ -24,6 +25,8 @@ const GROWTH_FACTOR: usize = 6;
 /// Every log grows alike, and a rewrite holds up the next event. So members take turns, and
 /// those that rewrite at one checkpoint are too few for a round to wait for.
 const TURNS: usize = 16;
+/// What nothing waits for goes with the next event's flush, if that comes within this long.
+const UNFLUSHED_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Record {
@@ -46,6 +49,8 @@ pub enum Record {
     Entered(Epoch),
     /// The fleet certified another ledger at this position. Nothing on this disk is to be believed.
     Diverged(u64),
+    /// Another member's, which was pending here. Its author may be lost, and this be the only copy.
+    Held(Arc<Proposal>),
 }
 
 #[derive(Debug, Clone, Default)]
@@ -145,6 +150,7 @@ pub(crate) struct Log {
     flushed: Ticket,
     /// The last epoch that this start has entered in the log, and the flush that followed.
     entered: (Epoch, Ticket),
+    flush_due: Option<Duration>,
     base_bytes: usize,
     added_bytes: usize,
     /// Why a flush failed. From then on nothing is acknowledged or signed.
@@ -165,9 +171,26 @@ impl Log {
     }
 
     pub fn flush(&mut self, out: &mut Vec<Effect>) -> Ticket {
+        self.flush_due = None;
         self.issued.0 += 1;
         out.push(Effect::Flush(self.issued));
         self.issued
+    }
+
+    /// Appends others' proposals, and sees that they are soon flushed. To be called every tick.
+    pub fn hold(
+        &mut self,
+        now: Duration,
+        proposals: impl Iterator<Item = Arc<Proposal>>,
+        out: &mut Vec<Effect>,
+    ) {
+        for proposal in proposals {
+            self.append(&Record::Held(proposal), out);
+            self.flush_due.get_or_insert(now + UNFLUSHED_MAX);
+        }
+        if self.flush_due.is_some_and(|due| now >= due) {
+            self.flush(out);
+        }
     }
 
     pub fn flushed(&mut self, ticket: Ticket) {

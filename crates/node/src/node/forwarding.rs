@@ -1,8 +1,9 @@
-//! Others' proposals that were pending here when their author's key was replaced.
+//! Seeing that others' pending proposals outlive their authors.
 //!
-//! An author that still has them signs them again, and then they need nothing from this node. One
-//! whose disk is lost can't, so this node forwards them (see the ledger's `forwarded`). It may be
-//! one holder of hundreds, so it waits its turn, and stays quiet while another's forward is pending.
+//! They are logged, since this node may be the last to hold one. When an author's key is replaced,
+//! it signs them again, and then they need nothing more. One whose disk is lost can't, so this node
+//! forwards them (see the ledger's `forwarded`). It may be one holder of hundreds, so it waits its
+//! turn, and stays quiet while another's forward is pending.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,12 +36,23 @@ struct Stranded {
 }
 
 impl Forwarding {
-    pub fn proposals(&self) -> impl Iterator<Item = &Proposal> {
-        self.stranded.values().map(|it| it.proposal.as_ref())
+    pub fn proposals(&self) -> impl Iterator<Item = &Arc<Proposal>> {
+        self.stranded.values().map(|it| &it.proposal)
     }
 }
 
 impl Node {
+    /// Whether it is another member's, and a client may be waiting for it.
+    pub(super) fn must_hold(&self, proposal: &Proposal) -> bool {
+        proposal.author() != self.me && !proposal.decision().is_unasked()
+    }
+
+    pub(super) fn log_arrivals(&mut self, now: Now, out: &mut Vec<Effect>) {
+        let mut arrivals = self.pool.take_arrivals();
+        arrivals.retain(|it| self.must_hold(it) && self.log.failure.is_none());
+        self.log.hold(now.uptime, arrivals.into_iter(), out);
+    }
+
     /// Takes out of the pool what is under a replaced key, to make way for the same under the new one.
     /// A removed member's stay, to be ordered and refused.
     pub(super) fn strand(&mut self, now: Now, is_stranded: impl Fn(&Proposal) -> bool) {
@@ -83,7 +95,8 @@ impl Node {
         }
         // Another's may be a liar's, and never be ordered.
         let is_due = |id: &Hash, turn: Duration| {
-            now.uptime >= if others.contains(id) { turn + PATIENCE } else { turn }
+            !ours.contains(id)
+                && now.uptime >= if others.contains(id) { turn + PATIENCE } else { turn }
         };
         let stranded = self.forwarding.stranded.iter_mut();
         let mut due: Vec<_> =

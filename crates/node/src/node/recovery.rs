@@ -94,7 +94,7 @@ impl Node {
     /// Runs the log through the code that wrote it. What that would do again is already done,
     /// but for what a crash may have taken from the archive.
     fn replay(&mut self, now: Now, records: Vec<Record>, archive: &mut Archive) -> Fence {
-        let (mut fence, done) = (Fence::default(), &mut Vec::new());
+        let (mut fence, mut held, done) = (Fence::default(), Vec::new(), &mut Vec::new());
         let epochs = records.iter().filter_map(|record| match record {
             Record::Events(bundle) => Some(bundle.height.epoch),
             &Record::Entered(epoch) => Some(epoch),
@@ -134,6 +134,7 @@ impl Node {
                         self.adopt(certified, done);
                     }
                 }
+                Record::Held(proposal) => held.push(proposal),
                 Record::Proposed { proposal, idempotency_key } => {
                     if let Some(key) = idempotency_key {
                         done.extend(Task::remember(key, &proposal).map(Effect::Archive));
@@ -155,7 +156,13 @@ impl Node {
                 ids.iter().for_each(|id| self.proposals.resolve(id));
             }
         }
-        // The log's events may carry proposals under a key that has been replaced since.
+        for proposal in held.into_iter().filter(|it| !self.agreement.ledger.is_spent(it)) {
+            if !self.pool.holds(&proposal.clone().into()) {
+                self.pool.insert_backlog(now.uptime, proposal.clone());
+                self.pool.heed_withdrawal(&proposal, &self.agreement.ledger);
+            }
+        }
+        // The log may have proposals under a key that has been replaced since.
         let (crypto, roster) = (self.agreement.crypto.clone(), self.agreement.roster().clone());
         self.strand(now, |it| roster.active(it.author()).is_some() && !it.verify(&crypto, &roster));
         for proposal in
@@ -164,6 +171,7 @@ impl Node {
             self.pool.insert_backlog(now.uptime, proposal.clone());
             self.pool.heed_withdrawal(proposal, &self.agreement.ledger);
         }
+        self.pool.take_arrivals();
         fence
     }
 
@@ -183,6 +191,8 @@ impl Node {
             Record::Fence(self.clearance.fence()),
         ];
         records.extend(self.proposals.records());
+        let pending = self.forwarding.proposals().chain(self.pool.proposals().map(|(it, _)| it));
+        records.extend(pending.filter(|it| self.must_hold(it)).cloned().map(Record::Held));
         records.extend(
             agreement
                 .certified()

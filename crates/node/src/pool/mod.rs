@@ -56,6 +56,8 @@ pub(crate) struct Pool {
     /// Proposals that came fresh, oldest first, with the time at which each becomes backlog.
     fresh: VecDeque<(Duration, NoteId)>,
     backlog: BTreeSet<Origin>,
+    /// The proposals that have come since they were last asked for.
+    arrivals: Vec<Arc<Proposal>>,
     /// For each withdrawal here that would be granted, what it withdraws.
     withdrawing: BTreeMap<Origin, (Origin, Hash)>,
     /// For each word of isolation here, a retraction by its author that takes it back.
@@ -227,6 +229,7 @@ impl Pool {
                 WORD_RATE.take(now, self.words_spent.entry(id.author()).or_default());
             }
             Verified::Proposal(proposal) => {
+                self.arrivals.push(proposal.clone());
                 self.fresh.push_back((now + FRESH, id));
                 if !is_surplus {
                     self.charge(proposal);
@@ -240,12 +243,17 @@ impl Pool {
     }
 
     pub fn insert_backlog(&mut self, now: Duration, proposal: Arc<Proposal>) {
+        self.arrivals.push(proposal.clone());
         let (origin, note) = (proposal.origin(), Verified::Proposal(proposal));
         self.remove(note.id());
         BACKLOG_RATE.take(now, self.backlog_spent.entry(origin.author).or_default());
         *self.counts.entry(origin.author).or_default() += 1;
         self.backlog.insert(origin);
         self.notes.insert(note.id(), Held { note, since: now, overdue_at: now, is_surplus: false });
+    }
+
+    pub fn take_arrivals(&mut self) -> Vec<Arc<Proposal>> {
+        std::mem::take(&mut self.arrivals)
     }
 
     /// To be called for each proposal that has been inserted.

@@ -10,8 +10,8 @@ use tidewatch_sim::{Backup, Fleet, Layout, PROMISED, Profile, Stewards, Violatio
 const AUTHOR: usize = 0;
 const WHILE: Duration = Duration::from_secs(30);
 
-/// An island saves lockouts, a retraction and a dispatch, and the rest give their author a new key.
-/// Gives the refusal of the dispatch, having checked that all else is granted.
+/// An island saves lockouts, a retraction and a dispatch, and the rest give their author a new
+/// key. A holder loses its power meanwhile. Gives the refusal of the dispatch, having checked that all else is granted.
 fn replace_author(
     (members, holders): (usize, usize),
     lockouts: usize,
@@ -37,6 +37,8 @@ fn replace_author(
         true => fleet.replace_disk(AUTHOR, Backup::default()),
         false => fleet.hosts[AUTHOR].crash(),
     }
+    fleet.hosts[members - 1].crash();
+    fleet.start(members - 1);
     let rotation = stewards.rotation(AUTHOR, SecretKey::from_seed([9; 32]));
     assert!(stewards.propose(&mut fleet, 1, rotation));
     fleet.run(WHILE)?;
@@ -50,6 +52,27 @@ fn replace_author(
     fleet.settle(PROMISED)?;
     assert!(fleet.hosts.iter().all(|host| host.node().unwrap().pending().count() == 0));
     Ok(verdict(&fleet, &dispatch).expect("the dispatch has a verdict"))
+}
+
+#[test]
+fn the_only_holder_of_a_lockout_keeps_it_through_a_power_cut() -> Result<(), Violation> {
+    let (mut fleet, holder) = (Fleet::started(Layout::new(8, Profile::GEO), 1), 7);
+    fleet.settle(PROMISED)?;
+    fleet.cut(&BTreeSet::from([AUTHOR, holder]));
+    fleet.run(WHILE)?;
+    let lockout = fleet.lock_out(AUTHOR, "T1").unwrap().unwrap();
+    while fleet.hosts[holder].node().unwrap().undecided(&lockout).is_none() {
+        assert!(fleet.now() < PROMISED, "it has not heard of it");
+        fleet.step()?;
+    }
+    fleet.run(Duration::from_millis(1200))?;
+    fleet.replace_disk(AUTHOR, Backup::default());
+    fleet.hosts[holder].crash();
+    fleet.start(holder);
+    fleet.heal();
+    fleet.run(PROMISED)?;
+    assert_eq!(fleet.audit().entry_of(&lockout).map(|it| &it.refusal), Some(&None));
+    Ok(())
 }
 
 #[test]

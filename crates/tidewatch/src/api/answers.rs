@@ -188,7 +188,7 @@ pub struct Record {
     /// Its place in the order, from 1.
     pub position: Option<u64>,
     pub agreed_time: Option<Time>,
-    /// Why it was refused, for programs: as in a 409, or `expired`, `withdrawn` or `dated_ahead`.
+    /// Why it was refused, for programs: as in a 409, or `expired`, `withdrawn`, `key_replaced` or `dated_ahead`.
     /// The last is for a kind that expires unless told, dated over a minute after its `agreed_time`.
     pub code: Option<String>,
     /// Why it was refused, for people.
@@ -242,7 +242,7 @@ pub struct Subject {
     /// The position of the retraction that a word of "isolated" names.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<u64>,
-    /// The one that is withdrawn.
+    /// The one that is withdrawn, or forwarded.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub decision: Option<Hash>,
