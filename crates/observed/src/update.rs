@@ -140,14 +140,21 @@ pub fn compose<'a>(
     updates: &[Update],
     others: impl Fn(&str) -> Vec<&'a Snapshot>,
 ) -> Result<Batch, WriteError> {
-    compose_with(&mut Indexes::default(), author, own, time, updates, others)
+    let own = Own { indexes: &mut Indexes::default(), tip: own, has_other_branches: false };
+    compose_with(own, author, time, updates, others)
+}
+
+pub(crate) struct Own<'a> {
+    pub indexes: &'a mut Indexes,
+    pub tip: &'a Contribution,
+    /// Under the same key, and not to be joined. Readers would rank their values by the clock.
+    pub has_other_branches: bool,
 }
 
 /// As [`compose`], for an author that keeps its `indexes` from one batch to the next.
 pub(crate) fn compose_with<'a>(
-    indexes: &mut Indexes,
+    Own { indexes, tip: own, has_other_branches }: Own,
     (me, name): (MemberId, &str),
-    own: &Contribution,
     time: Timestamp,
     updates: &[Update],
     others: impl Fn(&str) -> Vec<&'a Snapshot>,
@@ -160,8 +167,9 @@ pub(crate) fn compose_with<'a>(
     for update @ Update { key, action } in updates {
         update.validate(name)?;
         // A plain value for a private register is most of all updates, and needs no reading.
-        if key.starts_with(SHARED) || !matches!(action, Action::Set(_)) {
-            by_key.entry(key).or_default().0 |= key.starts_with(SHARED) || action.takes_away();
+        let is_contested = key.starts_with(SHARED) || has_other_branches;
+        if is_contested || !matches!(action, Action::Set(_)) {
+            by_key.entry(key).or_default().0 |= is_contested || action.takes_away();
         }
     }
     for (at, Update { key, action }) in updates.iter().enumerate() {
@@ -176,7 +184,7 @@ pub(crate) fn compose_with<'a>(
     for (key, (meets_others, positions)) in by_key {
         let snapshots = if meets_others { others(key) } else { Vec::new() };
         let index = if snapshots.is_empty() { &nobody } else { indexes.of(me, key, &snapshots) };
-        let mut context = Context::new(me, own.cell(key), snapshots, index);
+        let mut context = Context::new((me, key), own.cell(key), snapshots, index);
         for at in positions {
             let said = context.ops(&updates[at].action, time);
             ops.insert(at, said.ok_or_else(|| WriteError::Overflow(key.clone()))?);
@@ -193,6 +201,26 @@ pub(crate) fn compose_with<'a>(
         }
     }
     Ok(Batch::new(own.time, time, draft.steps))
+}
+
+/// The batch that drops what nobody needs any more of those of `keys` that are deleted here.
+pub(crate) fn sweep<'a>(
+    me: MemberId,
+    own: &Contribution,
+    time: Timestamp,
+    keys: &[&str],
+    others: impl Fn(&str) -> Vec<&'a Snapshot>,
+) -> Batch {
+    let (mut draft, mut indexes) = (Draft::new(own, keys.len()), Indexes::default());
+    for &key in keys {
+        let Some(cell) = own.cell(key).filter(|it| !it.is_void()) else { continue };
+        let snapshots = others(key);
+        let index = indexes.of(me, key, &snapshots);
+        if let Some(op) = Context::new((me, key), Some(cell), snapshots, index).sweep(time) {
+            draft.push(key, op);
+        }
+    }
+    Batch::new(own.time, time, draft.steps)
 }
 
 /// Steps, with a definition before each key's first use.

@@ -4,6 +4,7 @@
 //! is known to have spread. Those that are not sure, and those with no answer, may or may not show.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 
 use serde_json::Value;
 
@@ -169,10 +170,13 @@ fn set_holds(timeline: &Timeline, writes: &[Write], value: Option<&Value>) -> bo
         let Update::Insert(element) = insert.update else { return true };
         let is_present = present.remove(&element);
         let Some(removal) = removals.get(&element) else { return is_present || !insert.sure };
-        // A removal takes only what its node has seen, and a new disk may not have seen it yet.
-        let forgotten = timeline.deaths(insert.node).any(|death| {
-            death.fault.action.loses_disk() && (insert.sent..removal.answered).contains(&death.done)
-        });
+        // A removal on a new disk takes the insertion when that comes back, unless this disk is lost too.
+        let loses_disk = |during: Range<Seconds>| {
+            let mut deaths = timeline.deaths(insert.node);
+            deaths.any(|death| death.fault.action.loses_disk() && during.contains(&death.done))
+        };
+        let forgotten =
+            loses_disk(insert.sent..removal.answered) && loses_disk(removal.sent..f64::INFINITY);
         let observed =
             removal.batch == insert.batch || removal.sent > insert.answered && !forgotten;
         !(is_present && removal.sure && observed)

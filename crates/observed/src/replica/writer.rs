@@ -23,15 +23,19 @@ use crate::state::batch::{Batch, Op, Step};
 use crate::state::cell::{Body, Cell};
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED};
+use crate::state::holding::BRANCHES_MAX;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
 use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
-use crate::state::vector::{KeyId, Place};
-use crate::update::{self, Action, Indexes, Update, WriteError};
+use crate::state::vector::{KeyId, Place, STARTS_MAX};
+use crate::update::{self, Action, Indexes, Own, Update, WriteError};
 
 /// Batches waiting for a flush to begin. Past this, clients are asked to come back.
 const OPEN_BYTES_MAX: usize = 1 << 20;
+
+/// Of those that have used all their starts. The rest are for the next, and for lost disks.
+const FULL_BRANCHES_MAX: usize = BRANCHES_MAX - 3;
 
 /// A signed snapshot of ours. One that joins two branches, or compacts, is reached by no run.
 pub type Commit = (Arc<Snapshot>, Option<Arc<Run>>);
@@ -50,6 +54,8 @@ pub struct Writer {
     outranked: BTreeSet<Hash>,
     /// This start's last batch for a client.
     written: Option<Place>,
+    /// The sweep under way has found garbage.
+    has_swept: bool,
     /// The signed snapshot that the tip grew from, and the unsigned batches since.
     base: Option<Place>,
     open: Option<Run>,
@@ -73,6 +79,7 @@ impl Writer {
             apart,
             outranked: BTreeSet::new(),
             written: None,
+            has_swept: false,
             base: None,
             open: None,
             logged,
@@ -89,34 +96,91 @@ impl Writer {
         (updates, client): (&[Update], Option<Client>),
         store: &mut Store,
     ) -> Result<Place, WriteError> {
-        if self.open.as_ref().is_some_and(|open| open.batches.len() > OPEN_BYTES_MAX) {
+        if self.is_overloaded() {
             return Err(WriteError::Overloaded);
         }
         self.take_back(me, store);
-        let is_taken_in =
-            |it: &Snapshot| it.author == me && self.tip.vector.covers_all(it.vector());
-        let others = |key: &str| {
-            let owner = (!key.starts_with(SHARED)).then_some(me);
-            store.snapshots(owner).filter(|it| !is_taken_in(it)).collect()
+        let key = KeyId::of(&self.key.public());
+        let apart = || {
+            store
+                .holding(me)
+                .branches()
+                .iter()
+                .filter(|it| it.key() == key && !self.tip.vector.covers_all(it.vector()))
         };
-        let mut batch =
-            update::compose_with(&mut self.indexes, (me, name), &self.tip, time, updates, others)?;
+        if self.tip.vector.places().is_empty() && apart().count() > FULL_BRANCHES_MAX {
+            return Err(Flaw::Starts.into());
+        }
+        let own = Own {
+            indexes: &mut self.indexes,
+            tip: &self.tip,
+            has_other_branches: apart().next().is_some(),
+        };
+        let mut batch = update::compose_with(own, (me, name), time, updates, |key| {
+            others(me, &self.tip, store, key)
+        })?;
         if updates.iter().any(|update| update.key.starts_with(SHARED)) {
             batch.nonce = self.nonces.random();
         }
-        let (after, packed) = (self.tip.vector.reached(self.start), batch.pack());
+        let packed = batch.pack();
         let next = self.tip.fold(Owner::Checked, self.start, &packed)?;
         self.check_room(&next, updates, &batch)?;
         if let Some(client) = client {
             self.charge(client.name, &next, updates)?;
         }
-        self.tip = next;
-        let place = Place { start: self.start, sequence: after + 1 };
+        let place = self.append(me, packed, next);
         self.written = Some(place);
         store.note(place, updates);
         if let Some(key) = client.and_then(|client| client.key) {
             store.remember(Entry::new(key, updates, place));
         }
+        if updates.iter().any(|update| update.action.takes_away()) {
+            self.apart.clear();
+        }
+        if updates.iter().any(|update| update.action == Action::Delete) {
+            self.compact(me, store);
+        }
+        Ok(place)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.batches.len() > OPEN_BYTES_MAX)
+    }
+
+    /// Collects the garbage of the first `count` shared keys after `from`, and gives the last of
+    /// them.
+    pub fn sweep(
+        &mut self,
+        me: MemberId,
+        time: Timestamp,
+        (from, count): (&str, usize),
+        store: &mut Store,
+    ) -> Option<String> {
+        if self.tip.vector.places().is_empty() {
+            self.take_back(me, store);
+        }
+        let keys = self.tip.keys.keys_from(from).filter(|&key| key != from);
+        let keys: Vec<_> = keys.take_while(|key| key.starts_with(SHARED)).take(count).collect();
+        let last = keys.last().map(|&key| key.to_owned());
+        let batch =
+            update::sweep(me, &self.tip, time, &keys, |key| others(me, &self.tip, store, key));
+        let packed = batch.pack();
+        if !batch.steps.is_empty()
+            && let Ok(next) = self.tip.fold(Owner::Checked, self.start, &packed)
+        {
+            self.append(me, packed, next);
+            self.has_swept = true;
+        }
+        if last.is_none() && mem::take(&mut self.has_swept) {
+            self.apart.clear();
+            self.compact(me, store);
+        }
+        last
+    }
+
+    /// Makes `next` the tip, which a batch has led to.
+    fn append(&mut self, me: MemberId, packed: Vec<u8>, next: Contribution) -> Place {
+        let after = mem::replace(&mut self.tip, next).vector.reached(self.start);
         let open = self.open.get_or_insert_with(|| Run {
             author: me,
             start: self.start,
@@ -128,16 +192,15 @@ impl Writer {
         });
         open.count += 1;
         open.batches.extend(packed);
-        if updates.iter().any(|update| update.action.takes_away()) {
-            self.apart.clear();
-        }
-        if updates.iter().any(|update| update.action == Action::Delete)
-            && self.tip.needs_compacting()
+        Place { start: self.start, sequence: after + 1 }
+    }
+
+    fn compact(&mut self, me: MemberId, store: &mut Store) {
+        if self.tip.needs_compacting()
             && let Ok(compacted) = self.tip.compacted()
         {
             self.leap(me, compacted, store);
         }
-        Ok(place)
     }
 
     /// A batch that only takes things away may go past the quota, so a full node can be emptied.
@@ -268,6 +331,11 @@ impl Writer {
     }
 
     fn join(&mut self, branch: &Snapshot, store: &mut Store) -> bool {
+        // One that has no room for another stream is left as it is, and the tip begins afresh.
+        if branch.vector().places().len() >= STARTS_MAX && branch.vector().reached(self.start) == 0
+        {
+            return false;
+        }
         // A stream's hash chain must be unbroken, so the tip is replaced only before it has one.
         if self.tip.vector.reached(self.start) == 0 && branch.vector().covers_all(&self.tip.vector)
         {
@@ -340,4 +408,11 @@ impl Writer {
         self.base = Some(snapshot.seal.place);
         Arc::new(snapshot)
     }
+}
+
+/// The snapshots that may have a cell for `key`, and that our `tip` has not taken in.
+fn others<'a>(me: MemberId, tip: &Contribution, store: &'a Store, key: &str) -> Vec<&'a Snapshot> {
+    let is_taken_in = |it: &Snapshot| it.author == me && tip.vector.covers_all(it.vector());
+    let owner = (!key.starts_with(SHARED)).then_some(me);
+    store.snapshots(owner).filter(|it| !is_taken_in(it)).collect()
 }

@@ -74,6 +74,9 @@ pub enum Misfit {
     Overflow,
 }
 
+/// 2^64 over the golden ratio, as in Fibonacci hashing.
+const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
+
 const COUNTER: u8 = VALUE_TAGS;
 const SET: u8 = VALUE_TAGS + 1;
 const DELETED: u8 = VALUE_TAGS + 2;
@@ -202,7 +205,18 @@ impl Cell {
 
     /// Whether anything is left of it beside what `is_buried`.
     pub fn is_live(&self, is_buried: impl Fn(Dot) -> bool) -> bool {
-        self.body != Body::Deleted && !(is_buried(self.dot) && self.parts().all(is_buried))
+        self.body != Body::Deleted && !is_buried(self.whole()) && !self.dots().all(is_buried)
+    }
+
+    /// One name for all its writes together, for a deletion that has no room to name each. Any change
+    /// to the cell changes it, so it takes nothing that its maker had not seen.
+    pub fn whole(&self) -> Dot {
+        let mix = |sum: u64, Dot { place, nonce }| {
+            let words = [place.start.0, place.sequence, nonce.into()];
+            words.into_iter().fold(sum, |sum, it| (sum ^ it).wrapping_mul(MIXER).rotate_left(29))
+        };
+        // The top bit tells it from a private key's writes, whose nonces are small.
+        Dot { nonce: self.dots().fold(0, mix) as u32 | 1 << 31, ..self.dot }
     }
 
     /// What is left of it beside what `is_buried`.

@@ -45,12 +45,13 @@ pub enum Flaw {
     #[error("{0:?} holds as much as one author may put in a key; remove some of it")]
     CellFull(String),
     #[error(
-        "an author may hold {} keys in {} bytes, written in {} starts; delete some keys",
+        "an author may hold {} keys in {} bytes; delete some keys",
         usage::QUOTA.keys,
-        usage::QUOTA.bytes,
-        vector::STARTS_MAX
+        usage::QUOTA.bytes
     )]
     Full,
+    #[error("this node has written in too many starts under one signing key; give it a new key")]
+    Starts,
     #[error("it is less work to fetch the pages that this leads to")]
     Laborious,
 }

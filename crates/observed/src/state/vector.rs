@@ -18,7 +18,7 @@ use tidewatch_fleet::{PublicKey, StartId};
 use super::Flaw;
 use super::pack::{Pack, Unpack};
 
-/// Starts in which an author wrote something: eleven years of one a day. It keeps a manifest
+/// Starts in which an author wrote something, on one branch: eleven years of one a day. It keeps a manifest
 /// within one message.
 pub const STARTS_MAX: usize = 4096;
 
@@ -156,7 +156,7 @@ impl VersionVector {
 
     pub fn validate(&self) -> Result<(), Flaw> {
         if self.0.len() > STARTS_MAX {
-            return Err(Flaw::Full);
+            return Err(Flaw::Starts);
         }
         let mut starts: Vec<_> = self.starts().collect();
         starts.sort_unstable();

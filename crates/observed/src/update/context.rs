@@ -18,17 +18,22 @@ use tidewatch_fleet::{MemberId, Timestamp};
 use super::Action;
 use super::index::Index;
 use crate::state::batch::{Garbage, Op};
-use crate::state::cell::{Body, Cell, Kind};
+use crate::state::cell::{Body, CELL_BYTES_MAX, Cell, Kind};
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
+use crate::view;
 
 /// Authors' updates reach a reader in any order. One that saw a tombstone go before the write that
 /// it named would show that write again for a moment, so a tombstone outlasts the usual delays.
 const TOMBSTONE_AGE_MIN: Duration = Duration::from_secs(15);
 
+/// As many as are sure to fit a cell. A deletion that would need more names whole cells.
+const TOMBSTONES_MAX: usize = CELL_BYTES_MAX / 32;
+
 pub struct Context<'a> {
     me: MemberId,
+    key: &'a str,
     /// As it was before the batch.
     own: Option<Cell>,
     /// By author, and what they say about the key.
@@ -45,7 +50,7 @@ pub struct Context<'a> {
 
 impl<'a> Context<'a> {
     pub fn new(
-        me: MemberId,
+        (me, key): (MemberId, &'a str),
         own: Option<Cell>,
         others: Vec<&'a Snapshot>,
         index: &'a Index,
@@ -57,6 +62,7 @@ impl<'a> Context<'a> {
         let buried = BTreeSet::new();
         Context {
             me,
+            key,
             own,
             others,
             index,
@@ -101,6 +107,14 @@ impl<'a> Context<'a> {
         Some(ops)
     }
 
+    /// An op changes its cell's last write, so only a cell that shows nothing can be pruned with no
+    /// write beside it.
+    pub fn sweep(&self, now: Timestamp) -> Option<Op> {
+        let is_buried = |dot| self.index.is_buried(&Tag { author: self.me, dot });
+        self.own.as_ref().filter(|own| !own.is_live(is_buried))?;
+        self.garbage(now).map(Op::Prune)
+    }
+
     /// What an op must say of a reading's source. The key keeps the unit and the age limit of the
     /// values that this one replaces.
     fn describe(&mut self, mut source: Source, now: Timestamp) -> Source {
@@ -123,13 +137,15 @@ impl<'a> Context<'a> {
         let (mut writes, author) = (BTreeMap::new(), self.me);
         let is_buried = |dot| self.index.is_buried(&Tag { author, dot });
         let garbage = Garbage {
-            is_deleted: own.dots().all(is_buried),
+            is_deleted: own.body != Body::Deleted && !own.is_live(is_buried),
             parts: positions(own.parts(), is_buried),
             tombstones: positions(&own.tombstones, |(tag, buried)| {
                 now.since(*buried).max(buried.since(now)) >= TOMBSTONE_AGE_MIN
                     // That we don't see a write is not enough: we may be yet to fetch it.
                     && self.branches(tag.author).any(|(it, _)| it.vector().covers(tag.dot.place))
                     && !writes.entry(tag.author).or_insert_with(|| self.writes(tag.author)).contains(&tag.dot)
+                    // It may name a whole cell.
+                    && self.branches(tag.author).flat_map(|it| it.1).all(|it| it.body == Body::Deleted || it.dot.place != tag.dot.place)
             }),
         };
         Some(garbage).filter(|it| *it != Garbage::default())
@@ -162,8 +178,23 @@ impl<'a> Context<'a> {
                 .collect(),
             _ => Vec::new(),
         };
-        tags.retain(|tag| !self.is_buried(tag) && self.buried.insert(*tag));
+        tags.retain(|tag| !self.is_buried(tag));
+        tags.dedup();
+        let held = self.buried.len() + self.own.as_ref().map_or(0, |it| it.tombstones.len());
+        if *action == Action::Delete && !tags.is_empty() && held + tags.len() > TOMBSTONES_MAX {
+            tags = self.wholes();
+            tags.retain(|tag| !self.is_buried(tag));
+        }
+        tags.retain(|tag| self.buried.insert(*tag));
         tags
+    }
+
+    /// A tag for each cell as a whole, and for each as readers join it.
+    fn wholes(&self) -> Vec<Tag> {
+        let joined = view::cells(&self.others, self.key);
+        let cells = self.index.cells().chain(joined.iter().map(|(author, cell)| (*author, cell)));
+        let cells = cells.filter(|(_, cell)| cell.body != Body::Deleted);
+        cells.map(|(author, cell)| Tag { author, dot: cell.whole() }).collect()
     }
 
     /// Before the batch.

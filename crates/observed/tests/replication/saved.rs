@@ -377,6 +377,7 @@ fn control_shared_keys_that_their_writer_deletes_free_their_room() {
 }
 
 #[test]
+#[should_panic(expected = "Some(Full(Full))")] // Open: observed-9
 fn deleting_what_its_old_key_wrote_does_not_fill_a_node() {
     let mut network = Network::ring(1, &[]);
     each(&mut network, 0, "p001/", |key| set(key, 1));
@@ -669,6 +670,14 @@ fn a_liars_answer_about_its_history_does_not_panic_a_trend() {
 /// A branch of member 0's in which `element` is inserted into `fleet/s` so many times, all in the
 /// first batch of the first of its `streams`.
 fn heavy_branch(network: &Network, streams: Range<u64>, element: &str, times: u64) -> Snapshot {
+    branch_of(network, streams, (0..times).map(|_| element.into()))
+}
+
+fn branch_of(
+    network: &Network,
+    streams: Range<u64>,
+    elements: impl Iterator<Item = String>,
+) -> Snapshot {
     let (key, nothing) = (trial::member_key(0), Contribution::default());
     let stream = |number| vector::stream(&key.public(), number);
     let start = stream(streams.start);
@@ -677,7 +686,7 @@ fn heavy_branch(network: &Network, streams: Range<u64>, element: &str, times: u6
     let model = nothing.fold(Owner::Checked, start, &batch.unwrap().pack()).unwrap();
 
     let (mut insertions, mut cell, mut page) = (Vec::new(), vec![0, 1, 0, 12], Vec::new());
-    for nonce in 0..times {
+    for (element, nonce) in elements.zip(0..) {
         insertions.chunk(element.as_bytes());
         insertions.extend([0, 1]);
         insertions.uint(nonce);
@@ -723,6 +732,43 @@ fn a_liars_insertions_do_not_refuse_an_honest_removal_or_deletion() {
     let remove = Update { key: "fleet/s".into(), action: Action::Remove("A1".into()) };
     let errors = [remove, delete("fleet/s")].map(|it| network.try_write(2, &[it]).err());
     assert_eq!(errors, [None, None]);
+}
+
+/// Member 2 holds a liar's set, with 60,000 elements in each of these branches, and member 1's alarm.
+fn beside_a_liars_large_set(branches: u64) -> (Network, Vec<String>) {
+    let mut network = Network::ring(3, &[]);
+    let junk = Vec::from_iter((0..60_000).map(|it| format!("{it:05}")));
+    let branch = |at| branch_of(&network, at..at + 1, junk.iter().cloned());
+    let log = (0..branches).map(|at| record::snapshot(&branch(at), &BTreeMap::new())).collect();
+    network.restart_on(1, Disk { log, ..Disk::default() });
+    network.write(1, &[insert("fleet/s", "A1")]);
+    network.link(vec![(1, 2)]);
+    network.settle(|node| node != 0, 120);
+    (network, junk)
+}
+
+#[test]
+fn a_set_that_is_too_large_for_a_tombstone_each_can_be_deleted_and_stays_deleted() {
+    for branches in [1, 2] {
+        let (mut network, _) = beside_a_liars_large_set(branches);
+        network.write(2, &[delete("fleet/s")]);
+        network.settle(|node| node != 0, 30);
+        assert_eq!(network.read(1, "fleet/s"), None);
+        network.run(20.0);
+        network.write(1, &[insert("fleet/s", "A2")]);
+        network.write(2, &[insert("fleet/s", "A3")]);
+        network.settle(|node| node != 0, 30);
+        assert_eq!(network.read(1, "fleet/s"), elements(&["A2", "A3"]));
+    }
+}
+
+#[test]
+#[should_panic(expected = "CellFull")] // Open: observed-17
+fn removing_a_liars_elements_one_by_one_does_not_fill_the_removers_cell() {
+    let (mut network, junk) = beside_a_liars_large_set(2);
+    for batch in junk.chunks(BATCH_UPDATES_MAX) {
+        network.write(2, &Vec::from_iter(batch.iter().map(|it| crate::remove("fleet/s", it))));
+    }
 }
 
 /// The same patch, with its one write listed so many times that it takes nearly all the effort

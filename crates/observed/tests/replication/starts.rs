@@ -7,7 +7,7 @@ use tidewatch_fleet::{Timestamp, trial};
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
 use tidewatch_observed::state::snapshot::Snapshot;
-use tidewatch_observed::state::vector;
+use tidewatch_observed::state::vector::{self, STARTS_MAX};
 use tidewatch_observed::{Action, Content, Update, Value, compose, record};
 
 use crate::network::{Disk, Network, id};
@@ -59,4 +59,47 @@ fn a_node_takes_writes_however_often_it_has_started() {
             network.write(0, &set(2));
         }
     }
+}
+
+/// A log that begins with so many branches, each of which has used all its starts and added 1.
+fn after_full_branches(count: u64) -> Network {
+    let (mut network, key) = (Network::ring(1, &[]), trial::member_key(0));
+    for branch in 0..count {
+        let stream = |number| vector::stream(&key.public(), branch << 20 | number);
+        let mut past = Contribution::default();
+        for number in 1..=STARTS_MAX as u64 {
+            let updates =
+                [set(0)[0].clone(), crate::insert("p001/s", "a"), crate::add("p001/n", 1)];
+            let (updates, time) =
+                (&updates[..if number == 1 { 3 } else { 1 }], Timestamp(u64::MAX));
+            let batch = compose((id(0), "p001"), &past, time, updates, |_| Vec::new());
+            past = past.fold(Owner::Checked, stream(number), &batch.unwrap().pack()).unwrap();
+        }
+        let past = Snapshot::sign(&network.crypto, &key, id(0), stream(STARTS_MAX as u64), past);
+        network.nodes[0].disk.log.push(record::snapshot(&past, &BTreeMap::new()));
+    }
+    network.restart(0);
+    network
+}
+
+#[test]
+fn what_is_written_after_a_branch_has_used_its_starts_stands_over_it_whatever_the_clock_says() {
+    let mut network = after_full_branches(2);
+    for value in [1, 2] {
+        network.write(0, &set(value));
+        network.write(0, &[crate::remove("p001/s", "a"), crate::add("p001/n", 10)]);
+        network.restart(0);
+        let expected = [
+            crate::register(value),
+            crate::elements(&[]),
+            crate::counter(2 + 10 * i128::from(value)),
+        ];
+        assert_eq!(["p001/r", "p001/s", "p001/n"].map(|key| network.read(0, key)), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "Full(Starts)")] // Open: observed-10
+fn a_node_takes_writes_after_25_000_starts_under_one_key() {
+    after_full_branches(6).write(0, &set(1));
 }
