@@ -185,6 +185,15 @@ fn a_lost_doubled_or_invented_update_is_caught() {
 }
 
 #[test]
+fn a_removal_on_a_new_disk_must_take_the_insertion_from_the_lost_one() {
+    breaks("saved updates survive", |r| {
+        r.changes.extend([change(1.5, Action::LoseDisk, 0), change(1.6, Action::Start, 0)]);
+        r.changes.sort_by(|a, b| a.begun.total_cmp(&b.begun));
+        show(r, "a/alarms", json!(["1", "2"]));
+    });
+}
+
+#[test]
 fn an_unanswered_update_may_go_either_way() {
     for count in [1, 3] {
         is_allowed(|r| {

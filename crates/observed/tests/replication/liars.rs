@@ -160,6 +160,23 @@ fn liars_that_answer_first_hold_back_reads_for_seconds() {
     assert_eq!(network.nodes[0].replica.view().cells(), 6 * 3);
 }
 
+/// To node 0 this is the story above, but that the first witness is honest and its link is bad.
+#[test]
+#[should_panic(expected = "it answers without")] // Open: a7
+fn a_claim_that_only_one_slow_witness_can_make_good_is_waited_for() {
+    let mut network = Network::ring(8, &[]);
+    network.link((2..8).flat_map(|a| (2..a).map(move |b| (a, b))).collect());
+    network.write(1, &[set("p002/r", 1)]);
+    network.run(20.0);
+    (network.nodes[1].withholds, network.nodes[1].answers_only_probes) = (true, true);
+    network.link(vec![(0, 1)]);
+    network.run(1.5);
+    network.link((1..8).map(|peer| (0, peer)).collect());
+    network.run(30.0);
+    let has_caught_up = network.nodes[0].replica.progress().has_caught_up;
+    assert!(!has_caught_up || network.read(0, "p002/r").is_some(), "it answers without the claim");
+}
+
 #[test]
 fn false_claims_do_not_keep_a_node_from_catching_up() {
     let mut network = Network::ring(5, &[1, 2]);

@@ -1,0 +1,11 @@
+# observed-6: the ninth lost disk dropped saved updates
+
+**How it showed.** Twelve adds, each on an empty disk, read as eight.
+
+**Cause.** Branches were joined only by a later write, and a ninth is dropped.
+
+**Fix.** They are joined as soon as they are back: see [observed-3](observed-3-a-write-lost-to-its-own-past.md). It now takes eight disks that are each lost before any earlier branch has reached them.
+
+**Tests.** `every_saved_add_counts_however_many_disks_are_lost`.
+
+**Cost.** None beyond that.
