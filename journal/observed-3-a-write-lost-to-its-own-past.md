@@ -10,8 +10,8 @@ snapshot. A branch that already has the node's last write is not joined unasked,
 copy forgets its streams, since another disk may have come between. A branch that can't be joined, being too large or under a former key,
 gets tombstones instead.
 
-Readers go by the clock until the join reaches them, and for good if this disk is lost too, or the key replaced, before the branch is back:
-nobody is then left who knows the order. A copy that can't be told from the original passes for the present disk, which matters only if it
+Readers go by the clock until the join reaches them, and for good if this disk is lost too before the branch is back: nobody is then
+left who knows the order. Two branches of a key that is replaced before they are joined also have their registers ranked by the clock. A copy that can't be told from the original passes for the present disk, which matters only if it
 holds writes that the disk between had never heard of.
 
 **Tests.** The four `a_write_on_an_…` tests, `a_saved_reading_stands_over_its_own_authors_older_one_whatever_the_clock_said_then`,

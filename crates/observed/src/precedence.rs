@@ -122,11 +122,11 @@ impl Precedence {
         self.streams.last().map(|it| it.start)
     }
 
-    /// What was written here, under `key`, after all that a branch with this vector holds. One that
+    /// What was written here, under any of `keys`, after all that a branch with this vector holds. One that
     /// has heard of a stream may have been written after it.
-    pub fn since(&self, branch: &VersionVector, key: KeyId) -> Since<'_> {
+    pub fn since(&self, branch: &VersionVector, keys: &[KeyId]) -> Since<'_> {
         let unheard = self.streams.iter().rev().take_while(|it| branch.reached(it.start) == 0);
-        let streams = unheard.filter(|it| it.key() == key).map(|it| it.start).collect();
+        let streams = unheard.filter(|it| keys.contains(&it.key())).map(|it| it.start).collect();
         Since { intents: &self.intents, streams }
     }
 

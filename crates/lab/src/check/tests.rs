@@ -187,7 +187,8 @@ fn a_lost_doubled_or_invented_update_is_caught() {
 #[test]
 fn a_removal_on_a_new_disk_must_take_the_insertion_from_the_lost_one() {
     breaks("saved updates survive", |r| {
-        r.changes.extend([change(1.5, Action::LoseDisk, 0), change(1.6, Action::Start, 0)]);
+        (r.batches[1].scheduled, r.batches[1].fate) = (10.0, Fate::Saved(10.1));
+        r.changes.extend([change(5.0, Action::LoseDisk, 0), change(6.0, Action::Start, 0)]);
         r.changes.sort_by(|a, b| a.begun.total_cmp(&b.begun));
         show(r, "a/alarms", json!(["1", "2"]));
     });

@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use tidewatch_fleet::{Crypto, Hash, MemberId, Purpose, SecretKey, Signature, StartId, Timestamp};
+use tidewatch_fleet::{
+    Crypto, Hash, Member, MemberId, Purpose, SecretKey, Signature, StartId, Timestamp,
+};
 
 use super::Client;
 use super::store::Store;
@@ -28,7 +30,7 @@ use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
 use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
-use crate::state::vector::{KeyId, Place, STARTS_MAX};
+use crate::state::vector::{KeyId, Place};
 use crate::update::{self, Action, Indexes, Own, Update, WriteError};
 
 /// Batches waiting for a flush to begin. Past this, clients are asked to come back.
@@ -44,6 +46,8 @@ pub type Commit = (Arc<Snapshot>, Option<Arc<Run>>);
 pub struct Writer {
     crypto: Crypto,
     key: SecretKey,
+    /// All that this member has had, the oldest first.
+    keys: Vec<KeyId>,
     start: StartId,
     nonces: ChaCha20Rng,
     indexes: Indexes,
@@ -66,12 +70,24 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(crypto: Crypto, key: SecretKey, start: StartId, seed: &[u8; 32]) -> Writer {
+    pub fn new(
+        crypto: Crypto,
+        (member, key): (Option<&Member>, SecretKey),
+        start: StartId,
+        seed: &[u8; 32],
+    ) -> Writer {
+        let known = member.into_iter().flat_map(|it| it.former_keys.iter().chain([&it.key]));
+        let keys = known
+            .take_while(|&&it| it != key.public())
+            .chain([&key.public()])
+            .map(KeyId::of)
+            .collect();
         let nonces = ChaCha20Rng::from_seed(blake3::derive_key("tidewatch observed nonces", seed));
         let (indexes, tip, apart, logged, saving) = Default::default();
         Writer {
             crypto,
             key,
+            keys,
             start,
             nonces,
             indexes,
@@ -108,7 +124,7 @@ impl Writer {
                 .iter()
                 .filter(|it| it.key() == key && !self.tip.vector.covers_all(it.vector()))
         };
-        if self.tip.vector.places().is_empty() && apart().count() > FULL_BRANCHES_MAX {
+        if apart().filter(|it| it.vector().is_full()).count() > FULL_BRANCHES_MAX {
             return Err(Flaw::Starts.into());
         }
         let own = Own {
@@ -332,8 +348,7 @@ impl Writer {
 
     fn join(&mut self, branch: &Snapshot, store: &mut Store) -> bool {
         // One that has no room for another stream is left as it is, and the tip begins afresh.
-        if branch.vector().places().len() >= STARTS_MAX && branch.vector().reached(self.start) == 0
-        {
+        if branch.vector().is_full() && branch.vector().reached(self.start) == 0 {
             return false;
         }
         // A stream's hash chain must be unbroken, so the tip is replaced only before it has one.
@@ -342,7 +357,7 @@ impl Writer {
             (self.tip, self.base) = (branch.contribution.clone(), Some(branch.seal.place));
             return true;
         }
-        let (me, since) = (branch.author, store.precedence.since(branch.vector(), branch.key()));
+        let (me, since) = (branch.author, store.precedence.since(branch.vector(), &[branch.key()]));
         let joined =
             self.tip.join(&branch.contribution, |key, ours, lost| since.join(me, key, ours, lost));
         let joined = joined.ok().filter(|it| !it.outgrows(&self.tip, QUOTA));
@@ -352,12 +367,19 @@ impl Writer {
     /// Leaves a tombstone for each write in a branch that can't be joined, which this disk has since
     /// taken away or replaced.
     fn outrank(&mut self, branch: &Snapshot, store: &mut Store) {
-        let (author, signer) = (branch.author, KeyId::of(&self.key.public()));
-        let since = store.precedence.since(branch.vector(), signer);
-        let Some(&place) = self.tip.vector.places().last().filter(|_| !since.is_empty()) else {
+        let author = branch.author;
+        let Some(at) = self.keys.iter().position(|&key| key == branch.key()) else { return };
+        let since = store.precedence.since(branch.vector(), &self.keys[at..]);
+        let (is_former, time) = (at + 1 < self.keys.len(), self.tip.time);
+        if since.is_empty() {
+            return;
+        }
+        // A new cell must name some batch of the tip's, which may have none yet.
+        let Ok(base) = self.tip.fold(Owner::Checked, self.start, &Batch::default().pack()) else {
             return;
         };
-        let (dot, time, mut cells) = (Dot { place, nonce: 0 }, self.tip.time, BTreeMap::new());
+        let place = Place { start: self.start, sequence: base.vector.reached(self.start) };
+        let (dot, mut cells) = (Dot { place, nonce: 0 }, BTreeMap::new());
         for (key, packed) in branch.contribution.entries() {
             let lost = Cell::unpack(packed, branch.vector()).ok();
             let Some(lost) = lost.filter(|it| it.body != Body::Deleted) else { continue };
@@ -369,7 +391,7 @@ impl Writer {
                 let described = since.describe(key, source, earlier);
                 // Readers know that a later key's value hides an earlier key's, for as long as it
                 // lasts, and keeps its unit.
-                let is_plain = branch.key() != signer && !key.starts_with(SHARED);
+                let is_plain = is_former && !key.starts_with(SHARED);
                 if !is_plain || described != source.clone().after(earlier.clone()) {
                     *source = described;
                     taken.insert(lost.dot);
@@ -384,7 +406,7 @@ impl Writer {
             }
         }
         if !cells.is_empty()
-            && let Ok(next) = self.tip.with_cells(&cells)
+            && let Ok(next) = base.with_cells(&cells)
         {
             self.leap(author, next, store);
         }

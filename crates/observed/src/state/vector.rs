@@ -112,6 +112,11 @@ impl VersionVector {
         }
     }
 
+    /// It has no room for another stream.
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= STARTS_MAX
+    }
+
     /// Zero for a stream of which it has nothing.
     pub fn reached(&self, start: StartId) -> u64 {
         self.position(start).map_or(0, |at| self.0[at].sequence)

@@ -178,7 +178,15 @@ impl<'a> Context<'a> {
                 .collect(),
             _ => Vec::new(),
         };
-        tags.retain(|tag| !self.is_buried(tag));
+        // A counter's writer might get our deletion and not the other's, and add to what both took.
+        let counters = self.index.cells().filter(|(_, it)| it.body.kind() == Some(Kind::Counter));
+        let counting: BTreeSet<_> = match action {
+            Action::Delete => counters.map(|(author, _)| author).collect(),
+            _ => BTreeSet::new(),
+        };
+        tags.retain(|tag| {
+            !self.is_buried(tag) || counting.contains(&tag.author) && !self.has_buried(tag)
+        });
         tags.dedup();
         let held = self.buried.len() + self.own.as_ref().map_or(0, |it| it.tombstones.len());
         if *action == Action::Delete && !tags.is_empty() && held + tags.len() > TOMBSTONES_MAX {
@@ -199,7 +207,11 @@ impl<'a> Context<'a> {
 
     /// Before the batch.
     fn is_buried(&self, tag: &Tag) -> bool {
-        self.index.is_buried(tag) || self.own.iter().any(|it| it.tombstones.contains_key(tag))
+        self.index.is_buried(tag) || self.has_buried(tag)
+    }
+
+    fn has_buried(&self, tag: &Tag) -> bool {
+        self.own.iter().any(|it| it.tombstones.contains_key(tag))
     }
 
     fn registers(&self) -> impl Iterator<Item = (Tag, &Cell)> {

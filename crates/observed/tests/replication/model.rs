@@ -18,6 +18,8 @@ use super::*;
 const NODES: usize = 4;
 /// Each add is a bit of its own in a counter.
 const STEPS: usize = 60;
+/// Seeds that have found a bug.
+const ONCE_WRONG: [u64; 2] = [4754, 5034];
 
 #[derive(Debug)]
 struct Saved {
@@ -247,7 +249,7 @@ fn every_value_is_what_its_clients_were_told_through_lost_disks_wrong_clocks_and
     let seeds = std::env::var("STORIES").unwrap_or("0..200".into());
     let (first, end) = seeds.split_once("..").expect("a range");
     let mut wrong = Vec::new();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(ONCE_WRONG) {
         let story = Story::play(seed);
         if let Err(fault) = story.judge() {
             println!("seed {seed}: {fault}\n{}\n", story.told.join(", "));
