@@ -7,6 +7,6 @@ lower to repair, whose answers are datagrams.
 
 **Fix.** It goes down for as long as a round has a cited event that lacks parents. No round is asked for more often than before.
 
-**Test.** `a_node_that_gets_no_datagram_of_a_round_keeps_up_on_streams`, in which it showed.
+**Tests.** `a_node_that_gets_no_datagrams_fetches_a_latecomers_events_from_rounds_that_it_has_passed`. It first showed in `a_node_that_gets_no_datagram_of_a_round_keeps_up_on_streams`.
 
 **Cost.** None without a liar. With one, up to three short requests for each round down to the floor, while a node lags.

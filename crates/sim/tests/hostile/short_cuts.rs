@@ -10,7 +10,7 @@ use tidewatch_fleet::{
 };
 use tidewatch_liars::Character;
 use tidewatch_node::wire::{Bundle, Draft, Message, Note, Rumour};
-use tidewatch_node::{Effect, Input};
+use tidewatch_node::{Effect, Input, Lane};
 use tidewatch_order::{Body, Hint};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
@@ -200,7 +200,7 @@ fn false_hints_do_not_make_a_node_ask_for_branches_without_limit() -> Outcome {
     Ok(())
 }
 
-/// Each node of a small fleet is a relay, and passes on what a member of its line sends as its own.
+/// Whoever has yet to see that epoch end would take the node for a forger.
 #[test]
 fn a_newcomers_signature_on_the_epoch_before_it_gets_into_no_sum_that_a_node_passes_on() -> Outcome
 {
@@ -217,12 +217,9 @@ fn a_newcomers_signature_on_the_epoch_before_it_gets_into_no_sum_that_a_node_pas
     }
     fleet.run(Duration::from_millis(200))?;
     let sent = tap(&mut fleet, 0);
-    let (liars, event) = ([LIAR, newcomer], |it| signed(&fleet, it, last, Hash::ZERO));
-    let [own, theirs] = liars.map(event).map(tidewatch_fleet::CheckedSum::from_own_disk);
-    let both = fleet.crypto.add_sums(&[&own, &theirs]).into_inner();
-    fleet.hosts[LIAR].is_captured = true;
-    slip_in(&mut fleet, LIAR, &pushed(both));
-    fleet.run(Duration::from_secs(2))?;
+    let event = pushed(signed(&fleet, newcomer, last, Hash::ZERO));
+    slip_in(&mut fleet, LIAR, &event);
+    fleet.run(Duration::from_secs(5))?;
     let everyone = (0..=newcomer as u16).map(MemberId).collect();
     slip_in(&mut fleet, 2, &Message::Orphans(last, Rumour::Want(everyone)));
     fleet.run(Duration::from_secs(1))?;
@@ -270,5 +267,34 @@ fn a_flood_of_offers_of_orphans_buys_few_replies() -> Outcome {
     let replies = sent.try_iter().filter(|it| matches!(it, Message::Orphans(_, Rumour::Want(_))));
     let voters = fleet.genesis.roster().voters();
     assert_eq!(Vec::from_iter(replies), [Message::Orphans(height, Rumour::Want(voters))]);
+    Ok(())
+}
+
+/// For some rounds nobody hears one member, whose events go on citing each other. Then the fleet
+/// fetches them and cites the next, and host 0, which is sent no event unasked, must find them all.
+#[test]
+fn a_node_that_gets_no_datagrams_fetches_a_latecomers_events_from_rounds_that_it_has_passed()
+-> Outcome {
+    let (mut fleet, late) = (live_fleet(7)?, 3);
+    fleet.close_slow_path();
+    let unheard = fleet.hosts[late].clock(fleet.now()).uptime + Duration::from_secs(10);
+    for host in 1..7 {
+        fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
+            node.step(now, input, out);
+            let is_unheard =
+                host == late && (unheard..unheard + Duration::from_secs(3)).contains(&now.uptime);
+            out.retain(|effect| match effect {
+                Effect::Send { peer, lane, bytes }
+                    if is_unheard || (peer.index(), *lane) == (0, Lane::Express) =>
+                {
+                    !matches!(codec::decode(bytes), Ok(Message::Events(_) | Message::Response(_)))
+                }
+                _ => true,
+            });
+        }));
+    }
+    let longest = longest_round(&mut fleet, MINUTE / 2)?;
+    println!("a round took {longest:?}");
+    assert!(longest < Duration::from_secs(5), "a round took {longest:?}");
     Ok(())
 }
