@@ -184,12 +184,16 @@ impl Story {
             return Err("an honest node is accused".into());
         }
         let mut by_key = BTreeMap::<_, Vec<_>>::new();
+        // A removal that was lost with its disk may have been applied to another branch first.
+        let removes = |it: &Saved| matches!(it.update.action, Action::Delete | Action::Remove(_));
+        let lost =
+            Vec::from_iter(self.saved.iter().filter(|it| !held.contains(&it.step) && removes(it)));
         for saved in self.saved.iter().filter(|it| held.contains(&it.step)) {
             by_key.entry(&saved.update.key).or_default().push(saved);
         }
         by_key.into_iter().try_for_each(|(key, saved)| {
             let read = self.network.read(0, key);
-            let Some(wrong) = first_wrong(&saved, &read) else { return Ok(()) };
+            let Some(wrong) = first_wrong(&saved, &lost, &read) else { return Ok(()) };
             let line = |it: &&Saved| {
                 let before = saved.iter().filter(|other| it.follows(other)).map(|it| it.step);
                 format!(
@@ -207,10 +211,17 @@ impl Story {
 }
 
 /// Of the updates to one key, the first that is shown and should not be, or should be and is not.
-fn first_wrong<'a>(saved: &[&'a Saved], read: &Option<Content>) -> Option<&'a Saved> {
+fn first_wrong<'a>(
+    saved: &[&'a Saved],
+    lost: &[&Saved],
+    read: &Option<Content>,
+) -> Option<&'a Saved> {
     let takers = |it: &'a Saved| saved.iter().filter(move |by| by.step != it.step && by.takes(it));
     let is_taken = |it: &'a Saved| takers(it).any(|by| by.follows(it));
-    let may_be_taken = |it: &'a Saved| takers(it).any(|by| by.may_follow(it));
+    let may_be_taken = |it: &'a Saved| {
+        let mut own = lost.iter().filter(|by| by.node == it.node && by.update.key == it.update.key);
+        takers(it).any(|by| by.may_follow(it)) || own.any(|by| by.takes(it) && by.may_follow(it))
+    };
     saved.iter().copied().find(|&it| match (&it.update.action, read) {
         (Action::Set(value) | Action::Measure(value, _), Some(read)) => {
             *read == Content::Register(value.clone()) && is_taken(it)
@@ -221,10 +232,14 @@ fn first_wrong<'a>(saved: &[&'a Saved], read: &Option<Content>) -> Option<&'a Sa
         (Action::Add(amount), read) => {
             let counts =
                 matches!(read, Some(Content::Counter(sum)) if sum & i128::from(*amount) != 0);
-            // With an add that a deletion never saw, its writer's earlier ones stand too.
+            // With an add that a deletion never saw, its writer's earlier ones stand too, unless the
+            // writer held the deletion, and all of its own that this took.
             let is_spared_by = |by: &Saved| {
-                let mut adds = saved.iter().filter(|add| add.node == it.node && !add.takes(it));
-                adds.any(|add| !by.follows(add) && !add.follows(by))
+                let adds = || saved.iter().filter(|add| add.node == it.node && !add.takes(it));
+                let knew = |add: &Saved| {
+                    add.follows(by) && adds().all(|it| !by.follows(it) || add.follows(it))
+                };
+                adds().any(|add| !by.follows(add) && !knew(add))
             };
             match counts {
                 true => takers(it).any(|by| by.follows(it) && !is_spared_by(by)),
@@ -257,4 +272,12 @@ fn every_value_is_what_its_clients_were_told_through_lost_disks_wrong_clocks_and
         }
     }
     assert_eq!(wrong, [0u64; 0]);
+}
+
+/// A key's value is replaced under the next key, and deleted on an empty disk. That disk is lost too,
+/// after the second key's branch is back and before the first's is.
+#[test]
+#[should_panic(expected = "p002/0 is Some(Register(Int(25)))")] // Open: observed-20
+fn a_deletion_on_a_disk_that_is_lost_in_turn_does_not_bring_back_a_former_keys_value() {
+    Story::play(14_007).judge().unwrap();
 }
