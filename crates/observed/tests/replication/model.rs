@@ -281,3 +281,10 @@ fn every_value_is_what_its_clients_were_told_through_lost_disks_wrong_clocks_and
 fn a_deletion_on_a_disk_that_is_lost_in_turn_does_not_bring_back_a_former_keys_value() {
     Story::play(14_007).judge().unwrap();
 }
+
+/// A counter is deleted under a new key. The add that its tombstone names is then lost with the disk.
+#[test]
+#[should_panic(expected = "which is wrong of step 19")] // Open: observed-20
+fn a_deleted_counter_stays_deleted_though_its_last_add_is_lost() {
+    Story::play(8459).judge().unwrap();
+}
