@@ -250,12 +250,29 @@ fn a_fork_that_sends_two_crews_grants_at_most_one_and_its_lockout_outlives_its_v
 /// proof to be had. That is about one run in thirty.
 #[test]
 fn a_fork_across_a_long_cut_is_proven_when_the_halves_meet() {
-    let runs: Result<Vec<_>, _> = (0..3).into_par_iter().map(fork_across_a_long_cut).collect();
+    let runs: Result<Vec<_>, _> =
+        (0..3).into_par_iter().map(|seed| fork_across_a_long_cut(seed, Duration::ZERO)).collect();
     assert!(runs.unwrap().contains(&true), "the island never took a branch");
 }
 
+fn is_proven_though_unheard_for(span: Duration) {
+    let runs: Result<Vec<_>, _> = (0..3).map(|seed| fork_across_a_long_cut(seed, span)).collect();
+    assert!(runs.unwrap().contains(&true), "the island never took a branch");
+}
+
+#[test]
+fn a_fork_is_proven_though_an_island_took_its_branch_a_second_into_the_cut() {
+    is_proven_though_unheard_for(Duration::from_secs(1));
+}
+
+#[test]
+#[should_panic(expected = "unproven")] // Open: a32
+fn a_fork_is_proven_though_an_island_took_its_branch_late_in_the_cut() {
+    is_proven_though_unheard_for(Duration::from_secs(4));
+}
+
 /// False if the island took no branch of the fork.
-fn fork_across_a_long_cut(seed: u64) -> Result<bool, Violation> {
+fn fork_across_a_long_cut(seed: u64, unheard_for: Duration) -> Result<bool, Violation> {
     // The forker shows odd members one branch, and even members the other.
     let (island, forker) = (1, 3);
     let layout = Layout { weights: vec![3, 1, 3, 1], ..Layout::new(4, Profile::GEO) };
@@ -279,6 +296,7 @@ fn fork_across_a_long_cut(seed: u64) -> Result<bool, Violation> {
     // The link fails one way first, so the island takes its branch and can tell nobody of it.
     fleet.cut(&BTreeSet::from([island]));
     fleet.hosts[island].deaf_to.clear();
+    crews.work(&mut fleet, unheard_for)?;
     fleet.hosts[forker].corrupt(Character::Fork);
     crews.work(&mut fleet, Duration::from_secs(2))?;
     fleet.cut(&BTreeSet::from([island]));
@@ -297,7 +315,7 @@ fn fork_across_a_long_cut(seed: u64) -> Result<bool, Violation> {
 
     fleet.heal();
     crews.work(&mut fleet, MINUTE)?;
-    assert_eq!(expelled_by(&fleet, forker), 3, "seed {seed}");
+    assert_eq!(expelled_by(&fleet, forker), 3, "unproven, with seed {seed}");
     Ok(true)
 }
 

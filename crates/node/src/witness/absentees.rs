@@ -25,9 +25,9 @@ use crate::gossip::Gossip;
 use crate::wire::{Message, Post};
 use crate::{Effect, Lane, MESSAGE_BYTES_MAX, Payload};
 
-/// A stalled node's last rounds. Its own last events may have been lost in the cut, so the other
-/// side keeps from one round below the last that it saw to two above.
-const ROUNDS_RECALLED: Round = 3;
+/// A stalled node's last rounds. It may have gone on hearing for some after it was last heard, so
+/// the other side keeps as many, from one below the last event that it saw.
+const ROUNDS_RECALLED: Round = 8;
 /// Some will be liars, and some will have been in the same cut.
 const NEIGHBOURS_TOLD: usize = 10;
 const TELL_EVERY: Duration = Duration::from_secs(1);
@@ -41,10 +41,10 @@ fn sums(gossip: &Gossip, height: Height) -> Vec<Sum> {
 }
 
 fn around(last: Round) -> RangeInclusive<Round> {
-    last.saturating_sub(1)..=last + 2
+    last.saturating_sub(1)..=last + ROUNDS_RECALLED - 2
 }
 
-/// The side that goes on. It holds at most four rounds for each member.
+/// The side that goes on. It holds at most eight rounds for each member.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Absentees {
     /// With the last event of each.
@@ -60,8 +60,12 @@ pub(crate) struct Absentees {
 impl Absentees {
     pub fn load(archive: &Archive) -> Absentees {
         let index: Absentees = archive.kept(Key::Absentees).unwrap_or_default();
-        let round = |&place| Some((place, archive.kept(Key::Sums(place))?));
-        Absentees { rounds: index.places.values().filter_map(round).collect(), ..index }
+        // A crash may have come between the reuse of a place and the index that tells of it.
+        let round = |(&height, &place)| {
+            let sums: Vec<Sum> = archive.kept(Key::Sums(place))?;
+            sums.iter().all(|sum| sum.height == height).then_some((place, sums))
+        };
+        Absentees { rounds: index.places.iter().filter_map(round).collect(), ..index }
     }
 
     /// Looks for last events up to the new `floor`. The old floor was looked at last time.
@@ -86,20 +90,23 @@ impl Absentees {
         self.absent.retain(|&member, last| {
             roster.active(member).is_some() && (!later.contains(member) || *last >= at(from))
         });
-        if self.absent == before {
-            return;
-        }
         let rounds = |last: &Height| {
             around(last.round).map(|round| Height { round, ..*last }).collect::<Vec<_>>()
         };
         let wanted: BTreeSet<Height> = self.absent.values().flat_map(rounds).collect();
+        // The rounds above the old floor may have had more signatures since they were kept.
+        let new = Vec::from_iter(wanted.range(at(dag.floor())..=at(dag.frontier())).copied());
+        if self.absent == before && new.is_empty() {
+            return;
+        }
         self.places.retain(|height, _| wanted.contains(height));
         let taken: BTreeSet<u16> = self.places.values().copied().collect();
         self.rounds.retain(|place, _| taken.contains(place));
-        let free = (0..=u16::MAX).filter(|place| !taken.contains(place));
-        let new =
-            wanted.range(at(dag.floor())..).filter(|height| !self.places.contains_key(height));
-        for (height, place) in new.copied().zip(free).collect::<Vec<_>>() {
+        let mut free = (0..=u16::MAX).filter(|place| !taken.contains(place));
+        for height in new {
+            let Some(place) = self.places.get(&height).copied().or_else(|| free.next()) else {
+                break;
+            };
             let round = sums(gossip, height);
             out.push(Effect::Archive(Task::keep(Key::Sums(place), &round)));
             self.rounds.insert(place, round);
@@ -181,5 +188,29 @@ impl LastRounds {
             self.tell_at = post.now.uptime + TELL_EVERY;
             post.send(peer, Lane::Bulk, &Message::LastRounds(self.sums.clone()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::{Crypto, Hash, trial};
+
+    use super::*;
+    use crate::sync::rig::Memory;
+
+    #[test]
+    fn a_place_that_was_reused_just_before_a_crash_does_not_pass_for_its_old_round() {
+        let genesis = trial::genesis(&[1; 4]);
+        let crypto = Crypto::new(genesis.fleet());
+        let mut archive = Archive::open(Box::new(Memory::default()), &genesis, crypto.clone());
+        let at = |round| Height { epoch: 0, round };
+        let index = Absentees { places: [(at(5), 0), (at(6), 1)].into(), ..Absentees::default() };
+        archive.run(Task::keep(Key::Absentees, &index));
+        for (place, round) in [(0, 5), (1, 40)] {
+            let key = trial::member_key(0);
+            let sum = crypto.sign_sum(&key, MemberId(0), Purpose::Event, at(round), Hash::ZERO);
+            archive.run(Task::keep(Key::Sums(place), &vec![sum.into_inner()]));
+        }
+        assert_eq!(Vec::from_iter(Absentees::load(&archive).rounds.into_keys()), [0]);
     }
 }
