@@ -11,4 +11,7 @@ design](locks-1-a-retraction-lost-to-a-clock.md).
 **Tests.** The case `refusals_before_catching_up`, and
 `a_node_on_an_empty_disk_takes_a_retraction_and_refuses_nothing_by_that_disk`.
 
+The command once needed a current node, and any key that it was given to be in that disk's register:
+`a_retraction_needs_no_current_node_no_lockout_and_no_key`.
+
 **Cost.** A node that starts in a cut answers a mistaken request with 503 and the reason, until the cut ends.

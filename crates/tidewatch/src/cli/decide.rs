@@ -156,6 +156,19 @@ impl Terms {
         &self,
         ask: impl FnOnce(&Lookup, Option<&str>) -> Result<Ask>,
     ) -> Result<ExitCode> {
+        self.propose_with(&self.keys, ask)
+    }
+
+    /// For what nobody signs, and no trouble with a key may hold up.
+    pub fn propose_unsigned(&self, ask: impl FnOnce(&Lookup) -> Value) -> Result<ExitCode> {
+        self.propose_with(&Keys::default(), |lookup, _| Ok(ask(lookup).into()))
+    }
+
+    fn propose_with(
+        &self,
+        keys: &Keys,
+        ask: impl FnOnce(&Lookup, Option<&str>) -> Result<Ask>,
+    ) -> Result<ExitCode> {
         let (waiter, client) = (&self.waiter, self.waiter.common.connection.client()?);
         let earlier = self.idempotency_key.as_deref().and_then(|key| made_under(&client, key));
         let nothing = match (&earlier, &self.idempotency_key) {
@@ -170,7 +183,7 @@ impl Terms {
         let prepare = || {
             // Finds a node that is down while it is still certain that nothing was sent.
             client.get::<Value>("/v1/whoami")?;
-            let signers = self.keys.open(&client)?;
+            let signers = keys.open(&client)?;
             let lookup = Lookup { client: &client, earlier: earlier.as_ref() };
             anyhow::Ok((ask(&lookup, signers.first().map(|it| it.person.as_str()))?, signers))
         };

@@ -18,7 +18,7 @@ use crate::client::Client;
 use crate::keystore::Key;
 use crate::{clock, words};
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 pub struct Keys {
     /// Your personal key. With a register, nearly every decision needs one. Give it twice if two
     /// people sign at this terminal.

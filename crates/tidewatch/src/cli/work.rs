@@ -178,7 +178,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             terms.propose(|_, _| Ok(json!({"kind": "withdraw", "decision": id}).into()))
         }
         Command::Isolated { turbine, no_longer: true, terms, .. } => {
-            terms.propose(|lookup, _| Ok(retraction(lookup, turbine).into()))
+            terms.propose_unsigned(|lookup| retraction(lookup, turbine))
         }
         Command::Isolated { turbine, after, terms, .. } => terms.propose(|lookup, _| {
             Cited::Lockout.ask(lookup, turbine, |id| json!({"kind": "isolation", "lockout": id, "isolated": true, "after": after}))

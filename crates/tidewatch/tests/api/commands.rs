@@ -145,3 +145,12 @@ fn the_python_example_does_the_whole_job() {
     Caller::operator(&fleet, 0).grant(lockout("T042"));
     assert!(finish(&mut example).exits(1).contains("turbine_locked"));
 }
+
+#[test]
+fn a_retraction_needs_no_current_node_no_lockout_and_no_key() {
+    let mut fleet = Fleet::found(2);
+    fleet.start(0);
+    fleet.await_state(0, "catching_up");
+    let printed = run(&fleet, "isolated T042 --no-longer --key lost.key --wait 0").exits(4);
+    assert!(printed.contains("T042") && printed.contains("NOT isolated"), "{printed}");
+}
