@@ -38,15 +38,24 @@ def alone(trial, nodes):
     return blocked(trial, "alone", *apart(nodes, trial.fleet.others(nodes)))
 
 
-def try_permit(trial, permit):
-    fleet, path = trial.fleet, trial.fleet.folder / "permit.txt"
+def try_permit(trial, code):
+    """A code carries the last changes of roster. A checker that is given them anyway need not read those."""
+    fleet, path, probe = trial.fleet, trial.fleet.folder / "permit.txt", trial.record.probe
     rosters = their_platform(trial).folder / "successions.json"
-    trusted = "--genesis", fleet.genesis, *(["--rosters", rosters] if rosters.exists() else [])
-    code, middle = permit["code"], len(permit["code"]) // 2
-    altered = code[:middle] + ("B" if code[middle] == "A" else "A") + code[middle + 1 :]
-    for what, text, wanted in ("a permit verifies", code, 0), ("with one letter changed it fails", altered, 1):
+    given = ["--rosters", rosters] if rosters.exists() else []
+
+    def verify(text, *more):
         path.write_text(text)
-        trial.record.probe("permit", what, fleet.command("permit", "verify", path, *trusted).returncode, wanted)
+        checked = fleet.command("permit", "verify", path, "--genesis", fleet.genesis, *more)
+        return checked.returncode, checked.stdout.splitlines()[:4]
+
+    code_of_true, words = verify(code, *given)
+    probe("permit", "a permit verifies", code_of_true, 0)
+    for place in range(code.index(":") + 1, len(code) - 1, len(code) // 8):
+        altered = code[:place] + ("B" if code[place] == "A" else "A") + code[place + 1 :]
+        probe("permit", f"with letter {place} of {len(code)} changed it fails", verify(altered)[0], 1)
+        exit_code, said = verify(altered, *given)
+        probe("permit", "and with the rosters given, it fails or says the same", exit_code == 1 or said == words, True)
 
 
 def overtaken(trial):
@@ -60,7 +69,7 @@ def overtaken(trial):
         permit = until(lambda: node.permit(turbine), FINAL_WITHIN_S)
         trial.record.probe("permit", f"{node.name} gives one for {turbine}", bool(permit), True)
         if permit:
-            try_permit(trial, permit)
+            try_permit(trial, permit["code"])
         with alone(trial, [node]):
             if dozes:
                 node.pause()
