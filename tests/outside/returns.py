@@ -1,6 +1,7 @@
 """Stories in which a node comes back without what it had, and is written to or asked before it has caught up."""
 
 import itertools
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -129,6 +130,48 @@ def repeats(trial):
     trial.record.probe("repeated", f"after the repeat of an add of 5, {node.name} shows", shown, [5])
 
 
+def replaced_value(trial):
+    """A value from a clock a day fast is replaced by one who read it. A third, back from a cut, deletes or sets."""
+    first = trial.chance.choice([node for node in trial.fleet.members if can_suffer("skew", node)])
+    second, third = trial.chance.sample(trial.fleet.others([first]), 2)
+    prefix = f"fleet/replaced{next(first.tags)}/"
+
+    def save(node, after, **moves):
+        def has_seen():
+            values = node.get("/v1/observed", prefix=prefix + "kept", stale="true").get("values", [])
+            return [value["value"] for value in values] == after
+
+        updates = [{"key": prefix + key, **move} for key, move in moves.items()]
+        is_saved = until(has_seen, SPREAD_WITHIN_S) and node.call("POST", "/v1/observed", body={"updates": updates})
+        trial.record.probe("replaced", f"{node.name} saves {moves} after {after}", is_saved and is_saved.status, 200)
+
+    keys = "kept", "deleted", "set"
+    with alone(trial, [third]), skew_by(first, 86400):
+        save(first, [], **dict.fromkeys(keys, {"set": "first"}))
+        save(second, ["first"], **dict.fromkeys(keys, {"set": "second"}))
+    save(third, ["second"], deleted={"delete": True}, set={"set": "third"})
+    all_show(trial, "replaced", "in the end", prefix, {"kept": "second", "set": "third"})
+
+
+def backup(trial):
+    """A backup is taken of a busy node, and put back a little later."""
+    node = trial.chance.choice(trial.fleet.members)
+    copy = trial.folder / f"backup{next(node.tags)}"
+    taken = trial.fleet.command("backup", "--dir", node.folder, copy)
+    trial.record.probe("backup", f"{node.name} is backed up as it runs {taken.stderr}", taken.returncode, 0)
+
+    def restore(trial, node):
+        shutil.rmtree(node.data)
+        shutil.copytree(copy, node.folder, dirs_exist_ok=True)
+
+    time.sleep(5)
+    page = trial.load.last_batches(node, 40)[0] // batches.PER_PAGE
+    with stopped([node]):
+        spoil(trial, node, restore)
+    trial.record.probe("backup", f"{node.name} votes again from it", trial.recover(), True)
+    trial.load.review_page(node, node.name, page)
+
+
 def killed_amid_new_key(trial):
     """A node is killed just as it has saved the roster that has its new key."""
     node, at = trial.chance.sample(trial.fleet.members, 2)
@@ -146,4 +189,4 @@ def killed_amid_new_key(trial):
             rotation.result()
 
 
-STORIES = [lost_life, lost_together, repeats, killed_amid_new_key]
+STORIES = [lost_life, lost_together, repeats, replaced_value, backup, killed_amid_new_key]

@@ -17,6 +17,7 @@ JUDGES = 6
 PROBES = {
     "access": "M8 O8 S1",
     "admitted": "M5 M7",
+    "backup": "K5",
     "burst": "O14",
     "deleted": "O6 O7",
     "expelled": "B10 B11",
@@ -32,6 +33,7 @@ PROBES = {
     "progress": "D17",
     "rejoined": "B9 D17",
     "repeated": "B19 B21",
+    "replaced": "O3 O7 O9",
     "returned": "B22 O4 O10",
     "saved": "B3",
     "settled": "D5 O13",
