@@ -74,7 +74,9 @@ class Trial:
         def is_settled():
             fields = "state", "position", "pending", "observed_digest"
             seen = {tuple(status.get(field) for field in fields) for status in self.statuses()}
-            return len(seen) == 1 and all(state == "live" and not pending for state, _, pending, _ in seen)
+            is_one = len(seen) == 1 and all(state == "live" and not pending for state, _, pending, _ in seen)
+            # A status counts only the node's own. What a replaced key left with others takes minutes to be judged.
+            return is_one and all(node.get("/v1/pending").get("pending") == [] for node in self.fleet.members)
 
         self.load.stop_writing()
         began = self.record.now()
