@@ -13,7 +13,7 @@ behind edges-1, edges-2, edges-4, edges-5 and half of outside-4.
 - A `true` names the lockout's last retraction by its position, or is `superseded`. An id would not do: it is known while the retraction
   is pending, so of two in a cut the earlier could be ordered last and then be named. A count could be guessed ahead. A position is
   known only once it is final, so whoever names it spoke after every retraction up to there.
-- Retractions go first in a head, and a node holds back a pending `true` until the retraction behind it is ordered. A node that holds a
+- Retractions go ahead of their node's backlog, and first in a head. A node holds back a pending `true` until the retraction behind it is ordered. A node that holds a
   pending retraction takes no `true`, and does not call the turbine safe.
 - A repeated `false` can't be answered with one that is pending, which may be final elsewhere and already named. Past four for a turbine,
   one is saved and held in the node, and stands for all that come until it leaves.

@@ -265,13 +265,18 @@ fn within(
 /// Authors take turns, so that a flood gets its share and no more. Within a turn, `rank` decides.
 ///
 /// Each author's oldest go first, except that none goes before its motions. A change of roster stops
-/// the fleet for some seconds, and those that waited through a cut should do so together.
+/// the fleet for some seconds, and those that waited through a cut should do so together. Its
+/// retractions come next, since until they are ordered other nodes call their turbines safe.
 fn in_turns<Rank: Ord>(
     mut proposals: Vec<&Arc<Proposal>>,
     rank: impl Fn(&Proposal) -> Rank,
 ) -> impl Iterator<Item = Arc<Proposal>> {
     let mut turns: BTreeMap<MemberId, usize> = BTreeMap::new();
-    proposals.sort_by_key(|it| (!matches!(it.decision(), Decision::Motion(_)), it.made()));
+    proposals.sort_by_key(|it| match it.decision() {
+        Decision::Motion(_) => (0, it.made()),
+        Decision::Retraction(_) => (1, it.made()),
+        _ => (2, it.made()),
+    });
     let turn = |proposal: &Arc<Proposal>| {
         let turn = turns.entry(proposal.author()).or_default();
         *turn += 1;

@@ -233,14 +233,20 @@ fn retractions_that_are_repeated_through_a_cut_fill_nothing_and_none_is_lost() -
 }
 
 #[test]
-fn a_node_whose_list_is_full_still_takes_a_retraction() -> Outcome {
+fn a_node_whose_list_is_full_still_takes_a_retraction_and_has_it_ordered_early() -> Outcome {
     let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), 1);
     fleet.settle(PROMISED)?;
     fleet.cut(&BTreeSet::from([0]));
     let refusal = (0..).find_map(|number| lock_out(&mut fleet, 0, &format!("T{number}")).err());
     assert_eq!(refusal, Some(ProposeError::Overloaded));
     let word = Decision::Retraction(Retracted::Turbine("T1".into()));
-    assert!(fleet.propose(0, Request::by("plant", word)).unwrap().is_ok());
+    fleet.run(seconds(1))?;
+    let id = fleet.propose(0, Request::by("plant", word)).unwrap().unwrap();
+    fleet.run(seconds(60))?;
+    fleet.heal();
+    fleet.run(PROMISED)?;
+    let position = fleet.audit().entry_of(&id).expect("it is ordered").position;
+    assert!(position < 512, "it waited behind {position} of its node's 1,024 others");
     Ok(())
 }
 
