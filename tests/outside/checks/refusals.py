@@ -58,6 +58,18 @@ def could_be_overtaken(history, call, known):
     )
 
 
+def could_be_out(history, call, known):
+    """It had been removed or expelled as far as it must know, or as far as it can."""
+    changes = [
+        (position, entry["kind"] != "readmit")
+        for position, entry in sorted(history.order.items())
+        if entry["kind"] in ("remove", "expel", "readmit") and entry["member"] == call.node and not entry["code"]
+    ]
+    was_out = [is_out for position, is_out in changes if position <= known][-1:]
+    most = history.position_possible(call.at)
+    return any(was_out + [is_out for position, is_out in changes if known < position <= most])
+
+
 def rule_is_against(history, call, turbines):
     body, code = call.body, call.answer["code"]
     who = {"author": call.node, "operator": history.operators.get(call.node), "signed_by": body.get("by", [])}
@@ -85,6 +97,8 @@ def refusals_are_true(history):
                 if not rival_is_real(history, call, turbines, position):
                     yield f"{where(call)}, which knew position {position}, refuses {call.body} with {call.answer}"
             elif code == "signature_used" and signature_was_spent(history, call.body["reason"]):
+                pass
+            elif code == "not_a_member" and could_be_out(history, call, position):
                 pass
             elif code not in ("not_as_signed", "superseded") or not could_be_overtaken(history, call, position):
                 open_calls.append((call, position, history.position_possible(call.at)))
