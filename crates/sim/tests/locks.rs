@@ -86,7 +86,15 @@ fn release_among_short_expiries(flush_time: Duration, expiry: Duration) -> Resul
     // The last has no vote, so it can't bid, and only a head can order its release.
     let layout = Layout { weights: vec![1, 1, 1, 1, 0], ..Layout::new(5, Profile::GEO) };
     let mut fleet = Fleet::started(Layout { flush_time, ..layout }, 0);
-    fleet.settle(PROMISED)?;
+    // At this pace evidence lapses about as it comes back, so it is luck if all are live at one instant.
+    let is_ready = |fleet: &Fleet, host: usize| {
+        let status = fleet.hosts[host].status(fleet.now()).unwrap();
+        status.has_been_live && (status.voting || host == 4)
+    };
+    while !(0..5).all(|host| is_ready(&fleet, host)) {
+        assert!(fleet.now() < PROMISED, "some node has never been live");
+        fleet.step()?;
+    }
     let lockout = fleet.lock_out(4, "T1").unwrap().unwrap();
     fleet.run(SECOND * 60)?;
     let mut release = None;
