@@ -7,8 +7,11 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use tidewatch_fleet::codec;
 use tidewatch_ledger::{Act, Decision, Proposal, Request};
 use tidewatch_liars::Character;
+use tidewatch_node::Effect;
+use tidewatch_node::wire::Message;
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -113,6 +116,19 @@ fn vessel_alone_holds(
     // Now no round can do without the vessel's event, which cites all of that.
     busy.iter().chain([&lost]).for_each(|&host| fleet.hosts[host].crash());
     fleet.heal();
+    let (tell, answered) = std::sync::mpsc::channel();
+    fleet.hosts[vessel].meddler = Some(Box::new(move |node, now, input, out| {
+        let before = out.len();
+        node.step(now, input, out);
+        for effect in &out[before..] {
+            if let Effect::Send { peer, bytes, .. } = effect
+                && let Ok(Message::Response(answer)) = codec::decode(bytes)
+            {
+                let heavy = answer.bundle.drafts.iter().filter(|it| !it.body.payload.is_empty());
+                heavy.for_each(|draft| tell.send((*peer, draft.hash)).unwrap());
+            }
+        }
+    }));
     lock_out(&mut fleet, late, "LATE".into());
     let is_ordered = |fleet: &Fleet| {
         fleet.audit().proposals().any(|it| it.host == late && it.ordered_at.is_some())
@@ -122,6 +138,9 @@ fn vessel_alone_holds(
         assert!(fleet.now() < healed_at + PROMISED, "seed {seed}: the fleet has stalled");
         fleet.run(SECOND)?;
     }
+    let answered = Vec::from_iter(answered.try_iter());
+    let (sent, different) = (answered.len(), BTreeSet::from_iter(answered).len());
+    assert!(sent < 2 * different, "seed {seed}: {sent} bodies were sent for {different}");
     Ok(())
 }
 

@@ -206,6 +206,12 @@ fn a_member_whose_events_hung_on_a_hole_is_read_from_the_floor_when_its_vote_is_
 {
     let (mut fleet, mut crews) = settled(4)?;
     fleet.close_slow_path();
+    // Catching up would bring the digest too, and this is about repair.
+    lose(
+        &mut fleet,
+        1,
+        |message| matches!(message, Message::Want(it) if matches!(it.wanted, tidewatch_node::wire::Wanted::Round(_))),
+    );
     let (unread, hole) = (fleet.hosts[1].member, status(&fleet, 0).round + 2);
     for host in [0, 2, 3] {
         lose(&mut fleet, host, move |message| match message {
