@@ -49,7 +49,9 @@ impl Node {
             self.review_accusations();
         }
         if self.agreement.frontier() != self.progress.frontier {
-            self.progress = Progress { frontier: self.agreement.frontier(), since: now.uptime };
+            let took = now.uptime.saturating_sub(self.progress.since);
+            self.progress =
+                Progress { frontier: self.agreement.frontier(), since: now.uptime, took };
         }
     }
 

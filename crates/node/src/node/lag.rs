@@ -23,6 +23,8 @@ const GAINING: Duration = Duration::from_secs(4);
 pub(super) struct Progress {
     pub frontier: Height,
     pub since: Duration,
+    /// How long it stood at the one before.
+    pub took: Duration,
 }
 
 impl Progress {

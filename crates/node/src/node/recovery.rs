@@ -60,7 +60,11 @@ impl Node {
             signs_of_life: Default::default(),
             owed: Default::default(),
             sync: Syncer::new(trust),
-            progress: Progress { frontier: agreement.frontier(), since: now.uptime },
+            progress: Progress {
+                frontier: agreement.frontier(),
+                since: now.uptime,
+                took: Default::default(),
+            },
             adrift_at: None,
             agreement,
             pool: Default::default(),

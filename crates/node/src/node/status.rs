@@ -9,6 +9,8 @@ use super::Node;
 
 /// A node that has moved on this recently is not cut off, even if it can't yet prove it is current.
 const MOVING: Duration = Duration::from_secs(5);
+/// Where rounds are slow it allows for two of them, but a cut must be admitted within 30 s.
+const MOVING_MAX: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum State {
@@ -147,7 +149,8 @@ impl Node {
     pub fn state(&self, now: Now) -> State {
         let roster = self.agreement.roster();
         // What the others on an island still had to give is no way back to the fleet.
-        let gaining = (self.progress.has_moved_within(now, MOVING)
+        let moving = (self.progress.took * 2).clamp(MOVING, MOVING_MAX);
+        let gaining = (self.progress.has_moved_within(now, moving)
             || self.sync.progress().is_some())
             && roster.weight_of(&self.mesh.reachable()) >= roster.quorum();
         // A member that was removed has fresh evidence for a while yet, and will hear no more.

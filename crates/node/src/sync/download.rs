@@ -32,6 +32,8 @@ pub(super) struct LedgerDownload {
     goal: Option<Goal>,
     /// By hash. They are kept from one goal to the next, since much of one ledger is in the next.
     pieces: BTreeMap<Hash, Vec<u8>>,
+    /// That of an earlier goal. A thin link can't afford to fetch its entries twice.
+    replayed: Option<Replay>,
     is_following: bool,
     /// The entries that the replay needs next, and since when.
     awaited: (Option<Want>, Duration),
@@ -88,9 +90,9 @@ impl LedgerDownload {
         let entries = certificate.checkpoint.position.saturating_sub(ours.position());
         // A large ledger can change faster than its pieces come, and would be chased for ever.
         let entries_pay = lacking_bytes > entries as usize * ENTRY_BYTES;
-        *replay = (self.is_following || entries_pay)
-            .then(|| Replay::begin(ours, certificate.checkpoint))
-            .flatten();
+        let goal = certificate.checkpoint;
+        let begin = || Replay::begin(ours, goal).filter(|_| self.is_following || entries_pay);
+        *replay = self.replayed.take().and_then(|it| it.resume(ours, goal)).or_else(begin);
     }
 
     pub fn take_piece(&mut self, height: Height, index: usize, bytes: Vec<u8>) -> Verdict {
@@ -125,6 +127,7 @@ impl LedgerDownload {
         };
         let Goal { certificate, hashes, pages, entries, .. } = self.goal.take_if(is_whole)?;
         let pieces = std::mem::take(&mut self.pieces);
+        self.replayed = None;
         let bytes: Vec<u8> =
             hashes[pages..].iter().flat_map(|hash| &pieces[hash]).copied().collect();
         let ledger = codec::decode(&bytes).ok().filter(|it| certificate.checkpoint.matches(it))?;
@@ -141,7 +144,11 @@ impl LedgerDownload {
     ) -> Vec<Want> {
         self.is_following = context.is_following;
         let head = context.agreement.head();
-        self.goal.take_if(|goal| goal.height() <= head || !trust.can_check(goal.height()));
+        if self.goal.take_if(|goal| goal.height() <= head).is_some() {
+            self.replayed = None;
+        } else if let Some(closed) = self.goal.take_if(|goal| !trust.can_check(goal.height())) {
+            self.replayed = closed.replay.or(self.replayed.take());
+        }
         if self.goal.as_ref().is_some_and(|goal| !goal.is_listed()) {
             self.plan(&context.agreement.ledger);
         }
@@ -155,11 +162,12 @@ impl LedgerDownload {
         let is_patient = now < self.awaited.1 + ENTRIES_PATIENCE;
         let has_failed = |want| exhausted.contains(&want) && !(is_patient && may_yet_come(want));
         let is_over = |replay: &mut Replay| next.is_none() || replay.wants().any(has_failed);
-        if let Some(replay) = goal.replay.take_if(is_over) {
-            let (guess, entries) = replay.finish(&context.agreement.crypto);
+        if let Some(replay) = goal.replay.take_if(is_over)
+            && let Some((guess, entries)) = replay.guess(&context.agreement.crypto)
+        {
             let listed = BTreeSet::from_iter(&goal.hashes);
             self.pieces.extend(guess.pieces().into_iter().filter(|it| listed.contains(&it.0)));
-            goal.entries = entries;
+            (goal.entries, self.replayed) = (entries, Some(replay));
         }
         if let Some(replay) = &goal.replay {
             return replay.wants().collect();

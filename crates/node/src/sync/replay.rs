@@ -26,6 +26,8 @@ pub(super) struct Replay {
     /// The entries that the certificate has borne out, and the order up to their end.
     entries: Vec<Entry>,
     order: Peaks,
+    /// So far only an earlier certificate has, and that may have been made with retired keys.
+    is_in_doubt: bool,
     /// By the position that each follows. One can be checked only when all before it are here.
     unchecked: BTreeMap<u64, Vec<(Receipt<Want>, Stretch)>>,
 }
@@ -38,8 +40,18 @@ impl Replay {
             ledger: from.clone(),
             entries: Vec::new(),
             order: from.order().clone(),
+            is_in_doubt: false,
             unchecked: BTreeMap::new(),
         })
+    }
+
+    /// Goes on towards a later certificate, if the node's own ledger is still where this began.
+    pub fn resume(self, from: &Ledger, goal: Checkpoint) -> Option<Replay> {
+        let is_in_doubt = self.order.size() < goal.position;
+        let follows = self.entries.first()?.position == from.position() + 1;
+        let is_near = goal.position.checked_sub(from.position())? <= 2 * ENTRIES_MAX;
+        (follows && is_near && (is_in_doubt || self.order.root() == goal.order_hash))
+            .then(|| Replay { goal, is_in_doubt, unchecked: BTreeMap::new(), ..self })
     }
 
     pub fn wants(&self) -> impl Iterator<Item = Want> {
@@ -76,8 +88,9 @@ impl Replay {
         let mut order = self.order.clone();
         stretch.entries.iter().for_each(|entry| drop(order.push(entry.hash())));
         if stretch.consistency.root(&order, self.goal.position) != Some(self.goal.order_hash) {
-            return Verdict::False;
+            return if self.is_in_doubt { Verdict::Lacking } else { Verdict::False };
         }
+        self.is_in_doubt = false;
         for head in stretch.entries.chunk_by(|one, other| one.agreed_time == other.agreed_time) {
             self.ledger.replay(crypto, head[0].agreed_time, head);
         }
@@ -86,9 +99,37 @@ impl Replay {
         Verdict::Good
     }
 
-    /// The guess, and the entries that it was made from.
-    pub fn finish(mut self, crypto: &Crypto) -> (Ledger, Vec<Entry>) {
-        self.ledger.replay(crypto, self.goal.agreed_time, &[]);
-        (self.ledger, self.entries)
+    /// The guess, and the entries that it was made from. `None` if nothing has borne them out.
+    pub fn guess(&self, crypto: &Crypto) -> Option<(Ledger, Vec<Entry>)> {
+        let mut ledger = self.ledger.clone();
+        ledger.replay(crypto, self.goal.agreed_time, &[]);
+        (!self.is_in_doubt).then(|| (ledger, self.entries.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sync::rig::history;
+
+    /// As if an earlier certificate had borne out these entries.
+    fn resumed(founded: &Ledger, entries: &[Entry], goal: Checkpoint) -> Option<Replay> {
+        let mut replay = Replay::begin(founded, goal)?;
+        entries.iter().for_each(|entry| drop(replay.order.push(entry.hash())));
+        Replay { entries: entries.to_vec(), ..replay }.resume(founded, goal)
+    }
+
+    #[test]
+    fn an_earlier_certificates_entries_are_kept_only_once_the_later_one_bears_them_out() {
+        let history = history(9);
+        let (founded, goal) = (Ledger::found(&history.genesis), history.certificate.checkpoint);
+        let crypto = Crypto::new(history.genesis.fleet());
+        let is_kept = |entries: &[Entry]| {
+            resumed(&founded, entries, goal).is_some_and(|it| it.guess(&crypto).is_some())
+        };
+        let mut forged = history.entries.clone();
+        forged[3].agreed_time.0 += 1;
+        let kept = [&history.entries[..], &forged, &forged[..5]].map(is_kept);
+        assert_eq!(kept, [true, false, false]);
     }
 }
