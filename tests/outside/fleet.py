@@ -130,8 +130,8 @@ class Fleet:
         vessels = count // 6
         init = "fleet", "init", self.folder, "--nodes", count, "--vessels", vessels
         if has_register:
-            record.note("register")
             self.people = People(folder / "register", count, count - vessels)
+            record.note("register", platforms=self.people.platforms)
             self.command(*init, "--register", folder / "register", "--domain", "localhost").check_returncode()
             self.people.take_keys(self.folder / "people")
         else:

@@ -3,7 +3,8 @@
 Each note has a `kind`, and `at`: seconds into the run when it was written.
 
     run       wall: the time of day at second 0
-    register  the fleet has one, so people sign. A draft and its signatures, or a word, are also noted as a proposal
+    register  platforms: the fleet has one, so people sign, and each turbine has a platform (p001 unless listed).
+              A draft and its signatures, or a word, are also noted as a proposal
     call      node, sent, method, path, query, body, status (None with no answer), answer
     start     node: about to be started
     kill      node: about to be killed

@@ -91,6 +91,9 @@ class History:
     def of(self, kind):
         return self.notes[kind]
 
+    def platform_of(self, turbine):
+        return self.of("register")[0].platforms.get(turbine, "p001")
+
     def each(self, things):
         """Counts what a check judges."""
         for thing in things:

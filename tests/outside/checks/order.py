@@ -72,7 +72,8 @@ def only_what_was_asked(history):
         calls = requests[entry["reason"]]
         if not calls:
             # A liar needs no client to make up proposals of its own, unless people must sign them.
-            if history.has_register or not history.is_lying(entry["author"], seconds(entry["made"]) - history.wall):
+            is_signed = history.has_register and entry["kind"] != "isolation"
+            if is_signed or not history.is_lying(entry["author"], seconds(entry["made"]) - history.wall):
                 yield f"nobody asked for {entry}"
         elif calls[0].node != entry["author"] or not is_as_asked(entry, calls[0].body):
             yield f"{calls[0].node} was asked for {calls[0].body}, and the order has {entry}"

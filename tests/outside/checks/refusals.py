@@ -9,7 +9,7 @@ from collections import defaultdict
 
 from . import check
 from .history import where
-from .rules import NOT_LIVE, plain, replay, signature_was_spent
+from .rules import plain, replay, signature_was_spent
 
 CITING_FIELDS = "lockout", "dispatch", "lock", "grant"
 
@@ -79,8 +79,9 @@ def rule_is_against(history, call, turbines):
         return turbines.lockouts.get(body["lockout"], {}).get("retraction") != body.get("after")
     if code == "no_such_lock" and body["kind"] == "override":
         return set(body["remove"]) - turbines.locks_at(body["lockout"]).keys()
-    objection = turbines.objection(body | who | {"expires_at": None})
-    return objection == NOT_LIVE if code.startswith("no_such_") else objection
+    if code.startswith("no_such_"):
+        return body.get("isolated") is not False and turbines.lockout_of(body) not in turbines.lockouts
+    return turbines.objection(body | who | {"expires_at": None})
 
 
 @check("B8 B21 C5 D4 D6")

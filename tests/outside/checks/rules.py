@@ -19,7 +19,6 @@ FREEING = "clear", "release", "lock_off", "override"
 LIFETIMES_S = {"clear": 120, "release": 120, "lock_off": 120, "isolation": 120, "override": 300}
 LIFETIMES_S |= {"dispatch": 600, "relieve": 600, "handover": 600}
 PERSONAL = "lock_on", "lock_off", "handover", "override"
-NOT_LIVE = "what it names was not live"
 
 
 @functools.cache
@@ -80,7 +79,7 @@ class Turbines:
         if kind == "lockout":
             return self.lockout_at(entry["turbine"]) and "the turbine was locked out"
         if lockout not in self.lockouts:
-            return NOT_LIVE
+            return "what it names was not live"
         locks, crews = self.locks_at(lockout), [plain(one["crew"]) for one in self.dispatches.values()]
         if kind in ("dispatch", "release") and self.crew_at(lockout):
             return "a crew was aboard"
@@ -186,6 +185,9 @@ def against_the_rules(history, kinds):
         cites = kind not in ("lockout", "withdraw", "isolation")
         if cites and (entry.get("turbine"), entry.get("crew")) != turbines.meaning(entry):
             yield f"it is about {turbines.meaning(entry)}, and does not say so: {entry}"
+        is_granted_word = kind == "isolation" and entry["status"] == "final" and history.has_register
+        if is_granted_word and entry["author"] != history.platform_of(entry["turbine"]):
+            objection = "it is not the turbine's platform"
         is_on_the_instant = entry["code"] == "expired" and entry["agreed_time"] == entry["expires_at"]
         has_left = entry["code"] == "not_a_member" and history.happened("forget", entry["author"])
         is_checked_apart = entry["code"] in ("withdrawn", "too_late", "superseded") or kind == "override"
