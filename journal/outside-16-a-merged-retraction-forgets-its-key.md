@@ -4,7 +4,7 @@
 pending for one turbine, and answered a further one with the fifth's record. After a restart on the same disk, a repeat with the same `Idempotency-Key` got a new id.
 It errs on the safe side: the turbine's word is taken back once more, and must be given again.
 
-**Cause.** Inferred from outside. With no restart the repeat gets the same record, so the key of a merged request seems to be kept only in memory.
+**Cause.** Inferred from outside. With no restart the repeat gets the same record, so the key of a merged request seems not to be saved when it is answered.
 
 **Fix.** None yet. Save the key with the id that it was answered with, before that answer.
 

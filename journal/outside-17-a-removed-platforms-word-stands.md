@@ -2,6 +2,7 @@
 
 **How it showed.** `tests/outside --nodes 13 --register`, seed 976819107, saw a retraction answered 409 `not_a_member`. Played apart: a platform says that
 a turbine is isolated, and the stewards remove it. Its plant then says NOT isolated, and gets that 409. The fleet goes on calling the turbine safe to board (L6).
+With seed 1035519972, a platform that was removed while cut off answered 202 to three retractions, which were then ordered and refused as `not_a_member`.
 
 **Cause.** Inferred from outside. Only a turbine's own platform may retract, only a member may propose, and a removal leaves the member's words in force.
 

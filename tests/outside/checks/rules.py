@@ -190,6 +190,9 @@ def against_the_rules(history, kinds):
             objection = "it is not the turbine's platform"
         is_on_the_instant = entry["code"] == "expired" and entry["agreed_time"] == entry["expires_at"]
         has_left = entry["code"] == "not_a_member" and history.happened("forget", entry["author"])
+        # What another node forwards for a key that was replaced is granted only if it makes people safer.
+        is_safer = kind in ("lockout", "lock_on", "withdraw") or entry.get("isolated") is False
+        has_left |= entry["code"] == "key_replaced" and not is_safer and history.happened("rekey", entry["author"])
         is_checked_apart = entry["code"] in ("withdrawn", "too_late", "superseded") or kind == "override"
         if kind in FREEING and not entry["expires_at"]:
             yield f"it frees a turbine, and could have waited for ever: {entry}"
