@@ -78,7 +78,7 @@ pub struct Consent {
     pub turbine: Option<String>,
     /// Likewise, the one whose dispatch it clears, relieves or hands over.
     pub crew: Option<String>,
-    /// The last withdrawal of the same at this node, which shows that it was signed since.
+    /// The receipt of the last withdrawal of its like, which shows that it was signed since.
     pub after: Option<Hash>,
     pub signatures: Vec<(String, PersonalSignature)>,
 }

@@ -58,5 +58,5 @@ pub use register::{Amendment, Crew, Flaw, Person, Register, Role, Turbine};
 pub use succession::Succession;
 pub use unverified::UnverifiedProposal;
 pub use vouches::{VOUCHED_SNAPSHOTS_MAX, Vouch, Vouches};
-pub use watermarks::{Memory, SEQUENCE_WINDOW};
+pub use watermarks::{Memory, SEQUENCE_WINDOW, start_under};
 pub use work::Offer;

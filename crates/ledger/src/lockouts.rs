@@ -175,7 +175,12 @@ impl From<Stored> for Lockouts {
 pub(crate) enum Change {
     Put(Box<Lockout>),
     Free { turbine: String },
-    Word { turbine: String, word: Isolation },
+    Word { turbines: Vec<String>, word: Isolation },
+}
+
+/// Sets a name's joined form apart from canonical ones: `A01-01` and `A10-01` both have an `A101`.
+fn marked(joined: &str) -> String {
+    format!("-{joined}")
 }
 
 type Verdict = Result<Change, Refusal>;
@@ -186,8 +191,13 @@ impl Lockouts {
     }
 
     pub fn on(&self, turbine: &str) -> Option<&Lockout> {
-        let by_joined = || self.by_turbine.get(self.by_joined.get(&joined(turbine))?);
-        self.by_turbine.get(&canonical(turbine)).or_else(by_joined)
+        self.all_on(turbine).next()
+    }
+
+    /// By each form of the name. They may differ: `A01-02` is both `A12` and `A102`.
+    pub fn all_on(&self, turbine: &str) -> impl Iterator<Item = &Lockout> + use<'_> {
+        let keys = [Some(canonical(turbine)), self.by_joined.get(&joined(turbine)).cloned()];
+        keys.into_iter().filter_map(|key| self.by_turbine.get(&key?))
     }
 
     /// The one that is, or has, this grant.
@@ -196,7 +206,8 @@ impl Lockouts {
     }
 
     pub fn is_retracted(&self, turbine: &str) -> bool {
-        self.retracted.contains(&canonical(turbine)) || self.retracted.contains(&joined(turbine))
+        let forms = [canonical(turbine), joined(turbine), marked(&joined(turbine))];
+        forms.iter().any(|form| self.retracted.contains(form))
     }
 
     pub fn make(&mut self, change: Change, position: u64) {
@@ -208,9 +219,8 @@ impl Lockouts {
                 self.by_turbine.insert(turbine, Lockout { changed_at: position, ..*lockout });
             }
             Change::Free { turbine } => self.free(&turbine),
-            Change::Word { turbine, word } => {
-                let turbine = self.on(&turbine).map_or(turbine, |live| live.turbine.clone());
-                self.note(&turbine, word, position);
+            Change::Word { turbines, word } => {
+                turbines.iter().for_each(|turbine| self.note(turbine, word, position))
             }
         }
     }
@@ -236,10 +246,15 @@ impl Lockouts {
                 lockout.retraction = Some(position);
             }
         }
-        for form in [canonical(turbine), joined(turbine)] {
-            if word.isolated {
-                self.retracted.remove(&form);
-            } else if self.retracted.len() < RETRACTED_MAX {
+        let (canonical, joined) = (canonical(turbine), joined(turbine));
+        if word.isolated {
+            self.retracted.remove(&canonical);
+            self.retracted.remove(&marked(&joined));
+            return;
+        }
+        let other = (joined != canonical).then(|| marked(&joined));
+        for form in [canonical].into_iter().chain(other) {
+            if self.retracted.len() < RETRACTED_MAX {
                 self.retracted.insert(form);
             }
         }
@@ -313,16 +328,16 @@ impl Lockouts {
         if retraction.is_some() && after != *retraction {
             return Err(Refusal::Superseded);
         }
-        Ok(Change::Word { turbine: turbine.clone(), word })
+        Ok(Change::Word { turbines: vec![turbine.clone()], word })
     }
 
-    /// It needs no lockout, and then holds for the turbine's next.
-    pub fn retract(&self, turbine: &str, word: Isolation) -> Verdict {
+    /// It needs no lockout, and then holds for the turbine's next. `others` could be meant too.
+    pub fn retract(&self, turbine: &str, others: Vec<String>, word: Isolation) -> Verdict {
         let has_room = self.retracted.len() < RETRACTED_MAX || self.is_retracted(turbine);
         if !has_room && self.on(turbine).is_none() {
             return Err(Refusal::NoSuchLockout);
         }
-        Ok(Change::Word { turbine: turbine.into(), word })
+        Ok(Change::Word { turbines: [vec![turbine.into()], others].concat(), word })
     }
 
     /// A refounding may leave out a retraction that no survivor knows of. So it counts as one, at

@@ -9,11 +9,16 @@
 //! start, which are remembered apart. Of the *passing* kind only the latest few are kept, and it
 //! uses one only when it can see that this will do. All else goes under a *lasting* start, of which
 //! there is room for more than a machine's life should need.
+//!
+//! A thief can ruin a member's marks, and they can't be wiped when its key is replaced, since the
+//! next key signs the same proposals again. So a start's id bears a *tag* of the key under which it
+//! began. Each new key gets marks of its own for the starts that bear its tag, and no earlier key
+//! can have touched those.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, StartId, Timestamp};
+use tidewatch_fleet::{Hash, Member, MemberId, PublicKey, StartId, Timestamp};
 
 use crate::Origin;
 
@@ -28,6 +33,30 @@ const PASSING_STARTS_MAX: usize = 32;
 const LASTING_WORDS_MAX: usize = 1024;
 
 const LASTING_BIT: u64 = 1 << 63;
+
+/// Of a start's id. The 51 bits that are left keep one key's starts apart.
+const TAG_BITS: u64 = 0xfff << TAG_SHIFT;
+const TAG_SHIFT: u32 = 51;
+
+/// Of the key under which a start began.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Tag(u16);
+
+impl Tag {
+    fn of(key: PublicKey) -> Tag {
+        let hash = Hash::of("start tag", &key);
+        Tag::on(StartId(u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))))
+    }
+
+    fn on(start: StartId) -> Tag {
+        Tag(((start.0 & TAG_BITS) >> TAG_SHIFT) as u16)
+    }
+}
+
+/// The id for a start that begins under `key`.
+pub fn start_under(drawn: StartId, key: PublicKey) -> StartId {
+    StartId(drawn.0 & !TAG_BITS | u64::from(Tag::of(key).0) << TAG_SHIFT)
+}
 
 /// How long the ledger remembers a start. Its id says which.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,7 +80,15 @@ impl Memory {
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Watermarks(BTreeMap<MemberId, BTreeMap<Memory, Marks>>);
+pub(crate) struct Watermarks(BTreeMap<MemberId, Author>);
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Author {
+    /// For each of its keys after the first.
+    later: BTreeMap<Tag, BTreeMap<Memory, Marks>>,
+    /// For every start that bears none of those tags.
+    first: BTreeMap<Memory, Marks>,
+}
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Marks {
@@ -85,16 +122,18 @@ impl Watermarks {
     }
 
     /// Whether a passing start's proposal of this date would outlast many more starts.
-    pub fn is_well_dated(&self, author: MemberId, made: Timestamp) -> bool {
-        self.0.get(&author).and_then(|it| it.get(&Memory::Passing)).is_none_or(|marks| {
+    pub fn is_well_dated(&self, author: MemberId, key: PublicKey, made: Timestamp) -> bool {
+        let start = Memory::Passing.start(start_under(StartId(0), key));
+        self.marks(&Origin { author, start, sequence: 0 }).is_none_or(|marks| {
             let later = marks.starts.values().filter(|start| start.last_made >= made).count();
             Some(made) > marks.horizon && later < PASSING_STARTS_MAX / 2
         })
     }
 
     pub fn mark(&mut self, origin: Origin, made: Timestamp) {
-        let memory = Memory::of(origin.start);
-        let marks = self.0.entry(origin.author).or_default().entry(memory).or_default();
+        let (author, memory) = (self.0.entry(origin.author).or_default(), Memory::of(origin.start));
+        let of_key = author.later.get_mut(&Tag::on(origin.start)).unwrap_or(&mut author.first);
+        let marks = of_key.entry(memory).or_default();
         let start = marks.starts.entry(origin.start).or_default();
         start.insert(origin.sequence);
         start.last_made = start.last_made.max(made);
@@ -107,8 +146,19 @@ impl Watermarks {
         }
     }
 
+    /// To be called once nothing more is judged under its last key.
+    pub fn rekey(&mut self, id: MemberId, member: &Member) {
+        let tag = Tag::of(member.key);
+        // Otherwise it shares that key's marks, or what they hold could be judged again.
+        if !member.former_keys.iter().any(|&key| Tag::of(key) == tag) {
+            self.0.entry(id).or_default().later.entry(tag).or_default();
+        }
+    }
+
     fn marks(&self, origin: &Origin) -> Option<&Marks> {
-        self.0.get(&origin.author)?.get(&Memory::of(origin.start))
+        let author = self.0.get(&origin.author)?;
+        let of_key = author.later.get(&Tag::on(origin.start)).unwrap_or(&author.first);
+        of_key.get(&Memory::of(origin.start))
     }
 
     fn start(&self, origin: &Origin) -> Option<&Start> {

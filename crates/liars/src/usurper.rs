@@ -99,7 +99,7 @@ fn freeing(stage: &mut Stage, lockout: &Lockout) -> Request {
         };
     let mut request = Request { reason: Some("usurped".into()), ..Request::by("liar", decision) };
     if !names.is_empty() && stage.rng.random() {
-        let unsigned = stage.node.ledger().consent(&request, stage.me(), stage.now.wall);
+        let unsigned = stage.node.ledger().consent(&request, stage.now.wall);
         request.consent = Some(unsigned.clone().into());
         let forged = Phone::of("thief")
             .sign(request.challenge(stage.node.ledger().first_fleet(), stage.me()));

@@ -221,7 +221,7 @@ impl Fleet {
         let (host, fleet) = (&self.hosts[host], self.genesis.fleet());
         let (node, via) = (host.node()?, host.member);
         let at = node.date_for(host.clock(self.now), &request.decision);
-        let unsigned = node.ledger().consent(&request, via, at);
+        let unsigned = node.ledger().consent(&request, at);
         request.consent = Some(unsigned.clone().into());
         let challenge = request.challenge(fleet, via);
         let signatures =

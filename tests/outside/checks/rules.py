@@ -173,7 +173,21 @@ def signature_was_spent(history, reason, entry=None):
     theirs = [one for one in earlier if set(one["signed_by"]) & set(history.asked[reason].body["by"])]
     twins = set().union(*(reasons for reasons in drafts.values() if reason in reasons))
     overtaking = sum(seconds(one["made"]) > seconds(entry["made"]) for one in theirs) if entry else 0
-    return any(one["reason"] in twins for one in theirs) or overtaking >= OVERTAKING_SIGNATURES_MAX
+    return any(one["reason"] in twins for one in theirs) or overtaking >= OVERTAKING_SIGNATURES_MAX or (
+        any(withdraws_its_like(history, one, reason) for one in theirs)
+    )
+
+
+def withdraws_its_like(history, entry, reason):
+    """The entry takes back the same kind of request on the same grant, and the node that drafted this may not have known."""
+    call, target = history.asked[reason], history.by_id.get(entry.get("decision"), {})
+    if (entry["kind"], entry["status"]) != ("withdraw", "final") or target.get("reason") not in history.asked:
+        return False
+    body, fields = history.asked[target["reason"]].body, ("kind", "lockout", "dispatch", "lock", "grant")
+    is_alike = all(body.get(field) == call.body.get(field) for field in fields)
+    drafts = (it for it in history.calls if (it.path, it.status) == ("/v1/drafts", 201) and it.body["reason"] == reason)
+    is_news = any(entry["position"] > history.position_known(it.node, it.sent) for it in drafts)
+    return is_alike and is_news and call.body["kind"] not in ("lockout", "lock_on")
 
 
 def against_the_rules(history, kinds):

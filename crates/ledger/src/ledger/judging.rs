@@ -88,6 +88,11 @@ impl Ledger {
         }
         if *self.roster() != before {
             Arc::make_mut(&mut self.membership.roster).epoch += 1;
+            for (id, member) in self.membership.roster.iter() {
+                if before.get(id).is_some_and(|was| was.key != member.key) {
+                    self.watermarks.rekey(id, member);
+                }
+            }
         }
         entries
     }

@@ -193,7 +193,8 @@ impl Ledger {
 
     /// Whether `author` can trust a proposal of this date to [`Memory::Passing`](crate::Memory).
     pub fn is_well_dated(&self, author: MemberId, made: Timestamp) -> bool {
-        self.watermarks.is_well_dated(author, made)
+        let key = self.roster().get(author).map(|member| member.key);
+        key.is_none_or(|key| self.watermarks.is_well_dated(author, key, made))
     }
 
     pub fn checkpoint(&self, head: Height) -> Checkpoint {

@@ -60,10 +60,10 @@ impl Ledger {
         self.work.scope(enclosed.as_ref().map_or(&request.decision, Proposal::decision))
     }
 
-    /// What people are to sign along with a request that is drafted at this node and time.
-    pub fn consent(&self, request: &Request, via: MemberId, at: Timestamp) -> Consent {
+    /// What people are to sign along with a request that is drafted at this time.
+    pub fn consent(&self, request: &Request, at: Timestamp) -> Consent {
         let (turbine, crew) = (self.scope(request).turbine, self.work.crew(&request.decision));
-        let after = self.work.retakes.last(&request.decision, via);
+        let after = self.work.retakes.last(&request.decision);
         Consent { at, turbine, crew: crew.cloned(), after, signatures: Vec::new() }
     }
 

@@ -147,8 +147,8 @@ impl Work {
         if consent.turbine != turbine && !has_ended || !is_of_its_crew {
             return Err(Refusal::NotAsSigned);
         }
-        let withdrawal = self.retakes.last(&case.request.decision, case.author);
-        if withdrawal.is_some_and(|it| consent.after != Some(it)) {
+        let decision = &case.request.decision;
+        if counted.iter().any(|it| self.retakes.voids(decision, &it.person.name, consent.after)) {
             return Err(Refusal::SignatureUsed);
         }
         Ok(needed)
@@ -156,10 +156,13 @@ impl Work {
 
     /// For a withdrawal that was granted. Its signer's other signatures of the same go with it.
     pub fn heed_withdrawal(&mut self, case: &Case, withdrawn: &Proposal) {
-        let Ok((Authority::People(owner), _)) = self.authority(&case.of(withdrawn)) else { return };
-        let signer = case.request.signatures().first().map(|(name, _)| name.clone());
-        if owner == [Signer::OneOf(Vec::from_iter(signer))] {
-            self.retakes.insert(withdrawn.decision(), withdrawn.author(), case.id, &self.lockouts);
+        let Ok((Authority::People(needed), _)) = self.authority(&case.of(withdrawn)) else {
+            return;
+        };
+        let may_ask = |it: &Signatory| needed.iter().any(|signer| signer.admits(*it));
+        if let Some(signer) = self.enrolled_signatories(case).into_iter().find(may_ask) {
+            let person = signer.person.name.clone();
+            self.retakes.insert(withdrawn.decision(), person, case.id, &self.lockouts);
         }
     }
 

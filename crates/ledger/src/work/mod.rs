@@ -175,7 +175,9 @@ impl Work {
                 lockouts.overrule(order, order.to.as_ref().map(|to| self.grantee(to)).transpose()?)
             }
             &Decision::Isolation { lockout, after } => lockouts.isolate(lockout, after, word(true)),
-            Decision::Retraction(it) => lockouts.retract(self.retracted(it)?, word(false)),
+            Decision::Retraction(it) => {
+                lockouts.retract(self.retracted(it)?, self.readings(it, case), word(false))
+            }
             Decision::OfferKey { person, key } => {
                 Flaw::BadKey.unless(key.is_sound(), person)?;
                 let person = self.register()?.person(person)?.name.clone();
@@ -235,6 +237,14 @@ impl Work {
                 (None, None) => Ok(name),
             },
         }
+    }
+
+    /// All that a name could mean, of what its author may speak for. In doubt, none is isolated.
+    fn readings(&self, retracted: &Retracted, case: &Case) -> Vec<String> {
+        let Retracted::Turbine(name) = retracted else { return Vec::new() };
+        let live = self.lockouts.all_on(name).map(|lockout| &lockout.turbine);
+        let all = live.chain(self.register.is_none().then_some(name));
+        all.filter(|it| self.may_retract(case.roster, case.author, it)).cloned().collect()
     }
 
     /// Someone who may be given a lockout or a dispatch, and could then end it.

@@ -1,57 +1,66 @@
-//! What keeps a node from having one signature withdrawn, and playing another of the same request.
+//! What keeps one signature from being withdrawn, and another of the same request from being played.
 //!
-//! A node that says "try again" is given a second. Their dates are the node's to choose, so they
-//! can't show which came before a withdrawal. But nobody knows a withdrawal's id before its signer
-//! has signed. So once the ending of a grant is withdrawn, the next through that node must name that id.
+//! Whoever is told "try again" signs a second, there or at another node. Their dates are the nodes'
+//! to choose, so they can't show which came before a withdrawal. But nobody knows a withdrawal's id
+//! before its signer has signed. So each withdrawal makes a *receipt*, and its signer's next request
+//! of that kind on that grant must name that receipt or a later one.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId};
+use tidewatch_fleet::Hash;
 
 use crate::lockouts::Lockouts;
 use crate::{Decision, Lockout};
 
-/// For each grant. Only its owner adds one, and a further node takes the place of the oldest.
-const NODES_MAX: usize = 4;
-
-/// Oldest first.
+/// Oldest first. Each person who may ask for a thing has at most one for it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retakes(Vec<Retake>);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Retake {
-    grant: Hash,
-    via: MemberId,
-    withdrawal: Hash,
+    kind: String,
+    grant: Option<Hash>,
+    person: String,
+    /// It covers the one before, or an old withdrawal that a node kept back would undo a later one.
+    receipt: Hash,
+}
+
+impl Retake {
+    fn is_of(&self, decision: &Decision) -> bool {
+        self.grant == decision.cites() && self.kind == decision.kind()
+    }
 }
 
 impl Retakes {
-    /// The withdrawal that a decision must name, if it is signed at this node.
-    pub fn last(&self, decision: &Decision, via: MemberId) -> Option<Hash> {
-        let place = (ended_by(decision)?, via);
-        self.0.iter().find(|it| (it.grant, it.via) == place).map(|it| it.withdrawal)
+    /// The receipt for a decision that is drafted now to name.
+    pub fn last(&self, decision: &Decision) -> Option<Hash> {
+        self.0.iter().rfind(|it| it.is_of(decision)).map(|it| it.receipt)
+    }
+
+    /// Whether this person may have signed it before they withdrew its like.
+    pub fn voids(&self, decision: &Decision, person: &str, after: Option<Hash>) -> bool {
+        let alike = self.0.iter().filter(|it| it.is_of(decision));
+        let mut since = alike.skip_while(|it| it.person != person).peekable();
+        since.peek().is_some() && !since.any(|it| Some(it.receipt) == after)
     }
 
     pub fn insert(
         &mut self,
         withdrawn: &Decision,
-        via: MemberId,
+        person: String,
         withdrawal: Hash,
         live: &Lockouts,
     ) {
-        let Some(grant) = ended_by(withdrawn) else { return };
-        let live: BTreeSet<_> = live.iter().flat_map(Lockout::grants).collect();
-        self.0.retain(|it| live.contains(&it.grant) && (it.grant, it.via) != (grant, via));
-        let same: Vec<_> = (0..self.0.len()).filter(|&at| self.0[at].grant == grant).collect();
-        if same.len() >= NODES_MAX {
-            self.0.remove(same[0]);
+        // A second try at what only makes people safer may stand.
+        if withdrawn.protects() {
+            return;
         }
-        self.0.push(Retake { grant, via, withdrawal });
+        let receipt = Hash::of("withdrawal", &(self.last(withdrawn), withdrawal));
+        let live: BTreeSet<_> = live.iter().flat_map(Lockout::grants).collect();
+        self.0.retain(|it| it.grant.is_none_or(|grant| live.contains(&grant)));
+        self.0.retain(|it| !it.is_of(withdrawn) || it.person != person);
+        let (kind, grant) = (withdrawn.kind().into(), withdrawn.cites());
+        self.0.push(Retake { kind, grant, person, receipt });
     }
-}
-
-fn ended_by(decision: &Decision) -> Option<Hash> {
-    use Decision::{Clear, LockOff, Release};
-    decision.cites().filter(|_| matches!(decision, Clear { .. } | Release { .. } | LockOff { .. }))
 }

@@ -6,7 +6,7 @@ use tidewatch_ledger::{
     Act, Amendment, Crew, Decision, Flaw, Memory, Person, Refusal, Register, Role,
 };
 
-use crate::fleet::{DAY, Fleet, MINUTE, dispatch, keys, lockout};
+use crate::fleet::{DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
 use crate::site::{person, turbine};
 
 /// docs/promises.md: "Case, punctuation and leading zeros do not tell two names apart."
@@ -39,6 +39,34 @@ fn either_reading_of_such_a_name_finds_its_lockout_its_crew_and_its_row() {
     assert!(listing(&["A01-02", "A0102"]).is_err());
     assert_eq!(listing(&["A01-02"]).unwrap().turbine("A0102").unwrap().name, "A01-02");
     assert!(listing(&["A12", "A102"]).unwrap().turbine("A01-02").is_err(), "it could be either");
+}
+
+#[test]
+fn a_retraction_under_a_name_with_two_readings_stands_for_both() {
+    let mut fleet = Fleet::of(4);
+    for (turbine, crew) in [("A12", "C1"), ("A0102", "C2")] {
+        let id = fleet.decide(0, lockout(turbine)).unwrap();
+        fleet.decide(0, dispatch(id, crew)).unwrap();
+    }
+    fleet.decide(0, retraction("A01-02")).unwrap();
+    assert!(!fleet.ledger.lockouts().any(|it| it.is_safe_to_board()));
+
+    fleet.decide(0, lockout("B12")).unwrap();
+    fleet.decide(0, retraction("B01-02")).unwrap();
+    fleet.decide(0, lockout("B0102")).unwrap();
+    assert!(fleet.ledger.lockout_on("B0102").unwrap().needs_isolation);
+}
+
+/// One form of each is `A101`, though they are not one name.
+#[test]
+fn a_word_on_one_turbine_does_not_lift_the_retraction_of_another() {
+    let mut fleet = Fleet::of(4);
+    fleet.decide(0, retraction("A10-01")).unwrap();
+    let other = fleet.decide(0, lockout("A01-01")).unwrap();
+    fleet.decide(0, Decision::Isolation { lockout: other, after: None }).unwrap();
+    fleet.decide(0, Release { lockout: other }).unwrap();
+    fleet.decide(0, lockout("A10-1")).unwrap();
+    assert!(fleet.ledger.lockout_on("A10-1").unwrap().needs_isolation);
 }
 
 /// docs/api.md: a change of the register touches "nothing that a live lockout relies on".

@@ -2,9 +2,9 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use tidewatch_fleet::{MemberId, StartId, Timestamp, codec, trial};
-use tidewatch_ledger::{Decision, Memory, Proposal, SEQUENCE_WINDOW};
+use tidewatch_ledger::{Act, Decision, Memory, Proposal, SEQUENCE_WINDOW, start_under};
 
-use crate::fleet::{Fleet, MINUTE, lockout};
+use crate::fleet::{Fleet, MINUTE, keys, lockout, retraction};
 
 /// A decision that is refused, and so adds nothing to the ledger but its mark.
 fn idle() -> Decision {
@@ -83,6 +83,40 @@ fn a_member_with_many_starts_and_a_dead_clock_can_still_propose() {
     for sequence in 0..2 {
         let proposal = fleet.sign_as(0, lasting(1000), sequence, lockout(&format!("T{sequence}")));
         assert_eq!(fleet.order(&[&proposal]), [Ok(proposal.id())]);
+    }
+}
+
+/// As many wide starts as push the horizon of lasting ones to the end of time.
+fn thefts(fleet: &mut Fleet, like: impl Fn(u64) -> u64) -> Vec<Proposal> {
+    let now = std::mem::replace(&mut fleet.time, Timestamp(u64::MAX));
+    let wide = |at| fleet.sign_as(1, lasting(like(at)), SEQUENCE_WINDOW, idle());
+    let thefts = (1..=17).map(wide).collect();
+    fleet.time = now;
+    thefts
+}
+
+#[test]
+fn a_thief_of_one_key_does_not_silence_the_next() {
+    let mut fleet = Fleet::of(4);
+    let mut judged = Vec::new();
+    for index in [9, 10] {
+        let start_of =
+            |index, drawn| start_under(StartId(drawn), trial::member_key(index).public()).0;
+        let stolen = if index == 9 { 1 } else { index - 1 };
+        let mut head = thefts(&mut fleet, |at| start_of(stolen, at));
+        // The thief has seen the motion, and gets into its head too.
+        let rotation = Act::Rotate { member: "p002".into(), keys: keys(index), stolen: true };
+        let rotation = fleet.motion(rotation, &[0, 1]);
+        head.push(fleet.sign(0, rotation));
+        head.extend(thefts(&mut fleet, |at| start_of(index, at)));
+        fleet.order(&Vec::from_iter(&head));
+
+        let word = fleet.sign_as(1, lasting(start_of(index, 99)), 0, retraction("T1"));
+        assert_eq!(fleet.order(&[&word]), [Ok(word.id())]);
+        judged.push(word);
+        for old in &judged {
+            assert_eq!(fleet.order(&[&fleet.sign_again(old)]), []);
+        }
     }
 }
 

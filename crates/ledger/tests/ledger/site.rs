@@ -66,7 +66,7 @@ impl Fleet {
         self.wait(Duration::from_secs(1));
         let mut request =
             Request { reason: Some("a test".into()), ..Request::by("desk", decision) };
-        request.consent = Some(Box::new(self.ledger.consent(&request, MemberId(via), self.time)));
+        request.consent = Some(Box::new(self.ledger.consent(&request, self.time)));
         let challenge = request.challenge(self.ledger.first_fleet(), MemberId(via));
         (request, challenge)
     }

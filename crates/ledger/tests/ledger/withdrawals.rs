@@ -6,11 +6,12 @@ use proptest::prelude::*;
 use tidewatch_fleet::{MemberId, Signature, trial};
 use tidewatch_ledger::Decision::{LockOff, LockOn};
 use tidewatch_ledger::{
-    Act, Decision, Enclosed, Ledger, PersonalSignature, Proposal, Refounding, Refusal, Request,
+    Act, Amendment, Decision, Enclosed, Ledger, Override, PersonalSignature, Proposal, Refounding,
+    Refusal, Request, Role,
 };
 
 use crate::fleet::{Fleet, keys, lockout};
-use crate::site::key;
+use crate::site::{founding, key, person, turbine};
 
 /// Where Ada signs her lock-off, and another node. Both outlive a refounding.
 const HERE: u16 = 2;
@@ -109,6 +110,70 @@ fn a_node_that_had_it_signed_twice_can_not_play_the_one_that_was_not_withdrawn()
     fleet.wait(Duration::from_secs(60));
     assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignatureUsed));
     assert_eq!(fleet.ask(HERE, &["ada"], off).map(drop), Ok(()), "she may sign again");
+}
+
+#[test]
+fn a_second_try_goes_with_the_first_whatever_its_node_or_its_kind() {
+    let mut survivors = Vec::new();
+    for index in 0..7 {
+        let (mut fleet, id, dispatch) = Fleet::at_work();
+        let (lock, empty) = (fleet.lock_on(id, "ada"), fleet.ask(0, &["sam"], lockout("T001")));
+        let (lockout, crew) = (empty.unwrap(), || "C2".to_string());
+        let (remove, seen) = (vec!["ada".into()], fleet.ledger.lockout_on("T2").unwrap().aboard());
+        let order = Override { lockout: id, seen, remove, to: None, release: true };
+        let rows = Amendment { turbines: vec![turbine("T003", false)], ..Amendment::default() };
+        let (signers, decision): &(&[&str], _) = &[
+            (&["ada"][..], LockOff { lock }),
+            (&["sam"], Decision::Release { lockout }),
+            (&["sam"], Decision::Dispatch { lockout, crew: crew() }),
+            (&["sam"], Decision::Relieve { dispatch, crew: crew() }),
+            (&["sam", "sue"], Decision::Handover { grant: id, to: "sue".into() }),
+            (&["cat", "cy"], Decision::Override(order.into())),
+            (&["cat", "cy"], Decision::Register(rows.into())),
+        ][index];
+        let [shown, here, there] =
+            [HERE, HERE, THERE].map(|via| fleet.signed(via, signers, decision.clone()));
+        let shown = fleet.sign_request(HERE, shown);
+        fleet.ask(1, &signers[signers.len() - 1..], withdraw(&shown)).unwrap();
+        let verdicts = [fleet.submit(HERE, here), fleet.submit(THERE, there)];
+        if verdicts.iter().all(|it| *it == Err(Refusal::SignatureUsed)) {
+            fleet.ask(THERE, signers, decision.clone()).expect("they may sign again");
+        } else {
+            survivors.push(decision.kind());
+        }
+    }
+    assert_eq!(survivors, [""; 0]);
+}
+
+#[test]
+fn an_old_withdrawal_that_was_kept_back_does_not_undo_a_later_one() {
+    let (mut fleet, first) = leaving();
+    let (off, first) = (first.decision.clone(), fleet.sign_request(HERE, first));
+    let old = fleet.signed(HERE, &["ada"], withdraw(&first));
+    let old = fleet.sign_request(HERE, old);
+    // Her node drafts two more as if that were final.
+    let real = fleet.ledger.clone();
+    fleet.order(&[&old]);
+    let [shown, kept] = [(); 2].map(|()| fleet.signed(HERE, &["ada"], off.clone()));
+    fleet.ledger = real;
+    let shown = fleet.sign_request(HERE, shown);
+    fleet.ask(THERE, &["ada"], withdraw(&shown)).unwrap();
+    fleet.order(&[&old]);
+    assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignatureUsed));
+}
+
+#[test]
+fn one_controller_can_not_hold_up_two_others_by_withdrawing() {
+    let mut rows = founding();
+    rows.people.push(person("cal", Role::Controller));
+    let mut fleet = Fleet::with(&rows);
+    fleet.ask(0, &["sam"], lockout("T002")).unwrap();
+    let order = fleet.overriding(&[], None, true);
+    let theirs = fleet.signed(THERE, &["cat", "cy"], order.clone());
+    let his = fleet.signed(HERE, &["cal"], order);
+    let his = fleet.sign_request(HERE, his);
+    fleet.ask(HERE, &["cal"], withdraw(&his)).unwrap();
+    assert_eq!(fleet.submit(THERE, theirs).map(drop), Ok(()));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Now, StartId};
-use tidewatch_ledger::{Chain, Proposal};
+use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 
 use super::lag::Progress;
@@ -68,7 +68,7 @@ impl Node {
             adrift_at: None,
             agreement,
             pool: Default::default(),
-            proposals: Proposals::new(StartId(rng.random())),
+            proposals: Proposals::new(start_under(StartId(rng.random()), key.public())),
             forwarding: Default::default(),
             voter: Default::default(),
             returning: Default::default(),

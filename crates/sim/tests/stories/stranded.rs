@@ -3,8 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, SecretKey};
-use tidewatch_ledger::{Decision, Refusal, Request, Retracted};
+use tidewatch_fleet::{Hash, MemberId, SecretKey, StartId, Timestamp, codec};
+use tidewatch_ledger::{
+    Decision, Memory, Origin, Proposal, Refusal, Request, Retracted, SEQUENCE_WINDOW,
+};
+use tidewatch_node::Input;
+use tidewatch_node::wire::{Message, Note};
 use tidewatch_sim::{Backup, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 const AUTHOR: usize = 0;
@@ -90,5 +94,46 @@ fn what_several_hold_of_a_lost_machine_gets_one_verdict() -> Result<(), Violatio
 #[test]
 fn an_author_that_signs_again_in_time_has_nothing_refused() -> Result<(), Violation> {
     assert_eq!(replace_author((8, 1), 5, false)?, None);
+    Ok(())
+}
+
+#[test]
+fn a_new_key_is_heard_whatever_a_thief_of_the_old_one_had_ordered() -> Result<(), Violation> {
+    let (mut fleet, mut stewards) =
+        (Fleet::started(Layout::new(7, Profile::GEO), 1), Stewards::default());
+    fleet.settle(PROMISED)?;
+    let (config, author) = (fleet.hosts[AUTHOR].config.clone(), MemberId(AUTHOR as u16));
+    let forge = |start, sequence, made| {
+        let origin = Origin { author, start: Memory::Lasting.start(StartId(start)), sequence };
+        let request = Request::by("thief", Decision::Clear { dispatch: Hash::ZERO });
+        Proposal::sign(&config.crypto, &config.key, origin, made, request)
+    };
+    let end_of_time = Timestamp(u64::MAX / 2);
+    let mut thefts = Vec::from_iter((0..17).map(|it| forge(it, SEQUENCE_WINDOW, end_of_time)));
+    fleet.hosts[6].corrupt_with(Box::new(move |node, now, input, out| {
+        for theft in thefts.drain(..) {
+            let bytes = codec::encode(&Message::Note(Note::Proposal((&theft).into())));
+            node.step(now, Input::Received { peer: author, bytes }, out);
+        }
+        node.step(now, input, out)
+    }));
+    fleet.run(WHILE * 4)?;
+    let ledger = fleet.hosts[AUTHOR].node().unwrap().ledger();
+    assert!(ledger.is_spent(&forge(99, 0, ledger.agreed_time())), "the thief has done no harm");
+
+    // It speaks, and restarts, before it has caught up.
+    fleet.cut(&BTreeSet::from([AUTHOR]));
+    let rotation = stewards.rotation(AUTHOR, SecretKey::from_seed([9; 32]));
+    assert!(stewards.propose(&mut fleet, 1, rotation));
+    fleet.run(WHILE * 2)?;
+    assert_eq!(stewards.welcome(&mut fleet, &BTreeSet::from([AUTHOR])), None);
+    let retraction = Request::by("plant", Decision::Retraction(Retracted::Turbine("T1".into())));
+    let id = fleet.propose(AUTHOR, retraction).unwrap().unwrap();
+    fleet.run(WHILE)?;
+    fleet.hosts[AUTHOR].crash();
+    fleet.start(AUTHOR);
+    fleet.heal();
+    fleet.run(PROMISED)?;
+    assert_eq!(fleet.audit().entry_of(&id).map(|it| it.refusal.clone()), Some(None));
     Ok(())
 }

@@ -164,7 +164,7 @@ pub async fn create(
     let resolved = api.node.with(move |node, now, _| {
         let (ledger, time) = (node.ledger(), node.date_for(now, &request.decision));
         Ok::<_, Problem>((
-            ledger.consent(&request, node.me(), time),
+            ledger.consent(&request, time),
             request,
             now.uptime,
             ledger.first_fleet(),
