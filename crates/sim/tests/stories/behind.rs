@@ -130,6 +130,7 @@ fn a_jump_to_a_checkpoint_just_ahead_keeps_the_rounds_that_are_held() -> Outcome
     while status(&fleet, 0).round % 12 != 1 {
         crews.work(&mut fleet, Duration::from_millis(100))?;
     }
+    fleet.close_slow_path();
     lose(&mut fleet, 0, |it| matches!(it, Message::Events(_) | Message::Response(_)));
     crews.work(&mut fleet, seconds(1))?;
     let before = status(&fleet, 0);
