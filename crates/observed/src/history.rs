@@ -14,6 +14,7 @@
 
 mod scan;
 mod shelf;
+mod sieve;
 mod stand;
 
 use serde::{Deserialize, Serialize};
@@ -95,8 +96,9 @@ pub fn page_of_copies(
     query: &Query,
     limits: (Option<Bookmark>, usize),
     segments: &[Timestamp],
-    read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
+    mut read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
 ) -> Page {
+    let read = |segment| sieve::sift(read(segment), query.author);
     page_within((Owner::Named(name), Effort::up_to(COPY_EFFORT_MAX)), query, limits, segments, read)
 }
 
@@ -127,6 +129,7 @@ fn page_within(
         let following = (at + 1 < segments.len() && !here.is_ending).then(|| shelf.get(at + 1));
         let mut scan = Scan::new(query, trust);
         if !here.first {
+            shelf.recall_twins(at, &this, &mut scan);
             shelf.mend_opening(at, &this, following.as_deref(), &mut scan);
         }
         pager.begin(if here.is_ending { u32::MAX } else { here.items });

@@ -125,9 +125,15 @@ pub fn author(record: &[u8]) -> Option<MemberId> {
 
 /// Also gives what follows the record proper.
 pub fn decode(record: &[u8]) -> Option<(Record, Unpack<'_>)> {
+    let (body, rest) = body(record)?;
+    Some((codec::decode(body).ok()?, rest))
+}
+
+/// The same, with the record proper left as its bytes.
+pub(crate) fn body(record: &[u8]) -> Option<(&[u8], Unpack<'_>)> {
     let mut from = Unpack(record);
     from.uint().ok()?;
-    Some((codec::decode(from.chunk().ok()?).ok()?, from))
+    Some((from.chunk().ok()?, from))
 }
 
 impl Record {

@@ -1,6 +1,7 @@
 //! A key's history as the least, mean and greatest of its numbers in equal spans of time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidewatch_fleet::Timestamp;
 
@@ -37,7 +38,7 @@ pub struct Trend {
     buckets: Vec<Bucket>,
     /// Of the numbers that were counted.
     units: BTreeSet<String>,
-    /// The most that a reading was written after it was measured.
+    /// The most that a reading may have been written after it was measured.
     lateness_ms: u64,
     /// By bucket, and for the time after the last, the earliest gap that begins in it.
     gaps_from: BTreeMap<usize, Timestamp>,
@@ -57,8 +58,13 @@ impl Trend {
         }
     }
 
+    /// For a key whose readings may be written so long after they were measured, seen or not.
+    pub fn with_lateness(self, late: Duration) -> Trend {
+        Trend { lateness_ms: late.as_millis() as u64, ..self }
+    }
+
     /// Each with its start. A gap is in the times of writing, and what it hides may have been
-    /// measured as long before as any reading that was seen.
+    /// measured as long before as was allowed for, or as any reading that was seen.
     pub fn buckets(&self) -> impl Iterator<Item = (Timestamp, Bucket)> {
         let starts = (0..).map(|at| Timestamp(self.from.0 + at * self.width_ms));
         let mut buckets = self.buckets.clone();

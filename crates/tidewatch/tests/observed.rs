@@ -90,8 +90,12 @@ fn lockouts_go_on_while_telemetry_is_stuck_and_then_it_catches_up() {
 
     // Nor do they wait for the voting thread, but they soon stop calling it live.
     let ((resume, resumed), stuck) = (mpsc::channel::<()>(), handle.clone());
-    spawner.spawn(async move { stuck.with(move |_, _, _| resumed.recv()).await });
-    until("status to admit that the node is stuck", || state() == "isolated");
+    let (hold, held) = mpsc::channel();
+    spawner.spawn(async move { stuck.with(move |_, _, _| (hold.send(()), resumed.recv())).await });
+    held.recv().unwrap();
+    // Its last word may rest on evidence that was 25 s old, and the promise is 30.
+    thread::sleep(std::time::Duration::from_secs(4));
+    assert_ne!(state(), "live");
     drop(resume);
 
     drop(release);
@@ -307,6 +311,28 @@ fn history_that_a_node_missed_comes_from_its_author_or_is_called_a_gap() {
         )
     };
     assert_eq!(trend(3)[0]["gap"], true);
+}
+
+#[test]
+fn a_trend_marks_where_a_hidden_backlog_belongs_though_all_that_it_saw_was_prompt() {
+    let mut fleet = Fleet::live(4);
+    write(&fleet.client(0), json!([{"key": "p001/r", "set": 1}]));
+    eventually("it has spread", || value(&fleet.client(3), "p001/r"));
+    // A read of history waits for the flush.
+    all(&fleet.client(3), "/v1/observed/history?key=p001/r", "updates");
+    fleet.kill(3);
+    for _ in 0..20 {
+        let late = json!({"key": "p001/r", "set": 2, "source_time": "2020-01-01T00:00:30Z"});
+        write(&fleet.client(0), json!([late, {"key": "p001/noise", "set": "x".repeat(4000)}]));
+    }
+    fleet.start(3);
+    fleet.await_state(3, "live");
+    await_one_digest(&fleet, 0..4);
+    fleet.kill(0);
+    let path = "/v1/observed/trend?key=p001/r&from=2020-01-01T00:00:00Z&to=2020-01-01T00:01:00Z\
+                &bucket_s=60&late_s=4000000000&stale=true";
+    let bucket = &all(&fleet.client(3), path, "buckets")[0];
+    assert!(bucket["count"] == 20 || bucket["gap"] == true, "{bucket}");
 }
 
 #[test]

@@ -3,8 +3,14 @@
 //! A damaged key reads as missing, just like one that was never there. So the first time in each
 //! start that an id is not found, all the keys are read, and each entry that none points to is
 //! filed again. That is done anew whenever the store has met damage since.
+//!
+//! Not all damage shows in the store. So the ids are also counted in memory, by their first two
+//! bytes, and none is denied unless the store still gives as many of its like.
+
+use tidewatch_fleet::Hash;
 
 use super::Archive;
+use super::tables::Key;
 
 /// Ten milliseconds or so of work, and then one step follows in each tick.
 const KEYS_A_STEP: usize = 4096;
@@ -26,17 +32,36 @@ pub(super) enum Census {
     Taken,
 }
 
+/// Where the ids that begin with these two bytes are counted.
+fn group(id: &[u8]) -> usize {
+    id.first_chunk().map_or(0, |&first| u16::from_be_bytes(first).into())
+}
+
 impl Archive {
-    /// Begins the census if need be, and says whether it is complete.
-    pub(super) fn is_index_sure(&mut self) -> bool {
-        let is_outdated = matches!(self.census, Census::Taken) && !self.is_unharmed();
+    /// Whether `id` would be found if it were in the order. Begins the census if need be.
+    pub(super) fn is_index_sure(&mut self, id: &Hash) -> bool {
+        let is_outdated = matches!(self.census, Census::Taken)
+            && (self.tables.count_like(id) < self.filed[group(&id.0)] || !self.is_unharmed());
         if is_outdated || matches!(self.census, Census::Unneeded) {
             self.mishaps = self.tables.mishaps();
+            self.filed = vec![0; 1 << 16];
             let is_filed = vec![false; self.positions().end as usize];
             self.census = Census::Reading { after: Vec::new(), is_filed };
             (0..FIRST_STEPS).for_each(|_| self.go_on_with_census());
         }
         matches!(self.census, Census::Taken) && self.is_unharmed()
+    }
+
+    pub(super) fn file(&mut self, id: &Hash, position: u64) {
+        let key = Key::Position(id);
+        let is_past_counting = match &self.census {
+            Census::Reading { after, .. } => key.bytes()[1..] <= after[..],
+            _ => !self.filed.is_empty(),
+        };
+        if is_past_counting && self.tables.get::<u64>(key).is_none() {
+            self.filed[group(&id.0)] += 1;
+        }
+        self.tables.put(key, &position);
     }
 
     /// Since the census began.
@@ -48,8 +73,9 @@ impl Archive {
         self.census = match std::mem::take(&mut self.census) {
             Census::Reading { mut after, mut is_filed } => {
                 let positions = self.tables.positions(&mut after, KEYS_A_STEP);
-                for &position in &positions {
-                    is_filed.get_mut(position as usize).into_iter().for_each(|it| *it = true);
+                for (id, position) in &positions {
+                    self.filed[group(id)] += 1;
+                    is_filed.get_mut(*position as usize).into_iter().for_each(|it| *it = true);
                 }
                 match positions.len() {
                     KEYS_A_STEP => Census::Reading { after, is_filed },

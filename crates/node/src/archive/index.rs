@@ -43,7 +43,8 @@ impl Archive {
         filed.filter(|id| ids.contains(id)).chain(unfiled).collect()
     }
 
-    /// As `ids_in`, but empty only if the whole order is here and has no such id.
+    /// As `ids_in`, but empty only if the whole order is here and has no such id. They must all
+    /// have the same first two bytes.
     pub fn find_ids(&mut self, ids: &RangeInclusive<Hash>) -> Result<Vec<Hash>, Missing> {
         let found = self.ids_in(ids);
         if !found.is_empty() {
@@ -51,7 +52,7 @@ impl Archive {
         }
         // An id that is filed may lead to an entry that damage has taken.
         self.tables.positions_in(ids, 2).into_iter().for_each(|at| self.scrub(at..at + 1));
-        let is_sure = self.missing() == 0 && self.is_index_sure() && self.missing() == 0;
+        let is_sure = self.missing() == 0 && self.is_index_sure(ids.start()) && self.missing() == 0;
         Some(self.ids_in(ids)).filter(|found| is_sure || !found.is_empty()).ok_or(Missing)
     }
 
@@ -68,7 +69,7 @@ impl Archive {
     pub(super) fn keep(&mut self, entry: &Entry) {
         let id = self.hold(entry);
         self.tables.put(Key::Entry(entry.position), entry);
-        self.tables.put(Key::Position(&id), &entry.position);
+        self.file(&id, entry.position);
         self.tables.put(Key::Origin(entry.proposal.origin()), &entry.position);
         self.store_held();
     }
@@ -80,7 +81,7 @@ impl Archive {
         }
         if self.unfiled.by_id.len() >= UNFILED_MAX || self.missing() == 0 {
             let Unfiled { by_id, by_origin, .. } = std::mem::take(&mut self.unfiled);
-            by_id.iter().for_each(|(id, position)| self.tables.put(Key::Position(id), position));
+            by_id.iter().for_each(|(id, &position)| self.file(id, position));
             by_origin.iter().for_each(|(&it, position)| self.tables.put(Key::Origin(it), position));
         }
         self.store_held();

@@ -100,6 +100,8 @@ pub struct Archive {
     census: Census,
     /// The store's count, when the census began.
     mishaps: u64,
+    /// How many ids it has found or has been given since, by their first two bytes.
+    filed: Vec<u32>,
     rivals: Rivals,
 }
 
@@ -121,6 +123,7 @@ impl Archive {
             scrub_at: Duration::ZERO,
             census: Census::default(),
             mishaps: 0,
+            filed: Vec::new(),
             rivals: Rivals::default(),
         };
         archive.reopen_unfiled();
@@ -191,7 +194,7 @@ impl Archive {
         {
             self.held.remove(position..position + 1);
         }
-        let is_sure = self.entry(id).is_some() || self.missing() == 0 && self.is_index_sure();
+        let is_sure = self.entry(id).is_some() || self.missing() == 0 && self.is_index_sure(id);
         // The census may have filed it again, or found a gap.
         let entry = self.entry(id);
         if entry.is_some() || is_sure && self.missing() == 0 && self.is_unharmed() {

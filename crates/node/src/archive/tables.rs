@@ -77,13 +77,21 @@ impl Tables {
         codec::decode(&self.0.get(&key.bytes())?).ok()
     }
 
-    /// The next `limit` values of `Key::Position`, in the order of their keys. Moves `after` on.
-    pub fn positions(&self, after: &mut Vec<u8>, limit: usize) -> Vec<u64> {
+    /// The next `limit` values of `Key::Position`, each after the start of its id, in the order of
+    /// those. Moves `after` on.
+    pub fn positions(&self, after: &mut Vec<u8>, limit: usize) -> Vec<(Vec<u8>, u64)> {
         let pairs = self.0.scan(&[&[POSITION], &after[..], &[0]].concat(), &[POSITION + 1], limit);
         if let Some((last, _)) = pairs.last() {
             *after = last[1..].to_vec();
         }
-        pairs.iter().map(|(_, value)| codec::decode(value).unwrap_or(0)).collect()
+        pairs.iter().map(|(key, it)| (key[1..].into(), codec::decode(it).unwrap_or(0))).collect()
+    }
+
+    /// How many ids have a `Key::Position` and the same first two bytes as this one.
+    pub fn count_like(&self, id: &Hash) -> u32 {
+        let from = [POSITION, id.0[0], id.0[1]];
+        let to = [&from[..], &[u8::MAX; SHORT_HASH_BYTES]].concat();
+        self.0.scan(&from, &to, usize::MAX).len() as u32
     }
 
     /// The first few values of `Key::Position` for ids in a range.

@@ -41,6 +41,25 @@ fn an_entry_whose_id_was_lost_from_the_index_is_not_denied() {
 }
 
 #[test]
+fn an_id_that_is_lost_after_the_census_is_not_denied() {
+    let history = history(300);
+    let mut peers = [history.peer(|at| at > 100), history.peer(|_| true)];
+    assert!(peers[0].archive.is_index_sure(&Hash::ZERO));
+    run(&mut peers, |peers| peers[0].archive.missing() == 0);
+    let [peer, _] = &mut peers;
+    // The first was filed after the census, and the others before it.
+    for position in [1, 200, 300] {
+        assert_eq!(peer.archive.find(&Hash::ZERO), Ok(None));
+        let id = history.id(position);
+        let lose = || peer.store.0.lock().unwrap().remove(&Key::Position(&id).bytes()).unwrap();
+        lose();
+        assert_eq!(peer.archive.find(&id), Ok(Some(history.entries[position - 1].clone())));
+        lose();
+        assert_eq!(peer.archive.find_ids(&(id..=id)), Ok(vec![id]));
+    }
+}
+
+#[test]
 fn a_gap_is_fetched_once_with_about_a_third_of_the_link() {
     let history = history(10_000);
     let mut peers: Vec<_> = (0..6).map(|index| history.peer(|at| index > 0 || at < 7)).collect();

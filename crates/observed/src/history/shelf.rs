@@ -74,9 +74,23 @@ impl<'a, R: FnMut(Timestamp) -> Vec<Vec<u8>>> Shelf<'a, R> {
         }
         self.recent.truncate(IN_MEMORY_MAX - 1);
         let segment = Rc::new(Segment::of((self.read)(self.names[at]), self.query));
-        self.stands.insert(at, segment.is_sound.then(|| segment.stands.clone()));
+        // A twin's opening says nothing of what came just before it.
+        let is_twin = record::opened(&segment.records).is_some_and(|it| it < self.names[at]);
+        self.stands.insert(at, (segment.is_sound && !is_twin).then(|| segment.stands.clone()));
         self.recent.push_front((at, segment.clone()));
         segment
+    }
+
+    /// A log that was put back is closed a second time, and this *twin* is kept under a later name
+    /// than its opening gives. Tells its scan what the earlier ones have accounted for.
+    pub fn recall_twins(&mut self, at: usize, this: &Segment, scan: &mut Scan) {
+        let query = self.query;
+        let (names, Some(opened)) = (self.names, record::opened(&this.records)) else { return };
+        for earlier in (0..at).filter(|&it| names[it] >= opened).take(LOOK_BACK_MAX) {
+            let wanted = |it: &&Vec<u8>| record::author(it).is_some_and(|it| query.wants(it));
+            let earlier = self.get(earlier);
+            earlier.records.iter().filter(wanted).for_each(|record| scan.assume(record));
+        }
     }
 
     /// Where the opening of `this` segment may lack a snapshot, tells its scan what the segments

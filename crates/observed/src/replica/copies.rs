@@ -6,7 +6,8 @@
 //!
 //! Nobody can prove that of its disk, so the word of one is never enough. The keepers have more
 //! weight than liars can, or else they are [`KEEPERS`]. We choose them, in an order drawn at each
-//! start, and pass one over only after a long silence. So answering first gains a liar nothing.
+//! start, and pass one over only when it is long silent, very slow or loses its link. So answering
+//! first gains a liar nothing, and neither does holding on to its place.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,6 +34,8 @@ const WINDOW_BYTES: u64 = 256 << 10;
 /// With no progress for so long, a keeper is sent the rest again. After thrice that it is replaced.
 const PATIENCE: Duration = Duration::from_secs(10);
 const ATTEMPTS: u32 = 3;
+/// A keeper that takes less, while our own link has room, goes on with another beside it.
+const KEEPER_BYTES_S_MIN: u64 = 8 << 10;
 
 /// Names the copy of one segment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +68,10 @@ impl Parcel {
         let label = Label { segment, content: Hash::of_bytes(&bytes), bytes: bytes.len() as u64 };
         Some(Parcel { label, bytes })
     }
+
+    pub fn label(&self) -> Label {
+        self.label
+    }
 }
 
 impl Part {
@@ -87,12 +94,20 @@ impl Label {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Transfer {
     sent: u64,
     answered: u64,
     moved_at: Duration,
     attempts: u32,
+    /// For how long our link has had room to spare meanwhile.
+    waited: Duration,
+}
+
+impl Transfer {
+    fn is_slow(&self) -> bool {
+        self.waited > PATIENCE * ATTEMPTS + Duration::from_secs(self.answered / KEEPER_BYTES_S_MIN)
+    }
 }
 
 #[derive(Debug)]
@@ -102,6 +117,7 @@ pub struct Copies {
     keepers: MemberSet,
     /// Those who were passed over, and when. They come after all others.
     silent_at: BTreeMap<MemberId, Duration>,
+    turn_at: Duration,
     /// Secret, and so is the order of keepers that it gives.
     salt: Hash,
     /// Of others' copies: what waits for the disk, and what that has said.
@@ -117,13 +133,14 @@ impl Copies {
             transfers: BTreeMap::new(),
             keepers: MemberSet::new(),
             silent_at: BTreeMap::new(),
+            turn_at: Duration::ZERO,
             unwritten: BTreeMap::new(),
             receipts: BTreeMap::new(),
         }
     }
 
     pub fn forget(&mut self, peer: MemberId) {
-        self.transfers.remove(&peer);
+        self.silent_at.extend(self.transfers.remove(&peer).map(|_| (peer, self.turn_at)));
     }
 
     pub fn take_receipt(&mut self, now: Duration, peer: MemberId, label: Label, held: u64) {
@@ -149,26 +166,31 @@ impl Copies {
             is_ready.then(|| outbox.send(peer, Class::Observed, &Message::Copied(label, held)));
             !is_ready
         });
+        let turn_lasted = now.saturating_sub(std::mem::replace(&mut self.turn_at, now));
         let Some(parcel) = &self.parcel else { return };
         self.transfers.retain(|&peer, transfer| {
             if now > transfer.moved_at + PATIENCE {
                 (transfer.sent, transfer.moved_at) = (transfer.answered, now);
                 transfer.attempts += 1;
             }
-            self.silent_at.extend((transfer.attempts == ATTEMPTS).then_some((peer, now)));
+            if transfer.attempts == ATTEMPTS || transfer.is_slow() {
+                self.silent_at.insert(peer, now);
+            }
             transfer.attempts < ATTEMPTS
         });
-        let mut chosen = self.keepers.union(&self.transfers.keys().copied().collect());
-        while !are_enough(&chosen, me, roster) {
+        let prompt = self.transfers.iter().filter(|(_, it)| !it.is_slow()).map(|(&peer, _)| peer);
+        let mut chosen = self.keepers.union(&prompt.collect());
+        while !are_enough(&chosen, me, roster) && self.transfers.len() < 2 * KEEPERS {
             let others = outbox.routes.ready.difference(&chosen);
-            let others = others.iter().filter(|&peer| roster.active(peer).is_some());
+            let others = (others.iter()).filter(|&peer| {
+                roster.active(peer).is_some() && !self.transfers.contains_key(&peer)
+            });
             let turn = |peer: &MemberId| {
                 (self.silent_at.get(peer), Hash::of("keeper", &(self.salt, peer)))
             };
             let Some(peer) = others.min_by_key(turn) else { break };
             chosen.insert(peer);
-            self.transfers
-                .insert(peer, Transfer { sent: 0, answered: 0, moved_at: now, attempts: 0 });
+            self.transfers.insert(peer, Transfer { moved_at: now, ..Transfer::default() });
         }
         // The keeper that is furthest behind goes first, or a narrow link would starve it.
         let mut transfers = Vec::from_iter(&mut self.transfers);
@@ -186,6 +208,9 @@ impl Copies {
             if transfer.sent == transfer.answered && outbox.room(Class::History) == 0 {
                 transfer.moved_at = now;
             }
+        }
+        if outbox.room(Class::History) > 0 {
+            self.transfers.values_mut().for_each(|transfer| transfer.waited += turn_lasted);
         }
     }
 }

@@ -142,6 +142,12 @@ impl Batch {
         })?;
         Ok((Batch { elapsed, nonce, steps }, &whole[..whole.len() - from.0.len()]))
     }
+
+    /// How many steps the next batch says that it has, without making room for any.
+    pub(crate) fn steps_ahead(mut from: Unpack) -> Result<u64, Flaw> {
+        from.int()?;
+        Ok(from.uint()? >> 1)
+    }
 }
 
 /// In an op, a source's time is counted back from its batch's, and so needs no more to be packed.

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Hash, Timestamp};
+use tidewatch_fleet::{Hash, Timestamp, codec};
 use tidewatch_observed::history::{self, Bookmark, Item, Page, Query};
-use tidewatch_observed::{Enquiry, Label, Parcel, Quality, Source, record};
+use tidewatch_observed::record::Record;
+use tidewatch_observed::state::pack::Pack;
+use tidewatch_observed::state::run::Run;
+use tidewatch_observed::{Enquiry, Label, Message, Parcel, Quality, Source, record};
 
 use super::network::{Disk, Network, id};
 use super::*;
@@ -168,6 +171,72 @@ fn share_beside_liars(members: usize, liars: usize) {
     let label = Label { segment: name, content: Hash::of_bytes(bytes), bytes: 0 };
     assert_eq!(label.unpack(bytes, id(0)), Some(own));
     assert_eq!(label.unpack(bytes, id(1)), None);
+}
+
+/// Whether member 0 of four has a large parcel shared within two minutes, whichever of the others
+/// is a liar that takes nothing and does `mischief` every 20 s.
+fn is_shared_despite(mischief: fn(&mut Network, usize, Label, u64)) -> bool {
+    (1..4).all(|liar| {
+        let mut network = Network::ring(4, &[1, 2]);
+        let mut keepers = Vec::from_iter((0..4).map(|_| Keeper::default()));
+        (0..20).for_each(|seed| network.write(0, &noise(0, 2000, 60, seed)));
+        let own = record::thin(network.nodes[0].disk.log.clone(), id(0));
+        let mut bytes = Vec::new();
+        own.iter().for_each(|record| bytes.chunk(record));
+        let (segment, content) = (Timestamp(1), Hash::of_bytes(&bytes));
+        let label = Label { segment, content, bytes: bytes.len() as u64 };
+        network.nodes[0].replica.share(Parcel::of(segment, own, id(0)).unwrap());
+        network.nodes[liar].disk_is_stuck = true;
+        (1..=6).any(|round| {
+            mischief(&mut network, liar, label, round);
+            keep_for(&mut network, &mut keepers, 20)
+        })
+    })
+}
+
+#[test]
+fn a_keeper_that_keeps_replacing_its_link_does_not_hold_up_sharing() {
+    assert!(is_shared_despite(|network, liar, _, _| {
+        let links = network.links();
+        network.cut_off(|node| node == liar);
+        network.link(links);
+    }));
+}
+
+#[test]
+fn a_keeper_that_takes_a_part_now_and_then_does_not_hold_up_sharing() {
+    assert!(is_shared_despite(|network, liar, label, round| {
+        assert!(round << 15 < label.bytes);
+        network.inject(liar, 0, &Message::Copied(label, round << 15));
+    }));
+}
+
+#[test]
+fn a_liars_copy_puts_no_update_in_another_members_name() {
+    let mut network = Network::ring(2, &[]);
+    network.write(0, &[set("p001/r", 0)]);
+    network.write(0, &[set("fleet/r", 1)]);
+    let query = Query { author: Some(id(0)), ..all_of("fleet/r") };
+    let authors = |copy: &Vec<Vec<u8>>| {
+        let limits = |bookmark| (bookmark, usize::MAX);
+        let page = |at| {
+            history::page_of_copies("p001", &query, limits(at), &[Timestamp(1)], |_| copy.clone())
+        };
+        Vec::from_iter(items(page).into_iter().filter_map(|item| match item {
+            Item::Update { author, .. } => Some(author),
+            Item::Gap(_) => None,
+        }))
+    };
+    let mut copy = record::thin(network.nodes[0].disk.log.clone(), id(0));
+    assert_eq!(authors(&copy), [id(0)]);
+
+    let last = copy.pop().unwrap();
+    let Some((Record::Run(run, check), _)) = record::decode(&last) else { panic!("no run") };
+    let run = Run { author: id(1), ..Run::clone(&run) };
+    let mut forged = last[..1].to_vec();
+    forged.chunk(&codec::encode(&Record::Run(run.into(), check)));
+    copy.push(forged);
+    assert!(!authors(&copy).contains(&id(1)));
 }
 
 /// It writes each day's number, with a clock that is wrong by so many days.

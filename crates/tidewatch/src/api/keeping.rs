@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tidewatch_fleet::{MemberId, Timestamp};
+use tidewatch_observed::Parcel;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::warn;
@@ -47,19 +48,24 @@ async fn share_one(
     me: MemberId,
 ) -> Result<Result<(), DiskError>, Problem> {
     let telemetry = api.node.telemetry();
-    match history::with_files(api, move |segments| segments.parcel(name, me)).await? {
-        Err(error) => return Ok(Err(error)),
-        Ok(None) => {}
-        Ok(Some(parcel)) => {
+    loop {
+        let parcel = match history::with_files(api, move |it| it.parcel(name, me)).await? {
+            Ok(parcel) => parcel,
+            Err(error) => return Ok(Err(error)),
+        };
+        let sent = parcel.as_ref().map(Parcel::label);
+        if let Some(parcel) = parcel {
             telemetry.with(|replica, _, _| replica.share(parcel)).await?;
             let began = Instant::now();
             while !telemetry.with(|replica, _, _| replica.is_shared()).await? {
                 sleep(pause(began)).await;
             }
         }
+        match history::with_files(api, move |it| it.note_sent(name, me, sent)).await? {
+            Ok(false) => {}
+            noted => return Ok(noted.map(drop)),
+        }
     }
-    let next = name.after(Duration::from_millis(1));
-    history::with_files(api, move |segments| segments.note_shared(next)).await
 }
 
 /// Writes down what neighbours send. A disk that is short takes none, so they look elsewhere.

@@ -103,8 +103,8 @@ pub async fn trend(
         history::query(&api, staleness, &asked.key, asked.author.as_deref(), written).await?;
     history::await_flush(&api).await?;
 
-    let (mut found, mut gaps) = (trend::Trend::new(from, width_ms, count as usize), Vec::new());
-    let mut bookmark = None;
+    let mut found = trend::Trend::new(from, width_ms, count as usize).with_lateness(late);
+    let (mut gaps, mut bookmark) = (Vec::new(), None);
     loop {
         let Page { mut items, next } =
             history::read(&api, query.clone(), bookmark, PAGE_BYTES_MAX).await?;

@@ -16,9 +16,10 @@ use crate::runtime::{Stopped, need_to_upgrade};
 
 /// Many ticks, so that a node which is merely busy answers with what it holds now.
 pub const WAIT_MAX: Duration = Duration::from_secs(1);
-const LOOK_EVERY: Duration = Duration::from_secs(2);
-/// A node that has done nothing for this long has not heard the fleet either.
-const LIVE_FOR: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A last word of `live` may rest on evidence that was 25 s old, and the promise is 30. After a
+/// pause of three seconds the node itself takes all its evidence for void.
+const LIVE_FOR: Duration = Duration::from_secs(4);
 
 #[derive(Clone)]
 pub struct Vitals {
@@ -80,8 +81,8 @@ pub async fn follow(api: Api) {
 }
 
 async fn ask(api: &Api) -> Result<Vitals, Stopped> {
-    let handle = api.node.clone();
+    let (handle, asked) = (api.node.clone(), Instant::now());
     let vitals = api.node.with(move |node, now, _| Vitals::of(node, now, handle.meters())).await?;
-    *api.vitals.0.lock().expect("no holder panics") = Some((Instant::now(), vitals.clone()));
+    *api.vitals.0.lock().expect("no holder panics") = Some((asked, vitals.clone()));
     Ok(vitals)
 }

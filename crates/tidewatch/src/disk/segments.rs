@@ -247,18 +247,16 @@ impl Segments {
         outcome
     }
 
-    /// Of our own, only ever the very oldest. Or else a copy, first if those take more room than our
+    /// Of our own, only ever the very oldest. Or else copies, first if those take more room than our
     /// own. False if nothing may go.
     pub(super) fn remove_oldest_shared(&self) -> Result<bool, DiskError> {
         let oldest = |kind| Some((self.list(kind).first()?.0, kind));
         let is_shared = |&(opened, _): &(Timestamp, _)| Some(opened) < self.shared_before();
         let own = [THINNED, WHOLE].into_iter().find_map(oldest).filter(is_shared);
-        let mut copies = self.copies();
-        let own = own.filter(|_| self.bytes() >= copies.bytes());
-        match (own, copies.take_next_to_go()) {
-            (Some((opened, kind)), _) => self.remove(opened, kind).map(|()| true),
-            (None, Some((kind, (name, _)))) => self.remove(name, &kind).map(|()| true),
-            (None, None) => Ok(false),
+        let copies = self.copies();
+        match own.filter(|_| self.bytes() >= copies.bytes()) {
+            Some((opened, kind)) => self.remove(opened, kind).map(|()| true),
+            None => self.remove_some(copies),
         }
     }
 

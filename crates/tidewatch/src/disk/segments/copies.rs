@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use tidewatch_fleet::{MemberId, Timestamp};
@@ -18,8 +19,12 @@ use crate::files::flush_folder_of;
 const FROM: &str = "from-";
 /// What the smallest copy counts as, which bounds the number of files.
 const FILE_BYTES_MIN: u64 = 16 << 10;
+/// For each listing of the folder, when the disk is short.
+const FREED_BYTES_MIN: u64 = 4 << 20;
 /// The name of a member's copy that is still arriving.
 const ARRIVING: Timestamp = Timestamp(u64::MAX);
+/// Different segments that a member may send under one name. Each takes an old disk.
+const TWINS_MAX: u64 = 8;
 
 /// Each member's latest copy in this start, and how much of it is here.
 #[derive(Default)]
@@ -48,6 +53,20 @@ impl Segments {
         Ok(Parcel::of(name, records, me))
     }
 
+    /// Notes that keepers have flushed the parcel that was `sent` of a segment. False if that has
+    /// been closed again meanwhile with more in it, as happens to a log that was put back.
+    pub fn note_sent(
+        &self,
+        name: Timestamp,
+        me: MemberId,
+        sent: Option<Label>,
+    ) -> Result<bool, DiskError> {
+        if self.parcel(name, me)?.map(|it| it.label()) != sent {
+            return Ok(false);
+        }
+        self.note_shared(Timestamp(name.0 + 1)).map(|()| true)
+    }
+
     /// Gives how many bytes of the copy are here. That is all of them only once it is flushed.
     pub fn keep(
         &self,
@@ -58,7 +77,7 @@ impl Segments {
         let (label, arriving) = (part.label, self.path(ARRIVING, &kind(author)));
         let last = arrivals.0.remove(&author).filter(|(last, _)| *last == label);
         let mut held = last.map_or(0, |(_, held)| held);
-        if (part.offset..part.end()).contains(&held) && label.segment != ARRIVING {
+        if (part.offset..part.end()).contains(&held) && label.segment.0 < ARRIVING.0 - TWINS_MAX {
             let write = || {
                 fs::create_dir_all(&self.folder)?;
                 let mut options = File::options();
@@ -70,13 +89,32 @@ impl Segments {
             if let Some(bytes) = write().map_err(DiskError::at("write", &arriving))? {
                 self.remove(ARRIVING, &kind(author))?;
                 let Some(records) = label.unpack(&bytes, author) else { return Ok(0) };
-                self.put(label.segment, &kind(author), &records)?;
+                self.put_copy(label.segment, &kind(author), records)?;
                 flush_folder_of(&self.folder).map_err(DiskError::at("create", &self.folder))?;
             }
             held = part.end();
         }
         arrivals.0.insert(author, (label, held));
         Ok(held)
+    }
+
+    /// An author on an old disk closes a segment a second time, without what it has lost. The first
+    /// copy may be all that is left of that, so only more of the same takes a copy's place.
+    fn put_copy(
+        &self,
+        name: Timestamp,
+        kind: &str,
+        records: Vec<Vec<u8>>,
+    ) -> Result<(), DiskError> {
+        for name in (name.0..name.0 + TWINS_MAX).map(Timestamp) {
+            match Log::read(&self.path(name, kind)) {
+                Err(error) if error.is_gone() => return self.put(name, kind, &records),
+                Ok(held) if records.starts_with(&held) => return self.put(name, kind, &records),
+                Ok(held) if held.starts_with(&records) => return self.put(name, kind, &held),
+                _ => {}
+            }
+        }
+        Err(DiskError::at("create", &self.path(name, kind))(ErrorKind::AlreadyExists.into()))
     }
 
     /// As [`Segments::page`], from the copies that `author`, who is called `name`, has sent.
@@ -97,10 +135,13 @@ impl Segments {
         let mut copies = self.copies();
         for (kind, held) in &mut copies.0 {
             let newest = held.iter().rev().find(|(name, _)| *name != ARRIVING).map(|it| it.0);
-            let is_old = |(name, _): &mut (Timestamp, u64)| {
-                newest
-                    .zip(retention.own_days)
-                    .is_some_and(|(now, days)| now.since(*name) >= DAY * days)
+            // A new disk takes its first name from its clock, so ours has to agree.
+            let kept_for =
+                |name| fs::metadata(self.path(name, kind)).ok()?.modified().ok()?.elapsed().ok();
+            let is_old = |&mut (name, _): &mut (Timestamp, u64)| {
+                newest.zip(retention.own_days).is_some_and(|(now, days)| {
+                    now.since(name) >= DAY * days && kept_for(name) >= Some(DAY * days)
+                })
             };
             held.extract_if(.., is_old).try_for_each(|(name, _)| self.remove(name, kind))?;
         }
@@ -112,6 +153,19 @@ impl Segments {
             bytes -= size;
         }
         Ok(())
+    }
+
+    /// Some at a time, since a listing for each of a liar's smallest would take hours. False if
+    /// there were none.
+    pub(super) fn remove_some(&self, mut copies: Copies) -> Result<bool, DiskError> {
+        let mut freed = 0;
+        while freed < FREED_BYTES_MIN
+            && let Some((kind, (name, size))) = copies.take_next_to_go()
+        {
+            self.remove(name, &kind)?;
+            freed += size;
+        }
+        Ok(freed > 0)
     }
 
     pub(super) fn copies(&self) -> Copies {
@@ -132,7 +186,7 @@ impl Copies {
         self.0.values().flatten().map(|(_, bytes)| bytes).sum()
     }
 
-    pub fn take_next_to_go(&mut self) -> Option<(String, (Timestamp, u64))> {
+    fn take_next_to_go(&mut self) -> Option<(String, (Timestamp, u64))> {
         let some = self.0.iter_mut().filter(|(_, held)| !held.is_empty());
         let (kind, held) = some.max_by_key(|(_, held)| held.iter().map(|it| it.1).sum::<u64>())?;
         Some((kind.clone(), held.remove(0)))

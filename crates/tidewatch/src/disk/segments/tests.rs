@@ -2,7 +2,8 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Crypto, Hash, Now, trial};
 use tidewatch_observed::history::Item;
-use tidewatch_observed::{Action, Chore, Config, Content, Output, Replica, Update};
+use tidewatch_observed::state::pack::Pack;
+use tidewatch_observed::{Action, Chore, Config, Content, Label, Output, Part, Replica, Update};
 
 use super::*;
 
@@ -140,4 +141,98 @@ fn the_member_that_has_sent_most_loses_its_oldest_copies() {
     segments.expire(ME, Retention { own_mb: 1, ..Retention::default() }, day(0)).unwrap();
     assert_eq!(segments.list("from-1").len(), 3);
     assert_eq!(segments.names(&["from-2"]), Vec::from_iter((23..30).map(day)));
+}
+
+/// The open log of a node that starts on `log`, once it has added each of these amounts.
+fn log_after(mut log: Vec<Vec<u8>>, clock: Timestamp, amounts: &[i64]) -> Vec<Vec<u8>> {
+    let (mut replica, now) = (replica(log.clone()), Now { wall: clock, uptime: Duration::ZERO });
+    for &amount in amounts {
+        let (update, mut out) =
+            (Update { key: "p001/n".into(), action: Action::Add(amount) }, vec![]);
+        replica.write(now, &[update], &mut out).unwrap();
+        for output in out {
+            match output {
+                Output::Disk(Chore::Save(records)) => log.extend(records),
+                Output::Disk(Chore::Roll { opening, .. }) => log = opening,
+                other => panic!("{other:?}"),
+            }
+        }
+        replica.flushed(now, &mut Vec::new());
+    }
+    log
+}
+
+fn keep(keeper: &Segments, segment: &[Vec<u8>]) {
+    let (name, mut bytes) = (record::opened(segment).unwrap(), Vec::new());
+    record::thin(segment.into(), ME).iter().for_each(|record| bytes.chunk(record));
+    let label = Label { segment: name, content: Hash::of_bytes(&bytes), bytes: bytes.len() as u64 };
+    let held = keeper.keep(&mut Arrivals::default(), ME, &Part { label, offset: 0, bytes });
+    assert_eq!(held.unwrap(), label.bytes);
+}
+
+fn amounts_in_copies(keeper: &Segments) -> Vec<i64> {
+    let (key, from, to) = ("p001/n".into(), Timestamp(0), Timestamp(u64::MAX));
+    let query = Query { key, author: Some(ME), from, to, after: None, through: None };
+    let page = |bookmark| keeper.page_of_copies((ME, "p001"), &query, (bookmark, usize::MAX));
+    let pages = std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next?))));
+    let amount = |item| match item {
+        Item::Update { action: Action::Add(amount), .. } => Some(amount),
+        _ => None,
+    };
+    pages.flat_map(|page| page.items).filter_map(amount).collect()
+}
+
+#[test]
+fn an_author_on_an_old_disk_does_not_replace_the_copy_of_what_it_lost() {
+    let data = tempfile::tempdir().unwrap();
+    let keeper = Segments::at(data.path());
+    let backup = log_after(Vec::new(), day(0), &[1, 2]);
+    let [lost, later] = [3, 4].map(|amount| log_after(backup.clone(), day(0), &[amount]));
+    for segment in [&backup, &lost, &later, &lost, &backup, &later] {
+        keep(&keeper, segment);
+    }
+    assert_eq!(amounts_in_copies(&keeper), [2, 3, 4]);
+    assert_eq!(keeper.list("from-0").len(), 2);
+}
+
+#[test]
+fn an_authors_wrong_clock_ages_none_of_its_copies() {
+    let data = tempfile::tempdir().unwrap();
+    let (keeper, week) =
+        (Segments::at(data.path()), Retention { own_days: Some(7), ..Retention::default() });
+    keep(&keeper, &log_after(Vec::new(), day(0), &[1, 2]));
+    keep(&keeper, &log_after(Vec::new(), day(3650), &[3, 4]));
+    keeper.expire(MemberId(1), week, day(0)).unwrap();
+    assert_eq!(amounts_in_copies(&keeper), [2, 4]);
+
+    for (name, _) in keeper.list("from-0") {
+        let copy = fs::File::open(keeper.path(name, "from-0")).unwrap();
+        copy.set_modified(std::time::SystemTime::now() - DAY * 8).unwrap();
+    }
+    keeper.expire(MemberId(1), week, day(0)).unwrap();
+    assert_eq!(amounts_in_copies(&keeper), [4]);
+}
+
+#[test]
+fn a_segment_that_is_closed_again_while_it_is_sent_does_not_count_as_shared() {
+    let data = tempfile::tempdir().unwrap();
+    let (segments, backup) = (Segments::at(data.path()), log_after(Vec::new(), day(0), &[1, 2]));
+    let (name, (mut log, _)) =
+        (record::opened(&backup).unwrap(), Log::open(&segments.log).unwrap());
+    let [first, second] = [backup.clone(), log_after(backup, day(0), &[3])].map(|records| {
+        log.replace(&records).and_then(|()| segments.close(name)).unwrap();
+        segments.parcel(name, ME).unwrap().map(|it| it.label())
+    });
+    assert!(!segments.note_sent(name, ME, first).unwrap() && segments.shared_before().is_none());
+    assert!(segments.note_sent(name, ME, second).unwrap() && segments.shared_before() > Some(name));
+}
+
+#[test]
+fn a_short_disk_is_not_listed_anew_for_each_of_a_liars_smallest_copies() {
+    let data = tempfile::tempdir().unwrap();
+    let segments = Segments::at(data.path());
+    fs::create_dir(&segments.folder).unwrap();
+    (0..1000).for_each(|at| fs::write(segments.path(day(at), "from-1"), [0]).unwrap());
+    let listings = (0..).take_while(|_| segments.remove_oldest_shared().unwrap()).count();
+    assert!(listings < 10 && segments.list("from-1").is_empty(), "{listings}");
 }
