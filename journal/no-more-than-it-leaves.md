@@ -42,6 +42,7 @@ Keys have no owners, and giving them some would put a token's name beside each o
 its writes add and credited with what they free, and the charges are scaled down when they come to more than is there. They are
 saved only when one has moved by a hundredth of the room. A lost disk forgets them, which gives each token half of what is left.
 An honest token that holds over a third of the room can be stopped from growing by a greedy one: split its work among several.
+(That has since been [mended](a20-a-greedy-token-stopped-an-honest-one.md).)
 
 ## The disk
 

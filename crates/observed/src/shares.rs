@@ -3,6 +3,9 @@
 //! A client is charged for what its writes add, and credited with what they free. Keys have no
 //! owners, so what one frees of another's is credited to the wrong one. The charges are therefore
 //! cut back, in proportion, whenever they add up to more than there is.
+//!
+//! What is left shrinks as others come, which could stop a client that is already at work. So as much
+//! again as a client holds is set aside for it, as far as its share went when it took that.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +14,14 @@ use serde::{Deserialize, Serialize};
 use crate::state::usage::{QUOTA, Usage};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shares(BTreeMap<String, Usage>);
+pub struct Shares(BTreeMap<String, Share>);
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Share {
+    held: Usage,
+    /// It may hold this much, whatever others take.
+    assured: Usage,
+}
 
 /// What the keys that a write touches take, before it and after.
 #[derive(Debug, Clone, Copy)]
@@ -23,44 +33,60 @@ pub(crate) struct Change {
 impl Shares {
     /// Whether `client` may make a change that leaves the node using `used`.
     pub(crate) fn allow(&self, client: &str, change: Change, used: Usage) -> bool {
-        let held = self.after(client, change);
-        let fits = |of: fn(Usage) -> usize| {
-            of(change.after) <= of(change.before) || of(held) + of(used) <= of(QUOTA)
-        };
+        let (held, limit) = (self.after(client, change), self.limit(client, change, used));
+        let fits =
+            |of: fn(Usage) -> usize| of(change.after) <= of(change.before) || of(held) <= of(limit);
         fits(|it| it.keys) && fits(|it| it.bytes)
     }
 
-    pub(crate) fn charge(&mut self, client: &str, change: Change) {
-        self.0.insert(client.into(), self.after(client, change));
+    pub(crate) fn charge(&mut self, client: &str, change: Change, used: Usage) {
+        let (held, limit) = (self.after(client, change), self.limit(client, change, used));
+        let assured = each(|of| of(limit).min(2 * of(held)));
+        self.0.insert(client.into(), Share { held, assured });
     }
 
     pub(crate) fn cut_back_to(&mut self, used: Usage) {
-        let keys = self.0.values().map(|it| it.keys).sum::<usize>().max(used.keys).max(1);
-        let bytes = self.0.values().map(|it| it.bytes).sum::<usize>().max(used.bytes).max(1);
-        for held in self.0.values_mut() {
-            *held = Usage {
-                keys: held.keys * used.keys / keys,
-                bytes: held.bytes * used.bytes / bytes,
-            };
+        let charged = each(|of| self.0.values().map(|it| of(it.held)).sum());
+        for Share { held, assured } in self.0.values_mut() {
+            *held = each(|of| of(*held) * of(used) / of(charged).max(of(used)).max(1));
+            *assured = each(|of| of(*assured).min(2 * of(*held)));
         }
     }
 
     /// Whether some client's charge has moved by a hundredth of the room since `saved`.
     pub fn has_moved_since(&self, saved: &Shares) -> bool {
-        self.0.iter().any(|(client, now)| {
-            let then = saved.0.get(client).copied().unwrap_or_default();
+        self.0.iter().any(|(client, Share { held: now, .. })| {
+            let then = saved.of(client).held;
             now.keys.abs_diff(then.keys) > QUOTA.keys / 100
                 || now.bytes.abs_diff(then.bytes) > QUOTA.bytes / 100
         })
     }
 
-    fn after(&self, client: &str, Change { before, after }: Change) -> Usage {
-        let held = self.0.get(client).copied().unwrap_or_default();
-        Usage {
-            keys: (held.keys + after.keys).saturating_sub(before.keys),
-            bytes: (held.bytes + after.bytes).saturating_sub(before.bytes),
-        }
+    fn of(&self, client: &str) -> Share {
+        self.0.get(client).copied().unwrap_or_default()
     }
+
+    fn after(&self, client: &str, Change { before, after }: Change) -> Usage {
+        let held = self.of(client).held;
+        each(|of| (of(held) + of(after)).saturating_sub(of(before)))
+    }
+
+    /// Half of what others neither hold nor are assured of, or what `client` was assured of.
+    fn limit(&self, client: &str, change: Change, used: Usage) -> Usage {
+        let (held, assured) = (self.after(client, change), self.of(client).assured);
+        each(|of| {
+            let others = self.0.iter().filter(|(other, _)| *other != client);
+            let set_aside: usize =
+                others.map(|(_, it)| of(it.assured).saturating_sub(of(it.held))).sum();
+            let left = (of(QUOTA) + of(held)).saturating_sub(of(used) + set_aside);
+            (left / 2).max(of(assured))
+        })
+    }
+}
+
+/// Works the same sum out for keys and for bytes.
+fn each(sum: impl Fn(fn(Usage) -> usize) -> usize) -> Usage {
+    Usage { keys: sum(|it| it.keys), bytes: sum(|it| it.bytes) }
 }
 
 #[cfg(test)]
@@ -76,7 +102,7 @@ mod tests {
             if !shares.allow("greedy", change, next) {
                 break assert!(shares.allow("alarms", change, next));
             }
-            shares.charge("greedy", change);
+            shares.charge("greedy", change, next);
             used = next;
         }
         assert_eq!(used.bytes, QUOTA.bytes / 2);

@@ -249,6 +249,36 @@ fn a_token_past_its_keys_is_told_that_it_is_full_and_leaves_room_for_alarms() {
 }
 
 #[test]
+fn a_dozen_greedy_tokens_leave_one_that_is_at_work_its_room_to_grow() {
+    let mut fleet = Fleet::live(4);
+    let (url, tokens) = (format!("http://{}", fleet.nodes[0].api), Tokens::at(&fleet.folder(0)));
+    let client = |name: &str| Client::new(&url, &tokens.issue(name, Role::Telemetry).unwrap());
+    let batch = |name: &str, keys: std::ops::Range<usize>| -> Value {
+        keys.map(|key| json!({"key": format!("p001/{name}/{key}"), "set": 1})).collect()
+    };
+    let honest = client("honest");
+    for first in (0..70_000).step_by(10_000) {
+        write(&honest, batch("honest", first..first + 10_000));
+    }
+    for name in (0..12).map(|number| format!("greedy{number}")) {
+        let (greedy, mut taken) = (client(&name), 0);
+        for step in [10_000, 1000, 100, 10] {
+            while refusal(&greedy, batch(&name, taken..taken + step)).is_none() {
+                taken += step;
+            }
+        }
+    }
+    write(&honest, batch("honest", 70_000..80_000));
+
+    fleet.kill(0);
+    fleet.start(0);
+    eventually("the node answers", || honest.get::<Value>("/v1/status").ok());
+    write(&honest, batch("honest", 80_000..90_000));
+    write(&honest, batch("honest", 90_000..100_000));
+    assert_eq!(refusal(&honest, batch("honest", 100_000..100_001)), Some((409, "full".into())));
+}
+
+#[test]
 fn updates_survive_a_kill_and_a_lost_disk_and_their_author() {
     let mut fleet = Fleet::live(4);
     let add = |fleet: &Fleet, amount| {

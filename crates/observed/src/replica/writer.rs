@@ -250,13 +250,15 @@ impl Writer {
         let change = Change { before, after };
         let only_frees = updates.iter().all(|update| update.action.takes_away());
         // The exact figures take a walk over every key, so they wait until the quick one says no.
-        if !only_frees && !self.shares.allow(client, change, next.footprint()) {
+        let mut used = next.footprint();
+        if !only_frees && !self.shares.allow(client, change, used) {
             self.shares.cut_back_to(self.tip.usage());
-            if !self.shares.allow(client, change, next.usage()) {
+            used = next.usage();
+            if !self.shares.allow(client, change, used) {
                 return Err(WriteError::OverShare);
             }
         }
-        self.shares.charge(client, change);
+        self.shares.charge(client, change, used);
         Ok(())
     }
 
