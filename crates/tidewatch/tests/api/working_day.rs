@@ -140,8 +140,9 @@ fn a_crew_boards_is_relieved_loses_its_vessel_and_is_overridden() {
     );
     // Decisions that follow within a second may share an agreed time.
     let first_at = |time| times.iter().position(|it| it == time).unwrap() + 1;
-    let between = (first_at(&times[3])..first_at(&times[5])).map(|position| position.to_string());
-    let found = column(&format!("--from {} --to {}", times[3], times[5]), 0);
+    let to = times[5..].iter().find(|&time| *time != times[3]).unwrap();
+    let between = (first_at(&times[3])..first_at(to)).map(|position| position.to_string());
+    let found = column(&format!("--from {} --to {to}", times[3]), 0);
     assert!(found.contains(&"4".into()) && found.iter().cloned().eq(between), "{found:?}");
     assert_eq!(api.get("/v1/order.csv").text, day.run("p001", "log --csv"));
 
