@@ -25,6 +25,8 @@ use crate::{DATAGRAM_BYTES_MAX, Lane, Payload, TICK};
 const WHOLE_BYTES_MAX: usize = 600;
 /// A fleet this small is linked all to all, and needs no second hop between platforms.
 pub(super) const DIRECT_MEMBERS_MAX: usize = 25;
+/// The neighbours that spread a remote member's sign of life. The thinnest link has no more.
+const SPONSORS: usize = 4;
 /// A longer sum is of a rough round, which has no link to spare and is late anyway.
 const ECHO_BYTES_MAX: usize = DATAGRAM_BYTES_MAX / 2;
 /// With less than one part in this many of all weight to spare, a few latecomers hold up a round.
@@ -124,8 +126,34 @@ impl Gossip {
         self.spread((note.id().author(), from), paths, Message::Note(note), mesh);
     }
 
+    /// Whether a sign of life from this node would find too few of its relays.
+    pub fn is_remote(&self, mesh: &Mesh) -> bool {
+        let grid = mesh.grid();
+        let relays: MemberSet = grid.lines_of(self.me).flat_map(|line| grid.relays(line)).collect();
+        relays.overlap(mesh.responsive()) * 4 < relays.len() * 3
+    }
+
+    /// A remote member's takes a hop more: a few of its neighbours each send it along their own row.
     pub fn spread_sign(&mut self, from: MemberId, sign: SignOfLife, mesh: &Mesh) {
-        self.spread((sign.author, from), 2, Message::SignOfLife(sign), mesh);
+        let (grid, message) = (mesh.grid(), Message::SignOfLife(sign));
+        if !sign.is_remote {
+            return self.spread((sign.author, from), 2, message, mesh);
+        }
+        let mut peers = MemberSet::new();
+        if sign.author == self.me {
+            let mut neighbours = Vec::from_iter(mesh.responsive().iter());
+            neighbours.sort_by_key(|&peer| !grid.is_relay(peer));
+            peers.extend(neighbours.into_iter().take(SPONSORS));
+        } else if let Some((relay, row)) = self.relays.iter().zip(grid.lines_of(self.me)).next() {
+            if from == sign.author {
+                peers.extend(grid.relays(row));
+            }
+            if from == sign.author || grid.members(row).contains(from) {
+                peers.extend(relay.subscribers.iter());
+            }
+            peers.remove(sign.author);
+        }
+        self.outbox.push((peers, message));
     }
 
     fn spread(

@@ -3,6 +3,9 @@
 //! An alarm goes up when a crew's vessel is dark, and any liar can claim a route to it. A voter is
 //! seen to sign rounds. A member of weight 0 signs the time every few seconds instead, and that takes
 //! the two hops of the grid. Each sign counts once, and only while it is recent.
+//!
+//! Clocks may differ by minutes, so a date alone can't say how recent. But a sign was made no longer
+//! after the one before it than their dates are apart, so a liar gains nothing by doling out old ones.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,8 +19,8 @@ use super::Node;
 const INTERVAL: Duration = Duration::from_secs(3);
 /// So that one may be late, or lost.
 const COUNTS_FOR: Duration = Duration::from_secs(7);
-/// A liar's own signs are passed on no more often than this.
-const GAP_MIN: Duration = Duration::from_secs(1);
+/// A neighbour has no more of one member's signs checked, or passed on, than one in this time.
+const GAP_MIN: Duration = Duration::from_secs(2);
 /// Either clock may be wrong by half of it.
 const DATE_ERROR_MAX: Duration = CLOCK_ERROR_MAX.saturating_mul(2);
 
@@ -25,18 +28,49 @@ const DATE_ERROR_MAX: Duration = CLOCK_ERROR_MAX.saturating_mul(2);
 pub struct SignOfLife {
     pub author: MemberId,
     pub date: Timestamp,
+    /// Its author is linked to too few of its relays, as on a thin link.
+    pub is_remote: bool,
     pub signature: Signature,
 }
 
 #[derive(Default)]
 pub(super) struct SignsOfLife {
     due_at: Duration,
-    /// The date of each member's latest, and when it came.
+    /// The date of this node's latest, and when it was made.
+    given: Option<(Timestamp, Duration)>,
+    /// The date of each member's latest, and the last moment at which it can have been made.
     heard: BTreeMap<MemberId, (Timestamp, Duration)>,
+    /// By neighbour and author.
+    checked_at: BTreeMap<(MemberId, MemberId), Duration>,
 }
 
-fn digest(author: MemberId, date: Timestamp) -> Hash {
-    Hash::of("sign of life", &(author, date))
+impl SignsOfLife {
+    /// When the clock is set back, dates only slow down until it has caught up with them.
+    fn next_date(&mut self, now: Duration, time: Timestamp) -> Timestamp {
+        let run_on = self.given.map(|(date, at)| date.after((now - at) * 15 / 16));
+        let date = run_on.unwrap_or(time).clamp(time, time.after(CLOCK_ERROR_MAX));
+        self.given = Some((date, now));
+        date
+    }
+
+    fn may_check(&mut self, now: Duration, from: MemberId, author: MemberId) -> bool {
+        let is_due = self.checked_at.get(&(from, author)).is_none_or(|&at| now >= at + GAP_MIN);
+        if is_due {
+            self.checked_at.insert((from, author), now);
+        }
+        is_due
+    }
+
+    /// An eighth is allowed for dates that run slow.
+    fn hear(&mut self, now: Duration, author: MemberId, date: Timestamp) {
+        let last = self.heard.get(&author);
+        let made_by = last.map_or(now, |&(last, made_by)| made_by + date.since(last) * 9 / 8);
+        self.heard.insert(author, (date, made_by.min(now)));
+    }
+}
+
+fn digest(author: MemberId, date: Timestamp, is_remote: bool) -> Hash {
+    Hash::of("sign of life", &(author, date, is_remote))
 }
 
 impl Node {
@@ -48,29 +82,38 @@ impl Node {
         self.signs_of_life.due_at = now.uptime + INTERVAL;
         let is_linked = |id| id == self.me || self.mesh.responsive().contains(id);
         if !roster.all_active().all(|(id, _)| is_linked(id)) {
-            let (author, date) = (self.me, self.fleet_time(now));
-            let signature =
-                self.agreement.crypto.sign(&self.key, Purpose::Word, digest(author, date));
-            self.gossip.spread_sign(author, SignOfLife { author, date, signature }, &self.mesh);
+            let (author, time) = (self.me, self.fleet_time(now));
+            let date = self.signs_of_life.next_date(now.uptime, time);
+            let is_remote = self.gossip.is_remote(&self.mesh);
+            let digest = digest(author, date, is_remote);
+            let signature = self.agreement.crypto.sign(&self.key, Purpose::Word, digest);
+            let sign = SignOfLife { author, date, is_remote, signature };
+            self.gossip.spread_sign(author, sign, &self.mesh);
         }
     }
 
     pub(super) fn receive_sign_of_life(&mut self, now: Now, from: MemberId, sign: SignOfLife) {
-        let (SignOfLife { author, date, signature }, time) = (sign, self.fleet_time(now));
+        let (SignOfLife { author, date, is_remote, signature }, time) =
+            (sign, self.fleet_time(now));
         let member = self.agreement.roster().active(author).filter(|member| member.weight == 0);
-        let last = self.signs_of_life.heard.get(&author);
+        let is_new = self.signs_of_life.heard.get(&author).is_none_or(|&(last, _)| date > last);
         let statement = |key| Statement {
             key,
             purpose: Purpose::Word,
-            digest: digest(author, date),
+            digest: digest(author, date, is_remote),
             signature,
         };
+        // Only the author's own copy is passed on, so another that came first must not hide it.
         if author != self.me
-            && last.is_none_or(|&(last, came_at)| date > last && now.uptime >= came_at + GAP_MIN)
+            && (is_new || from == author)
             && time.since(date).max(date.since(time)) <= DATE_ERROR_MAX
-            && member.is_some_and(|member| self.agreement.crypto.verify(&statement(member.key)))
+            && let Some(member) = member
+            && self.signs_of_life.may_check(now.uptime, from, author)
+            && self.agreement.crypto.verify(&statement(member.key))
         {
-            self.signs_of_life.heard.insert(author, (date, now.uptime));
+            if is_new {
+                self.signs_of_life.hear(now.uptime, author, date);
+            }
             self.gossip.spread_sign(from, sign, &self.mesh);
         }
     }
@@ -82,7 +125,7 @@ impl Node {
             id == self.me
                 || self.following.is_on()
                 || self.mesh.responsive().contains(id)
-                || last.is_some_and(|&(_, came_at)| now.uptime < came_at + COUNTS_FOR)
+                || last.is_some_and(|&(_, made_by)| now.uptime < made_by + COUNTS_FOR)
         };
         let members = self.agreement.roster().all_active();
         members.filter(|&(id, member)| member.weight == 0 && !is_heard(id)).map(|it| it.0).collect()

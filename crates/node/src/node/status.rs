@@ -137,6 +137,17 @@ impl Node {
         routed.difference(&unseen)
     }
 
+    /// Whom an alarm takes to be there. In a cut no rounds show who signs, so a voter must be linked.
+    pub fn heard(&self, now: Now) -> MemberSet {
+        let in_reach = self.in_reach(now);
+        if self.following.is_on() || self.progress.has_moved_within(now, MOVING) {
+            return in_reach;
+        }
+        let mut unlinked = self.agreement.roster().voters().difference(self.mesh.responsive());
+        unlinked.remove(self.me);
+        in_reach.difference(&unlinked)
+    }
+
     /// Routes are hearsay, and a round may be slow. Both failing at once is a cut.
     pub(super) fn notice_cut(&mut self, now: Now) {
         let (roster, stalled) =

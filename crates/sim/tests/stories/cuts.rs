@@ -141,33 +141,6 @@ fn a_liars_routes_add_nothing_to_the_margin() -> Outcome {
     Ok(())
 }
 
-#[test]
-fn a_vessel_with_no_vote_is_heard_everywhere_until_it_dies_whatever_a_liar_claims() -> Outcome {
-    let (mut layout, vessel, liar) = (Layout::new(49, Profile::GEO), 48, 0);
-    layout.weights[vessel] = 0;
-    let mut fleet = Fleet::found(layout, 1);
-    fleet.hosts[liar].corrupt(Character::Withhold);
-    (0..49).for_each(|host| fleet.start(host));
-    fleet.settle(seconds(60))?;
-    fleet.run(seconds(20))?;
-    assert!(status(&fleet, vessel).peers < 30);
-    let hearing = |fleet: &Fleet| {
-        let hears = |host: &&tidewatch_sim::Host| {
-            let in_reach = host.node().unwrap().in_reach(host.clock(fleet.now()));
-            in_reach.contains(fleet.hosts[vessel].member)
-        };
-        fleet.hosts[liar + 1..vessel].iter().filter(hears).count()
-    };
-    for _ in 0..12 {
-        fleet.run(seconds(5))?;
-        assert_eq!(hearing(&fleet), 47);
-    }
-    fleet.hosts[vessel].crash();
-    fleet.run(seconds(10))?;
-    assert_eq!(hearing(&fleet), 0);
-    Ok(())
-}
-
 /// A new epoch has no round yet to show who signs.
 #[test]
 fn the_margin_neither_takes_a_liars_word_nor_vanishes_as_an_epoch_begins() -> Outcome {

@@ -3,6 +3,7 @@
 
 mod behind;
 mod cuts;
+mod dark_vessels;
 mod deadlines;
 mod disks;
 mod lateness;

@@ -67,8 +67,8 @@ impl LastHeard {
 
 pub async fn listen(api: Api) -> Result<(), Problem> {
     loop {
-        let (now, in_reach) = api.node.with(|node, now, _| (now, node.in_reach(now))).await?;
-        api.hearing.note(now, &in_reach);
+        let (now, heard) = api.node.with(|node, now, _| (now, node.heard(now))).await?;
+        api.hearing.note(now, &heard);
         tokio::time::sleep(HEARTBEAT).await;
     }
 }

@@ -1,0 +1,188 @@
+//! What a liar can do to the alarm for a dark vessel, with true signs of life or false routes.
+
+use std::collections::VecDeque;
+
+use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_liars::Step;
+use tidewatch_node::Input;
+use tidewatch_node::wire::SignOfLife;
+
+use super::*;
+
+const VESSEL: usize = 48;
+
+/// The vessel has weight 0, and the first host claims a route to everyone.
+fn fleet_with_a_liar() -> Result<Fleet, Violation> {
+    let mut layout = Layout::new(VESSEL + 1, Profile::GEO);
+    layout.weights[VESSEL] = 0;
+    let mut fleet = Fleet::found(layout, 1);
+    fleet.hosts[0].corrupt(Character::Withhold);
+    (0..=VESSEL).for_each(|host| fleet.start(host));
+    while (1..=VESSEL).any(|host| status(&fleet, host).state != State::Live) {
+        assert!(fleet.now() < seconds(60));
+        fleet.run(seconds(1))?;
+    }
+    fleet.run(seconds(20))?;
+    Ok(fleet)
+}
+
+fn hears(fleet: &Fleet, host: usize, vessel: usize) -> bool {
+    let host = &fleet.hosts[host];
+    host.node().unwrap().heard(host.clock(fleet.now())).contains(fleet.hosts[vessel].member)
+}
+
+fn hearing(fleet: &Fleet) -> usize {
+    (1..VESSEL).filter(|&host| hears(fleet, host, VESSEL)).count()
+}
+
+fn sign_in(input: &Input) -> Option<(MemberId, SignOfLife)> {
+    let Input::Received { peer, bytes } = input else { return None };
+    let Ok(Message::SignOfLife(sign)) = codec::decode(bytes) else { return None };
+    Some((*peer, sign))
+}
+
+fn received(peer: MemberId, message: &Message) -> Input {
+    Input::Received { peer, bytes: codec::encode(message) }
+}
+
+/// A node whose first neighbour never stops claiming these members as its own.
+fn told_of_routes(reach: MemberSet) -> Step {
+    // No terms, and a reach.
+    let fields = (None::<()>, Some((&reach, &reach)));
+    let claim = Message::Mesh(codec::decode(&codec::encode(&fields)).unwrap());
+    Box::new(move |node, now, input, out| {
+        node.step(now, input, out);
+        let liar = node.mesh().responsive().iter().next();
+        liar.inspect(|&liar| node.step(now, received(liar, &claim), out));
+    })
+}
+
+#[test]
+fn a_vessel_with_no_vote_is_heard_everywhere_until_it_dies_whatever_a_liar_claims() -> Outcome {
+    let mut fleet = fleet_with_a_liar()?;
+    assert!(status(&fleet, VESSEL).peers < 30);
+    for _ in 0..12 {
+        fleet.run(seconds(5))?;
+        assert_eq!(hearing(&fleet), VESSEL - 1);
+    }
+    fleet.settle(Duration::ZERO)?;
+    fleet.hosts[VESSEL].crash();
+    fleet.run(seconds(10))?;
+    assert_eq!(hearing(&fleet), 0);
+    Ok(())
+}
+
+#[test]
+fn signs_of_life_that_a_liar_doles_out_keep_no_dead_vessel_heard() -> Outcome {
+    let mut fleet = fleet_with_a_liar()?;
+    for host in &mut fleet.hosts[1..VESSEL] {
+        let (mut hoard, mut due_at) = (VecDeque::<(MemberId, SignOfLife)>::new(), Duration::ZERO);
+        host.meddler = Some(Box::new(move |node, now, input, out| {
+            match sign_in(&input) {
+                Some((peer, sign)) if peer != sign.author => {
+                    if hoard.back().is_none_or(|(_, last)| sign.date > last.date) {
+                        hoard.push_back((peer, sign));
+                    }
+                }
+                _ => node.step(now, input, out),
+            }
+            if now.uptime >= due_at
+                && let Some((peer, sign)) = hoard.pop_front()
+            {
+                due_at = now.uptime + seconds(6);
+                node.step(now, received(peer, &Message::SignOfLife(sign)), out);
+            }
+        }));
+    }
+    fleet.run(seconds(60))?;
+    fleet.hosts[VESSEL].crash();
+    fleet.run(seconds(10))?;
+    for _ in 0..30 {
+        assert_eq!(hearing(&fleet), 0);
+        fleet.run(seconds(2))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sign_of_life_is_passed_on_though_a_liars_copy_came_first() -> Outcome {
+    let mut fleet = fleet_with_a_liar()?;
+    for host in &mut fleet.hosts[1..VESSEL] {
+        host.meddler = Some(Box::new(|node, now, input, out| {
+            if let Some((_, sign)) = sign_in(&input).filter(|(peer, sign)| *peer == sign.author) {
+                let other = node.mesh().responsive().iter().find(|&it| it != sign.author).unwrap();
+                node.step(now, received(other, &Message::SignOfLife(sign)), out);
+            }
+            node.step(now, input, out);
+        }));
+    }
+    fleet.run(seconds(20))?;
+    assert_eq!(hearing(&fleet), VESSEL - 1);
+    Ok(())
+}
+
+#[test]
+fn a_vessel_whose_clock_is_set_back_is_still_heard() -> Outcome {
+    let mut fleet = fleet_with_a_liar()?;
+    for skew_ms in [40_000, 0] {
+        fleet.hosts[VESSEL].clock_skew_ms = skew_ms;
+        for _ in 0..6 {
+            fleet.run(seconds(5))?;
+            assert_eq!(hearing(&fleet), VESSEL - 1, "{skew_ms}");
+        }
+    }
+    Ok(())
+}
+
+/// The liar claims no quorum, since that would have its routes held against the rounds.
+#[test]
+fn in_a_cut_a_liars_route_keeps_no_dead_voter_heard() -> Outcome {
+    let (mut fleet, _) = settled(7)?;
+    let (liar, honest, vessel) = (0, 1, 2);
+    let island = MemberSet::from_iter([liar, honest, vessel].map(|it| fleet.hosts[it].member));
+    fleet.hosts[honest].meddler = Some(told_of_routes(island));
+    fleet.cut(&BTreeSet::from([liar, honest, vessel]));
+    fleet.run(seconds(30))?;
+    assert!(hears(&fleet, honest, vessel));
+    fleet.hosts[vessel].crash();
+    fleet.run(seconds(15))?;
+    assert!(!hears(&fleet, honest, vessel));
+    Ok(())
+}
+
+/// The vessel comes back on a link that has room for four neighbours, and follows.
+fn fleet_with_a_follower() -> Result<(Fleet, Crews), Violation> {
+    let (mut fleet, mut crews) = (fleet_with_a_liar()?, Crews::new(200, 40, 1));
+    fleet.hosts[VESSEL].crash();
+    fleet.hosts[VESSEL].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    fleet.start(VESSEL);
+    crews.work(&mut fleet, seconds(60))?;
+    Ok((fleet, crews))
+}
+
+#[test]
+fn a_vessel_on_a_thin_link_is_heard_beyond_its_few_neighbours() -> Outcome {
+    let (mut fleet, mut crews) = fleet_with_a_follower()?;
+    assert!(status(&fleet, VESSEL).peers < 8);
+    for _ in 0..6 {
+        crews.work(&mut fleet, seconds(5))?;
+        assert_eq!(hearing(&fleet), VESSEL - 1);
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "it is still heard")] // Open: console-9
+fn a_liars_route_keeps_no_dead_vessel_heard_at_a_follower() {
+    let (mut fleet, mut crews) = fleet_with_a_follower().unwrap();
+    assert!(status(&fleet, VESSEL).following);
+    let linked = fleet.hosts[VESSEL].node().unwrap().mesh().responsive().clone();
+    let dead = (1..VESSEL).find(|&host| !linked.contains(fleet.hosts[host].member)).unwrap();
+    let everyone = fleet.hosts.iter().map(|host| host.member).collect();
+    fleet.hosts[VESSEL].meddler = Some(told_of_routes(everyone));
+    fleet.hosts[dead].crash();
+    for _ in 0..3 {
+        crews.work(&mut fleet, seconds(20)).unwrap();
+        assert!(!hears(&fleet, VESSEL, dead), "it is still heard");
+    }
+}
