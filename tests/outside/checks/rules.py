@@ -226,13 +226,13 @@ def against_the_rules(history, kinds):
 @check("B13 D1 D2 D3 D4 D9 D16")
 def rules_hold(history):
     """Nothing is granted against a rule, or refused without one."""
-    yield from against_the_rules(history, [kind for kind in KINDS if kind not in PERSONAL])
+    yield from against_the_rules(history, set(KINDS) - set(PERSONAL if history.has_register else []))
 
 
 @check("D4 L1 L2 L4 L5", due=after("register"))
 def personal_rules_hold(history):
     """The same for locks, handovers and overrides, which only a fleet with a register has."""
-    yield from against_the_rules(history, PERSONAL)
+    yield from against_the_rules(history, PERSONAL if history.has_register else [])
 
 
 @check("D11")
