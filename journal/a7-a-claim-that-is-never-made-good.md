@@ -7,6 +7,7 @@
 **Fix.** None is possible. A liar can send exactly what the slow neighbour sends, with any signature that might be asked for, since it can claim
 its own snapshot and withhold the pages. So a node that waits for ever can be kept from all reads by one liar. What is left is narrower than it was:
 three neighbours that have caught up, and were asked once the node was live, must all lack the update. It is then as if it had not yet arrived.
+Where there are no three such, the claim is given up after 45 s in which nothing comes, or [after some minutes in all](observed-23-a-liar-that-came-and-went.md).
 
 **Tests.** `a_claim_that_only_one_slow_witness_can_make_good_is_waited_for` is expected to fail. `liars_that_answer_first_hold_back_reads_for_seconds` is the same story with liars.
 

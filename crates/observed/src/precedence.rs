@@ -164,6 +164,15 @@ impl Since<'_> {
         removed.map(|(_, dot)| dot).collect()
     }
 
+    /// The same by their elements, where none is the whole cell.
+    pub fn elements_taken<'c>(&self, key: &str, lost: &'c Cell) -> Vec<Option<&'c str>> {
+        if self.has(Intent::Delete(key)) {
+            return vec![None];
+        }
+        let elements = lost.insertions().map(|(it, _)| it);
+        elements.filter(|it| self.has(Intent::Remove(key, it))).map(Some).collect()
+    }
+
     /// The cell that `ours` would be, had the `lost` one been here before it.
     pub fn join(&self, me: MemberId, key: &str, ours: Side, (lost, knows): Side) -> Option<Cell> {
         let lost = lost.map(|lost| {

@@ -20,6 +20,7 @@ use crate::state::limits::{self, Excess, TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::value::Value;
+use crate::state::vector::KeyId;
 
 /// A batch is folded in one go. This keeps that to milliseconds.
 pub const BATCH_UPDATES_MAX: usize = 10_000;
@@ -140,7 +141,8 @@ pub fn compose<'a>(
     updates: &[Update],
     others: impl Fn(&str) -> Vec<&'a Snapshot>,
 ) -> Result<Batch, WriteError> {
-    let own = Own { indexes: &mut Indexes::default(), tip: own, has_other_branches: false };
+    let (indexes, former) = (&mut Indexes::default(), Former::default());
+    let own = Own { indexes, tip: own, has_other_branches: false, former };
     compose_with(own, author, time, updates, others)
 }
 
@@ -149,11 +151,20 @@ pub(crate) struct Own<'a> {
     pub tip: &'a Contribution,
     /// Under the same key, and not to be joined. Readers would rank their values by the clock.
     pub has_other_branches: bool,
+    pub former: Former<'a>,
+}
+
+/// The keys that the author signed with before its present one.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Former<'a> {
+    pub keys: &'a [KeyId],
+    /// What one of them wrote may be yet to come.
+    pub may_be_missing: bool,
 }
 
 /// As [`compose`], for an author that keeps its `indexes` from one batch to the next.
 pub(crate) fn compose_with<'a>(
-    Own { indexes, tip: own, has_other_branches }: Own,
+    Own { indexes, tip: own, has_other_branches, former }: Own,
     (me, name): (MemberId, &str),
     time: Timestamp,
     updates: &[Update],
@@ -186,7 +197,7 @@ pub(crate) fn compose_with<'a>(
         let index = if snapshots.is_empty() { &nobody } else { indexes.of(me, key, &snapshots) };
         let mut context = Context::new((me, key), own.cell(key), snapshots, index);
         for at in positions {
-            let said = context.ops(&updates[at].action, time);
+            let said = context.ops(&updates[at].action, time, former);
             ops.insert(at, said.ok_or_else(|| WriteError::Overflow(key.clone()))?);
         }
     }

@@ -171,7 +171,7 @@ impl Fleet {
     /// The keys that this host has retired so far are in other hands.
     pub(crate) fn leak_retired_keys(&mut self, host: usize) {
         self.gather_reports();
-        self.audit.tally.leak(host);
+        self.audit.tally.leak(&self.hosts[host]);
     }
 
     /// No packet passes between these hosts and the rest, either way.

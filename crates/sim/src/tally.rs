@@ -3,17 +3,20 @@
 //! So an author must always count at least the batches that it saved on its present disk, and at
 //! most those that it ever took. Once all digests are equal, that holds of every node.
 //!
-//! The thief of a retired key may change that key's part of any counter. So a host whose old key
-//! has leaked sets a register for each batch, where only its latest key has a say, and must hold
-//! every one that it saved.
+//! The thief of a retired key may sign snapshots that no rule can refuse. They are left out of the
+//! count, and what that key had saved is excused only while one of them stands in its place. A host
+//! whose old key has leaked also sets a register for each batch, which the thief must not hide.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::MemberSet;
 use tidewatch_node::Node;
-use tidewatch_observed::{Action, Content, Progress, Receipt, Update, Value};
+use tidewatch_observed::state::holding::{BRANCHES_MAX, Holding};
+use tidewatch_observed::state::snapshot::Snapshot;
+use tidewatch_observed::{Action, Content, Progress, Receipt, Update, Value, View};
 use tidewatch_workload::{Instruments, Mix};
 
 use crate::{Host, Violation, plants};
@@ -28,24 +31,88 @@ pub(crate) struct Tally(BTreeMap<usize, Count>);
 struct Count {
     taken: i128,
     saved: i128,
-    has_leaked: bool,
-    /// The numbers of the batches that it has saved on its present disk since then.
-    serials: Vec<i128>,
+    leak: Option<Leak>,
     /// Receipts mean something only within one start.
     started_at: Option<Duration>,
     unsaved: VecDeque<Receipt>,
+}
+
+/// What is known of a host whose old key has leaked.
+struct Leak {
+    /// How many batches it had taken by then, and all that it had signed.
+    taken: i128,
+    signed: Vec<Arc<Snapshot>>,
+    /// The numbers of the batches that it has saved on its present disk since.
+    serials: Vec<i128>,
+}
+
+impl Count {
+    fn check(&self, host: usize, name: &str, view: &View) -> Result<(), Violation> {
+        let counted = |view: &View| match view.get(&key(name)).map(|it| it.content) {
+            Some(Content::Counter(count)) => count,
+            _ => 0,
+        };
+        let within = |count, saved, taken| match (saved..=taken).contains(&count) {
+            true => Ok(()),
+            false => Err(Violation::Miscounted { host, count, saved, taken }),
+        };
+        let Some(leak) = &self.leak else { return within(counted(view), self.saved, self.taken) };
+        let is_held = |&&serial: &&i128| {
+            let content = view.get(&register(name, serial)).map(|it| it.content);
+            content == Some(Content::Register(Value::Int(serial as i64)))
+        };
+        let since = leak.serials.len() as i128;
+        within(leak.serials.iter().filter(is_held).count() as i128, since, self.taken)?;
+        let (honest, is_replaced) = leak.without_forgeries(view);
+        let is_left = honest.snapshots().iter().any(|it| leak.is_of_its_key(it));
+        let taken = if is_left { self.taken } else { self.taken - leak.taken };
+        within(counted(&honest), if is_replaced { since } else { self.saved }, taken)
+    }
+}
+
+impl Leak {
+    fn is_of_its_key(&self, own: &Snapshot) -> bool {
+        self.signed.iter().any(|signed| own.seal.place.key() == signed.seal.place.key())
+    }
+
+    /// Its `view` of itself without the thief's snapshots, and whether one of those has taken the
+    /// place of one that it had signed.
+    fn without_forgeries(&self, view: &View) -> (View, bool) {
+        // An old disk may have an earlier one.
+        let is_past = |it: &Snapshot, signed: &Snapshot| {
+            let [it, signed] = [it, signed].map(|it| it.manifest().vector);
+            signed.covers_all(&it) && !it.covers_all(&signed)
+        };
+        let is_forged = |it: &Snapshot| {
+            self.is_of_its_key(it)
+                && !self
+                    .signed
+                    .iter()
+                    .any(|signed| it.seal.content == signed.seal.content || is_past(it, signed))
+        };
+        let (mut holding, mut forged) = (Holding::default(), Holding::default());
+        let own = |it: &&Arc<Snapshot>| self.signed.iter().any(|signed| signed.author == it.author);
+        for snapshot in view.snapshots().iter().filter(own) {
+            if is_forged(snapshot) { &mut forged } else { &mut holding }.admit(snapshot, None);
+        }
+        let is_replaced = |signed: &Arc<Snapshot>| {
+            forged.supersedes(&signed.manifest().vector, signed.seal.content)
+                || forged.branches_near(signed.seal.place).count() == BRANCHES_MAX
+        };
+        (View::of(view.roster.clone(), [&holding]), self.signed.iter().any(is_replaced))
+    }
 }
 
 fn name(node: &Node) -> &str {
     &node.latest_roster().members[node.me().index()].name
 }
 
-fn key(node: &Node) -> String {
-    format!("{}/batches", name(node))
+fn key(name: &str) -> String {
+    format!("{name}/batches")
 }
 
-fn register(node: &Node, serial: i128) -> String {
-    format!("{}/batch/{serial}", name(node))
+fn register(name: &str, serial: i128) -> String {
+    format!("{name}/batch/{serial}")
 }
 
 pub(crate) fn batch(
@@ -55,21 +122,30 @@ pub(crate) fn batch(
     rng: &mut impl Rng,
 ) -> Vec<Update> {
     let update = |_| plants::update(instruments, (node.me().index(), name(node)), MIX, rng);
-    (0..updates).map(update).chain([Update { key: key(node), action: Action::Add(1) }]).collect()
+    (0..updates)
+        .map(update)
+        .chain([Update { key: key(name(node)), action: Action::Add(1) }])
+        .collect()
 }
 
 impl Tally {
     /// What the host has saved so far is at the thief's mercy.
-    pub fn leak(&mut self, host: usize) {
-        let count = self.0.entry(host).or_default();
-        count.has_leaked = true;
+    pub fn leak(&mut self, host: &Host) {
+        let replica = host.replica().expect("it has only just changed its key");
+        let mut signed = replica.view().snapshots().to_vec();
+        signed.retain(|it| it.author == replica.me());
+        let count = self.0.entry(host.index).or_default();
+        count.leak = Some(Leak { taken: count.taken, signed, serials: Vec::new() });
         count.unsaved.clear();
     }
 
     /// The number of its next batch, if it needs one.
     pub fn serial(&self, host: usize, node: &Node) -> Option<Update> {
-        let next = self.0.get(&host).filter(|count| count.has_leaked)?.taken + 1;
-        Some(Update { key: register(node, next), action: Action::Set(Value::Int(next as i64)) })
+        let next = self.0.get(&host).filter(|count| count.leak.is_some())?.taken + 1;
+        Some(Update {
+            key: register(name(node), next),
+            action: Action::Set(Value::Int(next as i64)),
+        })
     }
 
     pub fn taken(&mut self, host: &Host, receipt: Receipt) {
@@ -86,12 +162,14 @@ impl Tally {
         while count.unsaved.pop_front_if(|unsaved| *unsaved <= receipt).is_some() {
             count.saved += 1;
             let serial = count.taken - count.unsaved.len() as i128;
-            count.serials.extend(count.has_leaked.then_some(serial));
+            count.leak.iter_mut().for_each(|leak| leak.serials.push(serial));
         }
     }
 
     pub fn disk_lost(&mut self, host: usize) {
-        self.0.entry(host).and_modify(|count| (count.saved, count.serials) = (0, Vec::new()));
+        let Some(count) = self.0.get_mut(&host) else { return };
+        count.saved = 0;
+        count.leak.iter_mut().for_each(|leak| leak.serials.clear());
     }
 
     pub fn check(&self, host: &Host) -> Result<(), Violation> {
@@ -102,23 +180,12 @@ impl Tally {
         {
             return Err(Violation::CurrentUnheard(host.index));
         }
-        let (Some((node, replica)), Some(&Count { taken, saved, has_leaked, ref serials, .. })) =
-            (host.node().zip(host.replica()), self.0.get(&host.index))
-        else {
-            return Ok(());
-        };
-        let view = replica.view();
-        let content = |key: String| view.get(&key).map(|it| it.content);
-        let is_held = |&&serial: &&i128| {
-            content(register(node, serial)) == Some(Content::Register(Value::Int(serial as i64)))
-        };
-        let count = match content(key(node)) {
-            _ if has_leaked => saved - serials.iter().filter(|it| !is_held(it)).count() as i128,
-            Some(Content::Counter(count)) => count,
-            _ => 0,
-        };
-        let miscounted = Violation::Miscounted { host: host.index, count, saved, taken };
-        if (saved..=taken).contains(&count) { Ok(()) } else { Err(miscounted) }
+        match (host.node().zip(host.replica()), self.0.get(&host.index)) {
+            (Some((node, replica)), Some(count)) => {
+                count.check(host.index, name(node), &replica.view())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Which of these hosts does not yet hold the same observed state as the first.
@@ -143,5 +210,49 @@ impl Tally {
                 })
             },
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::{Crypto, Hash, MemberId, Timestamp, trial};
+    use tidewatch_observed::compose;
+    use tidewatch_observed::state::contribution::Contribution;
+    use tidewatch_observed::state::dictionary::Owner;
+    use tidewatch_observed::state::vector;
+
+    use super::*;
+
+    /// One of member 0's, under the trial key with this number, after a batch for each amount.
+    fn snapshot(key_number: usize, stream: u64, amounts: &[i64]) -> Arc<Snapshot> {
+        let (secret, author) = (trial::member_key(key_number), MemberId(0));
+        let (start, mut own) = (vector::stream(&secret.public(), stream), Contribution::default());
+        for &amount in amounts {
+            let add = [Update { key: key("p001"), action: Action::Add(amount) }];
+            let batch = compose((author, "p001"), &own, Timestamp(0), &add, |_| Vec::new());
+            own = own.fold(Owner::Checked, start, &batch.unwrap().pack()).unwrap();
+        }
+        Arc::new(Snapshot::sign(&Crypto::simulated(Hash::ZERO), &secret, author, start, own))
+    }
+
+    /// Two batches were saved before the leak, and a third was taken after it.
+    fn passes(held: &[&Arc<Snapshot>]) -> bool {
+        let leak = Leak { taken: 2, signed: vec![snapshot(0, 1, &[1, 1])], serials: Vec::new() };
+        let count = Count { taken: 3, saved: 2, leak: Some(leak), ..Count::default() };
+        let mut holding = Holding::default();
+        held.iter().for_each(|it| drop(holding.admit(it, None)));
+        let view = View::of(Arc::new(trial::genesis(&[1]).roster()), [&holding]);
+        count.check(0, "p001", &view).is_ok()
+    }
+
+    #[test]
+    fn a_leaked_key_excuses_only_what_a_thiefs_snapshot_has_replaced() {
+        let [earlier, saved] = [&[1][..], &[1, 1]].map(|it| snapshot(0, 1, it));
+        let (replacing, beside) = (snapshot(0, 1, &[1, 1, -9]), snapshot(0, 2, &[9]));
+        let [once, twice] = [1, 2].map(|amount| snapshot(1, 1, &[amount]));
+        assert!(passes(&[&saved, &once]) && passes(&[&saved, &beside, &once]));
+        assert!(passes(&[&replacing, &once]));
+        assert!(!passes(&[&once]) && !passes(&[&earlier]) && !passes(&[&earlier, &beside]));
+        assert!(!passes(&[&saved, &twice]) && !passes(&[&replacing, &twice]));
     }
 }

@@ -19,12 +19,16 @@ use super::cadence::Cadence;
 use super::message::{Claimed, Standing};
 use super::store::Store;
 use crate::port::Routes;
+use crate::state::contribution::CONTRIBUTION_BYTES_MAX;
 use crate::state::snapshot::Mark;
 
 const WITNESSES: usize = 3;
 /// For more links to come up, or silent neighbours to speak, when too few have been heard.
 const LINKS_WAIT: Duration = Duration::from_secs(2);
 const SILENCE_WAIT: Duration = Duration::from_secs(30);
+/// Until three witnesses are content, a liar can put off the end of each wait above, by giving a little
+/// or by linking anew. So the few are waited for only until the link could have brought this much.
+const WAITED_BYTES_MAX: usize = 3 * CONTRIBUTION_BYTES_MAX;
 
 /// A neighbour that has answered a probe, with what it claimed then and we still lack.
 #[derive(Debug)]
@@ -54,12 +58,25 @@ pub struct Readiness {
     witnesses: Vec<Witness>,
     /// When anything that is waited for last came.
     moved_at: Duration,
+    reviewed_at: Duration,
+    /// What the link could have brought while this node was live, and most claims were met.
+    waited_bytes: usize,
 }
 
 impl Readiness {
     pub fn new(me: MemberId) -> Readiness {
-        let (standing, to_tell, witnesses, moved_at) = Default::default();
-        Readiness { me, standing, to_tell, has_been_live: false, witnesses, moved_at }
+        let (standing, to_tell, witnesses, moved_at, reviewed_at, waited_bytes) =
+            Default::default();
+        Readiness {
+            me,
+            standing,
+            to_tell,
+            has_been_live: false,
+            witnesses,
+            moved_at,
+            reviewed_at,
+            waited_bytes,
+        }
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -165,6 +182,10 @@ impl Readiness {
         let first_are_met = self.witnesses.iter().take(WITNESSES).all(|it| it.owed.is_empty());
         let (met, unmet): (Vec<_>, Vec<_>) =
             self.witnesses.iter().partition(|it| it.owed.is_empty());
+        let passed = now - std::mem::replace(&mut self.reviewed_at, now);
+        if *is_live && met.len() > unmet.len() {
+            self.waited_bytes += cadence.bytes_in(passed.min(cadence.round_trip));
+        }
         let is_given_up = |it: &&Witness| still.min(now - it.heard_at) > patience;
         let are_met = unmet.is_empty() || met.len() >= WITNESSES && unmet.iter().all(is_given_up);
         let has_met = |standing| {
@@ -180,6 +201,7 @@ impl Readiness {
             // There is nobody else who could know more.
             false if neighbours.len() >= others && has_met(Standing::Behind) => true,
             false if has_met(Standing::Level) => still > LINKS_WAIT,
+            false if self.waited_bytes > WAITED_BYTES_MAX => true,
             // Most of any node's neighbours may be liars, and must not keep it from its work.
             false => !self.witnesses.is_empty() && still > patience + SILENCE_WAIT,
         };

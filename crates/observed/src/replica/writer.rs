@@ -31,7 +31,7 @@ use crate::state::snapshot::Snapshot;
 use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
 use crate::state::vector::{KeyId, Place};
-use crate::update::{self, Action, Indexes, Own, Update, WriteError};
+use crate::update::{self, Action, Former, Indexes, Own, Update, WriteError};
 
 /// Batches waiting for a flush to begin. Past this, clients are asked to come back.
 const OPEN_BYTES_MAX: usize = 1 << 20;
@@ -66,6 +66,7 @@ pub struct Writer {
     logged: Vec<Commit>,
     saving: Vec<Commit>,
     saved_through: u64,
+    pub has_caught_up: bool,
     pub shares: Shares,
 }
 
@@ -101,6 +102,7 @@ impl Writer {
             logged,
             saving,
             saved_through: 0,
+            has_caught_up: false,
             shares: Shares::default(),
         }
     }
@@ -127,7 +129,15 @@ impl Writer {
         if apart().filter(|it| it.vector().is_full()).count() > FULL_BRANCHES_MAX {
             return Err(Flaw::Starts.into());
         }
+        let keys = &self.keys[..self.keys.len() - 1];
+        let is_held = |&key: &KeyId| store.snapshots(Some(me)).any(|it| it.key() == key);
+        // A deletion then leaves a tombstone that stays, so keys that come and go must not fill us.
+        let may_be_missing = !self.has_caught_up
+            && !keys.iter().all(is_held)
+            && self.tip.footprint().keys < QUOTA.keys / 2
+            && self.tip.footprint().bytes < QUOTA.bytes / 2;
         let own = Own {
+            former: Former { keys, may_be_missing },
             indexes: &mut self.indexes,
             tip: &self.tip,
             has_other_branches: apart().next().is_some(),
@@ -376,6 +386,7 @@ impl Writer {
         if since.is_empty() {
             return;
         }
+        let present = store.precedence.since(branch.vector(), &self.keys[self.keys.len() - 1..]);
         // A new cell must name some batch of the tip's, which may have none yet.
         let Ok(base) = self.tip.fold(Owner::Checked, self.start, &Batch::default().pack()) else {
             return;
@@ -403,6 +414,12 @@ impl Writer {
             let mut own = own.unwrap_or(Cell { dot, time, body, overrides, tombstones });
             let before = own.tombstones.len();
             own.tombstones.extend(taken.into_iter().map(|dot| (Tag { author, dot }, time)));
+            // As a removal or deletion would have left, had it met this branch.
+            let elements = (is_former && own.tombstones.len() > before)
+                .then(|| present.elements_taken(key, &lost))
+                .into_iter()
+                .flatten();
+            own.tombstones.extend(elements.map(|it| (Tag::of_former_keys(author, it), time)));
             if own.tombstones.len() > before {
                 cells.insert(key, own);
             }

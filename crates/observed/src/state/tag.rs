@@ -4,7 +4,7 @@
 //! predict, so a write to a shared key also draws a random nonce. To name a write, even a liar must
 //! then have seen it, and nothing that it signs can reach a write that is yet to be made.
 
-use tidewatch_fleet::{MemberId, StartId};
+use tidewatch_fleet::{Hash, MemberId, StartId};
 
 use super::Flaw;
 use super::pack::{Pack, Unpack};
@@ -24,6 +24,15 @@ pub struct Tag {
 }
 
 impl Tag {
+    /// Stands for all that its author wrote to a key under earlier signing keys than that of the cell
+    /// which has it, or for their insertions of one `element`. A later key is always the later, so it
+    /// need not have seen them. The place is a hash, which no version vector reaches.
+    pub fn of_former_keys(author: MemberId, element: Option<&str>) -> Tag {
+        let hash = Hash::of("observed former keys", &element);
+        let start = StartId(u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is 32 bytes")));
+        Tag { author, dot: Dot { place: Place { start, sequence: 1 }, nonce: 0 } }
+    }
+
     pub(super) fn pack(&self, to: &mut Vec<u8>) {
         to.uint(self.author.0.into());
         to.extend(self.dot.place.start.0.to_le_bytes());

@@ -134,6 +134,11 @@ impl VersionVector {
         other.0.iter().all(|theirs| ours.get(&theirs.start).is_some_and(|ours| *ours >= theirs))
     }
 
+    /// In the same positions, so that a cell's bytes mean the same by both.
+    pub fn has_the_streams_of(&self, other: &VersionVector) -> bool {
+        self.starts().eq(other.starts())
+    }
+
     /// Over all streams. It grows along the partial order.
     pub fn batches(&self) -> u64 {
         self.0.iter().map(|place| place.sequence).sum()

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, Timestamp};
 
-use super::Action;
 use super::index::Index;
+use super::{Action, Former};
 use crate::state::batch::{Garbage, Op};
 use crate::state::cell::{Body, CELL_BYTES_MAX, Cell, Kind};
 use crate::state::snapshot::Snapshot;
@@ -76,7 +76,7 @@ impl<'a> Context<'a> {
     }
 
     /// The ops that say `action`. None if it would take our adds past 64 bits.
-    pub fn ops(&mut self, action: &Action, now: Timestamp) -> Option<Vec<Op>> {
+    pub fn ops(&mut self, action: &Action, now: Timestamp, former: Former) -> Option<Vec<Op>> {
         let op = match action.clone() {
             Action::Set(value) => Op::Set(value, self.describe(Source::default(), now)),
             Action::Measure(value, source) => Op::Set(value, self.describe(source, now)),
@@ -94,7 +94,7 @@ impl<'a> Context<'a> {
                 Op::Delete
             }
         };
-        let (mut ops, buried) = (Vec::new(), self.bury(action));
+        let (mut ops, buried) = (Vec::new(), self.bury(action, former));
         if op == Op::Delete && buried.is_empty() && self.own.is_none() && !self.is_written {
             return Some(ops);
         }
@@ -166,7 +166,7 @@ impl<'a> Context<'a> {
     ///
     /// A register's value takes away those that it replaces. To hide them would not do, since it may
     /// itself be deleted by a member that never saw them.
-    fn bury(&mut self, action: &Action) -> Vec<Tag> {
+    fn bury(&mut self, action: &Action, former: Former) -> Vec<Tag> {
         let mut tags: Vec<_> = match action {
             Action::Remove(element) => self.index.insertions_of(element).collect(),
             Action::Set(_) | Action::Measure(..) if !mem::replace(&mut self.is_replaced, true) => {
@@ -178,6 +178,16 @@ impl<'a> Context<'a> {
                 .collect(),
             _ => Vec::new(),
         };
+        // The write that we name may yet be lost with a disk, and an earlier one stand in its place.
+        let meets_former =
+            tags.iter().any(|it| it.author == self.me && former.keys.contains(&it.dot.place.key()));
+        let for_former_keys = match action {
+            Action::Remove(it) if meets_former => Some(Tag::of_former_keys(self.me, Some(it))),
+            Action::Delete if meets_former || former.may_be_missing => {
+                Some(Tag::of_former_keys(self.me, None))
+            }
+            _ => None,
+        };
         // A counter's writer might get our deletion and not the other's, and add to what both took.
         let counters = self.index.cells().filter(|(_, it)| it.body.kind() == Some(Kind::Counter));
         let counting: BTreeSet<_> = match action {
@@ -185,14 +195,15 @@ impl<'a> Context<'a> {
             _ => BTreeSet::new(),
         };
         tags.retain(|tag| {
-            !self.is_buried(tag) || counting.contains(&tag.author) && !self.has_buried(tag)
+            self.is_to_bury(tag) || counting.contains(&tag.author) && !self.has_buried(tag)
         });
         tags.dedup();
         let held = self.buried.len() + self.own.as_ref().map_or(0, |it| it.tombstones.len());
         if *action == Action::Delete && !tags.is_empty() && held + tags.len() > TOMBSTONES_MAX {
             tags = self.wholes();
-            tags.retain(|tag| !self.is_buried(tag));
+            tags.retain(|tag| self.is_to_bury(tag));
         }
+        tags.extend(for_former_keys.filter(|tag| !self.has_buried(tag)));
         tags.retain(|tag| self.buried.insert(*tag));
         tags
     }
@@ -208,6 +219,10 @@ impl<'a> Context<'a> {
     /// Before the batch.
     fn is_buried(&self, tag: &Tag) -> bool {
         self.index.is_buried(tag) || self.has_buried(tag)
+    }
+
+    fn is_to_bury(&self, tag: &Tag) -> bool {
+        !self.index.is_buried_by_another(tag) && !self.has_buried(tag)
     }
 
     fn has_buried(&self, tag: &Tag) -> bool {

@@ -12,6 +12,7 @@ use tidewatch_fleet::{Hash, MemberId, StartId};
 use crate::state::cell::Cell;
 use crate::state::snapshot::Snapshot;
 use crate::state::tag::Tag;
+use crate::state::vector::VersionVector;
 
 /// A plant writes a few shared keys often. Any more are read afresh for each batch.
 const KEYS_MAX: usize = 16;
@@ -32,6 +33,8 @@ pub struct Index {
     parts: Vec<Part>,
     /// With how many cells have each, since an author may have several branches.
     tombstones: BTreeMap<Tag, usize>,
+    /// Those of them that the write's own author has left.
+    authors_own: BTreeMap<Tag, usize>,
     insertions: BTreeMap<String, BTreeMap<Tag, usize>>,
 }
 
@@ -40,6 +43,8 @@ struct Part {
     stream: (MemberId, StartId),
     snapshot: Hash,
     packed: Vec<u8>,
+    /// By which `packed` names its streams.
+    vector: VersionVector,
     cell: Option<Cell>,
 }
 
@@ -84,6 +89,11 @@ impl Index {
         self.tombstones.contains_key(tag)
     }
 
+    /// Readers don't heed every tombstone of an author's for its own writes, but all of another's.
+    pub fn is_buried_by_another(&self, tag: &Tag) -> bool {
+        self.tombstones.get(tag) > self.authors_own.get(tag)
+    }
+
     pub fn insertions_of(&self, element: &str) -> impl Iterator<Item = Tag> {
         self.insertions.get(element).into_iter().flat_map(|tags| tags.keys().copied())
     }
@@ -97,7 +107,11 @@ impl Index {
             let part = match earlier.next() {
                 Some(part) if part.snapshot == content && part.stream == stream => part,
                 old => match (old, snapshot.contribution.packed_cell(key)) {
-                    (Some(old), packed) if old.stream == stream && old.packed == packed => {
+                    (Some(old), packed)
+                        if old.stream == stream
+                            && old.packed == packed
+                            && old.vector.has_the_streams_of(snapshot.vector()) =>
+                    {
                         Part { snapshot: content, ..old }
                     }
                     (old, packed) => {
@@ -108,7 +122,8 @@ impl Index {
                             cell.tombstones
                                 .retain(|it, _| it.author != me || it.dot.place.key() == key);
                         }
-                        let part = Part { stream, snapshot: content, packed: packed.into(), cell };
+                        let (packed, vector) = (packed.into(), snapshot.vector().clone());
+                        let part = Part { stream, snapshot: content, packed, vector, cell };
                         self.replace(old.as_ref(), Some(&part));
                         part
                     }
@@ -123,9 +138,14 @@ impl Index {
         fn cells(part: Option<&Part>) -> impl Iterator<Item = (MemberId, &Cell)> {
             part.into_iter().filter_map(|part| Some((part.stream.0, part.cell.as_ref()?)))
         }
-        let tombstones = |part| cells(part).flat_map(|(_, cell)| cell.tombstones.keys());
-        for (tag, is_new) in differences(tombstones(old), tombstones(new)) {
+        let tombstones = |part| {
+            cells(part).flat_map(|(by, cell)| cell.tombstones.keys().map(move |tag| (by, tag)))
+        };
+        for ((by, tag), is_new) in differences(tombstones(old), tombstones(new)) {
             count(&mut self.tombstones, *tag, is_new);
+            if by == tag.author {
+                count(&mut self.authors_own, *tag, is_new);
+            }
         }
         let insertions = |part| {
             cells(part).flat_map(|(author, cell)| cell.insertions().map(move |it| (author, it)))

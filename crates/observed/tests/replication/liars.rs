@@ -177,6 +177,22 @@ fn a_claim_that_only_one_slow_witness_can_make_good_is_waited_for() {
     assert!(!has_caught_up || network.read(0, "p002/r").is_some(), "it answers without the claim");
 }
 
+/// The whole fleet starts, and two honest witnesses are all that there can be. The liar says that it
+/// is behind, claims a state that it never gives, and links anew every 20 s.
+#[test]
+fn a_liar_that_comes_and_goes_does_not_hold_back_a_small_fleets_reads_for_ever() {
+    let mut network = Network::ring(4, &[]);
+    let liar = &mut network.nodes[0];
+    (liar.withholds, liar.answers_only_probes, liar.is_isolated) = (true, true, true);
+    network.write(0, &[set("p001/r", 1)]);
+    while !network.nodes[1..].iter().all(|it| it.replica.progress().has_caught_up) {
+        network.cut_off(|node| node == 0);
+        network.link((0..4).flat_map(|a| (0..a).map(move |b| (a, b))).collect());
+        network.run(20.0);
+        assert!(network.uptime.as_secs() < 900);
+    }
+}
+
 #[test]
 fn false_claims_do_not_keep_a_node_from_catching_up() {
     let mut network = Network::ring(5, &[1, 2]);

@@ -277,14 +277,12 @@ fn every_value_is_what_its_clients_were_told_through_lost_disks_wrong_clocks_and
 /// A key's value is replaced under the next key, and deleted on an empty disk. That disk is lost too,
 /// after the second key's branch is back and before the first's is.
 #[test]
-#[should_panic(expected = "p002/0 is Some(Register(Int(25)))")] // Open: observed-20
 fn a_deletion_on_a_disk_that_is_lost_in_turn_does_not_bring_back_a_former_keys_value() {
     Story::play(14_007).judge().unwrap();
 }
 
 /// A counter is deleted under a new key. The add that its tombstone names is then lost with the disk.
 #[test]
-#[should_panic(expected = "which is wrong of step 19")] // Open: observed-20
 fn a_deleted_counter_stays_deleted_though_its_last_add_is_lost() {
     Story::play(8459).judge().unwrap();
 }

@@ -4,26 +4,34 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewatch_fleet::{Hash, Roster, SecretKey, StartId, Timestamp, trial};
+use tidewatch_observed::state::batch::{Batch, Op, Step};
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
 use tidewatch_observed::state::holding::BRANCHES_MAX;
-use tidewatch_observed::state::snapshot::Snapshot;
+use tidewatch_observed::state::pack::Unpack;
+use tidewatch_observed::state::snapshot::{Seal, Snapshot};
+use tidewatch_observed::state::tag::{Dot, Tag};
 use tidewatch_observed::state::vector::{self, Place, SEQUENCE_MAX, STARTS_MAX, VersionVector};
 use tidewatch_observed::{compose, record};
 
-use super::network::{Network, id};
+use super::network::{Disk, Network, id};
 use super::*;
+
+/// To member 0, from its next start.
+fn give_a_new_key(network: &mut Network) {
+    let (key, mut roster) = (SecretKey::from_seed([9; 32]), Roster::clone(&network.roster));
+    let member = &mut roster.members[0];
+    member.former_keys.push(std::mem::replace(&mut member.key, key.public()));
+    network.roster = Arc::new(roster);
+    network.keys.insert(0, key);
+}
 
 /// Member 0 has written under its first key and its second. Member 1 is a liar.
 fn rotated() -> Network {
     let mut network = Network::ring(3, &[1]);
     network.write(0, &[add("p001/n", 1), set("p001/r", 1), insert("p001/s", "old")]);
     network.settle(all, 5);
-    let (key, mut roster) = (SecretKey::from_seed([9; 32]), Roster::clone(&network.roster));
-    let member = &mut roster.members[0];
-    member.former_keys.push(std::mem::replace(&mut member.key, key.public()));
-    network.roster = Arc::new(roster);
-    network.keys.insert(0, key);
+    give_a_new_key(&mut network);
     network.run(2.0);
     (0..3).for_each(|node| network.restart(node));
     network.write(0, &[add("p001/n", 10), set("p001/r", 2), insert("p001/s", "new")]);
@@ -97,4 +105,107 @@ fn a_retired_key_neither_erases_nor_silences_its_successor() {
     }
     assert_eq!(network.read(2, "p001/new"), counter(2));
     assert_eq!(network.read(2, "p001/s"), elements(&["new"]));
+}
+
+#[test]
+fn a_retired_keys_tombstone_does_not_make_its_successors_alarm_impossible_to_clear() {
+    for clear in [remove("fleet/s", "A1"), delete("fleet/s")] {
+        let mut network = rotated();
+        network.write(0, &[insert("fleet/s", "A1")]);
+        network.settle(all, 10);
+        let runs = network.nodes[0].disk.log.iter().rev();
+        let mut runs = runs.filter_map(|it| record::decode(it)?.0.as_run().cloned());
+        let run = runs.find(|it| it.author == id(0)).unwrap();
+        let (batch, _) = Batch::unpack(&mut Unpack(&run.batches)).unwrap();
+        let place = Place { start: run.start, sequence: run.after + 1 };
+        let tags = (0..4).map(|at| Dot { place, nonce: batch.nonce.wrapping_add(at) });
+        let tags = tags.map(|dot| Tag { author: id(0), dot }).collect();
+
+        let (nothing, start) = (Contribution::default(), retired_streams(0, 1).next().unwrap());
+        let updates = [remove("fleet/s", "")];
+        let mut lie =
+            compose((id(0), "p001"), &nothing, Timestamp(0), &updates, |_| vec![]).unwrap();
+        lie.steps.push(Step::Apply(0, Op::Bury(tags)));
+        let lie = nothing.fold(Owner::Checked, start, &lie.pack()).unwrap();
+        let lie = Snapshot::sign(&network.crypto, &trial::member_key(0), id(0), start, lie);
+        bring_in(&mut network, vec![lie]);
+        assert_eq!(network.read(2, "fleet/s"), elements(&["A1"]));
+        network.write(2, &[clear]);
+        assert_ne!(network.read(2, "fleet/s"), elements(&["A1"]));
+    }
+}
+
+/// Member 0 writes `update` twice, and the second time only its own disk has it. Under a new key it
+/// takes that away, and once this has spread it loses the disk.
+fn read_once_the_write_that_was_taken_is_lost(update: Update, taking: Update) -> Option<Content> {
+    let (mut network, update) = (Network::ring(3, &[1]), [update]);
+    network.write(0, &update);
+    network.settle(all, 5);
+    network.run(2.0);
+    let links = network.links();
+    network.link(Vec::new());
+    network.write(0, &update);
+    give_a_new_key(&mut network);
+    (0..3).for_each(|node| network.restart(node));
+    network.write(0, &[taking]);
+    network.link(links);
+    network.run(30.0);
+    network.restart_on(0, Disk::default());
+    network.run(10.0);
+    network.read(2, &update[0].key)
+}
+
+#[test]
+fn what_a_new_key_took_away_stays_away_though_the_old_keys_last_write_is_lost() {
+    for key in ["p001/k", "fleet/k"] {
+        let stories = [
+            (set(key, 1), delete(key)),
+            (add(key, 1), delete(key)),
+            (insert(key, "A1"), delete(key)),
+            (insert(key, "A1"), remove(key, "A1")),
+        ];
+        let read = stories.map(|it| read_once_the_write_that_was_taken_is_lost(it.0, it.1));
+        assert_eq!(read, [None, None, None, elements(&[])], "{key}");
+    }
+}
+
+/// Member 0 writes, and its key is retired. With `is_honest` it had gone on to a second batch, which
+/// only member 1 holds. Otherwise a thief signs that batch afterwards, and member 1 is its accomplice.
+/// Gives what member 1 brings, and what member 2 then reads.
+fn brought_late(is_honest: bool) -> (Seal, Option<Content>) {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[set("p001/r", 1)]);
+    network.settle(all, 5);
+    network.run(2.0);
+    let last = |network: &Network| Snapshot::clone(&network.nodes[0].replica.view().snapshots()[0]);
+    network.link(Vec::new());
+    let (first, time) = (last(&network), network.now().wall);
+    let late = if is_honest {
+        network.write(0, &[set("p001/r", 2)]);
+        last(&network)
+    } else {
+        let (start, own) = (first.seal.place.start, first.contribution());
+        let batch = compose((id(0), "p001"), own, time, &[set("p001/r", 2)], |_| vec![]).unwrap();
+        let forged = own.fold(Owner::Checked, start, &batch.pack()).unwrap();
+        Snapshot::sign(&network.crypto, &trial::member_key(0), id(0), start, forged)
+    };
+    give_a_new_key(&mut network);
+    network.restart_on(0, Disk::default());
+    network.restart(2);
+    network.link(vec![(0, 1), (0, 2), (1, 2)]);
+    let seal = late.seal;
+    bring_in(&mut network, vec![late]);
+    (seal, network.read(2, "p001/r"))
+}
+
+#[test]
+fn a_thiefs_snapshot_can_be_the_very_bytes_of_a_saved_one_that_must_be_taken() {
+    let (honest, forged) = (brought_late(true), brought_late(false));
+    assert_eq!((honest.0, honest.1), (forged.0, register(2)));
+}
+
+#[test]
+#[should_panic(expected = "the thief's value stands")] // Open: a5
+fn a_thief_of_a_retired_key_replaces_nothing_that_the_key_had_saved() {
+    assert_eq!(brought_late(false).1, register(1), "the thief's value stands");
 }

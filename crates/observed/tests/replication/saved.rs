@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use crate::network::{Disk, Network, id};
 use tidewatch_fleet::{Roster, SecretKey, Timestamp, trial};
 use tidewatch_observed::history::{Bookmark, Item, Page, Query};
+use tidewatch_observed::state::batch::{Batch, Op, Step};
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
 use tidewatch_observed::state::effort::Effort;
@@ -18,6 +19,7 @@ use tidewatch_observed::state::holding::BRANCHES_MAX;
 use tidewatch_observed::state::pack::{Pack, Unpack};
 use tidewatch_observed::state::patch::Patch;
 use tidewatch_observed::state::snapshot::{Manifest, Snapshot};
+use tidewatch_observed::state::tag::{Dot, Tag};
 use tidewatch_observed::state::usage::QUOTA;
 use tidewatch_observed::state::vector::{self, Place, STARTS_MAX, VersionVector};
 use tidewatch_observed::trend::Trend;
@@ -732,6 +734,54 @@ fn a_liars_insertions_do_not_refuse_an_honest_removal_or_deletion() {
     let remove = Update { key: "fleet/s".into(), action: Action::Remove("A1".into()) };
     let errors = [remove, delete("fleet/s")].map(|it| network.try_write(2, &[it]).err());
     assert_eq!(errors, [None, None]);
+}
+
+/// Member 1 serves these from its disk, until member 2 holds them.
+fn serve(network: &mut Network, snapshots: &[Snapshot]) {
+    let log = snapshots.iter().map(|it| record::snapshot(it, &BTreeMap::new())).collect();
+    network.restart_on(1, Disk { log, ..Disk::default() });
+    network.link(vec![(1, 2)]);
+    network.run(30.0);
+}
+
+/// Readers drop an author's tombstones for its own writes as they join its branches.
+#[test]
+fn a_liars_tombstone_for_its_own_alarm_does_not_make_that_impossible_to_clear() {
+    for clear in [crate::remove("fleet/s", "A1"), delete("fleet/s")] {
+        let mut network = Network::ring(3, &[]);
+        let [alarm, other] =
+            [(0, "A1"), (1, "")].map(|(at, it)| heavy_branch(&network, at..at + 1, it, 1));
+        let place = alarm.seal.place;
+        let tag = Tag { author: id(0), dot: Dot { place, nonce: 0 } };
+        let batch = Batch { steps: vec![Step::Apply(0, Op::Bury(vec![tag]))], ..Batch::default() };
+        let lie = alarm.contribution().fold(Owner::Checked, place.start, &batch.pack()).unwrap();
+        let lie = Snapshot::sign(&network.crypto, &trial::member_key(0), id(0), place.start, lie);
+        serve(&mut network, &[lie, other]);
+        assert_eq!(network.read(2, "fleet/s"), elements(&["", "A1"]));
+        network.write(2, &[clear]);
+        assert!([elements(&[""]), None].contains(&network.read(2, "fleet/s")));
+    }
+}
+
+/// A cell names streams by their positions, so the same bytes are then other writes.
+#[test]
+fn a_liar_that_reorders_its_streams_does_not_make_its_alarm_impossible_to_clear() {
+    let mut network = Network::ring(3, &[]);
+    let (first, key) = (heavy_branch(&network, 0..2, "A1", 1), trial::member_key(0));
+    let mut places = first.manifest().vector.places().to_vec();
+    places.reverse();
+    places[0].sequence += 1;
+    let pages = first.contribution().pages().map(|page| (page.id(), page.clone())).collect();
+    let second = Manifest { vector: VersionVector::of(places).unwrap(), ..first.manifest() };
+    let second = second.assemble(Owner::Checked, &pages, &Arc::default()).unwrap();
+    let (start, second) = (first.seal.place.start, second.contribution().clone());
+    let second = Snapshot::sign(&network.crypto, &key, id(0), start, second);
+    for snapshot in [first, second] {
+        serve(&mut network, &[snapshot]);
+        assert_eq!(network.read(2, "fleet/s"), elements(&["A1"]));
+        network.write(2, &[crate::remove("fleet/s", "A1")]);
+        assert_eq!(network.read(2, "fleet/s"), elements(&[]));
+    }
 }
 
 /// Member 2 holds a liar's set, with 60,000 elements in each of these branches, and member 1's alarm.
