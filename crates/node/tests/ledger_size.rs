@@ -1,9 +1,11 @@
 //! How large liars can make the ledger that a returning node must fetch.
 
 use tidewatch_fleet::{
-    Crypto, Evidence, Hash, Height, MemberId, Purpose, StartId, Timestamp, codec, trial,
+    Crypto, Evidence, Hash, Height, MemberId, Purpose, SecretKey, StartId, Timestamp, codec, trial,
 };
-use tidewatch_ledger::{Certificate, Decision, Ledger, Memory, Origin, Proposal, Request, Vouch};
+use tidewatch_ledger::{
+    Act, Approved, Certificate, Decision, Ledger, Memory, Motion, Origin, Proposal, Request, Vouch,
+};
 use tidewatch_node::MESSAGE_BYTES_MAX;
 use tidewatch_node::sync::{Answer, Want};
 use tidewatch_node::wire::Message;
@@ -110,4 +112,29 @@ fn liars_under_a_third_can_not_grow_the_ledger_past_what_can_be_fetched() {
 #[test]
 fn control_a_fifth_of_the_fleet_can_not() {
     the_ledger_can_be_offered_after(96);
+}
+
+/// Every honest key but one is replaced three times, and each time the liars vouch for what they like.
+#[test]
+#[should_panic(expected = "more than 2 Mbit/s brings in two minutes")] // Open: rosters-4
+fn liars_who_stay_through_years_of_new_keys_can_not_keep_an_empty_disk_away_for_two_minutes() {
+    let (genesis, liars, last) = (trial::genesis(&[1; MEMBERS]), 159, MEMBERS as u16 - 1);
+    let (crypto, ledger) = (Crypto::simulated(genesis.fleet()), Ledger::found(&genesis));
+    let mut order = Order { crypto, ledger, time: genesis.founded, proposal_bytes: 0 };
+    let name = |id: u16| genesis.members[usize::from(id)].name.clone();
+    let changes = (1..=3).flat_map(|retired_keys| (liars..last).map(move |it| (it, retired_keys)));
+    for (sequence, (honest, retired_keys)) in (0..).zip(changes) {
+        let keys = SecretKey::from_seed(Hash::of("key", &sequence).0).publics().into();
+        let act = Act::Rotate { member: name(honest), keys, stolen: true };
+        let motion = Motion { act, via: name(last), reason: None, lapses: order.time };
+        let approved = Approved::by(&order.crypto, motion, &[0, 1].map(trial::steward_key));
+        order.take(last, [((StartId(1), sequence), Decision::Motion(approved.into()))]);
+        for liar in 0..liars {
+            let snapshots = (0..8).map(|it| Hash::of("made up", &(sequence, liar, it))).collect();
+            let vouch = Vouch { member: MemberId(honest), retired_keys, snapshots };
+            order.take(liar, [((StartId(1), sequence), Decision::Vouch(vouch))]);
+        }
+    }
+    let bytes = codec::encoded_len(&order.ledger);
+    assert!(bytes < 250_000 * 120, "{bytes} bytes is more than 2 Mbit/s brings in two minutes");
 }

@@ -1,12 +1,14 @@
 //! What an archive gives to a refounding.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
-use tidewatch_ledger::Entry;
+use tidewatch_fleet::{Hash, codec};
 use tidewatch_ledger::merkle::Peaks;
+use tidewatch_ledger::{Entry, Proposal};
 
-use super::Archive;
+use super::{Archive, Key};
 
 /// Copied at a time.
 const BATCH_ENTRIES: u64 = 1024;
@@ -40,7 +42,18 @@ impl Archive {
             let positions = first..=size.min(first + BATCH_ENTRIES - 1);
             self.keep_fetched(&Vec::from_iter(positions.filter_map(|at| old.entry_at(at))));
         }
-        self.tables.copy_idempotency_keys(&old.tables);
+    }
+
+    /// This node's proposals that have an idempotency key. Damage may have taken some from its log.
+    pub(crate) fn keyed_proposals(&self) -> impl Iterator<Item = Proposal> {
+        self.tables.idempotency_keys().filter_map(|(_, it)| self.tables.get(Key::Proposed(&it.id)))
+    }
+
+    pub(crate) fn inherit_idempotency_keys(&mut self, old: &Archive, left_out: &BTreeSet<Hash>) {
+        for (key, mut keyed) in old.tables.idempotency_keys() {
+            keyed.is_left_out |= left_out.contains(&keyed.id);
+            self.tables.put_bytes(&key, &codec::encode(&keyed));
+        }
     }
 
     /// How many of the first `size` entries are not here.

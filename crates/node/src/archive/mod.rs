@@ -68,11 +68,14 @@ pub struct Idempotency {
 pub struct Keyed {
     pub(crate) id: Hash,
     decision: Hash,
+    /// By a refounding. It has no verdict in this fleet, and will get none.
+    pub(crate) is_left_out: bool,
 }
 
 impl Keyed {
     pub(crate) fn of(proposal: &Proposal) -> Keyed {
-        Keyed { id: proposal.id(), decision: Hash::of("decision", proposal.decision()) }
+        let decision = Hash::of("decision", proposal.decision());
+        Keyed { id: proposal.id(), decision, is_left_out: false }
     }
 
     pub(crate) fn was_for(&self, decision: &Decision) -> bool {

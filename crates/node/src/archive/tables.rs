@@ -8,6 +8,7 @@ use tidewatch_fleet::{Epoch, Hash, codec};
 use tidewatch_ledger::Origin;
 use tidewatch_ledger::merkle::Subtree;
 
+use super::Keyed;
 use crate::{IRREPLACEABLE, Store};
 
 /// Half a hash still can't be matched on purpose, and the order has millions of ids.
@@ -114,10 +115,10 @@ impl Tables {
         }
     }
 
-    pub fn copy_idempotency_keys(&mut self, from: &Tables) {
-        for (key, id) in from.0.scan(&[IDEMPOTENCY], &[IDEMPOTENCY + 1], usize::MAX) {
-            self.0.put(&key, &id);
-        }
+    /// Every `Key::Idempotency`, as its bytes, with its value.
+    pub fn idempotency_keys(&self) -> impl Iterator<Item = (Vec<u8>, Keyed)> {
+        let pairs = self.0.scan(&[IDEMPOTENCY], &[IDEMPOTENCY + 1], usize::MAX);
+        pairs.into_iter().filter_map(|(key, value)| Some((key, codec::decode(&value).ok()?)))
     }
 
     pub fn put<T: Serialize>(&mut self, key: Key, value: &T) {

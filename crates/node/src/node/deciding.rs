@@ -228,3 +228,39 @@ impl Node {
         self.pool.remove_proposals(|proposal| self.agreement.ledger.is_spent(proposal));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tidewatch_fleet::{Crypto, RULES, trial};
+
+    use super::*;
+    use crate::sync::rig::history;
+    use crate::{Config, Recovered};
+
+    #[test]
+    fn nothing_is_built_on_a_certificate_that_the_chain_of_rosters_can_not_take() {
+        let history = history(2);
+        let config = Config {
+            rules: RULES,
+            crypto: Crypto::new(history.genesis.fleet()),
+            genesis: history.genesis,
+            successions: Vec::new(),
+            key: trial::member_key(0),
+            tuning: Default::default(),
+            seed: [0; 32],
+        };
+        let (disk, store) = (Recovered::default(), Box::new(BTreeMap::new()));
+        let (mut node, _) = Node::start(config, disk, store, Now::default()).unwrap();
+        let (sound, ledger) = (history.succession.certificate, Arc::new(history.ledger));
+        let mut spoilt = sound.clone();
+        spoilt.signature = history.certificate.signature;
+        for (certificate, stops, epoch) in [(spoilt, true, 0), (sound, false, 1)] {
+            let out = &mut Vec::new();
+            node.adopt(Certified { certificate, ledger: ledger.clone() }, out);
+            assert_eq!(out.iter().any(|it| matches!(it, Effect::Stop(_))), stops);
+            assert_eq!((node.ledger().roster().epoch, node.latest_roster().epoch), (epoch, epoch));
+        }
+    }
+}

@@ -37,6 +37,11 @@ pub enum ProposeError {
     NotCurrent(Refusal),
     #[error("this idempotency key was used for a different request, decision {0}")]
     KeyReused(Hash),
+    #[error(
+        "this idempotency key is of decision {0}, which a refounding left out. It has no effect in \
+         this fleet. Check who is aboard before you ask again, under a new key"
+    )]
+    LeftOut(Hash),
     #[error("this node has too many proposals pending; try again once some are final")]
     Overloaded,
     #[error("this node can't save anything, so it takes no proposals: {0}")]
@@ -190,7 +195,7 @@ impl Node {
     ) -> Result<Hash, ProposeError> {
         request.validate()?;
         self.mend_log(out);
-        if let Some(earlier) = idempotency.as_ref().and_then(|it| self.earlier(it)) {
+        if let Some(earlier) = idempotency.as_ref().map_or(Ok(None), |it| self.earlier(it))? {
             let copy = idempotency.and_then(|it| it.proposal);
             if let Some(copy) = copy.filter(|_| earlier.was_for(&request.decision)) {
                 self.reopen(copy, out);
@@ -351,12 +356,15 @@ impl Node {
     }
 
     /// The decision that was made under an idempotency key.
-    pub fn recall(&self, idempotency: &Idempotency) -> Option<Hash> {
-        self.earlier(idempotency).map(|earlier| earlier.id)
+    pub fn recall(&self, idempotency: &Idempotency) -> Result<Option<Hash>, ProposeError> {
+        Ok(self.earlier(idempotency)?.map(|earlier| earlier.id))
     }
 
-    fn earlier(&self, idempotency: &Idempotency) -> Option<Keyed> {
-        self.proposals.keys.get(&idempotency.key).copied().or(idempotency.earlier)
+    fn earlier(&self, idempotency: &Idempotency) -> Result<Option<Keyed>, ProposeError> {
+        match self.proposals.keys.get(&idempotency.key).copied().or(idempotency.earlier) {
+            Some(earlier) if earlier.is_left_out => Err(ProposeError::LeftOut(earlier.id)),
+            earlier => Ok(earlier),
+        }
     }
 
     /// Takes back a proposal that damage took from the log. Peers may have it, so it keeps its id.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, MemberSet, Standing, codec};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, MemberSet, Standing, codec};
 use tidewatch_ledger::{
     Approval, Decision, Entry, Ledger, Lockout, Memory, Origin, Owner, Proposal, Refounding,
     Request,
@@ -21,7 +21,7 @@ use crate::{Record, Store, first_record};
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Contradiction {
     #[error(
-        "it does not follow from the roster of epoch {0}, which this node has seen certified. It is \
+        "it does not follow from the roster of epoch {0}, which is final on this node. It is \
          out of date, or forged with retired keys. Draft again at a node that has reached that epoch"
     )]
     Roster(Epoch),
@@ -75,21 +75,33 @@ impl Node {
         if !self.follows_from_trust(refounding) {
             return Err(Contradiction::Roster(self.sync.trust.roster().epoch));
         }
-        if archive.contradicts(refounding.ledger.order()) {
+        // A roster may be final here, with too few left to certify it.
+        let (ours, height) = (self.ledger().roster(), refounding.certificate.checkpoint.height);
+        let closing =
+            ours.epoch.checked_sub(1).and_then(|it| refounding.successions.get(it as usize));
+        if closing.is_some_and(|it| !it.certificate.checkpoint.names(ours)) {
+            return Err(Contradiction::Roster(ours.epoch));
+        }
+        if archive.contradicts(refounding.ledger.order())
+            || (height <= self.agreement.head() && !self.could_follow(&refounding.ledger))
+        {
             return Err(Contradiction::Order);
         }
-        // A change of stewards may be final here, with too few left to certify it.
-        let (ours, digest) = (self.ledger().roster(), Refounding::digest(new));
-        if ours.epoch > refounding.ledger.roster().epoch {
-            Approval::suffice(
-                &refounding.approvals,
-                &self.agreement.crypto,
-                &ours.stewards,
-                digest,
-            )
-            .map_err(|_| Contradiction::Stewards)?;
+        if height.epoch < ours.epoch {
+            let (crypto, digest) = (&self.agreement.crypto, Refounding::digest(new));
+            Approval::suffice(&refounding.approvals, crypto, &ours.stewards, digest)
+                .map_err(|_| Contradiction::Stewards)?;
         }
         Ok(())
+    }
+
+    /// Whether this node's ledger could have come from `earlier`. A forger can copy the order's
+    /// hashes, so they say nothing of the lockouts.
+    fn could_follow(&self, earlier: &Ledger) -> bool {
+        let mut unchanged =
+            self.ledger().lockouts().filter(|it| it.changed_at <= earlier.position());
+        earlier.position() <= self.ledger().position()
+            && unchanged.all(|it| earlier.lockout_on(&it.turbine) == Some(it))
     }
 
     /// Whether its chain passes through this node's newest roster, or ends with the very checkpoint
@@ -113,10 +125,23 @@ impl Node {
 
     pub fn left_out(&self, archive: &Archive, base: &Ledger) -> LeftOut {
         let (entries, gaps) = archive.all_after(base.position());
-        let is_ahead = self.ledger().position() > base.position();
-        let is_left_out = |it: &&Lockout| is_ahead && base.lockout_on(&it.turbine) != Some(it);
-        let lockouts = self.ledger().lockouts().filter(is_left_out).cloned().collect();
+        let last = self.last_ledger(base, &entries);
+        let is_left_out = |it: &&Lockout| base.lockout_on(&it.turbine) != Some(it);
+        let lockouts = last.lockouts().filter(is_left_out).cloned().collect();
         LeftOut { entries, gaps, lockouts }
+    }
+
+    /// The latest that this node can work out. The archive may go further than a damaged log.
+    fn last_ledger(&self, base: &Ledger, later: &[Entry]) -> Ledger {
+        let is_ahead = self.ledger().position() > base.position();
+        let mut last = Ledger::clone(if is_ahead { self.ledger() } else { base });
+        let beyond = &later[later.partition_point(|it| it.position <= last.position())..];
+        let whole = (last.position() + 1..).zip(beyond).take_while(|(at, it)| it.position == *at);
+        let beyond = &beyond[..whole.count()];
+        for head in beyond.chunk_by(|one, other| one.agreed_time == other.agreed_time) {
+            last.replay(&self.agreement.crypto, head[0].agreed_time, head);
+        }
+        last
     }
 
     /// Those whom this node knows to have equivocated. The evidence holds in no other fleet.
@@ -146,19 +171,37 @@ impl Node {
         heir.inherit(archive);
 
         let LeftOut { entries, lockouts, .. } = self.left_out(archive, base);
-        let granted = entries.iter().filter(|it| it.refusal.is_none()).map(|it| &it.proposal);
-        let (judged, pending): (Vec<_>, Vec<_>) =
-            self.proposals.saved().map(Arc::as_ref).partition(|it| self.ledger().is_spent(it));
-        // A crew may have gone aboard since, by a decision that is left out for good.
-        let judged = granted.chain(judged).filter(|it| !lessens_protection(it.decision()));
-        // Nor is a crew sent again that has come off, since its turbine may be running by now.
-        let live: BTreeSet<Hash> = self.ledger().lockouts().flat_map(Lockout::grants).collect();
-        let judged = judged.filter(|it| it.decision().crew().is_none() || live.contains(&it.id()));
-        let is_due = |it: &&Proposal| {
-            it.author() == self.me && !base.is_spent(it) && outlives_its_fleet(it.decision())
+        let last = self.last_ledger(base, &entries);
+        let ordered = entries.iter().map(|it| (it.proposal.clone(), Some(it.refusal.is_none())));
+        let saved = self.proposals.saved().map(|it| Proposal::clone(it));
+        let others = saved.chain(archive.keyed_proposals()).map(|it| (it, None));
+        let (mut again, mut ids, mut dropped) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        let is_own = |it: &Proposal| it.author() == self.me && !base.is_spent(it);
+        for (proposal, is_granted) in ordered.chain(others).filter(|(it, _)| is_own(it)) {
+            let id = proposal.id();
+            let is_due = match is_granted {
+                None if !last.is_spent(&proposal) => true,
+                // Its verdict may lie in a gap.
+                _ => is_granted != Some(false) && bears_repeating(&proposal, &last),
+            };
+            if !is_due || !outlives_its_fleet(proposal.decision()) {
+                dropped.extend((!ids.contains(&id)).then_some(id));
+            } else if !dropped.contains(&id) && ids.insert(id) {
+                again.push(proposal);
+            }
+        }
+        // One that has ended would take the place of this node's next, whose crew would be refused.
+        let is_replaced = |it: &mut Proposal| {
+            let Decision::Lockout { turbine } = it.decision() else { return false };
+            let is_next = |live: &Lockout| {
+                live.id != it.id()
+                    && (ids.contains(&live.id) || self.lock_out_afresh(live).is_some())
+            };
+            last.is_spent(it) && last.lockout_on(turbine).is_some_and(is_next)
         };
-        let mut again: Vec<_> = judged.chain(pending).filter(is_due).cloned().collect();
-        let ids: BTreeSet<Hash> = again.iter().map(Proposal::id).collect();
+        dropped.extend(again.extract_if(.., is_replaced).map(|it| it.id()));
+        heir.inherit_idempotency_keys(archive, &dropped);
+
         let is_lost = |it: &&Lockout| {
             !ids.contains(&it.id) && base.lockout_on(&it.turbine).is_none_or(|old| old.id != it.id)
         };
@@ -167,7 +210,7 @@ impl Node {
             (0..).zip(lockouts.iter().filter(is_lost).filter_map(|it| self.lock_out_afresh(it)))
         {
             let origin = Origin { author: self.me, start, sequence };
-            let (crypto, made) = (&self.agreement.crypto, self.ledger().agreed_time());
+            let (crypto, made) = (&self.agreement.crypto, last.agreed_time());
             again.push(Proposal::sign(crypto, &self.key, origin, made, request));
         }
         let record = |proposal| {
@@ -190,6 +233,15 @@ impl Node {
 /// node vouches and announces again by itself. A motion is refused there, but someone awaits that.
 fn outlives_its_fleet(decision: &Decision) -> bool {
     decision.is_crew_work() || matches!(decision, Decision::Motion(_))
+}
+
+/// Of a proposal that was granted. A crew may have gone aboard since, by a decision that is left out
+/// for good. Nor is a crew sent again that has come off, since its turbine may be running by now.
+fn bears_repeating(proposal: &Proposal, last: &Ledger) -> bool {
+    let (id, decision) = (proposal.id(), proposal.decision());
+    let is_live = || last.lockouts().flat_map(Lockout::grants).any(|it| it == id);
+    let has_come_off = decision.crew().is_some() && last.is_spent(proposal) && !is_live();
+    !lessens_protection(decision) && !has_come_off
 }
 
 fn lessens_protection(decision: &Decision) -> bool {

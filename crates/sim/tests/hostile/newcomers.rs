@@ -1,8 +1,11 @@
 //! A newcomer signs the checkpoint that admits it, though it is not of the roster that attests.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use tidewatch_fleet::{MemberId, Purpose, codec, trial};
+use tidewatch_fleet::{Height, MemberId, Purpose, codec, trial};
 use tidewatch_node::wire::Message;
 use tidewatch_node::{Effect, Input};
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
@@ -98,4 +101,42 @@ fn a_dark_vessel_returns_though_a_newcomer_attested_to_its_own_admission() -> Ou
 #[test]
 fn control_both_hold_if_the_newcomer_does_not_attest() -> Outcome {
     a_later_lockout_can_be_proven(false).and(a_dark_vessel_returns(false))
+}
+
+/// Whoever got such a sum would take the relay for a forger.
+#[test]
+fn no_relay_passes_on_what_a_newcomer_attests_of_the_epoch_before_it() -> Outcome {
+    let mut fleet = Fleet::started(Layout::new(MEMBERS, Profile::GEO), 1);
+    fleet.settle(PROMISED)?;
+    let mut stewards = Stewards::default();
+    let admission = stewards.admission(&mut fleet, 1, false);
+    let (sent, passed_on) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+    fleet.hosts[NEWCOMER.index()].is_captured = true;
+    for host in &mut fleet.hosts {
+        let (crypto, sent, passed_on) = (fleet.crypto.clone(), sent.clone(), passed_on.clone());
+        host.meddler = Some(Box::new(move |node, now, input, out| {
+            let before = out.len();
+            node.step(now, input, out);
+            for effect in &mut out[before..] {
+                let Effect::Send { bytes, .. } = effect else { continue };
+                let Ok(Message::Attestations(sum)) = codec::decode(bytes) else { continue };
+                if node.me() == NEWCOMER {
+                    let (key, past) = (trial::member_key(MEMBERS), Height { epoch: 0, round: 12 });
+                    let own =
+                        crypto.sign_sum(&key, NEWCOMER, Purpose::Attestation, past, sum.parts[0].0);
+                    *bytes = codec::encode(&Message::Attestations(own.into_inner()));
+                    sent.store(true, Relaxed);
+                } else if sum.height.epoch == 0 && sum.signers().contains(NEWCOMER) {
+                    passed_on.store(true, Relaxed);
+                }
+            }
+        }));
+    }
+    assert!(stewards.propose(&mut fleet, 0, admission));
+    for _ in 0..120 {
+        stewards.welcome(&mut fleet, &BTreeSet::new());
+        fleet.run(PROMISED / 120)?;
+    }
+    assert_eq!((sent.load(Relaxed), passed_on.load(Relaxed)), (true, false));
+    Ok(())
 }

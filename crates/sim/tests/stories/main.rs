@@ -12,6 +12,7 @@ mod misled;
 mod poor_links;
 mod power_cuts;
 mod reads;
+mod refounding;
 mod replaced_machines;
 mod rosters;
 mod stranded;

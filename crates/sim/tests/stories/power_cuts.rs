@@ -1,8 +1,10 @@
-//! A fleet that loses its power twice, just as an epoch ends.
+//! A fleet that loses its power again and again, just as an epoch ends.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::codec;
 use tidewatch_ledger::Act;
 use tidewatch_node::wire::Message;
@@ -120,4 +122,59 @@ fn control_it_comes_back_with_every_disk_if_all_were_heard() -> Outcome {
 fn control_it_comes_back_from_both_if_the_power_fails_ten_seconds_later() -> Outcome {
     comes_back_without_one_disk(twice_without_power(settled()?, seconds(10))?)?;
     comes_back(twice_without_power(with_a_member_that_went_unheard()?, seconds(10))?)
+}
+
+/// One or two motions, and two to four cuts of everyone's power around the ends of their epochs.
+/// One member may be dark meanwhile, and one disk is lost in one of the cuts.
+fn drawn_cuts(seed: u64) -> Outcome {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let members = [4, 4, 5, 7][rng.random_range(0..4)];
+    let flush_time = Duration::from_millis([10, 150, 600][rng.random_range(0..3)]);
+    let mut fleet =
+        Fleet::started(Layout { flush_time, ..Layout::new(members, Profile::GEO) }, seed);
+    fleet.settle(PROMISED)?;
+    Crews::new(200, 40, seed).work(&mut fleet, seconds(rng.random_range(0..20)))?;
+    let lit = members - usize::from(rng.random_bool(0.5));
+    fleet.cut(&(lit..members).collect());
+    fleet.run(seconds(rng.random_range(0..10)))?;
+
+    let cuts = rng.random_range(2..=4);
+    // A second motion, and a lost disk, each come with one of the cuts or with none.
+    let (second_at, lost_at) = (rng.random_range(1..=cuts), rng.random_range(0..=cuts));
+    let mut epoch = 0;
+    for cut in 0..cuts {
+        if cut == 0 || cut == second_at {
+            let address = Some(([10, 9, 9, cut as u8], 7400).into());
+            let act = Act::Address { member: "p004".into(), address };
+            epoch += u64::from(Stewards::default().propose(&mut fleet, 1, act));
+        }
+        let (step, enough) = (rng.random_range(0..=cut.min(1)), rng.random_range(1..=lit));
+        let is_there = |fleet: &Fleet, host: usize| match step {
+            0 => status(fleet, host).epoch >= epoch,
+            _ => fleet.hosts[host].config.successions.len() as u64 >= epoch,
+        };
+        let give_up_at = fleet.now() + seconds(40);
+        while (0..lit).filter(|&it| is_there(&fleet, it)).count() < enough
+            && fleet.now() < give_up_at
+        {
+            fleet.step()?;
+        }
+        fleet.run(Duration::from_millis([0, 0, 100, 400, 1500][rng.random_range(0..5)]))?;
+        fleet.hosts.iter_mut().for_each(|host| host.crash());
+        if cut == lost_at {
+            fleet.replace_disk(rng.random_range(0..members), Backup::default());
+        }
+        (0..members).for_each(|host| fleet.start(host));
+    }
+    fleet.heal();
+    fleet.settle(PROMISED)?;
+    fleet.lock_out(0, "after").unwrap().unwrap();
+    fleet.settle(PROMISED).map(drop)
+}
+
+#[test]
+fn a_fleet_comes_back_from_drawn_power_cuts_at_the_ends_of_epochs() {
+    for seed in 0..40 {
+        drawn_cuts(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    }
 }

@@ -86,6 +86,9 @@ impl From<WriteError> for Problem {
                 conflicts_with: Some(id),
                 ..Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused", error)
             },
+            WriteError::Refused(ProposeError::LeftOut(_)) => {
+                Problem::new(StatusCode::CONFLICT, "left_out", error)
+            }
             WriteError::Refused(ProposeError::Overloaded) => {
                 Problem::unavailable("overloaded", error)
             }

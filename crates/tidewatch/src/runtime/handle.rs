@@ -83,11 +83,12 @@ impl Handle {
         &self,
         idempotency_key: String,
         call: impl FnOnce(&Node, Now, Option<Hash>) -> T + Send + 'static,
-    ) -> Result<T, Stopped> {
-        self.call(Some(idempotency_key), |Runtime { node, .. }, now, idempotency| {
-            call(node, now, idempotency.and_then(|it| node.recall(&it)))
-        })
-        .await
+    ) -> Result<T, WriteError> {
+        let answer = self.call(Some(idempotency_key), |Runtime { node, .. }, now, idempotency| {
+            let earlier = idempotency.map_or(Ok(None), |it| node.recall(&it));
+            earlier.map(|earlier| call(node, now, earlier))
+        });
+        answer.await.map_err(|Stopped| WriteError::Stopped)?.map_err(WriteError::Refused)
     }
 
     /// Runs `read` on the archive's thread. It finds all that the node had ordered before this call.

@@ -1,12 +1,13 @@
 use std::process::Command;
 
 use serde_json::{Value, json};
+use tidewatch::client::ClientError;
 use tidewatch::clock::Clock;
 use tidewatch::disk::{DECISION_LOG, Log};
 use tidewatch::folder::Folder;
 use tidewatch::runtime;
-use tidewatch_fleet::codec;
-use tidewatch_ledger::Refounding;
+use tidewatch_fleet::{Crypto, Evidence, Hash, Height, MemberId, Purpose, StartId, codec};
+use tidewatch_ledger::{Decision, Origin, Proposal, Refounding, Request};
 use tidewatch_node::{Record, first_record};
 
 use crate::office::Office;
@@ -225,4 +226,97 @@ fn a_stream_of_the_order_does_not_resume_in_another_fleet() {
     assert_eq!([old_id, id_after(1).unwrap().unwrap().id].map(|id| resume(&id)), [409, 200]);
     until("the watch to end", || watch.child.try_wait().unwrap().is_some());
     watch.prints("is now of fleet");
+}
+
+#[test]
+fn a_lockout_that_had_ended_does_not_take_the_place_of_the_live_one() {
+    locked_twice_and_refounded_after("true");
+}
+
+#[test]
+fn a_live_lockout_and_its_crew_are_made_again_from_the_archive_alone() {
+    locked_twice_and_refounded_after("rm a/data/decisions.log");
+}
+
+fn locked_twice_and_refounded_after(harm: &str) {
+    let mut office = Office::found(&["a", "b"]);
+    grant_and_certify(&office, lockout("T0"));
+    approved_refounding(&office, "b");
+    let ended = office.grant("a", lockout("T1"));
+    office.grant("a", json!({"kind": "release", "lockout": ended}));
+    let second = office.grant("a", lockout("T1"));
+    grant_and_certify(&office, json!({"kind": "dispatch", "lockout": second, "crew": "C1"}));
+    ["a", "b"].iter().for_each(|name| office.stop(name));
+    office.shell(harm);
+
+    office.run("refound adopt new.json --dir a --abandon-later-decisions");
+    office.start("a");
+    until("both to be judged", || office.get("a", "/v1/status")["position"].as_u64() >= Some(3));
+    let live = office.get("a", "/v1/lockouts")["lockouts"][1].take();
+    assert_eq!((&live["id"], &live["dispatch"]["crew"]), (&json!(second), &json!("C1")));
+}
+
+#[test]
+fn a_repeat_of_a_decision_that_was_left_out_is_told_so_and_does_nothing() {
+    let mut office = Office::found(&["a", "b"]);
+    let first = grant_and_certify(&office, lockout("T1"));
+    approved_refounding(&office, "b");
+    let (client, release) = (office.client("a"), json!({"kind": "release", "lockout": first}));
+    client.propose(&release, "once").unwrap();
+    office.await_status("a", "certified_position", 2);
+    ["a", "b"].iter().for_each(|name| office.stop(name));
+    office.run("refound adopt new.json --dir a --abandon-later-decisions");
+    office.start("a");
+    office.await_status("a", "state", "live");
+
+    let asked = client.get::<Value>("/v1/decisions?key=once").map(drop);
+    for answer in [client.propose(&release, "once").map(drop), asked] {
+        let Err(ClientError::Problem(problem)) = answer else { panic!("{answer:?}") };
+        assert_eq!((problem.status, &*problem.code), (409, "left_out"));
+    }
+    office.grant("a", lockout("T2"));
+    assert_eq!(office.get("a", "/v1/lockouts")["lockouts"][0]["id"], first);
+    office.grant("a", release);
+}
+
+#[test]
+fn a_saved_lockout_that_damage_took_from_the_log_goes_into_the_new_fleet() {
+    let mut office = Office::found(&["a", "b"]);
+    grant_and_certify(&office, lockout("T1"));
+    approved_refounding(&office, "b");
+    office.stop("b");
+    let saved = office.client("a").propose(&lockout("T2"), "once").unwrap().id;
+    office.stop("a");
+    office.shell("rm a/data/decisions.log");
+
+    office.run("refound adopt new.json --dir a");
+    office.start("a");
+    office.await_status("a", "state", "live");
+    assert_eq!(office.client("a").propose(&lockout("T2"), "once").unwrap().id, saved);
+    office.await_status("a", "position", 2);
+}
+
+#[test]
+fn an_adoption_names_a_member_that_is_known_to_have_equivocated() {
+    let mut office = Office::found(&["a", "b", "c"]);
+    grant_and_certify(&office, lockout("T1"));
+    approved_refounding(&office, "c");
+    ["a", "b", "c"].iter().for_each(|name| office.stop(name));
+    let [a, b] = ["a", "b"].map(|name| Folder::new(office.path(name)));
+    let (genesis, key) = (a.genesis().unwrap(), a.key().unwrap());
+    let (crypto, height) = (Crypto::new(genesis.fleet()), Height { epoch: 0, round: 1 });
+    let forks = [1, 2].map(|it| {
+        crypto.sign_sum(&b.key().unwrap(), MemberId(1), Purpose::Event, height, Hash([it; 32]))
+    });
+    let evidence = Evidence::of_sums(&crypto, &[&forks[0], &forks[1]]).unwrap();
+    let origin = Origin { author: MemberId(0), start: StartId(1), sequence: 0 };
+    let request = Request::by("tidewatch", Decision::Expel(vec![evidence]));
+    let proposal = Proposal::sign(&crypto, &key, origin, genesis.founded, request).into();
+    let accusation = codec::encode(&Record::Proposed { proposal, idempotency_key: None });
+    office.shell("rm a/data/decisions.log");
+    let records = [first_record(&genesis, &key.public()), accusation];
+    Log::create(&a.data().join(DECISION_LOG), &records).unwrap();
+
+    assert!(office.run("refound adopt new.json --dir a").contains("b HAS EQUIVOCATED"));
+    assert!(!office.run("refound adopt new.json --dir b").contains("EQUIVOCATED"));
 }

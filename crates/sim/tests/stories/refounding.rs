@@ -1,0 +1,141 @@
+//! What a survivor holds a refounding against, when a new roster is final there and not yet certified.
+
+use std::collections::BTreeMap;
+
+use tidewatch_fleet::{Genesis, Height, MemberId, SecretKey, StartId, Stewards, trial};
+use tidewatch_ledger::{
+    Act, Approval, Approved, Certificate, Decision, Ledger, Motion, Origin, Proposal, Refounding,
+    Request, Succession,
+};
+use tidewatch_node::archive::Archive;
+use tidewatch_node::{Contradiction, Node};
+use tidewatch_sim::{Fleet, Layout, PROMISED, Profile};
+
+/// The founders' stewards, and one that is not.
+const OLD: [usize; 2] = [0, 1];
+const NEW: usize = 9;
+
+struct Survivor {
+    fleet: Fleet,
+    /// Certified, with T1 locked out, before the motion.
+    draft: Refounding,
+}
+
+impl Survivor {
+    fn of(act: Act) -> Survivor {
+        let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), 1);
+        fleet.settle(PROMISED).unwrap();
+        fleet.lock_out(0, "T1").unwrap().unwrap();
+        fleet.run(PROMISED / 2).unwrap();
+        let draft = fleet.hosts[0].node().unwrap().draft_refounding().unwrap().unwrap();
+        assert!(tidewatch_sim::Stewards::default().propose(&mut fleet, 1, act));
+        while fleet.hosts[0].node().unwrap().ledger().roster().epoch == 0 {
+            assert!(fleet.now() < PROMISED * 3);
+            fleet.step().unwrap();
+        }
+        assert_eq!((draft.ledger.position(), fleet.hosts[0].config.successions.len()), (1, 0));
+        Survivor { fleet, draft }
+    }
+
+    fn node(&self) -> &Node {
+        self.fleet.hosts[0].node().unwrap()
+    }
+
+    /// By one liar, and the thief of the key that the motion replaces.
+    fn certify(&self, ledger: &Ledger, height: Height) -> Certificate {
+        let keys = [2, 3].map(|id| (MemberId(id), trial::member_key(id.into())));
+        Certificate::by(&self.fleet.crypto, ledger.checkpoint(height), keys)
+    }
+
+    fn forged(&self, ledger: Ledger) -> Refounding {
+        let certificate = self.certify(&ledger, Height { epoch: 0, round: 1200 });
+        Refounding { certificate, ledger, ..self.draft.clone() }
+    }
+
+    fn order(&self, ledger: &mut Ledger, decision: Decision) {
+        let (crypto, made) = (&self.fleet.crypto, ledger.agreed_time());
+        let origin = Origin { author: MemberId(2), start: StartId(1), sequence: ledger.position() };
+        let request = Request::by("eve", decision);
+        let proposal = Proposal::sign(crypto, &trial::member_key(2), origin, made, request);
+        assert_eq!(ledger.apply(crypto, made, [&proposal])[0].refusal, None);
+    }
+
+    fn ledger_with_lockouts(&self, count: usize) -> Ledger {
+        let mut ledger = Ledger::found(&self.fleet.genesis);
+        let lockouts = (0..count).map(|it| Decision::Lockout { turbine: format!("X{it}") });
+        lockouts.for_each(|lockout| self.order(&mut ledger, lockout));
+        ledger
+    }
+
+    fn check(&self, mut refounding: Refounding, stewards: &[usize]) -> Result<(), Contradiction> {
+        let Fleet { crypto, genesis, .. } = &self.fleet;
+        let new = Genesis { name: "refounded".into(), ..genesis.clone() };
+        let approve =
+            |&it| Approval::sign(crypto, &trial::steward_key(it), Refounding::digest(&new));
+        refounding.approvals = stewards.iter().map(approve).collect();
+        let mut archive = Archive::open(Box::new(BTreeMap::new()), genesis, crypto.clone());
+        archive.anchor(self.draft.ledger.order());
+        archive.anchor(self.node().ledger().order());
+        self.node().check_refounding(&archive, &refounding, &new)
+    }
+}
+
+fn stolen_key_replaced() -> Survivor {
+    let keys = SecretKey::from_seed([7; 32]).publics().into();
+    Survivor::of(Act::Rotate { member: "p004".into(), keys, stolen: true })
+}
+
+fn new_stewards() -> Act {
+    Act::Stewards(Stewards { keys: vec![trial::steward_key(NEW).public()], needed: 1 })
+}
+
+#[test]
+fn stewards_whose_appointment_is_final_and_uncertified_must_approve_a_refounding_too() {
+    let it = Survivor::of(new_stewards());
+    assert_eq!(it.check(it.draft.clone(), &OLD), Err(Contradiction::Stewards));
+    assert_eq!(it.check(it.draft.clone(), &[OLD[0], OLD[1], NEW]), Ok(()));
+}
+
+#[test]
+fn a_refounding_of_another_order_is_refused_whatever_its_length() {
+    let it = stolen_key_replaced();
+    assert_eq!(it.check(it.draft.clone(), &OLD), Ok(()));
+    for length in 1..=4 {
+        let forged = it.forged(it.ledger_with_lockouts(length));
+        assert_eq!(it.check(forged, &OLD), Err(Contradiction::Order), "with {length} entries");
+    }
+}
+
+#[test]
+fn a_refounding_with_the_true_order_and_without_its_lockout_is_refused() {
+    let it = stolen_key_replaced();
+    let mut text = serde_json::json!(it.node().ledger());
+    text["work"]["lockouts"]["by_turbine"] = serde_json::json!({});
+    let forged = it.forged(serde_json::from_value(text).unwrap());
+    assert_eq!(it.check(forged, &OLD), Err(Contradiction::Order));
+}
+
+#[test]
+fn a_refounding_that_names_stewards_of_its_own_is_refused() {
+    let it = stolen_key_replaced();
+    let mut text = serde_json::json!(it.node().ledger());
+    let stewards = Stewards { keys: vec![trial::steward_key(NEW).public()], needed: 1 };
+    text["membership"]["roster"]["stewards"] = serde_json::json!(stewards);
+    let forged = it.forged(serde_json::from_value(text).unwrap());
+    assert_eq!(it.check(forged, &[NEW]), Err(Contradiction::Stewards));
+}
+
+#[test]
+fn a_refounding_that_goes_round_a_final_roster_is_refused() {
+    let it = stolen_key_replaced();
+    let mut ledger = it.ledger_with_lockouts(3);
+    let lapses = ledger.agreed_time().after(PROMISED);
+    let motion = Motion { act: new_stewards(), via: "p003".into(), reason: None, lapses };
+    let approved = Approved::by(&it.fleet.crypto, motion, &OLD.map(trial::steward_key));
+    it.order(&mut ledger, Decision::Motion(approved.into()));
+    let closing = it.forged(ledger.clone()).certificate;
+    let successions = vec![Succession::new(closing, &it.fleet.genesis.roster(), ledger.roster())];
+    let certificate = it.certify(&ledger, Height { epoch: 1, round: 1200 });
+    let forged = Refounding { certificate, ledger, successions, ..it.draft.clone() };
+    assert_eq!(it.check(forged, &[NEW]), Err(Contradiction::Roster(1)));
+}
