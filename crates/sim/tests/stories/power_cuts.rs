@@ -134,13 +134,13 @@ fn drawn_cuts(seed: u64) -> Outcome {
         Fleet::started(Layout { flush_time, ..Layout::new(members, Profile::GEO) }, seed);
     fleet.settle(PROMISED)?;
     Crews::new(200, 40, seed).work(&mut fleet, seconds(rng.random_range(0..20)))?;
-    let lit = members - usize::from(rng.random_bool(0.5));
+    let lit = members - usize::from(rng.random_bool(0.8));
     fleet.cut(&(lit..members).collect());
-    fleet.run(seconds(rng.random_range(0..10)))?;
+    fleet.run(seconds(rng.random_range(5..15)))?;
 
-    let cuts = rng.random_range(2..=4);
+    let cuts = [2, 2, 3, 4][rng.random_range(0..4)];
     // A second motion, and a lost disk, each come with one of the cuts or with none.
-    let (second_at, lost_at) = (rng.random_range(1..=cuts), rng.random_range(0..=cuts));
+    let (second_at, lost_at) = (rng.random_range(1..=2 * cuts), rng.random_range(1..=cuts));
     let mut epoch = 0;
     for cut in 0..cuts {
         if cut == 0 || cut == second_at {
@@ -148,10 +148,13 @@ fn drawn_cuts(seed: u64) -> Outcome {
             let act = Act::Address { member: "p004".into(), address };
             epoch += u64::from(Stewards::default().propose(&mut fleet, 1, act));
         }
-        let (step, enough) = (rng.random_range(0..=cut.min(1)), rng.random_range(1..=lit));
-        let is_there = |fleet: &Fleet, host: usize| match step {
-            0 => status(fleet, host).epoch >= epoch,
-            _ => fleet.hosts[host].config.successions.len() as u64 >= epoch,
+        // As the first of them sees the end, or as the last has saved its certificate, or between.
+        let awaits_certificate = cut > 0 && cut != second_at && rng.random_bool(0.8);
+        let usual = if awaits_certificate { lit } else { 1 };
+        let enough = if rng.random_bool(0.6) { usual } else { rng.random_range(1..=lit) };
+        let is_there = |fleet: &Fleet, host: usize| match awaits_certificate {
+            false => status(fleet, host).epoch >= epoch,
+            true => fleet.hosts[host].config.successions.len() as u64 >= epoch,
         };
         let give_up_at = fleet.now() + seconds(40);
         while (0..lit).filter(|&it| is_there(&fleet, it)).count() < enough
@@ -159,7 +162,10 @@ fn drawn_cuts(seed: u64) -> Outcome {
         {
             fleet.step()?;
         }
-        fleet.run(Duration::from_millis([0, 0, 100, 400, 1500][rng.random_range(0..5)]))?;
+        fleet.run(Duration::from_millis([0, 0, 0, 0, 100, 400, 1500][rng.random_range(0..7)]))?;
+        if rng.random() {
+            cut_the_power(&mut fleet);
+        }
         fleet.hosts.iter_mut().for_each(|host| host.crash());
         if cut == lost_at {
             fleet.replace_disk(rng.random_range(0..members), Backup::default());
