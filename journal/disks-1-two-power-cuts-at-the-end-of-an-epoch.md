@@ -9,5 +9,6 @@ A log that did was denied its floors in the replay, which took them only if it h
 a third of the weight can reach any certified end from its disks alone. The replay takes the record as it does an event of that epoch.
 
 **Tests.** The stories in `power_cuts.rs`, and the case `a_fleet_that_loses_power_as_it_saves_a_roster_comes_back_without_one_disk`.
+One story draws two to four cuts and a lost disk. Two of its fifty seeds halt without the fix.
 
 **Cost.** A new kind of record, and one flush for each epoch and each start.

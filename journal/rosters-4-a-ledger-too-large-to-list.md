@@ -12,3 +12,7 @@ Evidence stays in the order alone, and the ledger says where. The same liars now
 **Cost.** The ledger's form and hash. One more round trip for a ledger over about 1.5 MB. `/v1/equivocations` may wait for an entry to be fetched.
 
 **What is left.** The marks and vouches stay. Simulated, three neighbours at 2 Mbit/s gave a ledger at 100 kB/s, so an empty disk with so few would take two minutes over 12 MB.
+
+**Open.** Vouches have no bound: each key that is replaced gives each liar another say, of 272 bytes. 159 liars and 960 new keys make 42 MB, which takes
+nearly three minutes at 2 Mbit/s. `liars_who_stay_through_years_of_new_keys_can_not_keep_an_empty_disk_away_for_two_minutes` is marked as expected to fail.
+A quota for each voucher would lose what only one honest member holds. The likely cure is to keep vouches out of what must be fetched before voting. That has not been tried.

@@ -4,8 +4,9 @@
 
 **Cause.** The new fleet inherited the platform's last certified word as if it were its last.
 
-**Fix.** A refounding counts as a retraction on every live lockout that needs a word or has had one. `adopt` also lists lockouts that differ only in their word.
+**Fix.** A refounding counts as a retraction on every live lockout that needs a word or has had one, or whose turbine has a platform in the register: that may say
+"not isolated" of a turbine that needs no word, which the first fix missed. In a trial fleet, with no register, a first word that is left out is only listed. `adopt` also lists lockouts that differ only in their word.
 
-**Test.** `a_turbine_that_was_isolated_is_not_safe_to_board_until_its_platform_says_so_again`.
+**Test.** `a_turbine_that_was_isolated_is_not_safe_to_board_until_its_platform_says_so_again`, `a_turbine_whose_platform_had_said_nothing_waits_for_its_word_after_a_refounding`.
 
-**Cost.** After a refounding each such platform must speak again, naming the lockout's `retraction`.
+**Cost.** After a refounding each such platform must speak again, naming the lockout's `retraction`. If it is lost, the turbine must be released before the register can give it another.

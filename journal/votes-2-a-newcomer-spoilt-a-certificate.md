@@ -9,6 +9,7 @@ rosters ended: no later proof, and no return for a dark vessel.
 newcomer's, and a tally counts none. A certificate is verified before it is adopted, and otherwise the count starts afresh. If a succession still fails
 to follow, the node builds nothing on it and stops.
 
-**Tests.** Those in `newcomers.rs`, and `neither_a_stranger_nor_a_term_that_does_not_hold_gets_into_a_certificate`.
+**Tests.** Those in `newcomers.rs`, and `neither_a_stranger_nor_a_term_that_does_not_hold_gets_into_a_certificate`. The stop has
+`nothing_is_built_on_a_certificate_that_the_chain_of_rosters_can_not_take`.
 
 **Cost.** One more check of a sum for each checkpoint.

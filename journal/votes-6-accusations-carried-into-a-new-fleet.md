@@ -7,7 +7,7 @@
 **Fix.** Accusations stay behind, as do vouches and announcements, which a node makes again by itself. `adopt` names every member of the new fleet
 that the node knows to have equivocated, so that the stewards can remove it.
 
-**Tests.** `a_refounded_fleet_can_expel_though_an_accusation_was_pending_in_the_old_one`, and the case
+**Tests.** `a_refounded_fleet_can_expel_though_an_accusation_was_pending_in_the_old_one`, `an_adoption_names_a_member_that_is_known_to_have_equivocated`, and the case
 `a_forker_is_expelled_from_a_fleet_that_was_refounded_with_accusations_pending`.
 
 **Cost.** A member that forked only in the old fleet keeps its vote until the stewards act, as it did before.

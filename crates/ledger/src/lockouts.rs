@@ -350,6 +350,11 @@ impl Lockouts {
         }
     }
 
+    /// From now on, these turbines' live lockouts are boarded only on a word.
+    pub fn require_word(&mut self, is_one: impl Fn(&str) -> bool) {
+        self.by_turbine.values_mut().for_each(|it| it.needs_isolation |= is_one(&it.turbine));
+    }
+
     /// The grant keeps its id and stays live throughout, so protection has no gap.
     pub fn hand_over(&self, grant: Hash, to: Owner) -> Verdict {
         match self.live_dispatch(grant) {

@@ -71,6 +71,10 @@ impl Ledger {
     /// was judged come along, since a proposal that is signed again keeps its id.
     pub(crate) fn inheritance(&self) -> Inheritance {
         let mut work = Work { first_fleet: Some(self.first_fleet()), ..self.work.clone() };
+        // A platform that had said nothing may have said "not isolated" since.
+        let listed = |turbine: &str| self.register()?.turbine(turbine).ok();
+        work.lockouts
+            .require_word(|turbine| listed(turbine).is_some_and(|it| it.platform.is_some()));
         work.lockouts.doubt_isolation(self.position());
         Inheritance(codec::encode(&(&self.order, self.agreed_time, work, &self.watermarks)))
     }

@@ -85,3 +85,17 @@ fn a_turbine_that_was_isolated_is_not_safe_to_board_until_its_platform_says_so_a
     new.decide(1, isolated(new.ledger.lockout_on("T1").unwrap().retraction)).unwrap();
     assert!(is_safe(&new));
 }
+
+/// A platform may say "not isolated" of a turbine that needs no word, and that may be left out too.
+#[test]
+fn a_turbine_whose_platform_had_said_nothing_waits_for_its_word_after_a_refounding() {
+    let (old, lockout, _) = Fleet::at_work();
+    assert!(old.live().is_safe_to_board());
+    let refounding = draft(&old, &["p002", "p004"]);
+    let mut new = old.followed_by(refounding);
+    assert!(!new.live().is_safe_to_board());
+    let platform = new.ledger.register().unwrap().turbine("T002").unwrap().platform.clone();
+    let platform = new.ledger.roster().by_name(&platform.unwrap()).unwrap();
+    new.decide(platform.0, Decision::Isolation { lockout, after: new.live().retraction }).unwrap();
+    assert!(new.live().is_safe_to_board());
+}

@@ -180,7 +180,7 @@ fn drawn_cuts(seed: u64) -> Outcome {
 
 #[test]
 fn a_fleet_comes_back_from_drawn_power_cuts_at_the_ends_of_epochs() {
-    for seed in 0..40 {
+    for seed in 0..50 {
         drawn_cuts(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }
 }
