@@ -156,10 +156,13 @@ impl Work {
 
     /// For a withdrawal that was granted. Its signer's other signatures of the same go with it.
     pub fn heed_withdrawal(&mut self, case: &Case, withdrawn: &Proposal) {
-        let Ok((Authority::People(needed), _)) = self.authority(&case.of(withdrawn)) else {
-            return;
+        let authority = self.authority(&case.of(withdrawn));
+        let may_ask = |it: &Signatory| match &authority {
+            Ok((Authority::People(needed), _)) => needed.iter().any(|signer| signer.admits(*it)),
+            Ok(_) => false,
+            // Its node may be keeping the grant back too.
+            Err(_) => true,
         };
-        let may_ask = |it: &Signatory| needed.iter().any(|signer| signer.admits(*it));
         if let Some(signer) = self.enrolled_signatories(case).into_iter().find(may_ask) {
             let person = signer.person.name.clone();
             self.retakes.insert(withdrawn.decision(), person, case.id, &self.lockouts);

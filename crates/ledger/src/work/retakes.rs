@@ -13,6 +13,9 @@ use tidewatch_fleet::Hash;
 use crate::lockouts::Lockouts;
 use crate::{Decision, Lockout};
 
+/// Of each person's, so many are kept whose grants are not live. Those may yet be ordered.
+const IDLE_MAX: usize = 4;
+
 /// Oldest first. Each person who may ask for a thing has at most one for it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retakes(Vec<Retake>);
@@ -58,8 +61,12 @@ impl Retakes {
         }
         let receipt = Hash::of("withdrawal", &(self.last(withdrawn), withdrawal));
         let live: BTreeSet<_> = live.iter().flat_map(Lockout::grants).collect();
-        self.0.retain(|it| it.grant.is_none_or(|grant| live.contains(&grant)));
         self.0.retain(|it| !it.is_of(withdrawn) || it.person != person);
+        let is_idle = |it: &Retake| {
+            it.person == person && it.grant.is_some_and(|grant| !live.contains(&grant))
+        };
+        let surplus = self.0.iter().filter(|it| is_idle(it)).count().saturating_sub(IDLE_MAX);
+        self.0.extract_if(.., |it| is_idle(it)).take(surplus).for_each(drop);
         let (kind, grant) = (withdrawn.kind().into(), withdrawn.cites());
         self.0.push(Retake { kind, grant, person, receipt });
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proptest::prelude::*;
-use tidewatch_fleet::{MemberId, Signature, trial};
+use tidewatch_fleet::{Hash, MemberId, Signature, trial};
 use tidewatch_ledger::Decision::{LockOff, LockOn};
 use tidewatch_ledger::{
     Act, Amendment, Decision, Enclosed, Ledger, Override, PersonalSignature, Proposal, Refounding,
@@ -160,6 +160,37 @@ fn an_old_withdrawal_that_was_kept_back_does_not_undo_a_later_one() {
     fleet.ask(THERE, &["ada"], withdraw(&shown)).unwrap();
     fleet.order(&[&old]);
     assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignatureUsed));
+}
+
+#[test]
+fn a_second_try_is_void_though_its_node_kept_the_lock_itself_back() {
+    let (mut fleet, lockout, _) = Fleet::at_work();
+    let on = fleet.signed(HERE, &["ada"], LockOn { lockout, person: "ada".into() });
+    let on = fleet.sign_request(HERE, on);
+    let real = fleet.ledger.clone();
+    fleet.order(&[&on]);
+    let [shown, kept] = [(); 2].map(|()| fleet.signed(HERE, &["ada"], LockOff { lock: on.id() }));
+    let shown = fleet.sign_request(HERE, shown);
+    fleet.ledger = real;
+    fleet.ask(THERE, &["ada"], withdraw(&shown)).unwrap();
+    for number in 0..50 {
+        let his = fleet.signed(HERE, &["bo"], LockOff { lock: Hash([number; 32]) });
+        let his = fleet.sign_request(HERE, his);
+        fleet.ask(HERE, &["bo"], withdraw(&his)).unwrap();
+    }
+    assert_eq!(fleet.order(&[&on]), [Ok(on.id())]);
+    assert_eq!(fleet.submit(HERE, kept), Err(Refusal::SignatureUsed));
+}
+
+#[test]
+#[should_panic(expected = "the turbine is free")] // Open: locks-24
+fn a_tokens_first_try_that_its_disk_has_forgotten_goes_with_the_second() {
+    let mut fleet = Fleet::of(4);
+    let release = Decision::Release { lockout: fleet.decide(0, lockout("T1")).unwrap() };
+    let [forgotten, second] = [1, 2].map(|start| fleet.sign_as(0, start, 0, release.clone()));
+    let withdrawal = fleet.sign_as(0, 2, 1, withdraw(&second));
+    assert_eq!(fleet.order(&[&withdrawal]), [Ok(withdrawal.id()), Err(Refusal::Withdrawn)]);
+    assert!(fleet.order(&[&forgotten])[0].is_err(), "the turbine is free");
 }
 
 #[test]
