@@ -11,4 +11,7 @@ key can't pass for a lock on a new lockout. A failure speaks only for this run, 
 **Tests.** The cases `release_run_again_with_its_key` and `pending_release_run_again_with_its_key`, and
 `a_signed_command_that_is_run_again_with_its_key_gives_its_own_decision_and_no_other`.
 
+A relative was left at first. After the node had lost its disk, the repeat of a final lockout said only REFUSED. A refusal under a given key now adds that
+an earlier run may have proposed it (`a_repeat_that_is_refused_on_a_new_disk_says_that_the_first_run_may_have_done_it`). It still exits 3, since a first run looks the same.
+
 **Cost.** One more read for a command that is given a key.

@@ -197,7 +197,13 @@ impl Terms {
         );
 
         let settle = |failure| match failure {
-            Failure::Refused(problem) => Ok(waiter.refused(&problem)),
+            Failure::Refused(problem) => {
+                // A node that has lost its disk refuses the repeat of what it had proposed.
+                if self.idempotency_key.is_some() {
+                    eprintln!("NOTE: {nothing}.");
+                }
+                Ok(waiter.refused(&problem))
+            }
             Failure::NotTaken(problem) => Err(anyhow!(problem).context(nothing.clone())),
             Failure::Unknown(trouble) => Err(anyhow!(trouble).context(advice.clone())),
         };

@@ -120,3 +120,17 @@ fn a_signed_command_that_is_run_again_with_its_key_gives_its_own_decision_and_no
     assert_eq!(run(&release("T042")).exits(0), first);
     run(&release("T043")).exits(1);
 }
+
+#[test]
+fn a_repeat_that_is_refused_on_a_new_disk_says_that_the_first_run_may_have_done_it() {
+    let mut fleet = Fleet::live(4);
+    let line = "lockout T042 --idempotency-key K";
+    run(&fleet, line).exits(0);
+    fleet.kill(0);
+    std::fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+    fleet.start(0);
+    until("the lockout", || fleet.client(0).get::<Value>("/v1/lockouts/T042").is_ok());
+    let repeat = run(&fleet, line);
+    assert!(repeat.printed.contains("An earlier one with that key may or may not have"));
+    repeat.exits(3);
+}
