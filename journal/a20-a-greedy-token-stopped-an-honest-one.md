@@ -8,7 +8,9 @@
 get half of what is neither held nor set aside. So any number of later tokens leave it room to double, or to reach its share.
 
 No rule can promise more without being told what each token needs: one that is greedy and one that is merely large send the same writes.
-A token that has yet to write still gets only half of what is left, which after a dozen greedy ones is a few dozen keys.
+A token that has yet to write still gets only half of what is left, which after a dozen greedy ones is a few dozen keys. A floor for each of 256 tokens
+would mend that, at the price of an eighth of the room for a hundred keys each, and was not built. It stays open
+(`a_dozen_greedy_clients_leave_a_newcomer_a_hundred_keys`, marked as expected to fail).
 
 **Test.** `a_dozen_greedy_tokens_leave_one_that_is_at_work_its_room_to_grow`, across a restart.
 

@@ -107,4 +107,19 @@ mod tests {
         }
         assert_eq!(used.bytes, QUOTA.bytes / 2);
     }
+
+    #[test]
+    #[should_panic(expected = "no room for a newcomer")] // Open: a20
+    fn a_dozen_greedy_clients_leave_a_newcomer_a_hundred_keys() {
+        let (mut shares, mut keys) = (Shares::default(), 0);
+        let usage = |keys| Usage { keys, bytes: 0 };
+        let adding = |keys| Change { before: usage(0), after: usage(keys) };
+        for client in (0..12).map(|number| format!("greedy{number}")) {
+            while shares.allow(&client, adding(1), usage(keys + 1)) {
+                keys += 1;
+                shares.charge(&client, adding(1), usage(keys));
+            }
+        }
+        assert!(shares.allow("new", adding(100), usage(keys + 100)), "no room for a newcomer");
+    }
 }
