@@ -100,6 +100,8 @@ struct Transfer {
     answered: u64,
     moved_at: Duration,
     attempts: u32,
+    /// It is sent one packet an attempt until it answers. A keeper whose disk is short never does.
+    is_doubted: bool,
     /// For how long our link has had room to spare meanwhile.
     waited: Duration,
 }
@@ -150,6 +152,7 @@ impl Copies {
             self.transfers.remove(&peer);
             self.keepers.insert(peer);
         } else if held < label.bytes {
+            transfer.is_doubted = false;
             // A liar could keep its place for ever by taking a byte at a time.
             if held / PART_BYTES_MAX as u64 > transfer.answered / PART_BYTES_MAX as u64 {
                 (transfer.moved_at, transfer.attempts) = (now, 0);
@@ -171,7 +174,7 @@ impl Copies {
         self.transfers.retain(|&peer, transfer| {
             if now > transfer.moved_at + PATIENCE {
                 (transfer.sent, transfer.moved_at) = (transfer.answered, now);
-                transfer.attempts += 1;
+                (transfer.attempts, transfer.is_doubted) = (transfer.attempts + 1, true);
             }
             if transfer.attempts == ATTEMPTS || transfer.is_slow() {
                 self.silent_at.insert(peer, now);
@@ -190,13 +193,16 @@ impl Copies {
             };
             let Some(peer) = others.min_by_key(turn) else { break };
             chosen.insert(peer);
-            self.transfers.insert(peer, Transfer { moved_at: now, ..Transfer::default() });
+            let is_doubted = self.silent_at.contains_key(&peer);
+            self.transfers
+                .insert(peer, Transfer { moved_at: now, is_doubted, ..Transfer::default() });
         }
         // The keeper that is furthest behind goes first, or a narrow link would starve it.
         let mut transfers = Vec::from_iter(&mut self.transfers);
         transfers.sort_by_key(|(_, transfer)| transfer.sent);
         for (&peer, transfer) in transfers {
-            let end = parcel.label.bytes.min(transfer.answered + WINDOW_BYTES);
+            let window = if transfer.is_doubted { PACKET_BYTES as u64 } else { WINDOW_BYTES };
+            let end = parcel.label.bytes.min(transfer.answered + window);
             while transfer.sent < end && outbox.may_send(peer, Class::History) {
                 let length = PART_BYTES_MAX.min(outbox.room(Class::History).max(PACKET_BYTES));
                 let (label, offset) = (parcel.label, transfer.sent);

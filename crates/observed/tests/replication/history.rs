@@ -5,13 +5,14 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Hash, Timestamp, codec};
+use tidewatch_mesh::Capacity;
 use tidewatch_observed::history::{self, Bookmark, Item, Page, Query};
 use tidewatch_observed::record::Record;
 use tidewatch_observed::state::pack::Pack;
 use tidewatch_observed::state::run::Run;
 use tidewatch_observed::{Enquiry, Label, Message, Parcel, Quality, Source, record};
 
-use super::network::{Disk, Network, id};
+use super::network::{Disk, Network, VESSEL, id};
 use super::*;
 
 fn all_of(key: &str) -> Query {
@@ -173,19 +174,46 @@ fn share_beside_liars(members: usize, liars: usize) {
     assert_eq!(label.unpack(bytes, id(1)), None);
 }
 
+fn share_a_large_parcel(network: &mut Network) -> Label {
+    (0..20).for_each(|seed| network.write(0, &noise(0, 2000, 60, seed)));
+    let parcel = Parcel::of(Timestamp(1), network.nodes[0].disk.log.clone(), id(0)).unwrap();
+    let label = parcel.label();
+    network.nodes[0].replica.share(parcel);
+    label
+}
+
+#[test]
+fn keepers_that_take_nothing_are_sent_next_to_nothing_until_they_do() {
+    let mut network = Network::ring(4, &[1, 2]);
+    share_a_large_parcel(&mut network);
+    let sent = [100.0, 100.0].map(|seconds| {
+        network.run(seconds);
+        network.nodes[0].replica.progress().sent_bytes
+    });
+    assert!(sent[1] - sent[0] < 100_000, "{sent:?}");
+    let mut keepers = Vec::from_iter((0..4).map(|_| Keeper::default()));
+    assert!(keep_for(&mut network, &mut keepers, 40));
+}
+
+#[test]
+fn a_thin_uplink_sends_each_keeper_its_copy_about_once() {
+    let mut network = Network::ring(16, &[1, 2, 3, 4]);
+    let label = share_a_large_parcel(&mut network);
+    network.capacities.insert(0, Capacity { up_bits_s: 64_000, ..VESSEL });
+    let mut keepers = Vec::from_iter((0..16).map(|_| Keeper::default()));
+    let before = network.nodes[0].replica.progress().sent_bytes;
+    let took = (1..100).find(|_| keep_for(&mut network, &mut keepers, 20));
+    let sent = network.nodes[0].replica.progress().sent_bytes - before;
+    assert!(took.is_some() && sent < 6 * label.bytes, "{sent} for four of {}", label.bytes);
+}
+
 /// Whether member 0 of four has a large parcel shared within two minutes, whichever of the others
 /// is a liar that takes nothing and does `mischief` every 20 s.
 fn is_shared_despite(mischief: fn(&mut Network, usize, Label, u64)) -> bool {
     (1..4).all(|liar| {
         let mut network = Network::ring(4, &[1, 2]);
         let mut keepers = Vec::from_iter((0..4).map(|_| Keeper::default()));
-        (0..20).for_each(|seed| network.write(0, &noise(0, 2000, 60, seed)));
-        let own = record::thin(network.nodes[0].disk.log.clone(), id(0));
-        let mut bytes = Vec::new();
-        own.iter().for_each(|record| bytes.chunk(record));
-        let (segment, content) = (Timestamp(1), Hash::of_bytes(&bytes));
-        let label = Label { segment, content, bytes: bytes.len() as u64 };
-        network.nodes[0].replica.share(Parcel::of(segment, own, id(0)).unwrap());
+        let label = share_a_large_parcel(&mut network);
         network.nodes[liar].disk_is_stuck = true;
         (1..=6).any(|round| {
             mischief(&mut network, liar, label, round);
