@@ -4,10 +4,10 @@
 
 **Cause.** The library panics on it, and release builds aborted on any panic.
 
-**Fix.** Release builds unwind, so the panic ends one connection, or one attempt at one job. The node and the lab abort from a
-panic hook instead, in every build. The library's slices are still unchecked.
+**Fix.** Release builds unwind, so the panic ends one connection, or one attempt at one job. Any other panic aborts from a
+hook, in the node, the lab and both bridges, and in every build. The library's slices are still unchecked.
 
 **Tests.** The case `opcua_short_handshake`, which now plays the same on debug and release builds. The bridge does not compile
-with `panic = "abort"`.
+with `panic = "abort"`. `a_panic_on_any_thread_ends_the_program_unless_it_was_allowed_for` tries the hook.
 
 **Cost.** Release programs carry unwinding code. What that costs in size or speed was not measured.

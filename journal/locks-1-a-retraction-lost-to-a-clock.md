@@ -16,7 +16,7 @@ behind edges-1, edges-2, edges-4, edges-5 and half of outside-4.
 - Retractions go ahead of their node's backlog, and first in a head. A node holds back a pending `true` until the retraction behind it is ordered. A node that holds a
   pending retraction takes no `true`, and does not call the turbine safe.
 - A repeated `false` can't be answered with one that is pending, which may be final elsewhere and already named. Past four for a turbine,
-  one is saved and held in the node, and stands for all that come until it leaves.
+  one is saved and held in the node, and stands for all that its token makes until it leaves.
 
 **Tests.** `a_word_that_is_taken_back_in_a_cut_stays_so_though_…` (two), `a_platform_can_say_isolated_again_once_its_fast_clock_is_put_right`,
 and the cases `word_and_clock` and `word_controls`. `no_turbine_is_safe_to_board_after_a_retraction_that_no_later_word_has_named` draws words, old
@@ -24,4 +24,4 @@ words, clocks, cuts, disks and restarts in the simulator. The rest of `stories/w
 
 **Cost.** The rules and the wire change. A plant or a person must name a retraction to answer it. A turbine that the register lets be boarded
 with no word needs one after a `false`. The ledger keeps a name for each such turbine, 16,384 at most. A repeat that was answered with a
-held retraction has that one's reason, and its idempotency key is not flushed before the answer.
+held retraction has that one's reason.

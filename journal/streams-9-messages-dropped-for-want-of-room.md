@@ -6,9 +6,10 @@
 
 **Fix.** A mapped message waits for room, unacknowledged. An `insert` into a set that is itself full is still dropped and counted,
 since the removals that would make room are behind it. Sparkplug and OPC UA have no lasting queue, so waiting would lose more than
-it saved: they drop and count. A count that finds no room goes with the next messages.
+it saved. Their readings with no room are set aside in the bridge, in order, while other keys go on. Past 32 MB they wait too. A bridge that
+is killed loses those, as it loses all that such a source sends while it is away, and is given the current values again. A count that finds no room goes with the next messages.
 
-**Tests.** The case `readings_past_the_bridges_share`, and `a_set_that_is_full_holds_up_no_removal_behind_it`.
+**Tests.** The cases `readings_past_the_bridges_share` and `sparkplug_past_the_bridges_share`, and `a_set_that_is_full_holds_up_no_removal_behind_it`.
 
 **Cost.** While one message waits, so do all behind it, until someone deletes keys. A publisher that makes up topics without end
 can cause that.

@@ -41,7 +41,7 @@ pub use decision::{Aboard, Decision, Enclosed, Override, Retracted};
 pub use entry::{Boarding, Entry, Leaf, Scope};
 pub use forwarded::Forward;
 pub use ledger::{CLOCK_ERROR_MAX, Ledger};
-pub use lockouts::{Dispatch, Isolation, Lock, Lockout, Owner};
+pub use lockouts::{Dispatch, Isolation, Lock, Lockout, Owner, REFOUNDING_STEP};
 pub use membership::{Expulsion, LIABLE_FOR};
 pub use motion::{Act, Approval, Approved, Grant, Motion};
 pub use names::{canonical, is_same_name};

@@ -25,6 +25,10 @@ const SHARE: usize = 32;
 /// As many turbines as a register can have. Only a trial fleet can make up more.
 const RETRACTED_MAX: usize = 16_384;
 
+/// A refounding gives positions out again, and a plant may still hold a word that names one of them.
+/// So each that a lockout lives through adds this to its retractions, which no position reaches.
+pub const REFOUNDING_STEP: u64 = 1_000_000_000_000;
+
 /// Two full transfer vessels, at a change of shift.
 pub(crate) const LOCKS_MAX: usize = 24;
 
@@ -67,7 +71,7 @@ pub struct Lockout {
     /// The register asks for its platform's word, or a retraction from before it still stood.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
-    /// The position of its last retraction.
+    /// The position of its last retraction, plus [`REFOUNDING_STEP`] for each refounding.
     pub retraction: Option<u64>,
     /// The position of the decision that last changed it.
     pub changed_at: u64,
@@ -125,6 +129,11 @@ impl Lockout {
         let dispatcher = self.dispatch.iter().filter_map(|it| it.dispatcher.person());
         let locks = self.locks.iter().map(|lock| &lock.person);
         self.holder.person().into_iter().chain(dispatcher).chain(locks)
+    }
+
+    fn retract_at(&mut self, position: u64) {
+        let refoundings = self.retraction.unwrap_or(0) / REFOUNDING_STEP;
+        self.retraction = Some(refoundings * REFOUNDING_STEP + position);
     }
 
     fn ensure_no_locks(&self) -> Result<(), Refusal> {
@@ -243,7 +252,7 @@ impl Lockouts {
         if let Some(lockout) = self.by_turbine.get_mut(&canonical(turbine)) {
             (lockout.isolation, lockout.changed_at) = (Some(word), position);
             if !word.isolated {
-                lockout.retraction = Some(position);
+                lockout.retract_at(position);
             }
         }
         let (canonical, joined) = (canonical(turbine), joined(turbine));
@@ -341,12 +350,12 @@ impl Lockouts {
     }
 
     /// A refounding may leave out a retraction that no survivor knows of. So it counts as one, at
-    /// `position`, wherever a platform's word matters.
+    /// `position`, wherever a platform's word matters. And no word from before it counts anywhere.
     pub fn doubt_isolation(&mut self, position: u64) {
-        let all = self.by_turbine.values_mut();
-        for lockout in all.filter(|it| it.needs_isolation || it.isolation.is_some()) {
+        for lockout in self.by_turbine.values_mut() {
+            lockout.needs_isolation |= lockout.isolation.is_some();
             lockout.isolation.take_if(|word| word.isolated);
-            (lockout.needs_isolation, lockout.retraction) = (true, Some(position));
+            lockout.retract_at(REFOUNDING_STEP + position);
         }
     }
 

@@ -13,6 +13,7 @@ use opcua::client::Session;
 use opcua::types::{AttributeId, Variant};
 use tidewatch::bridge::{IsolationWord, LOOK_EVERY, View, Watch, Word};
 use tidewatch::client::Client;
+use tidewatch_ledger::REFOUNDING_STEP;
 
 use crate::browse;
 use crate::config::Address;
@@ -23,9 +24,24 @@ pub struct Follower<'a> {
     turbine: &'a str,
     variable: &'a Address,
     word: IsolationWord,
-    /// It has answered every retraction up to this position, if it is true now.
-    answered: Option<u64>,
+    answered: Option<Answered>,
     was_isolated: bool,
+}
+
+/// If the turbine is true now, it has answered every retraction up to here.
+#[derive(Clone, Copy)]
+struct Answered {
+    position: u64,
+    /// The last of them.
+    retraction: Option<u64>,
+}
+
+impl Answered {
+    /// Otherwise there was a refounding, and positions before and after it can't be compared.
+    fn is_followed_by(self, retraction: u64) -> bool {
+        retraction / REFOUNDING_STEP <= self.retraction.unwrap_or(0) / REFOUNDING_STEP
+            && retraction % REFOUNDING_STEP > self.position
+    }
 }
 
 impl<'a> Follower<'a> {
@@ -63,15 +79,16 @@ impl<'a> Follower<'a> {
             }
             // A turbine that can't tell is not isolated.
             let isolated = status.is_good() && data.value == Some(Variant::Boolean(true));
+            let retraction = view.as_ref().and_then(|it| it.lockout_on(self.turbine)?.retraction);
             if status.is_good() && data.value == Some(Variant::Boolean(false)) {
-                self.answered = view.as_deref().map(View::position);
+                self.answered =
+                    view.as_ref().map(|it| Answered { position: it.position(), retraction });
             } else if self.was_isolated && !isolated {
                 // To come back from a fault is no change of the turbine's.
                 self.answered = None;
             }
             self.was_isolated = isolated;
             let word = self.meaning(isolated, view.as_deref());
-            let retraction = view.as_ref().and_then(|it| it.lockout_on(self.turbine)?.retraction);
             let is_stale =
                 matches!(word, Some(Word::Isolated { after, .. }) if after != retraction);
             if !std::mem::replace(&mut was_stale, is_stale) && is_stale {
@@ -97,11 +114,29 @@ impl<'a> Follower<'a> {
         }
         let lockout = view?.lockout_on(self.turbine)?;
         // The retraction of its own last `false` is ordered after that was read.
-        if let Some(answered) = self.answered.filter(|&it| Some(it) < lockout.retraction) {
-            let is_overruled = self.word.was_overruled(self.node, answered).ok()?;
-            self.answered = lockout.retraction.filter(|_| !is_overruled);
+        if let Some((answered, last)) = self.answered.zip(lockout.retraction)
+            && answered.retraction != Some(last)
+        {
+            // A node on an old disk shows old retractions.
+            view.filter(|it| it.is_current())?;
+            let is_own = answered.is_followed_by(last)
+                && !self.word.was_overruled(self.node, answered.position).ok()?;
+            let next = Answered { position: last % REFOUNDING_STEP, retraction: Some(last) };
+            self.answered = is_own.then_some(next);
         }
         let after = lockout.retraction.filter(|_| self.answered.is_some());
         Some(Word::Isolated { lockout: lockout.id, after })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_retraction_from_across_a_refounding_is_never_taken_for_the_turbines_own() {
+        let answered = Answered { position: 12, retraction: Some(9) };
+        assert!(answered.is_followed_by(13));
+        assert!(![11, REFOUNDING_STEP + 13].into_iter().any(|it| answered.is_followed_by(it)));
     }
 }

@@ -12,7 +12,6 @@ mod readings;
 mod server;
 mod session;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::thread;
 
@@ -20,6 +19,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use tidewatch::bridge::{self, Watch, Writer, for_ever};
 use tidewatch::client::Connection;
+use tidewatch::logging;
 
 use self::config::Config;
 use self::identity::Identity;
@@ -39,8 +39,9 @@ struct Args {
 }
 
 fn main() -> Result<()> {
+    logging::abort_on_panic();
     let args = Args::parse();
-    tidewatch::logging::start()?;
+    logging::start()?;
     let Config { pki, stale_after_s, serve, source: sources } = &Config::read(&args.config)?;
     ensure!(serve.is_some() || !sources.is_empty(), "give it a [serve] or a [[source]]");
     let node = &args.connection.client()?;
@@ -63,7 +64,8 @@ fn main() -> Result<()> {
         }
         for source in sources {
             let keys = format!("{name}/{}/", source.name);
-            let run = move || block_on(readings::follow(source, identity, &keys, writer));
+            let writer = writer.setting_aside();
+            let run = move || block_on(readings::follow(source, identity, &keys, &writer));
             if !source.nodes.is_empty() {
                 threads.spawn(|| for_ever(&format!("reading {}", source.name), run));
             }
@@ -83,6 +85,5 @@ fn main() -> Result<()> {
 /// panic in the library, which a stranger's bytes can cause.
 fn block_on<T>(job: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let attempt = AssertUnwindSafe(|| runtime.block_on(job));
-    catch_unwind(attempt).unwrap_or_else(|_| bail!("it panicked"))
+    logging::outlive_panics(move || runtime.block_on(job)).unwrap_or_else(|| bail!("it panicked"))
 }

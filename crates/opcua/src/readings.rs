@@ -48,7 +48,7 @@ pub async fn follow(
     let job = async |session: &Session| {
         let ending = subscribe(session, source, keys, writer).await?;
         has_subscribed = true;
-        watch_over(session, &ending).await
+        watch_over(session, &ending, writer).await
     };
     let failure = session::run(source, identity, job).await;
     writer.apply(
@@ -98,9 +98,14 @@ async fn subscribe(
 }
 
 /// A source whose values are steady says nothing, so it is asked whether it is there.
-async fn watch_over(session: &Session, ending: &Receiver<StatusCode>) -> Result<Infallible> {
+async fn watch_over(
+    session: &Session,
+    ending: &Receiver<StatusCode>,
+    writer: &Writer,
+) -> Result<Infallible> {
     loop {
         tokio::time::sleep(PUBLISH_EVERY).await;
+        writer.look_for_room();
         browse::read(session, &VariableId::Server_ServerStatus_State.into(), AttributeId::Value)
             .await?;
         if let Ok(status) = ending.try_recv() {

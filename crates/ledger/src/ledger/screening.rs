@@ -45,6 +45,13 @@ impl Ledger {
         }
         // A rival that is itself bound to lose blocks nothing, or a liar could block everything.
         let lockout = decision.cites().and_then(|grant| self.work.lockouts.around(grant));
+        // A retraction that is made later could be ordered at that very position.
+        if let Decision::Isolation { after, .. } = *decision
+            && after > Some(self.position())
+            && lockout.is_some_and(|it| it.retraction != after)
+        {
+            return Err(Refusal::Superseded);
+        }
         let conflict = rivals.find_map(|rival| {
             let defeat = || self.defeat(lockout?, (author, request, now), rival);
             let refusal = self.clash(decision, rival).or_else(defeat)?;

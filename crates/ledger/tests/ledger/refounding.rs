@@ -1,7 +1,7 @@
 use tidewatch_fleet::trial;
 use tidewatch_ledger::{Approval, Decision, Refounding, RefoundingError, Refusal};
 
-use crate::fleet::{Fleet, admit, dispatch, lockout};
+use crate::fleet::{Fleet, admit, dispatch, lockout, retraction};
 
 fn draft(fleet: &Fleet, lost: &[&str]) -> Refounding {
     Refounding {
@@ -98,4 +98,25 @@ fn a_turbine_whose_platform_had_said_nothing_waits_for_its_word_after_a_refoundi
     let platform = new.ledger.roster().by_name(&platform.unwrap()).unwrap();
     new.decide(platform.0, Decision::Isolation { lockout, after: new.live().retraction }).unwrap();
     assert!(new.live().is_safe_to_board());
+}
+
+#[test]
+fn no_word_from_before_a_refounding_names_a_retraction_after_it() {
+    let mut old = Fleet::of(4);
+    let held = old.decide(0, lockout("T1")).unwrap();
+    old.decide(2, retraction("T1")).unwrap();
+    let mut new = Fleet::found(draft(&old, &["p003", "p004"]).draft(&old.genesis).unwrap());
+    // The old fleet went on past its last certified checkpoint, and a plant kept what it said.
+    let last = |fleet: &Fleet| fleet.ledger.lockout_on("T1").unwrap().retraction;
+    let mut named = vec![last(&old)];
+    old.decide(2, retraction("T1")).unwrap();
+    named.push(last(&old));
+    for retracts in [false, true] {
+        retracts.then(|| new.decide(1, retraction("T1")).unwrap());
+        for &after in &named {
+            let word = Decision::Isolation { lockout: held, after };
+            assert_eq!(new.decide(1, word), Err(Refusal::Superseded));
+        }
+    }
+    new.decide(1, Decision::Isolation { lockout: held, after: last(&new) }).unwrap();
 }

@@ -58,6 +58,8 @@ pub(super) struct Proposals {
     keys: BTreeMap<String, Keyed>,
     /// Retractions that have never left this process, and wait for earlier ones to be judged.
     pub held: BTreeSet<Hash>,
+    /// Further keys for those, until they are flushed.
+    repeats: Vec<Own>,
     look_at: Duration,
 }
 
@@ -75,6 +77,7 @@ impl Proposals {
             open: BTreeMap::new(),
             keys: BTreeMap::new(),
             held: BTreeSet::new(),
+            repeats: Vec::new(),
             look_at: Duration::ZERO,
         }
     }
@@ -105,13 +108,13 @@ impl Proposals {
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        self.open.values().map(Own::record)
+        self.open.values().chain(&self.repeats).map(Own::record)
     }
 
-    /// A further key for a proposal that is saved already.
-    pub fn remember(&mut self, key: String, proposal: &Proposal, out: &mut Vec<Effect>) {
-        self.keys.insert(key.clone(), Keyed::of(proposal));
-        out.push(Effect::Archive(Task::Remember(key, Keyed::of(proposal))));
+    /// All who wait for one id are answered together, so that must wait for the last of their keys.
+    fn is_flushed(&self, id: Hash) -> bool {
+        self.open.get(&id).is_none_or(|own| own.unflushed.is_none())
+            && self.repeats.iter().all(|own| own.proposal.id() != id)
     }
 
     pub fn remembered(&mut self, key: &str) {
@@ -300,6 +303,28 @@ impl Node {
         id
     }
 
+    /// Answers a request with a proposal that is saved already, once its own key is too.
+    pub(super) fn answer_with(
+        &mut self,
+        proposal: Arc<Proposal>,
+        idempotency_key: Option<String>,
+        out: &mut Vec<Effect>,
+    ) -> Hash {
+        let id = proposal.id();
+        if let Some(key) = &idempotency_key {
+            self.proposals.keys.insert(key.clone(), Keyed::of(&proposal));
+            let record = Record::Proposed {
+                proposal: proposal.clone(),
+                idempotency_key: idempotency_key.clone(),
+            };
+            self.log.append(&record, out);
+            let unflushed = Some((self.log.flush(out), idempotency_key));
+            self.proposals.repeats.push(Own { proposal, unflushed });
+        }
+        out.extend(self.proposals.is_flushed(id).then_some(Effect::Saved(id)));
+        id
+    }
+
     /// For what the node proposes with no client asking.
     pub(super) fn propose_unasked(&mut self, now: Now, decision: Decision, out: &mut Vec<Effect>) {
         self.sign_proposal(now, Request::by("tidewatch", decision), None, out);
@@ -338,6 +363,14 @@ impl Node {
     }
 
     pub(super) fn release_proposals(&mut self, now: Now, flushed: Ticket, out: &mut Vec<Effect>) {
+        let is_due = |own: &mut Own| own.unflushed.as_ref().is_some_and(|it| it.0 <= flushed);
+        for own in Vec::from_iter(self.proposals.repeats.extract_if(.., is_due)) {
+            let (id, keys) = (own.proposal.id(), own.idempotency_key().cloned().into_iter());
+            out.extend(
+                keys.flat_map(|key| Task::remember(key, &own.proposal)).map(Effect::Archive),
+            );
+            out.extend(self.proposals.is_flushed(id).then_some(Effect::Saved(id)));
+        }
         let mut released = Vec::new();
         for (&id, own) in &mut self.proposals.open {
             if let Some((_, idempotency_key)) =
@@ -385,11 +418,11 @@ impl Node {
         request: &Request,
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
-        let (id, own) = (earlier.id, self.proposals.open.get(&earlier.id));
+        let id = earlier.id;
         if !earlier.was_for(&request.decision) {
             return Err(ProposeError::KeyReused(id));
         }
-        if own.is_none_or(|own| own.unflushed.is_none()) {
+        if self.proposals.is_flushed(id) {
             out.push(Effect::Saved(id));
         } else if let Some(failure) = &self.log.failure {
             return Err(ProposeError::Disk(failure.clone()));

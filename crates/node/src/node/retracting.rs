@@ -3,7 +3,8 @@
 //! A repeat can't be answered with a retraction that is pending already: that one may be final
 //! elsewhere, and a later word have named it. But a plant may repeat itself for all of a cut. So past
 //! a few, one is saved and *held* here until there is room. It has never left this process, so it
-//! will be ordered after every repeat that comes meanwhile, and can stand for them all.
+//! will be ordered after every repeat that comes meanwhile, and can stand for them all. Each token
+//! has its own, since a bridge must be able to tell its operator's retraction from those that it made.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -30,11 +31,12 @@ impl Node {
     ) -> Result<Hash, ProposeError> {
         self.screen_draft(now, &request)?;
         let decision = &request.decision;
-        let held = self.held_retractions().find(|it| it.decision() == decision).cloned();
+        let is_alike = |it: &&Arc<Proposal>| {
+            it.decision() == decision && it.request().operator == request.operator
+        };
+        let held = self.held_retractions().find(is_alike).cloned();
         if let Some(held) = held {
-            idempotency_key.into_iter().for_each(|key| self.proposals.remember(key, &held, out));
-            out.push(Effect::Saved(held.id()));
-            return Ok(held.id());
+            return Ok(self.answer_with(held, idempotency_key, out));
         }
         if !self.has_room_to_retract(decision) {
             return Err(ProposeError::Overloaded);
@@ -58,6 +60,21 @@ impl Node {
         let retracted = self.rivals().filter_map(|it| self.ledger().would_retract(it));
         let retracted: BTreeSet<_> = retracted.map(|lockout| lockout.id).collect();
         move |lockout| lockout.is_safe_to_board() && !retracted.contains(&lockout.id)
+    }
+
+    /// The lockouts that a pending word of this node's own may yet call isolated.
+    pub fn being_isolated(&self) -> impl Iterator<Item = &Lockout> {
+        let words = self.proposals.open().filter_map(|it| match *it.decision() {
+            Decision::Isolation { lockout, after } if !self.ledger().is_spent(it) => {
+                Some((lockout, after))
+            }
+            _ => None,
+        });
+        let words: Vec<_> = words.collect();
+        self.ledger().lockouts().filter(move |it| {
+            let counts = |after| it.retraction.is_none_or(|last| after == Some(last));
+            words.iter().any(|&(lockout, after)| lockout == it.id && counts(after))
+        })
     }
 
     /// Those that are flushed.

@@ -253,11 +253,49 @@ fn a_node_whose_list_is_full_still_takes_a_retraction_and_has_it_ordered_early()
 #[test]
 fn words_of_isolation_leave_room_for_a_lockout_in_a_cut() -> Outcome {
     let mut site = Site::at_work(1)?;
+    // So that there are enough positions to name.
+    for number in 0..140 {
+        site.say(Decision::Retraction(Retracted::Turbine(format!("T{}", 1 + number % 7)))).unwrap();
+        if number % 28 == 27 {
+            site.settle()?;
+        }
+    }
     site.cut();
     let refusal = (1..).find_map(|after| site.isolate(Some(after)).err());
     assert_eq!(refusal, Some(ProposeError::Overloaded));
     let lockout = Request::by("crew", Decision::Lockout { turbine: "T1".into() });
     let lockout = site.fleet.signed(PLATFORM, &[person(2)], lockout).unwrap();
     assert!(site.fleet.propose(PLATFORM, lockout).unwrap().is_ok());
+    Ok(())
+}
+
+#[test]
+fn a_word_cannot_name_the_position_that_a_later_retraction_will_get() -> Outcome {
+    let mut site = Site::at_work(1)?;
+    site.cut();
+    let next = site.fleet.hosts[PLATFORM].node().unwrap().ledger().position() + 1;
+    let guess = site.isolate(Some(next));
+    site.fleet.run(seconds(10))?;
+    site.retract()?;
+    site.fleet.heal();
+    site.settle()?;
+    assert_eq!(site.retraction_at(1), Some(next));
+    assert!(!site.is_safe_at(1));
+    assert_eq!(guess, Err(Refusal::Superseded.into()));
+    Ok(())
+}
+
+/// A bridge answers its own retractions, and would take the operator's for one of those.
+#[test]
+fn a_held_retraction_stands_for_no_other_tokens() -> Outcome {
+    let mut site = Site::at_work(1)?;
+    site.cut();
+    let plants: BTreeSet<_> = (0..6).map(|_| site.retract()).collect::<Result<_, _>>()?;
+    let word = Request::by("operator", Decision::Retraction(Retracted::Turbine(TURBINE.into())));
+    let operators = site.fleet.propose(PLATFORM, word).unwrap().unwrap();
+    assert!(!plants.contains(&operators));
+    site.fleet.heal();
+    site.settle()?;
+    assert_eq!(verdict(&site.fleet, 1, operators), Some(Ok(())));
     Ok(())
 }

@@ -29,6 +29,9 @@ pub struct Lockouts {
     /// The turbines that have a crew, and whatever word the register asks of their platform.
     /// Empty unless `current`. One whose word is being taken back is left out at once.
     pub safe_to_board: Vec<String>,
+    /// The turbines for which this node's own word of `true` is pending. Left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub being_isolated: Vec<String>,
 }
 
 /// The same on every node at one position.
@@ -52,6 +55,7 @@ pub struct Lockout {
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
     /// The position of its last word of `false`, which the next `true` must name as `after`.
+    /// Each refounding that the lockout has lived through adds 10^12.
     pub retraction: Option<u64>,
 }
 
@@ -172,6 +176,7 @@ pub async fn lockouts(
             position: status.position,
             lockouts: ledger.lockouts().map(|it| Lockout::of(it, ledger.roster())).collect(),
             safe_to_board: safe.map(|lockout| lockout.turbine.clone()).collect(),
+            being_isolated: node.being_isolated().map(|it| it.turbine.clone()).collect(),
         }))
     })
     .await

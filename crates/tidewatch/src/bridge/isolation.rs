@@ -58,6 +58,10 @@ impl IsolationWord {
         is_change
     }
 
+    pub fn owes_retraction(&self) -> bool {
+        self.owes_retraction
+    }
+
     /// For when something that the plant said may have been missed.
     pub fn forget(&mut self) {
         self.heard = None;
@@ -93,7 +97,9 @@ impl IsolationWord {
         let lockout = view.lockout_on(&self.turbine).filter(|_| self.awaited.is_empty());
         match (self.heard, lockout) {
             // Someone else has said that it is, and the plant has not.
-            (Some(Word::NotIsolated), Some(live)) if is_believed_isolated(live) => {
+            (Some(Word::NotIsolated), Some(live))
+                if is_believed_isolated(live) || view.is_being_isolated(live) =>
+            {
                 self.owes_retraction = true;
             }
             (Some(Word::Isolated { lockout, after }), Some(live))

@@ -3,6 +3,7 @@
 //! A bridge is a process of its own and an ordinary client of the API, so nothing that a plant
 //! sends can stall or stop a voter, and a telemetry token is all the power it has.
 
+mod aside;
 mod isolation;
 mod turbines;
 mod writer;

@@ -91,6 +91,10 @@ impl View {
         self.answer.lockouts.iter().find(|it| is_same_name(&it.turbine, turbine))
     }
 
+    pub fn is_being_isolated(&self, lockout: &Lockout) -> bool {
+        self.answer.being_isolated.contains(&lockout.turbine)
+    }
+
     fn state(&self, turbine: &str) -> TurbineState {
         let unknown = TurbineState::unknown(turbine);
         match self.lockout_on(turbine) {

@@ -1,7 +1,8 @@
 //! Saving what a plant reports, in order. Whatever is not saved is logged and counted.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 
 use anyhow::ensure;
 use serde_json::json;
@@ -9,7 +10,8 @@ use tidewatch_observed::state::Flaw;
 use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
 use tidewatch_observed::{Value, WriteError};
 
-use super::Backoff;
+use super::aside::Aside;
+use super::{Backoff, RETRY};
 use crate::api::{Kind, Problem, Quality, Reading, Readings, Saved, Scalar, Update};
 use crate::client::{Client, ClientError};
 
@@ -21,6 +23,8 @@ const UPDATE_AT_FAULT: [u16; 4] = [400, 409, 413, 422];
 const BATCH_UPDATES_MAX: usize = 1000;
 /// Of their texts. A node hangs up on a request that is far too large, which looks like an outage.
 const BATCH_BYTES_MAX: usize = 256 << 10;
+/// Of those that were set aside. With the longest texts they make a batch's bytes.
+const ASIDE_UPDATES_MAX: usize = BATCH_BYTES_MAX / TEXT_BYTES_MAX;
 const LOGGED_CHARS_MAX: usize = 256;
 
 #[derive(Debug)]
@@ -47,12 +51,27 @@ pub fn check_texts(update: &Update) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn texts(Update { key, set, insert, remove, unit, .. }: &Update) -> impl Iterator<Item = &String> {
+pub(super) fn texts(
+    Update { key, set, insert, remove, unit, .. }: &Update,
+) -> impl Iterator<Item = &String> {
     let set = match set {
         Some(Scalar(Value::Text(text))) => Some(text),
         _ => None,
     };
     [key].into_iter().chain(set).chain(insert).chain(remove).chain(unit)
+}
+
+/// What becomes of an update that the node has no room for.
+#[derive(Clone)]
+enum WhenFull {
+    GiveUp,
+    Wait,
+    SetAside(Arc<Mutex<Aside>>),
+}
+
+enum Unsaved {
+    NoRoom(String),
+    Refused(String),
 }
 
 #[derive(Clone)]
@@ -62,7 +81,7 @@ pub struct Writer {
     dropped_key: String,
     /// Drops that the node had no room to count yet.
     uncounted: Arc<AtomicI64>,
-    waits_for_room: bool,
+    when_full: WhenFull,
     /// For readings that have a source time, in place of the node's default.
     stale_after_s: Option<u32>,
 }
@@ -70,16 +89,56 @@ pub struct Writer {
 impl Writer {
     pub fn new(node: &Client, dropped_key: String, stale_after_s: Option<u32>) -> Writer {
         let (node, uncounted) = (node.clone(), Arc::default());
-        Writer { node, dropped_key, uncounted, waits_for_room: false, stale_after_s }
+        Writer { node, dropped_key, uncounted, when_full: WhenFull::GiveUp, stale_after_s }
     }
 
-    /// For a source that keeps what is not yet saved. Any other would lose all its readings while
-    /// one of them waited for room.
+    /// For a source that keeps what is not yet saved.
     pub fn waiting_for_room(&self) -> Writer {
-        Writer { waits_for_room: true, ..self.clone() }
+        Writer { when_full: WhenFull::Wait, ..self.clone() }
     }
 
-    /// Returns once each change is saved or dropped, however long the node is away.
+    /// For one that keeps nothing, and would lose all its readings while one of them waited for room.
+    /// Call [`Writer::look_for_room`] now and then.
+    pub fn setting_aside(&self) -> Writer {
+        Writer { when_full: WhenFull::SetAside(Arc::default()), ..self.clone() }
+    }
+
+    fn aside(&self) -> Option<MutexGuard<'_, Aside>> {
+        let WhenFull::SetAside(aside) = &self.when_full else { return None };
+        Some(aside.lock().expect("no holder panics"))
+    }
+
+    /// Saves what was set aside, as far as there is room. With too much aside, it waits for that.
+    pub fn look_for_room(&self) {
+        let Some(mut aside) = self.aside() else { return };
+        let (mut dropped, mut step) = (0, 1);
+        while aside.is_due() {
+            let oldest = aside.oldest(step);
+            step = match (self.post(&oldest), &oldest[..]) {
+                (Ok(()), _) => {
+                    aside.remove(oldest.len());
+                    (step * 2).min(ASIDE_UPDATES_MAX)
+                }
+                (Err(Unsaved::Refused(why)), [update]) => {
+                    dropped += log_drop(&update.key, &why);
+                    aside.remove(1);
+                    1
+                }
+                (Err(Unsaved::NoRoom(_)), [_]) if aside.is_full() => {
+                    thread::sleep(RETRY);
+                    1
+                }
+                (Err(Unsaved::NoRoom(_)), [_]) => {
+                    aside.put_off(RETRY);
+                    1
+                }
+                (Err(_), _) => 1,
+            };
+        }
+        self.uncounted.fetch_add(dropped, Ordering::Relaxed);
+    }
+
+    /// Returns once each change is saved, set aside or dropped, however long the node is away.
     pub fn apply(&self, changes: impl IntoIterator<Item = Change>) {
         let (mut batch, mut dropped) = (Batch::default(), 0);
         for change in changes {
@@ -90,7 +149,10 @@ impl Writer {
                 }
                 Change::Gone(prefix) => {
                     dropped += self.save(&std::mem::take(&mut batch).updates);
-                    for update in self.read(&prefix).into_iter().filter_map(as_stale) {
+                    let unsaved = self.aside().map_or(Vec::new(), |it| it.as_stale(&prefix));
+                    let saved = self.read(&prefix).into_iter().filter_map(as_stale);
+                    let is_latest = |it: &Update| !self.is_aside(it);
+                    for update in Vec::from_iter(saved.filter(is_latest).chain(unsaved)) {
                         dropped += self.add(&mut batch, update);
                     }
                 }
@@ -98,8 +160,10 @@ impl Writer {
             }
         }
         dropped += self.save(&batch.updates);
+        self.look_for_room();
         self.count(dropped, |count| {
-            Writer { waits_for_room: false, ..self.clone() }.post(&[count])
+            let posted = Writer { when_full: WhenFull::GiveUp, ..self.clone() }.post(&[count]);
+            posted.map_err(|(Unsaved::NoRoom(why) | Unsaved::Refused(why))| why)
         });
     }
 
@@ -159,12 +223,29 @@ impl Writer {
     /// A batch is saved whole or not at all, so this halves it until the culprits stand alone.
     /// Returns how many those were.
     fn save(&self, batch: &[Update]) -> i64 {
+        // None may overtake an earlier one of its key.
+        if batch.iter().any(|it| self.is_aside(it)) {
+            let (behind, rest): (Vec<_>, Vec<_>) =
+                batch.iter().cloned().partition(|it| self.is_aside(it));
+            self.aside().into_iter().for_each(|mut aside| aside.extend(&behind));
+            self.look_for_room();
+            return self.save(&rest);
+        }
         if batch.is_empty() {
             return 0;
         }
         match (self.post(batch), batch) {
             (Ok(()), _) => 0,
-            (Err(why), [update]) => log_drop(&update.key, &why),
+            (Err(Unsaved::NoRoom(why)), [update]) if let Some(mut aside) = self.aside() => {
+                if aside.is_empty() {
+                    tracing::warn!(key = ?update.key, why, "readings are set aside until there is room");
+                }
+                aside.extend(batch);
+                0
+            }
+            (Err(Unsaved::NoRoom(why) | Unsaved::Refused(why)), [update]) => {
+                log_drop(&update.key, &why)
+            }
             (Err(_), _) => {
                 let (earlier, later) = batch.split_at(batch.len() / 2);
                 self.save(earlier) + self.save(later)
@@ -172,27 +253,33 @@ impl Writer {
         }
     }
 
-    /// Not for room in one set: the removals that would make it are behind in the same queue.
-    fn will_wait(&self, updates: &[Update], problem: &Problem) -> bool {
-        let [Update { key, .. }] = updates else { return false };
-        let set_is_full = WriteError::Full(Flaw::CellFull(key.clone()));
-        self.waits_for_room && problem.code == "full" && problem.detail != set_is_full.to_string()
+    fn is_aside(&self, update: &Update) -> bool {
+        self.aside().is_some_and(|aside| aside.has(&update.key))
     }
 
-    /// The error is why the node does not take these updates.
-    fn post(&self, updates: &[Update]) -> Result<(), String> {
+    fn post(&self, updates: &[Update]) -> Result<(), Unsaved> {
         // With one key for every attempt, one that timed out can't land on top of later readings.
         let (batch, key) = (json!({"updates": updates}), hex::encode(rand::random::<[u8; 16]>()));
         persist(|| match self.node.write(&batch, &key) {
-            Err(ClientError::Problem(problem))
-                if UPDATE_AT_FAULT.contains(&problem.status)
-                    && !self.will_wait(updates, &problem) =>
-            {
-                Ok(Err(problem.to_string()))
+            Err(ClientError::Problem(problem)) if lacks_room(updates, &problem) => {
+                match self.when_full {
+                    WhenFull::Wait => Err(ClientError::Problem(problem)),
+                    _ => Ok(Err(Unsaved::NoRoom(problem.to_string()))),
+                }
+            }
+            Err(ClientError::Problem(problem)) if UPDATE_AT_FAULT.contains(&problem.status) => {
+                Ok(Err(Unsaved::Refused(problem.to_string())))
             }
             answer => answer.map(|_| Ok(())),
         })
     }
+}
+
+/// Not room in one set: the removals that would make it are behind in the same queue.
+fn lacks_room(updates: &[Update], problem: &Problem) -> bool {
+    let [Update { key, .. }] = updates else { return false };
+    let set_is_full = WriteError::Full(Flaw::CellFull(key.clone()));
+    problem.code == "full" && problem.detail != set_is_full.to_string()
 }
 
 #[derive(Default)]

@@ -78,9 +78,11 @@ pub fn one(situation: Situation) {
             word.by,
             lockout.retraction.unwrap_or_default()
         )),
-        None => {
-            lockout.needs_isolation.then(|| "Its platform has NOT said that it is isolated.".into())
-        }
+        None => lockout.needs_isolation.then(|| {
+            let after =
+                lockout.retraction.map_or(String::new(), |it| format!(" since position {it}"));
+            format!("Its platform has NOT said that it is isolated{after}.")
+        }),
     });
     lines.push(if safe_to_board { "It is safe to board." } else { "Do NOT board." }.into());
     lines.extend(

@@ -26,12 +26,15 @@ pub fn save_messages(
         let messages = session.messages(Duration::MAX)?;
         // Saving a retained message would make it look new.
         let news = messages.iter().filter(|message| saved.is_news(message) && !message.is_retained);
-        writer.apply(news.flat_map(|message| {
+        let news: Vec<_> = news.collect();
+        saved.note_first_number();
+        writer.apply(news.into_iter().flat_map(|message| {
             match message.payload().and_then(|it| mapping::updates(map, &message.topic, it)) {
                 Ok(updates) => updates.into_iter().map(Change::Update).collect(),
                 Err(why) => vec![Change::dropped(&message.topic, why)],
             }
         }));
+        saved.note();
         session.acknowledge(&messages)?;
     }
 }

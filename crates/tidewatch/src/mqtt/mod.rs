@@ -1,6 +1,6 @@
 //! `tidewatch mqtt`: a bridge between a plant's broker and its node.
 //!
-//! It keeps no queue. Unsaved messages wait in the broker and unpublished decisions in the order, so
+//! It keeps no queue on disk. Unsaved messages wait in the broker and unpublished decisions in the order, so
 //! it may be killed at any moment. The price is that either direction may repeat itself, and both
 //! are built for that. Each job has its own thread and connection, so none waits behind another.
 
@@ -28,6 +28,7 @@ use self::outbound::Bookmark;
 use self::replays::Saved;
 use self::turbines::Isolations;
 use crate::bridge::{self, Watch, Writer, for_ever};
+use crate::cli::print;
 use crate::client::Connection;
 
 #[derive(Debug, clap::Args)]
@@ -52,6 +53,10 @@ pub struct Args {
     /// Where to note the last decision published. Without this file, it starts from the first.
     #[arg(long, env = "TIDEWATCH_MQTT_BOOKMARK", value_name = "FILE")]
     bookmark: Option<PathBuf>,
+    /// A folder in which to note the messages that were saved, so that a broker's crash brings none
+    /// back even if the bridge restarts too.
+    #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
+    notes: Option<PathBuf>,
     /// Retain at TOPIC/TURBINE whether it is locked, free or unknown.
     #[arg(long, group = "work", value_name = "TOPIC/", value_parser = prefix)]
     #[arg(env = "TIDEWATCH_MQTT_STATE")]
@@ -125,12 +130,15 @@ pub fn command(args: &Args) -> Result<ExitCode> {
 
     thread::scope(|threads| {
         if !args.map.is_empty() {
-            let (writer, mut saved) = (writer.waiting_for_room(), Saved::default());
+            let file = format!("{}-{bridge}.saved", print::short(served.first_fleet));
+            let saved = args.notes.as_ref().map(|folder| Saved::open(&folder.join(file)));
+            let (writer, mut saved) = (writer.waiting_for_room(), saved.unwrap_or_default());
             let run = move || inbound::save_messages(&writer, broker, &args.map, &mut saved);
             threads.spawn(move || for_ever("saving messages", run));
         }
         for group in &args.sparkplug {
-            let run = || inbound::follow_group(writer, broker, name, group);
+            let writer = writer.setting_aside();
+            let run = move || inbound::follow_group(&writer, broker, name, group);
             threads.spawn(move || for_ever("following Sparkplug", run));
         }
         if let Some((topic, mut bookmark)) = outbound {

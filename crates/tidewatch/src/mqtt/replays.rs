@@ -6,21 +6,59 @@
 //! A plant may well say the same thing twice, so a message's words prove nothing. It counts as
 //! saved only if it comes at the head of a connection, marked as sent before, and has the number and
 //! the words of one that was saved, in the same order. In doubt it is new.
+//!
+//! A power cut takes broker and bridge together, so what was saved is noted in a file too, after the
+//! node has it and before it is acknowledged.
 
 use std::collections::VecDeque;
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use tidewatch_fleet::Hash;
 
 use super::broker::Message;
+use crate::files;
 
 /// Mosquitto writes its queue down every half hour. This is that long at 580 a second, in 8 MB.
 const SAVED_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Saved {
-    /// Oldest first.
+    /// Oldest first. Each ends in its message's number.
     prints: VecDeque<u64>,
     last_id: u16,
     place: Place,
+    notes: Option<Notes>,
+}
+
+/// The prints in a file, eight bytes each. One that is a bare number says only where the count is.
+struct Notes {
+    path: PathBuf,
+    /// How many it holds, or `None` if it is to be written afresh.
+    held: Option<usize>,
+    /// How many of the latest it lacks.
+    lacking: usize,
+    /// The number before the first of those, if the broker's count has jumped.
+    jump: Option<u16>,
+}
+
+impl Notes {
+    fn append(&self, prints: impl Iterator<Item = u64>) -> io::Result<()> {
+        write(&mut File::options().append(true).open(&self.path)?, prints)
+    }
+
+    fn replace(&self, prints: impl Iterator<Item = u64>) -> io::Result<()> {
+        let draft = self.path.with_added_extension("draft");
+        write(&mut File::create(&draft)?, prints)?;
+        fs::rename(&draft, &self.path)?;
+        files::flush_folder_of(&self.path)
+    }
+}
+
+fn write(file: &mut File, prints: impl Iterator<Item = u64>) -> io::Result<()> {
+    file.write_all(&Vec::from_iter(prints.flat_map(u64::to_be_bytes)))?;
+    file.sync_data()
 }
 
 /// Where a connection has got to.
@@ -34,6 +72,55 @@ enum Place {
 }
 
 impl Saved {
+    /// A file that can't be read is as good as none.
+    pub fn open(path: &Path) -> Saved {
+        let bytes = fs::read(path).unwrap_or_default();
+        let (whole, torn) = bytes.as_chunks();
+        let mut prints: VecDeque<_> = whole.iter().copied().map(u64::from_be_bytes).collect();
+        let last_id = prints.back().map_or(0, |&print| print as u16);
+        let held = (torn.is_empty() && !whole.is_empty()).then_some(whole.len());
+        prints.drain(..prints.len().saturating_sub(SAVED_MAX));
+        let notes = Some(Notes { path: path.into(), held, lacking: 0, jump: None });
+        Saved { prints, last_id, place: Place::Start, notes }
+    }
+
+    /// Before the news is saved. If that is cut short, the same messages are then news again, though a
+    /// broker that crashed has given them the numbers of old ones that they are like.
+    pub fn note_first_number(&mut self) {
+        self.with_notes(|notes, _| match (notes.jump.take(), notes.held) {
+            (Some(id), Some(_)) => notes.append([id.into()].into_iter()),
+            _ => Ok(()),
+        });
+    }
+
+    /// Once the news is saved.
+    pub fn note(&mut self) {
+        self.with_notes(|notes, prints| {
+            let lacking = std::mem::take(&mut notes.lacking);
+            match notes.held.map(|held| held + lacking).filter(|&it| it < 2 * SAVED_MAX) {
+                _ if lacking == 0 => Ok(()),
+                Some(held) => {
+                    notes.held = Some(held);
+                    notes.append(prints.range(prints.len() - lacking..).copied())
+                }
+                None => {
+                    notes.held = Some(prints.len());
+                    notes.replace(prints.iter().copied())
+                }
+            }
+        });
+    }
+
+    /// Readings matter more than the notes. But notes that have fallen behind could hide a new one.
+    fn with_notes(&mut self, work: impl FnOnce(&mut Notes, &VecDeque<u64>) -> io::Result<()>) {
+        let Some(notes) = &mut self.notes else { return };
+        if let Err(error) = work(notes, &self.prints) {
+            tracing::warn!(%error, file = ?notes.path, "what is saved is no longer noted");
+            _ = fs::remove_file(&notes.path);
+            self.notes = None;
+        }
+    }
+
     pub fn reconnect(&mut self) {
         self.place = Place::Start;
     }
@@ -46,13 +133,13 @@ impl Saved {
         let (print, follows) = (print(message), message.id == self.last_id % u16::MAX + 1);
         let mut prints = self.prints.iter();
         let found = match self.place {
-            _ if !message.is_resent => None,
             // One that follows the last to be saved was lost on its way, whatever it is like.
-            Place::Start if !follows => prints.rposition(|it| *it == print),
+            _ if !message.is_resent || follows => None,
+            Place::Start => prints.rposition(|it| *it == print),
             Place::Replaying(at) => {
                 prints.skip(at + 1).position(|it| *it == print).map(|it| at + 1 + it)
             }
-            Place::Start | Place::News => None,
+            Place::News => None,
         };
         if let Some(at) = found {
             self.place = Place::Replaying(at);
@@ -61,6 +148,11 @@ impl Saved {
         // Numbers tell messages apart only if the broker counts upwards.
         if self.place == Place::News && !follows {
             self.prints.clear();
+            self.notes.iter_mut().for_each(|notes| notes.held = None);
+        }
+        if let Some(notes) = &mut self.notes {
+            notes.jump = notes.jump.or((!follows).then_some(message.id - 1));
+            notes.lacking += 1;
         }
         if self.prints.len() == SAVED_MAX {
             self.prints.pop_front();
@@ -72,9 +164,9 @@ impl Saved {
 }
 
 fn print(message: &Message) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    (message.id, &message.topic, message.payload().ok()).hash(&mut hasher);
-    hasher.finish()
+    let words = Hash::of("mqtt message", &(&message.topic, message.payload().ok()));
+    let words = u64::from_be_bytes(*words.0.first_chunk().expect("a hash is 32 bytes"));
+    words << 16 | u64::from(message.id)
 }
 
 #[cfg(test)]
@@ -99,6 +191,22 @@ mod tests {
         connection(saved, "1:off 2:on 3:off 4:on");
         assert_eq!(connection(saved, "1:off' 2:on' 3:off 4:on"), "3:off 4:on");
         assert_eq!(connection(saved, "4:on' 5:off' 6:on"), "5:off' 6:on");
+    }
+
+    #[test]
+    fn a_bridge_that_restarts_knows_what_it_had_saved_and_not_what_it_was_about_to() {
+        let dir = tempfile::tempdir().unwrap();
+        let life = |messages: &str, saves: bool| {
+            let saved = &mut Saved::open(&dir.path().join("saved"));
+            let news = connection(saved, messages);
+            saved.note_first_number();
+            saves.then(|| saved.note());
+            news
+        };
+        life("1:off 2:on", true);
+        life("3:off 4:on", true);
+        assert_eq!(life("1:off' 2:on' 3:off", false), "3:off");
+        assert_eq!(life("1:off' 2:on' 3:off'", true), "3:off'");
     }
 
     #[test]

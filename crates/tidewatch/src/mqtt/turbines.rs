@@ -19,6 +19,12 @@ use crate::bridge::{IsolationWord, LOOK_EVERY, TurbineState, Watch, Word, Writer
 const STATE_LIFE: Duration = KEEP_ALIVE.saturating_mul(2);
 const REPEAT_EVERY: Duration = Duration::from_secs(STATE_LIFE.as_secs() / 3);
 
+/// For a plant that is never quiet. A queue is read in far less.
+const BACKLOG_MAX: Duration = Duration::from_secs(10);
+const RETAINED_WITHIN: Duration = LOOK_EVERY.saturating_mul(2);
+/// Fewer than the 20 that Mosquitto sends ahead in MQTT 3.1.1.
+const UNACKNOWLEDGED_MAX: usize = 16;
+
 #[derive(Serialize)]
 struct Notice<'a> {
     #[serde(flatten)]
@@ -74,7 +80,8 @@ impl Isolations {
         Isolations(turbines.iter().map(|it| (it.clone(), IsolationWord::on(it))).collect())
     }
 
-    /// The session has no queue. What the broker has retained is the latest word that it knows.
+    /// The broker's queue brings the retractions that were made while the bridge was away, and keeps
+    /// each until the node has saved it. An old `true` in it is overtaken, here or in the order.
     pub fn follow(
         &mut self,
         writer: &Writer,
@@ -87,8 +94,9 @@ impl Isolations {
             // One that is owed does not wait for the broker.
             word.give(&writer.node, None);
         }
-        let session = broker.connect("isolation", OnDisconnect::Forget)?;
-        session.requests.subscribe(vec![format!("{prefix}#")])?;
+        let session = broker.connect("isolation", OnDisconnect::Queue)?;
+        let (connected, mut subscribed) = (Instant::now(), None);
+        let mut unacknowledged = Vec::new();
         loop {
             let messages = session.messages(LOOK_EVERY)?;
             let (mut changed, mut dropped) = (BTreeSet::new(), Vec::new());
@@ -97,13 +105,26 @@ impl Isolations {
                     dropped.push((message.topic.as_str(), format!("{why:#}")));
                 }
             }
-            let view = watch.view();
+            // Only behind the queue, since a broker drops what is retained too if that is full.
+            if subscribed.is_none() && (messages.is_empty() || connected.elapsed() >= BACKLOG_MAX) {
+                session.requests.subscribe(vec![format!("{prefix}#")])?;
+                subscribed = Some(Instant::now());
+            }
+            // Until that has come, a `true` may be far from the latest word.
+            let view = watch
+                .view()
+                .filter(|_| subscribed.is_some_and(|at| at.elapsed() >= RETAINED_WITHIN));
             for (turbine, word) in &mut self.0 {
                 // After a pause, its retraction or the end of the connection may be right behind it.
                 word.give(&writer.node, view.as_deref().filter(|_| !changed.contains(turbine)));
             }
             writer.note_dropped(&dropped);
-            session.acknowledge(&messages)?;
+            unacknowledged.extend(messages.iter().map(|it| it.id).filter(|&id| id != 0));
+            // One that the node refuses for good must not have the broker stop sending.
+            let is_owed = self.0.values().any(IsolationWord::owes_retraction);
+            if !is_owed || unacknowledged.len() >= UNACKNOWLEDGED_MAX {
+                unacknowledged.drain(..).try_for_each(|id| session.requests.acknowledge(id))?;
+            }
         }
     }
 

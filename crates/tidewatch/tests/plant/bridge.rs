@@ -477,13 +477,18 @@ fn only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout() {
         let state = plant.retained("state/T1");
         state["state"] == "locked" && state["lockout"] != *id
     });
+    // By now a bridge that has just started takes a `true`.
+    bridge.prints("subscribed");
+    thread::sleep(Duration::from_secs(1));
     say(id, true);
     // Each count shows that the bridge has listened again, so by the second it has judged the word.
     for count in [1, 2] {
         plant.publish("isolated/T2", "true");
         until("the count", || plant.value("p001/mqtt/malformed") == count);
     }
-    assert_eq!(bridge.lines_with("proposed the plant's word").len(), 1);
+    // The broker has queued both retractions, and they may come apart.
+    assert!((1..=2).contains(&bridge.lines_with("isolated=false").len()));
+    assert_eq!(bridge.lines_with("isolated=true"), [""; 0]);
 }
 
 #[test]
@@ -526,6 +531,8 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
         bridge = plant.bridge_for(&work);
         until("the state", || plant.retained("state/T1")["retraction"] == retraction);
         bridge.prints("subscribed");
+        // Until then it takes no `true` at all.
+        thread::sleep(Duration::from_secs(1));
         for _ in 0..2 {
             plant.publish("isolated/T2", "true");
             dropped += 1;
