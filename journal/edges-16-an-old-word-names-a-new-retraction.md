@@ -8,7 +8,7 @@
 
 **Cause.** [The design](locks-1-a-retraction-lost-to-a-clock.md) takes a position to be known only once it is final, and to be given out once.
 
-**Fix.** Each refounding adds 10^12 to the `retraction` of every live lockout, and to its later ones. The OPC UA bridge takes a retraction
+**Fix.** Each refounding adds 10^12 to the `retraction` of every live lockout that needs a word or has had one, and to its later ones. The OPC UA bridge takes a retraction
 from across a refounding for someone else's. A node signs no `true` that names a position which its order has not reached.
 
 **Tests.** `no_word_from_before_a_refounding_names_a_retraction_after_it`, `a_word_cannot_name_the_position_that_a_later_retraction_will_get`,

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, Timestamp};
+use tidewatch_fleet::{Hash, MemberId, Roster, Timestamp};
 
 use crate::names::{Index, joined};
 use crate::{Aboard, Override, Refusal, canonical};
@@ -26,7 +26,7 @@ const SHARE: usize = 32;
 const RETRACTED_MAX: usize = 16_384;
 
 /// A refounding gives positions out again, and a plant may still hold a word that names one of them.
-/// So each that a lockout lives through adds this to its retractions, which no position reaches.
+/// So each that counts as a retraction adds this to it and to all later ones, which no position reaches.
 pub const REFOUNDING_STEP: u64 = 1_000_000_000_000;
 
 /// Two full transfer vessels, at a change of shift.
@@ -134,6 +134,12 @@ impl Lockout {
     fn retract_at(&mut self, position: u64) {
         let refoundings = self.retraction.unwrap_or(0) / REFOUNDING_STEP;
         self.retraction = Some(refoundings * REFOUNDING_STEP + position);
+    }
+
+    fn doubt_at(&mut self, position: u64) {
+        self.isolation.take_if(|word| word.isolated);
+        self.needs_isolation = true;
+        self.retract_at(position);
     }
 
     fn ensure_no_locks(&self) -> Result<(), Refusal> {
@@ -350,12 +356,20 @@ impl Lockouts {
     }
 
     /// A refounding may leave out a retraction that no survivor knows of. So it counts as one, at
-    /// `position`, wherever a platform's word matters. And no word from before it counts anywhere.
+    /// `position`, wherever a platform's word matters.
     pub fn doubt_isolation(&mut self, position: u64) {
-        for lockout in self.by_turbine.values_mut() {
-            lockout.needs_isolation |= lockout.isolation.is_some();
-            lockout.isolation.take_if(|word| word.isolated);
-            lockout.retract_at(REFOUNDING_STEP + position);
+        let all = self.by_turbine.values_mut();
+        for lockout in all.filter(|it| it.needs_isolation || it.isolation.is_some()) {
+            lockout.doubt_at(REFOUNDING_STEP + position);
+        }
+    }
+
+    /// A member that is out can take nothing back. So its leaving, at `position`, does that for it.
+    pub fn doubt_former_members(&mut self, roster: &Roster, position: u64) {
+        let is_void = |word: Isolation| word.isolated && roster.active(word.by).is_none();
+        for lockout in self.by_turbine.values_mut().filter(|it| it.isolation.is_some_and(is_void)) {
+            lockout.doubt_at(position);
+            lockout.changed_at = position;
         }
     }
 

@@ -84,3 +84,14 @@ fn a_retraction_holds_for_the_next_lockout_under_every_spelling() {
         assert!(fleet.live().needs_isolation, "{retracted} and {locked}");
     }
 }
+
+#[test]
+fn the_word_of_a_platform_that_can_no_longer_take_it_back_is_void() {
+    let (mut fleet, ..) = Fleet::at_work();
+    isolate(&mut fleet, None).unwrap();
+    let member =
+        fleet.ledger.roster().get(fleet.live().isolation.unwrap().by).unwrap().name.clone();
+    fleet.enact(Act::Remove { member }).unwrap();
+    assert!(!fleet.live().is_safe_to_board());
+    assert_eq!(fleet.live().retraction, Some(fleet.ledger.position()));
+}

@@ -55,7 +55,7 @@ pub struct Lockout {
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
     /// The position of its last word of `false`, which the next `true` must name as `after`.
-    /// Each refounding that the lockout has lived through adds 10^12.
+    /// A refounding that counts as one adds 10^12 to it, and to all later ones.
     pub retraction: Option<u64>,
 }
 
