@@ -193,6 +193,14 @@ impl Story {
         }
         by_key.into_iter().try_for_each(|(key, saved)| {
             let read = self.network.read(0, key);
+            // An add that is counted twice carries into the next bit.
+            let added = saved.iter().map(|it| match it.update.action {
+                Action::Add(amount) => i128::from(amount),
+                _ => 0,
+            });
+            if matches!(read, Some(Content::Counter(sum)) if sum & !added.sum::<i128>() != 0) {
+                return Err(format!("{key} is {read:?}, which is no sum of its adds"));
+            }
             let Some(wrong) = first_wrong(&saved, &lost, &read) else { return Ok(()) };
             let line = |it: &&Saved| {
                 let before = saved.iter().filter(|other| it.follows(other)).map(|it| it.step);
