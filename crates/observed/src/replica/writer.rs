@@ -370,8 +370,10 @@ impl Writer {
             return true;
         }
         let (me, since) = (branch.author, store.precedence.since(branch.vector(), &[branch.key()]));
-        let joined =
-            self.tip.join(&branch.contribution, |key, ours, lost| since.join(me, key, ours, lost));
+        let joined = self.tip.join(&branch.contribution, |key, (ours, knows), (lost, knew)| {
+            let [ours, lost] = without_deleted_totals(me, store, key, [ours, lost]);
+            since.join(me, key, (ours, knows), (lost, knew))
+        });
         let joined = joined.ok().filter(|it| !it.outgrows(&self.tip, QUOTA));
         joined.is_some_and(|joined| self.leap(me, joined, store))
     }
@@ -449,6 +451,26 @@ impl Writer {
         self.base = Some(snapshot.seal.place);
         Arc::new(snapshot)
     }
+}
+
+/// Two branches' cells, less what other members have deleted of a counter that is in both. A total
+/// that both have is joined under the name of one write, and the deletion may have named the other.
+fn without_deleted_totals(
+    me: MemberId,
+    store: &Store,
+    key: &str,
+    cells: [Option<Cell>; 2],
+) -> [Option<Cell>; 2] {
+    let counts =
+        |it: &Option<Cell>| it.as_ref().is_some_and(|it| matches!(it.body, Body::Counter(_)));
+    if !key.starts_with(SHARED) || !cells.iter().all(counts) || cells[0] == cells[1] {
+        return cells;
+    }
+    let others = store.snapshots(None).filter(|it| it.author != me);
+    let tags =
+        others.filter_map(|it| it.contribution.cell(key)).flat_map(|it| it.tombstones.into_keys());
+    let buried: BTreeSet<_> = tags.filter(|tag| tag.author == me).map(|tag| tag.dot).collect();
+    cells.map(|cell| cell.map(|it| it.without(|dot| buried.contains(&dot))))
 }
 
 /// The snapshots that may have a cell for `key`, and that our `tip` has not taken in.

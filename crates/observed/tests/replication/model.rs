@@ -19,7 +19,7 @@ const NODES: usize = 4;
 /// Each add is a bit of its own in a counter.
 const STEPS: usize = 60;
 /// Seeds that have found a bug.
-const ONCE_WRONG: [u64; 2] = [4754, 5034];
+const ONCE_WRONG: [u64; 6] = [4754, 5034, 30_592, 30_691, 32_494, 37_052];
 
 #[derive(Debug)]
 struct Saved {
@@ -118,7 +118,12 @@ impl Story {
 
     fn new_key(&mut self, node: usize) {
         let mut roster = Roster::clone(&self.network.roster);
-        let (key, member) = (SecretKey::from_seed(self.rng.random()), &mut roster.members[node]);
+        let member = &mut roster.members[node];
+        // The ledger refuses a key that begins like an earlier one.
+        let held =
+            Vec::from_iter(member.former_keys.iter().chain([&member.key]).map(|it| it.prefix()));
+        let mut keys = std::iter::repeat_with(|| SecretKey::from_seed(self.rng.random()));
+        let key = keys.find(|it| !held.contains(&it.public().prefix())).unwrap();
         member.former_keys.push(std::mem::replace(&mut member.key, key.public()));
         roster.epoch += 1;
         self.network.roster = Arc::new(roster);
@@ -184,7 +189,8 @@ impl Story {
             return Err("an honest node is accused".into());
         }
         let mut by_key = BTreeMap::<_, Vec<_>>::new();
-        // A removal that was lost with its disk may have been applied to another branch first.
+        // A removal that was lost with its disk may first have been applied to another branch, or
+        // by another member to its own writes.
         let removes = |it: &Saved| matches!(it.update.action, Action::Delete | Action::Remove(_));
         let lost =
             Vec::from_iter(self.saved.iter().filter(|it| !held.contains(&it.step) && removes(it)));
@@ -227,8 +233,8 @@ fn first_wrong<'a>(
     let takers = |it: &'a Saved| saved.iter().filter(move |by| by.step != it.step && by.takes(it));
     let is_taken = |it: &'a Saved| takers(it).any(|by| by.follows(it));
     let may_be_taken = |it: &'a Saved| {
-        let mut own = lost.iter().filter(|by| by.node == it.node && by.update.key == it.update.key);
-        takers(it).any(|by| by.may_follow(it)) || own.any(|by| by.takes(it) && by.may_follow(it))
+        let mut lost = lost.iter().filter(|by| by.update.key == it.update.key);
+        takers(it).any(|by| by.may_follow(it)) || lost.any(|by| by.takes(it) && by.may_follow(it))
     };
     saved.iter().copied().find(|&it| match (&it.update.action, read) {
         (Action::Set(value) | Action::Measure(value, _), Some(read)) => {
