@@ -11,6 +11,7 @@ join may still spare earlier adds, as any deletion of a counter may that has not
 **Tests.** Seeds 30592, 30691, 32494 and 37052 of the drawn stories in `replication/model.rs`, which always play them.
 
 The same search showed two faults of the model. It drew keys that begin alike, which the ledger refuses (40875). And it did not let a saved deletion
-take another member's adds before it was lost with its disk (31445, 39683, 40482).
+take another member's adds before it was lost with its disk (31445, 39683, 40482). It is still too strict with 31445, in which all four
+disks are lost together, and with them every copy of a join.
 
 **Cost.** A join looks up, in every snapshot, each `fleet/` counter in which the branches differ.
