@@ -210,7 +210,7 @@ fn a_stream_of_the_order_does_not_resume_in_another_fleet() {
     let old_id = id_after(1).unwrap().unwrap().id;
     let watching = format!("watch --after 0 {}", office.at("a"));
     let mut watch = Process::start(Command::new(TIDEWATCH).args(watching.split_whitespace()));
-    watch.prints("T2");
+    watch.prints(" T2");
     ["a", "b"].iter().for_each(|name| office.stop(name));
     office.run("refound adopt new.json --dir a --abandon-later-decisions");
     office.start("a");

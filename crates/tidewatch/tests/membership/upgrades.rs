@@ -97,7 +97,8 @@ fn new_rules_come_in_once_enough_can_run_them_and_whoever_can_not_is_told_what_t
         office.fails(&format!("lockouts {}", office.at(name)), 1, "not_current");
         office.fails(&format!("doctor --dir {name}"), 1, "Install the fleet's release");
         let held = office.get(name, "/v1/lockouts?stale=true").to_string();
-        assert!(!held.contains("T2"), "{name} judged by rules that it lacks");
+        // With its quotes, or a time such as 2027-01-05T20:00 would match.
+        assert!(!held.contains("\"T2\""), "{name} judged by rules that it lacks");
         let add = json!({"updates": [{"key": "fleet/n", "add": 1}]});
         (0..3).for_each(|_| _ = office.client(name).post::<Value>("/v1/observed", &add).unwrap());
         pending.push(office.client(name).post::<Value>("/v1/decisions", &lockout(name)).unwrap());
