@@ -8,4 +8,4 @@
 
 **Tests.** `a_thief_of_one_key_does_not_silence_the_next`, `a_new_key_is_heard_whatever_a_thief_of_the_old_one_had_ordered`.
 
-**Cost.** A new form of the ledger. A start's id has 51 drawn bits, not 63, and a liar can fill one set of marks for each key that the stewards give it. One new key in 4,096 has the tag of a given earlier one and shares its marks: replace it again. What was pending under the stolen key can still be silenced, as in a15. A holder of the old key who knows the next can have a proposal *of its own making* judged once under each. People's signatures in it are spent by the first verdict.
+**Cost.** A new form of the ledger. A start's id has 51 drawn bits, not 63, and a liar can fill one set of marks for each key that the stewards give it. One new key in 4,096 has the tag of a given earlier one and shares its marks: replace it again. What was pending under the stolen key can still be silenced, as in a15. A holder of the old key who knows the next can have a proposal *of its own making* judged once under each, if it holds that one too (disks-18). People's signatures in it are spent by the first verdict.

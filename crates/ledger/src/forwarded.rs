@@ -7,12 +7,16 @@
 //! Nothing shows when a key signed, so a thief of the retired key and one liar can forward whatever
 //! they like. Therefore only what makes people safer can be granted, and the rest is refused. And it
 //! is remembered by its id, since to spend its origin would let them silence the member's new key.
+//!
+//! Nobody takes a removed member's proposals from a neighbour, so their holder forwards those too.
+//! They are under its present key, and are judged just as if an event had carried them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster};
+use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster, Standing};
 
+use crate::watermarks::began_after;
 use crate::{Decision, Enclosed, Proposal};
 
 /// For each member in its life, since no id can be forgotten. It is all that one node can have pending.
@@ -22,7 +26,7 @@ const FORWARDED_MAX: usize = 1024;
 #[serde(deny_unknown_fields)]
 pub struct Forward {
     pub proposal: Enclosed,
-    /// Which of its author's former keys signed it.
+    /// Which of its author's keys signed it.
     pub key: PublicKey,
 }
 
@@ -36,11 +40,19 @@ impl Forward {
         }
     }
 
-    /// What it encloses, if a former key of its author signed that.
+    /// What it encloses, if that is signed by a key of its author which can propose no more.
     pub fn open(&self, crypto: &Crypto, roster: &Roster) -> Option<Proposal> {
         let proposal = self.proposal.open().filter(|it| !it.decision().is_unasked())?;
-        let is_former = roster.get(proposal.author())?.former_keys.contains(&self.key);
-        (is_former && proposal.is_by(crypto, self.key)).then_some(proposal)
+        let author = roster.get(proposal.author())?;
+        let is_retired = author.former_keys.contains(&self.key)
+            || (author.key == self.key && author.standing == Standing::Removed);
+        // Only a thief names what a later key began. It may have had its verdict under other marks.
+        let is_later = |it: &Proposal| {
+            it.author() == proposal.author() && began_after(it.origin().start, author, self.key)
+        };
+        let is_forged = is_later(&proposal)
+            || matches!(proposal.decision(), Decision::Withdraw(it) if it.open().is_some_and(|it| is_later(&it)));
+        (is_retired && !is_forged && proposal.is_by(crypto, self.key)).then_some(proposal)
     }
 }
 

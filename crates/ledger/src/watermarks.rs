@@ -58,6 +58,12 @@ pub fn start_under(drawn: StartId, key: PublicKey) -> StartId {
     StartId(drawn.0 & !TAG_BITS | u64::from(Tag::of(key).0) << TAG_SHIFT)
 }
 
+/// Whether the first of a member's keys whose tag the start bears came after `key`.
+pub(crate) fn began_after(start: StartId, member: &Member, key: PublicKey) -> bool {
+    let keys = || member.former_keys.iter().chain([&member.key]);
+    keys().position(|&it| Tag::of(it) == Tag::on(start)) > keys().position(|&it| it == key)
+}
+
 /// How long the ledger remembers a start. Its id says which.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Memory {

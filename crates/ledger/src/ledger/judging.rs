@@ -75,10 +75,13 @@ impl Ledger {
             let via = proposal.author();
             match proposal.decision() {
                 Decision::Forward(forward) => {
-                    let opened = forward
-                        .open(crypto, &before)
-                        .filter(|it| self.takes_forward(crypto, it, via));
-                    if let Some(forwarded) = opened {
+                    let Some(forwarded) = forward.open(crypto, &before) else { continue };
+                    if before.members[forwarded.author().index()].key == forward.key {
+                        if !self.is_spent(&forwarded) && !self.is_stray_motion(&forwarded) {
+                            self.watermarks.mark(forwarded.origin(), forwarded.made());
+                            self.decide(crypto, &before, &forwarded, None, &mut entries);
+                        }
+                    } else if self.takes_forward(crypto, &forwarded, via) {
                         self.work.forwarded.insert(&forwarded, via);
                         self.decide(crypto, &before, &forwarded, Some(via), &mut entries);
                     }

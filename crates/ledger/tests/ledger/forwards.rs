@@ -1,7 +1,9 @@
 //! What a retired key can still do, when another member forwards what it signed.
 
 use tidewatch_fleet::{Hash, StartId, Timestamp, trial};
-use tidewatch_ledger::{Act, Decision, Enclosed, Forward, Origin, Proposal, Refusal, Request};
+use tidewatch_ledger::{
+    Act, Decision, Enclosed, Forward, Origin, Proposal, Refusal, Request, start_under,
+};
 
 use crate::fleet::{Fleet, keys, lockout, retraction};
 
@@ -99,4 +101,49 @@ fn a_liar_uses_up_only_its_own_forwards() {
     replace_key(&mut fleet);
     let judged: usize = pending.iter().map(|it| forward(&mut fleet, HOLDER, it).len()).sum();
     assert_eq!((judged, forward(&mut fleet, HOLDER + 1, &pending[1099]).len()), (1024, 1));
+}
+
+/// The thief has seen the next key in the motion.
+fn start_of_the_next_key() -> u64 {
+    start_under(StartId(7), trial::member_key(9).public()).0
+}
+
+#[test]
+fn what_a_thief_had_ordered_under_the_next_keys_tag_gets_no_second_verdict() {
+    let mut fleet = Fleet::of(4);
+    let locks = fleet.sign_as(AUTHOR, start_of_the_next_key(), 0, lockout("T1"));
+    let release = Decision::Release { lockout: locks.id() };
+    let frees = fleet.sign_as(AUTHOR, start_of_the_next_key(), 1, release);
+    assert_eq!(fleet.order(&[&locks, &frees]), [Ok(locks.id()), Ok(frees.id())]);
+    let withdrawal = fleet.sign(AUTHOR, Decision::Withdraw(Enclosed::of(&frees)));
+    replace_key(&mut fleet);
+    for proposal in [&locks, &withdrawal] {
+        assert_eq!(forward(&mut fleet, HOLDER, proposal), []);
+    }
+}
+
+#[test]
+fn a_thief_withdraws_nothing_that_the_next_key_began() {
+    let mut fleet = Fleet::of(4);
+    let held = fleet.decide(AUTHOR, lockout("T0")).unwrap();
+    replace_key(&mut fleet);
+    let release = Decision::Release { lockout: held };
+    let real = fleet.sign_as(AUTHOR, start_of_the_next_key(), 0, release);
+    let withdrawal = fleet.sign(AUTHOR, Decision::Withdraw(Enclosed::of(&real)));
+    let forged = withdrawal.signed_with(&fleet.crypto, &trial::member_key(AUTHOR.into()));
+    assert_eq!(forward(&mut fleet, HOLDER, &forged), []);
+    assert_eq!(fleet.order(&[&real]), [Ok(real.id())]);
+}
+
+#[test]
+fn what_a_removed_member_left_is_refused_once_and_uses_up_no_forwards() {
+    let mut fleet = Fleet::of(5);
+    let pending =
+        Vec::from_iter((0..1100).map(|it| fleet.sign(AUTHOR, lockout(&format!("T{it}")))));
+    fleet.enact(Act::Remove { member: "p002".into() }).unwrap();
+    for proposal in &pending {
+        assert_eq!(forward(&mut fleet, HOLDER, proposal), [Err(Refusal::NotAMember)]);
+    }
+    assert_eq!(forward(&mut fleet, HOLDER + 1, &pending[0]), []);
+    assert_eq!(fleet.order(&[&pending[1]]), []);
 }

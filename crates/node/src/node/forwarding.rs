@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, Now, PublicKey};
+use tidewatch_fleet::{Hash, Now, PublicKey, Standing};
 use tidewatch_ledger::{Decision, Forward, Proposal};
 
 use super::Node;
@@ -54,17 +54,21 @@ impl Node {
     }
 
     /// Takes out of the pool what is under a replaced key, to make way for the same under the new one.
-    /// A removed member's stay, to be ordered and refused.
+    /// A removed member's stay, to be carried and refused, and are forwarded if that does not happen.
     pub(super) fn strand(&mut self, now: Now, is_stranded: impl Fn(&Proposal) -> bool) {
         let (crypto, roster) = (&self.agreement.crypto, self.agreement.roster());
         let turn = now.uptime + wait_for_turn(roster.members.len(), &mut self.rng);
-        for (held, _) in self.pool.proposals().filter(|(it, _)| is_stranded(it)) {
+        for (held, _) in self.pool.proposals() {
+            let Some(author) = roster.get(held.author()) else { continue };
+            if !is_stranded(held) && author.standing != Standing::Removed {
+                continue;
+            }
             let open = |&key: &PublicKey| {
                 let forward = Forward::of(held, key)?;
                 Some((Arc::new(forward.open(crypto, roster)?), forward))
             };
-            let former_keys = &roster.members[held.author().index()].former_keys;
-            if let Some((proposal, forward)) = former_keys.iter().rev().find_map(open) {
+            let keys = author.former_keys.iter().chain([&author.key]);
+            if let Some((proposal, forward)) = keys.rev().find_map(open) {
                 let wait =
                     if proposal.decision().protects() { Duration::ZERO } else { AUTHORS_TURN };
                 let stranded = Stranded { proposal, forward, turn: Some(turn + wait) };

@@ -168,7 +168,10 @@ impl Node {
         }
         // The log may have proposals under a key that has been replaced since.
         let (crypto, roster) = (self.agreement.crypto.clone(), self.agreement.roster().clone());
-        self.strand(now, |it| roster.active(it.author()).is_some() && !it.verify(&crypto, &roster));
+        self.strand(now, |it| {
+            let signed = it.signed_claim();
+            roster.get(it.author()).is_some_and(|by| !crypto.verify(&signed.statement(by.key)))
+        });
         for proposal in
             self.proposals.saved().filter(|proposal| !self.agreement.ledger.is_spent(proposal))
         {

@@ -164,12 +164,14 @@ impl Pool {
     }
 
     /// Backlog stops short of crowding the pool. Its author still has it, and will offer it again.
+    /// Floods that have aged can keep it there, so each author has a few places whatever others hold.
     pub fn has_room_for_backlog(&self, now: Duration, origin: Origin) -> bool {
+        let is_crowded = self.backlog.len() >= NOTES_MAX / 2;
+        let limit = if is_crowded { NOTES_PER_AUTHOR_CROWDED } else { NOTES_PER_AUTHOR_MAX };
         let spent = self.backlog_spent.get(&origin.author).copied().unwrap_or_default();
         BACKLOG_RATE.allows(now, spent)
             && self.is_welcome(origin.author)
-            && self.backlog.len() < NOTES_MAX / 2
-            && self.counts.get(&origin.author).is_none_or(|&count| count < NOTES_PER_AUTHOR_MAX)
+            && self.counts.get(&origin.author).is_none_or(|&count| count < limit)
             && !self.notes.contains_key(&NoteId::Proposal(origin))
             && !self.dropped.contains(&NoteId::Proposal(origin))
     }

@@ -48,3 +48,20 @@ fn a_forgery_that_is_carried_does_not_put_off_offering_the_real_proposal() {
         assert_eq!(pool.overdue(OVERDUE * 2, None).count(), overdue);
     }
 }
+
+#[test]
+fn floods_that_have_become_backlog_leave_room_for_anothers() {
+    let (crypto, key) = (Crypto::new(Hash::ZERO), trial::member_key(LIAR));
+    let origin =
+        |author, sequence| Origin { author: MemberId(author), start: StartId(0), sequence };
+    let request = Request::by("ada", Decision::Lockout { turbine: "T".into() });
+    let mut pool = Pool::default();
+    for flooder in 1..=8 {
+        for origin in (0..NOTES_PER_AUTHOR_MAX as u64).map(|it| origin(flooder, it)) {
+            let flood = Proposal::sign(&crypto, &key, origin, Timestamp(0), request.clone());
+            pool.insert(Duration::ZERO, Verified::Proposal(flood.into()), false);
+        }
+    }
+    pool.age(FRESH, MemberId(9));
+    assert!(pool.has_room_for_backlog(FRESH, origin(0, 0)));
+}

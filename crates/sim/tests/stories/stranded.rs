@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, SecretKey, StartId, Timestamp, codec};
 use tidewatch_ledger::{
-    Decision, Memory, Origin, Proposal, Refusal, Request, Retracted, SEQUENCE_WINDOW,
+    Act, Decision, Memory, Origin, Proposal, Refusal, Request, Retracted, SEQUENCE_WINDOW,
 };
 use tidewatch_node::Input;
 use tidewatch_node::wire::{Message, Note};
@@ -135,5 +135,57 @@ fn a_new_key_is_heard_whatever_a_thief_of_the_old_one_had_ordered() -> Result<()
     fleet.heal();
     fleet.run(PROMISED)?;
     assert_eq!(fleet.audit().entry_of(&id).map(|it| it.refusal.clone()), Some(None));
+    Ok(())
+}
+
+/// A vessel holds a lockout of a machine that is lost. It hears of what the stewards did about
+/// that, and may then lose its power.
+fn remove_author(weight: u32, is_rekeyed_first: bool) -> Result<Option<Refusal>, Violation> {
+    let (holder, weights) = (7, vec![1, 1, 1, 1, 1, 1, 1, weight]);
+    let mut fleet = Fleet::started(Layout { weights, ..Layout::new(8, Profile::GEO) }, 1);
+    let mut stewards = Stewards::default();
+    fleet.settle(PROMISED)?;
+    fleet.cut(&BTreeSet::from([AUTHOR, holder]));
+    fleet.run(WHILE)?;
+    let id = fleet.lock_out(AUTHOR, "Held").unwrap().unwrap();
+    fleet.run(WHILE)?;
+    fleet.run(WHILE)?;
+    assert!(fleet.hosts[holder].node().unwrap().undecided(&id).is_some());
+    fleet.replace_disk(AUTHOR, Backup::default());
+    fleet.hosts[AUTHOR].crash();
+    let rotation = stewards.rotation(AUTHOR, SecretKey::from_seed([9; 32]));
+    let acts = is_rekeyed_first.then_some(rotation).into_iter();
+    for act in acts.chain([Act::Remove { member: "p001".into() }]) {
+        assert!(stewards.propose(&mut fleet, 1, act));
+        fleet.run(WHILE)?;
+    }
+    fleet.heal();
+    while fleet.hosts[holder].node().unwrap().ledger().roster() != fleet.audit().roster() {
+        fleet.step()?;
+    }
+    fleet.run(Duration::from_millis(300))?;
+    fleet.hosts[holder].crash();
+    fleet.start(holder);
+    fleet.run(PROMISED * 3)?;
+    assert_eq!(fleet.hosts[holder].node().unwrap().pending().count(), 0, "still pending");
+    Ok(fleet.audit().entry_of(&id).expect("it has a verdict").refusal.clone())
+}
+
+#[test]
+fn what_is_held_of_a_removed_member_is_refused() -> Result<(), Violation> {
+    assert_eq!(remove_author(1, false)?, Some(Refusal::NotAMember));
+    Ok(())
+}
+
+#[test]
+fn what_is_held_of_a_member_that_got_a_new_key_and_was_removed_is_refused() -> Result<(), Violation>
+{
+    assert_eq!(remove_author(1, true)?, Some(Refusal::NotAMember));
+    Ok(())
+}
+
+#[test]
+fn what_a_vessel_with_no_vote_holds_of_a_removed_member_is_refused() -> Result<(), Violation> {
+    assert_eq!(remove_author(0, false)?, Some(Refusal::NotAMember));
     Ok(())
 }
