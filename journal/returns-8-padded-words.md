@@ -5,8 +5,8 @@
 **Cause.** Words were limited by count alone, and every one was pushed to everyone, stall or no stall.
 
 **Fix.** A node that is live and making rounds hears a word, and neither passes it on nor fetches it. In a stall, 32 kB/s are shared evenly among the roster, and a word is passed on
-only within its author's share. Honest members keep to theirs, so liars' calls can't make them fill the links with answers either. Words that come straight from their author, those that are passed on, and
-those of a past stall have a share each, so that replaying a member's words does not silence it.
+only within its author's share. Honest members keep to theirs, so liars' calls can't make them fill the links with answers either. Words that come straight from their author and those that are passed on
+have a share each. That alone held neither against [replays](votes-19-replayed-words.md) nor against [offers](returns-14-words-fetched-beyond-their-share.md).
 
 **Tests.** `no_word_of_a_roll_call_is_passed_on_while_rounds_go_on`, `in_a_stall_a_liars_words_are_passed_on_only_within_its_share_of_bytes`, and those in `word_shares.rs`.
 The long `liars_that_pad_the_words_of_a_roll_call_do_not_stop_the_fleet` now has all 186 honest nodes live throughout, at 322 kbit/s (simulated). The liar is `word-flood`.

@@ -86,7 +86,10 @@ fn release_among_short_expiries(flush_time: Duration, expiry: Duration) -> Resul
     // The last has no vote, so it can't bid, and only a head can order its release.
     let layout = Layout { weights: vec![1, 1, 1, 1, 0], ..Layout::new(5, Profile::GEO) };
     let mut fleet = Fleet::started(Layout { flush_time, ..layout }, 0);
-    // At this pace evidence lapses about as it comes back, so it is luck if all are live at one instant.
+    // Any slower, and evidence lapses about as it comes back: it is luck if all are live at one instant.
+    if flush_time <= SECOND * 4 {
+        fleet.settle(PROMISED)?;
+    }
     let is_ready = |fleet: &Fleet, host: usize| {
         let status = fleet.hosts[host].status(fleet.now()).unwrap();
         status.has_been_live && (status.voting || host == 4)

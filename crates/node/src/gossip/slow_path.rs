@@ -233,7 +233,12 @@ impl Inquiry {
         let Some((_, sought)) = self.questions.last() else { return false };
         for sum in sums.iter().take(SUMS_MAX) {
             let lists_news = |(hash, signers): &(Hash, MemberSet)| {
-                sought.is_among(*hash, &signers.difference(inbox.signatures.signers_of(hash)))
+                let mut new = signers.difference(inbox.signatures.signers_of(hash));
+                if matches!(sought, Sought::Authors(_)) {
+                    // A third branch is of use only if something cites it.
+                    new = new.difference(inbox.signatures.forkers());
+                }
+                sought.is_among(*hash, &new)
             };
             if sum.parts.iter().any(lists_news) {
                 let Some(sum) = crypto.check_sums(dag.roster(), &[sum]) else { return false };
@@ -326,5 +331,59 @@ fn fill(answer: &mut Bundle, sought: &Sought, dag: &Dag<Payload>, inbox: &Inbox)
                 return;
             }
         }
+        if bytes > ANSWER_BYTES {
+            return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewatch_fleet::{CheckedSum, Purpose, Timestamp, trial};
+
+    use super::*;
+
+    fn signed(author: u16, body: Hash) -> CheckedSum {
+        let (crypto, key) = (Crypto::simulated(Hash::ZERO), trial::member_key(author.into()));
+        crypto.sign_sum(&key, MemberId(author), Purpose::Event, Height::default(), body)
+    }
+
+    #[test]
+    fn answers_can_not_pile_up_a_forkers_branches_that_nothing_cites() {
+        let (crypto, mut inbox) = (Crypto::simulated(Hash::ZERO), Inbox::default());
+        let mut dag = Dag::new(trial::genesis(&[1; 7]).roster().into(), 0);
+        let questions = vec![(dag.at(0), Sought::Authors(dag.voters().clone()))];
+        let mut inquiry =
+            Inquiry { peer: MemberId(1), questions, count: 0, asked_at: None, answer: None };
+        for answer in 0..10 {
+            let branch = |at| signed(2, Hash::of("test", &(answer, at))).into_inner();
+            let answer = Bundle { sums: (0..SUMS_MAX).map(branch).collect(), ..Bundle::default() };
+            inquiry.take(answer, (&crypto, &mut dag), &mut inbox, &mut News::default());
+        }
+        assert_eq!(inbox.signatures.sums().len(), 2);
+    }
+
+    /// Anyone can add a signature to a sum many times over.
+    #[test]
+    fn padded_sums_for_one_body_do_not_make_an_answer_too_long_to_send() {
+        let (crypto, mut inbox) = (Crypto::simulated(Hash::ZERO), Inbox::default());
+        let mut dag = Dag::new(trial::genesis(&[1; 480]).roster().into(), 0);
+        let reading = Arc::new(dag.compose(0, Timestamp(0), Vec::new()));
+        for author in 0..SUMS_MAX as u16 {
+            let others = Vec::from_iter((353..480).map(|it| signed(it, Hash::of("test", &it))));
+            let own = signed(author, reading.hash());
+            let times = if author == 0 { 0 } else { Sum::MULTIPLICITY_MAX };
+            let padding = others.iter().cycle().take(others.len() * times);
+            let sum = crypto.add_sums(&Vec::from_iter(padding.chain([&own])));
+            let sum = crypto.check_sums(dag.roster(), &[&sum]).unwrap();
+            inbox.add_checked(sum, &mut News::default());
+        }
+        inbox.admit_read(&reading, &mut dag, &mut News::default());
+        let mut answer = Bundle::default();
+        fill(&mut answer, &Sought::Authors(dag.voters().clone()), &dag, &inbox);
+        let bytes = codec::encoded_len(&answer);
+        assert!(!answer.drafts.is_empty() && bytes < 2 * ANSWER_BYTES, "{bytes} bytes");
     }
 }

@@ -105,7 +105,8 @@ impl Node {
     fn is_worth_fetching(&self, now: Now, id: NoteId) -> bool {
         let NoteId::Word(author, _) = id else { return true };
         let members = self.agreement.roster().members.len();
-        !self.do_rounds_go_on(now)
+        author != self.me
+            && !self.do_rounds_go_on(now)
             && self.roll_call.shares.allow(now.uptime, (author, Way::Passed), members)
     }
 
@@ -123,8 +124,11 @@ impl Node {
                 }
             }
             Note::Word(word) => {
-                if self.pool.has_room_for(now.uptime, note.id())
+                // Our own old words would come from us as if they were new, and use up our share.
+                if word.author != self.me
+                    && self.pool.is_new(note.id())
                     && word.verify(crypto, ledger.roster())
+                    && self.pool.take_hearing(now.uptime, word, from)
                 {
                     self.receive_word(now, from, word);
                 }
@@ -134,14 +138,12 @@ impl Node {
 
     /// It is heard in any case, and passed on only in a stall and within its author's share.
     fn receive_word(&mut self, now: Now, from: MemberId, word: &Arc<Word>) {
-        let way = match from == word.author {
-            true => Way::Direct,
-            false if word.floor < self.agreement.oldest() => Way::Stale,
-            false => Way::Passed,
-        };
+        let way = if from == word.author { Way::Direct } else { Way::Passed };
+        let id = NoteId::Word(word.author, word.serial);
         let members = self.agreement.roster().members.len();
         if !self.do_rounds_go_on(now)
             && self.roll_call.shares.take(now.uptime, (word, way), members)
+            && (way == Way::Direct || self.pool.has_room_for(now.uptime, id))
         {
             self.take_note(now, Some(from), Verified::Word(word.clone()));
         } else {

@@ -35,6 +35,9 @@ const BACKLOG_RATE: Bucket = Bucket { gap: Duration::from_millis(200), burst: 64
 /// An honest member says 14 in a word's life at most, and may have restarted. It is a rate and not
 /// a count, or the old words that a node is handed as it starts would keep out all new ones.
 const WORD_RATE: Bucket = Bucket { gap: Duration::from_millis(1500), burst: 20 };
+/// Of one author's words, from one neighbour: more than an honest one has to pass on. So whoever
+/// replays old words uses up nobody's rate but its own.
+const HEARING_RATE: Bucket = Bucket { gap: Duration::from_millis(750), burst: 64 };
 
 /// Someone is likely to be waiting for a proposal this young.
 pub(crate) const FRESH: Duration = Duration::from_secs(20);
@@ -53,6 +56,8 @@ pub(crate) struct Pool {
     turns: BTreeSet<Turn>,
     backlog_spent: BTreeMap<MemberId, Duration>,
     words_spent: BTreeMap<MemberId, Duration>,
+    /// By author, and by the neighbour that brought them.
+    hearing_spent: BTreeMap<(MemberId, MemberId), Duration>,
     /// Proposals that came fresh, oldest first, with the time at which each becomes backlog.
     fresh: VecDeque<(Duration, NoteId)>,
     backlog: BTreeSet<Origin>,
@@ -187,7 +192,16 @@ impl Pool {
                 WORD_RATE.allows(now, self.words_spent.get(&author).copied().unwrap_or_default())
             }
         };
-        has_room && !self.notes.contains_key(&id) && !self.dropped.contains(&id)
+        has_room && self.is_new(id)
+    }
+
+    pub fn is_new(&self, id: NoteId) -> bool {
+        !self.notes.contains_key(&id) && !self.dropped.contains(&id)
+    }
+
+    /// Counts a verified word against the neighbour that brought it, and says whether to hear it.
+    pub fn take_hearing(&mut self, now: Duration, word: &Word, from: MemberId) -> bool {
+        HEARING_RATE.take(now, self.hearing_spent.entry((word.author, from)).or_default())
     }
 
     /// Counts a proposal that holds, and that was not taken, against its author.

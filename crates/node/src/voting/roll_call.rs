@@ -46,6 +46,8 @@ const GATHER_PER_VOTER: Duration = Duration::from_millis(6);
 const GATHER_MIN: Duration = Duration::from_millis(200);
 /// Fewer callers than this are answered by name.
 const CROWD_MIN: usize = 16;
+/// Of one caller, the tags that may await an answer. All but one are of its earlier starts.
+const TAGS_OWED_MAX: usize = 16;
 /// Between looks at the crowds whose tags were not all known.
 const REREAD_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -119,6 +121,13 @@ impl Word {
     }
 }
 
+/// A call that has not been answered yet.
+struct Owed {
+    tag: Tag,
+    is_repeat: bool,
+    heard_at: Duration,
+}
+
 pub(crate) struct RollCall {
     pub shares: WordShares,
     me: MemberId,
@@ -130,8 +139,8 @@ pub(crate) struct RollCall {
     spent_until: Duration,
     /// Each member's latest, and ours.
     tags: BTreeMap<MemberId, Tag>,
-    /// Calls not yet answered: whether each is a repeat, and when it was heard.
-    owed: BTreeMap<MemberId, (bool, Duration)>,
+    /// Nothing tells a replayed call from a new one, so each tag of a caller gets its turn.
+    owed: BTreeMap<MemberId, Vec<Owed>>,
     /// By author, the crowd that we are in, until its hash is seen to cover our tag.
     unread: BTreeMap<MemberId, (Height, Crowd)>,
     reread_at: Duration,
@@ -166,7 +175,12 @@ impl RollCall {
         if let Some(call) = word.call.as_ref().filter(|_| word.author != self.me) {
             self.tags.insert(word.author, call.tag);
             if !call.heard.contains(self.me) {
-                self.owed.insert(word.author, (call.is_repeat, now));
+                let owed = self.owed.entry(word.author).or_default();
+                if let Some(same) = owed.iter_mut().find(|it| it.tag == call.tag) {
+                    (same.is_repeat, same.heard_at) = (same.is_repeat || call.is_repeat, now);
+                } else if owed.len() < TAGS_OWED_MAX {
+                    owed.push(Owed { tag: call.tag, is_repeat: call.is_repeat, heard_at: now });
+                }
             }
         }
         let below =
@@ -195,8 +209,10 @@ impl RollCall {
     }
 
     fn answer(&mut self, dag: &Dag<Payload>) -> (Vec<Answer>, Vec<Crowd>) {
-        let mut alike: BTreeMap<(Round, bool), MemberSet> = BTreeMap::new();
-        for (caller, (is_repeat, _)) in std::mem::take(&mut self.owed) {
+        let (mut alike, mut tags) = (BTreeMap::<(Round, bool), MemberSet>::new(), BTreeMap::new());
+        for (&caller, owed) in &mut self.owed {
+            let Owed { tag, is_repeat, .. } = owed.remove(0);
+            tags.insert(caller, tag);
             let last =
                 (dag.floor()..=dag.frontier()).rfind(|&round| dag.authors(round).contains(caller));
             alike
@@ -204,16 +220,17 @@ impl RollCall {
                 .or_default()
                 .insert(caller);
         }
+        self.owed.retain(|_, owed| !owed.is_empty());
         let (mut answers, mut crowds) = (Vec::new(), Vec::new());
         for ((rounds, is_repeat), callers) in alike {
             if is_repeat || callers.len() < CROWD_MIN {
                 answers.extend(callers.iter().map(|caller| Answer {
                     caller,
-                    tag: self.tags[&caller],
+                    tag: tags[&caller],
                     rounds,
                 }));
             } else {
-                crowds.push(Crowd { tags: hash_of(&self.tags, &callers), callers, rounds });
+                crowds.push(Crowd { tags: hash_of(&tags, &callers), callers, rounds });
             }
         }
         (answers, crowds)
@@ -240,11 +257,18 @@ impl RollCall {
         let gather = GATHER_MIN.max(GATHER_PER_VOTER * members as u32);
         if self.spoke_at.is_some_and(|spoke_at| now < spoke_at + gather)
             || self.spent_until > now + WORD_INTERVAL * WORD_BURST
-            || !self.shares.may_speak(now, self.me, members)
         {
             return None;
         }
-        self.owed.retain(|_, (_, heard_at)| now < *heard_at + WORD_LIFE);
+        self.owed.retain(|_, owed| {
+            owed.retain(|it| now < it.heard_at + WORD_LIFE);
+            !owed.is_empty()
+        });
+        if !self.shares.may_speak(now, self.me, members) {
+            // Answers to a big fleet's liars can take longer to pay for than a call lasts.
+            self.owed.values_mut().flatten().for_each(|it| it.heard_at = now);
+            return None;
+        }
         let is_due =
             self.called_at.is_none_or(|at| now >= at + WORD_INTERVAL + gather * RECALL_GATHERS);
         let call = calling.filter(|_| is_due).map(|from| Call {
@@ -338,6 +362,48 @@ mod tests {
         };
         assert_eq!(allows(10), [false, false]);
         assert_eq!(allows(11), [false, true]);
+    }
+
+    fn call(author: u16, tag: Tag) -> Word {
+        Word {
+            author: MemberId(author),
+            serial: 0,
+            call: Some(Call { tag, is_repeat: true, heard: MemberSet::new() }),
+            floor: Height::default(),
+            answers: Vec::new(),
+            crowds: Vec::new(),
+            attestation: None,
+            signature: Signature([0; 64]),
+        }
+    }
+
+    /// Whether member 0 answers `tag` within three minutes, if it hears these words in each second.
+    fn is_answered(members: usize, tag: Tag, words_at: impl Fn(u64) -> Vec<Word>) -> bool {
+        let dag = Dag::new(Arc::new(trial::genesis(&vec![1; members]).roster()), 0);
+        let (mut node, key) = (RollCall::new(MemberId(0), [0; 4], 0), trial::member_key(0));
+        (0..180).any(|second| {
+            let now = Duration::from_secs(second);
+            words_at(second).iter().for_each(|word| node.hear(now, word));
+            let word = node.speak(now, &Crypto::new(Hash::ZERO), &key, &dag, None, || None);
+            word.is_some_and(|word| word.answers.iter().any(|answer| answer.tag == tag))
+        })
+    }
+
+    #[test]
+    fn a_call_is_answered_between_replays_of_its_members_earlier_ones() {
+        let words = |_| Vec::from([1, 7, 2].map(|tag| call(1, [tag; 4])));
+        assert!(is_answered(4, [7; 4], words));
+    }
+
+    #[test]
+    fn a_call_is_not_forgotten_while_answers_to_liars_have_used_up_the_share() {
+        for called_at in [50, 60, 70] {
+            let words = |second| {
+                let own = (second == called_at).then(|| call(1, [7; 4]));
+                (667..1000).map(|liar| call(liar, [1; 4])).chain(own).collect()
+            };
+            assert!(is_answered(1000, [7; 4], words), "called at {called_at}");
+        }
     }
 
     const MEMBERS: u16 = 24;

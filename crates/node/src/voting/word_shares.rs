@@ -20,6 +20,9 @@ const BURST_BYTES: usize = 4096;
 const BURST_BYTES_PER_MEMBER: usize = 16;
 /// An author stops at this much of that, so that no delay on the way puts it over.
 const SPOKEN_MAX: f64 = 0.75;
+/// An offer does not say how long its words are, so many may be fetched on the last of a share. They
+/// are paid for afterwards, up to this far ahead.
+const DEBT_MAX: Duration = Duration::from_secs(600);
 
 /// How a word came. Each has a share of its own, or whoever replayed a member's words could silence it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,8 +30,6 @@ pub(crate) enum Way {
     /// From its author. Only these are pushed on, and the others are only offered.
     Direct,
     Passed,
-    /// Passed on, and from a time that the fleet has left behind.
-    Stale,
 }
 
 /// Until when each share is spent.
@@ -44,11 +45,11 @@ impl WordShares {
         self.used(now, (me, Way::Direct), members) < SPOKEN_MAX
     }
 
-    /// Charges a verified word in full if any of its share is left, and says whether it did.
+    /// Charges a verified word in full, and says whether any of its share was left for it.
     pub fn take(&mut self, now: Duration, (word, way): (&Word, Way), members: usize) -> bool {
         let is_allowed = self.allow(now, (word.author, way), members);
-        if is_allowed {
-            let until = self.0.entry((word.author, way)).or_default();
+        let until = self.0.entry((word.author, way)).or_default();
+        if is_allowed || (way == Way::Passed && *until < now + DEBT_MAX) {
             let cost = codec::encoded_len(word) as f64 / bytes_s(members);
             *until = now.max(*until) + Duration::from_secs_f64(cost);
         }
@@ -107,8 +108,6 @@ mod tests {
     #[test]
     fn replaying_a_members_words_does_not_silence_it() {
         let (mut shares, word) = (WordShares::default(), answering_everyone(0));
-        while shares.take(Duration::ZERO, (&word, Way::Stale), MEMBERS) {}
-        assert!(shares.take(Duration::ZERO, (&word, Way::Passed), MEMBERS));
         while shares.take(Duration::ZERO, (&word, Way::Passed), MEMBERS) {}
         assert!(shares.take(Duration::ZERO, (&word, Way::Direct), MEMBERS));
     }

@@ -5,3 +5,4 @@ mod halts;
 mod newcomers;
 mod progress;
 mod short_cuts;
+mod words;

@@ -1,0 +1,116 @@
+//! Liars against the words of a roll call. All times are simulated.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use tidewatch_fleet::{
+    Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Signature, codec, trial,
+};
+use tidewatch_node::Input;
+use tidewatch_node::wire::{Call, Crowd, Message, Note, Word};
+use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
+
+const LIAR: usize = 1;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The words that reach a host. With `is_deaf` its node gets neither those nor any event.
+fn overhear(fleet: &mut Fleet, host: usize, is_deaf: bool) -> Receiver<Arc<Word>> {
+    let (tell, heard) = mpsc::channel();
+    fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
+        if let Input::Received { bytes, .. } = &input {
+            let message = codec::decode(bytes).unwrap();
+            if let Message::Note(Note::Word(word)) = &message {
+                let _ = tell.send(word.clone());
+            }
+            use Message::{Events, Response, Whole};
+            if is_deaf && matches!(message, Message::Note(_) | Events(_) | Response(_) | Whole(_)) {
+                return;
+            }
+        }
+        node.step(now, input, out);
+    }));
+    heard
+}
+
+fn hand_over(fleet: &mut Fleet, host: usize, word: &Arc<Word>) {
+    let (now, peer) = (fleet.hosts[host].clock(fleet.now()), fleet.hosts[LIAR].member);
+    let bytes = codec::encode(&Message::Note(Note::Word(word.clone())));
+    let input = Input::Received { peer, bytes };
+    fleet.hosts[host].node_mut().unwrap().step(now, input, &mut Vec::new());
+}
+
+/// It claims the lowest floor, and answers so many crowds that do not exist.
+fn liars_call(fleet: &Fleet, serial: u32, crowds: usize) -> Arc<Word> {
+    let callers = (64..MEMBERS_MAX as u16).step_by(2).map(MemberId).collect();
+    let mut word = Word {
+        author: fleet.hosts[LIAR].member,
+        serial,
+        call: Some(Call { tag: [1; 4], is_repeat: true, heard: MemberSet::new() }),
+        floor: Height::default(),
+        answers: Vec::new(),
+        crowds: vec![Crowd { callers, tags: Hash::ZERO, rounds: 0 }; crowds],
+        attestation: None,
+        signature: Signature([0; 64]),
+    };
+    word.signature = fleet.crypto.sign(&trial::member_key(LIAR), Purpose::Word, word.digest());
+    Arc::new(word)
+}
+
+/// While a needed member is down, a liar calls, and keeps the answers.
+#[test]
+fn old_answers_replayed_to_a_member_that_has_started_again_do_not_keep_out_the_new_ones()
+-> Result<(), Violation> {
+    let (mut fleet, back) = (Fleet::started(Layout::new(4, Profile::GEO), 1), 3);
+    fleet.settle(PROMISED)?;
+    fleet.hosts[LIAR].is_captured = true;
+    let heard = overhear(&mut fleet, LIAR, true);
+    fleet.run(20 * SECOND)?;
+    fleet.hosts[back].crash();
+    for serial in 0..150 {
+        let call = liars_call(&fleet, serial, 0);
+        hand_over(&mut fleet, 0, &call);
+        fleet.run(4 * SECOND)?;
+    }
+    let hoard = Vec::from_iter(heard.try_iter().filter(|word| word.author.index() == 0));
+    assert!(hoard.len() > 100, "{}", hoard.len());
+
+    fleet.start(back);
+    let (id, until) = (fleet.lock_out(2, "T042").unwrap().unwrap(), fleet.now() + PROMISED);
+    while fleet.audit().entry_of(&id).is_none() {
+        assert!(fleet.now() < until, "the fleet is still stalled");
+        for host in [0, back] {
+            hoard.iter().for_each(|word| hand_over(&mut fleet, host, word));
+        }
+        fleet.run(SECOND / 50)?;
+    }
+    Ok(())
+}
+
+/// In a stall, a liar gives each of its other neighbours words of its own, which they offer on.
+#[test]
+fn a_liar_that_claims_an_old_floor_has_its_words_fetched_only_at_its_share_of_the_rate()
+-> Result<(), Violation> {
+    let mut fleet = Fleet::started(Layout::new(64, Profile::GEO), 1);
+    fleet.settle(PROMISED)?;
+    Crews::new(200, 40, 1).work(&mut fleet, 70 * SECOND)?;
+    fleet.hosts[LIAR].is_captured = true;
+    fleet.hosts[12..].iter_mut().for_each(|host| host.crash());
+    fleet.run(60 * SECOND)?;
+    let (heard, mut serial) = (overhear(&mut fleet, 0, false), 0);
+    for _ in 0..60 {
+        for host in 2..12 {
+            serial += 1;
+            let call = liars_call(&fleet, serial, 4);
+            hand_over(&mut fleet, host, &call);
+        }
+        fleet.run(5 * SECOND)?;
+    }
+    let words = heard.try_iter().filter(|word| word.author.index() == LIAR);
+    let words = BTreeSet::from_iter(words.map(|word| (word.serial, codec::encoded_len(&*word))));
+    let (bytes, share) = (words.iter().map(|it| it.1).sum::<usize>(), 300 * 32 * 1024 / 64);
+    println!("{bytes} bytes for a share of {share}");
+    assert!((share / 2..share * 2).contains(&bytes), "{bytes} bytes for a share of {share}");
+    Ok(())
+}

@@ -1,0 +1,17 @@
+# votes-19: one liar's replays kept a roll call from ever ending
+
+**How it showed.** While a needed member of four was down, a liar called the roll for ten minutes and kept the answers. When the member had started again, the liar replayed them to it,
+and nothing was final in the next two minutes, nor would have been (simulated). Two relatives showed in tests of the one part: a call was never answered if a call of an earlier start
+was replayed after it, and at 1,000 members a call was forgotten while its answerer waited for the share that answering 333 liars had used up.
+
+**Cause.** A node took only so many of an author's words, whoever brought them and however old they were. It owed each caller one answer, to the last tag heard, and for 30 s at most.
+
+**Fix.** The rate at which words are heard is counted for each neighbour that brings them, so a replayer uses up only its own. A word that comes straight from its author is pushed on whatever
+was replayed, and a node takes none of its own words back. Each of a caller's tags is answered in turn, and a call does not age while its answerer may not speak.
+
+**Tests.** `old_answers_replayed_to_a_member_that_has_started_again_do_not_keep_out_the_new_ones`, `a_call_is_answered_between_replays_of_its_members_earlier_ones`,
+`a_call_is_not_forgotten_while_answers_to_liars_have_used_up_the_share`.
+
+**Cost.** A member that starts twice within one gathering is answered a word later.
+
+**Limits.** Replays can still stop a member's words from being fetched, which only matters where no push brings them. Calls hoarded from over 16 starts of one member can still compete with its new one.
