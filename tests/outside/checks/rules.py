@@ -190,6 +190,13 @@ def withdraws_its_like(history, entry, reason):
     return is_alike and is_news and call.body["kind"] not in ("lockout", "lock_on")
 
 
+def may_be_under_a_former_key(history, entry):
+    """It was asked for before its node had taken up a new key."""
+    node, call = entry["author"], history.asked.get(entry["reason"])
+    sent = call.sent if call else 0
+    return history.happened("rekey", node, sent) or history.is_changing_key(node, sent)
+
+
 def against_the_rules(history, kinds):
     for entry, turbines in replay(history):
         if entry is None or entry["kind"] not in kinds or history.is_usurpation(entry):
@@ -206,7 +213,7 @@ def against_the_rules(history, kinds):
         has_left = entry["code"] == "not_a_member" and history.happened("forget", entry["author"])
         # What another node forwards for a key that was replaced is granted only if it makes people safer.
         is_safer = kind in ("lockout", "lock_on", "withdraw") or entry.get("isolated") is False
-        has_left |= entry["code"] == "key_replaced" and not is_safer and history.happened("rekey", entry["author"])
+        has_left |= entry["code"] == "key_replaced" and not is_safer and may_be_under_a_former_key(history, entry)
         is_checked_apart = entry["code"] in ("withdrawn", "too_late", "superseded") or kind == "override"
         if kind in FREEING and not entry["expires_at"]:
             yield f"it frees a turbine, and could have waited for ever: {entry}"
