@@ -9,7 +9,11 @@ With seed 1035519972, a platform that was removed while cut off answered 202 to 
 **Fix.** With a register, a removal or an expulsion voids that member's words of `true`, and counts as a retraction at its own position. So no old word
 counts after a readmission either.
 
-**Tests.** The case `retraction_of_a_removed_platform`, and `the_word_of_a_platform_that_can_no_longer_take_it_back_is_void`.
+The first fix missed a `true` that had yet to be granted. The plant retained it, the later `false` was refused as `not_a_member`, and after a readmission the
+`true` was granted. So the leaving counts as a retraction for every live lockout of that platform which needs a word or has had one.
+
+**Tests.** The case `retraction_of_a_removed_platform`, `the_word_of_a_platform_that_can_no_longer_take_it_back_is_void`,
+and `a_word_from_before_a_removal_does_not_count_after_a_readmission`.
 
 **Cost.** Such a turbine is not safe to board until its platform is back and speaks again, or it is released and given another platform. One that needs no word,
 and has had none, stays as it was: a platform that is out has no say on it.

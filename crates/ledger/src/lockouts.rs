@@ -131,6 +131,10 @@ impl Lockout {
         self.holder.person().into_iter().chain(dispatcher).chain(locks)
     }
 
+    fn heeds_a_word(&self) -> bool {
+        self.needs_isolation || self.isolation.is_some()
+    }
+
     fn retract_at(&mut self, position: u64) {
         let refoundings = self.retraction.unwrap_or(0) / REFOUNDING_STEP;
         self.retraction = Some(refoundings * REFOUNDING_STEP + position);
@@ -359,15 +363,25 @@ impl Lockouts {
     /// `position`, wherever a platform's word matters.
     pub fn doubt_isolation(&mut self, position: u64) {
         let all = self.by_turbine.values_mut();
-        for lockout in all.filter(|it| it.needs_isolation || it.isolation.is_some()) {
+        for lockout in all.filter(|it| it.heeds_a_word()) {
             lockout.doubt_at(REFOUNDING_STEP + position);
         }
     }
 
     /// A member that is out can take nothing back. So its leaving, at `position`, does that for it.
-    pub fn doubt_former_members(&mut self, roster: &Roster, position: u64) {
+    /// That goes for a word that is yet to be granted too, which it could bring after a readmission.
+    pub fn doubt_former_members(
+        &mut self,
+        roster: &Roster,
+        has_lost_its_platform: impl Fn(&str) -> bool,
+        position: u64,
+    ) {
         let is_void = |word: Isolation| word.isolated && roster.active(word.by).is_none();
-        for lockout in self.by_turbine.values_mut().filter(|it| it.isolation.is_some_and(is_void)) {
+        let is_in_doubt = |it: &&mut Lockout| {
+            it.isolation.is_some_and(is_void)
+                || it.heeds_a_word() && has_lost_its_platform(&it.turbine)
+        };
+        for lockout in self.by_turbine.values_mut().filter(is_in_doubt) {
             lockout.doubt_at(position);
             lockout.changed_at = position;
         }

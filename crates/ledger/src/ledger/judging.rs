@@ -198,11 +198,8 @@ impl Ledger {
         match verdict {
             Ok(Effect::Work(change)) => self.work.make(change, position, case.time),
             Ok(Effect::Membership(next)) => {
-                self.membership = next;
-                // With no register, any member can take a word back.
-                if self.work.register.is_some() {
-                    self.work.lockouts.doubt_former_members(&self.membership.roster, position);
-                }
+                let before = std::mem::replace(&mut self.membership, next).roster;
+                self.work.heed_departures(&before, &self.membership.roster, position);
             }
             Ok(Effect::Vouch(vouch)) => {
                 self.vouches.hear(case.author, vouch, &self.membership.roster)

@@ -138,6 +138,19 @@ impl Work {
         self.offers.retain(|offer| time <= offer.until);
     }
 
+    /// For a change of the roster at `position`. With no register, any member can take a word back.
+    pub fn heed_departures(&mut self, before: &Roster, after: &Roster, position: u64) {
+        let Some(register) = &self.register else { return };
+        let has_left = |id| before.active(id).is_some() && after.active(id).is_none();
+        let platform =
+            |turbine: &str| before.by_name(register.turbine(turbine).ok()?.platform.as_ref()?);
+        self.lockouts.doubt_former_members(
+            after,
+            |it| platform(it).is_some_and(has_left),
+            position,
+        );
+    }
+
     /// Before anything else, so that a slip of the finger is answered as one.
     pub fn check_names(&self, decision: &Decision) -> Result<(), Refusal> {
         if let Some(register) = &self.register {

@@ -120,3 +120,21 @@ fn no_word_from_before_a_refounding_names_a_retraction_after_it() {
     }
     new.decide(1, Decision::Isolation { lockout: held, after: last(&new) }).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "the old word undid the retraction")] // Open: edges-19
+fn no_word_from_before_a_refounding_counts_for_a_lockout_that_is_made_again() {
+    let mut old = Fleet::of(4);
+    let refounding = draft(&old, &["p003", "p004"]);
+    let (locks, no) = (old.sign(0, lockout("T1")), old.sign(1, retraction("T1")));
+    let retained = Decision::Isolation { lockout: locks.id(), after: None };
+    old.order(&[&locks]);
+    old.decide(1, retained.clone()).unwrap();
+    old.order(&[&no]);
+    let mut new = old.followed_by(refounding);
+    assert_eq!(new.order(&[&new.sign_again(&no)]), [Ok(no.id())]);
+    assert_eq!(new.order(&[&new.sign_again(&locks)]), [Ok(locks.id())]);
+    new.decide(0, dispatch(locks.id(), "C1")).unwrap();
+    _ = new.decide(1, retained);
+    assert!(!new.live().is_safe_to_board(), "the old word undid the retraction");
+}

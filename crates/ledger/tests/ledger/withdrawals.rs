@@ -208,6 +208,26 @@ fn one_controller_can_not_hold_up_two_others_by_withdrawing() {
 }
 
 #[test]
+#[should_panic(expected = "SignatureUsed")] // Open: locks-26
+fn nor_can_he_once_one_of_them_has_withdrawn_the_like() {
+    let mut rows = founding();
+    rows.people.push(person("cal", Role::Controller));
+    let mut fleet = Fleet::with(&rows);
+    fleet.ask(0, &["sam"], lockout("T002")).unwrap();
+    let order = fleet.overriding(&[], None, true);
+    let signs_and_withdraws = |fleet: &mut Fleet, name| {
+        let request = fleet.signed(HERE, &[name], order.clone());
+        let proposal = fleet.sign_request(HERE, request);
+        assert!(fleet.ask(HERE, &[name], withdraw(&proposal)).is_ok());
+    };
+    signs_and_withdraws(&mut fleet, "cat");
+    signs_and_withdraws(&mut fleet, "cal");
+    let theirs = fleet.signed(THERE, &["cat", "cy"], order.clone());
+    signs_and_withdraws(&mut fleet, "cal");
+    fleet.submit(THERE, theirs).unwrap();
+}
+
+#[test]
 fn nobody_else_can_take_her_signature_back_by_withdrawing_one_of_their_own() {
     let (mut fleet, hers) = leaving();
     let his = fleet.signed(HERE, &["bo"], hers.decision.clone());

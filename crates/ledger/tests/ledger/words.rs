@@ -2,10 +2,10 @@
 
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::Decision::{Clear, Isolation, Release, Withdraw};
-use tidewatch_ledger::{Act, Enclosed, Refusal, Request};
+use tidewatch_ledger::{Act, Enclosed, Refusal, Request, Turbine};
 
-use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout, retraction};
-use crate::site::{PLATFORM, founding};
+use crate::fleet::{DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
+use crate::site::{PLATFORM, founding, turbine};
 
 fn isolate(fleet: &mut Fleet, after: Option<u64>) -> Result<Hash, Refusal> {
     fleet.decide(PLATFORM, Isolation { lockout: fleet.live().id, after })
@@ -94,4 +94,38 @@ fn the_word_of_a_platform_that_can_no_longer_take_it_back_is_void() {
     fleet.enact(Act::Remove { member }).unwrap();
     assert!(!fleet.live().is_safe_to_board());
     assert_eq!(fleet.live().retraction, Some(fleet.ledger.position()));
+}
+
+/// With a crew on T003, which needs the word of member 1.
+fn awaiting_a_word() -> (Fleet, Hash) {
+    let mut rows = founding();
+    rows.turbines.push(Turbine { platform: Some("p002".into()), ..turbine("T003", true) });
+    let mut fleet = Fleet::with(&rows);
+    let id = fleet.ask(0, &["sam"], lockout("T003")).unwrap();
+    fleet.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
+    (fleet, id)
+}
+
+/// A plant retains its word, and its bridge gives that as soon as it can.
+#[test]
+fn a_word_from_before_a_removal_does_not_count_after_a_readmission() {
+    for was_retracted in [false, true] {
+        let (mut fleet, id) = awaiting_a_word();
+        was_retracted.then(|| fleet.decide(1, retraction("T003")).unwrap());
+        let word = |fleet: &Fleet| Isolation { lockout: id, after: fleet.live().retraction };
+        let old = word(&fleet);
+        fleet.enact(Act::Remove { member: "p002".into() }).unwrap();
+        assert_eq!(fleet.decide(1, retraction("T003")), Err(Refusal::NotAMember));
+        fleet.enact(Act::Readmit { member: "p002".into(), keys: keys(9), weight: 1 }).unwrap();
+        assert_eq!(fleet.decide(1, old), Err(Refusal::Superseded));
+        fleet.decide(1, word(&fleet)).unwrap();
+        assert!(fleet.live().is_safe_to_board());
+    }
+}
+
+#[test]
+fn the_removal_of_another_member_is_no_retraction() {
+    let (mut fleet, _) = awaiting_a_word();
+    fleet.enact(Act::Remove { member: "p003".into() }).unwrap();
+    assert_eq!(fleet.live().retraction, None);
 }
