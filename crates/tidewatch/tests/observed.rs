@@ -95,7 +95,7 @@ fn lockouts_go_on_while_telemetry_is_stuck_and_then_it_catches_up() {
     held.recv().unwrap();
     // Its last word may rest on evidence that was 25 s old, and the promise is 30.
     thread::sleep(std::time::Duration::from_secs(4));
-    assert_ne!(state(), "live");
+    assert_eq!(state(), "isolated");
     drop(resume);
 
     drop(release);

@@ -29,6 +29,8 @@ const SILENCE_WAIT: Duration = Duration::from_secs(30);
 /// Until three witnesses are content, a liar can put off the end of each wait above, by giving a little
 /// or by linking anew. So the few are waited for only until the link could have brought this much.
 const WAITED_BYTES_MAX: usize = 3 * CONTRIBUTION_BYTES_MAX;
+/// A witness may be on a satellite link, however fast ours is. So ours counts as no faster than that.
+const WAITED_BYTES_S_MAX: usize = 125_000;
 
 /// A neighbour that has answered a probe, with what it claimed then and we still lack.
 #[derive(Debug)]
@@ -184,7 +186,9 @@ impl Readiness {
             self.witnesses.iter().partition(|it| it.owed.is_empty());
         let passed = now - std::mem::replace(&mut self.reviewed_at, now);
         if *is_live && met.len() > unmet.len() {
-            self.waited_bytes += cadence.bytes_in(passed.min(cadence.round_trip));
+            let down_bytes_s = cadence.down_bytes_s.min(WAITED_BYTES_S_MAX);
+            self.waited_bytes +=
+                Cadence { down_bytes_s, ..*cadence }.bytes_in(passed.min(cadence.round_trip));
         }
         let is_given_up = |it: &&Witness| still.min(now - it.heard_at) > patience;
         let are_met = unmet.is_empty() || met.len() >= WITNESSES && unmet.iter().all(is_given_up);

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use tidewatch_fleet::{Crypto, Hash};
+use tidewatch_mesh::Capacity;
 
-use super::network::{Disk, Network, ring};
+use super::network::{Disk, Network, VESSEL, ring};
 use super::*;
 
 #[test]
@@ -347,6 +348,36 @@ fn a_large_lost_branch_reaches_a_node_that_holds_its_beginning_in_another() {
     network.link(vec![(1, 2)]);
     network.settle(|node| node != 0, 30);
     assert!(network.read(2, "p001/3/399").is_some() && network.read(1, "p001/r").is_some());
+}
+
+/// Three of four lose their disks. The fourth is a vessel, and gives what it has as fast as it can.
+#[test]
+fn a_fast_link_does_not_shorten_the_wait_for_an_honest_witness_on_a_slow_one() {
+    let mut network = Network::ring(4, &[1, 2]);
+    let readings = |batch: u64| {
+        let text = |at| Value::Text(Hash::of("test", &(batch, at)).to_string());
+        let update =
+            |at| Update { key: format!("p001/{batch}/{at}"), action: Action::Set(text(at)) };
+        Vec::from_iter((0..2000).map(update))
+    };
+    for batch in 0..5 {
+        network.write(0, &readings(batch));
+        network.run(5.0);
+    }
+    network.settle(all, 90);
+    let fibre = Capacity { up_bits_s: 100_000_000, down_bits_s: 100_000_000 };
+    network.capacities.extend([(0, fibre), (1, fibre), (2, fibre), (3, VESSEL)]);
+    (0..3).for_each(|node| network.restart_on(node, Disk::default()));
+    let (began, mut behind) = (network.uptime, vec![0, 1, 2]);
+    while !behind.is_empty() {
+        network.tick();
+        let waited = network.uptime - began;
+        for node in behind.extract_if(.., |it| network.nodes[*it].replica.progress().has_caught_up)
+        {
+            assert!(network.read(node, "p001/4/1999").is_some(), "at {node} after {waited:?}");
+        }
+        assert!(waited.as_secs() < 300);
+    }
 }
 
 /// Four of them have only each other for a minute. Or they have a way to the rest all along, but
