@@ -13,6 +13,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Likely heads carry the proposals](candidates-carry-the-proposals.md). *Partly superseded.* Most proposals now go as [bids](bids.md).
 - [Bids: an author has its own event elected](bids.md)
 - [Sums along a grid](sums-along-a-grid.md)
+- [A slow path under all short cuts](the-slow-path.md)
 - [Singles: two stock signatures, and why they lost](singles.md)
 - [What keeps a round rough](what-keeps-a-round-rough.md)
 - [Sums against half-aggregated Ed25519](against-half-aggregation.md)
@@ -117,3 +118,180 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Judging a fleet from outside](lab-checker.md)
 - [Three things that the lab measured wrongly](measuring-the-targets.md)
 - [The figures before sums](figures-before-sums.md). *Superseded* by [the current figures](../docs/performance.md).
+
+## Bugs
+
+One entry for each bug of the review of d77cf73, and for each that mending them showed: how it showed, its cause, its fix, its test and its cost.
+[The README](../README.md#known-issues) lists those that are open.
+
+- [console-1: a liar kept a dead vessel heard](console-1-a-liar-kept-a-dead-vessel-heard.md)
+- [console-2: a permit of a replaced roster](console-2-a-permit-of-a-replaced-roster.md)
+- [console-3: *More* went on saying "Lock on"](console-3-more-went-on-saying-lock-on.md)
+- [console-4: a permit over the alarm](console-4-a-permit-over-the-alarm.md)
+- [console-5: a double tap cleared a crew](console-5-a-double-tap.md)
+- [console-6: "Nothing is proposed", of a final override](console-6-nothing-is-proposed-of-a-final-override.md)
+- [console-7: `overdue` fell silent in a cut](console-7-overdue-fell-silent-in-a-cut.md)
+- [console-8: a vessel taken from the register](console-8-a-vessel-taken-from-the-register.md)
+- [console-9: a liar could still put off `vessel_dark`, or raise it](console-9-signs-of-life-doled-out.md)
+- [disks-1: two power cuts at the end of an epoch stopped the fleet for ever](disks-1-two-power-cuts-at-the-end-of-an-epoch.md)
+- [disks-3 (outside-5): a node that was killed amid its change of key never started again](disks-3-killed-amid-a-change-of-key.md)
+- [disks-5: one flipped bit in the archive had a live node deny final decisions](disks-5-an-index-that-misleads.md)
+- [disks-7 (outside-3): a saved proposal vanished with its author's key](disks-7-a-proposal-vanished-with-its-key.md)
+- [disks-8: final decisions were called unknown or pending while history was fetched](disks-8-denied-while-history-is-fetched.md)
+- [disks-9: a proposal was acknowledged in a log whose name was never flushed](disks-9-a-name-that-was-never-flushed.md)
+- [disks-10: a backup of a busy node lost history, and left out the archive of a former fleet](disks-10-a-backup-of-a-busy-node.md)
+- [disks-11: one failed read deleted a node's own history](disks-11-one-failed-read.md)
+- [disks-12 (outside-14, a16): calls got no answer while a node started itself again](disks-12-a-port-that-closed-for-a-start.md)
+- [disks-13 (a17): status and metrics waited for other threads](disks-13-status-behind-a-stuck-thread.md)
+- [disks-14, items 1 and 2: stuck until a person comes](disks-14-a-flipped-format-and-a-lost-proposal.md)
+- [disks-14, item 3: an adoption that was killed could not be run again](disks-14-an-adoption-that-was-killed.md)
+- [disks-15: a liar's copy could put words in another's mouth, or take a keeper's memory and time](disks-15-a-liars-copy.md)
+- [disks-16: one liar among the keepers could stop a node from ever sharing its history](disks-16-a-keeper-that-holds-its-place.md)
+- [disks-17: an author that came back on another disk had its keepers destroy what it had lost](disks-17-copies-that-their-author-destroyed.md)
+- [disks-18: a retired key reached the next key's proposals](disks-18-a-retired-key-reached-the-next-keys-proposals.md)
+- [disks-19: a removed member's proposal stayed pending for ever](disks-19-a-removed-members-proposal-stayed-pending.md)
+- [edges-1: a broker brings back an old word](edges-1-a-broker-brings-back-an-old-word.md)
+- [edges-2: a restarted bridge overrules an operator](edges-2-a-restarted-bridge-overrules-an-operator.md)
+- [edges-3: subscribers frozen by a clock](edges-3-subscribers-frozen-by-a-clock.md)
+- [edges-4: a retraction dropped as malformed](edges-4-a-retraction-dropped-as-malformed.md)
+- [edges-5: a retraction never proposed](edges-5-a-retraction-never-proposed.md)
+- [edges-7: a stolen key answered old dials](edges-7-a-stolen-key-answered-old-dials.md)
+- [edges-8: a handshake aborts the bridge](edges-8-a-handshake-aborts-the-bridge.md)
+- [edges-9: refusals of megabytes](edges-9-refusals-of-megabytes.md)
+- [edges-10: oversized texts wedge the bridge](edges-10-oversized-texts-wedge-the-bridge.md)
+- [edges-11: one large answer shut out every token](edges-11-one-large-answer.md)
+- [edges-12: a saved lock-off was "no such draft"](edges-12-a-saved-lock-off-was-no-such-draft.md)
+- [edges-13: a revoked token went on](edges-13-a-revoked-token-went-on.md)
+- [edges-14: "no lockout", of a locked turbine](edges-14-no-lockout-of-a-locked-turbine.md)
+- [edges-15: escape codes in the CSV](edges-15-escape-codes-in-the-csv.md)
+- [edges-15: overlapping mappings, and a logged password](edges-15-overlapping-mappings-and-a-logged-password.md)
+- [edges-16: an old word names a new retraction](edges-16-an-old-word-names-a-new-retraction.md)
+- [edges-17: an operator's retraction is taken for the bridge's own](edges-17-an-operators-retraction-taken-for-the-bridges.md)
+- [edges-18: a retraction that the bridge passed over](edges-18-a-retraction-that-the-bridge-passed-over.md)
+- [known-3: two lockouts for a hyphen](known-3-two-lockouts-for-a-hyphen.md)
+- [known-5: three tests of full disks failed on a starved machine](known-5-a-race-in-the-tests-of-full-disks.md)
+- [locks-1 (outside-1): a retraction lost to a clock](locks-1-a-retraction-lost-to-a-clock.md)
+- [locks-2, edges-6: a clear of another crew](locks-2-a-clear-of-another-crew.md)
+- [locks-3: a spoilt copy withdrawn, and the real one played](locks-3-a-spoilt-copy-withdrawn.md)
+- [locks-4, outside-10: a fast clock and a late grant](locks-4-a-fast-clock-and-a-late-grant.md)
+- [locks-5: a burst of saved lockouts vanished with its author](locks-5-a-burst-vanished-with-its-author.md)
+- [locks-6: a stolen key barred its person](locks-6-a-stolen-key-barred-its-person.md)
+- [locks-7, disks-2, outside-2: a withdrawal voided by a new key](locks-7-a-withdrawal-voided-by-a-new-key.md)
+- [locks-8, known-4: signatures overtaken in a cut](locks-8-signatures-overtaken-in-a-cut.md)
+- [locks-9: "Nothing was signed", of a final motion](locks-9-nothing-was-signed-of-a-final-motion.md)
+- [locks-10: a draft that forgot its decision](locks-10-a-draft-that-forgot-its-decision.md)
+- [locks-11, disks-6: a second verdict after a refounding](locks-11-a-second-verdict-after-a-refounding.md)
+- [locks-12: an override after its approvals lapsed](locks-12-an-override-after-its-approvals-lapsed.md)
+- [locks-13: a key passed to a namesake](locks-13-a-key-passed-to-a-namesake.md)
+- [locks-14: motions that stayed pending](locks-14-motions-that-stayed-pending.md)
+- [locks-15: a release refused for another's clock](locks-15-a-release-refused-for-anothers-clock.md)
+- [locks-16: words fill the pending list](locks-16-words-fill-the-pending-list.md)
+- [locks-17: a lockout from before the register](locks-17-a-lockout-from-before-the-register.md)
+- [locks-18: conflicts with what is pending](locks-18-conflicts-with-what-is-pending.md)
+- [locks-19 (part of edges-15): a final word's repeat gets 409](locks-19-a-final-words-repeat-gets-409.md)
+- [locks-20: a dispatch among thousands of crews](locks-20-a-dispatch-among-thousands-of-crews.md)
+- [locks-21: a second try outlived a withdrawal](locks-21-a-second-try-outlived-a-withdrawal.md)
+- [locks-22: a thief silenced every later key](locks-22-a-thief-silenced-every-later-key.md)
+- [locks-23: a retraction with two readings](locks-23-a-retraction-with-two-readings.md)
+- [locks-24: a token's forgotten first try (open)](locks-24-a-tokens-forgotten-first-try.md)
+- [locks-25: aged floods kept all backlog out of a pool](locks-25-aged-floods-kept-out-all-backlog.md)
+- [observed-1: a liar's answer about its history aborted a node](observed-1-a-liars-history-aborted-a-trend.md)
+- [observed-2: reading a liar's key stopped every write](observed-2-a-liars-key-stopped-writes.md)
+- [observed-3 (outside-7, known-1): a saved write lost to its node's own earlier one](observed-3-a-write-lost-to-its-own-past.md)
+- [observed-4: a deletion took insertions and adds that it never saw](observed-4-a-deletion-took-what-it-never-saw.md)
+- [observed-5: a retired key's last updates never spread](observed-5-a-retired-keys-last-updates.md)
+- [observed-6: the ninth lost disk dropped saved updates](observed-6-the-ninth-lost-disk.md)
+- [observed-7: a liar's 10 kB run made a history query take a gigabyte](observed-7-a-liars-long-unit.md)
+- [observed-8: one lawful batch took over a gigabyte](observed-8-a-batch-of-shared-keys.md)
+- [observed-9: deleting another signer's keys freed no room (partly open)](observed-9-deleting-freed-no-room.md)
+- [observed-10 (known-2): after 4,096 starts every write was refused (partly open)](observed-10-after-4096-starts.md)
+- [observed-11: one relay held an honest author ever further behind](observed-11-a-padded-patch.md)
+- [observed-12: an empty disk answered before it had what a retired key wrote](observed-12-a-read-before-a-retired-keys-state.md)
+- [observed-13 (outside-12), observed-14 and a11: history gave updates twice, or passed over them in silence](observed-13-each-place-once.md)
+- [observed-14 and a11: history passed over updates in silence](observed-14-history-in-silence.md)
+- [observed-15: a trend showed no gap where late readings were missing](observed-15-a-gap-where-late-readings-are-missing.md)
+- [observed-16: a key lost its unit and its age limit](observed-16-a-key-lost-its-unit.md)
+- [observed-17 (a21): a liar made an alarm impossible to clear (partly open)](observed-17-an-alarm-that-could-not-be-cleared.md)
+- [observed-18: adds that a saved deletion had seen came back](observed-18-a-second-deletion-of-a-counter.md)
+- [observed-19: a deletion on an empty disk, and then a new key, brought back an old value](observed-19-a-deletion-before-a-new-key.md)
+- [observed-20: what a former key wrote came back after it was deleted](observed-20-a-former-keys-value-comes-back.md)
+- [observed-21: a tombstone that readers ignore made an alarm impossible to clear](observed-21-a-tombstone-that-readers-ignore.md)
+- [observed-22: a liar reordered its streams, and a removal named the wrong write](observed-22-the-same-bytes-by-another-vector.md)
+- [observed-23: a liar that came and went kept a small fleet from all reads](observed-23-a-liar-that-came-and-went.md)
+- [observed-24: adds that had been deleted came back when two branches were joined](observed-24-a-deleted-total-in-two-branches.md)
+- [outside-4: a false 409 from an old disk](outside-4-a-false-409-from-an-old-disk.md)
+- [outside-6: an old view given as current](outside-6-an-old-view-given-as-current.md)
+- [outside-8: a saved removal or deletion did nothing after a lost disk](outside-8-a-removal-on-a-lost-disk.md)
+- [outside-9: nodes that lost their disks vouched for each other](outside-9-lost-disks-vouched-for-each-other.md)
+- [outside-11: a deletion brought back a value that had been replaced](outside-11-a-replaced-value-came-back.md)
+- [outside-13: a repeat with its key applies twice after an old or empty disk (open)](outside-13-a-repeat-across-a-lost-disk.md)
+- [outside-15: too late for what was never ordered](outside-15-too-late-for-what-was-never-ordered.md)
+- [outside-16: a merged retraction forgets its key at a restart](outside-16-a-merged-retraction-forgets-its-key.md)
+- [outside-17: a removed platform's word stands, and it can't take it back](outside-17-a-removed-platforms-word-stands.md)
+- [outside-18: a node is live for a moment though it must upgrade (open)](outside-18-live-though-it-must-upgrade.md)
+- [outside-19: others show a removal on a lost disk before it has taken effect (open)](outside-19-a-removal-shows-late.md)
+- [returns-1: relays multiplied padded hints](returns-1-padded-hints.md)
+- [returns-2: old certificates kept a node away](returns-2-old-certificates-kept-a-node-away.md)
+- [returns-3: a backlog that filled its own uplink](returns-3-a-backlog-that-filled-its-own-uplink.md)
+- [returns-4 and returns-5: a follower believed that the fleet moved](returns-4-a-follower-believed-that-the-fleet-moved.md)
+- [returns-6: a liar that signed early silenced its relays](returns-6-early-events.md)
+- [returns-7: a liar's wants took 280 MB, for good](returns-7-wants-that-stayed.md)
+- [returns-8: padded words of a roll call filled every link](returns-8-padded-words.md)
+- [returns-9: nodes behind deep queues chase checkpoints (open)](returns-9-chasing-checkpoints.md)
+- [returns-10: a change of roster threw away a follower's replay](returns-10-a-change-of-roster-threw-away-a-replay.md)
+- [returns-11: a full backlog takes three minutes on double hops (open)](returns-11-a-full-backlog-on-double-hops.md)
+- [returns-12: slow rounds were called isolation](returns-12-slow-rounds-were-called-isolation.md)
+- [returns-13: a node that lagged never fetched a hole under its last two rounds](returns-13-a-hole-under-the-rounds-fetched.md)
+- [returns-14: a liar's words were fetched far beyond its share](returns-14-words-fetched-beyond-their-share.md)
+- [rosters-1, rosters-2: a refounding forged with retired keys, or approved by former stewards](rosters-1-a-refounding-forged-with-retired-keys.md)
+- [rosters-2: former stewards could refound a node](rosters-2-former-stewards-could-refound.md)
+- [rosters-3: a zone that no hash covered](rosters-3-a-zone-that-no-hash-covered.md)
+- [rosters-4, a19: liars grew the ledger until no node could fetch it](rosters-4-a-ledger-too-large-to-list.md)
+- [rosters-5: after many new keys, the chain of rosters could not be fetched](rosters-5-successions-too-long-for-a-message.md)
+- [rosters-6: a survivor with a gap took none of its history into the new fleet](rosters-6-a-survivor-with-a-gap-kept-nothing.md)
+- [rosters-7: after a gap, `adopt` listed nothing and dropped the node's own lockouts](rosters-7-adopt-stopped-at-a-gap.md)
+- [rosters-8: a refounding could undo a retraction](rosters-8-safe-to-board-after-a-refounding.md)
+- [rosters-9: a node was started again on a ledger that had differed from a certificate](rosters-9-started-again-on-a-ledger-that-differed.md)
+- [rosters-10: a forged refounding passed while a new roster was final and not certified](rosters-10-a-forged-refounding-and-an-uncertified-roster.md)
+- [rosters-11: after a refounding, a lockout that had ended beat the live one](rosters-11-an-ended-lockout-beat-the-live-one.md)
+- [rosters-12: after a refounding, a repeat was told to ask again for ever](rosters-12-a-key-that-was-told-to-ask-again-for-ever.md)
+- [streams-1: when a cut ended, a node deleted the only copy of what it had recorded in it](streams-1-the-only-copy-of-a-cut.md)
+- [streams-2: new rules came in on a fleet that was rolled back](streams-2-new-rules-on-a-fleet-that-was-rolled-back.md)
+- [streams-3: old readings after a broker's crash](streams-3-old-readings-after-a-brokers-crash.md)
+- [streams-4: two fleets share a session](streams-4-two-fleets-share-a-session.md)
+- [streams-5: after a refounding, the bridge skipped a final lockout](streams-5-a-stream-resumed-in-another-fleet.md)
+- [streams-6: run again with its key, and "nothing was proposed"](streams-6-run-again-with-its-key.md)
+- [streams-7: the record left out what an audit looks for](streams-7-what-an-audit-looks-for.md)
+- [streams-8: a subscriber was never told of 10,001 deletions](streams-8-deletions-that-were-not-announced.md)
+- [streams-9: messages dropped for want of room](streams-9-messages-dropped-for-want-of-room.md)
+- [streams-10: one bit in a log's header lost all its saved writes at an upgrade](streams-10-one-bit-in-a-header.md)
+- [streams-11: after damage, a slow clock had a node delete history that nobody held](streams-11-a-slow-clock-after-damage.md)
+- [streams-12: history stands as the present](streams-12-history-stands-as-the-present.md)
+- [votes-1: a mention meant one thing to each half of the fleet](votes-1-a-mention-that-meant-two-things.md)
+- [votes-2: a newcomer's signature spoilt the certificate that admitted it](votes-2-a-newcomer-spoilt-a-certificate.md)
+- [votes-3: a false hint hid a fork, and halted the fleet](votes-3-a-false-hint-hid-a-fork.md)
+- [votes-4: one draft of mentions took gigabytes](votes-4-mentions-without-end.md)
+- [votes-5: a true event under a former key kept a new machine from voting](votes-5-an-event-under-a-former-key.md)
+- [votes-6, disks-4: accusations that were carried into a new fleet discredited the honest](votes-6-accusations-carried-into-a-new-fleet.md)
+- [votes-7: expelled members' keys shielded the next forker](votes-7-expelled-keys-shielded-the-next-forker.md)
+- [votes-8: a forker put off its own expulsion](votes-8-a-forker-put-off-its-own-expulsion.md)
+- [votes-9: a fork in padded sums has no proof (open)](votes-9-a-fork-in-padded-sums.md)
+- [votes-10: half of the fleet could not raise its floor](votes-10-floors-that-could-not-meet.md)
+- [votes-11: forks that go unproven (open)](votes-11-forks-that-go-unproven.md)
+- [votes-12: liars' attestations crowded out the true ones](votes-12-attestations-crowded-out.md)
+- [votes-13: an answer expanded each of its sums to a whole round](votes-13-an-answer-that-expanded.md)
+- [votes-14: false hints made a node send wants of any length](votes-14-wants-on-a-liars-word.md)
+- [votes-15: unread drafts piled up](votes-15-drafts-that-piled-up.md)
+- [votes-16: a newcomer signed events of the epoch before it](votes-16-a-newcomer-signed-in-the-past.md)
+- [votes-17: two liars could have an honest node push a false sum](votes-17-a-push-that-was-never-checked.md)
+- [votes-18: every offer of orphans bought a reply](votes-18-replies-to-rumours.md)
+- [votes-19: one liar's replays kept a roll call from ever ending](votes-19-replayed-words.md)
+- [votes-20: two limits that the slow path lacked](votes-20-two-limits-that-the-slow-path-lacked.md)
+- [a3: a passkey signs blind](a3-a-passkey-signs-blind.md)
+- [a5: a liar with a retired key can replace what that key had saved (open)](a5-a-thief-of-a-retired-key.md)
+- [a7: an honest witness's claim is given up after about 15 s (open)](a7-a-claim-that-is-never-made-good.md)
+- [a8: one token pushed out another's idempotency keys](a8-one-token-pushed-out-anothers-keys.md)
+- [a15: a proposal older than a thousand starts (open)](a15-a-proposal-older-than-a-thousand-starts.md)
+- [a20: a greedy token stopped an honest one](a20-a-greedy-token-stopped-an-honest-one.md)
+- [a32: a branch that an island takes late in a cut](a32-a-branch-that-an-island-takes-late.md)
+- [a39: the OPC UA server's RSA leaks timing (open)](a39-rsa-that-leaks-timing.md)

@@ -2,14 +2,18 @@
 
 use std::process::Command;
 
-/// Our crates that are built into this one.
-fn built_into(package: &str) -> Vec<String> {
+fn tree_of(package: &str) -> String {
     let tree = Command::new(env!("CARGO"))
         .args(["tree", "--offline", "--edges=normal", "--prefix=none", "--package", package])
         .output()
         .unwrap();
     assert!(tree.status.success(), "{}", String::from_utf8_lossy(&tree.stderr));
-    let tree = String::from_utf8(tree.stdout).unwrap();
+    String::from_utf8(tree.stdout).unwrap()
+}
+
+/// Our crates that are built into this one.
+fn built_into(package: &str) -> Vec<String> {
+    let tree = tree_of(package);
     let ours = tree.lines().filter_map(|line| line.strip_prefix("tidewatch-")?.split(' ').next());
     ours.map(String::from).collect()
 }
@@ -18,6 +22,13 @@ fn built_into(package: &str) -> Vec<String> {
 fn no_liar_is_built_into_the_program() {
     let crates = built_into("tidewatch");
     assert!(crates.contains(&"node".into()) && !crates.contains(&"liars".into()), "{crates:?}");
+}
+
+/// Decrypting with it leaks the key by its timing (RUSTSEC-2023-0071).
+#[test]
+#[should_panic(expected = "it has the rsa crate")] // Open: a39
+fn the_opc_ua_server_has_no_rsa_that_leaks_timing() {
+    assert!(!tree_of("tidewatch-opcua").contains("\nrsa v"), "it has the rsa crate");
 }
 
 #[test]
