@@ -14,3 +14,4 @@ That changed when probes fall, and showed that a node whose uplink is full was u
 
 **Cost.** One byte in each answer. Reads wait a few round trips past `live`, and after a start of the whole fleet for two probes of every neighbour.
 A node that is never live never calls its observed state caught up.
+After a start of the whole fleet the wait is long: founding 480 settles in 73 s where it took 31, in simulation. That is [observed-25](observed-25-slow-reads-after-a-start-of-the-whole-fleet.md).

@@ -167,7 +167,7 @@ impl Node {
         // A member that was removed has fresh evidence for a while yet, and will hear no more.
         let alone =
             self.neighbours.members().is_empty() && roster.weight(self.me) < roster.quorum();
-        if self.freshness.is_current(now.uptime) && !alone {
+        if self.freshness.is_current(now.uptime) && !alone && self.missing_rules().is_none() {
             State::Live
         } else if gaining || self.freshness.proven().is_none() {
             State::CatchingUp

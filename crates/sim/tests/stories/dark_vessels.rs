@@ -12,12 +12,17 @@ use super::*;
 const VESSEL: usize = 48;
 
 /// The vessel has weight 0, and the first host claims a route to everyone.
-fn fleet_with_a_liar() -> Result<Fleet, Violation> {
+fn started_with_a_liar() -> Fleet {
     let mut layout = Layout::new(VESSEL + 1, Profile::GEO);
     layout.weights[VESSEL] = 0;
     let mut fleet = Fleet::found(layout, 1);
     fleet.hosts[0].corrupt(Character::Withhold);
     (0..=VESSEL).for_each(|host| fleet.start(host));
+    fleet
+}
+
+fn fleet_with_a_liar() -> Result<Fleet, Violation> {
+    let mut fleet = started_with_a_liar();
     while (1..=VESSEL).any(|host| status(&fleet, host).state != State::Live) {
         assert!(fleet.now() < seconds(60));
         fleet.run(seconds(1))?;
@@ -70,6 +75,12 @@ fn a_vessel_with_no_vote_is_heard_everywhere_until_it_dies_whatever_a_liar_claim
     fleet.run(seconds(10))?;
     assert_eq!(hearing(&fleet), 0);
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "has_caught_up: false")] // Open: observed-25
+fn a_fleet_that_starts_with_one_silent_liar_settles_within_a_minute() {
+    started_with_a_liar().settle(seconds(60)).unwrap();
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod refounding;
 mod replaced_machines;
 mod rosters;
 mod stranded;
+mod upgrades;
 mod waiting;
 mod words;
 
