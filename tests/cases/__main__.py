@@ -113,6 +113,8 @@ def arguments():
     parser.add_argument("names", metavar="NAME", nargs="*", help="a script, a case, or script.case")
     parser.add_argument("--programs", metavar="DIR", type=Path, default=HERE.parents[1] / "target/debug")
     parser.add_argument("--jobs", metavar="N", type=int, default=JOBS, help=f"cases at a time ({JOBS})")
+    # Off, since those cases would make CI slow or unsteady: on_request.txt says why for each. Give it before a
+    # release. What it adds was not measured, and it has no journal entry.
     parser.add_argument("--all", action="store_true", help="also the cases that are long, or depend on a race")
     parser.add_argument("--list", action="store_true", help="name the cases, and play none")
     parser.add_argument("-v", "--verbose", action="store_true", help="show what every case printed")

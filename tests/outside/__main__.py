@@ -34,8 +34,11 @@ def options():
     parser.add_argument("--nodes", type=int, default=13, help="7 to 200")
     parser.add_argument("--seconds", type=int, help="start no fault after this long (default: play each once)")
     parser.add_argument("--faults", nargs="+", choices=episodes.ALL, default=list(episodes.ALL), metavar="FAULT")
+    # Off, since a fleet with no register must be checked too. Give it in a second run, for locks, passkeys and the
+    # platform's word. It has no gain to measure. See journal/checking-from-outside.md.
     parser.add_argument("--register", action="store_true", help="people sign, and hang locks (needs `cryptography`)")
     parser.add_argument("--programs", type=Path, help="a folder with both programs (default: build them)")
+    # Off, since they fill the disk. Give it to judge the same record again. See journal/checking-from-outside.md.
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs of a clean run too")
     parser.add_argument("--judge", type=Path, metavar="RECORD", help="run nothing, and judge an old record")
     parser.epilog = "Faults: " + ", ".join(episodes.ALL)

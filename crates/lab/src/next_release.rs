@@ -38,6 +38,8 @@ const AFTER_NEXT: Release = Release { name: "after-next", wire: &[after(&THIS.wi
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Be the release after that, which can no longer speak to this one.
+    // Off, since neighbouring releases must work together. Give it to test how one that is too new
+    // is refused. It has no gain to measure. See journal/three-versions.md.
     #[arg(long)]
     after_next: bool,
     #[command(subcommand)]

@@ -22,6 +22,8 @@ struct Options {
     #[arg(long, default_value_t = 2)]
     threads: usize,
     /// Lower the quorum by one, to see the check fail.
+    // Off, since it breaks the rule. Give it after changing the model, to show that it can still
+    // fail: a fleet of seven then does, with one forker. See journal/checking-the-rule.md.
     #[arg(long)]
     weaken_quorum: bool,
 }

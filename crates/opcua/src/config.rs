@@ -14,6 +14,8 @@ pub struct Config {
     /// The folder of the bridge's own key and certificate, and of those that it trusts.
     pub pki: PathBuf,
     pub stale_after_s: Option<u32>,
+    // Off, since it opens a port. Set it where SCADA must read lockouts over OPC UA. The gain was
+    // not measured. See journal/what-a-plant-is-told.md.
     pub serve: Option<Serve>,
     #[serde(default)]
     pub source: Vec<Source>,
@@ -41,6 +43,9 @@ pub struct Source {
     #[serde(default)]
     pub nodes: Vec<Address>,
     /// A boolean that is true while the turbine is isolated.
+    // Off, since the server then speaks for the platform. It spares a person giving the word, so
+    // set it where the variable follows the real isolation. The gain was not measured. See
+    // journal/what-a-plant-is-told.md.
     pub isolated: Option<Address>,
 }
 

@@ -37,6 +37,9 @@ pub struct Weather {
     #[arg(long, default_value_t = 0)]
     pub downloads: u32,
     /// Every 15 s the link is dark for a moment, and returns with another rate and delay.
+    // Off, since a geostationary link has none. Turn it on to stand for a low orbit. It has no gain
+    // to measure, and all its figures but the period are guesses. See
+    // journal/one-link-model-with-weather.md.
     #[arg(long)]
     pub handovers: bool,
 }

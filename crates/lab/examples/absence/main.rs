@@ -51,6 +51,8 @@ struct Options {
     #[arg(long, default_value = "absence.json")]
     out: PathBuf,
     /// Only plot the measurements that are there already.
+    // Off, since the plot should be of this code. It spares the runs, so give it when only the
+    // drawing has changed. The gain was not measured. See journal/three-days-dark.md.
     #[arg(long)]
     plot: bool,
 }

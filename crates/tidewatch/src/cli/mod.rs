@@ -28,6 +28,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 #[derive(Debug, Clone, clap::Args)]
 pub struct Common {
     /// Print the API's JSON, one document on each line.
+    // Off, since people read the output. Give it in scripts, for a form that is stable. The gain
+    // was not measured. It has no journal entry.
     #[arg(long)]
     pub json: bool,
     #[command(flatten)]

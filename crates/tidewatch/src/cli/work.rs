@@ -71,6 +71,9 @@ pub enum Command {
         /// The turbine or, with --dispatch, the crew; or the id.
         grant: String,
         to: String,
+        // Off, since a name is taken for a turbine's. Give it to hand over a crew's dispatch
+        // instead. It picks what is meant, and has no gain to measure. See
+        // journal/locks-that-belong-to-people.md.
         #[arg(long)]
         dispatch: bool,
         #[command(flatten)]
@@ -88,6 +91,9 @@ pub enum Command {
         #[arg(long, value_name = "PERSON")]
         to: Option<String>,
         /// End the lockout and its dispatch. Every lock must be in --remove.
+        // Off, since it frees the turbine. It spares a release of its own, so give it when nobody
+        // is left at work there. The gain was not measured. See
+        // journal/locks-that-belong-to-people.md.
         #[arg(long, conflicts_with = "to")]
         release: bool,
     },
@@ -103,6 +109,9 @@ pub enum Command {
     Isolated {
         turbine: String,
         /// Take that word back. The node need not be current, nor the turbine locked out.
+        // Off, since the command's own word is "isolated". Give it the moment that this is in
+        // doubt. It picks what is meant, and has no gain to measure. See
+        // journal/locks-1-a-retraction-lost-to-a-clock.md.
         #[arg(long)]
         no_longer: bool,
         /// Once it has been taken back: the position of that, as `tidewatch lockouts TURBINE` showed

@@ -36,6 +36,9 @@ const DAY: Duration = Duration::from_secs(86_400);
 pub struct Retention {
     /// Of the whole fleet's updates, which at 5,000 a second take about 6 GB a day.
     pub fleet_mb: u32,
+    // This and `own_days` are off, so history is kept while there is room. Set them where a rule
+    // says how long data may be kept. The disk that they save was not measured. See
+    // journal/history-is-the-log-set-aside.md.
     pub fleet_days: Option<u32>,
     /// Of this node's own, after that. Other nodes fill their gaps from these. The copies that it
     /// keeps for its neighbours have the same limits.

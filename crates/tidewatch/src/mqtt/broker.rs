@@ -57,6 +57,9 @@ pub struct Settings {
     #[arg(long, env = "TIDEWATCH_MQTT_PASSWORD", hide_env_values = true, value_name = "PASSWORD")]
     broker_password: Option<String>,
     /// Use TLS, and trust this PEM certificate.
+    // Off, since only the plant knows its broker's certificate. It hides the password and proves
+    // the broker, so set it for one on another machine. Its cost was not measured. It has no
+    // journal entry.
     #[arg(long, env = "TIDEWATCH_MQTT_CA", value_name = "FILE")]
     broker_ca: Option<PathBuf>,
 }

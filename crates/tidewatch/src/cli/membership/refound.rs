@@ -53,6 +53,10 @@ pub enum Command {
         #[command(flatten)]
         steward: Steward,
         /// Sign. Without it, this only shows what would be signed, and the risk.
+        // Off, since lost members that still run could make a second order. It lets a fleet that
+        // has lost a third of its weight decide again, so give it once they are known to be gone
+        // for good. The gain was not measured. See
+        // journal/rosters-10-a-forged-refounding-and-an-uncertified-roster.md.
         #[arg(long)]
         accept_risk: bool,
     },
@@ -63,6 +67,9 @@ pub enum Command {
         #[arg(long, value_name = "NODE_DIR")]
         dir: PathBuf,
         /// Go ahead although this node holds final decisions that the new order leaves out.
+        // Off, since those decisions may be lockouts. It lets this node join a refounding that was
+        // drawn up from an older ledger, so give it only when someone will make each good by hand.
+        // The gain was not measured. See journal/rosters-7-adopt-stopped-at-a-gap.md.
         #[arg(long)]
         abandon_later_decisions: bool,
     },
