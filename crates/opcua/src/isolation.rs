@@ -62,9 +62,13 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// A retraction that the node has yet to save does not wait for the next session.
-    pub fn retract_if_owed(&mut self) {
-        self.word.give(self.node, None);
+    /// After each session that ends, or does not begin. Silence is a fault like any other.
+    pub fn lose_source(&mut self) {
+        if std::mem::take(&mut self.was_isolated) {
+            self.answered = None;
+        }
+        self.word.lose_plant();
+        self.word.give(self.node, self.watch.view().as_deref());
     }
 
     pub async fn follow(&mut self, session: &Session) -> Result<Infallible> {

@@ -72,8 +72,10 @@ fn main() -> Result<()> {
             let Some(variable) = &source.isolated else { continue };
             let mut word = isolation::Follower::new(node, watch, &source.name, variable);
             let run = move || {
-                word.retract_if_owed();
-                block_on(session::run(source, identity, async |it| word.follow(it).await))
+                let failure =
+                    block_on(session::run(source, identity, async |it| word.follow(it).await));
+                word.lose_source();
+                failure
             };
             threads.spawn(|| for_ever(&format!("asking whether {} is isolated", source.name), run));
         }

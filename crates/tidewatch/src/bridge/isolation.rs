@@ -4,6 +4,9 @@
 //! proposed, whatever the node knows or the plant says next. "Isolated" is passed on with the
 //! retraction that it names, so the order refuses one that has been overtaken, however often a
 //! broker or a restart brings it back. It also waits for a current node.
+//!
+//! A plant that can't be heard may be saying "not isolated", so its silence takes back the word that
+//! stands. It does so once: an operator who has made sure may then give the word in its place.
 
 use std::collections::VecDeque;
 
@@ -32,6 +35,9 @@ pub struct IsolationWord {
     heard: Option<Word>,
     /// The plant has said "not isolated", and the node has yet to save that.
     owes_retraction: bool,
+    is_silent: bool,
+    /// The plant has fallen silent, and the node has yet to show whether anyone's word stood.
+    is_in_doubt: bool,
     /// What it has proposed, until the view shows the outcome.
     awaited: Vec<Record>,
     /// The latest that it has proposed.
@@ -45,6 +51,8 @@ impl IsolationWord {
             turbine: turbine.into(),
             heard: None,
             owes_retraction: false,
+            is_silent: false,
+            is_in_doubt: false,
             awaited: Vec::new(),
             own: VecDeque::new(),
             backoff: Backoff::of("proposing the plant's word"),
@@ -55,6 +63,7 @@ impl IsolationWord {
     pub fn hear(&mut self, word: Word) -> bool {
         let is_change = self.heard.replace(word) != Some(word);
         self.owes_retraction |= is_change && word == Word::NotIsolated;
+        self.is_silent = false;
         is_change
     }
 
@@ -62,9 +71,19 @@ impl IsolationWord {
         self.owes_retraction
     }
 
-    /// For when something that the plant said may have been missed.
+    /// The plant is listened to, and has said nothing that counts.
     pub fn forget(&mut self) {
-        self.heard = None;
+        (self.heard, self.is_silent) = (None, false);
+    }
+
+    /// The plant can't be listened to.
+    pub fn lose_plant(&mut self) {
+        if !std::mem::replace(&mut self.is_silent, true) {
+            match self.heard.take() {
+                Some(Word::Isolated { .. }) => self.owes_retraction = true,
+                _ => self.is_in_doubt = true,
+            }
+        }
     }
 
     /// Whether anyone else's retraction has been granted after a position.
@@ -94,6 +113,14 @@ impl IsolationWord {
         self.retract_if_owed(node)?;
         let Some(view) = view else { return Ok(()) };
         self.follow(node, view)?;
+        if self.is_in_doubt {
+            let stands = view.lockout_on(&self.turbine).is_some_and(|live| {
+                live.isolation.as_ref().is_some_and(|word| word.isolated)
+                    || view.is_being_isolated(live)
+            });
+            self.owes_retraction |= stands;
+            self.is_in_doubt = !stands && !view.is_current();
+        }
         let lockout = view.lockout_on(&self.turbine).filter(|_| self.awaited.is_empty());
         match (self.heard, lockout) {
             // Someone else has said that it is, and the plant has not.

@@ -80,8 +80,7 @@ impl Isolations {
         Isolations(turbines.iter().map(|it| (it.clone(), IsolationWord::on(it))).collect())
     }
 
-    /// The broker's queue brings the retractions that were made while the bridge was away, and keeps
-    /// each until the node has saved it. An old `true` in it is overtaken, here or in the order.
+    /// A broker that is lost may have taken a retraction with it.
     pub fn follow(
         &mut self,
         writer: &Writer,
@@ -89,12 +88,25 @@ impl Isolations {
         broker: &Broker,
         prefix: &str,
     ) -> Result<Infallible> {
+        let failure = self.listen(writer, watch, broker, prefix);
         for word in self.0.values_mut() {
-            word.forget();
-            // One that is owed does not wait for the broker.
-            word.give(&writer.node, None);
+            word.lose_plant();
+            word.give(&writer.node, watch.view().as_deref());
         }
+        failure
+    }
+
+    /// The broker's queue brings the retractions that were made while the bridge was away, and keeps
+    /// each until the node has saved it. An old `true` in it is overtaken, here or in the order.
+    fn listen(
+        &mut self,
+        writer: &Writer,
+        watch: &Watch,
+        broker: &Broker,
+        prefix: &str,
+    ) -> Result<Infallible> {
         let session = broker.connect("isolation", OnDisconnect::Queue)?;
+        self.0.values_mut().for_each(IsolationWord::forget);
         let (connected, mut subscribed) = (Instant::now(), None);
         let mut unacknowledged = Vec::new();
         loop {
