@@ -6,14 +6,15 @@ alarm was cleared.
 **Cause.** The bridge saved whatever came.
 
 **Fix.** The bridge remembers the last million messages by number and content, and skips those that head a
-connection, are marked as sent before, and come in the order in which it saved them. With `--notes`, which the package's unit gives it,
-that memory is also in a file: flushed after the node has saved a message, and before it is acknowledged. Source times were no way out: plain messages
+connection, are marked as sent before, and come in the order in which it saved them. That memory is also in a file, by default under
+`~/.local/state`, and a bridge that can't write there does not start. It is flushed after the node has saved a message, and before it is acknowledged. Source times were no way out: plain messages
 and sets have none, and a plant's clock that is put back would freeze its readings.
 
-**Tests.** The cases `old_readings_after_a_broker_crash` and `old_readings_after_a_crash_of_broker_and_bridge`, and the tests in `mqtt/replays.rs`.
+**Tests.** The cases `old_readings_after_a_broker_crash`, `old_readings_after_a_crash_of_broker_and_bridge`, `old_readings_after_a_crash_of_both_with_no_notes_named`,
+`old_readings_that_queued_while_the_bridge_was_away`, `what_is_in_doubt_after_a_broker_crash_says_so` and `same_words_said_anew_after_a_broker_crash`, and the tests in `mqtt/replays.rs`.
 
-**Still open:** messages that the broker had not yet sent when it wrote its queue down, as while the bridge was away, are saved again.
-`old_readings_that_queued_while_the_bridge_was_away` shows it, and is expected to fail. No bridge can mend it for messages with no time or count of their own.
+**Messages in doubt.** Those that the broker had not yet sent when it wrote its queue down, as while the bridge was away, come again with no mark.
+No bridge can tell them from news, unless they have a time or count of their own.
 Take two histories. In both the bridge is away when the broker writes its queue down, returns, and is sent `remove GAS` as number 1 and `insert GAS`
 as number 2. Then the broker crashes.
 
@@ -21,6 +22,11 @@ as number 2. Then the broker crashes.
 - In the other it was published just after that was written. After the crash the gas clears, and the plant says `remove GAS` anew. The broker's count has gone back, so that is number 1.
 
 The bridge receives the same bytes in both: number 1, not marked as sent before. The first must be skipped and the second saved. It can't have
-put a mark of its own in the queue, since it was away. So it saves, as it does in any doubt. Where a message has a source time, the two would differ, and the bridge does not use that yet.
+put a mark of its own in the queue, since it was away. So it does what is safe in both (`mqtt/doubts.rs`). A message with a source time is old, and is skipped.
+Any other reading is saved as `uncertain`, and then the later value again, as `uncertain` too. A `remove` of what the set held is dropped and counted, and an `insert` is saved.
+Doubt ends with the first message that is unlike a saved one, or when the broker's queue has run dry.
 
-**Cost.** Up to 8 MB in the bridge and 16 MB on its disk, and a flush for each batch of messages.
+**Still open, and no fix is possible:** a set has no quality to say that it is in doubt, so the bridge errs towards the alarm. An old `insert` can raise one again
+(`old_alarm_that_queued_while_the_bridge_was_away`, which is expected to fail), and in the second history above the alarm stays.
+
+**Cost.** Up to 8 MB in the bridge and 16 MB on its disk, and a flush for each batch of messages. A reading in doubt is two updates, and is `uncertain` until the plant next speaks.

@@ -4,7 +4,7 @@
 
 **Cause.** 409 `full` was taken for the message's fault.
 
-**Fix.** A mapped message waits for room, unacknowledged. An `insert` into a set that is itself full is still dropped and counted,
+**Fix.** A mapped message waits for room, unacknowledged. An `insert` into a set that is itself full waits [on the bridge's disk](streams-13-an-insert-into-a-full-set.md),
 since the removals that would make room are behind it. Sparkplug and OPC UA have no lasting queue, so waiting would lose more than
 it saved. Their readings with no room are set aside in the bridge, in order, while other keys go on. Past 32 MB they wait too. A bridge that
 is killed loses those, as it loses all that such a source sends while it is away, and is given the current values again. A count that finds no room goes with the next messages.

@@ -90,6 +90,7 @@ fn through_mqtt(
     );
     let mut command = Command::new(TIDEWATCH);
     command.args(["mqtt", work, "--mqtt-version", version, "--broker", &address.to_string()]);
+    command.env("XDG_STATE_HOME", fleet.dir.path());
     let bridge = Process::start(command.arg("--fleet").arg(fleet.dir.path()));
     bridge.prints("subscribed");
     let client = publisher(address);

@@ -88,9 +88,14 @@ impl Connection {
 
 /// Where `tidewatch demo` keeps its fleet, and so where a command with no flags looks.
 pub fn demo_dir() -> PathBuf {
+    state_dir().join("demo")
+}
+
+/// Where commands keep what must outlast them, unless they are told.
+pub fn state_dir() -> PathBuf {
     let state = std::env::var_os("XDG_STATE_HOME").filter(|dir| Path::new(dir).is_absolute());
     let home = || std::env::home_dir().unwrap_or_default().join(".local/state");
-    state.map_or_else(home, PathBuf::from).join("tidewatch/demo")
+    state.map_or_else(home, PathBuf::from).join("tidewatch")
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -5,6 +5,7 @@
 
 mod aside;
 mod isolation;
+mod overflow;
 mod turbines;
 mod writer;
 
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 
 pub use self::isolation::{IsolationWord, Word};
+pub use self::overflow::Overflow;
 pub use self::turbines::{LOOK_EVERY, State, TurbineState, View, Watch, turbines};
 pub use self::writer::{Change, Writer, check_texts};
 use crate::api::{Identity, Status};

@@ -11,7 +11,7 @@ use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
 use tidewatch_observed::{Value, WriteError};
 
 use super::aside::Aside;
-use super::{Backoff, RETRY};
+use super::{Backoff, Overflow, RETRY};
 use crate::api::{Kind, Problem, Quality, Reading, Readings, Saved, Scalar, Update};
 use crate::client::{Client, ClientError};
 
@@ -65,13 +65,21 @@ pub(super) fn texts(
 #[derive(Clone)]
 enum WhenFull {
     GiveUp,
-    Wait,
+    Wait(Arc<Mutex<Overflow>>),
     SetAside(Arc<Mutex<Aside>>),
 }
 
 enum Unsaved {
     NoRoom(String),
+    SetIsFull(String),
     Refused(String),
+}
+
+impl Unsaved {
+    fn why(self) -> String {
+        let (Unsaved::NoRoom(why) | Unsaved::SetIsFull(why) | Unsaved::Refused(why)) = self;
+        why
+    }
 }
 
 #[derive(Clone)]
@@ -92,9 +100,10 @@ impl Writer {
         Writer { node, dropped_key, uncounted, when_full: WhenFull::GiveUp, stale_after_s }
     }
 
-    /// For a source that keeps what is not yet saved.
-    pub fn waiting_for_room(&self) -> Writer {
-        Writer { when_full: WhenFull::Wait, ..self.clone() }
+    /// For a source that keeps what is not yet saved. Call [`Writer::apply`] now and then, if only
+    /// with nothing.
+    pub fn waiting_for_room(&self, overflow: Overflow) -> Writer {
+        Writer { when_full: WhenFull::Wait(Arc::new(Mutex::new(overflow))), ..self.clone() }
     }
 
     /// For one that keeps nothing, and would lose all its readings while one of them waited for room.
@@ -108,6 +117,28 @@ impl Writer {
         Some(aside.lock().expect("no holder panics"))
     }
 
+    fn overflow(&self) -> Option<MutexGuard<'_, Overflow>> {
+        let WhenFull::Wait(overflow) = &self.when_full else { return None };
+        Some(overflow.lock().expect("no holder panics"))
+    }
+
+    pub fn keeps_insert(&self, key: &str, text: &str) -> bool {
+        self.overflow().is_some_and(|overflow| overflow.has(key, text))
+    }
+
+    /// Saves the inserts that now have room, and flushes the rest.
+    fn tend(&self, overflow: &mut Overflow) {
+        overflow.offer(|insert| self.giving_up().post(&[insert]).is_ok());
+        let mut backoff = Backoff::of("keeping inserts");
+        while let Err(error) = overflow.flush() {
+            backoff.back_off(error);
+        }
+    }
+
+    fn giving_up(&self) -> Writer {
+        Writer { when_full: WhenFull::GiveUp, ..self.clone() }
+    }
+
     /// Saves what was set aside, as far as there is room. With too much aside, it waits for that.
     pub fn look_for_room(&self) {
         let Some(mut aside) = self.aside() else { return };
@@ -119,7 +150,7 @@ impl Writer {
                     aside.remove(oldest.len());
                     (step * 2).min(ASIDE_UPDATES_MAX)
                 }
-                (Err(Unsaved::Refused(why)), [update]) => {
+                (Err(Unsaved::Refused(why) | Unsaved::SetIsFull(why)), [update]) => {
                     dropped += log_drop(&update.key, &why);
                     aside.remove(1);
                     1
@@ -161,10 +192,8 @@ impl Writer {
         }
         dropped += self.save(&batch.updates);
         self.look_for_room();
-        self.count(dropped, |count| {
-            let posted = Writer { when_full: WhenFull::GiveUp, ..self.clone() }.post(&[count]);
-            posted.map_err(|(Unsaved::NoRoom(why) | Unsaved::Refused(why))| why)
-        });
+        self.overflow().into_iter().for_each(|mut overflow| self.tend(&mut overflow));
+        self.count(dropped, |count| self.giving_up().post(&[count]).map_err(Unsaved::why));
     }
 
     /// Logs what was dropped and tries once to count it, for a caller that must not wait for room
@@ -209,6 +238,15 @@ impl Writer {
         values
     }
 
+    pub fn read_one(&self, key: &str) -> Option<Reading> {
+        let query = serde_urlencoded::to_string([("key", key), ("stale", "true")]);
+        let path = format!("/v1/observed?{}", query.expect("they are strings"));
+        persist(|| match self.node.get::<Readings>(&path) {
+            Err(ClientError::Problem(problem)) if problem.status == 400 => Ok(None),
+            page => Ok(page?.values.pop()),
+        })
+    }
+
     /// Saves the batch once it is full. Returns how many updates were dropped.
     fn add(&self, batch: &mut Batch, update: Update) -> i64 {
         if let Err(why) = check_texts(&update) {
@@ -234,6 +272,11 @@ impl Writer {
         if batch.is_empty() {
             return 0;
         }
+        for Update { key, remove, .. } in batch {
+            if let Some((text, mut overflow)) = remove.as_ref().zip(self.overflow()) {
+                overflow.remove(key, text);
+            }
+        }
         match (self.post(batch), batch) {
             (Ok(()), _) => 0,
             (Err(Unsaved::NoRoom(why)), [update]) if let Some(mut aside) = self.aside() => {
@@ -243,9 +286,19 @@ impl Writer {
                 aside.extend(batch);
                 0
             }
-            (Err(Unsaved::NoRoom(why) | Unsaved::Refused(why)), [update]) => {
-                log_drop(&update.key, &why)
+            (Err(Unsaved::SetIsFull(why)), [Update { key, insert: Some(text), .. }])
+                if let Some(mut overflow) = self.overflow() =>
+            {
+                // It is counted too, since nothing else tells the fleet that the set lacks it.
+                tracing::warn!(?key, why, "an insert is kept until its set has room");
+                overflow.insert(key, text);
+                while overflow.is_full() {
+                    thread::sleep(RETRY);
+                    self.tend(&mut overflow);
+                }
+                1
             }
+            (Err(unsaved), [update]) => log_drop(&update.key, &unsaved.why()),
             (Err(_), _) => {
                 let (earlier, later) = batch.split_at(batch.len() / 2);
                 self.save(earlier) + self.save(later)
@@ -261,9 +314,12 @@ impl Writer {
         // With one key for every attempt, one that timed out can't land on top of later readings.
         let (batch, key) = (json!({"updates": updates}), hex::encode(rand::random::<[u8; 16]>()));
         persist(|| match self.node.write(&batch, &key) {
-            Err(ClientError::Problem(problem)) if lacks_room(updates, &problem) => {
+            Err(ClientError::Problem(problem)) if is_for_a_full_set(updates, &problem) => {
+                Ok(Err(Unsaved::SetIsFull(problem.to_string())))
+            }
+            Err(ClientError::Problem(problem)) if updates.len() == 1 && problem.code == "full" => {
                 match self.when_full {
-                    WhenFull::Wait => Err(ClientError::Problem(problem)),
+                    WhenFull::Wait(_) => Err(ClientError::Problem(problem)),
                     _ => Ok(Err(Unsaved::NoRoom(problem.to_string()))),
                 }
             }
@@ -275,11 +331,10 @@ impl Writer {
     }
 }
 
-/// Not room in one set: the removals that would make it are behind in the same queue.
-fn lacks_room(updates: &[Update], problem: &Problem) -> bool {
+fn is_for_a_full_set(updates: &[Update], problem: &Problem) -> bool {
     let [Update { key, .. }] = updates else { return false };
     let set_is_full = WriteError::Full(Flaw::CellFull(key.clone()));
-    problem.code == "full" && problem.detail != set_is_full.to_string()
+    problem.code == "full" && problem.detail == set_is_full.to_string()
 }
 
 #[derive(Default)]

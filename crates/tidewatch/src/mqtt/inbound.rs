@@ -8,10 +8,14 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::broker::{Broker, Delivery, Message, OnDisconnect};
+use super::doubts::Doubts;
 use super::mapping::{self, Mapping};
-use super::replays::Saved;
+use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
 use crate::bridge::{Change, Writer};
+
+/// A broker that has had every acknowledgement and sends nothing for this long has no queue left.
+const QUIET: Duration = Duration::from_secs(2);
 
 pub fn save_messages(
     writer: &Writer,
@@ -22,20 +26,40 @@ pub fn save_messages(
     let session = broker.connect("in", OnDisconnect::Queue)?;
     session.requests.subscribe(mapping::filters(map))?;
     saved.reconnect();
+    let (mut doubts, mut last_batch) = (Doubts::default(), None::<Instant>);
     loop {
-        let messages = session.messages(Duration::MAX)?;
+        let messages = session.messages(QUIET)?;
+        if messages.is_empty() && last_batch.is_none_or(|at| at.elapsed() >= QUIET) {
+            saved.end_queue();
+        }
+        let judged = messages.iter().map(|message| (saved.judge(message), message));
         // Saving a retained message would make it look new.
-        let news = messages.iter().filter(|message| saved.is_news(message) && !message.is_retained);
-        let news: Vec<_> = news.collect();
-        saved.note_first_number();
-        writer.apply(news.into_iter().flat_map(|message| {
-            match message.payload().and_then(|it| mapping::updates(map, &message.topic, it)) {
-                Ok(updates) => updates.into_iter().map(Change::Update).collect(),
-                Err(why) => vec![Change::dropped(&message.topic, why)],
+        let due = Vec::from_iter(judged.filter(|(it, of)| *it != Verdict::Old && !of.is_retained));
+        saved.note_ahead();
+        for run in due.chunk_by(|one, next| one.0 == next.0) {
+            if run[0].0 == Verdict::New {
+                doubts = Doubts::default();
             }
-        }));
+            writer.apply(run.iter().flat_map(|&(verdict, message)| {
+                let updates =
+                    message.payload().and_then(|it| mapping::updates(map, &message.topic, it));
+                match (updates, verdict) {
+                    (Ok(updates), Verdict::New) => {
+                        updates.into_iter().map(Change::Update).collect()
+                    }
+                    (Ok(updates), _) => {
+                        updates.into_iter().flat_map(|it| doubts.weigh(writer, it)).collect()
+                    }
+                    (Err(why), _) => vec![Change::dropped(&message.topic, why)],
+                }
+            }));
+        }
+        if due.is_empty() {
+            writer.apply([]);
+        }
         saved.note();
         session.acknowledge(&messages)?;
+        last_batch = messages.first().map(|_| Instant::now()).or(last_batch);
     }
 }
 

@@ -1,10 +1,11 @@
 //! `tidewatch mqtt`: a bridge between a plant's broker and its node.
 //!
-//! It keeps no queue on disk. Unsaved messages wait in the broker and unpublished decisions in the order, so
+//! Unsaved messages wait in the broker and unpublished decisions in the order, so
 //! it may be killed at any moment. The price is that either direction may repeat itself, and both
 //! are built for that. Each job has its own thread and connection, so none waits behind another.
 
 mod broker;
+mod doubts;
 mod inbound;
 pub mod mapping;
 pub mod outbound;
@@ -16,9 +17,9 @@ mod v5;
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::thread;
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use tidewatch_fleet::Hash;
@@ -27,9 +28,10 @@ use self::mapping::Mapping;
 use self::outbound::Bookmark;
 use self::replays::Saved;
 use self::turbines::Isolations;
-use crate::bridge::{self, Watch, Writer, for_ever};
+use crate::bridge::{self, Overflow, Watch, Writer, for_ever};
 use crate::cli::print;
-use crate::client::Connection;
+use crate::client::{Connection, state_dir};
+use crate::files;
 
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("work").required(true).multiple(true))]
@@ -56,8 +58,8 @@ pub struct Args {
     /// Where to note the last decision published. Without this file, it starts from the first.
     #[arg(long, env = "TIDEWATCH_MQTT_BOOKMARK", value_name = "FILE")]
     bookmark: Option<PathBuf>,
-    /// A folder in which to note the messages that were saved, so that a broker's crash brings none
-    /// back even if the bridge restarts too.
+    /// The folder in which --map notes the messages that were saved, and keeps inserts into full sets.
+    /// Without this, it is ~/.local/state/tidewatch/mqtt.
     #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
     notes: Option<PathBuf>,
     /// Retain at TOPIC/TURBINE whether it is locked, free or unknown.
@@ -110,6 +112,17 @@ fn claim_name(fleet: Hash, bridge: &str) -> Result<UnixDatagram> {
     })
 }
 
+/// Without notes, a power cut that took bridge and broker would put old readings over new ones.
+fn open_notes(folder: &Path, fleet: Hash, bridge: &str) -> Result<(Saved, Overflow)> {
+    let file = |kind| folder.join(format!("{}-{bridge}.{kind}", print::short(fleet)));
+    let open = || -> Result<_> {
+        fs::create_dir_all(folder)?;
+        files::flush_folder_of(folder)?;
+        Ok((Saved::open(&file("saved")), Overflow::open(&file("inserts"))?))
+    };
+    open().with_context(|| format!("--map can't keep its --notes in {}", folder.display()))
+}
+
 pub fn command(args: &Args) -> Result<ExitCode> {
     crate::logging::start()?;
     let node = &args.connection.client()?;
@@ -136,12 +149,13 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     turbines.iter().try_for_each(|turbine| topic(turbine).map(drop))?;
     let dropped_key = format!("{name}/mqtt/malformed");
     let writer = &Writer::new(node, dropped_key, args.stale_after);
+    let folder = args.notes.clone().unwrap_or_else(|| state_dir().join("mqtt"));
+    let notes = (!args.map.is_empty()).then(|| open_notes(&folder, served.first_fleet, &bridge));
+    let notes = notes.transpose()?;
 
     thread::scope(|threads| {
-        if !args.map.is_empty() {
-            let file = format!("{}-{bridge}.saved", print::short(served.first_fleet));
-            let saved = args.notes.as_ref().map(|folder| Saved::open(&folder.join(file)));
-            let (writer, mut saved) = (writer.waiting_for_room(), saved.unwrap_or_default());
+        if let Some((mut saved, overflow)) = notes {
+            let writer = writer.waiting_for_room(overflow);
             let run = move || inbound::save_messages(&writer, broker, &args.map, &mut saved);
             threads.spawn(move || for_ever("saving messages", run));
         }

@@ -5,7 +5,8 @@
 //!
 //! A plant may well say the same thing twice, so a message's words prove nothing. It counts as
 //! saved only if it comes at the head of a connection, marked as sent before, and has the number and
-//! the words of one that was saved, in the same order. In doubt it is new.
+//! the words of one that was saved, in the same order. One that was still unsent when the queue was
+//! written has no such mark, and is in [doubt](super::doubts). Any other is new.
 //!
 //! A power cut takes broker and bridge together, so what was saved is noted in a file too, after the
 //! node has it and before it is acknowledged.
@@ -14,6 +15,7 @@ use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use tidewatch_fleet::Hash;
 
@@ -23,12 +25,28 @@ use crate::files;
 /// Mosquitto writes its queue down every half hour. This is that long at 580 a second, in 8 MB.
 const SAVED_MAX: usize = 1 << 20;
 
+/// In a print's place in the file, above a number: messages were in doubt, and may not have been weighed.
+const DOUBTS: u64 = 1;
+/// Between attempts at a file that can't be written.
+const RETRY: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Verdict {
+    New,
+    Old,
+    InDoubt,
+}
+
 #[derive(Default)]
 pub struct Saved {
     /// Oldest first. Each ends in its message's number.
     prints: VecDeque<u64>,
     last_id: u16,
     place: Place,
+    /// This connection has brought all that the broker had queued.
+    is_past_queue: bool,
+    /// Since the last news. Such a message is still in doubt if it is sent again.
+    has_doubts: bool,
     notes: Option<Notes>,
 }
 
@@ -41,6 +59,9 @@ struct Notes {
     lacking: usize,
     /// The number before the first of those, if the broker's count has jumped.
     jump: Option<u16>,
+    /// The last number before the first doubt, until that is noted.
+    doubt: Option<u16>,
+    failed_at: Option<Instant>,
 }
 
 impl Notes {
@@ -80,16 +101,23 @@ impl Saved {
         let last_id = prints.back().map_or(0, |&print| print as u16);
         let held = (torn.is_empty() && !whole.is_empty()).then_some(whole.len());
         prints.drain(..prints.len().saturating_sub(SAVED_MAX));
-        let notes = Some(Notes { path: path.into(), held, lacking: 0, jump: None });
-        Saved { prints, last_id, place: Place::Start, notes }
+        let mut since_news = prints.iter().rev().map(|it| it >> 16).take_while(|&it| it <= DOUBTS);
+        let has_doubts = since_news.any(|it| it == DOUBTS);
+        let path = path.into();
+        let notes = Notes { path, held, lacking: 0, jump: None, doubt: None, failed_at: None };
+        Saved { prints, last_id, has_doubts, notes: Some(notes), ..Saved::default() }
     }
 
     /// Before the news is saved. If that is cut short, the same messages are then news again, though a
     /// broker that crashed has given them the numbers of old ones that they are like.
-    pub fn note_first_number(&mut self) {
-        self.with_notes(|notes, _| match (notes.jump.take(), notes.held) {
-            (Some(id), Some(_)) => notes.append([id.into()].into_iter()),
-            _ => Ok(()),
+    pub fn note_ahead(&mut self) {
+        self.with_notes(|notes, _| {
+            let doubt = notes.doubt.take().map(|id| DOUBTS << 16 | u64::from(id));
+            let ahead = Vec::from_iter(doubt.into_iter().chain(notes.jump.take().map(u64::from)));
+            match notes.held {
+                Some(_) if !ahead.is_empty() => notes.append(ahead.into_iter()),
+                _ => Ok(()),
+            }
         });
     }
 
@@ -114,27 +142,35 @@ impl Saved {
     /// Readings matter more than the notes. But notes that have fallen behind could hide a new one.
     fn with_notes(&mut self, work: impl FnOnce(&mut Notes, &VecDeque<u64>) -> io::Result<()>) {
         let Some(notes) = &mut self.notes else { return };
-        if let Err(error) = work(notes, &self.prints) {
-            tracing::warn!(%error, file = ?notes.path, "what is saved is no longer noted");
+        if notes.failed_at.is_none_or(|at| at.elapsed() >= RETRY)
+            && let Err(error) = work(notes, &self.prints)
+        {
+            tracing::warn!(%error, file = ?notes.path, "what is saved can't be noted just now");
             _ = fs::remove_file(&notes.path);
-            self.notes = None;
+            (notes.held, notes.lacking) = (None, self.prints.len());
+            notes.failed_at = Some(Instant::now());
         }
     }
 
     pub fn reconnect(&mut self) {
-        self.place = Place::Start;
+        (self.place, self.is_past_queue) = (Place::Start, false);
     }
 
-    /// Whether it is to be saved. If so, it must be before the next connection is made.
-    pub fn is_news(&mut self, message: &Message) -> bool {
+    pub fn end_queue(&mut self) {
+        self.is_past_queue = true;
+    }
+
+    /// Unless it is old, it must be dealt with before the next connection is made.
+    pub fn judge(&mut self, message: &Message) -> Verdict {
         if message.id == 0 {
-            return true;
+            return Verdict::New;
         }
         let (print, follows) = (print(message), message.id == self.last_id % u16::MAX + 1);
         let mut prints = self.prints.iter();
         let found = match self.place {
             // One that follows the last to be saved was lost on its way, whatever it is like.
-            _ if !message.is_resent || follows => None,
+            _ if follows => None,
+            _ if self.is_past_queue && !message.is_resent => None,
             Place::Start => prints.rposition(|it| *it == print),
             Place::Replaying(at) => {
                 prints.skip(at + 1).position(|it| *it == print).map(|it| at + 1 + it)
@@ -143,7 +179,10 @@ impl Saved {
         };
         if let Some(at) = found {
             self.place = Place::Replaying(at);
-            return false;
+            if !message.is_resent && !std::mem::replace(&mut self.has_doubts, true) {
+                self.notes.iter_mut().for_each(|notes| notes.doubt = Some(self.last_id));
+            }
+            return if self.has_doubts { Verdict::InDoubt } else { Verdict::Old };
         }
         // Numbers tell messages apart only if the broker counts upwards.
         if self.place == Place::News && !follows {
@@ -158,8 +197,8 @@ impl Saved {
             self.prints.pop_front();
         }
         self.prints.push_back(print);
-        (self.place, self.last_id) = (Place::News, message.id);
-        true
+        (self.place, self.last_id, self.has_doubts) = (Place::News, message.id, false);
+        Verdict::New
     }
 }
 
@@ -174,22 +213,31 @@ mod tests {
     use super::*;
 
     /// Which of one connection's messages are saved. Each is a number and a word, and `'` if resent.
+    /// A `|` is the end of the broker's queue, and one in doubt gains a `?`.
     fn connection(saved: &mut Saved, messages: &str) -> String {
         saved.reconnect();
-        let is_news = |text: &&str| {
+        let judge = |text: &str| {
+            if text == "|" {
+                saved.end_queue();
+                return None;
+            }
             let (id, word) = text.trim_end_matches('\'').split_once(':').unwrap();
             let message =
                 Message::new("t".into(), word.to_owned().into(), false, id.parse().unwrap());
-            saved.is_news(&message.resent(text.ends_with('\'')))
+            match saved.judge(&message.resent(text.ends_with('\''))) {
+                Verdict::New => Some(text.to_owned()),
+                Verdict::InDoubt => Some(format!("{text}?")),
+                Verdict::Old => None,
+            }
         };
-        messages.split(' ').filter(is_news).collect::<Vec<_>>().join(" ")
+        messages.split(' ').filter_map(judge).collect::<Vec<_>>().join(" ")
     }
 
     #[test]
     fn what_a_crashed_broker_sends_again_is_not_saved_and_the_same_words_said_anew_are() {
         let saved = &mut Saved::default();
         connection(saved, "1:off 2:on 3:off 4:on");
-        assert_eq!(connection(saved, "1:off' 2:on' 3:off 4:on"), "3:off 4:on");
+        assert_eq!(connection(saved, "1:off' 2:on' | 3:off 4:on"), "3:off 4:on");
         assert_eq!(connection(saved, "4:on' 5:off' 6:on"), "5:off' 6:on");
     }
 
@@ -199,14 +247,30 @@ mod tests {
         let life = |messages: &str, saves: bool| {
             let saved = &mut Saved::open(&dir.path().join("saved"));
             let news = connection(saved, messages);
-            saved.note_first_number();
+            saved.note_ahead();
             saves.then(|| saved.note());
             news
         };
         life("1:off 2:on", true);
         life("3:off 4:on", true);
-        assert_eq!(life("1:off' 2:on' 3:off", false), "3:off");
+        assert_eq!(life("1:off' 2:on' | 3:off", false), "3:off");
         assert_eq!(life("1:off' 2:on' 3:off'", true), "3:off'");
+    }
+
+    #[test]
+    fn what_may_have_been_queued_unsent_is_in_doubt_until_it_has_been_weighed() {
+        let dir = tempfile::tempdir().unwrap();
+        let life = |messages: &str| {
+            let saved = &mut Saved::open(&dir.path().join("saved"));
+            let due = connection(saved, messages);
+            saved.note_ahead();
+            saved.note();
+            due
+        };
+        life("1:off 2:on 3:off 4:on");
+        assert_eq!(life("1:off' 2:on 3:off"), "2:on? 3:off?");
+        assert_eq!(life("2:on' 3:off' 4:gale"), "2:on'? 3:off'? 4:gale");
+        assert_eq!(life("3:off' 4:gale'"), "");
     }
 
     #[test]

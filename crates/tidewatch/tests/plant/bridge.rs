@@ -56,6 +56,7 @@ impl Plant {
         command.args(["--mqtt-version", self.version, "--url", self.fleet.client(0).url()]);
         command
             .env("TIDEWATCH_TOKEN", &self.token)
+            .env("XDG_STATE_HOME", self.fleet.dir.path())
             .env("TIDEWATCH_MQTT_BROKER", self.broker.to_string());
         command
     }
@@ -71,6 +72,7 @@ impl Plant {
         let mut command = Command::new(TIDEWATCH);
         command.arg("mqtt").args(work).args(["--broker", &self.broker.to_string()]);
         command.args(["--mqtt-version", self.version, "--url", self.fleet.client(0).url()]);
+        command.env("XDG_STATE_HOME", self.fleet.dir.path());
         Process::start(command.env("TIDEWATCH_TOKEN", &self.token))
     }
 
@@ -552,4 +554,13 @@ fn a_set_that_is_full_holds_up_no_removal_behind_it() {
     plant.publish("scada/last", "1");
     until("the message behind them", || plant.value("p001/last") == 1);
     until("the count", || plant.value("p001/mqtt/malformed") == 5);
+}
+
+#[test]
+fn a_bridge_that_can_keep_no_notes_saves_no_messages() {
+    let plant = Plant::new();
+    let folder = plant.file("file", "").join("notes");
+    let mut bridge = Process::start(plant.bridge_command().arg("--notes").arg(folder));
+    bridge.prints("can't keep its --notes");
+    assert!(!bridge.child.wait().unwrap().success());
 }

@@ -1,0 +1,54 @@
+//! A message that may have been saved long ago, or may be the plant saying the same thing anew.
+//!
+//! Nothing tells the two apart, so it takes nothing back. A reading goes into the history, and the
+//! later value stands, with the quality `uncertain`. An alarm may be raised by it, and is not cleared.
+
+use std::collections::BTreeMap;
+
+use serde_json::json;
+
+use crate::api::{Kind, Quality, Reading, Update};
+use crate::bridge::{Change, Writer};
+
+/// What each key held before a run of such messages.
+#[derive(Default)]
+pub struct Doubts(BTreeMap<String, Option<Reading>>);
+
+impl Doubts {
+    pub fn weigh(&mut self, writer: &Writer, update: Update) -> Vec<Change> {
+        // No new reading has the time of an old one.
+        if update.source_time.is_some() {
+            return Vec::new();
+        }
+        let key = &update.key;
+        let before = self.0.entry(key.clone()).or_insert_with(|| writer.read_one(key)).as_ref();
+        let is_in_set = |text: &String| {
+            let set = before.and_then(|it| it.value.as_array());
+            set.is_some_and(|set| set.contains(&json!(text))) || writer.keeps_insert(key, text)
+        };
+        if update.remove.as_ref().is_some_and(is_in_set) {
+            return vec![Change::dropped(
+                key,
+                "a removal may be one from before the broker's crash",
+            )];
+        }
+        let is_alike = |it: &Reading| it.value == json!(update.set) && it.quality == update.quality;
+        if update.set.is_none() || before.is_some_and(is_alike) {
+            return vec![Change::Update(update)];
+        }
+        let later = before.filter(|it| it.kind == Kind::Register).map(|it| Update {
+            key: key.clone(),
+            set: serde_json::from_value(it.value.clone()).ok(),
+            source_time: it.source_time,
+            quality: it.quality,
+            unit: it.unit.clone(),
+            ..Update::default()
+        });
+        [update].into_iter().chain(later).map(at_best_uncertain).map(Change::Update).collect()
+    }
+}
+
+fn at_best_uncertain(update: Update) -> Update {
+    let quality = update.quality.filter(|&it| it != Quality::Good).or(Some(Quality::Uncertain));
+    Update { quality, ..update }
+}
