@@ -26,7 +26,7 @@ pub enum Known {
     Ordered(Entry),
 }
 
-/// In every case nothing new was signed.
+/// In every case nothing new was signed, but for a retraction that meets a failed disk.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
     #[error(transparent)]
@@ -58,7 +58,9 @@ pub(super) struct Proposals {
     keys: BTreeMap<String, Keyed>,
     /// Retractions that have never left this process, and wait for earlier ones to be judged.
     pub held: BTreeSet<Hash>,
-    /// Further keys for those, until they are flushed.
+    /// The last retraction of each turbine that was sent with no disk to save it on.
+    pub unsaved: Vec<Arc<Proposal>>,
+    /// Further keys for those that are held, until they are flushed.
     repeats: Vec<Own>,
     look_at: Duration,
 }
@@ -77,6 +79,7 @@ impl Proposals {
             open: BTreeMap::new(),
             keys: BTreeMap::new(),
             held: BTreeSet::new(),
+            unsaved: Vec::new(),
             repeats: Vec::new(),
             look_at: Duration::ZERO,
         }
@@ -103,8 +106,8 @@ impl Proposals {
         self.open.values().map(|own| own.proposal.as_ref())
     }
 
-    fn unflushed(&self) -> impl Iterator<Item = (&Hash, &Own)> {
-        self.open.iter().filter(|(_, own)| own.unflushed.is_some())
+    pub fn unflushed(&self) -> impl Iterator<Item = &Arc<Proposal>> {
+        self.open.values().filter(|own| own.unflushed.is_some()).map(|own| &own.proposal)
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record> {
@@ -205,11 +208,11 @@ impl Node {
             }
             return self.repeat(earlier, &request, out);
         }
-        if let Some(failure) = &self.log.failure {
-            return Err(ProposeError::Disk(failure.clone()));
-        }
         if let Decision::Retraction(_) = request.decision {
             return self.retract(now, request, idempotency.map(|it| it.key), out);
+        }
+        if let Some(failure) = &self.log.failure {
+            return Err(ProposeError::Disk(failure.clone()));
         }
         let (ledger, made) = (&self.agreement.ledger, self.date_for(now, &request.decision));
         match ledger.screen(self.me, &request, made, self.rivals()) {
@@ -250,8 +253,8 @@ impl Node {
 
     pub(super) fn rivals(&self) -> impl Iterator<Item = &Proposal> {
         let held = self.proposals.held.iter().filter_map(|id| self.proposals.open.get(id));
-        let unpooled = self.proposals.unflushed().map(|(_, own)| own).chain(held);
-        self.pending().chain(unpooled.map(|own| own.proposal.as_ref()))
+        let unpooled = self.proposals.unflushed().chain(held.map(|own| &own.proposal));
+        self.pending().chain(unpooled.map(Arc::as_ref))
     }
 
     /// What a request is dated by. One that must not be granted late owes nothing to the wall clock.
@@ -273,6 +276,16 @@ impl Node {
         if is_fast { reached } else { now.wall.max(reached) }
     }
 
+    /// Uses up an origin, and gives the date that goes with it.
+    pub(super) fn next_origin(&mut self, now: Now, decision: &Decision) -> (Origin, Timestamp) {
+        let made = self.date_for(now, decision);
+        let memory = self.memory_needed(made);
+        let signed = self.proposals.signed.entry(memory).or_default();
+        let (start, sequence) = (memory.start(self.proposals.drawn), *signed);
+        *signed += 1;
+        (Origin { author: self.me, start, sequence }, made)
+    }
+
     pub(super) fn sign_proposal(
         &mut self,
         now: Now,
@@ -280,13 +293,8 @@ impl Node {
         idempotency_key: Option<String>,
         out: &mut Vec<Effect>,
     ) -> Hash {
-        let made = self.date_for(now, &request.decision);
-        let memory = self.memory_needed(made);
-        let signed = self.proposals.signed.entry(memory).or_default();
-        let (start, sequence) = (memory.start(self.proposals.drawn), *signed);
-        *signed += 1;
-        let (crypto, origin) =
-            (&self.agreement.crypto, Origin { author: self.me, start, sequence });
+        let (origin, made) = self.next_origin(now, &request.decision);
+        let crypto = &self.agreement.crypto;
         let proposal = Arc::new(Proposal::sign(crypto, &self.key, origin, made, request));
         let id = proposal.id();
         self.proposals.keys.extend(idempotency_key.clone().map(|key| (key, Keyed::of(&proposal))));

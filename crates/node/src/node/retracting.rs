@@ -5,6 +5,10 @@
 //! a few, one is saved and *held* here until there is room. It has never left this process, so it
 //! will be ordered after every repeat that comes meanwhile, and can stand for them all. Each token
 //! has its own, since a bridge must be able to tell its operator's retraction from those that it made.
+//!
+//! With a disk that has failed, a retraction is not acknowledged, but it is sent. Nobody else may
+//! make it, and one that is ordered twice costs only a further word. No later start can sign another
+//! proposal under its origin, since each draws its own.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -30,6 +34,10 @@ impl Node {
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
         self.screen_draft(now, &request)?;
+        if let Some(failure) = self.log.failure.clone() {
+            self.retract_unsaved(now, request);
+            return Err(ProposeError::Disk(failure));
+        }
         let decision = &request.decision;
         let is_alike = |it: &&Arc<Proposal>| {
             it.decision() == decision && it.request().operator == request.operator
@@ -47,6 +55,37 @@ impl Node {
         Ok(id)
     }
 
+    /// A client is told to ask again, and may do so for days. This node can say "isolated" no more, so
+    /// its last retraction stands for the rest, unless the turbine has a lockout that it missed.
+    fn retract_unsaved(&mut self, now: Now, request: Request) {
+        let (ledger, decision) = (self.ledger(), &request.decision);
+        let is_answered = |last: &Arc<Proposal>| {
+            let word = ledger.would_retract(last).map(|lockout| lockout.isolation);
+            !ledger.is_spent(last) || word.is_none_or(|it| it.is_some_and(|word| !word.isolated))
+        };
+        let last = self.proposals.unsaved.iter().find(|it| it.decision() == decision);
+        if last.map_or(self.has_room_to_retract(decision), |it| !is_answered(it)) {
+            let (origin, made) = self.next_origin(now, decision);
+            let proposal = Proposal::sign(&self.agreement.crypto, &self.key, origin, made, request);
+            self.send_unsaved(now, proposal.into());
+        }
+    }
+
+    /// For when the flush that they were waiting for has failed.
+    pub(super) fn send_unflushed_retractions(&mut self, now: Now) {
+        let unflushed = self.proposals.unflushed().filter(|it| is_retraction(it));
+        for proposal in Vec::from_iter(unflushed.cloned()) {
+            self.proposals.held.remove(&proposal.id());
+            self.send_unsaved(now, proposal);
+        }
+    }
+
+    fn send_unsaved(&mut self, now: Now, proposal: Arc<Proposal>) {
+        self.proposals.unsaved.retain(|it| it.decision() != proposal.decision());
+        self.proposals.unsaved.push(proposal.clone());
+        self.take_note(now, Some(self.me), Verified::Proposal(proposal));
+    }
+
     pub(super) fn release_retractions(&mut self, now: Now) {
         let is_due = |it: &&Arc<Proposal>| self.sent_like(it.decision()) < SENT_MAX;
         for proposal in Vec::from_iter(self.held_retractions().filter(is_due).cloned()) {
@@ -57,9 +96,14 @@ impl Node {
 
     /// Tells whether a lockout is safe to board: by the order, and with no retraction pending here.
     pub fn boardable(&self) -> impl Fn(&Lockout) -> bool {
-        let retracted = self.rivals().filter_map(|it| self.ledger().would_retract(it));
-        let retracted: BTreeSet<_> = retracted.map(|lockout| lockout.id).collect();
+        let retracted = self.being_retracted();
         move |lockout| lockout.is_safe_to_board() && !retracted.contains(&lockout.id)
+    }
+
+    /// The lockouts for which a retraction is pending here.
+    pub fn being_retracted(&self) -> BTreeSet<Hash> {
+        let retracted = self.rivals().filter_map(|it| self.ledger().would_retract(it));
+        retracted.map(|lockout| lockout.id).collect()
     }
 
     /// The lockouts that a pending word of this node's own may yet call isolated.
@@ -93,9 +137,12 @@ impl Node {
         let is_known = matches!(decision, Decision::Retraction(Retracted::Turbine(name))
             if ledger.lockout_on(name).is_some()
                 || ledger.register().is_some_and(|it| it.turbine(name).is_ok()));
-        let all =
-            self.proposals.open().filter(|it| matches!(it.decision(), Decision::Retraction(_)));
-        (is_known || all.count() < CROWDED)
+        let open = self.proposals.open().filter(|it| is_retraction(it));
+        (is_known || open.count() + self.proposals.unsaved.len() < CROWDED)
             && !self.proposals.is_ahead_by(SEQUENCE_WINDOW * 3 / 4, ledger)
     }
+}
+
+fn is_retraction(proposal: &Proposal) -> bool {
+    matches!(proposal.decision(), Decision::Retraction(_))
 }

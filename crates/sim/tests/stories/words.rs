@@ -78,6 +78,27 @@ impl Site {
     }
 }
 
+#[test]
+fn a_retraction_is_ordered_once_though_its_platform_can_save_nothing() -> Outcome {
+    for is_known_to_have_failed in [false, true] {
+        let mut site = Site::at_work(1)?;
+        site.isolate(None).unwrap();
+        site.settle()?;
+        let position = site.fleet.audit().position();
+        site.fleet.hosts[PLATFORM].disk_is_full = true;
+        site.fleet.run(seconds(if is_known_to_have_failed { 10 } else { 0 }))?;
+        for asked in 0..30 {
+            let answer = site.say(Decision::Retraction(Retracted::Turbine(TURBINE.into())));
+            let is_refused = matches!(answer, Err(ProposeError::Disk(_)));
+            assert_eq!(is_refused, is_known_to_have_failed || asked > 0);
+            assert!(!site.is_safe_at(PLATFORM), "its platform calls it safe");
+            site.fleet.run(seconds(1))?;
+        }
+        assert!((0..4).all(|host| site.retraction_at(host) == Some(position + 1)));
+    }
+    Ok(())
+}
+
 /// The test's own record of what came after what. It reads no clock and no position.
 #[derive(Default)]
 struct Diary {

@@ -128,22 +128,32 @@ pub async fn alarms(
 
 pub(super) fn standing(node: &Node, hearing: &LastHeard, now: Now) -> Vec<Alarm> {
     let (ledger, time) = (node.ledger(), node.fleet_time(now));
-    ledger.lockouts().flat_map(|lockout| raised(ledger, lockout, hearing, time)).collect()
+    let retracted = node.being_retracted();
+    let raised = |it: &Lockout| raised(ledger, (it, retracted.contains(&it.id)), hearing, time);
+    ledger.lockouts().flat_map(raised).collect()
 }
 
-fn raised(ledger: &Ledger, lockout: &Lockout, hearing: &LastHeard, time: Timestamp) -> Vec<Alarm> {
-    let Lockout { turbine, dispatch, locks, isolation, .. } = lockout;
+/// A retraction counts while it is pending too: in a cut, those aboard can be told by no other node.
+fn raised(
+    ledger: &Ledger,
+    (lockout, is_being_retracted): (&Lockout, bool),
+    hearing: &LastHeard,
+    time: Timestamp,
+) -> Vec<Alarm> {
+    let Lockout { turbine, dispatch, locks, isolation, retraction, .. } = lockout;
     let alarm = |kind, since, vessel, detail| {
         let (aboard, turbine) = (lockout.aboard(), turbine.clone());
         let (crew, people) = (aboard.crew, aboard.people);
         Alarm { kind, turbine, lockout: lockout.id, crew, people, vessel, since, detail }
     };
     let mut alarms = Vec::new();
-    let is_taken_back = isolation.is_some_and(|word| !word.isolated);
+    // A removal or a refounding takes a word back, and leaves none in its place.
+    let is_taken_back =
+        is_being_retracted || isolation.map_or(retraction.is_some(), |word| !word.isolated);
     let is_awaited = isolation.is_none() && lockout.needs_isolation;
     if is_taken_back && dispatch.is_some() || (is_taken_back || is_awaited) && !locks.is_empty() {
         let detail = format!("People may be on {turbine}, and it is not known to be isolated.");
-        let since = isolation.map(|word| word.said.into());
+        let since = isolation.filter(|word| !word.isolated).map(|word| word.said.into());
         alarms.push(alarm(AlarmKind::NotIsolated, since, None, detail));
     }
     let contacts =
