@@ -1,6 +1,6 @@
 //! Finding a source's variables. Each is named by the browse names on the way to it.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use anyhow::{Context, Result, bail, ensure};
 use opcua::client::Session;
@@ -62,7 +62,19 @@ pub async fn variables(session: &Session, roots: &[Address]) -> Result<Vec<Varia
         found.extend(is_variable.then_some(Variable { id, path, unit }));
     }
     ensure!(!found.is_empty(), "it has no variables there");
+    // A namespace's number may change when the server starts, so it is the last resort.
+    tell_apart(&mut found, |id| id.identifier.to_string());
+    tell_apart(&mut found, NodeId::to_string);
     Ok(found)
+}
+
+/// Variables that share a path would share a key, and one would hide the other.
+fn tell_apart(variables: &mut [Variable], name: fn(&NodeId) -> String) {
+    let mut counts = HashMap::<String, usize>::new();
+    variables.iter().for_each(|it| *counts.entry(it.path.clone()).or_default() += 1);
+    for variable in variables.iter_mut().filter(|it| counts[&it.path] > 1) {
+        variable.path = format!("{}/{}", variable.path, name(&variable.id));
+    }
 }
 
 /// Asks the source itself, not its cache.

@@ -56,7 +56,7 @@ impl<'a> Follower<'a> {
             watch,
             turbine,
             variable,
-            word: IsolationWord::on(turbine),
+            word: IsolationWord::on(turbine, watch),
             answered: None,
             was_isolated: false,
         }
@@ -124,7 +124,7 @@ impl<'a> Follower<'a> {
             // A node on an old disk shows old retractions.
             view.filter(|it| it.is_current())?;
             let is_own = answered.is_followed_by(last)
-                && !self.word.was_overruled(self.node, answered.position).ok()?;
+                && self.word.are_own(self.node, answered.position, last % REFOUNDING_STEP).ok()?;
             let next = Answered { position: last % REFOUNDING_STEP, retraction: Some(last) };
             self.answered = is_own.then_some(next);
         }

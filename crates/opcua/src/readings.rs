@@ -17,6 +17,7 @@ use opcua::types::{
 };
 use tidewatch::api::{Quality, Scalar, Time, Update};
 use tidewatch::bridge::{Change, Writer};
+use tidewatch::files;
 use tidewatch_fleet::Timestamp;
 use tidewatch_observed::Value;
 
@@ -43,10 +44,20 @@ pub async fn follow(
     keys: &str,
     writer: &Writer,
 ) -> Result<Infallible> {
+    // Others may write under the same prefix, and a source that is off can't say which keys are its.
+    let list = &identity.pki.join(format!("{}.keys.json", source.name));
+    writer.own(files::read_json::<Vec<String>>(list, "a list of keys").unwrap_or_default());
     writer.apply([Change::Gone(keys.into())]);
     let mut has_subscribed = false;
     let job = async |session: &Session| {
-        let ending = subscribe(session, source, keys, writer).await?;
+        let variables = browse::variables(session, &source.nodes).await?;
+        let own = Vec::from_iter(variables.iter().map(|it| format!("{keys}{}", it.path)));
+        if let Err(error) = files::write_json(list, &own) {
+            tracing::warn!(?error, "after a restart, its readings may turn stale only with age");
+        }
+        writer.own(own);
+        writer.apply([Change::Gone(keys.into())]);
+        let ending = subscribe(session, source, &variables, keys, writer).await?;
         has_subscribed = true;
         watch_over(session, &ending, writer).await
     };
@@ -61,12 +72,12 @@ pub async fn follow(
 async fn subscribe(
     session: &Session,
     source: &Source,
+    variables: &[Variable],
     keys: &str,
     writer: &Writer,
 ) -> Result<Receiver<StatusCode>> {
-    let variables = browse::variables(session, &source.nodes).await?;
     let (ended, ending) = mpsc::channel();
-    let saver = Saver::new(&variables, keys, writer.clone(), ended);
+    let saver = Saver::new(variables, keys, writer.clone(), ended);
     let subscription = session
         .create_subscription(
             PUBLISH_EVERY,
@@ -105,7 +116,7 @@ async fn watch_over(
 ) -> Result<Infallible> {
     loop {
         tokio::time::sleep(PUBLISH_EVERY).await;
-        writer.look_for_room();
+        writer.apply([]);
         browse::read(session, &VariableId::Server_ServerStatus_State.into(), AttributeId::Value)
             .await?;
         if let Ok(status) = ending.try_recv() {

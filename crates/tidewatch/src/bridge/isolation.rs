@@ -14,13 +14,15 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tidewatch_fleet::Hash;
 
-use super::{Backoff, View};
+use super::{Backoff, View, Watch};
 use crate::api::{Lockout, OrderPage, Outcome, Record};
 use crate::cli::print::segment;
 use crate::client::{Client, ClientError};
 
 /// More than a node lets wait for one turbine. A forgotten one passes for someone else's.
 const OWN_MAX: usize = 16;
+/// The statuses that blame the turbine that a retraction names.
+const NOT_OURS: [u16; 4] = [400, 404, 409, 422];
 
 /// What a plant has said of a turbine.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,6 +34,7 @@ pub enum Word {
 /// Speaks for one turbine.
 pub struct IsolationWord {
     turbine: String,
+    watch: Watch,
     heard: Option<Word>,
     /// The plant has said "not isolated", and the node has yet to save that.
     owes_retraction: bool,
@@ -46,9 +49,10 @@ pub struct IsolationWord {
 }
 
 impl IsolationWord {
-    pub fn on(turbine: &str) -> IsolationWord {
+    pub fn on(turbine: &str, watch: &Watch) -> IsolationWord {
         IsolationWord {
             turbine: turbine.into(),
+            watch: watch.clone(),
             heard: None,
             owes_retraction: false,
             is_silent: false,
@@ -86,19 +90,23 @@ impl IsolationWord {
         }
     }
 
-    /// Whether anyone else's retraction has been granted after a position.
-    pub fn was_overruled(&self, node: &Client, after: u64) -> Result<bool> {
-        let (turbine, mut next) = (segment(&self.turbine), Some(after));
+    /// Whether every retraction after one position is its own, the `last` among them. One that is
+    /// no word of isolation at all, such as a platform's removal, is not.
+    pub fn are_own(&self, node: &Client, after: u64, last: u64) -> Result<bool> {
+        let (turbine, mut next, mut has_last) = (segment(&self.turbine), Some(after), false);
         while let Some(after) = next {
             let page: OrderPage =
                 node.get(&format!("/v1/order?stale=true&turbine={turbine}&after={after}"))?;
-            let mut granted = page.entries.iter().filter(|it| it.status == Outcome::Final);
-            if granted.any(|it| it.subject.isolated == Some(false) && !self.own.contains(&it.id)) {
-                return Ok(true);
+            let granted = page.entries.iter().filter(|it| it.status == Outcome::Final);
+            for retraction in granted.filter(|it| it.subject.isolated == Some(false)) {
+                if !self.own.contains(&retraction.id) {
+                    return Ok(false);
+                }
+                has_last |= retraction.position == Some(last);
             }
             next = page.next;
         }
-        Ok(false)
+        Ok(has_last)
     }
 
     /// Proposes what is due, and with no view only a retraction. Call it again and again. It never
@@ -107,6 +115,20 @@ impl IsolationWord {
         if let Err(error) = self.try_to_give(node, view) {
             self.backoff.tell(error.context(self.turbine.clone()));
         }
+    }
+
+    /// For a turbine that is not known to be this platform's. Fails if the node knows it not to be.
+    pub fn give_as_a_stranger(&mut self, node: &Client) -> Result<()> {
+        let Err(error) = self.retract_if_owed(node) else { return Ok(()) };
+        match error.downcast_ref() {
+            Some(ClientError::Problem(problem)) if NOT_OURS.contains(&problem.status) => {
+                self.owes_retraction = false;
+                self.watch.settle_retraction(&self.turbine);
+                return Err(error);
+            }
+            _ => self.backoff.tell(error.context(self.turbine.clone())),
+        }
+        Ok(())
     }
 
     fn try_to_give(&mut self, node: &Client, view: Option<&View>) -> Result<()> {
@@ -145,8 +167,10 @@ impl IsolationWord {
 
     fn retract_if_owed(&mut self, node: &Client) -> Result<()> {
         if self.owes_retraction {
+            self.watch.owe_retraction(&self.turbine);
             self.propose(node, json!({"isolated": false}))?;
             self.owes_retraction = false;
+            self.watch.settle_retraction(&self.turbine);
         }
         Ok(())
     }

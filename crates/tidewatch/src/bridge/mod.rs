@@ -4,6 +4,7 @@
 //! sends can stall or stop a voter, and a telemetry token is all the power it has.
 
 mod aside;
+mod gone;
 mod isolation;
 mod overflow;
 mod turbines;

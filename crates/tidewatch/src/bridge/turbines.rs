@@ -4,8 +4,9 @@
 //! answer that was asked for moments ago. Age is judged when the state is read, so a node that hangs
 //! turns it to unknown as surely as one that refuses.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -114,7 +115,14 @@ impl View {
 
 /// Follows the node's lockouts, with one question however many turbines there are.
 #[derive(Clone, Default)]
-pub struct Watch(Arc<Mutex<Option<Arc<View>>>>);
+pub struct Watch(Arc<Mutex<Known>>);
+
+#[derive(Default)]
+struct Known {
+    view: Option<Arc<View>>,
+    /// The turbines with a retraction that the view may lack, and when the node saved it, if it has.
+    retracted: BTreeMap<String, Option<Instant>>,
+}
 
 impl Watch {
     pub fn start(node: &Client) -> Watch {
@@ -128,16 +136,35 @@ impl Watch {
         loop {
             let asked = Instant::now();
             let answer = node.get("/v1/lockouts?stale=true")?;
-            *self.0.lock().expect("no holder panics") = Some(Arc::new(View { asked, answer }));
+            let mut known = self.known();
+            known.view = Some(Arc::new(View { asked, answer }));
+            known.retracted.retain(|_, saved| saved.is_none_or(|at| at >= asked));
+            drop(known);
             thread::sleep(LOOK_EVERY);
         }
     }
 
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.0.lock().expect("no holder panics")
+    }
+
     pub fn view(&self) -> Option<Arc<View>> {
-        self.0.lock().expect("no holder panics").clone()
+        self.known().view.clone()
+    }
+
+    pub(super) fn owe_retraction(&self, turbine: &str) {
+        self.known().retracted.insert(turbine.into(), None);
+    }
+
+    pub(super) fn settle_retraction(&self, turbine: &str) {
+        self.known().retracted.insert(turbine.into(), Some(Instant::now()));
     }
 
     pub fn state(&self, turbine: &str) -> TurbineState {
-        self.view().map_or_else(|| TurbineState::unknown(turbine), |view| view.state(turbine))
+        let Known { view, retracted } = &*self.known();
+        let mut state =
+            view.as_ref().map_or_else(|| TurbineState::unknown(turbine), |it| it.state(turbine));
+        state.safe_to_board &= !retracted.keys().any(|it| is_same_name(it, turbine));
+        state
     }
 }

@@ -11,8 +11,9 @@ use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
 use tidewatch_observed::{Value, WriteError};
 
 use super::aside::Aside;
+use super::gone::Gone;
 use super::{Backoff, Overflow, RETRY};
-use crate::api::{Kind, Problem, Quality, Reading, Readings, Saved, Scalar, Update};
+use crate::api::{Kind, Problem, Quality, Reading, Readings, Saved, Scalar, Status, Update};
 use crate::client::{Client, ClientError};
 
 /// The statuses that blame the update itself. Any other, such as a revoked token's or a full
@@ -90,14 +91,15 @@ pub struct Writer {
     /// Drops that the node had no room to count yet.
     uncounted: Arc<AtomicI64>,
     when_full: WhenFull,
+    gone: Arc<Mutex<Gone>>,
     /// For readings that have a source time, in place of the node's default.
     stale_after_s: Option<u32>,
 }
 
 impl Writer {
     pub fn new(node: &Client, dropped_key: String, stale_after_s: Option<u32>) -> Writer {
-        let (node, uncounted) = (node.clone(), Arc::default());
-        Writer { node, dropped_key, uncounted, when_full: WhenFull::GiveUp, stale_after_s }
+        let (node, uncounted, gone) = (node.clone(), Arc::default(), Arc::default());
+        Writer { node, dropped_key, uncounted, gone, when_full: WhenFull::GiveUp, stale_after_s }
     }
 
     /// For a source that keeps what is not yet saved. Call [`Writer::apply`] now and then, if only
@@ -107,9 +109,27 @@ impl Writer {
     }
 
     /// For one that keeps nothing, and would lose all its readings while one of them waited for room.
-    /// Call [`Writer::look_for_room`] now and then.
+    /// Call [`Writer::apply`] now and then.
     pub fn setting_aside(&self) -> Writer {
-        Writer { when_full: WhenFull::SetAside(Arc::default()), ..self.clone() }
+        Writer {
+            when_full: WhenFull::SetAside(Arc::default()),
+            gone: Arc::default(),
+            ..self.clone()
+        }
+    }
+
+    /// From now on it marks no keys stale but those that it has been given here.
+    pub fn own(&self, keys: impl IntoIterator<Item = String>) {
+        self.gone().own.get_or_insert_default().extend(keys);
+    }
+
+    /// Whether marks are waiting for the node to catch up.
+    pub fn owes_marks(&self) -> bool {
+        !self.gone().is_empty()
+    }
+
+    fn gone(&self) -> MutexGuard<'_, Gone> {
+        self.gone.lock().expect("no holder panics")
     }
 
     fn aside(&self) -> Option<MutexGuard<'_, Aside>> {
@@ -140,7 +160,7 @@ impl Writer {
     }
 
     /// Saves what was set aside, as far as there is room. With too much aside, it waits for that.
-    pub fn look_for_room(&self) {
+    fn look_for_room(&self) {
         let Some(mut aside) = self.aside() else { return };
         let (mut dropped, mut step) = (0, 1);
         while aside.is_due() {
@@ -176,24 +196,38 @@ impl Writer {
             match change {
                 Change::Update(update) => {
                     let stale_after_s = update.source_time.and(self.stale_after_s);
-                    dropped += self.add(&mut batch, Update { stale_after_s, ..update });
+                    let update = Update { stale_after_s, ..update };
+                    self.gone().note(&update);
+                    dropped += self.add(&mut batch, update);
                 }
                 Change::Gone(prefix) => {
                     dropped += self.save(&std::mem::take(&mut batch).updates);
                     let unsaved = self.aside().map_or(Vec::new(), |it| it.as_stale(&prefix));
-                    let saved = self.read(&prefix).into_iter().filter_map(as_stale);
-                    let is_latest = |it: &Update| !self.is_aside(it);
-                    for update in Vec::from_iter(saved.filter(is_latest).chain(unsaved)) {
+                    let mut written = self.gone().add(prefix);
+                    written.retain(|it| !self.is_aside(it));
+                    for update in written.into_iter().chain(unsaved) {
                         dropped += self.add(&mut batch, update);
                     }
+                    dropped += self.mark(&mut batch);
                 }
                 Change::Dropped { source, why } => dropped += log_drop(&source, &why),
             }
         }
+        dropped += self.mark(&mut batch);
         dropped += self.save(&batch.updates);
         self.look_for_room();
         self.overflow().into_iter().for_each(|mut overflow| self.tend(&mut overflow));
         self.count(dropped, |count| self.giving_up().post(&[count]).map_err(Unsaved::why));
+    }
+
+    /// Adds the marks that are due. Returns how many updates were dropped.
+    fn mark(&self, batch: &mut Batch) -> i64 {
+        let dropped = self.save(&std::mem::take(batch).updates);
+        let marks = self.gone().settle(|prefix| {
+            let saved = self.read_latest("prefix", prefix)?.into_iter().filter_map(as_stale);
+            Some(saved.filter(|it| !self.is_aside(it)).collect())
+        });
+        dropped + marks.into_iter().map(|it| self.add(batch, it)).sum::<i64>()
     }
 
     /// Logs what was dropped and tries once to count it, for a caller that must not wait for room
@@ -224,27 +258,35 @@ impl Writer {
         }
     }
 
-    /// The node's values under a prefix. A bridge keeps no copy, which a restart would lose.
+    /// The node's values under a prefix, whether or not it is current. They must not be written back.
     pub fn read(&self, prefix: &str) -> Vec<Reading> {
+        persist(|| self.pages(&[("prefix", prefix), ("stale", "true")]))
+    }
+
+    /// The values of a `key` or a `prefix`, unless the node may yet learn of later ones. A bridge
+    /// keeps no copy, which a restart would lose.
+    pub fn read_latest(&self, by: &str, name: &str) -> Option<Vec<Reading>> {
+        persist(|| {
+            // Otherwise the read might wait for minutes.
+            if !self.node.get::<Status>("/v1/status")?.observed_caught_up {
+                return Ok(None);
+            }
+            match self.pages(&[(by, name)]) {
+                Err(ClientError::Problem(problem)) if problem.code == "not_current" => Ok(None),
+                values => values.map(Some),
+            }
+        })
+    }
+
+    fn pages(&self, query: &[(&str, &str)]) -> Result<Vec<Reading>, ClientError> {
+        let query = serde_urlencoded::to_string(query).expect("they are strings");
         let (mut values, mut next) = (Vec::new(), Some(String::new()));
         while let Some(after) = next {
-            // A node that started while cut off is not current, and takes writes all the same.
-            let query = [("prefix", prefix), ("after", &after), ("stale", "true")];
-            let query = serde_urlencoded::to_string(query).expect("they are strings");
-            let page: Readings = persist(|| self.node.get(&format!("/v1/observed?{query}")));
+            let page: Readings = self.node.get(&format!("/v1/observed?{query}&after={after}"))?;
             values.extend(page.values);
             next = page.next;
         }
-        values
-    }
-
-    pub fn read_one(&self, key: &str) -> Option<Reading> {
-        let query = serde_urlencoded::to_string([("key", key), ("stale", "true")]);
-        let path = format!("/v1/observed?{}", query.expect("they are strings"));
-        persist(|| match self.node.get::<Readings>(&path) {
-            Err(ClientError::Problem(problem)) if problem.status == 400 => Ok(None),
-            page => Ok(page?.values.pop()),
-        })
+        Ok(values)
     }
 
     /// Saves the batch once it is full. Returns how many updates were dropped.

@@ -103,6 +103,11 @@ pub enum OnDisconnect<'a> {
 }
 
 impl Broker {
+    /// For messages from the bridge to itself.
+    pub fn own_topic(&self) -> String {
+        format!("tidewatch-probe/{}", self.bridge)
+    }
+
     /// `purpose` tells this connection from the bridge's others.
     pub fn connect(&self, purpose: &str, on_disconnect: OnDisconnect) -> Result<Session> {
         let id = format!("tidewatch-{}-{purpose}", self.bridge);

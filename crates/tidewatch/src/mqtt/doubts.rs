@@ -4,15 +4,24 @@
 //! later value stands, with the quality `uncertain`. An alarm may be raised by it, and is not cleared.
 
 use std::collections::BTreeMap;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 
 use crate::api::{Kind, Quality, Reading, Update};
-use crate::bridge::{Change, Writer};
+use crate::bridge::{Change, LOOK_EVERY, Writer};
 
-/// What each key held before a run of such messages.
+/// For a node that started with the broker. One that is cut off must not hold up the news for days.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(60);
+
+/// Of one run of such messages.
 #[derive(Default)]
-pub struct Doubts(BTreeMap<String, Option<Reading>>);
+pub struct Doubts {
+    /// What each key held before it.
+    before: BTreeMap<String, Option<Reading>>,
+    began: Option<Instant>,
+}
 
 impl Doubts {
     pub fn weigh(&mut self, writer: &Writer, update: Update) -> Vec<Change> {
@@ -21,7 +30,18 @@ impl Doubts {
             return Vec::new();
         }
         let key = &update.key;
-        let before = self.0.entry(key.clone()).or_insert_with(|| writer.read_one(key)).as_ref();
+        while !self.before.contains_key(key) {
+            if let Some(mut values) = writer.read_latest("key", key) {
+                self.before.insert(key.clone(), values.pop());
+            } else if self.began.get_or_insert_with(Instant::now).elapsed() < CATCH_UP_WAIT {
+                thread::sleep(LOOK_EVERY);
+            } else if update.insert.is_some() {
+                return vec![Change::Update(update)];
+            } else {
+                return vec![Change::dropped(key, "it may be old, and the node has not caught up")];
+            }
+        }
+        let before = self.before[key].as_ref();
         let is_in_set = |text: &String| {
             let set = before.and_then(|it| it.value.as_array());
             set.is_some_and(|set| set.contains(&json!(text))) || writer.keeps_insert(key, text)

@@ -17,14 +17,25 @@ use crate::bridge::{Change, Writer};
 /// A broker that has had every acknowledgement and sends nothing for this long has no queue left.
 const QUIET: Duration = Duration::from_secs(2);
 
+/// A broker that crashed has gone back in its count, and the next number can't be known until a
+/// message has come. So each connection begins with a *probe* from the bridge to itself. A broker may
+/// hang up on that, so one that never came back is not followed by another at once.
 pub fn save_messages(
     writer: &Writer,
     broker: &Broker,
     map: &[Mapping],
     saved: &mut Saved,
+    probes: &mut bool,
 ) -> Result<Infallible> {
     let session = broker.connect("in", OnDisconnect::Queue)?;
-    session.requests.subscribe(mapping::filters(map))?;
+    let (own, probe) = (broker.own_topic(), rand::random::<[u8; 16]>());
+    let is_probing = std::mem::replace(probes, !*probes);
+    let mut filters = mapping::filters(map);
+    filters.extend(is_probing.then(|| own.clone()));
+    session.requests.subscribe(filters)?;
+    if is_probing {
+        session.requests.publish(&own, probe.into(), Delivery::AtLeastOnce)?;
+    }
     saved.reconnect();
     let (mut doubts, mut last_batch) = (Doubts::default(), None::<Instant>);
     loop {
@@ -34,7 +45,10 @@ pub fn save_messages(
         }
         let judged = messages.iter().map(|message| (saved.judge(message), message));
         // Saving a retained message would make it look new.
-        let due = Vec::from_iter(judged.filter(|(it, of)| *it != Verdict::Old && !of.is_retained));
+        let mut due =
+            Vec::from_iter(judged.filter(|(it, of)| *it != Verdict::Old && !of.is_retained));
+        due.retain(|(_, message)| message.topic != own);
+        *probes |= messages.iter().any(|it| it.payload().is_ok_and(|it| it == probe));
         saved.note_ahead();
         for run in due.chunk_by(|one, next| one.0 == next.0) {
             if run[0].0 == Verdict::New {
@@ -70,11 +84,13 @@ pub fn follow_group(writer: &Writer, broker: &Broker, node: &str, id: &str) -> R
     writer.apply([Change::Gone(group.keys.clone())]);
     let session = broker.connect(&format!("sparkplug-{id}"), OnDisconnect::Forget)?;
     session.requests.subscribe(vec![group.filter()])?;
-    let saved = writer.read(&group.keys);
-    let edges: BTreeSet<_> =
-        saved.iter().filter_map(|it| it.key.strip_prefix(&group.keys)?.split('/').next()).collect();
-    edges.into_iter().for_each(|edge| group.want_birth(edge));
+    let mut was_owing = writer.owes_marks();
+    want_births(writer, &mut group);
     loop {
+        // A node that has caught up may know of more edge nodes.
+        if std::mem::replace(&mut was_owing, writer.owes_marks()) && !was_owing {
+            want_births(writer, &mut group);
+        }
         for (topic, command) in group.rebirths(Instant::now()) {
             session.requests.publish(&topic, command, Delivery::AtMostOnce)?;
         }
@@ -86,4 +102,11 @@ pub fn follow_group(writer: &Writer, broker: &Broker, node: &str, id: &str) -> R
         writer.apply(messages.iter().filter(|message| !message.is_retained).flat_map(hear));
         session.acknowledge(&messages)?;
     }
+}
+
+fn want_births(writer: &Writer, group: &mut Group) {
+    let saved = writer.read(&group.keys);
+    let edges: BTreeSet<_> =
+        saved.iter().filter_map(|it| it.key.strip_prefix(&group.keys)?.split('/').next()).collect();
+    edges.into_iter().for_each(|edge| group.want_birth(edge));
 }

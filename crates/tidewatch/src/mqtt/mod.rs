@@ -19,6 +19,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -27,11 +28,13 @@ use tidewatch_fleet::Hash;
 use self::mapping::Mapping;
 use self::outbound::Bookmark;
 use self::replays::Saved;
-use self::turbines::Isolations;
+use self::turbines::{Isolations, Ours};
 use crate::bridge::{self, Overflow, Watch, Writer, for_ever};
 use crate::cli::print;
 use crate::client::{Connection, state_dir};
 use crate::files;
+
+const REGISTER_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("work").required(true).multiple(true))]
@@ -147,6 +150,8 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         false => Default::default(),
     };
     turbines.iter().try_for_each(|turbine| topic(turbine).map(drop))?;
+    let may_grow = args.turbine.is_empty() && !turbines.is_empty();
+    let ours = &Ours::new(turbines, may_grow);
     let dropped_key = format!("{name}/mqtt/malformed");
     let writer = &Writer::new(node, dropped_key, args.stale_after);
     let folder = args.notes.clone().unwrap_or_else(|| state_dir().join("mqtt"));
@@ -156,7 +161,9 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     thread::scope(|threads| {
         if let Some((mut saved, overflow)) = notes {
             let writer = writer.waiting_for_room(overflow);
-            let run = move || inbound::save_messages(&writer, broker, &args.map, &mut saved);
+            let mut probes = true;
+            let run =
+                move || inbound::save_messages(&writer, broker, &args.map, &mut saved, &mut probes);
             threads.spawn(move || for_ever("saving messages", run));
         }
         for group in &args.sparkplug {
@@ -168,15 +175,23 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             let run = move || outbound::run(node, broker, topic, &mut bookmark);
             threads.spawn(|| for_ever("publishing decisions", run));
         }
-        if let Some(prefix) = &args.state {
-            for turbine in turbines {
-                let run = || turbines::publish_state(watch, broker, prefix, turbine);
-                threads.spawn(move || for_ever("publishing a turbine's state", run));
-            }
+        let publish_state = move |turbine: String| {
+            let Some(prefix) = &args.state else { return };
+            let run = move || turbines::publish_state(watch, broker, prefix, &turbine);
+            threads.spawn(move || for_ever("publishing a turbine's state", run));
+        };
+        turbines.iter().cloned().for_each(publish_state);
+        if may_grow {
+            let run = move || loop {
+                thread::sleep(REGISTER_EVERY);
+                let known = bridge::turbines(node, name, &[])?.into_iter();
+                known.filter(|it| topic(it).is_ok() && ours.add(it)).for_each(publish_state);
+            };
+            threads.spawn(move || for_ever("following the register", run));
         }
         if let Some(prefix) = &args.isolation {
-            let mut isolations = Isolations::of(turbines);
-            let run = move || isolations.follow(writer, watch, broker, prefix);
+            let mut isolations = Isolations::of(ours, watch);
+            let run = move || isolations.follow(writer, broker, prefix);
             threads.spawn(|| for_ever("bringing word of isolation", run));
         }
     });

@@ -111,6 +111,10 @@ impl Saved {
     /// Before the news is saved. If that is cut short, the same messages are then news again, though a
     /// broker that crashed has given them the numbers of old ones that they are like.
     pub fn note_ahead(&mut self) {
+        // No number has shown where the count is. If it went back, news may come as sent before.
+        if self.is_past_queue && self.place != Place::News {
+            self.doubt();
+        }
         self.with_notes(|notes, _| {
             let doubt = notes.doubt.take().map(|id| DOUBTS << 16 | u64::from(id));
             let ahead = Vec::from_iter(doubt.into_iter().chain(notes.jump.take().map(u64::from)));
@@ -156,6 +160,12 @@ impl Saved {
         (self.place, self.is_past_queue) = (Place::Start, false);
     }
 
+    fn doubt(&mut self) {
+        if !std::mem::replace(&mut self.has_doubts, true) {
+            self.notes.iter_mut().for_each(|notes| notes.doubt = Some(self.last_id));
+        }
+    }
+
     pub fn end_queue(&mut self) {
         self.is_past_queue = true;
     }
@@ -179,8 +189,8 @@ impl Saved {
         };
         if let Some(at) = found {
             self.place = Place::Replaying(at);
-            if !message.is_resent && !std::mem::replace(&mut self.has_doubts, true) {
-                self.notes.iter_mut().for_each(|notes| notes.doubt = Some(self.last_id));
+            if !message.is_resent {
+                self.doubt();
             }
             return if self.has_doubts { Verdict::InDoubt } else { Verdict::Old };
         }
@@ -271,6 +281,15 @@ mod tests {
         assert_eq!(life("1:off' 2:on 3:off"), "2:on? 3:off?");
         assert_eq!(life("2:on' 3:off' 4:gale"), "2:on'? 3:off'? 4:gale");
         assert_eq!(life("3:off' 4:gale'"), "");
+    }
+
+    #[test]
+    fn after_a_connection_that_brought_no_number_what_is_sent_again_is_in_doubt() {
+        let saved = &mut Saved::default();
+        connection(saved, "1:off 2:on");
+        connection(saved, "|");
+        saved.note_ahead();
+        assert_eq!(connection(saved, "1:off'"), "1:off'?");
     }
 
     #[test]

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidewatch_fleet::Hash;
@@ -12,7 +13,7 @@ use tidewatch_ledger::{canonical, is_same_name};
 
 use super::broker::{Broker, Delivery, KEEP_ALIVE, Message, OnDisconnect};
 use crate::api::Time;
-use crate::bridge::{IsolationWord, LOOK_EVERY, TurbineState, Watch, Word, Writer};
+use crate::bridge::{IsolationWord, LOOK_EVERY, TurbineState, View, Watch, Word, Writer};
 
 /// A broker that crashes sends no wills, and may come back with what it had retained. So a state
 /// lasts only this long, and is said again several times within it.
@@ -24,6 +25,8 @@ const BACKLOG_MAX: Duration = Duration::from_secs(10);
 const RETAINED_WITHIN: Duration = LOOK_EVERY.saturating_mul(2);
 /// Fewer than the 20 that Mosquitto sends ahead in MQTT 3.1.1.
 const UNACKNOWLEDGED_MAX: usize = 16;
+/// More than a fleet has turbines.
+const WORDS_MAX: usize = 2000;
 
 #[derive(Serialize)]
 struct Notice<'a> {
@@ -72,41 +75,78 @@ fn word_in(message: &Message) -> Result<Word> {
     Ok(Word::Isolated { lockout, after })
 }
 
-/// Each turbine's word, by its name.
-pub struct Isolations(BTreeMap<String, IsolationWord>);
+/// The turbines that the bridge speaks for.
+pub struct Ours {
+    names: Mutex<Vec<String>>,
+    /// They come from the node's register, which may be old.
+    may_grow: bool,
+}
 
-impl Isolations {
-    pub fn of(turbines: &[String]) -> Isolations {
-        Isolations(turbines.iter().map(|it| (it.clone(), IsolationWord::on(it))).collect())
+impl Ours {
+    pub fn new(names: &[String], may_grow: bool) -> Ours {
+        Ours { names: Mutex::new(names.into()), may_grow }
+    }
+
+    fn has(&self, turbine: &str) -> bool {
+        self.names.lock().expect("no holder panics").iter().any(|it| is_same_name(it, turbine))
+    }
+
+    /// Says whether it is new.
+    pub fn add(&self, turbine: &str) -> bool {
+        let is_new = !self.has(turbine);
+        self.names.lock().expect("no holder panics").extend(is_new.then(|| turbine.into()));
+        is_new
+    }
+}
+
+/// Each turbine's word, by its name. That of a stranger is kept in case the register turns out to give
+/// it to this platform, and its retraction is proposed at once, for the node to judge.
+pub struct Isolations<'a> {
+    words: BTreeMap<String, IsolationWord>,
+    ours: &'a Ours,
+    watch: &'a Watch,
+}
+
+impl<'a> Isolations<'a> {
+    pub fn of(ours: &'a Ours, watch: &'a Watch) -> Isolations<'a> {
+        Isolations { words: BTreeMap::new(), ours, watch }
+    }
+
+    fn word_on(&mut self, turbine: &str) -> (&String, &mut IsolationWord) {
+        if !self.words.keys().any(|it| is_same_name(it, turbine)) {
+            self.words.insert(turbine.into(), IsolationWord::on(turbine, self.watch));
+        }
+        self.words.iter_mut().find(|(it, _)| is_same_name(it, turbine)).expect("it was put there")
+    }
+
+    /// Proposes what is due, by the view that `view` gives for each turbine.
+    fn give<'v>(&mut self, writer: &Writer, view: impl Fn(&String) -> Option<&'v View>) {
+        let mut dropped = Vec::new();
+        for (turbine, word) in &mut self.words {
+            if self.ours.has(turbine) {
+                word.give(&writer.node, view(turbine));
+            } else if let Err(why) = word.give_as_a_stranger(&writer.node) {
+                dropped.push((turbine.as_str(), format!("{why:#}")));
+            }
+        }
+        writer.note_dropped(&dropped);
     }
 
     /// A broker that is lost may have taken a retraction with it.
-    pub fn follow(
-        &mut self,
-        writer: &Writer,
-        watch: &Watch,
-        broker: &Broker,
-        prefix: &str,
-    ) -> Result<Infallible> {
-        let failure = self.listen(writer, watch, broker, prefix);
-        for word in self.0.values_mut() {
-            word.lose_plant();
-            word.give(&writer.node, watch.view().as_deref());
-        }
+    pub fn follow(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
+        let failure = self.listen(writer, broker, prefix);
+        let names = self.ours.names.lock().expect("no holder panics").clone();
+        names.iter().for_each(|turbine| self.word_on(turbine).1.lose_plant());
+        let view = self.watch.view();
+        self.give(writer, |_| view.as_deref());
         failure
     }
 
     /// The broker's queue brings the retractions that were made while the bridge was away, and keeps
     /// each until the node has saved it. An old `true` in it is overtaken, here or in the order.
-    fn listen(
-        &mut self,
-        writer: &Writer,
-        watch: &Watch,
-        broker: &Broker,
-        prefix: &str,
-    ) -> Result<Infallible> {
+    fn listen(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
         let session = broker.connect("isolation", OnDisconnect::Queue)?;
-        self.0.values_mut().for_each(IsolationWord::forget);
+        self.words.values_mut().for_each(IsolationWord::forget);
         let (connected, mut subscribed) = (Instant::now(), None);
         let mut unacknowledged = Vec::new();
         loop {
@@ -123,17 +163,16 @@ impl Isolations {
                 subscribed = Some(Instant::now());
             }
             // Until that has come, a `true` may be far from the latest word.
-            let view = watch
+            let view = self
+                .watch
                 .view()
                 .filter(|_| subscribed.is_some_and(|at| at.elapsed() >= RETAINED_WITHIN));
-            for (turbine, word) in &mut self.0 {
-                // After a pause, its retraction or the end of the connection may be right behind it.
-                word.give(&writer.node, view.as_deref().filter(|_| !changed.contains(turbine)));
-            }
+            // After a pause, its retraction or the end of the connection may be right behind it.
+            self.give(writer, |turbine| view.as_deref().filter(|_| !changed.contains(turbine)));
             writer.note_dropped(&dropped);
             unacknowledged.extend(messages.iter().map(|it| it.id).filter(|&id| id != 0));
             // One that the node refuses for good must not have the broker stop sending.
-            let is_owed = self.0.values().any(IsolationWord::owes_retraction);
+            let is_owed = self.words.values().any(IsolationWord::owes_retraction);
             if !is_owed || unacknowledged.len() >= UNACKNOWLEDGED_MAX {
                 unacknowledged.drain(..).try_for_each(|id| session.requests.acknowledge(id))?;
             }
@@ -147,8 +186,12 @@ impl Isolations {
         changed: &mut BTreeSet<String>,
     ) -> Result<()> {
         let named = message.topic.strip_prefix(prefix).unwrap_or_default();
-        let ours = self.0.iter_mut().find(|(turbine, _)| is_same_name(turbine, named));
-        let (turbine, word) = ours.context("that is not one of this bridge's turbines")?;
+        if self.words.len() >= WORDS_MAX {
+            self.words.retain(|turbine, word| self.ours.has(turbine) || word.owes_retraction());
+        }
+        let may_be_ours = self.ours.may_grow && !named.is_empty() && self.words.len() < WORDS_MAX;
+        ensure!(may_be_ours || self.ours.has(named), "that is not one of this bridge's turbines");
+        let (turbine, word) = self.word_on(named);
         let said = word_in(message);
         if word.hear(*said.as_ref().unwrap_or(&Word::NotIsolated)) {
             changed.insert(turbine.clone());

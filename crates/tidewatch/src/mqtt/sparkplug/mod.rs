@@ -60,7 +60,7 @@ impl Group {
 
     pub fn want_birth(&mut self, edge: &str) {
         if let Ok(edge) = self.edge(edge) {
-            edge.wants_birth = true;
+            edge.wants_birth |= edge.born.is_empty();
         }
     }
 

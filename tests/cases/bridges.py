@@ -1,0 +1,462 @@
+#!/usr/bin/env python3
+"""Stories of the bridges beside a node that is old, cut off or full. They are played on the site of edges.py.
+
+    unshare -nm sh -c 'ip link set lo up; python3 bridges.py BIN_DIR [CASE...]'
+"""
+
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import edges
+from edges import SAM, WORDS, start_opcua, trust_the_refused, until, within
+
+CASES = {}
+PLANT = str(Path(__file__).resolve().parents[2] / "examples/plant")
+CONTROLLERS = ("--key", "fleet/people/cat.key", "--key", "fleet/people/cy.key")
+
+
+def case(story):
+    CASES[story.__name__] = story
+    return story
+
+
+def cut(site, node="p001"):
+    host = site.address(node)[0]
+    for way in "-s", "-d":
+        subprocess.run(["iptables", "-A", "INPUT", "-p", "udp", way, host, "-j", "DROP"], check=True)
+
+
+def heal():
+    subprocess.run(["iptables", "-F", "INPUT"], check=True)
+
+
+def reading(site, key, node="p001"):
+    values = site.get(f"/v1/observed?key={key}", node)["values"]
+    return values[0] if values else {}
+
+
+def back_up(site):
+    site.must("backup", "--dir", "fleet/p001", "backup")
+
+
+def restore(site):
+    shutil.rmtree(site.dir / "fleet/p001")
+    (site.dir / "backup").rename(site.dir / "fleet/p001")
+
+
+# The bridge takes its turbines from a register that is not current
+
+
+def register_story(site, disk, link_is_down, bridge_first=True):
+    site.found(4, register=True)
+    site.start_broker()
+    site.bridge_env()
+    back_up(site)
+    if disk == "kept":
+        site.end("p001", signal.SIGTERM)
+    (site.dir / "more").mkdir()
+    (site.dir / "more/turbines.csv").write_text(f"name,latitude,longitude,platform,needs_isolation\nT050,54.3,6.5,p001,{str(disk != 'kept').lower()}\n")
+    site.must("register", "change", "--register", "more", *CONTROLLERS, node="p002")
+    site.must("lockout", "T050", *SAM, node="p002")
+    site.must("dispatch", "T050", "C3", *SAM, node="p002")
+    lockout = site.get("/v1/lockouts/T050", "p002")["lockout"]["id"]
+    if disk != "kept":
+        site.get("/v1/lockouts")
+        site.start_bridge(*WORDS)
+        site.say("T050", lockout, True)
+        until("the plant's word", lambda: site.is_safe("T050", "p002"))
+        site.end("bridge")
+        site.end("p001")
+        restore(site) if disk == "restored" else shutil.rmtree(site.dir / "fleet/p001/data")
+    if link_is_down:
+        cut(site)
+    # As at a boot: the node, and then the bridge.
+    site.start("p001")
+    if not bridge_first:
+        site.await_live("p001")
+    site.start_bridge(*WORDS)
+    heal()
+    site.await_live("p001")
+    time.sleep(3)
+    site.say("T050", lockout, False)
+    if within(20, lambda: not site.is_safe("T050", "p002")):
+        return True, "the plant's NOT isolated was ordered"
+    permit, _ = site.call("GET", "/v1/lockouts/T050/permit", node="p002")
+    why = [line for line in site.log("bridge").splitlines() if "dropped" in line][-1:]
+    return False, f"20 s after the plant said NOT isolated, live p001 and p002 say safe_to_board={site.is_safe('T050')}, {site.is_safe('T050', 'p002')}; the permit is {permit}. Bridge: {why}"
+
+
+@case
+def retraction_after_a_restore(site):
+    return register_story(site, "restored", False)
+
+
+@case
+def retraction_after_a_restore_in_a_cut(site):
+    return register_story(site, "restored", True)
+
+
+@case
+def retraction_after_an_empty_disk(site):
+    return register_story(site, "empty", False)
+
+
+@case
+def retraction_after_a_plain_outage(site):
+    return register_story(site, "kept", False)
+
+
+@case
+def retraction_after_a_plain_outage_and_a_slow_link(site):
+    return register_story(site, "kept", True)
+
+
+@case
+def control_bridge_starts_once_the_node_is_live(site):
+    return register_story(site, "restored", False, False)
+
+
+# Marking a source stale writes back what a node that is not current holds
+
+
+def start_turbine(site):
+    host = f"{site.block}.202"
+    site.spawn("turbine", [sys.executable, PLANT + "/turbine.py", ".", host, 4841])
+    until("the turbine", lambda: "listening" in site.log("turbine"))
+    return f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{host}:4841/'\n"
+
+
+def tell(site, who, line):
+    site.running[who].stdin.write(line.encode() + b"\n")
+    site.running[who].stdin.flush()
+
+
+def old_disk_story(site, protocol, restores, link_is_late=True):
+    site.found(4)
+    if protocol == "opcua":
+        key = "p001/T042/WROT/RotSpd"
+        settings = start_turbine(site) + "nodes = ['nsu=urn:example:wind;s=WROT']"
+        start = lambda: start_opcua(site, settings)
+        start()
+        trust_the_refused(site)
+    else:
+        key = "p001/wind/gateway/T042/RotSpd"
+        site.start_broker()
+        start = lambda: site.start_bridge("--sparkplug", "wind")
+        start()
+        site.spawn("turbine", [sys.executable, PLANT + "/edge_node.py", *site.broker_at])
+    until("a reading", lambda: reading(site, key).get("value"))
+    tell(site, "turbine", "RotSpd 0.0" if protocol == "opcua" else "0.0")
+    until("0", lambda: reading(site, key).get("value") == 0)
+    back_up(site)
+    tell(site, "turbine", "RotSpd 14.5" if protocol == "opcua" else "14.5")
+    until("14.5 everywhere", lambda: all(reading(site, key, it).get("value") == 14.5 for it in site.nodes))
+    time.sleep(4)
+    for name in ["opcua" if protocol == "opcua" else "bridge", "p001", "turbine"]:
+        site.end(name)
+    if restores:
+        restore(site)
+    if link_is_late:
+        cut(site)
+    site.start("p001")
+    start()
+    time.sleep(4)
+    heal()
+    site.await_live("p001")
+    time.sleep(15)
+    shown = {it: (lambda r: (r.get("value"), r.get("quality")))(reading(site, key, it)) for it in site.nodes}
+    return all(value == 14.5 for value, _ in shown.values()), f"the last saved reading was 14.5, and the nodes show {shown}"
+
+
+@case
+def opcua_writes_back_a_backups_reading(site):
+    return old_disk_story(site, "opcua", True)
+
+
+@case
+def sparkplug_writes_back_a_backups_reading(site):
+    return old_disk_story(site, "sparkplug", True)
+
+
+@case
+def control_opcua_plain_restart(site):
+    return old_disk_story(site, "opcua", False)
+
+
+@case
+def control_sparkplug_plain_restart(site):
+    return old_disk_story(site, "sparkplug", False)
+
+
+def empty_disk_story(site, empties, edge_lives):
+    site.found(4)
+    key = "p001/wind/gateway/T042/RotSpd"
+    site.start_broker()
+    work = ("--sparkplug", "wind", "--stale-after", "0")
+    site.start_bridge(*work)
+    site.spawn("turbine", [sys.executable, PLANT + "/edge_node.py", *site.broker_at])
+    until("a reading", lambda: reading(site, key).get("value"))
+    tell(site, "turbine", "0.0")
+    until("0", lambda: all(reading(site, key, it).get("value") == 0 for it in site.nodes))
+    time.sleep(4)
+    site.end("bridge")
+    site.end("p001")
+    tell(site, "turbine", "14.5") if edge_lives else site.end("turbine")
+    time.sleep(1)
+    if empties:
+        shutil.rmtree(site.dir / "fleet/p001/data")
+    cut(site)
+    site.start("p001")
+    site.start_bridge(*work)
+    time.sleep(4)
+    heal()
+    site.await_live("p001")
+    time.sleep(20)
+    it = reading(site, key, "p002")
+    return it["quality"] == "stale" or it["value"] == 14.5, f"the edge node {'is at 14.5' if edge_lives else 'is dead'}, and p002 shows {it}"
+
+
+@case
+def sparkplug_dead_edge_stays_good(site):
+    return empty_disk_story(site, True, False)
+
+
+@case
+def sparkplug_no_rebirth_is_asked(site):
+    return empty_disk_story(site, True, True)
+
+
+@case
+def control_sparkplug_dead_edge_same_disk(site):
+    return empty_disk_story(site, False, False)
+
+
+@case
+def control_sparkplug_rebirth_same_disk(site):
+    return empty_disk_story(site, False, True)
+
+
+# ... and what other writers have under its prefix
+
+
+def neighbour_story(site, source):
+    """The two examples of docs/mqtt.md and docs/opcua.md, side by side. The OPC UA server is off."""
+    site.found(1)
+    start_opcua(site, f"[[source]]\nname = '{source}'\nurl = 'opc.tcp://{site.block}.202:4841/'\nnodes = ['nsu=urn:example:wind;s=WROT']")
+    keys = [f"p001/T042/meter{n}" for n in range(50)]
+    lost, marked, n, end = [], 0, 0, time.monotonic() + 30
+    while time.monotonic() < end:
+        n += 1
+        status, _ = site.call("POST", "/v1/observed", {"updates": [{"key": key, "set": n, "quality": "good"} for key in keys]})
+        assert status == 200
+        time.sleep(0.03)
+        it = reading(site, keys[0])
+        marked += it["quality"] == "stale"
+        if it["value"] != n:
+            lost.append((n, it["value"], it["quality"]))
+    return not lost and not marked, f"of {n} saved writes, {marked} were read back as stale, and {len(lost)} with an older value (saved, read): {lost[:4]}"
+
+
+@case
+def opcua_overwrites_another_writer(site):
+    return neighbour_story(site, "T042")
+
+
+@case
+def control_opcua_source_of_another_name(site):
+    return neighbour_story(site, "T043")
+
+
+# Two variables of one browse name
+
+TWO = """
+import asyncio, sys
+sys.path.insert(0, sys.argv[1])
+from asyncua import Server, ua
+from certificate import key_and_certificate
+async def main(host):
+    server = Server()
+    await server.init()
+    server.set_endpoint(f"opc.tcp://{host}:4841/")
+    await server.set_application_uri("urn:example:turbine")
+    key, certificate = await key_and_certificate(".", "turbine", host)
+    await server.load_certificate(certificate)
+    await server.load_private_key(key)
+    server.set_security_policy([ua.SecurityPolicyType.Basic256Sha256_SignAndEncrypt])
+    space = await server.register_namespace("urn:example:wind")
+    for part, value in [("Gearbox", 140.0), ("Nacelle", 21.0)]:
+        folder = await server.nodes.objects.add_object_with_id(ua.NodeId(part, space), ua.QualifiedName(part, space))
+        await folder.add_variable_with_id(ua.NodeId(part + ".Temp", space), ua.QualifiedName("Temp", space), ua.Variant(value, ua.VariantType.Double))
+    async with server:
+        print("listening", flush=True)
+        await asyncio.sleep(200)
+asyncio.run(main(sys.argv[2]))
+"""
+
+
+def namesake_story(site, *nodes):
+    site.found(1)
+    host = f"{site.block}.202"
+    site.spawn("turbine", [sys.executable, "-c", TWO, PLANT, host])
+    until("the turbine", lambda: "listening" in site.log("turbine"), 30)
+    start_opcua(site, f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{host}:4841/'\nnodes = {['nsu=urn:example:wind;s=' + it for it in nodes]}")
+    trust_the_refused(site)
+    until("the bridge", lambda: "subscribed" in site.log("opcua"))
+    time.sleep(4)
+    shown = {it["key"]: (it["value"], it.get("quality")) for it in site.get("/v1/observed?prefix=p001/")["values"]}
+    return {140, 21} <= {value for value, _ in shown.values()}, f"the gearbox is at 140 and the nacelle at 21. The node has {shown}"
+
+
+@case
+def opcua_two_variables_share_a_key(site):
+    return namesake_story(site, "Gearbox.Temp", "Nacelle.Temp")
+
+
+@case
+def control_opcua_their_folders(site):
+    return namesake_story(site, "Gearbox", "Nacelle")
+
+
+# A removal counts as a retraction
+
+
+def motion(site, name, *act):
+    site.must("motion", "draft", name, *act, "--via", "p002", node="p002")
+    for n in 1, 2:
+        site.must("motion", "approve", name, "--key", f"fleet/stewards/steward{n}.key", "--genesis", "fleet/genesis.json")
+    site.must("motion", "propose", name, node="p002")
+
+
+def readmission_story(site, saw_false):
+    site.found(5, register=True)
+    settings = start_turbine(site) + "isolated = 'nsu=urn:example:wind;s=Isolated'"
+    if not saw_false:
+        tell(site, "turbine", "Isolated true")
+    start_opcua(site, settings)
+    trust_the_refused(site)
+    time.sleep(5)
+    site.crew_sent("T042", "C3")
+    tell(site, "turbine", "Isolated true")
+    until("the plant's word", lambda: site.is_safe("T042", "p002"))
+    motion(site, "out.json", "remove", "p001")
+    retraction = site.get("/v1/lockouts/T042", "p002")["lockout"]["retraction"]
+    assert retraction and not site.is_safe("T042", "p002")
+    time.sleep(8)
+    site.must("new", "key", "--dir", "fleet/p001")
+    motion(site, "in.json", "readmit", "p001", "fleet/p001/next.key.pub")
+    time.sleep(3)
+    site.await_live("p001")
+    if within(15, lambda: site.is_safe("T042", "p002")):
+        return False, f"the removal was retraction {retraction}. The boolean never changed, and nobody spoke, yet T042 is safe to board again"
+    return True, "T042 stays unsafe after the readmission"
+
+
+@case
+def opcua_answers_a_removal(site):
+    return readmission_story(site, True)
+
+
+@case
+def control_opcua_that_never_read_false(site):
+    return readmission_story(site, False)
+
+
+# NOT isolated at a node whose disk is full
+
+
+def full_disk_story(site, fills):
+    site.found(4, register=True)
+    site.end("p001", signal.SIGTERM)
+    data = site.dir / "fleet/p001/data"
+    data.rename(data.with_name("was"))
+    data.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m,mode=700", "tmpfs", data], check=True)
+    try:
+        shutil.copytree(data.with_name("was"), data, dirs_exist_ok=True)
+        site.start("p001")
+        site.await_live("p001")
+        site.start_broker()
+        site.start_bridge(*WORDS)
+        lockout = site.crew_sent("T042", "C3")
+        site.say("T042", lockout, True)
+        until("the plant's word", lambda: site.is_safe("T042"))
+        if fills:
+            subprocess.run(["dd", "if=/dev/zero", f"of={data}/filler", "bs=4k"], capture_output=True)
+            until("the disk to fail", lambda: site.call("POST", "/v1/turbines/T044/isolation", {"isolated": False})[0] == 503
+                  or site.get("/v1/status").get("disk_failure"))
+        site.say("T042", lockout, False)
+        time.sleep(5)
+        said = site.command("isolated", "T042", "--no-longer", node="p001")
+        status, state = site.get("/v1/status"), site.state("T042")
+        here = site.get("/v1/lockouts/T042").get("safe_to_board")
+        permit = site.call("GET", "/v1/lockouts/T042/permit")[0]
+        return not state["safe_to_board"], (
+            f"5 s after the plant said NOT isolated p001 is {status['state']}, safe_to_board is {here} there and {site.is_safe('T042', 'p002')} at p002, "
+            f"its permit is {permit}, and the bridge's own topic says {state['safe_to_board']}. The operator's command: {said[0]} {said[1].splitlines()[-1:]}")
+    finally:
+        subprocess.run(["umount", "-l", data])
+
+
+@case
+def bridge_says_safe_while_it_owes_a_retraction(site):
+    return full_disk_story(site, True)
+
+
+@case
+def control_retraction_that_is_saved(site):
+    return full_disk_story(site, False)
+
+
+# A new message is taken for a replay
+
+
+def replay_story(site, broker_ends, pauses):
+    site.found(1)
+    site.start_broker()
+    site.start_bridge("--map", "scada/=p001/")
+    say = lambda word: site.publish("scada/brake", word.encode(), "-q", "1")
+    site.running["broker"].send_signal(signal.SIGUSR1)
+    until("the broker to save", (site.dir / "mosquitto.db").exists)
+    for word in "released", "applied":
+        say(word)
+        until(word, lambda: site.value("p001/brake") == word)
+    time.sleep(1)
+    site.end("broker", broker_ends)
+    site.start_broker()
+    until("the bridge", lambda: site.log("bridge").count("subscribed") == 2)
+    time.sleep(1)
+    if pauses:
+        # The bridge's own connection, and no other, loses its packets for a while.
+        rows = [line.split() for line in open("/proc/net/tcp")][1:]
+        [port] = [str(int(it[1].split(":")[1], 16)) for it in rows if it[2].endswith(":075B") and it[3] == "01"]
+        for way in "--sport", "--dport":
+            subprocess.run(["iptables", "-A", "INPUT", "-p", "tcp", way, port, "-j", "DROP"], check=True)
+    say("released")
+    if pauses:
+        until("the bridge", lambda: site.log("bridge").count("subscribed") == 3)
+    within(10, lambda: site.value("p001/brake") == "released")
+    return site.value("p001/brake") == "released", f"the plant's last word was 'released', and the node has {site.value('p001/brake')!r}; malformed: {site.value('p001/mqtt/malformed')}"
+
+
+@case
+def new_message_taken_for_a_replay(site):
+    return replay_story(site, signal.SIGKILL, True)
+
+
+@case
+def control_replay_no_broken_connection(site):
+    return replay_story(site, signal.SIGKILL, False)
+
+
+@case
+def control_replay_no_broker_crash(site):
+    return replay_story(site, signal.SIGTERM, True)
+
+
+if __name__ == "__main__":
+    edges.CASES = CASES
+    sys.exit(edges.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)
