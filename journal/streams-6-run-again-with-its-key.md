@@ -12,6 +12,6 @@ key can't pass for a lock on a new lockout. A failure speaks only for this run, 
 `a_signed_command_that_is_run_again_with_its_key_gives_its_own_decision_and_no_other`.
 
 A relative was left at first. After the node had lost its disk, the repeat of a final lockout said only REFUSED. A refusal under a given key now adds that
-an earlier run may have proposed it (`a_repeat_that_is_refused_on_a_new_disk_says_that_the_first_run_may_have_done_it`). It still exits 3, since a first run looks the same.
+an earlier run may have proposed it (`a_repeat_on_a_new_disk_is_final_and_a_refusal_says_that_an_earlier_run_may_have_done_it`). It still exits 3, since a first run looks the same.
 
 **Cost.** One more read for a command that is given a key.

@@ -12,7 +12,8 @@ use crate::consent::SIGNATURES_MAX;
 use crate::lockouts::LOCKS_MAX;
 use crate::names::{self, NAME_BYTES_MAX};
 use crate::{
-    CLOCK_ERROR_MAX, Consent, Decision, PersonalSignature, Retracted, VOUCHED_SNAPSHOTS_MAX,
+    CLOCK_ERROR_MAX, Consent, Decision, KeyHash, PersonalSignature, Retracted,
+    VOUCHED_SNAPSHOTS_MAX,
 };
 
 /// An everyday proposal takes about 120 bytes, and 90 to 150 more with a person's signature.
@@ -21,8 +22,8 @@ pub const PROPOSAL_BYTES_MAX: usize = 2048;
 /// An expulsion alone may be larger, since it convicts every forker at once.
 pub const EXPULSION_BYTES_MAX: usize = Evidence::BYTES_MAX + PROPOSAL_BYTES_MAX;
 
-/// A proposal's origin, time and signature.
-const ENVELOPE_BYTES_MAX: usize = 100;
+/// A proposal's origin, time, idempotency key and signature.
+const ENVELOPE_BYTES_MAX: usize = 116;
 /// What a forward's request has beside the proposal in it. With its envelope, it still fits any event.
 const FORWARD_BYTES_MAX: usize = 64;
 const REQUEST_BYTES_MAX: usize = PROPOSAL_BYTES_MAX - ENVELOPE_BYTES_MAX;
@@ -177,6 +178,7 @@ pub struct Origin {
 pub struct Proposal {
     origin: Origin,
     made: Timestamp,
+    key: Option<KeyHash>,
     request: Request,
     signature: Signature,
 }
@@ -189,8 +191,20 @@ impl Proposal {
         made: Timestamp,
         request: Request,
     ) -> Proposal {
-        let unsigned = Proposal { origin, made, request, signature: Signature([0; 64]) };
-        unsigned.signed_with(crypto, key)
+        Proposal::sign_once(crypto, key, origin, made, request, None)
+    }
+
+    /// Of its author's proposals with one `idempotency_key`, all but the first are refused.
+    pub fn sign_once(
+        crypto: &Crypto,
+        key: &SecretKey,
+        origin: Origin,
+        made: Timestamp,
+        request: Request,
+        idempotency_key: Option<KeyHash>,
+    ) -> Proposal {
+        let signature = Signature([0; 64]);
+        Proposal { origin, made, key: idempotency_key, request, signature }.signed_with(crypto, key)
     }
 
     /// The same proposal, with the same id, for an author whose key has changed.
@@ -218,7 +232,10 @@ impl Proposal {
 
     /// Covers all but the signature, so that a second signature can't make a second decision.
     pub fn id(&self) -> Hash {
-        Hash::of("proposal", &(self.origin, self.made, &self.request))
+        match self.key {
+            None => Hash::of("proposal", &(self.origin, self.made, &self.request)),
+            Some(key) => Hash::of("keyed proposal", &(self.origin, self.made, key, &self.request)),
+        }
     }
 
     pub fn origin(&self) -> Origin {
@@ -232,6 +249,11 @@ impl Proposal {
     /// By its author's clock.
     pub fn made(&self) -> Timestamp {
         self.made
+    }
+
+    /// Its idempotency key. A retraction repeats nothing: the turbine may have been isolated since.
+    pub fn key(&self) -> Option<KeyHash> {
+        self.key.filter(|_| !matches!(self.decision(), Decision::Retraction(_)))
     }
 
     pub fn request(&self) -> &Request {

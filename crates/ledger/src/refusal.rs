@@ -130,6 +130,11 @@ pub enum Refusal {
          name another member, or a later time for it to lapse"
     )]
     ProposerBarred,
+    #[error(
+        "a request with the same idempotency key was judged at position {position}, and that \
+         verdict stands: it may have been GRANTED. Repeat the request to get its record"
+    )]
+    Repeated { position: u64 },
 }
 
 impl Refusal {
@@ -189,6 +194,7 @@ impl Refusal {
             Refusal::NoSuchOffer => "no_such_offer",
             Refusal::SameNode => "same_node",
             Refusal::ProposerBarred => "proposer_barred",
+            Refusal::Repeated { .. } => "repeated",
         }
     }
 

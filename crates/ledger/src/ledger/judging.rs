@@ -116,6 +116,9 @@ impl Ledger {
             verdict = verdict.and(Err(Refusal::KeyReplaced));
         }
         let is_granted = verdict.is_ok();
+        if is_granted || forwarded_by.is_none() {
+            self.work.repeats.insert(proposal, self.position() + 1, forwarded_by.is_some());
+        }
         entries.extend(self.record(&case, proposal, verdict));
         if let Some(withdrawn) = enclosed.as_ref().filter(|_| is_granted) {
             // Only its author's word may spend an origin: on the withdrawal, or within it.
@@ -123,6 +126,7 @@ impl Ledger {
                 self.work.forwarded.insert(withdrawn, via);
             } else if withdrawn.author() == proposal.author() || withdrawn.verify(crypto, before) {
                 self.watermarks.mark(withdrawn.origin(), withdrawn.made());
+                self.work.repeats.insert(withdrawn, self.position() + 1, false);
             } else {
                 self.work.withdrawn.insert(withdrawn, proposal.author());
             }
@@ -167,6 +171,7 @@ impl Ledger {
             _ => Ok(()),
         };
         self.roster().active(case.author).ok_or(Refusal::NotAMember)?;
+        self.ensure_first(proposal)?;
         approvals?;
         if proposal.has_expired(case.time) {
             return Err(Refusal::Expired);
@@ -176,6 +181,11 @@ impl Ledger {
         }
         self.ensure_signed(case)?;
         self.effect(case)
+    }
+
+    fn ensure_first(&self, proposal: &Proposal) -> Result<(), Refusal> {
+        let first = self.work.repeats.first(proposal);
+        first.map_or(Ok(()), |position| Err(Refusal::Repeated { position }))
     }
 
     pub(super) fn ensure_signed(&self, case: &Case) -> Result<(), Refusal> {
@@ -239,6 +249,7 @@ impl Ledger {
                 if self.is_spent(enclosed) || self.work.has_spent_signature(&case.of(enclosed)) {
                     return Err(Refusal::TooLate { decision: enclosed.id() });
                 }
+                self.ensure_first(enclosed)?;
                 Ok(Effect::Withdrawal)
             }
             _ => self.work.rule(case).map(Effect::Work),

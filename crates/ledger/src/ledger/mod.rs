@@ -16,7 +16,7 @@ use crate::membership::{Expulsion, Membership};
 use crate::merkle::Peaks;
 use crate::watermarks::Watermarks;
 use crate::work::Work;
-use crate::{Checkpoint, Lockout, Offer, Origin, Proposal, Readiness, Register, Vouches};
+use crate::{Checkpoint, KeyHash, Lockout, Offer, Origin, Proposal, Readiness, Register, Vouches};
 
 /// A winner's time is that of the round before it, so its proposals are a little later. Agreed
 /// time goes up to meet those that are no later than this. Any other is from a wrong clock.
@@ -189,6 +189,11 @@ impl Ledger {
             || Some(proposal.made()) <= self.watermarks.horizon(&proposal.origin())
             || self.work.withdrawn.contains(proposal)
             || self.work.forwarded.contains(proposal)
+    }
+
+    /// Where a member's proposal with this idempotency key was judged, if that was lately.
+    pub fn position_under(&self, author: MemberId, key: KeyHash) -> Option<u64> {
+        self.work.repeats.position(author, key)
     }
 
     pub fn may_forward(&self, member: MemberId) -> bool {

@@ -16,6 +16,7 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, Roster, Timestamp};
 use self::retakes::Retakes;
 use crate::forwarded::Forwarded;
 use crate::lockouts::{self, Lockouts};
+use crate::repeats::Repeats;
 use crate::spent::Spent;
 use crate::withdrawn::Withdrawn;
 use crate::{
@@ -42,6 +43,7 @@ pub(crate) struct Work {
     pub withdrawn: Withdrawn,
     pub retakes: Retakes,
     pub forwarded: Forwarded,
+    pub repeats: Repeats,
     /// If this one was refounded. People go on signing for the first, so that a lock that was
     /// pending there still holds here.
     pub first_fleet: Option<Hash>,
@@ -95,9 +97,10 @@ impl Work {
             withdrawn,
             retakes,
             forwarded,
+            repeats,
             first_fleet,
         } = self;
-        (lockouts, offers, spent, withdrawn, retakes, forwarded, first_fleet)
+        (lockouts, offers, spent, withdrawn, retakes, forwarded, repeats, first_fleet)
     }
 
     /// A small copy, on which to try what concerns one lockout.

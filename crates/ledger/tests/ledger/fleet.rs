@@ -7,7 +7,7 @@ use tidewatch_fleet::{
     SignedClaim, StartId, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{
-    Act, Approved, Certificate, Decision, Entry, Grant, Ledger, Motion, Origin, Proposal,
+    Act, Approved, Certificate, Decision, Entry, Grant, KeyHash, Ledger, Motion, Origin, Proposal,
     Refounding, Refusal, Request, Retracted, Succession,
 };
 
@@ -58,6 +58,13 @@ impl Fleet {
     pub fn sign_request(&mut self, author: u16, request: Request) -> Proposal {
         self.sequence += 1;
         self.sign_request_as(author, u64::MAX, self.sequence - 1, request)
+    }
+
+    pub fn sign_once(&mut self, author: u16, key: &str, decision: Decision) -> Proposal {
+        let plain = self.sign(author, decision);
+        let secret = secret_of(&self.ledger.roster().members[usize::from(author)].key);
+        let (request, key) = (plain.request().clone(), Some(KeyHash::of(key)));
+        Proposal::sign_once(&self.crypto, &secret, plain.origin(), self.time, request, key)
     }
 
     pub fn sign_as(&self, author: u16, start: u64, sequence: u64, decision: Decision) -> Proposal {

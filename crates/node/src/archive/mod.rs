@@ -25,9 +25,9 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Roster};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, MemberId, Roster};
 use tidewatch_ledger::merkle::{Peaks, Subtree};
-use tidewatch_ledger::{Certificate, Decision, Entry, Proposal, Succession};
+use tidewatch_ledger::{Certificate, Decision, Entry, KeyHash, Proposal, Refusal, Succession};
 
 use self::backfill::Backfill;
 use self::census::Census;
@@ -106,6 +106,8 @@ pub struct Archive {
     /// How many ids it has found or has been given since, by their first two bytes.
     filed: Vec<u32>,
     rivals: Rivals,
+    /// The member whose idempotency keys are taken from the entries.
+    pub(crate) owner: Option<MemberId>,
 }
 
 impl Archive {
@@ -128,6 +130,7 @@ impl Archive {
             mishaps: 0,
             filed: Vec::new(),
             rivals: Rivals::default(),
+            owner: None,
         };
         archive.reopen_unfiled();
         archive
@@ -181,7 +184,15 @@ impl Archive {
 
     /// What to propose with under this key. The node must be given it before any later report.
     pub fn recall(&self, idempotency_key: String) -> Idempotency {
-        let earlier: Option<Keyed> = self.tables.get(Key::Idempotency(&idempotency_key));
+        let key = KeyHash::of(&idempotency_key);
+        let earlier: Option<Keyed> = self.tables.get(Key::Idempotency(key));
+        // What is noted here may itself be a repeat, which was made on a new disk.
+        let first = earlier.and_then(|it| match self.entry(&it.id)?.refusal? {
+            Refusal::Repeated { position } => self.entry_at(position),
+            _ => None,
+        });
+        let first = first.filter(|it| it.proposal.key() == Some(key));
+        let earlier = first.map(|it| Keyed::of(&it.proposal)).or(earlier);
         let proposal = earlier.and_then(|it| self.tables.get(Key::Proposed(&it.id)));
         Idempotency { key: idempotency_key, earlier, proposal }
     }
@@ -227,6 +238,11 @@ impl Archive {
     /// How many entries of the order are not here.
     pub fn missing(&self) -> u64 {
         self.missing_of(self.order.size())
+    }
+
+    /// Moves an entry that is missing to the front of the queue.
+    fn hurry(&mut self, position: u64) {
+        let _ = self.page(position - 1, 1);
     }
 
     fn positions(&self) -> Range<u64> {

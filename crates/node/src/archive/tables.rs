@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewatch_fleet::{Epoch, Hash, codec};
-use tidewatch_ledger::Origin;
 use tidewatch_ledger::merkle::Subtree;
+use tidewatch_ledger::{KeyHash, Origin};
 
 use super::Keyed;
 use crate::{IRREPLACEABLE, Store};
@@ -32,7 +32,7 @@ pub enum Key<'a> {
     Unfiled,
     Certificate,
     Succession(Epoch),
-    Idempotency(&'a str),
+    Idempotency(KeyHash),
     /// Our own proposal with this id, which has an idempotency key.
     Proposed(&'a Hash),
     Absentees,
@@ -58,7 +58,7 @@ impl Key<'_> {
             Key::Unfiled => b"u".into(),
             Key::Certificate => b"c".into(),
             Key::Succession(epoch) => [b"s".as_slice(), &epoch.to_be_bytes()].concat(),
-            Key::Idempotency(key) => short(IDEMPOTENCY, &Hash::of("idempotency key", key)),
+            Key::Idempotency(key) => [[IDEMPOTENCY].as_slice(), &key.0].concat(),
         }
     }
 }

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewatch_fleet::{Hash, Now, SignedClaim, codec};
 use tidewatch_ledger::merkle::Peaks;
-use tidewatch_ledger::{Certificate, Chain, Entry, Proposal};
+use tidewatch_ledger::{Certificate, Chain, Entry, KeyHash, Proposal};
 use tidewatch_mesh::fetch::{Receipt, Request, Verdict};
 
 use super::tables::Key;
@@ -30,6 +30,8 @@ pub enum Task {
     Remember(String, Keyed),
     /// Of this node's own proposals, which have been judged.
     Find(Vec<Hash>),
+    /// A client waits for the entry at this position.
+    Hurry(u64),
     /// Proposals whose origins are spent, to be compared with what the order holds there.
     Compare(Vec<Arc<Proposal>>),
     /// A peer's answer, to be checked and kept.
@@ -90,7 +92,7 @@ impl Archive {
             }
             Task::Chain(chain) => chain.successions().iter().for_each(|it| self.succeed(it)),
             Task::Remember(key, keyed) => {
-                self.tables.put(Key::Idempotency(&key), &keyed);
+                self.tables.put(Key::Idempotency(KeyHash::of(&key)), &keyed);
                 return Some(Report::Remembered(key));
             }
             Task::Keep(Kept { key, value }) => self.tables.put_bytes(&key, &value),
@@ -98,6 +100,7 @@ impl Archive {
                 ids.retain(|id| matches!(self.find(id), Ok(Some(_))));
                 return Some(Report::Found(ids));
             }
+            Task::Hurry(position) => self.hurry(position),
             Task::Compare(proposals) => proposals.iter().for_each(|it| self.compare(it)),
             Task::Absorb(receipt, packed) => {
                 let verdict = self.take_answer(receipt.want, &packed);

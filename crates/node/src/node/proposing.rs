@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Now, StartId, Timestamp};
 use tidewatch_ledger::{
-    CLOCK_ERROR_MAX, Decision, Entry, Invalid, Ledger, Memory, Origin, Proposal, Refusal, Request,
-    SEQUENCE_WINDOW, Signer,
+    CLOCK_ERROR_MAX, Decision, Entry, Invalid, KeyHash, Ledger, Memory, Origin, Proposal, Refusal,
+    Request, SEQUENCE_WINDOW, Signer,
 };
 
 use super::Node;
@@ -42,6 +42,11 @@ pub enum ProposeError {
          this fleet. Check who is aboard before you ask again, under a new key"
     )]
     LeftOut(Hash),
+    #[error(
+        "this idempotency key is of the decision at position {0}, which this node is still \
+         fetching. Ask again"
+    )]
+    Fetching(u64),
     #[error("this node has too many proposals pending; try again once some are final")]
     Overloaded,
     #[error("this node can't save anything, so it takes no proposals: {0}")]
@@ -201,15 +206,21 @@ impl Node {
     ) -> Result<Hash, ProposeError> {
         request.validate()?;
         self.mend_log(out);
-        if let Some(earlier) = idempotency.as_ref().map_or(Ok(None), |it| self.earlier(it))? {
-            let copy = idempotency.and_then(|it| it.proposal);
+        let earlier = idempotency.as_ref().map_or(Ok(None), |it| self.earlier(it, out));
+        if let Decision::Retraction(_) = request.decision
+            && !matches!(earlier, Ok(Some(it)) if self.still_stands(it, &request.decision))
+        {
+            // A key that is in use goes on naming its first decision.
+            let key = idempotency.map(|it| it.key).filter(|_| earlier == Ok(None));
+            return self.retract(now, request, key, out);
+        }
+        if let Some(earlier) = earlier? {
+            let pooled = || self.own_pending().find(|it| it.id() == earlier.id).cloned();
+            let copy = idempotency.and_then(|it| it.proposal).or_else(pooled);
             if let Some(copy) = copy.filter(|_| earlier.was_for(&request.decision)) {
                 self.reopen(copy, out);
             }
             return self.repeat(earlier, &request, out);
-        }
-        if let Decision::Retraction(_) = request.decision {
-            return self.retract(now, request, idempotency.map(|it| it.key), out);
         }
         if let Some(failure) = &self.log.failure {
             return Err(ProposeError::Disk(failure.clone()));
@@ -294,8 +305,8 @@ impl Node {
         out: &mut Vec<Effect>,
     ) -> Hash {
         let (origin, made) = self.next_origin(now, &request.decision);
-        let crypto = &self.agreement.crypto;
-        let proposal = Arc::new(Proposal::sign(crypto, &self.key, origin, made, request));
+        let (crypto, key) = (&self.agreement.crypto, idempotency_key.as_deref().map(KeyHash::of));
+        let proposal = Arc::new(Proposal::sign_once(crypto, &self.key, origin, made, request, key));
         let id = proposal.id();
         self.proposals.keys.extend(idempotency_key.clone().map(|key| (key, Keyed::of(&proposal))));
         self.log.append(
@@ -397,18 +408,40 @@ impl Node {
     }
 
     /// The decision that was made under an idempotency key.
-    pub fn recall(&self, idempotency: &Idempotency) -> Result<Option<Hash>, ProposeError> {
-        Ok(self.earlier(idempotency)?.map(|earlier| earlier.id))
+    pub fn recall(
+        &self,
+        idempotency: &Idempotency,
+        out: &mut Vec<Effect>,
+    ) -> Result<Option<Hash>, ProposeError> {
+        Ok(self.earlier(idempotency, out)?.map(|earlier| earlier.id))
     }
 
-    fn earlier(&self, idempotency: &Idempotency) -> Result<Option<Keyed>, ProposeError> {
-        match self.proposals.keys.get(&idempotency.key).copied().or(idempotency.earlier) {
+    /// What this disk has not noted, the fleet may have: in the order, or pending.
+    fn earlier(
+        &self,
+        idempotency: &Idempotency,
+        out: &mut Vec<Effect>,
+    ) -> Result<Option<Keyed>, ProposeError> {
+        let key = KeyHash::of(&idempotency.key);
+        let pending = || self.own_pending().find(|it| it.key() == Some(key)).map(Keyed::of);
+        let noted = self.proposals.keys.get(&idempotency.key).copied().or(idempotency.earlier);
+        match noted.or_else(pending) {
             Some(earlier) if earlier.is_left_out => Err(ProposeError::LeftOut(earlier.id)),
+            None if let Some(position) = self.ledger().position_under(self.me, key) => {
+                out.push(Effect::Archive(Task::Hurry(position)));
+                Err(ProposeError::Fetching(position))
+            }
             earlier => Ok(earlier),
         }
     }
 
-    /// Takes back a proposal that damage took from the log. Peers may have it, so it keeps its id.
+    /// From the log, or from a neighbour.
+    fn own_pending(&self) -> impl Iterator<Item = &Proposal> {
+        let pooled = self.pool.proposals().map(|(it, _)| it.as_ref());
+        self.proposals.open().chain(pooled.filter(|it| it.author() == self.me))
+    }
+
+    /// Takes back a proposal that the log has lost. Peers may have it, so it keeps its id.
     fn reopen(&mut self, proposal: Proposal, out: &mut Vec<Effect>) {
         let id = proposal.id();
         if !self.proposals.open.contains_key(&id) && !self.ledger().is_spent(&proposal) {

@@ -39,6 +39,7 @@ impl Node {
         let me = roster.by_key(&key.public()).ok_or(StartError::NotAMember(key.public()))?;
         let (records, suspect) = recovered.read(crypto.fleet(), &roster.members[me.index()])?;
         let mut archive = Archive::open(store, &genesis, crypto.clone());
+        archive.owner = Some(me);
         let agreement = Agreement::found(crypto.clone(), &genesis);
         archive.anchor(agreement.ledger.order());
         chain.successions().iter().for_each(|succession| archive.succeed(succession));

@@ -18,6 +18,7 @@ use tidewatch_ledger::{Decision, Lockout, Proposal, Request, Retracted, SEQUENCE
 
 use super::{Node, ProposeError};
 use crate::Effect;
+use crate::archive::Keyed;
 use crate::pool::{NOTES_PER_AUTHOR_MAX, Verified};
 
 /// For one turbine: a plant, its operator, and a retry of each.
@@ -84,6 +85,25 @@ impl Node {
         self.proposals.unsaved.retain(|it| it.decision() != proposal.decision());
         self.proposals.unsaved.push(proposal.clone());
         self.take_note(now, Some(self.me), Verified::Proposal(proposal));
+    }
+
+    /// Whether a retraction may be answered with the one that was made under its key. It is news
+    /// unless nobody can have said "isolated" since, which only the turbine's own platform can know.
+    pub(super) fn still_stands(&self, earlier: Keyed, decision: &Decision) -> bool {
+        let Decision::Retraction(Retracted::Turbine(name)) = decision else { return false };
+        let ledger = self.ledger();
+        let platform = ledger.register().and_then(|it| it.turbine(name).ok()?.platform.as_ref());
+        let Some(lockout) = ledger.lockout_on(name) else { return false };
+        let is_word = |it: &Decision| {
+            matches!(it, Decision::Isolation { .. }) && it.cites() == Some(lockout.id)
+        };
+        let is_pending =
+            self.proposals.open().any(|it| it.id() == earlier.id && !ledger.is_spent(it));
+        earlier.was_for(decision)
+            && self.has_been_live()
+            && platform.and_then(|it| ledger.roster().by_name(it)) == Some(self.me)
+            && !self.rivals().map(Proposal::decision).any(is_word)
+            && (is_pending || lockout.isolation.is_some_and(|word| !word.isolated))
     }
 
     pub(super) fn release_retractions(&mut self, now: Now) {

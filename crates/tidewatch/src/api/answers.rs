@@ -189,6 +189,7 @@ pub struct Record {
     pub position: Option<u64>,
     pub agreed_time: Option<Time>,
     /// Why it was refused, for programs: as in a 409, or `expired`, `withdrawn`, `key_replaced` or `dated_ahead`.
+    /// With `repeated`, another proposal under its idempotency key was judged first, and may have been granted.
     /// The last is for a kind that expires unless told, dated over a minute after its `agreed_time`.
     pub code: Option<String>,
     /// Why it was refused, for people.

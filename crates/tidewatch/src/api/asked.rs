@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
+use axum::http::HeaderMap;
 use serde::Deserialize;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{
     Aboard, Approved, Decision, Enclosed, Override, PersonalKey, REASON_BYTES_MAX, Refusal,
-    Request, Retracted, is_same_name,
+    Request, Retracted,
 };
 use tidewatch_node::{Known, Node};
 use utoipa::ToSchema;
 
-use super::decisions::known;
+use super::decisions::{idempotency_key, known};
 use super::isolation::Word;
 use super::register::{Changes, explain};
 use super::short_id::ShortId;
@@ -125,6 +126,15 @@ impl Asked {
         Asked { kind, reason, expires_in_s: None, due_in_s: None }
     }
 
+    fn retracts(&self) -> bool {
+        matches!(self.kind, Kind::Isolation { isolated: false, .. })
+    }
+
+    /// Its idempotency key. A malformed one is not worth refusing a retraction for.
+    pub(super) fn key(&self, headers: &HeaderMap) -> Result<Option<String>, Problem> {
+        idempotency_key(headers).or_else(|problem| self.retracts().then_some(None).ok_or(problem))
+    }
+
     /// With whole ids, and names as the register spells them. A repeat is read as it was the first
     /// time, since the decision that it repeats may have ended the grant that it names.
     pub async fn resolve(
@@ -133,7 +143,7 @@ impl Asked {
         operator: &str,
         idempotency_key: Option<String>,
     ) -> Result<Request, Problem> {
-        let first_id = match idempotency_key {
+        let first_id = match idempotency_key.filter(|_| !self.retracts()) {
             Some(key) => api.node.recalling(key, |_, _, id| id).await?,
             None => None,
         };
@@ -240,15 +250,11 @@ impl Kind {
                 }
                 word
             }
-            Kind::Isolation { isolated: false, turbine: Some(name), .. } => {
-                retraction(node, name, first)
-            }
+            Kind::Isolation { isolated: false, turbine: Some(name), .. } => retraction(node, name),
             Kind::Isolation { isolated: false, lockout: Some(lockout), .. } => {
                 match locked_out(node, cited, whole(lockout.clone()).ok()) {
-                    Some(name) if first.as_ref().and_then(Decision::cites).is_none() => {
-                        retraction(node, name, first)
-                    }
-                    _ => Decision::Retraction(Retracted::Lockout(whole(lockout)?)),
+                    Some(name) => retraction(node, name),
+                    None => Decision::Retraction(Retracted::Lockout(whole(lockout)?)),
                 }
             }
             Kind::Isolation { .. } => {
@@ -290,14 +296,9 @@ impl Kind {
 }
 
 /// Of a turbine by the name that the node has for it, so that its repeats are seen to be that.
-fn retraction(node: &Node, given: String, first: Option<Decision>) -> Decision {
+fn retraction(node: &Node, given: String) -> Decision {
     let ledger = node.ledger();
-    let as_at_first = match &first {
-        Some(Decision::Retraction(Retracted::Turbine(name))) => Some(name),
-        _ => None,
-    };
-    let name = (as_at_first.filter(|name| is_same_name(name, &given)))
-        .or_else(|| Some(&ledger.lockout_on(&given)?.turbine))
+    let name = (ledger.lockout_on(&given).map(|it| &it.turbine))
         .or_else(|| Some(&ledger.register()?.turbine(&given).ok()?.name));
     Decision::Retraction(Retracted::Turbine(name.cloned().unwrap_or(given)))
 }

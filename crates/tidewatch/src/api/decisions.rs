@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{Ledger, Proposal, Request};
+use tidewatch_ledger::{Ledger, Proposal};
 use tidewatch_node::archive::Missing;
 use tidewatch_node::{Known, ProposeError};
 use tokio::time::{Instant, timeout_at};
@@ -32,7 +32,8 @@ const WAIT_MAX: Duration = Duration::from_secs(300);
 #[utoipa::path(
     post, path = "/v1/decisions", tag = "decisions", request_body = Asked,
     params(("Idempotency-Key" = Option<String>, Header,
-        description = "A repeat at this node with the same key gives the same decision.")),
+        description = "A repeat at this node with the same key gives the same decision. \
+                       Only `isolated: false` may be taken anew.")),
     responses(
         (status = ACCEPTED, body = Record, description = "It is signed and flushed."),
         (status = CONFLICT, body = Problem, content_type = "application/problem+json",
@@ -48,16 +49,18 @@ pub async fn propose(
     headers: HeaderMap,
     Json(asked): Json<Asked>,
 ) -> Result<(StatusCode, Json<Record>), Problem> {
-    let request = asked.resolve(&api, &operator, idempotency_key(&headers)?).await?;
-    submit(&api, request, &headers).await
+    submit(&api, asked, &operator, &headers).await
 }
 
 pub(super) async fn submit(
     api: &Api,
-    request: Request,
+    asked: Asked,
+    operator: &str,
     headers: &HeaderMap,
 ) -> Result<(StatusCode, Json<Record>), Problem> {
-    let id = api.node.propose(request, idempotency_key(headers)?).await?;
+    let key = asked.key(headers)?;
+    let request = asked.resolve(api, operator, key.clone()).await?;
+    let id = api.node.propose(request, key).await?;
     let record = record(api, id).await?.ok().flatten().ok_or_else(|| {
         Problem::unavailable("history_missing", format!("it was saved as {id}; ask again"))
     })?;
@@ -88,6 +91,9 @@ impl From<WriteError> for Problem {
             },
             WriteError::Refused(ProposeError::LeftOut(_)) => {
                 Problem::new(StatusCode::CONFLICT, "left_out", error)
+            }
+            WriteError::Refused(ProposeError::Fetching(_)) => {
+                Problem::unavailable("history_missing", error)
             }
             WriteError::Refused(ProposeError::Overloaded) => {
                 Problem::unavailable("overloaded", error)
@@ -156,7 +162,8 @@ pub struct ByKey {
 
 /// The decision that this node made under an idempotency key.
 ///
-/// A 404 does not prove that there was none: the keys are lost with the node's disk.
+/// A 404 does not prove that there was none: a node on an old or empty disk learns of its keys
+/// as it fetches the order.
 #[utoipa::path(
     get, path = "/v1/decisions", tag = "decisions", params(ByKey, Staleness),
     responses((status = OK, body = Record)),

@@ -14,12 +14,11 @@ use axum::http::{HeaderMap, StatusCode};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Signature, Timestamp};
-use tidewatch_ledger::{Assertion, Consent, PersonalSignature, Refusal, Request};
+use tidewatch_ledger::{Assertion, Consent, Decision, PersonalSignature, Refusal, Request};
 use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
 use super::access::Operator;
-use super::decisions::idempotency_key;
 use super::extract::{Json, Path, Query};
 use super::freshness::{Staleness, Tense};
 use super::register::explain;
@@ -159,7 +158,7 @@ pub async fn create(
     headers: HeaderMap,
     Json(asked): Json<Asked>,
 ) -> Result<(StatusCode, Json<Draft>), Problem> {
-    let key = idempotency_key(&headers)?;
+    let key = asked.key(&headers)?;
     let request = asked.resolve(&api, &operator, key.clone()).await?;
     let resolved = api.node.with(move |node, now, _| {
         let (ledger, time) = (node.ledger(), node.date_for(now, &request.decision));
@@ -237,11 +236,16 @@ async fn advance(
     request: Request,
 ) -> Result<(), Problem> {
     let (copy, key) = (request.clone(), held.idempotency_key.clone());
-    let needs = api.node.recalling(key, move |node, now, earlier| match earlier {
-        Some(_) => Ok(Vec::new()),
-        None => node.screen_draft(now, &copy),
-    });
-    let needs = needs.await?.map_err(WriteError::Refused)?;
+    let needs = match request.decision {
+        Decision::Retraction(_) => Vec::new(),
+        _ => {
+            let needs = api.node.recalling(key, move |node, now, earlier| match earlier {
+                Some(_) => Ok(Vec::new()),
+                None => node.screen_draft(now, &copy),
+            });
+            needs.await?.map_err(WriteError::Refused)?
+        }
+    };
     if needs.is_empty() {
         let consent = request.consent.clone().filter(|it| !it.signatures.is_empty());
         let whole = Request { consent, ..request.clone() };

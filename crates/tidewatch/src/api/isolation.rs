@@ -9,7 +9,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use super::access::Reporter;
-use super::decisions::{idempotency_key, submit};
+use super::decisions::submit;
 use super::extract::{Json, Path};
 use super::short_id::ShortId;
 use super::{Api, Asked, Problem, Record};
@@ -44,7 +44,8 @@ impl Word {
 /// A platform's word on whether a turbine is isolated. A telemetry token may give it.
 ///
 /// The node signs it, and it is ordered like any decision. With a register, only the turbine's own
-/// platform may. A body that can't be read counts as `false`.
+/// platform may. A body that can't be read counts as `false`. A `false` is taken anew whatever its
+/// `Idempotency-Key`, unless the node is sure that nobody has said `true` since.
 #[utoipa::path(
     post, path = "/v1/turbines/{id}/isolation", tag = "decisions", request_body = Word,
     params(("id" = String, Path, description = "The turbine's name."), ("Idempotency-Key" = Option<String>, Header)),
@@ -62,7 +63,5 @@ pub async fn isolation(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<(StatusCode, Json<Record>), Problem> {
-    let asked = Asked::word(turbine, Word::read(&body));
-    let request = asked.resolve(&api, &name, idempotency_key(&headers)?).await?;
-    submit(&api, request, &headers).await
+    submit(&api, Asked::word(turbine, Word::read(&body)), &name, &headers).await
 }

@@ -84,8 +84,9 @@ impl Handle {
         idempotency_key: String,
         call: impl FnOnce(&Node, Now, Option<Hash>) -> T + Send + 'static,
     ) -> Result<T, WriteError> {
-        let answer = self.call(Some(idempotency_key), |Runtime { node, .. }, now, idempotency| {
-            let earlier = idempotency.map_or(Ok(None), |it| node.recall(&it));
+        let answer = self.call(Some(idempotency_key), |runtime, now, idempotency| {
+            let Runtime { node, effects, .. } = runtime;
+            let earlier = idempotency.map_or(Ok(None), |it| node.recall(&it, effects));
             earlier.map(|earlier| call(node, now, earlier))
         });
         answer.await.map_err(|Stopped| WriteError::Stopped)?.map_err(WriteError::Refused)

@@ -1,10 +1,11 @@
 use std::process::Command;
-use std::thread;
+use std::{fs, thread};
 
 use jiff::SignedDuration;
 use serde_json::{Value, json};
 use tidewatch::disk::DATABASE;
 
+use crate::commands::run;
 use crate::http::{Caller, time};
 use crate::support::{Fleet, decide, eventually, lockout, output_of, until};
 
@@ -135,6 +136,77 @@ fn a_repeat_with_its_key_gives_the_same_decision_after_the_database_is_destroyed
     }
     let repeat = || Some(node.propose(&lockout("T1"))).filter(|answer| answer.status != 503);
     assert_eq!(eventually("an answer", repeat).expect(202)["id"], first);
+}
+
+/// Sends a crew under a key and clears it. Then `lose` takes the disk, and the dispatch is repeated.
+fn repeat_a_dispatch(lose: impl FnOnce(&mut Fleet, &dyn Fn() -> Value)) {
+    let mut fleet = Fleet::live(4);
+    let plain = Caller::operator(&fleet, 0);
+    let held = plain.grant(lockout("T1"))["id"].clone();
+    fleet.stop(0);
+    output_of(Command::new("cp").args(["-a", "data", "old"]).current_dir(fleet.folder(0)));
+    fleet.start(0);
+    fleet.await_state(0, "live");
+    let node = plain.with("Idempotency-Key", "work order 17");
+    let sent = json!({"kind": "dispatch", "lockout": held, "crew": "C3"});
+    let first = node.grant(sent.clone())["id"].clone();
+    plain.grant(json!({"kind": "clear", "dispatch": first}));
+    fleet.stop(0);
+    fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+
+    let repeat = || {
+        eventually("an answer", || Some(node.propose(&sent)).filter(|it| it.status != 503))
+            .expect(202)
+    };
+    lose(&mut fleet, &repeat);
+    assert_eq!(repeat()["id"], first);
+    node.propose(&lockout("T2")).problem(422, "idempotency_key_reused");
+    assert_eq!(plain.get("/v1/lockouts/T1").expect(200)["lockout"]["dispatch"], Value::Null);
+}
+
+#[test]
+fn a_repeat_with_its_key_gives_the_same_decision_on_an_empty_disk() {
+    repeat_a_dispatch(|fleet, _| {
+        fleet.start(0);
+        fleet.await_state(0, "live");
+    });
+}
+
+#[test]
+fn a_repeat_that_an_old_disk_takes_in_a_cut_is_refused_by_the_order() {
+    repeat_a_dispatch(|fleet, repeat| {
+        fs::rename(fleet.folder(0).join("old"), fleet.folder(0).join("data")).unwrap();
+        (1..4).for_each(|node| fleet.stop(node));
+        fleet.start(0);
+        let second = repeat();
+        (1..4).for_each(|node| fleet.start(node));
+        fleet.await_state(0, "live");
+        assert_eq!(Caller::operator(fleet, 0).outcome(&second)["code"], "repeated");
+    });
+}
+
+#[test]
+fn a_retraction_is_taken_whatever_its_key_was_used_for() {
+    let mut registered = Fleet::with_register(4);
+    registered.start_all();
+    for (fleet, signer) in [(Fleet::live(1), ""), (registered, "--key people/sam.key")] {
+        fleet.await_state(0, "live");
+        run(&fleet, &format!("lockout T042 --idempotency-key lockout {signer}")).exits(0);
+        let plain = Caller::operator(&fleet, 0);
+        let live = || plain.get("/v1/lockouts/T042").expect(200)["lockout"].clone();
+        let id = live()["id"].clone();
+        for key in ["lockout", "same", "same", &"k".repeat(1000)] {
+            let after = live()["retraction"].clone();
+            plain.grant(
+                json!({"kind": "isolation", "isolated": true, "lockout": id, "after": after}),
+            );
+            let node = plain.with("Idempotency-Key", key);
+            let word = node.send("POST", "/v1/turbines/T042/isolation", r#"{"isolated": false}"#);
+            assert_eq!(plain.outcome(&word.expect(202))["status"], "final");
+            assert_eq!(live()["isolation"]["isolated"], false, "{key}");
+        }
+        assert_eq!(plain.get("/v1/decisions?key=lockout").expect(200)["id"], id);
+    }
 }
 
 #[test]

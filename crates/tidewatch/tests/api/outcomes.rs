@@ -122,7 +122,7 @@ fn a_signed_command_that_is_run_again_with_its_key_gives_its_own_decision_and_no
 }
 
 #[test]
-fn a_repeat_that_is_refused_on_a_new_disk_says_that_the_first_run_may_have_done_it() {
+fn a_repeat_on_a_new_disk_is_final_and_a_refusal_says_that_an_earlier_run_may_have_done_it() {
     let mut fleet = Fleet::live(4);
     let line = "lockout T042 --idempotency-key K";
     run(&fleet, line).exits(0);
@@ -130,7 +130,9 @@ fn a_repeat_that_is_refused_on_a_new_disk_says_that_the_first_run_may_have_done_
     std::fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
     fleet.start(0);
     until("the lockout", || fleet.client(0).get::<Value>("/v1/lockouts/T042").is_ok());
-    let repeat = run(&fleet, line);
-    assert!(repeat.printed.contains("An earlier one with that key may or may not have"));
-    repeat.exits(3);
+    run(&fleet, line).exits(0);
+    assert_eq!(fleet.client(0).get::<Value>("/v1/status").unwrap()["position"], 1);
+    let unknown = run(&fleet, "lockout T042 --idempotency-key L");
+    assert!(unknown.printed.contains("An earlier one with that key may or may not have"));
+    unknown.exits(3);
 }
