@@ -1,11 +1,25 @@
-# outside-13: a repeat with its key applies twice after an old or empty disk (open)
+# outside-13: a repeat with its key applied twice after an old or empty disk
 
 **How it showed.** A node came back on an old or empty disk, and caught up. A repeated `add` of 5 then made 10. A repeated dispatch that had been cleared was granted again,
-and a repeated lockout got 409 while the client's own was in force.
+and a repeated lockout got 409 while the client's own was in force. The outside check found it.
 
-**Cause.** Idempotency keys are kept on the node's disk alone, so catching up does not bring them back.
+**Cause.** Idempotency keys were kept on the node's disk alone, so catching up did not bring them back.
 
-**Fix.** None has been tried. A hash of the token and the key must be signed into the proposal or the batch. That is enough once the node has caught up. Before then it takes
-writes with no way to know, so the order and the join of branches must also drop a second use of one key.
+**Fix, for decisions.** A hash of the key is signed into the proposal. A node notes the key of each of its own entries as its archive gets them, and also looks in the ledger and among
+the pending proposals that neighbours have brought. So a repeat gets the record of the first. Before it has caught up it still takes proposals, so the ledger keeps the fleet's last 4,096 keys
+and 16 earlier ones of each member, and refuses whichever comes second as `repeated`. What a retired key signed bars only the very decision that it was granted, or its thief could stop the new key's proposals.
 
-**Test.** The case `retries_across_lost_disks`, which is expected to fail. `tests/outside` reports it as `once_across_disks`.
+An id that followed from the key would have spared the second entry. But once the ledger had forgotten the key, a liar could have had one id granted twice.
+
+**Fix, for updates.** A batch with a key sets a hidden register of its author's to a fingerprint of the key and the updates. There are 256 for batches that add, and 64 for others, used in turn.
+They come back with the lost branch, and the node then knows the repeat. It also notes what the first 256 kB of each start's keyed batches add. If a branch that comes back has one of
+those too, the node takes its own adds off again, just before it joins the two.
+
+**Tests.** The case `retries_across_lost_disks`, `a_repeat_with_its_key_gives_the_same_decision_on_an_empty_disk`, `a_repeat_that_an_old_disk_takes_in_a_cut_is_refused_by_the_order`,
+and the files `repeats.rs` among the tests of the ledger and of replication.
+
+**Cost.** The formats of a proposal, the ledger and the observed log change. A key adds 16 bytes to a proposal and about 14 to a batch. The ledger grows by up to 170 kB at 480, and an author's state by up to 320 cells.
+A repeat is 503 `history_missing` while the first is being fetched.
+
+**What is left.** Memory is bounded. A decision can still be granted twice if the ledger has forgotten its key and the new disk has yet to fetch its entry. A batch can, if its fingerprint has been
+replaced, or if the disk that took the repeat is lost too, or its signing key replaced, before the first comes back. See also [outside-21](outside-21-a-repeat-replaces-a-later-reading.md).

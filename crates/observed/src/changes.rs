@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::StartId;
 
+use crate::state::fingerprints;
+
 /// Thirteen seconds of a whole fleet's changes.
 const KEYS_MAX: usize = 65_536;
 /// Long enough for a subscriber to reconnect.
@@ -73,7 +75,7 @@ impl Changes {
                 break;
             }
             cursor.changes += 1;
-            if key.starts_with(prefix) {
+            if key.starts_with(prefix) && !fingerprints::is_register(key) {
                 found.push((cursor, key.to_string()));
             }
         }

@@ -1,18 +1,28 @@
 //! The writes that clients may send again, so that each applies once.
 //!
 //! A write's entry is logged just before its batch, and counts after a crash only if the batch
-//! is there too. Entries are this node's own business, and cost nothing on the link.
+//! is there too. Entries are on this node's disk alone. So the batch also leaves a
+//! [fingerprint](crate::state::fingerprints) in its author's state, and a lost branch brings those back.
+//!
+//! Until it has, a repeat is taken for a new write. So what the first batches of each start add is
+//! noted too, to be taken off again if a lost branch turns out to have the same batch.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::Hash;
+use tidewatch_fleet::{Hash, StartId, codec};
 
+use crate::state::fingerprints::Fingerprint;
 use crate::state::vector::Place;
-use crate::update::Update;
+use crate::update::{Action, Update};
 
 /// Half an hour of ten writes a second. Each segment of the log opens with them all, in 0.6 MB.
 pub const REMEMBERED_MAX: usize = 16_384;
+
+/// Of one start's notes of adds. A client repeats a write soon after its node is back.
+const START_ADDED_BYTES_MAX: usize = 256 << 10;
+/// Of those of all starts. Each segment of the log opens with them.
+const ADDED_BYTES_MAX: usize = 1 << 20;
 
 /// A client's name for a write.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,6 +39,15 @@ impl IdempotencyKey {
     pub fn new(client: &str, key: &str) -> IdempotencyKey {
         let key = prefix(Hash::of("observed idempotency key", &(client, key)));
         IdempotencyKey { client: prefix(Hash::of("observed client", &client)), key }
+    }
+
+    pub(crate) fn fingerprint(self, updates: &[Update]) -> Fingerprint {
+        Fingerprint::from_le_bytes(prefix(Hash::of("observed fingerprint", &(self, updates))))
+    }
+
+    /// Stands for a key of which only the fingerprint is known.
+    fn behind(fingerprint: Fingerprint) -> IdempotencyKey {
+        IdempotencyKey::new("", &fingerprint.to_string())
     }
 }
 
@@ -61,6 +80,18 @@ impl Remembered {
         self.entries.get(&key).copied()
     }
 
+    /// Whether a lost branch has brought back this very write.
+    pub fn has_returned(&self, fingerprint: Fingerprint) -> bool {
+        self.entries.contains_key(&IdempotencyKey::behind(fingerprint))
+    }
+
+    /// Entries for those of a branch's `fingerprints` whose batches have none.
+    pub fn lacking(&self, fingerprints: &[(Fingerprint, Place)]) -> Vec<Entry> {
+        let known: BTreeSet<_> = self.entries.values().map(|it| it.place).collect();
+        let lacking = fingerprints.iter().filter(|(_, place)| !known.contains(place));
+        lacking.map(|&(it, place)| Entry::new(IdempotencyKey::behind(it), &[], place)).collect()
+    }
+
     pub fn insert(&mut self, entry: Entry) {
         if self.entries.insert(entry.key, entry).is_none() {
             self.oldest_first.entry(entry.key.client).or_default().push_back(entry.key);
@@ -75,6 +106,62 @@ impl Remembered {
 
     pub fn entries(&self) -> Vec<Entry> {
         self.oldest_first.values().flatten().map(|key| self.entries[key]).collect()
+    }
+}
+
+/// What a batch of this disk's added, by key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Added {
+    pub(crate) place: Place,
+    pub(crate) fingerprint: Fingerprint,
+    /// None, if it was taken off again at `place`.
+    pub(crate) amounts: Vec<(String, i64)>,
+}
+
+impl Added {
+    pub(crate) fn by(place: Place, fingerprint: Fingerprint, updates: &[Update]) -> Option<Added> {
+        let amount = |update: &Update| match update.action {
+            Action::Add(amount) => Some((update.key.clone(), amount)),
+            _ => None,
+        };
+        let amounts = Vec::from_iter(updates.iter().filter_map(amount));
+        (!amounts.is_empty()).then_some(Added { place, fingerprint, amounts })
+    }
+}
+
+/// The adds that may yet turn out to be repeats, the oldest first.
+#[derive(Debug, Default)]
+pub struct Doubtful {
+    added: VecDeque<Added>,
+    bytes: usize,
+    /// The last start, and how much it has noted.
+    start: Option<(StartId, usize)>,
+}
+
+impl Doubtful {
+    pub fn has_room(&self, start: StartId) -> bool {
+        self.start.is_none_or(|(last, bytes)| last != start || bytes < START_ADDED_BYTES_MAX)
+    }
+
+    pub fn insert(&mut self, added: Added) {
+        let (start, bytes) = (added.place.start, codec::encoded_len(&added));
+        if added.amounts.is_empty() {
+            self.added.retain(|it| it.fingerprint != added.fingerprint);
+            self.bytes = self.added.iter().map(codec::encoded_len).sum();
+            return;
+        }
+        while self.bytes + bytes > ADDED_BYTES_MAX
+            && let Some(oldest) = self.added.pop_front()
+        {
+            self.bytes -= codec::encoded_len(&oldest);
+        }
+        let before = self.start.filter(|it| it.0 == start).map_or(0, |it| it.1);
+        (self.start, self.bytes) = (Some((start, before + bytes)), self.bytes + bytes);
+        self.added.push_back(added);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Added> {
+        self.added.iter()
     }
 }
 

@@ -155,9 +155,13 @@ impl Since<'_> {
         self.streams.contains(&cell.dot.place.start)
     }
 
+    pub fn deleted(&self, key: &str) -> bool {
+        self.has(Intent::Delete(key))
+    }
+
     /// The writes in a `lost` cell that have since been removed or deleted.
     pub fn takes(&self, key: &str, lost: &Cell) -> BTreeSet<Dot> {
-        if self.has(Intent::Delete(key)) {
+        if self.deleted(key) {
             return lost.dots().collect();
         }
         let removed = lost.insertions().filter(|(it, _)| self.has(Intent::Remove(key, it)));
@@ -166,7 +170,7 @@ impl Since<'_> {
 
     /// The same by their elements, where none is the whole cell.
     pub fn elements_taken<'c>(&self, key: &str, lost: &'c Cell) -> Vec<Option<&'c str>> {
-        if self.has(Intent::Delete(key)) {
+        if self.deleted(key) {
             return vec![None];
         }
         let elements = lost.insertions().map(|(it, _)| it);

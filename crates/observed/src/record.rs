@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Timestamp, codec};
 
-use crate::idempotency::Entry;
+use crate::idempotency::{Added, Entry};
 use crate::precedence::Note;
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
@@ -55,6 +55,8 @@ pub enum Record {
     Noted(Vec<Note>),
     /// The disk was put back from a copy, so what was noted before may be older than a lost branch.
     Restored,
+    /// Adds of our own that may repeat those of a lost branch.
+    Added(Vec<Added>),
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -114,6 +116,10 @@ pub(crate) fn noted(notes: Vec<Note>) -> Vec<u8> {
     frame(None, &Record::Noted(notes))
 }
 
+pub(crate) fn added(added: Vec<Added>) -> Vec<u8> {
+    frame(None, &Record::Added(added))
+}
+
 pub(crate) fn restored() -> Vec<u8> {
     frame(None, &Record::Restored)
 }
@@ -151,7 +157,7 @@ impl Record {
     ) -> Option<Arc<Snapshot>> {
         let snapshot = match self {
             Record::Opening(..) | Record::Discard(_) | Record::Keyed(_) => return None,
-            Record::Noted(_) | Record::Restored => return None,
+            Record::Noted(_) | Record::Restored | Record::Added(_) => return None,
             Record::Run(run, expected) => {
                 let snapshot = run.fold(owner, holding.base_of(run)?, effort).ok();
                 snapshot.filter(|snapshot| check(snapshot) == *expected)?

@@ -12,9 +12,10 @@ use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Time
 
 use super::{Chore, Output};
 use crate::changes::Changes;
-use crate::idempotency::{Entry, IdempotencyKey, Remembered};
+use crate::idempotency::{Added, Doubtful, Entry, IdempotencyKey, Remembered};
 use crate::precedence::Precedence;
 use crate::record::{self, Opening, Record};
+use crate::state::fingerprints::Fingerprint;
 use crate::state::holding::Holding;
 use crate::state::run::Run;
 use crate::state::snapshot::{Mark, Snapshot};
@@ -51,6 +52,7 @@ pub struct Store {
     nobody: Kept,
     pub changes: Changes,
     remembered: Remembered,
+    pub doubtful: Doubtful,
     pub precedence: Precedence,
     segment: Segment,
     /// Nodes that see the same traffic should not all write out their state in the same second.
@@ -72,6 +74,7 @@ impl Store {
             nobody: Kept::default(),
             changes: Changes::new(start),
             remembered: Remembered::default(),
+            doubtful: Doubtful::default(),
             precedence: Precedence::default(),
             segment: Segment::default(),
             segment_bytes: SEGMENT_BYTES - start.0 as usize % (SEGMENT_BYTES / 2),
@@ -85,13 +88,15 @@ impl Store {
         store.segment.opening = record::opening_of(&records);
         let later = records.iter().skip(1 + record::opening_snapshots(&records));
         store.segment.bytes = later.map(Vec::len).sum();
-        let (mut keyed, mut noted) = (Vec::new(), Vec::new());
+        let (mut keyed, mut noted, mut added) = (Vec::new(), Vec::new(), Vec::new());
         for bytes in records {
             let Some((record, pages)) = record::decode(&bytes) else { continue };
             if let Record::Keyed(entries) = record {
                 keyed.extend(entries);
             } else if let Record::Noted(notes) = record {
                 noted.extend(notes);
+            } else if let Record::Added(more) = record {
+                added.extend(more);
             } else if let Record::Restored = record {
                 noted.clear();
             } else if let Some(author) =
@@ -107,6 +112,8 @@ impl Store {
         }
         keyed.retain(|entry| store.holding(me).covers(entry.place));
         keyed.into_iter().for_each(|entry| store.remembered.insert(entry));
+        added.retain(|it| store.holding(me).covers(it.place));
+        added.into_iter().for_each(|it| store.doubtful.insert(it));
         noted.retain(|note| store.holding(me).covers(note.place));
         noted.iter().for_each(|note| store.precedence.insert(note));
         store.authors.iter_mut().for_each(|author| author.claimed = author.holding.marks());
@@ -211,6 +218,21 @@ impl Store {
         self.log(record::keyed(vec![entry]));
     }
 
+    pub fn has_returned(&self, fingerprint: Fingerprint) -> bool {
+        self.remembered.has_returned(fingerprint)
+    }
+
+    /// For a branch of our own, which may be another disk's.
+    pub fn remember_all(&mut self, fingerprints: &[(Fingerprint, Place)]) {
+        self.remembered.lacking(fingerprints).into_iter().for_each(|entry| self.remember(entry));
+    }
+
+    /// For a batch or a snapshot that is yet to be logged.
+    pub fn doubt(&mut self, added: Added) {
+        self.log(record::added(vec![added.clone()]));
+        self.doubtful.insert(added);
+    }
+
     /// For a client's batch that is yet to be logged.
     pub fn note(&mut self, place: Place, updates: &[Update]) {
         if let Some(note) = self.precedence.note(place, updates) {
@@ -260,6 +282,8 @@ impl Store {
             opening.insert(0, record::opening(opened, opening.len()));
             let keyed = Some(self.remembered.entries()).filter(|entries| !entries.is_empty());
             opening.extend(keyed.map(record::keyed));
+            let added = Vec::from_iter(self.doubtful.iter().cloned());
+            opening.extend((!added.is_empty()).then(|| record::added(added)));
             let noted = Some(self.precedence.notes()).filter(|notes| !notes.is_empty());
             opening.extend(noted.map(record::noted));
             out.push(Output::Disk(Chore::Roll { closed, opening }));

@@ -5,7 +5,7 @@
 //! nobody is told of them: not the client, not a reader here, not a neighbour.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ use tidewatch_fleet::{
 
 use super::Client;
 use super::store::Store;
-use crate::idempotency::Entry;
+use crate::idempotency::{Added, Entry};
 use crate::record;
 use crate::shares::{Change, Shares};
 use crate::state::Flaw;
@@ -25,6 +25,7 @@ use crate::state::batch::{Batch, Op, Step};
 use crate::state::cell::{Body, Cell};
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED};
+use crate::state::fingerprints::{Fingerprint, Ring};
 use crate::state::holding::BRANCHES_MAX;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
@@ -58,6 +59,8 @@ pub struct Writer {
     outranked: BTreeSet<Hash>,
     /// This start's last batch for a client.
     written: Option<Place>,
+    /// The registers for fingerprints, the next to be used first.
+    turns: BTreeMap<Ring, VecDeque<String>>,
     /// The sweep under way has found garbage.
     has_swept: bool,
     /// The signed snapshot that the tip grew from, and the unsigned batches since.
@@ -96,6 +99,7 @@ impl Writer {
             apart,
             outranked: BTreeSet::new(),
             written: None,
+            turns: BTreeMap::new(),
             has_swept: false,
             base: None,
             open: None,
@@ -148,17 +152,31 @@ impl Writer {
         if updates.iter().any(|update| update.key.starts_with(SHARED)) {
             batch.nonce = self.nonces.random();
         }
+        let only_frees = only_frees(updates, &batch);
+        let keyed = client.and_then(|client| client.key).map(|it| (it, it.fingerprint(updates)));
+        let adds = updates.iter().any(|update| matches!(update.action, Action::Add(_)));
+        let ring = if adds { Ring::Adding } else { Ring::Other };
+        if let Some((_, fingerprint)) = keyed {
+            let turns = self.turns.entry(ring).or_insert_with(|| self.tip.turns(ring).into());
+            batch.leave(fingerprint, &turns[0], &self.tip);
+        }
         let packed = batch.pack();
         let next = self.tip.fold(Owner::Checked, self.start, &packed)?;
-        self.check_room(&next, updates, &batch)?;
+        self.check_room(&next, updates, only_frees)?;
         if let Some(client) = client {
             self.charge(client.name, &next, updates)?;
         }
         let place = self.append(me, packed, next);
         self.written = Some(place);
         store.note(place, updates);
-        if let Some(key) = client.and_then(|client| client.key) {
+        if let Some((key, fingerprint)) = keyed {
+            self.turns.entry(ring).and_modify(|turns| turns.rotate_left(1));
             store.remember(Entry::new(key, updates, place));
+            if store.doubtful.has_room(self.start)
+                && let Some(added) = Added::by(place, fingerprint, updates)
+            {
+                store.doubt(added);
+            }
         }
         if updates.iter().any(|update| update.action.takes_away()) {
             self.apart.clear();
@@ -234,12 +252,8 @@ impl Writer {
         &self,
         next: &Contribution,
         updates: &[Update],
-        batch: &Batch,
+        only_frees: bool,
     ) -> Result<(), Flaw> {
-        let count = |is: fn(&Step) -> bool| batch.steps.iter().filter(|step| is(step)).count();
-        let only_frees = updates.iter().all(|update| update.action.takes_away())
-            && count(|it| matches!(it, Step::Define(_)))
-                <= count(|it| matches!(it, Step::Apply(_, Op::Bury(_))));
         if !only_frees && next.outgrows(&self.tip, QUOTA) {
             return Err(Flaw::Full);
         }
@@ -335,7 +349,7 @@ impl Writer {
     /// the fleet.
     ///
     /// What a former key signed is never taken in, so it can use up none of this one's room.
-    fn take_back(&mut self, me: MemberId, store: &mut Store) {
+    pub fn take_back(&mut self, me: MemberId, store: &mut Store) {
         let (key, last) = (KeyId::of(&self.key.public()), store.precedence.last_stream());
         let mut branches = store.holding(me).branches().to_vec();
         self.outranked.retain(|&content| branches.iter().any(|it| it.seal.content == content));
@@ -343,11 +357,16 @@ impl Writer {
         branches.sort_by_key(|it| (it.key() != key, Reverse(last.map(|s| it.vector().reached(s)))));
         for branch in branches {
             let content = branch.seal.content;
-            if self.tip.vector.covers_all(branch.vector())
-                || branch.key() == key
-                    && !self.apart.contains(&content)
-                    && self.join(&branch, store)
-            {
+            if self.tip.vector.covers_all(branch.vector()) {
+                continue;
+            }
+            if !self.outranked.contains(&content) {
+                let fingerprints = Vec::from_iter(branch.contribution.fingerprints());
+                store.remember_all(&fingerprints);
+                self.count_once(&branch, fingerprints, store);
+            }
+            if branch.key() == key && !self.apart.contains(&content) && self.join(&branch, store) {
+                self.turns.clear();
                 continue;
             }
             // Branches too large to be one stay apart, and readers go on joining them.
@@ -355,6 +374,45 @@ impl Writer {
             if self.outranked.insert(content) {
                 self.outrank(&branch, store);
             }
+        }
+    }
+
+    /// Takes off what was added here by batches that a lost branch has too. What a deletion has met
+    /// is left, since that may have taken one of the two already.
+    fn count_once(
+        &mut self,
+        branch: &Snapshot,
+        mut lost: Vec<(Fingerprint, Place)>,
+        store: &mut Store,
+    ) {
+        lost.retain(|&(_, place)| !self.tip.vector.covers(place));
+        let is_repeat = |it: &&Added| {
+            lost.iter().any(|&(fingerprint, _)| fingerprint == it.fingerprint)
+                && self.tip.vector.covers(it.place)
+                && !branch.vector().covers(it.place)
+        };
+        let repeats = Vec::from_iter(store.doubtful.iter().filter(is_repeat).cloned());
+        let (me, since) = (branch.author, store.precedence.since(branch.vector(), &self.keys));
+        let mut cells = BTreeMap::new();
+        for Added { place, amounts, .. } in &repeats {
+            for (key, amount) in amounts.iter().filter(|(key, _)| !since.deleted(key)) {
+                let both = [self.tip.cell(key), branch.contribution.cell(key)];
+                if without_deleted_totals(me, store, key, both.clone())[1] == both[1]
+                    && let [Some(own), _] = both
+                {
+                    cells.entry(key.as_str()).or_insert(own).take_off(*place, *amount);
+                }
+            }
+        }
+        if !repeats.is_empty()
+            && let Ok(next) = self.tip.with_cells(&cells)
+        {
+            let sequence = self.tip.vector.reached(self.start) + 1;
+            for Added { fingerprint, .. } in repeats {
+                let place = Place { start: self.start, sequence };
+                store.doubt(Added { place, fingerprint, amounts: Vec::new() });
+            }
+            self.leap(me, next, store);
         }
     }
 
@@ -451,6 +509,13 @@ impl Writer {
         self.base = Some(snapshot.seal.place);
         Arc::new(snapshot)
     }
+}
+
+fn only_frees(updates: &[Update], batch: &Batch) -> bool {
+    let count = |is: fn(&Step) -> bool| batch.steps.iter().filter(|step| is(step)).count();
+    updates.iter().all(|update| update.action.takes_away())
+        && count(|it| matches!(it, Step::Define(_)))
+            <= count(|it| matches!(it, Step::Apply(_, Op::Bury(_))))
 }
 
 /// Two branches' cells, less what other members have deleted of a counter that is in both. A total

@@ -195,6 +195,16 @@ impl Cell {
         totals.into_iter().flatten().map(|it| (it.amount, it.joined.unwrap_or(self.dot)))
     }
 
+    /// Undoes an add that was made at `place`.
+    pub fn take_off(&mut self, place: Place, amount: i64) {
+        if let Body::Counter(totals) = &mut self.body
+            && let Some((_, total)) =
+                totals.range_mut(place..=Place { sequence: u64::MAX, ..place }).next()
+        {
+            total.amount = total.amount.saturating_sub(amount);
+        }
+    }
+
     /// Of a register.
     pub fn source(&self) -> Option<&Source> {
         match &self.body {

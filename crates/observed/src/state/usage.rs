@@ -12,6 +12,7 @@ use super::Flaw;
 use super::cell;
 use super::contribution::{CONTRIBUTION_BYTES_MAX, Contribution};
 use super::dictionary::KEYS_MAX;
+use super::fingerprints;
 
 /// Any one author could hold the 150,000 keys planned for the whole fleet.
 pub const QUOTA: Usage = Usage { keys: 200_000, bytes: 16 << 20 };
@@ -40,9 +41,9 @@ impl Usage {
 }
 
 impl Contribution {
-    /// Of the keys that have not been deleted. It reads every cell.
+    /// Of clients' keys that have not been deleted. It reads every cell.
     pub fn usage(&self) -> Usage {
-        Usage::of(self.live_entries())
+        Usage::of(self.live_entries().filter(|(key, _)| !fingerprints::is_register(key)))
     }
 
     /// Of those of `keys` that are live.

@@ -6,6 +6,7 @@ mod history;
 mod liars;
 mod model;
 mod network;
+mod repeats;
 mod room;
 mod rotation;
 mod saved;

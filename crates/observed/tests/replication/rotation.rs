@@ -18,7 +18,7 @@ use super::network::{Disk, Network, id};
 use super::*;
 
 /// To member 0, from its next start.
-fn give_a_new_key(network: &mut Network) {
+pub fn give_a_new_key(network: &mut Network) {
     let (key, mut roster) = (SecretKey::from_seed([9; 32]), Roster::clone(&network.roster));
     let member = &mut roster.members[0];
     member.former_keys.push(std::mem::replace(&mut member.key, key.public()));

@@ -189,9 +189,9 @@ fn a_repeat_that_an_old_disk_takes_in_a_cut_is_refused_by_the_order() {
 fn a_retraction_is_taken_whatever_its_key_was_used_for() {
     let mut registered = Fleet::with_register(4);
     registered.start_all();
-    for (fleet, signer) in [(Fleet::live(1), ""), (registered, "--key people/sam.key")] {
+    for (fleet, signer) in [(Fleet::live(1), ""), (registered, " --key people/sam.key")] {
         fleet.await_state(0, "live");
-        run(&fleet, &format!("lockout T042 --idempotency-key lockout {signer}")).exits(0);
+        run(&fleet, &format!("lockout T042 --idempotency-key lockout{signer}")).exits(0);
         let plain = Caller::operator(&fleet, 0);
         let live = || plain.get("/v1/lockouts/T042").expect(200)["lockout"].clone();
         let id = live()["id"].clone();
