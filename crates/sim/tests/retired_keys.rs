@@ -188,6 +188,32 @@ fn a_member_keeps_what_it_saved_under_its_old_key_and_a_thief_of_that_key_adds_n
 }
 
 #[test]
+fn a_member_that_is_put_back_to_before_its_new_key_keeps_what_it_saves_meanwhile() -> Outcome {
+    let mut fleet = fleet()?;
+    let old = fleet.hosts[AUTHOR].config.clone();
+    fleet.cut(&BTreeSet::from([AUTHOR]));
+    let mut stewards = Stewards::default();
+    enact(&mut fleet, stewards.rotation(AUTHOR, SecretKey::from_seed([9; 32])))?;
+    fleet.write(AUTHOR, 1);
+    fleet.run(WHILE)?;
+    fleet.heal();
+    assert_eq!(stewards.welcome(&mut fleet, &BTreeSet::new()), None);
+    fleet.settle(PROMISED)?;
+
+    fleet.replace_disk(AUTHOR, Backup::default());
+    let new = std::mem::replace(&mut fleet.hosts[AUTHOR].config, old);
+    fleet.start(AUTHOR);
+    fleet.write(AUTHOR, 1);
+    fleet.run(Duration::from_secs(1))?;
+    fleet.hosts[AUTHOR].crash();
+    fleet.hosts[AUTHOR].config = new;
+    fleet.start(AUTHOR);
+    fleet.settle(PROMISED)?;
+    assert_eq!(counts(&fleet, "batches"), [3].into());
+    Ok(())
+}
+
+#[test]
 fn a_stream_that_is_forked_at_a_place_that_only_one_side_signed_costs_the_vote() -> Outcome {
     let mut fleet = Fleet::started(Layout::new(MEMBERS, Profile::GEO), 1);
     fleet.settle(PROMISED)?;

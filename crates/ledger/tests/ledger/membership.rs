@@ -200,6 +200,8 @@ fn each_member_has_one_say_for_each_retirement() {
     assert!(!vouch(&mut fleet, 0, 1, 7), "readmission retires no further key");
     fleet.enact(Act::Rotate { member: "p006".into(), keys: keys(21), stolen: false }).unwrap();
     assert!(!vouch(&mut fleet, 0, 1, 8) && vouch(&mut fleet, 0, 2, 9), "a late vouch costs no say");
+    let own = (10..30).filter(|&snapshot| vouch(&mut fleet, 5, 2, snapshot));
+    assert!(own.eq(10..26), "a member has sixteen for its own retired key");
 }
 
 #[test]
