@@ -1,14 +1,20 @@
-# edges-19: an old word counts for a lockout that a refounding makes again (open)
+# edges-19: an old word counts for a lockout that a refounding makes again
 
-**How it shows.** After a refounding's checkpoint, a turbine is locked out, called isolated, and then NOT isolated. In the new fleet the platform's retraction
+**How it showed.** After a refounding's checkpoint, a turbine is locked out, called isolated, and then NOT isolated. In the new fleet the platform's retraction
 is granted again, and then another node's lockout, under its old id. The old `true`, which a plant may have retained, names that id and no retraction. It is granted,
 and with a crew sent the turbine is safe to board. Shown on the ledger alone, with the order dictated.
 
 **Cause.** To name a lockout is taken for naming every retraction before it, since nobody knows its id earlier. That is untrue of one that is made again.
 The step of [edges-16](edges-16-an-old-word-names-a-new-retraction.md) is added only to lockouts that are in the inherited ledger.
 
-**Why it is open.** The ledger can't tell such a lockout from a new one. To start every lockout of a refounded fleet with a retraction would stop OPC UA bridges
-from ever answering by themselves. The lockout needs a mark, or a new id, which changes a format. That has not been tried.
-Until then, have each platform retract once more when the lockouts that `adopt` listed are final again, and clear what its plant has retained.
+**Found by** the fixer of edges-16, by reading. Its own fixer found two relatives. An inherited lockout that had had no word got no step, so an old word could name the position
+of its first new retraction. And the step counted the lockout's refoundings and not the fleet's, so a second refounding could give one out twice.
 
-**Test.** `no_word_from_before_a_refounding_counts_for_a_lockout_that_is_made_again`, marked as expected to fail.
+**Fix.** In a refounded fleet a node puts that fleet's id in each lockout that it proposes (`Request::after`), and nobody knew that id earlier. A lockout without it is treated as an inherited
+one: it starts with a `retraction`, and needs a word if the register gives its turbine a platform. Every such lockout adds the step once for each refounding of the fleet.
+New lockouts are as before, so OPC UA bridges still answer for them by themselves.
+
+**Tests.** `no_word_from_before_a_refounding_counts_for_a_lockout_that_is_made_again`, `no_word_of_a_former_fleet_names_the_first_retraction_that_is_made_again`,
+`a_lockout_waits_for_its_platforms_word_unless_it_shows_that_it_is_of_the_new_fleet`.
+
+**Cost.** A byte in every proposal, and 32 more in a refounded fleet's lockouts. One that was only pending at the refounding waits for a word too.

@@ -1,9 +1,16 @@
-# locks-24: a token's forgotten first try (open)
+# locks-24: a token's forgotten first try
 
-**How it shows.** In a trial fleet, a node saves a release and is put back from a backup, while only a member that is cut off holds that release. The token asks again and withdraws that. If the holder returns within the two minutes, the first release is granted.
+**How it showed.** In a trial fleet, a node saves a release and is put back from a backup, while only a member that is cut off holds that release. The token asks again and withdraws that. If the holder returns within the two minutes, the first release is granted.
 
 **Cause.** A token signs nothing, so its requests name no receipt (locks-21), and its withdrawal is of one proposal. A node refuses a second try only while it knows of the first.
 
-**Why it is open.** It needs a receipt in unsigned requests too. That has not been tried. With a register it touches only the platform's word and grants from before the register, since people sign all else.
+**Found by** the fixer of locks-21, by reading.
 
-**Test.** `a_tokens_first_try_that_its_disk_has_forgotten_goes_with_the_second`, marked as expected to fail.
+**Fix.** A token's withdrawal makes a receipt for its node, kind and grant, and the node puts the last one in each request (`Request::after`). One that names none is refused as `taken_back`.
+A withdrawal that is forwarded for a retired key makes no receipt, or a thief could void what the next key has pending.
+
+**Tests.** `a_tokens_first_try_that_its_disk_has_forgotten_goes_with_the_second`, `a_token_may_ask_again_once_its_node_has_seen_the_withdrawal_and_others_need_not`,
+`a_forwarded_withdrawal_voids_no_try_of_the_next_key`, and in the simulator `a_token_that_has_withdrawn_a_release_can_ask_for_it_again`.
+
+**Cost.** A byte in every proposal, and a new refusal. Whoever asks again before the withdrawal is final at their node must ask once more, under any token of that node.
+The ledger keeps 33 receipts for each node, so a forgotten try stands if so many later withdrawals come from its node before it expires.

@@ -12,8 +12,11 @@ counts after a readmission either.
 The first fix missed a `true` that had yet to be granted. The plant retained it, the later `false` was refused as `not_a_member`, and after a readmission the
 `true` was granted. So the leaving counts as a retraction for every live lockout of that platform which needs a word or has had one.
 
-**Tests.** The case `retraction_of_a_removed_platform`, `the_word_of_a_platform_that_can_no_longer_take_it_back_is_void`,
-and `a_word_from_before_a_removal_does_not_count_after_a_readmission`.
+That still left a turbine that needs no word, as its fixer saw by reading: its plant's "not isolated" got the 409, and it stayed safe to board. A member that is out is not heard, so nobody
+can know what its plant says. The leaving now counts as a retraction for all its turbines, and a lockout that is granted while it is out needs a word, even in the head that removes it.
 
-**Cost.** Such a turbine is not safe to board until its platform is back and speaks again, or it is released and given another platform. One that needs no word,
-and has had none, stays as it was: a platform that is out has no say on it.
+**Tests.** The case `retraction_of_a_removed_platform`, `the_word_of_a_platform_that_can_no_longer_take_it_back_is_void`,
+`a_word_from_before_a_removal_does_not_count_after_a_readmission`, and `a_turbine_that_needs_no_word_is_not_boarded_while_its_platform_is_out`.
+
+**Cost.** Such a turbine is not safe to board until its platform is back and speaks again, or it is released and given another platform.
+So before a platform is removed for good, give its turbines another in the register, or none.

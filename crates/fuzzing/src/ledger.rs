@@ -87,7 +87,7 @@ fn working_day() -> Vec<Proposal> {
             decision.cites().is_some() || matches!(decision, Decision::Lockout { .. });
         let crew = matches!(decision, Decision::Relieve { .. }).then(|| "C0".into());
         let turbine = is_on_turbine.then(|| "T1".into());
-        let unsigned = Consent { at, turbine, crew, after: None, signatures: vec![] };
+        let unsigned = Consent { at, turbine, crew, after: vec![], signatures: vec![] };
         let mut request = Request { reason: Some("why".into()), ..Request::by("crew", decision) };
         request.consent = Some(unsigned.clone().into());
         let challenge = request.challenge(REHEARSAL.genesis.fleet(), LIAR);

@@ -78,8 +78,8 @@ pub struct Consent {
     pub turbine: Option<String>,
     /// Likewise, the one whose dispatch it clears, relieves or hands over.
     pub crew: Option<String>,
-    /// The receipt of the last withdrawal of its like, which shows that it was signed since.
-    pub after: Option<Hash>,
+    /// The receipts of the last withdrawals of its like, which show that it was signed since.
+    pub after: Vec<Hash>,
     pub signatures: Vec<(String, PersonalSignature)>,
 }
 

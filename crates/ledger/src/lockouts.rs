@@ -26,7 +26,8 @@ const SHARE: usize = 32;
 const RETRACTED_MAX: usize = 16_384;
 
 /// A refounding gives positions out again, and a plant may still hold a word that names one of them.
-/// So each that counts as a retraction adds this to it and to all later ones, which no position reaches.
+/// So a lockout that may be older than its fleet adds this to its retractions, once for each refounding
+/// that the fleet has had. No position reaches it.
 pub const REFOUNDING_STEP: u64 = 1_000_000_000_000;
 
 /// Two full transfer vessels, at a change of shift.
@@ -68,7 +69,7 @@ pub struct Lockout {
     pub due: Option<Timestamp>,
     pub dispatch: Option<Dispatch>,
     pub locks: Vec<Lock>,
-    /// The register asks for its platform's word, or a retraction from before it still stood.
+    /// The register asks for its platform's word, or a retraction may stand that it does not show.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
     /// The position of its last retraction, plus [`REFOUNDING_STEP`] for each refounding.
@@ -140,10 +141,9 @@ impl Lockout {
         self.retraction = Some(refoundings * REFOUNDING_STEP + position);
     }
 
-    fn doubt_at(&mut self, position: u64) {
+    fn doubt(&mut self) {
         self.isolation.take_if(|word| word.isolated);
         self.needs_isolation = true;
-        self.retract_at(position);
     }
 
     fn ensure_no_locks(&self) -> Result<(), Refusal> {
@@ -359,12 +359,14 @@ impl Lockouts {
         Ok(Change::Word { turbines: [vec![turbine.into()], others].concat(), word })
     }
 
-    /// A refounding may leave out a retraction that no survivor knows of. So it counts as one, at
-    /// `position`, wherever a platform's word matters.
-    pub fn doubt_isolation(&mut self, position: u64) {
-        let all = self.by_turbine.values_mut();
-        for lockout in all.filter(|it| it.heeds_a_word()) {
-            lockout.doubt_at(REFOUNDING_STEP + position);
+    /// A refounding may leave out a retraction that no survivor knows of. So it counts as one
+    /// wherever a platform's word matters, and no earlier word counts anywhere.
+    pub fn doubt_isolation(&mut self, retraction: u64) {
+        for lockout in self.by_turbine.values_mut() {
+            if lockout.heeds_a_word() {
+                lockout.doubt();
+            }
+            lockout.retraction = Some(retraction);
         }
     }
 
@@ -378,11 +380,11 @@ impl Lockouts {
     ) {
         let is_void = |word: Isolation| word.isolated && roster.active(word.by).is_none();
         let is_in_doubt = |it: &&mut Lockout| {
-            it.isolation.is_some_and(is_void)
-                || it.heeds_a_word() && has_lost_its_platform(&it.turbine)
+            it.isolation.is_some_and(is_void) || has_lost_its_platform(&it.turbine)
         };
         for lockout in self.by_turbine.values_mut().filter(is_in_doubt) {
-            lockout.doubt_at(position);
+            lockout.doubt();
+            lockout.retract_at(position);
             lockout.changed_at = position;
         }
     }

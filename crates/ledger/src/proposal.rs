@@ -40,6 +40,8 @@ pub struct Request {
     /// How long the work of a lockout or a crew should take, from when it is granted.
     pub due_in: Option<Duration>,
     pub consent: Option<Box<Consent>>,
+    /// Its node's word that it was made after something: see [`Ledger::receipt`](crate::Ledger::receipt).
+    pub after: Option<Hash>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -70,8 +72,8 @@ pub enum Invalid {
 impl Request {
     /// With no reason and no expiry.
     pub fn by(operator: &str, decision: Decision) -> Request {
-        let operator = operator.into();
-        Request { decision, operator, reason: None, expires_in: None, due_in: None, consent: None }
+        let (operator, consent, after) = (operator.into(), None, None);
+        Request { decision, operator, reason: None, expires_in: None, due_in: None, consent, after }
     }
 
     pub fn signatures(&self) -> &[(String, PersonalSignature)] {
@@ -80,8 +82,8 @@ impl Request {
 
     /// What people sign, for the member `via` to propose.
     pub fn challenge(&self, fleet: Hash, via: MemberId) -> Hash {
-        let Request { decision, operator: _, reason, expires_in, due_in, consent } = self;
-        let consent = consent.as_ref().map(|it| (it.at, &it.turbine, &it.crew, it.after));
+        let Request { decision, operator: _, reason, expires_in, due_in, consent, after: _ } = self;
+        let consent = consent.as_ref().map(|it| (it.at, &it.turbine, &it.crew, &it.after));
         Hash::of("consent", &(fleet, via, decision, reason, expires_in, due_in, consent))
     }
 

@@ -111,6 +111,8 @@ pub enum Refusal {
     Superseded,
     #[error("it was withdrawn before it was ordered")]
     Withdrawn,
+    #[error("the same was withdrawn at this node, and this may be an earlier try at it; ask again")]
+    TakenBack,
     #[error("decision {decision} was ordered first, and its verdict stands")]
     TooLate { decision: Hash },
     #[error("that can't be withdrawn")]
@@ -187,6 +189,7 @@ impl Refusal {
             Refusal::TooManyLocks => "too_many_locks",
             Refusal::Superseded => "superseded",
             Refusal::Withdrawn => "withdrawn",
+            Refusal::TakenBack => "taken_back",
             Refusal::TooLate { .. } => "too_late",
             Refusal::NotWithdrawable => "not_withdrawable",
             Refusal::KeyReplaced => "key_replaced",

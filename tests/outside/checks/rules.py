@@ -186,8 +186,16 @@ def withdraws_its_like(history, entry, reason):
     body, fields = history.asked[target["reason"]].body, ("kind", "lockout", "dispatch", "lock", "grant")
     is_alike = all(body.get(field) == call.body.get(field) for field in fields)
     drafts = (it for it in history.calls if (it.path, it.status) == ("/v1/drafts", 201) and it.body["reason"] == reason)
+    drafts = drafts if entry["signed_by"] else [call]
     is_news = any(entry["position"] > history.position_known(it.node, it.sent) for it in drafts)
     return is_alike and is_news and call.body["kind"] not in ("lockout", "lock_on")
+
+
+def was_taken_back(history, entry):
+    """A token's request, whose like was withdrawn at the same node."""
+    earlier = (one for one in history.order.values() if one["position"] < entry["position"])
+    own = (one for one in earlier if one["author"] == entry["author"] and not one["signed_by"])
+    return entry["reason"] in history.asked and any(withdraws_its_like(history, one, entry["reason"]) for one in own)
 
 
 def may_be_under_a_former_key(history, entry):
@@ -222,6 +230,7 @@ def against_the_rules(history, kinds):
         objection = objection or (
             entry["code"] == "signature_used" and signature_was_spent(history, entry["reason"], entry)
         )
+        objection = objection or (entry["code"] == "taken_back" and was_taken_back(history, entry))
         # A liar may try to withdraw what is not its own, or what never gets an entry.
         is_checked_apart |= kind == "withdraw" and history.happened("liar", entry["author"])
         if entry["status"] == "final" and objection:

@@ -130,7 +130,7 @@ impl Ledger {
             } else {
                 self.work.withdrawn.insert(withdrawn, proposal.author());
             }
-            self.work.heed_withdrawal(&case, withdrawn);
+            self.work.heed_withdrawal(&case, withdrawn, forwarded_by.is_some());
             let case = self.case(crypto, before, withdrawn);
             entries.extend(self.record(&case, withdrawn, Err(Refusal::Withdrawn)));
         }
@@ -251,6 +251,10 @@ impl Ledger {
                 }
                 self.ensure_first(enclosed)?;
                 Ok(Effect::Withdrawal)
+            }
+            // Its platform may have left earlier in this head.
+            Decision::Lockout { .. } => {
+                self.work.rule(&Case { roster: self.roster(), ..*case }).map(Effect::Work)
             }
             _ => self.work.rule(case).map(Effect::Work),
         }

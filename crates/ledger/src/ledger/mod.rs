@@ -70,12 +70,13 @@ impl Ledger {
     /// No member's signature holds in the next fleet, so evidence stays behind. The marks of what
     /// was judged come along, since a proposal that is signed again keeps its id.
     pub(crate) fn inheritance(&self) -> Inheritance {
-        let mut work = Work { first_fleet: Some(self.first_fleet()), ..self.work.clone() };
+        let mut work = self.work.clone();
+        work.former_fleets.push(self.fleet);
         // A platform that had said nothing may have said "not isolated" since.
         let listed = |turbine: &str| self.register()?.turbine(turbine).ok();
         work.lockouts
             .require_word(|turbine| listed(turbine).is_some_and(|it| it.platform.is_some()));
-        work.lockouts.doubt_isolation(self.position());
+        work.lockouts.doubt_isolation(work.step() + self.position());
         Inheritance(codec::encode(&(&self.order, self.agreed_time, work, &self.watermarks)))
     }
 
@@ -95,7 +96,7 @@ impl Ledger {
 
     /// The fleet that people sign for: this one, unless it was refounded.
     pub fn first_fleet(&self) -> Hash {
-        self.work.first_fleet.unwrap_or(self.fleet)
+        self.work.first_fleet().unwrap_or(self.fleet)
     }
 
     /// None in a trial fleet.

@@ -70,8 +70,18 @@ impl Ledger {
     /// What people are to sign along with a request that is drafted at this time.
     pub fn consent(&self, request: &Request, at: Timestamp) -> Consent {
         let (turbine, crew) = (self.scope(request).turbine, self.work.crew(&request.decision));
-        let after = self.work.retakes.last(&request.decision);
+        let after = self.work.retakes.last(&request.decision, None);
         Consent { at, turbine, crew: crew.cloned(), after, signatures: Vec::new() }
+    }
+
+    /// What `author` is to put in [`Request::after`]. For a lockout it is the id of a refounded
+    /// fleet, which none that is made again can name. Otherwise it is the receipt of its own tokens'
+    /// last withdrawal of the like.
+    pub fn receipt(&self, author: MemberId, decision: &Decision) -> Option<Hash> {
+        match decision {
+            Decision::Lockout { .. } => self.work.first_fleet().map(|_| self.fleet),
+            _ => self.work.retakes.last(decision, Some(author)).first().copied(),
+        }
     }
 
     /// What a proposal would withdraw, if it is a withdrawal that would now be granted.

@@ -5,10 +5,11 @@
 
 use tidewatch_fleet::{Crypto, Hash, MemberId, Roster};
 
+use super::retakes::Asker;
 use super::{Case, Work};
 use crate::consent::Signatory;
 use crate::spent::Signed;
-use crate::{Decision, Owner, Person, Proposal, Refusal, Role, Signer};
+use crate::{Decision, Owner, Person, Proposal, Refusal, Request, Role, Signer};
 
 enum Authority {
     AnyToken,
@@ -125,7 +126,12 @@ impl Work {
             Authority::AnyToken | Authority::Token(..) => Vec::new(),
             Authority::People(needed) => needed,
         };
-        let Some(consent) = &case.request.consent else { return Ok(needed) };
+        let Request { decision, consent, after, .. } = case.request;
+        let tokens = Asker::Tokens(case.author);
+        if needed.is_empty() && self.retakes.voids(decision, &tokens, after.as_slice()) {
+            return Err(Refusal::TakenBack);
+        }
+        let Some(consent) = consent else { return Ok(needed) };
         let mut counted = Vec::new();
         for signatory in self.signatories(case) {
             let signatory = signatory?;
@@ -147,15 +153,23 @@ impl Work {
         if consent.turbine != turbine && !has_ended || !is_of_its_crew {
             return Err(Refusal::NotAsSigned);
         }
-        let decision = &case.request.decision;
-        if counted.iter().any(|it| self.retakes.voids(decision, &it.person.name, consent.after)) {
+        let mut people = counted.iter().map(|it| Asker::Person(it.person.name.clone()));
+        if people.any(|it| self.retakes.voids(decision, &it, &consent.after)) {
             return Err(Refusal::SignatureUsed);
         }
         Ok(needed)
     }
 
     /// For a withdrawal that was granted. Its signer's other signatures of the same go with it.
-    pub fn heed_withdrawal(&mut self, case: &Case, withdrawn: &Proposal) {
+    /// So do a token's other tries, unless it was forwarded: a thief could void the next key's.
+    pub fn heed_withdrawal(&mut self, case: &Case, withdrawn: &Proposal, is_forwarded: bool) {
+        let decision = withdrawn.decision();
+        if withdrawn.request().signatures().is_empty() {
+            if !is_forwarded && decision.cites().is_some() {
+                self.retakes.insert(decision, Asker::Tokens(case.author), case.id, &self.lockouts);
+            }
+            return;
+        }
         let authority = self.authority(&case.of(withdrawn));
         let may_ask = |it: &Signatory| match &authority {
             Ok((Authority::People(needed), _)) => needed.iter().any(|signer| signer.admits(*it)),
@@ -164,13 +178,13 @@ impl Work {
             Err(_) => true,
         };
         if let Some(signer) = self.enrolled_signatories(case).into_iter().find(may_ask) {
-            let person = signer.person.name.clone();
-            self.retakes.insert(withdrawn.decision(), person, case.id, &self.lockouts);
+            let person = Asker::Person(signer.person.name.clone());
+            self.retakes.insert(decision, person, case.id, &self.lockouts);
         }
     }
 
     fn challenge(&self, case: &Case) -> (Hash, Signed) {
-        let fleet = self.first_fleet.unwrap_or(case.crypto.fleet());
+        let fleet = self.first_fleet().unwrap_or(case.crypto.fleet());
         let challenge = case.request.challenge(fleet, case.author);
         (challenge, Signed::new(case.request.intended(case.made), case.author, challenge))
     }
@@ -179,7 +193,7 @@ impl Work {
     fn signatories(&self, case: &Case) -> impl Iterator<Item = Result<Signatory<'_>, Refusal>> {
         case.request.signatures().iter().map(move |(name, signature)| {
             let register = self.register()?;
-            let (person, first) = (register.person(name)?, self.first_fleet.map(Crypto::new));
+            let (person, first) = (register.person(name)?, self.first_fleet().map(Crypto::new));
             let crypto = first.as_ref().unwrap_or(case.crypto);
             let (challenge, signed) = self.challenge(case);
             let holds = |key| signature.holds(crypto, register.domain(), key, challenge);

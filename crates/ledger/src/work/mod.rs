@@ -21,7 +21,8 @@ use crate::spent::Spent;
 use crate::withdrawn::Withdrawn;
 use crate::{
     Amendment, Boarding, Decision, Dispatch, Flaw, Grant, Isolation, Lock, Lockout, Owner,
-    PersonalKey, Proposal, Refusal, Register, Request, Retracted, Role, Scope, is_same_name,
+    PersonalKey, Proposal, REFOUNDING_STEP, Refusal, Register, Request, Retracted, Role, Scope,
+    is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -44,9 +45,8 @@ pub(crate) struct Work {
     pub retakes: Retakes,
     pub forwarded: Forwarded,
     pub repeats: Repeats,
-    /// If this one was refounded. People go on signing for the first, so that a lock that was
-    /// pending there still holds here.
-    pub first_fleet: Option<Hash>,
+    /// Those from which this one was refounded, oldest first.
+    pub former_fleets: Vec<Hash>,
 }
 
 /// A key that waits to be enrolled. It can do nothing yet.
@@ -98,17 +98,27 @@ impl Work {
             retakes,
             forwarded,
             repeats,
-            first_fleet,
+            former_fleets,
         } = self;
-        (lockouts, offers, spent, withdrawn, retakes, forwarded, repeats, first_fleet)
+        (lockouts, offers, spent, withdrawn, retakes, forwarded, repeats, former_fleets)
     }
 
     /// A small copy, on which to try what concerns one lockout.
     pub fn with_only(&self, lockout: &Lockout) -> Work {
-        let (register, first_fleet) = (self.register.clone(), self.first_fleet);
-        let mut work = Work { register, first_fleet, ..Work::default() };
+        let (register, former_fleets) = (self.register.clone(), self.former_fleets.clone());
+        let mut work = Work { register, former_fleets, ..Work::default() };
         work.lockouts.make(lockouts::Change::Put(Box::new(lockout.clone())), lockout.changed_at);
         work
+    }
+
+    /// People go on signing for it, so that a lock that was pending there still holds here.
+    pub fn first_fleet(&self) -> Option<Hash> {
+        self.former_fleets.first().copied()
+    }
+
+    /// What a lockout that may be older than this fleet adds to the positions of its retractions.
+    pub fn step(&self) -> u64 {
+        self.former_fleets.len() as u64 * REFOUNDING_STEP
     }
 
     fn register(&self) -> Result<&Register, Refusal> {
@@ -227,6 +237,12 @@ impl Work {
         // With no platform to give its word, it could never be boarded.
         let is_retracted =
             self.lockouts.is_retracted(turbine) && listed.is_none_or(|it| it.platform.is_some());
+        let platform = listed.and_then(|it| case.roster.by_name(it.platform.as_ref()?));
+        // It may have been in force in a former fleet, under this id, and have had words there.
+        let is_made_again = self.step() > 0 && case.request.after != Some(case.crypto.fleet());
+        // Its platform may have said "not isolated" unheard.
+        let is_in_doubt =
+            platform.is_some_and(|id| is_made_again || case.roster.active(id).is_none());
         Ok(Lockout {
             id: case.id,
             turbine: listed.map_or(turbine, |it| &it.name).clone(),
@@ -236,9 +252,11 @@ impl Work {
             due: case.request.due_in.map(|span| case.time.after(span)),
             dispatch: None,
             locks: Vec::new(),
-            needs_isolation: is_retracted || listed.is_some_and(|it| it.needs_isolation),
+            needs_isolation: is_retracted
+                || is_in_doubt
+                || listed.is_some_and(|it| it.needs_isolation),
             isolation: None,
-            retraction: None,
+            retraction: is_made_again.then(|| self.step()),
             changed_at: 0,
         })
     }

@@ -4,19 +4,27 @@
 //! to choose, so they can't show which came before a withdrawal. But nobody knows a withdrawal's id
 //! before its signer has signed. So each withdrawal makes a *receipt*, and its signer's next request
 //! of that kind on that grant must name that receipt or a later one.
+//!
+//! A token signs nothing, and what it asks at one node is its own there. So its node names the
+//! receipt for it, which stops a first try that the node's disk has forgotten.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::Hash;
+use tidewatch_fleet::{Hash, MemberId};
 
 use crate::lockouts::Lockouts;
 use crate::{Decision, Lockout};
 
 /// Of each person's, so many are kept whose grants are not live. Those may yet be ordered.
 const IDLE_MAX: usize = 4;
+/// Of each node's, live or not, since a liar's tokens can ask for something on every lockout.
+const OF_TOKENS_MAX: usize = 32;
+/// A person's next receipt takes the place of their last. A draft names those of two people, so
+/// that one can't leave it with none that counts. Two could do the thing itself.
+const NAMED_MAX: usize = 2;
 
-/// Oldest first. Each person who may ask for a thing has at most one for it.
+/// Oldest first. Each who may ask for a thing has at most one for it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retakes(Vec<Retake>);
 
@@ -24,9 +32,25 @@ pub(crate) struct Retakes(Vec<Retake>);
 struct Retake {
     kind: String,
     grant: Option<Hash>,
-    person: String,
+    by: Asker,
     /// It covers the one before, or an old withdrawal that a node kept back would undo a later one.
     receipt: Hash,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Asker {
+    Person(String),
+    /// All of one node's, since a liar can make up their names.
+    Tokens(MemberId),
+}
+
+impl Asker {
+    fn node(&self) -> Option<MemberId> {
+        match *self {
+            Asker::Person(_) => None,
+            Asker::Tokens(member) => Some(member),
+        }
+    }
 }
 
 impl Retake {
@@ -36,38 +60,42 @@ impl Retake {
 }
 
 impl Retakes {
-    /// The receipt for a decision that is drafted now to name.
-    pub fn last(&self, decision: &Decision) -> Option<Hash> {
-        self.0.iter().rfind(|it| it.is_of(decision)).map(|it| it.receipt)
+    /// Those of one node's tokens, or else those of all people.
+    fn alike(
+        &self,
+        decision: &Decision,
+        node: Option<MemberId>,
+    ) -> impl DoubleEndedIterator<Item = &Retake> {
+        self.0.iter().filter(move |it| it.by.node() == node && it.is_of(decision))
     }
 
-    /// Whether this person may have signed it before they withdrew its like.
-    pub fn voids(&self, decision: &Decision, person: &str, after: Option<Hash>) -> bool {
-        let alike = self.0.iter().filter(|it| it.is_of(decision));
-        let mut since = alike.skip_while(|it| it.person != person).peekable();
-        since.peek().is_some() && !since.any(|it| Some(it.receipt) == after)
+    /// The receipts for a decision that is drafted now to name, the latest first.
+    pub fn last(&self, decision: &Decision, node: Option<MemberId>) -> Vec<Hash> {
+        self.alike(decision, node).rev().take(NAMED_MAX).map(|it| it.receipt).collect()
     }
 
-    pub fn insert(
-        &mut self,
-        withdrawn: &Decision,
-        person: String,
-        withdrawal: Hash,
-        live: &Lockouts,
-    ) {
+    /// Whether they may have asked for it before they withdrew its like.
+    pub fn voids(&self, decision: &Decision, by: &Asker, after: &[Hash]) -> bool {
+        let mut since = self.alike(decision, by.node()).skip_while(|it| it.by != *by).peekable();
+        since.peek().is_some() && !since.any(|it| after.contains(&it.receipt))
+    }
+
+    pub fn insert(&mut self, withdrawn: &Decision, by: Asker, withdrawal: Hash, live: &Lockouts) {
         // A second try at what only makes people safer may stand.
         if withdrawn.protects() {
             return;
         }
-        let receipt = Hash::of("withdrawal", &(self.last(withdrawn), withdrawal));
+        let receipt = Hash::of("withdrawal", &(self.last(withdrawn, by.node()), withdrawal));
         let live: BTreeSet<_> = live.iter().flat_map(Lockout::grants).collect();
-        self.0.retain(|it| !it.is_of(withdrawn) || it.person != person);
-        let is_idle = |it: &Retake| {
-            it.person == person && it.grant.is_some_and(|grant| !live.contains(&grant))
+        self.0.retain(|it| !it.is_of(withdrawn) || it.by != by);
+        let is_token = by.node().is_some();
+        let may_go = |it: &Retake| {
+            it.by == by && (is_token || it.grant.is_some_and(|grant| !live.contains(&grant)))
         };
-        let surplus = self.0.iter().filter(|it| is_idle(it)).count().saturating_sub(IDLE_MAX);
-        self.0.extract_if(.., |it| is_idle(it)).take(surplus).for_each(drop);
+        let kept = if is_token { OF_TOKENS_MAX } else { IDLE_MAX };
+        let surplus = self.0.iter().filter(|it| may_go(it)).count().saturating_sub(kept);
+        self.0.extract_if(.., |it| may_go(it)).take(surplus).for_each(drop);
         let (kind, grant) = (withdrawn.kind().into(), withdrawn.cites());
-        self.0.push(Retake { kind, grant, person, receipt });
+        self.0.push(Retake { kind, grant, by, receipt });
     }
 }

@@ -52,7 +52,8 @@ impl Fleet {
     }
 
     pub fn sign(&mut self, author: u16, decision: Decision) -> Proposal {
-        self.sign_request(author, Request::by("ada", decision))
+        let after = self.ledger.receipt(MemberId(author), &decision);
+        self.sign_request(author, Request { after, ..Request::by("ada", decision) })
     }
 
     pub fn sign_request(&mut self, author: u16, request: Request) -> Proposal {

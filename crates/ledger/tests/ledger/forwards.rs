@@ -94,6 +94,18 @@ fn a_forwarded_withdrawal_stops_a_release() {
 }
 
 #[test]
+fn a_forwarded_withdrawal_voids_no_try_of_the_next_key() {
+    let mut fleet = Fleet::of(4);
+    let release = Decision::Release { lockout: fleet.decide(AUTHOR, lockout("T0")).unwrap() };
+    let forged = fleet.sign(AUTHOR, release.clone());
+    let withdrawal = fleet.sign(AUTHOR, Decision::Withdraw(Enclosed::of(&forged)));
+    replace_key(&mut fleet);
+    let real = fleet.sign(AUTHOR, release);
+    assert_eq!(forward(&mut fleet, HOLDER, &withdrawal).len(), 2);
+    assert_eq!(fleet.order(&[&real]), [Ok(real.id())]);
+}
+
+#[test]
 fn a_liar_uses_up_only_its_own_forwards() {
     let mut fleet = Fleet::of(4);
     let pending =

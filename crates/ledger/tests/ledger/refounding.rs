@@ -1,7 +1,8 @@
-use tidewatch_fleet::trial;
-use tidewatch_ledger::{Approval, Decision, Refounding, RefoundingError, Refusal};
+use tidewatch_fleet::{MemberId, trial};
+use tidewatch_ledger::{Approval, Decision, Refounding, RefoundingError, Refusal, Request};
 
 use crate::fleet::{Fleet, admit, dispatch, lockout, retraction};
+use crate::site::founding;
 
 fn draft(fleet: &Fleet, lost: &[&str]) -> Refounding {
     Refounding {
@@ -122,7 +123,6 @@ fn no_word_from_before_a_refounding_names_a_retraction_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "the old word undid the retraction")] // Open: edges-19
 fn no_word_from_before_a_refounding_counts_for_a_lockout_that_is_made_again() {
     let mut old = Fleet::of(4);
     let refounding = draft(&old, &["p003", "p004"]);
@@ -137,4 +137,45 @@ fn no_word_from_before_a_refounding_counts_for_a_lockout_that_is_made_again() {
     new.decide(0, dispatch(locks.id(), "C1")).unwrap();
     _ = new.decide(1, retained);
     assert!(!new.live().is_safe_to_board(), "the old word undid the retraction");
+}
+
+/// Before the checkpoint or after it, and through one refounding or two.
+#[test]
+fn no_word_of_a_former_fleet_names_the_first_retraction_that_is_made_again() {
+    for (is_inherited, refoundings) in [(true, 1), (false, 1), (true, 2), (false, 2)] {
+        let mut fleet = Fleet::of(4);
+        let locks = fleet.sign(0, lockout("T1"));
+        is_inherited.then(|| fleet.order(&[&locks]));
+        let mut named = Vec::new();
+        for lost in [&["p003", "p004"][..], &["p002"], &[]].into_iter().take(refoundings + 1) {
+            let refounding = draft(&fleet, lost);
+            fleet.order(&[&fleet.sign_again(&locks)]);
+            fleet.decide(0, retraction("T1")).unwrap();
+            for &after in &named {
+                let word = Decision::Isolation { lockout: locks.id(), after };
+                assert_eq!(fleet.decide(0, word), Err(Refusal::Superseded));
+            }
+            named.push(fleet.live().retraction);
+            if !lost.is_empty() {
+                fleet = fleet.followed_by(refounding);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lockout_waits_for_its_platforms_word_unless_it_shows_that_it_is_of_the_new_fleet() {
+    for is_new in [false, true] {
+        let old = Fleet::with(&founding());
+        let refounding = draft(&old, &["p003", "p004"]);
+        let mut new = old.followed_by(refounding);
+        let after = new.ledger.receipt(MemberId(0), &lockout("T002")).filter(|_| is_new);
+        let request = Request { after, ..new.signed(0, &["sam"], lockout("T002")) };
+        let id = new.submit(0, request).unwrap();
+        new.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
+        assert_eq!(
+            (new.live().is_safe_to_board(), new.live().retraction.is_none()),
+            (is_new, is_new)
+        );
+    }
 }

@@ -10,7 +10,7 @@ use tidewatch_ledger::{
     Refusal, Request, Role,
 };
 
-use crate::fleet::{Fleet, keys, lockout};
+use crate::fleet::{Fleet, dispatch, keys, lockout};
 use crate::site::{founding, key, person, turbine};
 
 /// Where Ada signs her lock-off, and another node. Both outlive a refounding.
@@ -183,7 +183,6 @@ fn a_second_try_is_void_though_its_node_kept_the_lock_itself_back() {
 }
 
 #[test]
-#[should_panic(expected = "the turbine is free")] // Open: locks-24
 fn a_tokens_first_try_that_its_disk_has_forgotten_goes_with_the_second() {
     let mut fleet = Fleet::of(4);
     let release = Decision::Release { lockout: fleet.decide(0, lockout("T1")).unwrap() };
@@ -191,6 +190,19 @@ fn a_tokens_first_try_that_its_disk_has_forgotten_goes_with_the_second() {
     let withdrawal = fleet.sign_as(0, 2, 1, withdraw(&second));
     assert_eq!(fleet.order(&[&withdrawal]), [Ok(withdrawal.id()), Err(Refusal::Withdrawn)]);
     assert!(fleet.order(&[&forgotten])[0].is_err(), "the turbine is free");
+}
+
+#[test]
+fn a_token_may_ask_again_once_its_node_has_seen_the_withdrawal_and_others_need_not() {
+    for author in [0, 1] {
+        let mut fleet = Fleet::of(4);
+        let sends = dispatch(fleet.decide(0, lockout("T1")).unwrap(), "C1");
+        let first = fleet.sign(0, sends.clone());
+        fleet.order(&[&fleet.sign_as(0, 1, 0, withdraw(&first))]);
+        assert_eq!(fleet.submit(0, Request::by("ada", sends.clone())), Err(Refusal::TakenBack));
+        assert_eq!(fleet.ledger.receipt(MemberId(author), &sends).is_some(), author == 0);
+        fleet.decide(author, sends).unwrap();
+    }
 }
 
 #[test]
@@ -208,7 +220,6 @@ fn one_controller_can_not_hold_up_two_others_by_withdrawing() {
 }
 
 #[test]
-#[should_panic(expected = "SignatureUsed")] // Open: locks-26
 fn nor_can_he_once_one_of_them_has_withdrawn_the_like() {
     let mut rows = founding();
     rows.people.push(person("cal", Role::Controller));

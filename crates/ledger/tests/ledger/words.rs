@@ -129,3 +129,27 @@ fn the_removal_of_another_member_is_no_retraction() {
     fleet.enact(Act::Remove { member: "p003".into() }).unwrap();
     assert_eq!(fleet.live().retraction, None);
 }
+
+/// The lockout is ordered before the removal, in its head, or after it.
+#[test]
+fn a_turbine_that_needs_no_word_is_not_boarded_while_its_platform_is_out() {
+    for (locks_at, removes_at) in [(0, 1), (1, 1), (2, 1)] {
+        let mut rows = founding();
+        rows.turbines.push(Turbine { platform: Some("p002".into()), ..turbine("T003", false) });
+        let mut fleet = Fleet::with(&rows);
+        let removal = fleet.motion(Act::Remove { member: "p002".into() }, &[0, 1]);
+        let request = fleet.signed(0, &["sam"], lockout("T003"));
+        let (removal, locks) = (fleet.sign(0, removal), fleet.sign_request(0, request));
+        for head in 0..3 {
+            let due = [(removes_at, &removal), (locks_at, &locks)];
+            fleet.order(&Vec::from_iter(due.iter().filter(|it| it.0 == head).map(|it| it.1)));
+        }
+        fleet.ask(0, &["sam"], dispatch(locks.id(), "C1")).unwrap();
+        assert_eq!(fleet.decide(1, retraction("T003")), Err(Refusal::NotAMember));
+        assert!(!fleet.live().is_safe_to_board(), "locked out in head {locks_at}");
+
+        fleet.enact(Act::Readmit { member: "p002".into(), keys: keys(9), weight: 1 }).unwrap();
+        fleet.decide(1, Isolation { lockout: locks.id(), after: fleet.live().retraction }).unwrap();
+        assert!(fleet.live().is_safe_to_board());
+    }
+}

@@ -200,10 +200,11 @@ impl Node {
     pub fn propose(
         &mut self,
         now: Now,
-        request: Request,
+        mut request: Request,
         idempotency: Option<Idempotency>,
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
+        request.after = self.ledger().receipt(self.me, &request.decision);
         request.validate()?;
         self.mend_log(out);
         let earlier = idempotency.as_ref().map_or(Ok(None), |it| self.earlier(it, out));
@@ -244,6 +245,8 @@ impl Node {
             return Ok(Vec::new());
         }
         let made = self.date_for(now, &request.decision);
+        let after = self.ledger().receipt(self.me, &request.decision);
+        let request = &Request { after, ..request.clone() };
         let signers = self.ledger().screen_draft(self.me, request, made, self.rivals());
         signers.map_err(|refusal| self.refusing(refusal))
     }

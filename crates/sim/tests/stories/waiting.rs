@@ -177,6 +177,27 @@ fn a_lock_off_that_is_withdrawn_in_a_cut_is_refused_though_its_node_has_a_new_ke
     Ok(())
 }
 
+#[test]
+fn a_token_that_has_withdrawn_a_release_can_ask_for_it_again() -> Outcome {
+    let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), 1);
+    settle(&mut fleet)?;
+    let lockout = fleet.lock_out(3, "T1").unwrap().unwrap();
+    settle(&mut fleet)?;
+    let ask = |fleet: &mut Fleet, it| fleet.propose(3, Request::by("crew", it)).unwrap().unwrap();
+    fleet.cut(&BTreeSet::from([3]));
+    let first = ask(&mut fleet, Decision::Release { lockout });
+    fleet.run(SECOND * 20)?;
+    let enclosed = Enclosed::of(fleet.hosts[3].node().unwrap().undecided(&first).unwrap());
+    ask(&mut fleet, Decision::Withdraw(enclosed));
+    fleet.run(SECOND)?;
+    fleet.heal();
+    settle(&mut fleet)?;
+    let second = ask(&mut fleet, Decision::Release { lockout });
+    settle(&mut fleet)?;
+    assert_eq!([first, second].map(|id| refusal(&fleet, id)), [Some(Refusal::Withdrawn), None]);
+    Ok(())
+}
+
 /// So many motions wait at a node in a cut, while the stewards are replaced. Gives how many of them
 /// that node still calls pending, ten minutes after it is back.
 fn motions_left_pending(count: u32) -> Outcome<usize> {

@@ -181,6 +181,7 @@ impl Asked {
             reason: self.reason,
             expires_in: self.expires_in_s.map(Duration::from_secs),
             due_in: self.due_in_s.map(Duration::from_secs),
+            after: None,
             ..Request::by(operator, decision)
         })
     }

@@ -147,8 +147,13 @@ mod tests {
         let (ours, other) = (Hash([1; 32]), Hash([2; 32]));
         let drafted = |decision, turbine: &str| {
             let turbine = Some(turbine.into());
-            let consent =
-                Consent { at: Timestamp(0), turbine, crew: None, after: None, signatures: vec![] };
+            let consent = Consent {
+                at: Timestamp(0),
+                turbine,
+                crew: None,
+                after: vec![],
+                signatures: vec![],
+            };
             Request { consent: Some(consent.into()), ..Request::by("desk", decision) }
         };
         let lock_on = |lockout| Decision::LockOn { lockout, person: "ada".into() };
@@ -172,7 +177,7 @@ mod tests {
         let holds = |named: Named, crew: Option<&str>| {
             let (turbine, crew) = (Some("T042".into()), crew.map(String::from));
             let consent =
-                Consent { at: Timestamp(0), turbine, crew, after: None, signatures: vec![] };
+                Consent { at: Timestamp(0), turbine, crew, after: vec![], signatures: vec![] };
             let request = Request::by("desk", Decision::Handover { grant, to: "sue".into() });
             is_faithful(&Request { consent: Some(consent.into()), ..request }, &asked, Some(&named))
         };

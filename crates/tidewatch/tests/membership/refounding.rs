@@ -7,7 +7,7 @@ use tidewatch::disk::{DECISION_LOG, Log};
 use tidewatch::folder::Folder;
 use tidewatch::runtime;
 use tidewatch_fleet::{Crypto, Evidence, Hash, Height, MemberId, Purpose, StartId, codec};
-use tidewatch_ledger::{Decision, Origin, Proposal, Refounding, Request};
+use tidewatch_ledger::{Decision, Origin, Proposal, REFOUNDING_STEP, Refounding, Request};
 use tidewatch_node::{Record, first_record};
 
 use crate::office::Office;
@@ -20,7 +20,8 @@ fn survivors_refound_with_the_order_the_lockouts_and_what_was_pending() {
     office.enact("a", "weight a 2");
     office.grant("d", json!({"kind": "dispatch", "lockout": theirs, "crew": "C1"}));
     ["a", "b"].iter().for_each(|name| office.await_status(name, "certified_position", 3));
-    let (order, lockouts) = (office.order("a"), office.get("a", "/v1/lockouts")["lockouts"].take());
+    let (order, mut lockouts) =
+        (office.order("a"), office.get("a", "/v1/lockouts")["lockouts"].take());
 
     ["c", "d"].iter().for_each(|name| office.kill(name));
     office.await_status("b", "state", "isolated");
@@ -51,6 +52,7 @@ fn survivors_refound_with_the_order_the_lockouts_and_what_was_pending() {
     let continued = office.one_order(&["a", "b"]);
     assert_eq!((&continued[..3], &continued[3]["id"]), (&order[..], &json!(pending)));
     assert_eq!(propose(&office), pending);
+    lockouts[0]["retraction"] = json!(REFOUNDING_STEP + 3);
     assert_eq!(office.get("a", "/v1/lockouts")["lockouts"][0], lockouts[0]);
     assert!(office.client("a").post::<Value>("/v1/decisions", &lockout("T1")).is_err());
     assert_eq!(office.get("c", "/v1/status")["peers"], 0);
