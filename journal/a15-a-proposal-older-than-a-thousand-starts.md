@@ -6,4 +6,14 @@
 
 **Why it is open.** To tell such a proposal from a replay, the ledger must remember every start, which a liar can make up without end, or the author must number its starts, which a lost disk forgets. Refusing it unseen would give each replay of an old final decision a second verdict, which is worse.
 
+No rule of a bounded ledger can do it. A node on an empty disk draws its start at random, so there are more sets of judged starts than the ledger has states, and two of them share one.
+Some start is in one and not the other, and its proposal must be skipped in the first and judged in the second. To keep spans of dates in place of one horizon only moves the limit, since spans must be
+merged too. What is left is a new protocol, in which a third of the weight attests from its archives that the order has no such id. That has not been tried.
+
 **Test.** `a_proposal_that_waits_through_a_thousand_later_starts_still_gets_a_verdict`, marked as expected to fail.
+
+## An expelled member's, which only a node with no vote holds (mended)
+
+The fixer of [disks-19](disks-19-a-removed-members-proposal-stayed-pending.md) left these out, lest the fleet repeat a liar's flood. So they stayed pending for ever. A holder now forwards one after two
+minutes, and it is refused. By then a voter's own events have carried it, and a flood has been dropped from the pool, and in neither case is it forwarded.
+The test is `what_a_vessel_with_no_vote_holds_of_an_expelled_member_is_refused`. It changes the rules, and no format.

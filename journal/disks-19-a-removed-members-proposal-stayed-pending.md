@@ -11,4 +11,4 @@ it spends its origin, and none of the holder's 1,024 forwards. A starting node c
 **Tests.** `what_a_vessel_with_no_vote_holds_of_a_removed_member_is_refused`, `what_is_held_of_a_member_that_got_a_new_key_and_was_removed_is_refused`,
 `what_a_removed_member_left_is_refused_once_and_uses_up_no_forwards`.
 
-**Cost.** A change of the rules, and none of format. An expelled member's proposals are not forwarded, since it could have a whole fleet repeat its flood.
+**Cost.** A change of the rules, and none of format. For an expelled member's proposals, see [a15](a15-a-proposal-older-than-a-thousand-starts.md).

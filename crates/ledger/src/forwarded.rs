@@ -8,8 +8,9 @@
 //! they like. Therefore only what makes people safer can be granted, and the rest is refused. And it
 //! is remembered by its id, since to spend its origin would let them silence the member's new key.
 //!
-//! Nobody takes a removed member's proposals from a neighbour, so their holder forwards those too.
-//! They are under its present key, and are judged just as if an event had carried them.
+//! Nobody takes a former member's proposals from a neighbour, so their holder forwards those too.
+//! They are under its present key, and are judged just as if an event had carried them. Those of a
+//! member that a refounding gave up were signed for the fleet before, and that will do.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +20,8 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster, Standing};
 use crate::watermarks::began_after;
 use crate::{Decision, Enclosed, Proposal};
 
-/// For each member in its life, since no id can be forgotten. It is all that one node can have pending.
+/// No id can be forgotten. So each member has this many forwards in its life, and each retired key as
+/// many again that only its own signatures can use up. It is all that one node can have pending.
 const FORWARDED_MAX: usize = 1024;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,18 +43,26 @@ impl Forward {
     }
 
     /// What it encloses, if that is signed by a key of its author which can propose no more.
-    pub fn open(&self, crypto: &Crypto, roster: &Roster) -> Option<Proposal> {
+    pub fn open(
+        &self,
+        crypto: &Crypto,
+        roster: &Roster,
+        former_fleets: &[Hash],
+    ) -> Option<Proposal> {
         let proposal = self.proposal.open().filter(|it| !it.decision().is_unasked())?;
         let author = roster.get(proposal.author())?;
         let is_retired = author.former_keys.contains(&self.key)
-            || (author.key == self.key && author.standing == Standing::Removed);
+            || (author.key == self.key && author.standing != Standing::Active);
         // Only a thief names what a later key began. It may have had its verdict under other marks.
         let is_later = |it: &Proposal| {
             it.author() == proposal.author() && began_after(it.origin().start, author, self.key)
         };
         let is_forged = is_later(&proposal)
             || matches!(proposal.decision(), Decision::Withdraw(it) if it.open().is_some_and(|it| is_later(&it)));
-        (is_retired && !is_forged && proposal.is_by(crypto, self.key)).then_some(proposal)
+        let former = former_fleets.iter().map(|&fleet| Crypto::new(fleet));
+        let mut fleets = [crypto.clone()].into_iter().chain(former);
+        (is_retired && !is_forged && fleets.any(|it| proposal.is_by(&it, self.key)))
+            .then_some(proposal)
     }
 }
 
@@ -60,8 +70,8 @@ impl Forward {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Forwarded {
     by_author: BTreeMap<MemberId, BTreeSet<Hash>>,
-    /// How many each member has brought.
-    counts: BTreeMap<MemberId, usize>,
+    /// How many each member has brought, under each key.
+    counts: BTreeMap<MemberId, BTreeMap<PublicKey, usize>>,
 }
 
 impl Forwarded {
@@ -69,12 +79,16 @@ impl Forwarded {
         self.by_author.get(&proposal.author()).is_some_and(|ids| ids.contains(&proposal.id()))
     }
 
-    pub fn has_room(&self, via: MemberId) -> bool {
-        self.counts.get(&via).is_none_or(|&count| count < FORWARDED_MAX)
+    pub fn has_room(&self, via: MemberId, key: PublicKey) -> bool {
+        let Some(own) = self.counts.get(&via) else { return true };
+        let under_key = self.counts.values().filter_map(|it| it.get(&key));
+        own.get(&key).is_none_or(|&count| count < FORWARDED_MAX)
+            && (own.values().sum::<usize>() < FORWARDED_MAX
+                || under_key.sum::<usize>() < FORWARDED_MAX)
     }
 
-    pub fn insert(&mut self, proposal: &Proposal, via: MemberId) {
+    pub fn insert(&mut self, proposal: &Proposal, (via, key): (MemberId, PublicKey)) {
         self.by_author.entry(proposal.author()).or_default().insert(proposal.id());
-        *self.counts.entry(via).or_default() += 1;
+        *self.counts.entry(via).or_default().entry(key).or_default() += 1;
     }
 }

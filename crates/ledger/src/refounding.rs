@@ -61,13 +61,14 @@ impl Refounding {
         // The new fleet counts its epochs from 0 again.
         roster.members.iter_mut().for_each(|member| member.former_sum_keys.clear());
         roster.validate()?;
+        let lost = self.lost.iter().filter_map(|name| before.by_name(name)).collect();
         Ok(Genesis {
             name: old.name.clone(),
             founded: checkpoint.agreed_time,
             members: roster.members,
             stewards: roster.stewards,
             rules: roster.rules,
-            inheritance: Some(self.ledger.inheritance()),
+            inheritance: Some(self.ledger.inheritance(&lost)),
         })
     }
 

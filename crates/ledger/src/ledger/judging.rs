@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, MemberId, Roster, Rules, Timestamp};
+use tidewatch_fleet::{Crypto, MemberId, PublicKey, Roster, Rules, Timestamp};
 
 use super::{LEAD_MAX, Ledger};
 use crate::membership::Membership;
@@ -72,10 +72,13 @@ impl Ledger {
             if is_second || self.is_stray_motion(proposal) {
                 continue;
             }
-            let via = proposal.author();
             match proposal.decision() {
                 Decision::Forward(forward) => {
-                    let Some(forwarded) = forward.open(crypto, &before) else { continue };
+                    let Some(forwarded) = forward.open(crypto, &before, self.former_fleets())
+                    else {
+                        continue;
+                    };
+                    let via = (proposal.author(), forward.key);
                     if before.members[forwarded.author().index()].key == forward.key {
                         if !self.is_spent(&forwarded) && !self.is_stray_motion(&forwarded) {
                             self.watermarks.mark(forwarded.origin(), forwarded.made());
@@ -106,7 +109,7 @@ impl Ledger {
         crypto: &Crypto,
         before: &Roster,
         proposal: &Proposal,
-        forwarded_by: Option<MemberId>,
+        forwarded_by: Option<(MemberId, PublicKey)>,
         entries: &mut Vec<Entry>,
     ) {
         let enclosed = enclosed(before, proposal.request());
@@ -137,12 +140,17 @@ impl Ledger {
     }
 
     /// A motion needs its approvals, or a thief's copy without them would pass for its verdict.
-    fn takes_forward(&self, crypto: &Crypto, proposal: &Proposal, via: MemberId) -> bool {
+    fn takes_forward(
+        &self,
+        crypto: &Crypto,
+        proposal: &Proposal,
+        (via, key): (MemberId, PublicKey),
+    ) -> bool {
         let is_approved = |it| {
             let verdict = self.membership.check_approvals(crypto, it, Timestamp::default());
             verdict.is_ok() && !self.is_stray_motion(proposal)
         };
-        self.may_forward(via)
+        self.may_forward(via, key)
             && !self.is_spent(proposal)
             && !matches!(proposal.decision(), Decision::Motion(it) if !is_approved(it))
     }
@@ -170,7 +178,7 @@ impl Ledger {
             Decision::Motion(it) => self.membership.use_up(case.crypto, it, proposal, case.time),
             _ => Ok(()),
         };
-        self.roster().active(case.author).ok_or(Refusal::NotAMember)?;
+        self.ensure_member(case.author, proposal.decision())?;
         self.ensure_first(proposal)?;
         approvals?;
         if proposal.has_expired(case.time) {
@@ -186,6 +194,17 @@ impl Ledger {
     fn ensure_first(&self, proposal: &Proposal) -> Result<(), Refusal> {
         let first = self.work.repeats.first(proposal);
         first.map_or(Ok(()), |position| Err(Refusal::Repeated { position }))
+    }
+
+    /// What a member that was lost had saved still counts, if it makes people safer.
+    pub(super) fn ensure_member(
+        &self,
+        author: MemberId,
+        decision: &Decision,
+    ) -> Result<(), Refusal> {
+        let counts = self.roster().active(author).is_some()
+            || self.work.lost.contains(author) && decision.protects();
+        if counts { Ok(()) } else { Err(Refusal::NotAMember) }
     }
 
     pub(super) fn ensure_signed(&self, case: &Case) -> Result<(), Refusal> {

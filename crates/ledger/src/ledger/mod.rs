@@ -69,9 +69,10 @@ impl Ledger {
 
     /// No member's signature holds in the next fleet, so evidence stays behind. The marks of what
     /// was judged come along, since a proposal that is signed again keeps its id.
-    pub(crate) fn inheritance(&self) -> Inheritance {
+    pub(crate) fn inheritance(&self, lost: &MemberSet) -> Inheritance {
         let mut work = self.work.clone();
         work.former_fleets.push(self.fleet);
+        work.lost = work.lost.union(lost);
         // A platform that had said nothing may have said "not isolated" since.
         let listed = |turbine: &str| self.register()?.turbine(turbine).ok();
         work.lockouts
@@ -97,6 +98,11 @@ impl Ledger {
     /// The fleet that people sign for: this one, unless it was refounded.
     pub fn first_fleet(&self) -> Hash {
         self.work.first_fleet().unwrap_or(self.fleet)
+    }
+
+    /// Those from which this one was refounded.
+    pub fn former_fleets(&self) -> &[Hash] {
+        &self.work.former_fleets
     }
 
     /// None in a trial fleet.
@@ -197,8 +203,9 @@ impl Ledger {
         self.work.repeats.position(author, key)
     }
 
-    pub fn may_forward(&self, member: MemberId) -> bool {
-        self.roster().active(member).is_some() && self.work.forwarded.has_room(member)
+    /// Whether `member` can still forward what was signed with `key`.
+    pub fn may_forward(&self, member: MemberId, key: PublicKey) -> bool {
+        self.roster().active(member).is_some() && self.work.forwarded.has_room(member, key)
     }
 
     /// Whether `author` can trust a proposal of this date to [`Memory::Passing`](crate::Memory).

@@ -96,7 +96,7 @@ impl Ledger {
     pub fn would_retract(&self, proposal: &Proposal) -> Option<&Lockout> {
         let Decision::Retraction(retracted) = proposal.decision() else { return None };
         let (turbine, author) = (self.work.retracted(retracted).ok()?, proposal.author());
-        self.roster().active(author)?;
+        self.ensure_member(author, proposal.decision()).ok()?;
         self.lockout_on(turbine).filter(|_| self.work.may_retract(self.roster(), author, turbine))
     }
 
@@ -108,7 +108,7 @@ impl Ledger {
     ) -> Result<Vec<Signer>, Refusal> {
         let (crypto, roster) = (&Crypto::new(self.fleet), self.roster());
         let time = made.max(self.agreed_time);
-        roster.active(author).ok_or(Refusal::NotAMember)?;
+        self.ensure_member(author, &request.decision)?;
         if let Decision::Motion(approved) = &request.decision {
             self.membership.check_approvals(crypto, approved, time)?;
             if !self.membership.may_bring(author, &approved.motion) {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Hash, MemberId, Roster, Timestamp};
+use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 
 use self::retakes::Retakes;
 use crate::forwarded::Forwarded;
@@ -47,6 +47,8 @@ pub(crate) struct Work {
     pub repeats: Repeats,
     /// Those from which this one was refounded, oldest first.
     pub former_fleets: Vec<Hash>,
+    /// The members that those refoundings gave up, until they are readmitted.
+    pub lost: MemberSet,
 }
 
 /// A key that waits to be enrolled. It can do nothing yet.
@@ -99,8 +101,9 @@ impl Work {
             forwarded,
             repeats,
             former_fleets,
+            lost,
         } = self;
-        (lockouts, offers, spent, withdrawn, retakes, forwarded, repeats, former_fleets)
+        (lockouts, offers, spent, withdrawn, retakes, forwarded, repeats, former_fleets, lost)
     }
 
     /// A small copy, on which to try what concerns one lockout.
@@ -153,6 +156,7 @@ impl Work {
 
     /// For a change of the roster at `position`. With no register, any member can take a word back.
     pub fn heed_departures(&mut self, before: &Roster, after: &Roster, position: u64) {
+        self.lost = self.lost.iter().filter(|&id| after.active(id).is_none()).collect();
         let Some(register) = &self.register else { return };
         let has_left = |id| before.active(id).is_some() && after.active(id).is_none();
         let platform =

@@ -6,6 +6,7 @@ use tidewatch_ledger::{
 };
 
 use crate::fleet::{Fleet, keys, lockout, retraction};
+use crate::refounding::draft;
 
 const AUTHOR: u16 = 1;
 const HOLDER: u16 = 2;
@@ -15,7 +16,7 @@ fn replace_key(fleet: &mut Fleet) {
 }
 
 fn forward(fleet: &mut Fleet, via: u16, proposal: &Proposal) -> Vec<Result<Hash, Refusal>> {
-    let key = trial::member_key(AUTHOR.into()).public();
+    let key = trial::member_key(proposal.author().index()).public();
     let forward = Forward { proposal: Enclosed::of(proposal), key };
     let forward = fleet.sign(via, Decision::Forward(forward.into()));
     fleet.order(&[&forward])
@@ -113,6 +114,37 @@ fn a_liar_uses_up_only_its_own_forwards() {
     replace_key(&mut fleet);
     let judged: usize = pending.iter().map(|it| forward(&mut fleet, HOLDER, it).len()).sum();
     assert_eq!((judged, forward(&mut fleet, HOLDER + 1, &pending[1099]).len()), (1024, 1));
+}
+
+#[test]
+fn a_thief_of_one_key_does_not_use_up_what_may_be_forwarded_for_another() {
+    let mut fleet = Fleet::of(4);
+    let flood = Vec::from_iter((0..1024).map(|it| fleet.sign(AUTHOR, lockout(&format!("T{it}")))));
+    let real = fleet.sign(3, lockout("Real"));
+    replace_key(&mut fleet);
+    fleet.enact(Act::Rotate { member: "p004".into(), keys: keys(10), stolen: false }).unwrap();
+    flood.iter().for_each(|it| assert_eq!(forward(&mut fleet, HOLDER, it).len(), 1));
+    assert_eq!(forward(&mut fleet, HOLDER, &real), [Ok(real.id())]);
+}
+
+#[test]
+fn what_a_lost_member_saved_is_judged_once_after_a_refounding_and_granted_if_it_protects() {
+    let mut old = Fleet::of(4);
+    let held = old.decide(AUTHOR, lockout("T0")).unwrap();
+    let [locks, frees, late] = [lockout("T1"), Decision::Release { lockout: held }, lockout("T2")]
+        .map(|decision| old.sign(AUTHOR, decision));
+    let survivors = old.sign(0, lockout("T3"));
+    let refounding = draft(&old, &["p002", "p004"]);
+    let mut new = old.followed_by(refounding);
+    assert_eq!(forward(&mut new, HOLDER, &survivors), []);
+    for (proposal, verdict) in [(&locks, Ok(locks.id())), (&frees, Err(Refusal::NotAMember))] {
+        assert_eq!(forward(&mut new, HOLDER, proposal), [verdict]);
+        assert_eq!(forward(&mut new, 0, proposal), []);
+    }
+    new.enact(Act::Readmit { member: "p002".into(), keys: keys(9), weight: 1 }).unwrap();
+    assert_eq!(forward(&mut new, HOLDER, &locks), []);
+    new.enact(Act::Remove { member: "p002".into() }).unwrap();
+    assert_eq!(forward(&mut new, HOLDER, &late), [Err(Refusal::NotAMember)]);
 }
 
 /// The thief has seen the next key in the motion.

@@ -4,7 +4,7 @@ use tidewatch_ledger::{Approval, Decision, Refounding, RefoundingError, Refusal,
 use crate::fleet::{Fleet, admit, dispatch, lockout, retraction};
 use crate::site::founding;
 
-fn draft(fleet: &Fleet, lost: &[&str]) -> Refounding {
+pub fn draft(fleet: &Fleet, lost: &[&str]) -> Refounding {
     Refounding {
         lost: lost.iter().map(|name| name.to_string()).collect(),
         approvals: Vec::new(),

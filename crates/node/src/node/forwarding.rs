@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, Now, PublicKey, Standing};
-use tidewatch_ledger::{Decision, Forward, Proposal};
+use tidewatch_fleet::{Crypto, Hash, Now, PublicKey, Standing};
+use tidewatch_ledger::{Decision, Forward, Ledger, Proposal};
 
 use super::Node;
 use crate::Effect;
@@ -41,6 +41,20 @@ impl Forwarding {
     }
 }
 
+/// What to forward of a proposal that is held, if its key can propose no more.
+pub(super) fn forward_of(
+    held: &Proposal,
+    crypto: &Crypto,
+    ledger: &Ledger,
+) -> Option<(Arc<Proposal>, Forward)> {
+    let author = ledger.roster().get(held.author())?;
+    let open = |&key: &PublicKey| {
+        let forward = Forward::of(held, key)?;
+        Some((Arc::new(forward.open(crypto, ledger.roster(), ledger.former_fleets())?), forward))
+    };
+    author.former_keys.iter().chain([&author.key]).rev().find_map(open)
+}
+
 impl Node {
     /// Whether it is another member's, and a client may be waiting for it.
     pub(super) fn must_hold(&self, proposal: &Proposal) -> bool {
@@ -54,23 +68,19 @@ impl Node {
     }
 
     /// Takes out of the pool what is under a replaced key, to make way for the same under the new one.
-    /// A removed member's stay, to be carried and refused, and are forwarded if that does not happen.
+    /// A former member's stay, to be carried and refused, and are forwarded if that does not happen.
     pub(super) fn strand(&mut self, now: Now, is_stranded: impl Fn(&Proposal) -> bool) {
         let (crypto, roster) = (&self.agreement.crypto, self.agreement.roster());
         let turn = now.uptime + wait_for_turn(roster.members.len(), &mut self.rng);
         for (held, _) in self.pool.proposals() {
             let Some(author) = roster.get(held.author()) else { continue };
-            if !is_stranded(held) && author.standing != Standing::Removed {
+            if !is_stranded(held) && author.standing == Standing::Active {
                 continue;
             }
-            let open = |&key: &PublicKey| {
-                let forward = Forward::of(held, key)?;
-                Some((Arc::new(forward.open(crypto, roster)?), forward))
-            };
-            let keys = author.former_keys.iter().chain([&author.key]);
-            if let Some((proposal, forward)) = keys.rev().find_map(open) {
-                let wait =
-                    if proposal.decision().protects() { Duration::ZERO } else { AUTHORS_TURN };
+            if let Some((proposal, forward)) = forward_of(held, crypto, self.ledger()) {
+                let is_urgent =
+                    proposal.decision().protects() && author.standing != Standing::Expelled;
+                let wait = if is_urgent { Duration::ZERO } else { AUTHORS_TURN };
                 let stranded = Stranded { proposal, forward, turn: Some(turn + wait) };
                 self.forwarding.stranded.entry(stranded.proposal.id()).or_insert(stranded);
             }
@@ -94,7 +104,14 @@ impl Node {
         let others: BTreeSet<_> = pooled.map(|it| forwarded(it).unwrap_or(it.id())).collect();
         // The order has passed over this node's forward, so nothing more can be done for it here.
         self.forwarding.stranded.retain(|id, it| it.turn.is_some() || ours.contains(id));
-        if self.log.failure.is_some() || !ledger.may_forward(self.me) {
+        // The flood of one that is proven to lie is dropped from the pool, and is not to come back.
+        self.forwarding.stranded.retain(|id, Stranded { proposal, forward, .. }| {
+            let author = &ledger.roster().members[proposal.author().index()];
+            author.standing != Standing::Expelled
+                || author.key != forward.key
+                || others.contains(id)
+        });
+        if self.log.failure.is_some() {
             return;
         }
         // Another's may be a liar's, and never be ordered.
@@ -102,7 +119,13 @@ impl Node {
             !ours.contains(id)
                 && now.uptime >= if others.contains(id) { turn + PATIENCE } else { turn }
         };
-        let stranded = self.forwarding.stranded.iter_mut();
+        // A lock would be refused if it came before its lockout.
+        let waiting: BTreeSet<_> =
+            self.forwarding.stranded.keys().chain(&others).copied().collect();
+        let stranded = self.forwarding.stranded.iter_mut().filter(|(_, it)| {
+            ledger.may_forward(self.me, it.forward.key)
+                && it.proposal.decision().cites().is_none_or(|grant| !waiting.contains(&grant))
+        });
         let mut due: Vec<_> =
             stranded.filter(|(id, it)| it.turn.is_some_and(|turn| is_due(id, turn))).collect();
         due.sort_by_key(|(_, it)| (!it.proposal.decision().protects(), it.proposal.made()));

@@ -14,6 +14,7 @@ use tidewatch_ledger::{
 };
 
 use super::Node;
+use super::forwarding::forward_of;
 use crate::archive::{Archive, Missing};
 use crate::{Record, Store, first_record};
 
@@ -159,6 +160,7 @@ impl Node {
 
     /// Fills an empty `store` with the order up to `base`, and gives the new fleet's first log.
     /// The log proposes again whatever of this node's was pending at `base`, or granted after it.
+    /// It holds the same of those who can't sign again, to be forwarded.
     pub fn migrate(
         &self,
         archive: &mut Archive,
@@ -217,7 +219,29 @@ impl Node {
             codec::encode(&Record::Proposed { proposal: Arc::new(proposal), idempotency_key: None })
         };
         let opening = first_record(genesis, &self.key.public());
-        [opening].into_iter().chain(again.into_iter().map(record)).collect()
+        let held = self.stranded_by(genesis, &entries, &last);
+        let held = held.into_iter().map(|it| codec::encode(&Record::Held(it)));
+        [opening].into_iter().chain(again.into_iter().map(record)).chain(held).collect()
+    }
+
+    /// What is pending here, or protects someone and is left out, under a key that the new fleet lacks.
+    fn stranded_by(
+        &self,
+        genesis: &Genesis,
+        left_out: &[Entry],
+        last: &Ledger,
+    ) -> Vec<Arc<Proposal>> {
+        let (crypto, heir) = (Crypto::new(genesis.fleet()), Ledger::found(genesis));
+        let live: BTreeSet<_> = last.lockouts().flat_map(Lockout::grants).collect();
+        let still_protects = |it: &&Proposal| match it.decision() {
+            Decision::Lockout { .. } | Decision::LockOn { .. } => live.contains(&it.id()),
+            decision => decision.protects(),
+        };
+        let granted = left_out.iter().filter(|it| it.refusal.is_none()).map(|it| &it.proposal);
+        let pending = self.pending().filter(|it| !last.is_spent(it));
+        let all = granted.filter(still_protects).chain(pending);
+        let stranded = all.filter_map(|it| Some(forward_of(it, &crypto, &heir)?.0));
+        stranded.filter(|it| self.must_hold(it)).collect()
     }
 
     /// For a lockout of one of this node's tokens, whose proposal lies in a gap.

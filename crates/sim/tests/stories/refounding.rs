@@ -139,3 +139,21 @@ fn a_refounding_that_goes_round_a_final_roster_is_refused() {
     let forged = Refounding { certificate, ledger, successions, ..it.draft.clone() };
     assert_eq!(it.check(forged, &[NEW]), Err(Contradiction::Roster(1)));
 }
+
+/// The survivor is cut off. The rest release T1, certify that, and are lost. Or they are lost at
+/// once, and a thief signs the very same with two of their keys.
+#[test]
+#[should_panic(expected = "the forgery passes")] // Open: rosters-10
+fn a_third_of_the_present_keys_can_not_forge_a_later_checkpoint() {
+    let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), 1);
+    fleet.settle(PROMISED).unwrap();
+    let lockout = Request::by("eve", Decision::Lockout { turbine: "T1".into() });
+    let lockout = fleet.propose(2, lockout).unwrap().unwrap();
+    fleet.run(PROMISED / 2).unwrap();
+    fleet.cut(&[0].into());
+    let draft = fleet.hosts[0].node().unwrap().draft_refounding().unwrap().unwrap();
+    let it = Survivor { fleet, draft };
+    let mut ledger = it.draft.ledger.clone();
+    it.order(&mut ledger, Decision::Release { lockout });
+    assert!(it.check(it.forged(ledger), &OLD).is_err(), "the forgery passes");
+}

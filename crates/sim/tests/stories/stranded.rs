@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, SecretKey, StartId, Timestamp, codec};
+use tidewatch_fleet::{Equivocation, Hash, MemberId, SecretKey, StartId, Timestamp, codec};
 use tidewatch_ledger::{
     Act, Decision, Memory, Origin, Proposal, Refusal, Request, Retracted, SEQUENCE_WINDOW,
 };
@@ -187,5 +187,33 @@ fn what_is_held_of_a_member_that_got_a_new_key_and_was_removed_is_refused() -> R
 #[test]
 fn what_a_vessel_with_no_vote_holds_of_a_removed_member_is_refused() -> Result<(), Violation> {
     assert_eq!(remove_author(0, false)?, Some(Refusal::NotAMember));
+    Ok(())
+}
+
+#[test]
+fn what_a_vessel_with_no_vote_holds_of_an_expelled_member_is_refused() -> Result<(), Violation> {
+    let (holder, weights) = (7, vec![1, 1, 1, 1, 1, 1, 1, 0]);
+    let mut fleet = Fleet::started(Layout { weights, ..Layout::new(8, Profile::GEO) }, 1);
+    fleet.settle(PROMISED)?;
+    fleet.cut(&BTreeSet::from([AUTHOR, holder]));
+    fleet.run(WHILE)?;
+    let id = fleet.lock_out(AUTHOR, "Held").unwrap().unwrap();
+    fleet.run(WHILE * 2)?;
+    fleet.hosts[AUTHOR].crash();
+    fleet.hosts[AUTHOR].is_captured = true;
+    let (crypto, key) = (&fleet.crypto, &fleet.hosts[AUTHOR].config.key);
+    let origin = Origin { author: MemberId(AUTHOR as u16), start: StartId(1), sequence: 0 };
+    let [first, second] = ["A", "B"].map(|turbine| {
+        let request = Request::by("thief", Decision::Lockout { turbine: turbine.into() });
+        Proposal::sign(crypto, key, origin, Timestamp(0), request).signed_claim()
+    });
+    let evidence = vec![Equivocation { key: key.public(), first, second }.into()];
+    fleet.propose(1, Request::by("witness", Decision::Expel(evidence))).unwrap().unwrap();
+    fleet.run(WHILE)?;
+    assert!(fleet.hosts[holder].node().unwrap().undecided(&id).is_some());
+    fleet.heal();
+    fleet.run(PROMISED * 3)?;
+    assert_eq!(fleet.hosts[holder].node().unwrap().pending().count(), 0, "still pending");
+    assert_eq!(fleet.audit().entry_of(&id).unwrap().refusal, Some(Refusal::NotAMember));
     Ok(())
 }

@@ -1,4 +1,5 @@
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewatch::client::ClientError;
@@ -78,7 +79,7 @@ fn a_node_does_not_leave_final_decisions_behind_unless_it_is_told_to() {
     }
     let later = office.grant("a", lockout("T2"));
     // Its next event's flush puts the votes for that decision on its disk.
-    office.grant("b", lockout("T3"));
+    office.grant("b", json!({"kind": "dispatch", "lockout": later, "crew": "C1"}));
     ["a", "b", "c"].iter().for_each(|name| office.kill(name));
 
     office.fails("refound adopt new.json --dir a", 1, "lockout T2");
@@ -86,6 +87,33 @@ fn a_node_does_not_leave_final_decisions_behind_unless_it_is_told_to() {
     office.start("a");
     office.await_status("a", "position", 2);
     assert_eq!(office.order("a")[1]["id"], later);
+}
+
+#[test]
+fn what_a_lost_member_saved_and_a_survivor_holds_outlives_a_refounding() {
+    let mut office = Office::found(&["a", "b", "c", "d"]);
+    grant_and_certify(&office, lockout("T1"));
+    approved_refounding(&office, "b c d");
+    let left_out = office.grant("b", lockout("T2"));
+    let ended = office.grant("b", lockout("T3"));
+    office.grant("b", json!({"kind": "release", "lockout": ended}));
+    office.grant("a", lockout("T4"));
+    ["c", "d"].iter().for_each(|name| office.kill(name));
+    let pending: Value = office.client("b").post("/v1/decisions", &lockout("T5")).unwrap();
+    let pending = pending["id"].as_str().unwrap();
+    let path = |id: &str| format!("/v1/decisions/{id}?stale=true");
+    until("a to hold it", || office.client("a").get::<Value>(&path(pending)).is_ok());
+    // A holder flushes within a second.
+    std::thread::sleep(Duration::from_secs(3));
+    ["a", "b"].iter().for_each(|name| office.kill(name));
+
+    office.run("refound adopt new.json --dir a --abandon-later-decisions");
+    office.start("a");
+    for id in [&left_out, pending] {
+        let record = || office.client("a").get::<Value>(&path(id));
+        until("its verdict", || record().is_ok_and(|it| it["status"] == "final"));
+    }
+    assert!(office.order("a").iter().all(|it| it["id"] != ended));
 }
 
 fn approved_refounding(office: &Office, lost: &str) {
