@@ -8,4 +8,4 @@
 
 **Tests.** `a_retraction_under_a_name_with_two_readings_stands_for_both`, `a_word_on_one_turbine_does_not_lift_the_retraction_of_another`.
 
-**Cost.** Such a retraction may stop a turbine that was not meant, and its record names only the first. Without a register `A1-2` and `A0102` are still two turbines, as they must be while `A12` and `A102` are.
+**Cost.** Such a retraction may stop a turbine that was not meant, and its record names only the first. For `A1-2` and `A0102`, and how names are remembered now, see [known-3](known-3-two-lockouts-for-a-hyphen.md).

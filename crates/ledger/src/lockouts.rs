@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Roster, Timestamp};
 
-use crate::names::{Index, joined};
+use crate::names::Index;
 use crate::{Aboard, Override, Refusal, canonical};
 
 /// Past this many lockouts, which is many times the turbines, each member's tokens are kept to
@@ -164,14 +164,17 @@ impl Lockout {
 pub(crate) struct Lockouts {
     /// By the canonical name.
     by_turbine: BTreeMap<String, Lockout>,
-    /// Both forms of each turbine's name whose last word is a retraction. It outlasts a lockout.
+    /// The name of each turbine whose last word is a retraction. It outlasts a lockout.
     retracted: BTreeSet<String>,
     /// Counting afresh for each lockout of a flood would take seconds in every round.
     #[serde(skip)]
     held: BTreeMap<Option<MemberId>, usize>,
-    /// So would comparing names. This gives the key in `by_turbine` for a name's other form,
+    /// So would comparing names. This gives the key in `by_turbine`,
     #[serde(skip)]
-    by_joined: BTreeMap<String, String>,
+    turbines: Index<String>,
+    /// this the name in `retracted`,
+    #[serde(skip)]
+    retracted_as: Index<String>,
     /// and this the dispatch of each crew.
     #[serde(skip)]
     crews: Index<Hash>,
@@ -187,6 +190,7 @@ impl From<Stored> for Lockouts {
     fn from(Stored { by_turbine, retracted }: Stored) -> Lockouts {
         let mut lockouts = Lockouts::default();
         by_turbine.values().for_each(|lockout| lockouts.index(lockout));
+        retracted.iter().for_each(|name| _ = lockouts.retracted_as.insert(name, name.clone()));
         Lockouts { by_turbine, retracted, ..lockouts }
     }
 }
@@ -197,11 +201,6 @@ pub(crate) enum Change {
     Word { turbines: Vec<String>, word: Isolation },
 }
 
-/// Sets a name's joined form apart from canonical ones: `A01-01` and `A10-01` both have an `A101`.
-fn marked(joined: &str) -> String {
-    format!("-{joined}")
-}
-
 type Verdict = Result<Change, Refusal>;
 
 impl Lockouts {
@@ -210,13 +209,12 @@ impl Lockouts {
     }
 
     pub fn on(&self, turbine: &str) -> Option<&Lockout> {
-        self.all_on(turbine).next()
+        self.by_turbine.get(&canonical(turbine)).or_else(|| self.all_on(turbine).next())
     }
 
-    /// By each form of the name. They may differ: `A01-02` is both `A12` and `A102`.
+    /// There may be several: `A01-02` is both `A12` and `A102`.
     pub fn all_on(&self, turbine: &str) -> impl Iterator<Item = &Lockout> + use<'_> {
-        let keys = [Some(canonical(turbine)), self.by_joined.get(&joined(turbine)).cloned()];
-        keys.into_iter().filter_map(|key| self.by_turbine.get(&key?))
+        self.turbines.all(turbine).filter_map(|key| self.by_turbine.get(key))
     }
 
     /// The one that is, or has, this grant.
@@ -225,8 +223,7 @@ impl Lockouts {
     }
 
     pub fn is_retracted(&self, turbine: &str) -> bool {
-        let forms = [canonical(turbine), joined(turbine), marked(&joined(turbine))];
-        forms.iter().any(|form| self.retracted.contains(form))
+        self.retracted_as.get(turbine).is_some()
     }
 
     pub fn make(&mut self, change: Change, position: u64) {
@@ -246,16 +243,16 @@ impl Lockouts {
 
     fn index(&mut self, Lockout { turbine, holder, dispatch, .. }: &Lockout) {
         *self.held.entry(holder.member()).or_default() += 1;
-        self.by_joined.insert(joined(turbine), canonical(turbine));
-        dispatch.iter().for_each(|dispatch| self.crews.insert(&dispatch.crew, dispatch.id));
+        self.turbines.insert(turbine, canonical(turbine));
+        dispatch.iter().for_each(|dispatch| _ = self.crews.insert(&dispatch.crew, dispatch.id));
     }
 
     fn free(&mut self, turbine: &str) {
         let Some(lockout) = self.by_turbine.remove(&canonical(turbine)) else { return };
         self.held.entry(lockout.holder.member()).and_modify(|held| *held -= 1);
         self.held.retain(|_, held| *held > 0);
-        self.by_joined.remove(&joined(&lockout.turbine));
-        lockout.dispatch.iter().for_each(|dispatch| self.crews.remove(&dispatch.crew));
+        self.turbines.remove(&lockout.turbine);
+        lockout.dispatch.iter().for_each(|dispatch| _ = self.crews.remove(&dispatch.crew));
     }
 
     fn note(&mut self, turbine: &str, word: Isolation, position: u64) {
@@ -265,17 +262,13 @@ impl Lockouts {
                 lockout.retract_at(position);
             }
         }
-        let (canonical, joined) = (canonical(turbine), joined(turbine));
-        if word.isolated {
-            self.retracted.remove(&canonical);
-            self.retracted.remove(&marked(&joined));
-            return;
+        // One that could be of another turbine too stays, until a word under its own spelling.
+        if let Some(name) = self.retracted_as.remove(turbine) {
+            self.retracted.remove(&name);
         }
-        let other = (joined != canonical).then(|| marked(&joined));
-        for form in [canonical].into_iter().chain(other) {
-            if self.retracted.len() < RETRACTED_MAX {
-                self.retracted.insert(form);
-            }
+        if !word.isolated && self.retracted.len() < RETRACTED_MAX {
+            self.retracted.insert(turbine.into());
+            self.retracted_as.insert(turbine, turbine.into());
         }
     }
 

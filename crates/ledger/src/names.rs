@@ -5,8 +5,8 @@
 //! lead a group of digits. They are ASCII, since a Cyrillic T looks just like ours.
 //!
 //! Which zeros lead depends on whether the punctuation has gone: `A01-02` is `A1-2`, and it is also
-//! `A0102`. So a name has two forms, and two names are one if either agrees. No single form would
-//! do, since it would make one of `A12` and `A102`.
+//! `A0102`. So `A1-2` is any name that runs its groups together with zeros between. No single form
+//! would do, since it would make one of `A12` and `A102`, or of `A1-1` and `A10-1`.
 
 use std::collections::BTreeMap;
 
@@ -18,14 +18,59 @@ pub fn canonical(name: &str) -> String {
 }
 
 /// The other form, in which punctuation does not even part two groups of digits.
-pub(crate) fn joined(name: &str) -> String {
+fn joined(name: &str) -> String {
     join(name.bytes()).map(char::from).collect()
 }
 
 pub fn is_same_name(one: &str, other: &str) -> bool {
-    let (ones, others) = (one.bytes(), other.bytes());
-    join(ones.clone()).eq(join(others.clone()))
-        || join(without_leading_zeros(ones)).eq(join(without_leading_zeros(others)))
+    skeleton(one).eq(skeleton(other)) && agree(&gaps(one), &gaps(other))
+}
+
+/// What every spelling of a name has.
+fn skeleton(name: &str) -> impl Iterator<Item = u8> {
+    name.bytes().filter(|&it| !is_filler(it.into())).map(|it| it.to_ascii_uppercase())
+}
+
+fn is_filler(character: char) -> bool {
+    character == '0' || !character.is_ascii_alphanumeric()
+}
+
+/// What stands before, between or after those.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Gap {
+    /// How many zeros it has in each form.
+    canonical: usize,
+    joined: usize,
+    /// Punctuation parts two groups of digits here.
+    is_parted: bool,
+}
+
+fn gaps(name: &str) -> Vec<Gap> {
+    let zeros = |form: String| Vec::from_iter(form.split(|it| it != '0').map(str::len));
+    let mut parted = vec![false];
+    let (mut is_in_number, mut is_after_mark) = (false, false);
+    for character in name.chars() {
+        if character.is_ascii_alphanumeric() {
+            let is_digit = character.is_ascii_digit();
+            let last = parted.len() - 1;
+            parted[last] |= is_in_number && is_after_mark && is_digit;
+            is_in_number = is_digit && (is_in_number || character != '0');
+        }
+        is_after_mark = !character.is_ascii_alphanumeric();
+        parted.extend((!is_filler(character)).then_some(false));
+    }
+    let all = zeros(canonical(name)).into_iter().zip(zeros(joined(name))).zip(parted);
+    all.map(|((canonical, joined), is_parted)| Gap { canonical, joined, is_parted }).collect()
+}
+
+fn agree(ones: &[Gap], others: &[Gap]) -> bool {
+    let pads = |it: &Gap, to: &Gap| it.is_parted && !to.is_parted && it.canonical <= to.joined;
+    ones.iter().zip(others).all(|(one, other)| {
+        one.canonical == other.canonical
+            || one.joined == other.joined
+            || pads(one, other)
+            || pads(other, one)
+    })
 }
 
 fn join(name: impl Iterator<Item = u8>) -> impl Iterator<Item = u8> {
@@ -47,34 +92,42 @@ fn without_leading_zeros(name: impl Iterator<Item = u8>) -> impl Iterator<Item =
     })
 }
 
-/// Values by name, under any spelling. No two of its names may be one.
+/// Values by name, under any spelling.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) struct Index<T> {
-    by_canonical: BTreeMap<String, T>,
-    by_joined: BTreeMap<String, T>,
-}
+pub(crate) struct Index<T>(BTreeMap<(Vec<u8>, Vec<Gap>), T>);
 
 impl<T> Default for Index<T> {
     fn default() -> Index<T> {
-        Index { by_canonical: BTreeMap::new(), by_joined: BTreeMap::new() }
+        Index(BTreeMap::new())
     }
 }
 
-impl<T: Clone> Index<T> {
+impl<T> Index<T> {
     pub fn get(&self, name: &str) -> Option<&T> {
-        self.by_canonical.get(&canonical(name)).or_else(|| self.by_joined.get(&joined(name)))
+        self.all(name).next()
     }
 
-    pub fn insert(&mut self, name: &str, value: T) {
-        self.by_canonical.insert(canonical(name), value.clone());
-        self.by_joined.insert(joined(name), value);
+    /// Of each name that it could mean.
+    pub fn all(&self, name: &str) -> impl Iterator<Item = &T> + use<'_, T> {
+        let (skeleton, gaps) = key(name);
+        let from = self.0.range((skeleton.clone(), Vec::new())..);
+        let alike = from.take_while(move |((it, _), _)| *it == skeleton);
+        alike.filter(move |((_, its), _)| agree(its, &gaps)).map(|(_, value)| value)
     }
 
-    /// By the spelling under which it was inserted.
-    pub fn remove(&mut self, name: &str) {
-        self.by_canonical.remove(&canonical(name));
-        self.by_joined.remove(&joined(name));
+    /// Gives what was there under a spelling with the very same readings.
+    pub fn insert(&mut self, name: &str, value: T) -> Option<T> {
+        self.0.insert(key(name), value)
     }
+
+    /// By such a spelling.
+    pub fn remove(&mut self, name: &str) -> Option<T> {
+        self.0.remove(&key(name))
+    }
+}
+
+fn key(name: &str) -> (Vec<u8>, Vec<Gap>) {
+    (skeleton(name).collect(), gaps(name))
 }
 
 pub(crate) fn is_well_formed(name: &str) -> bool {
@@ -103,5 +156,17 @@ mod tests {
             assert!(is_same_name("A01-02", name), "{name}");
         }
         assert!(!is_same_name("A12", "A102"));
+    }
+
+    #[test]
+    fn groups_that_are_run_together_may_have_been_padded() {
+        for name in ["A0102", "A001002", "A102"] {
+            assert!(is_same_name("A1-2", name) && is_same_name(name, "A1-2"), "{name}");
+        }
+        assert!(is_same_name("A1-2-3", "A0102-03") && is_same_name("A1-0", "A0100"));
+        for (one, other) in [("A1-1", "A10-1"), ("A10-2", "A12"), ("A1-B", "A10B"), ("A-1", "A10")]
+        {
+            assert!(!is_same_name(one, other), "{one} and {other}");
+        }
     }
 }

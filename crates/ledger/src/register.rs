@@ -264,7 +264,7 @@ fn edited<T: Clone>(
         Flaw::Unknown.unless(key.and_then(|key| entries.remove(&key)).is_some(), name)?;
     }
     let mut spellings = names::Index::default();
-    entries.values().map(name_of).for_each(|name| spellings.insert(name, name.clone()));
+    entries.values().map(name_of).for_each(|name| _ = spellings.insert(name, name.clone()));
     for entry in puts {
         let (name, key) = (name_of(entry), canonical(name_of(entry)));
         Flaw::BadName.unless(names::is_well_formed(name), name)?;

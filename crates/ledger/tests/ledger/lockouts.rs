@@ -190,3 +190,18 @@ fn one_more_lockout_leaves_most_of_a_large_ledgers_pieces_as_they_were() {
     let changed = after.iter().filter(|piece| !before.contains(piece)).count();
     assert!(after.len() >= 10 && changed <= 3, "{changed} of {} changed", after.len());
 }
+
+#[test]
+fn a_name_whose_groups_are_padded_and_run_together_gets_no_second_lockout_or_crew() {
+    for (first, second) in [("A1-2", "A0102"), ("A0102", "A1-2")] {
+        let mut fleet = Fleet::of(4);
+        let held = fleet.decide(0, lockout(first)).unwrap();
+        assert_eq!(fleet.decide(1, lockout(second)), Err(Refusal::TurbineLocked { lockout: held }));
+        let sent = fleet.decide(0, dispatch(held, first)).unwrap();
+        let other = fleet.decide(1, lockout("B")).unwrap();
+        assert_eq!(
+            fleet.decide(1, dispatch(other, second)),
+            Err(Refusal::CrewBusy { dispatch: sent })
+        );
+    }
+}

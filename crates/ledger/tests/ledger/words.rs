@@ -77,7 +77,13 @@ fn a_word_from_before_the_register_can_still_be_taken_back() {
 
 #[test]
 fn a_retraction_holds_for_the_next_lockout_under_every_spelling() {
-    for (retracted, locked) in [("A01-02", "A0102"), ("A0102", "A01-02"), ("A01-02", "a1-2")] {
+    for (retracted, locked) in [
+        ("A01-02", "A0102"),
+        ("A0102", "A01-02"),
+        ("A01-02", "a1-2"),
+        ("A1-2", "A0102"),
+        ("A0102", "A1-2"),
+    ] {
         let mut fleet = Fleet::of(4);
         fleet.decide(0, retraction(retracted)).unwrap();
         fleet.decide(0, lockout(locked)).unwrap();

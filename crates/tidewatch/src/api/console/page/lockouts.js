@@ -57,7 +57,16 @@ function verdict(asked, lockouts, current) {
 function isLike(one, other) {
   const unpadded = (name) => name.replace(/(?<!\d)0+(?=\d)/g, "");
   const gist = (name) => unpadded(name.toUpperCase().replace(/[^A-Z\d]/g, ""));
-  return gist(one) === gist(other) || gist(unpadded(one)) === gist(unpadded(other));
+  const skeleton = (name) => gist(name).replaceAll("0", "");
+  // Before, between and after those: the zeros in each reading, and whether digits are parted there.
+  const gaps = (name) => {
+    const marked = name.toUpperCase().replace(/(?<=[1-9][^A-Z1-9]*)[^A-Z\d]+(?=\d)/g, "\n");
+    const [few, all, parts] = [gist(unpadded(name)), gist(name), marked].map((it) => it.split(/[A-Z1-9]/));
+    return parts.map((it, at) => ({ few: few[at], all: all[at], isParted: it.includes("\n") }));
+  };
+  const pads = (it, to) => it.isParted && !to.isParted && it.few.length <= to.all.length;
+  const agree = (it, to) => it.few === to.few || it.all === to.all || pads(it, to) || pads(to, it);
+  return skeleton(one) === skeleton(other) && gaps(one).every((it, at) => agree(it, gaps(other)[at]));
 }
 
 function row(lockout) {
