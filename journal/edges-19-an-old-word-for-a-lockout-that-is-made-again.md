@@ -15,6 +15,6 @@ one: it starts with a `retraction`, and needs a word if the register gives its t
 New lockouts are as before, so OPC UA bridges still answer for them by themselves.
 
 **Tests.** `no_word_from_before_a_refounding_counts_for_a_lockout_that_is_made_again`, `no_word_of_a_former_fleet_names_the_first_retraction_that_is_made_again`,
-`a_lockout_waits_for_its_platforms_word_unless_it_shows_that_it_is_of_the_new_fleet`.
+`after_a_refounding_a_turbine_needs_one_word_and_a_lockout_that_is_made_again_its_own`.
 
 **Cost.** A byte in every proposal, and 32 more in a refounded fleet's lockouts. One that was only pending at the refounding waits for a word too.

@@ -262,11 +262,15 @@ impl Lockouts {
                 lockout.retract_at(position);
             }
         }
-        // One that could be of another turbine too stays, until a word under its own spelling.
+        self.remember(turbine, !word.isolated);
+    }
+
+    /// A retraction that could be of another turbine too stays, until a word under its own spelling.
+    fn remember(&mut self, turbine: &str, is_retracted: bool) {
         if let Some(name) = self.retracted_as.remove(turbine) {
             self.retracted.remove(&name);
         }
-        if !word.isolated && self.retracted.len() < RETRACTED_MAX {
+        if is_retracted && self.retracted.len() < RETRACTED_MAX {
             self.retracted.insert(turbine.into());
             self.retracted_as.insert(turbine, turbine.into());
         }
@@ -382,9 +386,12 @@ impl Lockouts {
         }
     }
 
-    /// From now on, these turbines' live lockouts are boarded only on a word.
-    pub fn require_word(&mut self, is_one: impl Fn(&str) -> bool) {
-        self.by_turbine.values_mut().for_each(|it| it.needs_isolation |= is_one(&it.turbine));
+    /// Its live lockout is boarded only on a word, and so are its next until it has had one.
+    pub fn require_word(&mut self, turbine: &str) {
+        for key in self.turbines.all(turbine) {
+            self.by_turbine.entry(key.clone()).and_modify(|it| it.needs_isolation = true);
+        }
+        self.remember(turbine, true);
     }
 
     /// The grant keeps its id and stays live throughout, so protection has no gap.

@@ -74,9 +74,10 @@ impl Ledger {
         work.former_fleets.push(self.fleet);
         work.lost = work.lost.union(lost);
         // A platform that had said nothing may have said "not isolated" since.
-        let listed = |turbine: &str| self.register()?.turbine(turbine).ok();
-        work.lockouts
-            .require_word(|turbine| listed(turbine).is_some_and(|it| it.platform.is_some()));
+        let turbines = self.register().into_iter().flat_map(|it| it.turbines());
+        turbines
+            .filter(|it| it.platform.is_some())
+            .for_each(|it| work.lockouts.require_word(&it.name));
         work.lockouts.doubt_isolation(work.step() + self.position());
         Inheritance(codec::encode(&(&self.order, self.agreed_time, work, &self.watermarks)))
     }

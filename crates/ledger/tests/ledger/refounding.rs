@@ -2,7 +2,7 @@ use tidewatch_fleet::{MemberId, trial};
 use tidewatch_ledger::{Approval, Decision, Refounding, RefoundingError, Refusal, Request};
 
 use crate::fleet::{Fleet, admit, dispatch, lockout, retraction};
-use crate::site::founding;
+use crate::site::{PLATFORM, founding};
 
 pub fn draft(fleet: &Fleet, lost: &[&str]) -> Refounding {
     Refounding {
@@ -163,19 +163,22 @@ fn no_word_of_a_former_fleet_names_the_first_retraction_that_is_made_again() {
     }
 }
 
+/// Its platform survives, and may have lost the disk that held a retraction.
 #[test]
-fn a_lockout_waits_for_its_platforms_word_unless_it_shows_that_it_is_of_the_new_fleet() {
-    for is_new in [false, true] {
-        let old = Fleet::with(&founding());
-        let refounding = draft(&old, &["p003", "p004"]);
-        let mut new = old.followed_by(refounding);
-        let after = new.ledger.receipt(MemberId(0), &lockout("T002")).filter(|_| is_new);
+fn after_a_refounding_a_turbine_needs_one_word_and_a_lockout_that_is_made_again_its_own() {
+    let mut old = Fleet::with(&founding());
+    let request = old.signed(1, &["sam"], lockout("T002"));
+    let again = old.sign_request(1, request);
+    let refounding = draft(&old, &["p003", "p004"]);
+    let mut new = old.followed_by(refounding);
+    for needs_word in [true, false] {
+        let after = new.ledger.receipt(MemberId(0), &lockout("T002"));
         let request = Request { after, ..new.signed(0, &["sam"], lockout("T002")) };
-        let id = new.submit(0, request).unwrap();
-        new.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
-        assert_eq!(
-            (new.live().is_safe_to_board(), new.live().retraction.is_none()),
-            (is_new, is_new)
-        );
+        let lockout = new.submit(0, request).unwrap();
+        assert_eq!((new.live().needs_isolation, new.live().retraction), (needs_word, None));
+        new.decide(PLATFORM, Decision::Isolation { lockout, after: None }).unwrap();
+        new.ask(0, &["sam"], Decision::Release { lockout }).unwrap();
     }
+    new.order(&[&new.sign_again(&again)]);
+    assert!(new.live().needs_isolation);
 }
