@@ -14,4 +14,7 @@ was replayed, and a node takes none of its own words back. Each of a caller's ta
 
 **Cost.** A member that starts twice within one gathering is answered a word later.
 
-**Limits.** Replays can still stop a member's words from being fetched, which only matters where no push brings them. Calls hoarded from over 16 starts of one member can still compete with its new one.
+**Fetching.** Replays could still use up the share and the rate by which a member's words are fetched and offered on, since nothing in an offer told an old word from a new one. A word's serial is now its author's clock, and
+words that are over 45 s from the hearer's clock have a share and a rate of their own. `old_words_that_are_replayed_do_not_keep_the_new_ones_from_being_fetched` shows it. A liar can have its own words passed on under both shares.
+
+**Limits.** A member whose clock is further out than that shares with the replays, as all did before. Calls hoarded from over 16 starts of one member can still compete with its new one.

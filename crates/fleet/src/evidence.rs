@@ -42,9 +42,19 @@ impl Evidence {
     /// # Panics
     /// If the sums differ in purpose or height.
     pub fn of_sums(crypto: &Crypto, sums: &[&CheckedSum]) -> Option<Evidence> {
+        Evidence::against(crypto, sums, |_| true)
+    }
+
+    /// As `of_sums`, with its room spent on those whom it `is_for`.
+    pub fn against(
+        crypto: &Crypto,
+        sums: &[&CheckedSum],
+        is_for: impl Fn(MemberId) -> bool,
+    ) -> Option<Evidence> {
         let mut sums = sums.to_vec();
         sums.sort_by_key(|sum| sum.parts.len());
         let mut pairs = conflicts(sums.iter().map(|sum| &sum.parts[..]));
+        pairs.retain(|&(id, _)| is_for(id));
         while !pairs.is_empty() {
             let mut needed: Vec<_> = pairs.iter().flat_map(|&(_, pair)| pair).collect();
             needed.sort_unstable();
@@ -58,6 +68,7 @@ impl Evidence {
             let groups = Sum::agreeing(&Vec::from_iter(needed.iter().map(|sum| &***sum)));
             let totals: Vec<_> = groups.into_iter().map(add).collect();
             if totals.iter().all(|total| Contents::of(&[total]).is_within_limits())
+                && totals.iter().all(|total| codec::encoded_len(total) <= Sum::BYTES_MAX)
                 && totals.len() <= SUMS_MAX
                 && codec::encoded_len(&totals) < Evidence::BYTES_MAX
             {

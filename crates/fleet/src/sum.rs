@@ -14,7 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::bls::Bases;
 use crate::bytes::byte_string;
-use crate::{Crypto, Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Roster, SecretKey};
+use crate::{
+    Crypto, Evidence, Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Roster, SecretKey,
+    codec,
+};
 
 byte_string!(
     /// A BLS signature, or the sum of several.
@@ -40,6 +43,8 @@ impl Sum {
     pub const PARTS_MAX: usize = MEMBERS_MAX;
     /// How often one member may count under one content. Each time costs an addition of its key.
     pub const MULTIPLICITY_MAX: usize = 32;
+    /// A sum can't be split, so any two must fit in evidence, with its framing.
+    pub const BYTES_MAX: usize = Evidence::BYTES_MAX / 2 - 8;
 
     pub fn signers(&self) -> MemberSet {
         self.parts.iter().fold(MemberSet::new(), |all, (_, signers)| all.union(signers))
@@ -48,6 +53,18 @@ impl Sum {
     /// What `member` is listed under, once for each time.
     pub fn contents_of(&self, member: MemberId) -> impl Iterator<Item = Hash> {
         self.parts.iter().filter(move |(_, signers)| signers.contains(member)).map(|part| part.0)
+    }
+
+    /// Those whom `other` lists under another content than this does, for the same purpose and height.
+    pub fn rivals(&self, other: &Sum) -> MemberSet {
+        let (mut listing, nobody) = (Listing::default(), MemberSet::new());
+        if common_subject(&[self, other]).is_some() {
+            self.parts.iter().for_each(|part| listing.add(part));
+        }
+        let elsewhere = other.parts.iter().map(|(content, signers)| {
+            signers.difference(listing.by_content.get(content).unwrap_or(&nobody))
+        });
+        elsewhere.fold(MemberSet::new(), |all, it| all.union(&it)).intersection(&listing.everyone)
     }
 
     /// Parts `sums` into a few groups that can each be added up: within one, no two sums list a
@@ -147,8 +164,10 @@ impl Crypto {
                 layers.iter().flat_map(MemberSet::iter).map(key_of).collect::<Option<_>>()?;
             signed.push((self.sum_message(purpose, height, content), keys));
         }
-        let holds = self.scheme.holds(&signature, bases, &signed);
-        holds.then(|| CheckedSum(Sum { purpose, height, parts: contents.into_parts(), signature }))
+        let total = Sum { purpose, height, parts: contents.into_parts(), signature };
+        let holds = codec::encoded_len(&total) <= Sum::BYTES_MAX
+            && self.scheme.holds(&signature, bases, &signed);
+        holds.then_some(CheckedSum(total))
     }
 
     /// Adds checked sums, with no pairing. The total holds, but others will refuse it if the

@@ -97,6 +97,7 @@ pub const IRREPLACEABLE: u8 = b'k';
 /// A damaged value reads as missing.
 pub trait Store: Send {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
+    /// An empty value stands for none, so the store may forget its key.
     fn put(&mut self, key: &[u8], value: &[u8]);
     /// The first `limit` pairs with `from <= key < to`.
     fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)>;
@@ -104,6 +105,11 @@ pub trait Store: Send {
     /// Grows whenever the store notices that something which was put may have read as missing.
     fn mishaps(&self) -> u64 {
         0
+    }
+
+    /// What is left on the disk that it lies on.
+    fn free_bytes(&self) -> u64 {
+        u64::MAX
     }
 }
 

@@ -195,6 +195,32 @@ fn two_attestations_meet_though_each_was_shown_to_one_node() -> Outcome {
     Ok(())
 }
 
+/// The node that holds the true one hears of the other from one neighbour alone, as if the rest lied.
+#[test]
+fn two_attestations_meet_if_there_is_any_honest_way_between_them() -> Outcome {
+    (3..11).into_par_iter().try_for_each(|honest: u16| {
+        let (mut story, holder) = (Story::begin()?, 2);
+        let draft = story.fleet.hosts[holder].node().unwrap().draft_refounding().unwrap().unwrap();
+        let mut checkpoint = draft.certificate.checkpoint;
+        for host in [holder, MEMBERS - 1] {
+            let (crypto, key) = (&story.fleet.crypto, trial::member_key(HIDER.index()));
+            let attestation = checkpoint.attest(crypto, HIDER, &key);
+            story.tell(&Message::Attestations(attestation.into_inner()), [host]);
+            checkpoint.position += 1;
+        }
+        assert!(story.fleet.hosts[holder].node().unwrap().mesh().neighbours().contains(MemberId(honest)));
+        story.fleet.hosts[holder].meddler = Some(Box::new(move |node, now, input, out| {
+            let is_withheld = matches!(&input, Input::Received { peer, bytes } if peer.0 != honest
+                && matches!(codec::decode(bytes), Ok(Message::Attestations(sum)) if sum.signers().contains(HIDER)));
+            if !is_withheld {
+                node.step(now, input, out);
+            }
+        }));
+        assert_eq!(story.expelled_in_the_end()?, [HIDER], "by way of {honest}");
+        Ok(())
+    })
+}
+
 #[test]
 fn a_second_branch_for_a_round_below_the_floor_convicts() -> Outcome {
     let mut story = Story::begin()?;
@@ -205,6 +231,20 @@ fn a_second_branch_for_a_round_below_the_floor_convicts() -> Outcome {
     }
     story.show(&story.sign(FORKER, round, None, 0), [HALVES[0].start]);
     assert_eq!(story.expelled_in_the_end()?, [FORKER]);
+    Ok(())
+}
+
+#[test]
+fn two_branches_for_a_round_below_the_floor_meet_though_each_was_shown_to_one_node() -> Outcome {
+    let mut story = Story::begin()?;
+    let round = story.frontier();
+    while story.frontier() < round + 60 {
+        story.work(Duration::from_secs(1))?;
+    }
+    for (branch, half) in [0, 1].into_iter().zip(HALVES) {
+        story.show(&story.sign(HIDER, round, None, branch), [half.start]);
+    }
+    assert_eq!(story.expelled_in_the_end()?, [HIDER]);
     Ok(())
 }
 

@@ -9,8 +9,9 @@ use rayon::prelude::*;
 use tidewatch_fleet::{Hash, MemberId, RULES, Standing, StartId, codec, trial};
 use tidewatch_ledger::{Decision, Entry, Origin, Proposal, Request};
 use tidewatch_liars::Character;
-use tidewatch_node::Input;
+use tidewatch_node::archive::Task;
 use tidewatch_node::wire::Message;
+use tidewatch_node::{Effect, Input};
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Violation, events_logged};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -76,6 +77,40 @@ fn a_node_that_restarts_after_an_expulsion_does_not_propose_it_again() -> Result
         let mut pending = fleet.hosts[0].node().unwrap().pending();
         assert!(!pending.any(|it| matches!(it.decision(), Decision::Expel(_))));
     }
+    Ok(())
+}
+
+/// Its own is heard by nobody, and is still in its log when another's has been ordered.
+#[test]
+fn an_accusation_that_was_overtaken_is_not_brought_back_by_a_restart() -> Result<(), Violation> {
+    let (mut fleet, liar) = (live_fleet(&[1; 7])?, 3);
+    let is_accusing = |fleet: &Fleet| {
+        let mut pending = fleet.hosts[0].node().unwrap().pending();
+        pending.any(|it| matches!(it.decision(), Decision::Expel(_)))
+    };
+    fleet.hosts[liar].corrupt(Character::Silence);
+    fleet.hosts[0].meddler = Some(Box::new(|node, now, input, out| {
+        use Message::{Events, Note, OfferNotes, Response, Whole};
+        node.step(now, input, out);
+        out.retain(|effect| {
+            let Effect::Send { bytes, .. } = effect else { return true };
+            !matches!(
+                codec::decode(bytes),
+                Ok(Events(_) | Note(_) | OfferNotes(_) | Response(_) | Whole(_))
+            )
+        });
+    }));
+    for (host, is_overtaken) in [(0, false), (1, true)] {
+        ["T1", "T2"].into_iter().for_each(|turbine| slip_in(&mut fleet, host, liar, turbine));
+        fleet.run(MINUTE / 3)?;
+        assert_eq!(
+            (is_accusing(&fleet), expelled_by(&fleet, liar) == 6),
+            (!is_overtaken, is_overtaken)
+        );
+    }
+    fleet.hosts[0].crash();
+    fleet.start(0);
+    assert!(!is_accusing(&fleet));
     Ok(())
 }
 
@@ -266,13 +301,27 @@ fn a_fork_is_proven_though_an_island_took_its_branch_a_second_into_the_cut() {
 }
 
 #[test]
-#[should_panic(expected = "unproven")] // Open: a32
 fn a_fork_is_proven_though_an_island_took_its_branch_late_in_the_cut() {
     is_proven_though_unheard_for(Duration::from_secs(4));
 }
 
-/// False if the island took no branch of the fork.
+#[test]
+fn a_fork_across_a_long_cut_is_proven_though_the_archives_have_nothing_to_compare() {
+    let runs: Result<Vec<_>, _> =
+        (0..3).map(|seed| fork_across_a_cut(seed, Duration::ZERO, false)).collect();
+    assert!(runs.unwrap().contains(&true), "the island never took a branch");
+}
+
 fn fork_across_a_long_cut(seed: u64, unheard_for: Duration) -> Result<bool, Violation> {
+    fork_across_a_cut(seed, unheard_for, true)
+}
+
+/// False if the island took no branch of the fork.
+fn fork_across_a_cut(
+    seed: u64,
+    unheard_for: Duration,
+    has_archive: bool,
+) -> Result<bool, Violation> {
     // The forker shows odd members one branch, and even members the other.
     let (island, forker) = (1, 3);
     let layout = Layout { weights: vec![3, 1, 3, 1], ..Layout::new(4, Profile::GEO) };
@@ -282,12 +331,14 @@ fn fork_across_a_long_cut(seed: u64, unheard_for: Duration) -> Result<bool, Viol
     crews.work(&mut fleet, Duration::from_secs(10))?;
 
     let (tell, taken) = mpsc::channel();
-    for host in [0, island] {
+    for host in [0, island, 2] {
         let tell = tell.clone();
         fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
             let before = out.len();
             node.step(now, input, out);
-            for sum in events_logged(&out[before..]).into_iter().flat_map(|bundle| bundle.sums) {
+            out.retain(|it| has_archive || !matches!(it, Effect::Archive(Task::CompareSums(..))));
+            let events = events_logged(&out[before..]).into_iter().filter(|_| host != 2);
+            for sum in events.flat_map(|bundle| bundle.sums) {
                 let forkers = sum.contents_of(MemberId(forker as u16));
                 forkers.for_each(|body| tell.send((sum.height, body)).unwrap());
             }

@@ -20,7 +20,7 @@ use crate::Attestation;
 const BLOCK_ROUNDS: Round = 12;
 /// Uncertified checkpoints that are kept, besides those that close an epoch.
 const OPEN_MAX: usize = 3;
-/// As far back as the signatures of events are kept.
+/// As far back as the signatures of events are kept in memory.
 const CLOSED_MAX: usize = 10;
 /// From each sender, attestations to checkpoints that this node has yet to reach.
 const EARLY_MAX: usize = 8;
@@ -39,6 +39,8 @@ pub(crate) struct Checkpoints {
     /// A liar's second attestation may come long after the certificate.
     closed: BTreeMap<Height, Tally>,
     findings: Findings,
+    /// What has just come for a height with no tally, and from whom.
+    strays: Vec<(MemberId, Sum)>,
 }
 
 struct Open {
@@ -98,8 +100,10 @@ impl Checkpoints {
         let height = heard.sum().height;
         let closed = self.closed.get_mut(&height);
         if let Some(tally) = self.open.get_mut(&height).map(|open| &mut open.tally).or(closed) {
-            tally.hear(crypto, heard, &mut self.findings);
-        } else if height > head {
+            return tally.hear(crypto, heard, &mut self.findings);
+        }
+        self.strays.push((from, heard.sum().clone()));
+        if height > head {
             let early = self.early.entry(from).or_default();
             early.insert(0, heard);
             early.truncate(EARLY_MAX);
@@ -111,9 +115,20 @@ impl Checkpoints {
         std::mem::take(&mut self.findings.evidence)
     }
 
-    /// The next attestation to pass on that differs from this node's own.
-    pub fn take_dissent(&mut self) -> Option<(MemberId, Sum)> {
-        self.findings.dissents.pop_first()
+    /// The attestations to pass on, which differ from this node's own.
+    pub fn take_dissents(&mut self) -> Vec<(MemberId, Sum)> {
+        std::mem::take(&mut self.findings.dissents)
+    }
+
+    pub fn take_strays(&mut self) -> Vec<(MemberId, Sum)> {
+        std::mem::take(&mut self.strays)
+    }
+
+    /// What has been heard since the last call, checkpoint by checkpoint.
+    pub fn take_unarchived(&mut self) -> Vec<Sum> {
+        let tallies =
+            self.closed.values_mut().chain(self.open.values_mut().map(|it| &mut it.tally));
+        tallies.flat_map(|tally| std::mem::take(&mut tally.unarchived)).collect()
     }
 
     /// The checkpoint that is next to be certified.

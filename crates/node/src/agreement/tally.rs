@@ -31,9 +31,8 @@ impl Heard {
 #[derive(Default)]
 pub(super) struct Findings {
     pub evidence: Vec<Evidence>,
-    /// Each member's latest attestation to a checkpoint that is not this node's. It is to be passed
-    /// on, since any other node may be the only one to hold the same member's to the true one.
-    pub dissents: BTreeMap<MemberId, Sum>,
+    /// Members' first attestations to a checkpoint that is not this node's.
+    pub dissents: Vec<(MemberId, Sum)>,
     /// Of those who have sent a signature that does not hold.
     garblers: BTreeSet<SumKey>,
 }
@@ -44,6 +43,8 @@ pub(super) struct Tally {
     digest: Hash,
     /// The first checkpoint that each member was heard to attest to, ours or not.
     firsts: BTreeMap<MemberId, (Hash, Arc<Heard>)>,
+    /// The sums with any of those that the archive has not been given.
+    pub unarchived: Vec<Sum>,
     convicted: MemberSet,
     unchecked: BTreeMap<MemberId, Sum>,
     terms: Vec<CheckedSum>,
@@ -60,6 +61,7 @@ impl Tally {
             attesters,
             digest: checkpoint.hash(),
             firsts: BTreeMap::new(),
+            unarchived: Vec::new(),
             convicted: MemberSet::new(),
             unchecked: BTreeMap::new(),
             terms: Vec::new(),
@@ -85,9 +87,13 @@ impl Tally {
         if let Some(dissenter) = dissenter
             && let Some(dissent) = self.check(crypto, &heard, findings)
         {
-            findings.dissents.insert(dissenter, dissent.into_inner());
+            findings.dissents.push((dissenter, dissent.into_inner()));
         }
+        let known = self.firsts.len();
         self.compare(crypto, &heard, findings);
+        if self.firsts.len() > known {
+            self.unarchived.push(heard.sum().clone());
+        }
         // A sum can't be split, so one with another checkpoint in it is no use to a certificate.
         if heard.sum().parts.iter().any(|&(content, _)| content != self.digest) {
             return;

@@ -13,6 +13,7 @@ mod inheritance;
 mod packed;
 mod proofs;
 mod rivals;
+mod signed;
 mod stretch;
 mod tables;
 mod tasks;

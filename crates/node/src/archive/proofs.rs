@@ -47,7 +47,7 @@ impl Archive {
         self.prove_equivocation(members, evidence.get(*index).ok_or(Missing)?)
     }
 
-    /// For evidence that the ledger has accepted, whose keys some roster therefore names.
+    /// For evidence that holds, whose keys some roster therefore names.
     pub fn prove_equivocation(
         &self,
         members: &MemberSet,

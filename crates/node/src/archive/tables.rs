@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewatch_fleet::{Epoch, Hash, codec};
+use tidewatch_fleet::{Epoch, Hash, Height, Purpose, codec};
 use tidewatch_ledger::merkle::Subtree;
 use tidewatch_ledger::{KeyHash, Origin};
 
@@ -16,6 +16,7 @@ const SHORT_HASH_BYTES: usize = 16;
 const IDEMPOTENCY: u8 = IRREPLACEABLE;
 const POSITION: u8 = b'p';
 const HASH: u8 = b'h';
+const SIGNED: u8 = b'y';
 /// Read at a time, when hashes are copied.
 const SCAN_KEYS: usize = 4096;
 
@@ -38,6 +39,10 @@ pub enum Key<'a> {
     Absentees,
     /// One round's, at the place that `Absentees` gives it.
     Sums(u16),
+    /// All the sums of one height and purpose.
+    Signed(Height, Purpose),
+    /// How much of those is here.
+    SignedExtent,
 }
 
 impl Key<'_> {
@@ -54,6 +59,11 @@ impl Key<'_> {
             }
             Key::Absentees => b"w".into(),
             Key::Sums(place) => [b"x".as_slice(), &place.to_be_bytes()].concat(),
+            Key::Signed(Height { epoch, round }, purpose) => {
+                [&[SIGNED][..], &epoch.to_be_bytes(), &round.to_be_bytes(), &[purpose as u8]]
+                    .concat()
+            }
+            Key::SignedExtent => b"z".into(),
             Key::Held => b"r".into(),
             Key::Unfiled => b"u".into(),
             Key::Certificate => b"c".into(),
@@ -72,6 +82,16 @@ impl Tables {
 
     pub fn mishaps(&self) -> u64 {
         self.0.mishaps()
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.0.free_bytes()
+    }
+
+    /// The lowest `Key::Signed` above `after`, as its bytes, with the length of its value.
+    pub fn next_signed(&self, after: &[u8]) -> Option<(Vec<u8>, usize)> {
+        let from = [after.max(&[SIGNED]), &[0]].concat();
+        self.0.scan(&from, &[SIGNED + 1], 1).pop().map(|(key, value)| (key, value.len()))
     }
 
     pub fn get<T: Serialize + DeserializeOwned>(&self, key: Key) -> Option<T> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewatch_fleet::{Hash, Now, SignedClaim, codec};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, SignedClaim, Sum, codec};
 use tidewatch_ledger::merkle::Peaks;
 use tidewatch_ledger::{Certificate, Chain, Entry, KeyHash, Proposal};
 use tidewatch_mesh::fetch::{Receipt, Request, Verdict};
@@ -34,6 +34,10 @@ pub enum Task {
     Hurry(u64),
     /// Proposals whose origins are spent, to be compared with what the order holds there.
     Compare(Vec<Arc<Proposal>>),
+    /// Sums that the node is about to forget, with those of one height together.
+    KeepSums(Vec<Sum>),
+    /// A neighbour's sums, to be compared with those for forks by these members.
+    CompareSums(MemberId, Vec<Sum>, MemberSet),
     /// A peer's answer, to be checked and kept.
     Absorb(Receipt<Want>, Packed),
     Read(Request<Want>),
@@ -55,6 +59,8 @@ pub enum Report {
     Remembered(String),
     /// Pairs of proposals under one origin.
     Rivals(Vec<[SignedClaim; 2]>),
+    /// Sums of that neighbour, each before a kept one that it conflicts with. None has been checked.
+    RivalSums(MemberId, Vec<[Sum; 2]>),
 }
 
 /// A value that the node holds in memory, and reads back only when it starts.
@@ -102,6 +108,11 @@ impl Archive {
             }
             Task::Hurry(position) => self.hurry(position),
             Task::Compare(proposals) => proposals.iter().for_each(|it| self.compare(it)),
+            Task::KeepSums(sums) => self.keep_sums(&sums),
+            Task::CompareSums(peer, sums, suspects) => {
+                let pairs = self.compare_sums(&sums, suspects);
+                return (!pairs.is_empty()).then_some(Report::RivalSums(peer, pairs));
+            }
             Task::Absorb(receipt, packed) => {
                 let verdict = self.take_answer(receipt.want, &packed);
                 return Some(Report::Checked(receipt, verdict));

@@ -36,6 +36,8 @@ const FALSE_DRAFTS_MIN: i32 = 3;
 #[derive(Default)]
 pub(super) struct Inbox {
     pub signatures: Signatures,
+    /// How many of those sums the archive has been given.
+    pub archived: usize,
     /// What the checked totals were made of. They are smaller to send, and very likely hold.
     pub terms: Vec<Sum>,
     pub claimed: MemberSet,

@@ -61,7 +61,7 @@ use crate::agreement::Agreement;
 use crate::pool::Pool;
 use crate::wire::{Message, Want};
 
-/// Signatures are kept for this many rounds in all, so that a fork that comes late is still proven.
+/// Signatures are kept here for this many rounds in all, so that two late branches still meet.
 const ROUNDS_KEPT: usize = 128;
 /// The fleet may be this far into an epoch before a node that is level sees the last one end.
 const NEXT_EPOCH_ROUNDS: Round = 4;
@@ -388,6 +388,15 @@ impl Gossip {
         news
     }
 
+    /// The sums that have been checked since the last call, round by round.
+    pub fn take_unarchived(&mut self) -> Vec<Sum> {
+        let new = self.rounds.values_mut().flat_map(|inbox| {
+            let sums = inbox.signatures.sums();
+            &sums[std::mem::replace(&mut inbox.archived, sums.len())..]
+        });
+        new.map(|sum| Sum::clone(sum)).collect()
+    }
+
     /// Drops what no peer can still need. `oldest` is the first round that can be served.
     pub fn prune(&mut self, oldest: Height) {
         self.rounds.range_mut(..oldest).for_each(|(_, inbox)| inbox.terms = Vec::new());
@@ -452,7 +461,7 @@ impl Gossip {
         Some(quiet_at.map_or(overdue_at + timing.round_trip(), |at| at.max(answered_at)))
     }
 
-    fn is_in_reach(&self, height: Height, dag: &Dag<Payload>) -> bool {
+    pub fn is_in_reach(&self, height: Height, dag: &Dag<Payload>) -> bool {
         (dag.at(dag.floor())..dag.at(dag.frontier() + WINDOW_ROUNDS)).contains(&height)
             || start_of_next_epoch(dag).contains(&height)
             || self.goal.is_some_and(|it| {

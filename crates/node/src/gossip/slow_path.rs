@@ -374,7 +374,8 @@ mod tests {
         for author in 0..SUMS_MAX as u16 {
             let others = Vec::from_iter((353..480).map(|it| signed(it, Hash::of("test", &it))));
             let own = signed(author, reading.hash());
-            let times = if author == 0 { 0 } else { Sum::MULTIPLICITY_MAX };
+            // Once more would make it too long to hold.
+            let times = if author == 0 { 0 } else { 8 };
             let padding = others.iter().cycle().take(others.len() * times);
             let sum = crypto.add_sums(&Vec::from_iter(padding.chain([&own])));
             let sum = crypto.check_sums(dag.roster(), &[&sum]).unwrap();

@@ -221,6 +221,7 @@ impl Node {
             self.sync.trust.certified(roster);
         }
         self.keep_for_absentees(&certified.certificate.checkpoint, out);
+        self.archive_sums(out);
         let certificate = Box::new(certified.certificate.clone());
         self.agreement.adopt(certified);
         self.gossip.prune(self.agreement.oldest());

@@ -47,6 +47,11 @@ impl Node {
             }
             Message::Observed(_) => {}
             _ if !self.neighbours.members().contains(peer) => {}
+            Message::Events(bundle)
+                if !self.gossip.is_in_reach(bundle.height, &self.agreement.dag) =>
+            {
+                self.receive_strays(now, peer, bundle.sums)
+            }
             Message::Events(bundle) => {
                 let (dag, grid) = (&self.agreement.dag, self.mesh.grid());
                 self.gossip.receive_push(now.uptime, peer, bundle, dag, grid);
@@ -103,11 +108,15 @@ impl Node {
     }
 
     fn is_worth_fetching(&self, now: Now, id: NoteId) -> bool {
-        let NoteId::Word(author, _) = id else { return true };
+        let NoteId::Word(author, serial) = id else { return true };
         let members = self.agreement.roster().members.len();
         author != self.me
             && !self.do_rounds_go_on(now)
-            && self.roll_call.shares.allow(now.uptime, (author, Way::Passed), members)
+            && self.roll_call.shares.allow(now.uptime, (author, self.way_passed(serial)), members)
+    }
+
+    fn way_passed(&self, serial: u32) -> Way {
+        if self.pool.is_recent(serial) { Way::Passed } else { Way::Old }
     }
 
     /// Then a marker clears whoever needs it, attestations go with events, and no word is of any use.
@@ -138,7 +147,7 @@ impl Node {
 
     /// It is heard in any case, and passed on only in a stall and within its author's share.
     fn receive_word(&mut self, now: Now, from: MemberId, word: &Arc<Word>) {
-        let way = if from == word.author { Way::Direct } else { Way::Passed };
+        let way = if from == word.author { Way::Direct } else { self.way_passed(word.serial) };
         let id = NoteId::Word(word.author, word.serial);
         let members = self.agreement.roster().members.len();
         if !self.do_rounds_go_on(now)

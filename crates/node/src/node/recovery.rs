@@ -19,7 +19,7 @@ use crate::gossip::Gossip;
 use crate::log::Log;
 use crate::sync::{Syncer, Trust};
 use crate::voting::clearance::{Clearance, Fence};
-use crate::voting::roll_call::RollCall;
+use crate::voting::roll_call::{RollCall, first_serial};
 use crate::witness::Absentees;
 use crate::{Effect, Record, Recovered, StartError, Store};
 
@@ -55,6 +55,8 @@ impl Node {
             log: Log::found(bytes, suspect),
             absentees: Absentees::load(&archive),
             last_rounds: None,
+            strays: Default::default(),
+            dissents: Default::default(),
             accusations: Default::default(),
             judged: Default::default(),
             vouching: Default::default(),
@@ -78,7 +80,7 @@ impl Node {
             clearance: Clearance::at_start(Fence::default()),
             freshness: Freshness::new(now.uptime),
             clock: Default::default(),
-            roll_call: RollCall::new(me, rng.random(), rng.random()),
+            roll_call: RollCall::new(me, rng.random(), first_serial(now.wall, &mut rng)),
             mesh: Mesh::new(me, roster, tuning.mesh, rng.random()),
             budget: Budget::default(),
             neighbours: Default::default(),

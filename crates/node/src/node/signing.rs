@@ -258,6 +258,7 @@ impl Node {
             let attests = (awaits_succession || is_stuck) && self.may_attest();
             let attest =
                 || attests.then(|| checkpoints.attestation(crypto, me))?.map(|own| (&*own).into());
+            self.roll_call.keep_time(now.wall);
             if let Some(word) =
                 self.roll_call.speak(now.uptime, crypto, &self.key, dag, calling, attest)
             {

@@ -67,6 +67,11 @@ impl Node {
             Report::Rivals(rivals) => {
                 rivals.into_iter().for_each(|it| self.accuse_of_rivals(now, it))
             }
+            Report::RivalSums(peer, pairs) => {
+                for [theirs, ours] in pairs {
+                    self.examine(now, [(Some(peer), theirs), (None, ours)]);
+                }
+            }
             Report::Found(ids) => ids.iter().for_each(|id| self.proposals.resolve(id)),
             Report::Remembered(key) => self.proposals.remembered(&key),
             report => self.sync.reported(

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use rand::seq::IteratorRandom;
 use tidewatch_fleet::{
-    Equivocation, Evidence, MemberId, MemberSet, Now, Purpose, SignedClaim, Sum,
+    Equivocation, Evidence, MemberId, MemberSet, Now, Purpose, SignedClaim, Standing, Sum,
 };
 use tidewatch_ledger::{Checkpoint, Decision, Entry, Ledger, Proposal, UnverifiedProposal};
 use tidewatch_mesh::Class;
@@ -13,8 +12,8 @@ use tidewatch_order::{Signatures, floor_below};
 use super::Node;
 use crate::agreement::Agreement;
 use crate::archive::Task;
-use crate::gossip::RUMOUR_FAN_OUT;
 use crate::wire::{Message, Post};
+use crate::witness::Half;
 use crate::{Effect, Lane};
 
 /// About as many nodes speak at once, and an event may mention the proposal of any of them. Past
@@ -123,15 +122,107 @@ impl Node {
         if !signatures.forkers().is_subset(self.accusations.accused())
             && let Some(evidence) = Evidence::of_sums(&self.agreement.crypto, &sums)
         {
+            // Padded sums may leave room for only some of the forkers, and those long expelled.
+            let mut left = signatures.forkers().difference(&evidence.accused());
+            self.accuse(now, evidence);
+            while !left.is_empty()
+                && let Some(evidence) = Evidence::against(&self.agreement.crypto, &sums, |id| {
+                    left.contains(id) && self.is_suspect(id)
+                })
+            {
+                left = left.difference(&evidence.accused());
+                self.accuse(now, evidence);
+            }
+        }
+    }
+
+    /// Whether a proof against it would be news.
+    fn is_suspect(&self, member: MemberId) -> bool {
+        is_suspect(&self.agreement.ledger, self.accusations.accused(), member)
+    }
+
+    pub(super) fn receive_last_rounds(&mut self, now: Now, peer: MemberId, mut theirs: Vec<Sum>) {
+        theirs.retain(|sum| sum.purpose == Purpose::Event);
+        let kept = &self.gossip;
+        for signatures in self.absentees.compare(now.uptime, peer, &theirs, kept, &self.agreement) {
+            self.accuse_forkers(now, &signatures);
+        }
+        self.receive_strays(now, peer, theirs);
+    }
+
+    pub(super) fn receive_strays(&mut self, now: Now, peer: MemberId, sums: Vec<Sum>) {
+        self.strays.receive(now.uptime, peer, sums, self.agreement.frontier());
+    }
+
+    fn compare_strays(&mut self, now: Now, out: &mut Vec<Effect>) {
+        for (peer, stray) in self.agreement.checkpoints.take_strays() {
+            self.receive_strays(now, peer, vec![stray]);
+        }
+        for (peer, sums) in self.strays.take_past() {
+            let members = 0..self.agreement.roster().members.len() as u16;
+            let suspects = members.map(MemberId).filter(|&id| self.is_suspect(id)).collect();
+            out.push(Effect::Archive(Task::CompareSums(peer, sums, suspects)));
+        }
+        for pair in self.strays.take_met() {
+            self.examine(now, pair);
+        }
+    }
+
+    /// Checks two sums that seem to show a fork, if it would convict anyone new.
+    pub(super) fn examine(&mut self, now: Now, pair: [Half; 2]) {
+        let Agreement { crypto, ledger, .. } = &self.agreement;
+        let (roster, epoch) = (ledger.roster(), pair[0].1.height.epoch);
+        let is_liable = |id| {
+            let key = roster.get(id).and_then(|member| member.key_in(epoch));
+            self.is_suspect(id) && ledger.liable_keys(id).any(|it| Some(it) == key)
+        };
+        if epoch > roster.epoch
+            || pair.iter().flat_map(|it| it.0).any(|from| self.strays.is_ignored(now.uptime, from))
+            || !pair[0].1.rivals(&pair[1].1).iter().any(is_liable)
+        {
+            return;
+        }
+        let mut checked = Vec::new();
+        for (from, sum) in &pair {
+            match (crypto.check_sums(roster, &[sum]), from) {
+                (Some(sum), _) => checked.push(sum),
+                (None, &Some(forger)) => return self.strays.ignore(now.uptime, forger),
+                (None, None) => return,
+            }
+        }
+        if let Some(evidence) = Evidence::of_sums(crypto, &Vec::from_iter(&checked)) {
             self.accuse(now, evidence);
         }
     }
 
-    pub(super) fn receive_last_rounds(&mut self, now: Now, peer: MemberId, theirs: Vec<Sum>) {
-        let kept = &self.gossip;
-        for signatures in self.absentees.compare(now.uptime, peer, theirs, kept, &self.agreement) {
-            self.accuse_forkers(now, &signatures);
+    /// To be called before a certified checkpoint lets any be forgotten.
+    pub(super) fn archive_sums(&mut self, out: &mut Vec<Effect>) {
+        let mut sums = self.gossip.take_unarchived();
+        sums.extend(self.agreement.checkpoints.take_unarchived());
+        sums.iter().for_each(|sum| self.strays.compare(None, sum));
+        out.push(Effect::Archive(Task::KeepSums(sums)));
+    }
+
+    /// Evidence that holds and has yet to be ordered, with whom it would expel. Each is named once.
+    pub fn unordered_evidence(&self) -> Vec<(MemberSet, Evidence)> {
+        // A start forgets what it held, and keeps what it had proposed.
+        let proposed = self.pending().flat_map(|proposal| match proposal.decision() {
+            Decision::Expel(evidence) => &evidence[..],
+            _ => &[],
+        });
+        let (mut named, mut all) = (MemberSet::new(), Vec::new());
+        let Agreement { crypto, ledger, .. } = &self.agreement;
+        let held = self.accusations.evidence().map(|it| (it, true));
+        for (evidence, is_checked) in held.chain(proposed.map(|it| (it, false))) {
+            let members = ledger.convictable(evidence).difference(&named);
+            if !members.is_empty()
+                && (is_checked || evidence.verify(crypto, ledger.roster()).is_ok())
+            {
+                named = named.union(&members);
+                all.push((members, evidence.clone()));
+            }
         }
+        all
     }
 
     /// To be called before the rounds below a certified checkpoint are pruned. A replay of the
@@ -169,14 +260,17 @@ impl Node {
         if let Some(last_rounds) = &mut self.last_rounds {
             last_rounds.tell(self.mesh.responsive(), &mut self.rng, post);
         }
+        for (member, dissent) in self.agreement.checkpoints.take_dissents() {
+            self.dissents.add(now.uptime, member, dissent);
+        }
+        let is_suspect = |id| is_suspect(&self.agreement.ledger, self.accusations.accused(), id);
         if post.has_room(Class::History)
-            && let Some((member, dissent)) = self.agreement.checkpoints.take_dissent()
-            && !self.accusations.accused().contains(member)
+            && let Some((peers, dissent)) =
+                self.dissents.next(now.uptime, self.mesh.responsive(), is_suspect, &mut self.rng)
         {
-            let peers =
-                self.mesh.responsive().iter().choose_multiple(&mut self.rng, RUMOUR_FAN_OUT);
             post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(dissent));
         }
+        self.compare_strays(now, out);
         let late = self.judged.take_late();
         out.extend((!late.is_empty()).then_some(Effect::Archive(Task::Compare(late))));
         for height in self.accusations.take_forked(now.uptime) {
@@ -208,6 +302,11 @@ impl Node {
         let each = live.map(|proposal| would_expel(ledger, proposal));
         each.fold(MemberSet::new(), |all, some| all.union(&some))
     }
+}
+
+fn is_suspect(ledger: &Ledger, accused: &MemberSet, member: MemberId) -> bool {
+    !accused.contains(member)
+        && ledger.roster().get(member).is_some_and(|it| it.standing != Standing::Expelled)
 }
 
 fn would_expel(ledger: &Ledger, proposal: &Proposal) -> MemberSet {

@@ -14,7 +14,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, MemberSet, StartId, codec};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, StartId, Timestamp, codec};
 use tidewatch_ledger::{Decision, Ledger, Origin, Proposal, UnverifiedProposal};
 
 use self::shares::{Shares, Usage};
@@ -51,11 +51,13 @@ pub(crate) type Turn = (Duration, NoteId);
 #[derive(Default)]
 pub(crate) struct Pool {
     pub shares: Shares,
+    pub wall: Timestamp,
     notes: BTreeMap<NoteId, Held>,
     counts: BTreeMap<MemberId, usize>,
     turns: BTreeSet<Turn>,
     backlog_spent: BTreeMap<MemberId, Duration>,
-    words_spent: BTreeMap<MemberId, Duration>,
+    /// By author, and by whether they are recent.
+    words_spent: BTreeMap<(MemberId, bool), Duration>,
     /// By author, and by the neighbour that brought them.
     hearing_spent: BTreeMap<(MemberId, MemberId), Duration>,
     /// Proposals that came fresh, oldest first, with the time at which each becomes backlog.
@@ -188,8 +190,9 @@ impl Pool {
                     && self.is_welcome(author)
                     && self.fresh_of(author) < FRESH_PER_AUTHOR_MAX
             }
-            NoteId::Word(author, _) => {
-                WORD_RATE.allows(now, self.words_spent.get(&author).copied().unwrap_or_default())
+            NoteId::Word(author, serial) => {
+                let spent = self.words_spent.get(&(author, self.is_recent(serial)));
+                WORD_RATE.allows(now, spent.copied().unwrap_or_default())
             }
         };
         has_room && self.is_new(id)
@@ -218,8 +221,17 @@ impl Pool {
 
     /// Counts a word that has been heard, and is not to be offered to anyone or heard again.
     pub fn pass_over(&mut self, now: Duration, word: &Word) {
-        WORD_RATE.take(now, self.words_spent.entry(word.author).or_default());
+        self.count_word(now, word);
         self.shun(now, NoteId::Word(word.author, word.serial));
+    }
+
+    fn count_word(&mut self, now: Duration, word: &Word) {
+        let account = (word.author, self.is_recent(word.serial));
+        WORD_RATE.take(now, self.words_spent.entry(account).or_default());
+    }
+
+    pub fn is_recent(&self, serial: u32) -> bool {
+        roll_call::is_recent(serial, self.wall)
     }
 
     fn shun(&mut self, now: Duration, id: NoteId) {
@@ -240,9 +252,9 @@ impl Pool {
         let id = note.id();
         self.remove(id);
         match &note {
-            Verified::Word(_) => {
+            Verified::Word(word) => {
                 self.words.push_back((now + roll_call::WORD_LIFE, id));
-                WORD_RATE.take(now, self.words_spent.entry(id.author()).or_default());
+                self.count_word(now, word);
             }
             Verified::Proposal(proposal) => {
                 self.arrivals.push(proposal.clone());

@@ -20,10 +20,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     Crypto, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round, SecretKey, Signature,
-    Statement,
+    Statement, Timestamp,
 };
 use tidewatch_order::Dag;
 
@@ -32,6 +33,9 @@ use crate::{Attestation, Payload};
 
 /// How long words are kept, and calls are worth answering.
 pub(crate) const WORD_LIFE: Duration = Duration::from_secs(30);
+/// Nodes remember a word for twice as long, so only one that has just started takes a recent replay.
+const RECENT: Duration = Duration::from_secs(45);
+const SERIAL_UNIT: Duration = Duration::from_millis(50);
 /// After a burst, one word in this long. Peers keep only so many of an author's words at once.
 const WORD_INTERVAL: Duration = Duration::from_secs(4);
 const WORD_BURST: u32 = 6;
@@ -54,7 +58,7 @@ const REREAD_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Word {
     pub author: MemberId,
-    /// Tells this word from its author's others.
+    /// Tells this word from its author's others. It is when it was said, by its own clock.
     pub serial: u32,
     pub call: Option<Call>,
     /// The author has forgotten the events below this, so the caller may have signed any of them.
@@ -63,6 +67,21 @@ pub struct Word {
     pub crowds: Vec<Crowd>,
     pub attestation: Option<Attestation>,
     pub signature: Signature,
+}
+
+/// So an offer shows whether a word may be a replay. It wraps in 7 years.
+fn serial_at(wall: Timestamp) -> u32 {
+    (wall.0 / SERIAL_UNIT.as_millis() as u64) as u32
+}
+
+/// A few seconds ahead, in case every start finds the clock at the same time.
+pub(crate) fn first_serial(wall: Timestamp, rng: &mut impl Rng) -> u32 {
+    serial_at(wall).wrapping_add(rng.random::<u32>() % 256)
+}
+
+/// Words that are not have shares and rates of their own. So a wrong clock silences nobody.
+pub(crate) fn is_recent(serial: u32, wall: Timestamp) -> bool {
+    SERIAL_UNIT * (serial_at(wall).wrapping_sub(serial) as i32).unsigned_abs() <= RECENT
 }
 
 pub type Tag = [u8; 4];
@@ -241,6 +260,12 @@ impl RollCall {
     pub fn is_worth_calling(&mut self, now: Duration, in_reach: bool, is_behind: bool) -> bool {
         self.in_reach_since = in_reach.then(|| self.in_reach_since.unwrap_or(now));
         self.in_reach_since.is_some_and(|since| !is_behind || now >= since + CATCH_UP_WAIT)
+    }
+
+    /// Keeps the serial up with the clock. It never goes back.
+    pub fn keep_time(&mut self, wall: Timestamp) {
+        let behind = serial_at(wall).wrapping_sub(self.serial) as i32;
+        self.serial = self.serial.wrapping_add(behind.max(0) as u32);
     }
 
     /// The next word to spread, if one is due. A caller gives the height it would sign from.

@@ -30,6 +30,8 @@ pub(crate) enum Way {
     /// From its author. Only these are pushed on, and the others are only offered.
     Direct,
     Passed,
+    /// Passed, and not recent: a replay, or from an author whose clock differs from ours.
+    Old,
 }
 
 /// Until when each share is spent.
@@ -49,7 +51,7 @@ impl WordShares {
     pub fn take(&mut self, now: Duration, (word, way): (&Word, Way), members: usize) -> bool {
         let is_allowed = self.allow(now, (word.author, way), members);
         let until = self.0.entry((word.author, way)).or_default();
-        if is_allowed || (way == Way::Passed && *until < now + DEBT_MAX) {
+        if is_allowed || (way != Way::Direct && *until < now + DEBT_MAX) {
             let cost = codec::encoded_len(word) as f64 / bytes_s(members);
             *until = now.max(*until) + Duration::from_secs_f64(cost);
         }

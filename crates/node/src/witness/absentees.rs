@@ -4,6 +4,7 @@
 //! own as it jumps to a checkpoint. So each side keeps a little. A node that goes on keeps the
 //! signatures of the rounds around each absent member's last event, until that member is back.
 //! A node that jumps sends a few neighbours the signatures of its last rounds, to hold against those.
+//! The archive has the other rounds too, but only for as long as it has room.
 //!
 //! The order never depends on this: a branch that no quorum cited orders nothing.
 
@@ -28,6 +29,8 @@ use crate::{Effect, Lane, MESSAGE_BYTES_MAX, Payload};
 /// A stalled node's last rounds. It may have gone on hearing for some after it was last heard, so
 /// the other side keeps as many, from one below the last event that it saw.
 const ROUNDS_RECALLED: Round = 8;
+/// As far above its frontier as a node takes pushes.
+const ROUNDS_ABOVE_MAX: usize = 32;
 /// Some will be liars, and some will have been in the same cut.
 const NEIGHBOURS_TOLD: usize = 10;
 const TELL_EVERY: Duration = Duration::from_secs(1);
@@ -120,7 +123,7 @@ impl Absentees {
         &mut self,
         now: Duration,
         peer: MemberId,
-        theirs: Vec<Sum>,
+        theirs: &[Sum],
         gossip: &Gossip,
         Agreement { crypto, ledger, .. }: &Agreement,
     ) -> Vec<Signatures> {
@@ -166,6 +169,9 @@ pub(crate) struct LastRounds {
 impl LastRounds {
     pub fn of(now: Duration, dag: &Dag<Payload>, gossip: &Gossip) -> Option<LastRounds> {
         let last = (0..=dag.frontier()).rev().take(ROUNDS_RECALLED as usize);
+        // One that heard and could not ask has signatures of rounds that it never reached.
+        let above = gossip.signatures_from(dag.at(dag.frontier() + 1)).map(|(round, _)| round);
+        let last = last.chain(above.take(ROUNDS_ABOVE_MAX));
         let mut room = MESSAGE_BYTES_MAX / 4;
         let fits =
             |sum: &Sum| room.checked_sub(codec::encoded_len(sum)).map(|left| room = left).is_some();

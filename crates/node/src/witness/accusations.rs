@@ -107,6 +107,10 @@ impl Accusations {
         &self.accused
     }
 
+    pub fn evidence(&self) -> impl Iterator<Item = &Evidence> {
+        self.held.iter().map(|it| &it.evidence)
+    }
+
     /// Keeps only what still convicts somebody.
     pub fn review(&mut self, convicts: impl Fn(&Evidence) -> MemberSet) {
         self.held.iter_mut().for_each(|held| held.members = convicts(&held.evidence));

@@ -185,9 +185,33 @@ fn a_fork_comes_in_padded_sums(times: usize) -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "the forker still has weight 1")] // Open: votes-9
 fn a_fork_is_proven_though_its_branches_come_in_the_largest_sums_that_a_node_takes() {
     a_fork_comes_in_padded_sums(Sum::MULTIPLICITY_MAX).unwrap();
+}
+
+/// The one above is refused. This is the longest of its kind that is not.
+#[test]
+fn a_fork_is_proven_in_sums_that_are_just_short_enough_to_be_taken() -> Outcome {
+    a_fork_comes_in_padded_sums(Sum::MULTIPLICITY_MAX - 1)
+}
+
+/// Two fork in one round. A third pads each branch, so that no two of them can be added up.
+#[test]
+fn one_fork_in_padded_sums_does_not_shield_another() -> Outcome {
+    let (mut fleet, mut crews) = fleet(10, 1..4)?;
+    let height = Height { round: lately(&fleet, 0).round + 2, ..lately(&fleet, 0) };
+    mute(&mut fleet, 1..4);
+    let (forkers, mut sums) = ([1, 2].map(MemberId), Vec::new());
+    let padding = sign(&fleet, MemberId(3), Purpose::Event, height, 0);
+    for (forker, branch) in forkers.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        let own = sign(&fleet, forker, Purpose::Event, height, branch);
+        let terms = [&[&padding; Sum::MULTIPLICITY_MAX][..], &[&own]].concat();
+        sums.push(fleet.crypto.add_sums(&terms).into_inner());
+    }
+    show(&mut fleet, MemberId(3), sums);
+    crews.work(&mut fleet, PROMISED)?;
+    forkers.into_iter().for_each(|it| assert_expelled(&fleet, it));
+    Ok(())
 }
 
 #[test]
@@ -286,7 +310,6 @@ fn both_halves_come_together(purpose: Purpose, height: impl Fn(Height) -> Height
 }
 
 #[test]
-#[should_panic(expected = "the forker still has weight 1")] // Open: votes-11
 fn two_attestations_that_come_together_convict_though_their_height_is_no_checkpoint() {
     both_halves_come_together(Purpose::Attestation, |it| Height {
         round: it.round / 12 * 12 - 3,
@@ -296,7 +319,6 @@ fn two_attestations_that_come_together_convict_though_their_height_is_no_checkpo
 }
 
 #[test]
-#[should_panic(expected = "the forker still has weight 1")] // Open: votes-11
 fn two_events_that_come_together_convict_though_their_round_is_far_ahead() {
     both_halves_come_together(Purpose::Event, |it| Height { round: it.round + 100_000, ..it })
         .unwrap();
@@ -323,7 +345,6 @@ fn a_second_branch_comes_late(rounds: u64) -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "the forker still has weight 1")] // Open: votes-11
 fn a_second_branch_convicts_though_it_comes_150_rounds_late() {
     a_second_branch_comes_late(150).unwrap();
 }
@@ -331,4 +352,72 @@ fn a_second_branch_convicts_though_it_comes_150_rounds_late() {
 #[test]
 fn control_a_second_branch_that_comes_100_rounds_late_convicts() -> Outcome {
     a_second_branch_comes_late(100)
+}
+
+fn go_on_for(fleet: &mut Fleet, crews: &mut Crews, rounds: u64) -> Outcome {
+    let until = lately(fleet, 0).round + rounds;
+    while lately(fleet, 0).round < until {
+        crews.work(fleet, Duration::from_secs(1))?;
+    }
+    Ok(())
+}
+
+/// Each honest node starts again in turn, so only disks have the first half.
+#[test]
+fn a_second_half_of_either_kind_convicts_after_300_rounds_and_a_start_of_every_node() -> Outcome {
+    for purpose in [Purpose::Event, Purpose::Attestation] {
+        let (mut fleet, mut crews) = fleet(7, 1..2)?;
+        let checkpoint = fleet.hosts[0].node().unwrap().draft_refounding().unwrap().unwrap();
+        let height = checkpoint.certificate.checkpoint.height;
+        go_on_for(&mut fleet, &mut crews, 300)?;
+        for host in [0, 2, 3, 4, 5, 6] {
+            fleet.hosts[host].crash();
+            fleet.start(host);
+            crews.work(&mut fleet, WHILE)?;
+        }
+        let second = sign(&fleet, FORKER, purpose, height, 1).into_inner();
+        match purpose {
+            Purpose::Event => show(&mut fleet, FORKER, vec![second]),
+            _ => tell(&mut fleet, FORKER, &Message::Attestations(second)),
+        }
+        crews.work(&mut fleet, WHILE)?;
+        assert_expelled(&fleet, FORKER);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_second_branch_convicts_though_it_comes_100_rounds_early() -> Outcome {
+    let (mut fleet, mut crews) = fleet(7, 1..2)?;
+    let height = Height { round: lately(&fleet, 0).round + 100, ..lately(&fleet, 0) };
+    let early = sign(&fleet, FORKER, Purpose::Event, height, 1).into_inner();
+    show(&mut fleet, FORKER, vec![early]);
+    crews.work(&mut fleet, PROMISED)?;
+    assert_expelled(&fleet, FORKER);
+    Ok(())
+}
+
+/// The liar signs in an honest member's name, for a round long past and one far ahead.
+#[test]
+fn false_halves_out_of_reach_convict_nobody_and_hide_no_true_one() -> Outcome {
+    let (mut fleet, mut crews) = fleet(7, 1..3)?;
+    let (framed, framer, past) = (MemberId(4), MemberId(2), lately(&fleet, 3));
+    go_on_for(&mut fleet, &mut crews, 150)?;
+    for height in [past, Height { round: 100_000, ..past }] {
+        let mut forged = fork(&fleet, framer, height);
+        for sum in &mut forged {
+            sum.parts[0].1 = [FORKER, framed].into_iter().collect();
+        }
+        show(&mut fleet, framer, forged);
+        crews.work(&mut fleet, PROMISED)?;
+        assert_eq!(fleet.hosts[0].node().unwrap().ledger().convictions(), 0);
+    }
+    let forged = fork(&fleet, framer, past).remove(0).signature;
+    let second = sign(&fleet, FORKER, Purpose::Event, past, 1).into_inner();
+    show(&mut fleet, framer, vec![Sum { signature: forged, ..second.clone() }]);
+    show(&mut fleet, FORKER, vec![second]);
+    crews.work(&mut fleet, WHILE)?;
+    assert_expelled(&fleet, FORKER);
+    assert_eq!(fleet.hosts[0].node().unwrap().ledger().convictions(), 1);
+    Ok(())
 }

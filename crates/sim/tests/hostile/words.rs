@@ -8,8 +8,9 @@ use std::time::Duration;
 use tidewatch_fleet::{
     Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Signature, codec, trial,
 };
-use tidewatch_node::Input;
-use tidewatch_node::wire::{Call, Crowd, Message, Note, Word};
+use tidewatch_node::sync::Want;
+use tidewatch_node::wire::{Answer, Call, Crowd, Message, Note, NoteId, Word};
+use tidewatch_node::{Effect, Input};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
 const LIAR: usize = 1;
@@ -56,6 +57,31 @@ fn liars_call(fleet: &Fleet, serial: u32, crowds: usize) -> Arc<Word> {
     };
     word.signature = fleet.crypto.sign(&trial::member_key(LIAR), Purpose::Word, word.digest());
     Arc::new(word)
+}
+
+/// The words that a host has asked for and been sent. Those that are pushed to it are lost.
+fn fetched_by(fleet: &mut Fleet, host: usize) -> Receiver<Arc<Word>> {
+    let ((tell, fetched), mut asked) = (mpsc::channel(), BTreeSet::new());
+    fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
+        if let Input::Received { peer, bytes } = &input
+            && let Ok(Message::Note(Note::Word(word))) = codec::decode(bytes)
+        {
+            if !asked.contains(&(*peer, Want::Note(NoteId::Word(word.author, word.serial)))) {
+                return;
+            }
+            let _ = tell.send(word);
+        }
+        let before = out.len();
+        node.step(now, input, out);
+        for effect in &out[before..] {
+            if let Effect::Send { peer, bytes, .. } = effect
+                && let Ok(Message::Request(wants)) = codec::decode(bytes)
+            {
+                asked.extend(wants.into_iter().map(|want| (*peer, want)));
+            }
+        }
+    }));
+    fetched
 }
 
 /// While a needed member is down, a liar calls, and keeps the answers.
@@ -112,5 +138,35 @@ fn a_liar_that_claims_an_old_floor_has_its_words_fetched_only_at_its_share_of_th
     let (bytes, share) = (words.iter().map(|it| it.1).sum::<usize>(), 300 * 32 * 1024 / 64);
     println!("{bytes} bytes for a share of {share}");
     assert!((share / 2..share * 2).contains(&bytes), "{bytes} bytes for a share of {share}");
+    Ok(())
+}
+
+/// The hoard stands for what a member said an hour before, when the whole fleet was calling.
+#[test]
+fn old_words_that_are_replayed_do_not_keep_the_new_ones_from_being_fetched() -> Result<(), Violation>
+{
+    let (mut fleet, author) = (Fleet::started(Layout::new(64, Profile::GEO), 1), 2);
+    fleet.settle(PROMISED)?;
+    fleet.hosts[LIAR].is_captured = true;
+    fleet.hosts[12..].iter_mut().for_each(|host| host.crash());
+    fleet.run(60 * SECOND)?;
+    let fetched = fetched_by(&mut fleet, 0);
+    let fetched_answer = |fleet: &mut Fleet, serial| {
+        let call = liars_call(fleet, serial, 0);
+        hand_over(fleet, author, &call);
+        fleet.run(15 * SECOND).map(|()| fetched.try_iter().find(|it| it.author.index() == author))
+    };
+    let said = fetched_answer(&mut fleet, 0)?.expect("no replay yet");
+
+    let answer = |caller| Answer { caller: MemberId(caller), tag: [0; 4], rounds: 20 };
+    for earlier in 0..64 {
+        let serial = said.serial.wrapping_sub(72_000 + earlier * 80);
+        let mut word =
+            Word { serial, answers: (0..64).map(answer).collect(), ..Word::clone(&said) };
+        word.signature =
+            fleet.crypto.sign(&trial::member_key(author), Purpose::Word, word.digest());
+        hand_over(&mut fleet, 0, &Arc::new(word));
+    }
+    assert!(fetched_answer(&mut fleet, 1)?.is_some(), "the new word was not fetched");
     Ok(())
 }

@@ -28,6 +28,8 @@ pub struct Equivocations {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Conviction {
     pub member: String,
+    /// Whether the fleet has ordered this proof, which takes the member's vote.
+    pub expelled: bool,
     /// Saved as a file, it is what `tidewatch proof verify` takes.
     #[schema(value_type = Object)]
     pub proof: Proof,
@@ -75,6 +77,8 @@ pub(super) async fn prove(api: &Api, id: Hash, staleness: Staleness) -> Result<P
 }
 
 /// Every member that was expelled, with the proof against it.
+///
+/// After them come those that this node has a proof against which is not ordered yet.
 #[utoipa::path(
     get, path = "/v1/equivocations", tag = "proofs", params(Staleness),
     responses((status = OK, body = Equivocations)),
@@ -83,8 +87,10 @@ pub async fn equivocations(
     State(api): State<Api>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Equivocations>, Problem> {
-    let expulsions = api
-        .read(Tense::Past, staleness, |node, _, _| Ok(node.ledger().expulsions().to_vec()))
+    let (expulsions, unordered) = api
+        .read(Tense::Past, staleness, |node, _, _| {
+            Ok((node.ledger().expulsions().to_vec(), node.unordered_evidence()))
+        })
         .await?;
     let deadline = Instant::now() + CERTIFICATE_WAIT;
     let proofs = loop {
@@ -98,8 +104,17 @@ pub async fn equivocations(
             proofs => break proofs?,
         }
     };
-    let equivocations = proofs.into_iter().flatten().map(|proof| Conviction {
+    // One under a roster that is not certified yet can't be proven to a stranger, and holds up no other.
+    let prove = move |archive: &mut Archive| {
+        Vec::from_iter(
+            unordered.iter().flat_map(|(members, it)| archive.prove_equivocation(members, it)),
+        )
+    };
+    let unordered = api.node.archive(prove).await?.into_iter().flatten().map(|it| (it, false));
+    let proofs = proofs.into_iter().flatten().map(|it| (it, true)).chain(unordered);
+    let equivocations = proofs.map(|(proof, expelled)| Conviction {
         member: proof.member.clone(),
+        expelled,
         proof: Proof::Equivocation(proof.into()),
     });
     Ok(Json(Equivocations { equivocations: equivocations.collect() }))

@@ -117,7 +117,7 @@ pub fn fork(fleet: &mut Fleet, name: &str) -> Result<Narration> {
         let proof = loop {
             let answer = witness.client.get::<Value>("/v1/equivocations").unwrap_or_default();
             let mut all = answer["equivocations"].as_array().into_iter().flatten();
-            match all.find(|found| found["member"] == name) {
+            match all.find(|found| found["member"] == name && found["expelled"] == true) {
                 Some(found) => break found["proof"].to_string(),
                 None => thread::sleep(POLL),
             }

@@ -40,6 +40,7 @@ const SETUP: &str = "
     CREATE TABLE IF NOT EXISTS pairs
         (key BLOB PRIMARY KEY, value BLOB, checksum INTEGER, format INTEGER);";
 const PUT: &str = "INSERT OR REPLACE INTO pairs VALUES (?, ?, ?, ?)";
+const DELETE: &str = "DELETE FROM pairs WHERE key = ?";
 const GET: &str = "SELECT * FROM pairs WHERE key = ?";
 const SCAN: &str = "SELECT * FROM pairs WHERE key >= ? AND key < ? ORDER BY key";
 
@@ -141,6 +142,11 @@ impl Database {
         locked(&self.0.view).mishaps
     }
 
+    /// None, if the disk will not say.
+    pub fn free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.0.path).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+    }
+
     /// The first `limit` entries with `from <= key < to`.
     pub fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
         if from >= to {
@@ -196,7 +202,8 @@ impl Database {
         };
         let is_sound = || -> rusqlite::Result<bool> {
             write(&mut writer, &batch)?;
-            batch.keys().try_fold(true, |all, key| Ok(all && look_up(&writer, key)?.is_some()))
+            let mut kept = batch.iter().filter(|(_, value)| !value.is_empty());
+            kept.try_fold(true, |all, (key, _)| Ok(all && look_up(&writer, key)?.is_some()))
         };
         match (!is_damaged).then(is_sound) {
             Some(Ok(true)) => Ok(()),
@@ -261,7 +268,10 @@ fn connect(path: &Path) -> rusqlite::Result<Connection> {
 fn write(connection: &mut Connection, values: &Values) -> rusqlite::Result<()> {
     let transaction = connection.transaction()?;
     for (key, value) in values {
-        put(&transaction, &release::running().disk[0], key, value)?;
+        match value.is_empty() {
+            true => _ = transaction.prepare_cached(DELETE)?.execute([key])?,
+            false => put(&transaction, &release::running().disk[0], key, value)?,
+        }
     }
     transaction.commit()
 }
@@ -351,6 +361,23 @@ mod tests {
         fill(&Database::open(&path).unwrap());
         let whole = fs::read(&path).unwrap();
         (dir, path, whole)
+    }
+
+    #[test]
+    fn an_empty_value_gives_its_room_to_others() {
+        let (_dir, path, whole) = filled();
+        let database = Database::open(&path).unwrap();
+        for turn in 1..20 {
+            for key in 0..=255 {
+                database.put(&[key].repeat(turn), &[]);
+                database.put(&[key].repeat(turn + 1), &[key; 100]);
+            }
+            database.flush().unwrap();
+        }
+        assert_eq!((database.scan(&[], &[255; 99], 9999).len(), database.mishaps()), (256, 0));
+        assert!(database.free_bytes() > 0);
+        drop(database);
+        assert!(fs::read(&path).unwrap().len() < 3 * whole.len());
     }
 
     #[test]

@@ -61,6 +61,10 @@ impl tidewatch_node::Store for Databases {
         self.main.mishaps()
     }
 
+    fn free_bytes(&self) -> u64 {
+        self.main.free_bytes()
+    }
+
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.main.put(key, value);
         self.spare_for(key).inspect(|spare| spare.put(key, value));

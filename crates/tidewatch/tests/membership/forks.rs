@@ -19,6 +19,28 @@ fn a_later_member_that_forks_its_observed_stream_is_proven_with_genesis_alone() 
     a_later_member_is_proven("fork-stream", "two histories", ["claims/first", "claims/second"]);
 }
 
+#[test]
+fn a_proof_is_served_while_no_quorum_can_order_it() {
+    let mut office = Office::found(&["a", "b", "c", "d", "e"]);
+    office.grant("e", lockout("T1"));
+    ["c", "d", "e"].iter().for_each(|name| office.kill(name));
+    office.start_liar("e", "fork-stream");
+    let listed = |office: &Office, name| {
+        let all = office.get(name, "/v1/equivocations?stale=true")["equivocations"].take();
+        let each = all.as_array().into_iter().flatten();
+        Value::from_iter(each.map(|it| json!([it["member"], it["expelled"]])))
+    };
+    for name in ["a", "b"] {
+        until("the proof", || listed(&office, name) == json!([["e", false]]));
+    }
+    office.kill("e");
+    office.run(&format!("proof save e fork.json {}", office.at("a")));
+    assert!(office.run("proof verify fork.json --genesis genesis.json").contains("e equivocated"));
+
+    ["c", "d"].iter().for_each(|name| office.start(name));
+    until("the expulsion", || listed(&office, "a") == json!([["e", true]]));
+}
+
 /// `sides` are where the evidence has the two things that were signed.
 fn a_later_member_is_proven(character: &str, having_signed: &str, sides: [&str; 2]) {
     let mut office = Office::found(&FOUNDERS);

@@ -97,6 +97,7 @@ const acknowledgement = (name) => `acknowledged ${view.status.fleet} ${name}`;
 /** A proof is for ever, so its alarm ends when someone at this screen has seen it. */
 function equivocation() {
   const names = view.equivocations
+    .filter(({ expelled }) => expelled)
     .map(({ member }) => member)
     .filter((name) => !localStorage.getItem(acknowledgement(name)));
   return names.length > 0 && {
