@@ -197,6 +197,7 @@ impl Node {
             now.uptime,
             &self.agreement.dag,
             &self.gossip,
+            self.following.is_on() || self.standing().is_narrow,
         ));
         self.adopt(certified, out);
         self.gossip.jumped(&self.agreement.dag);

@@ -29,8 +29,6 @@ use crate::{Effect, Lane, MESSAGE_BYTES_MAX, Payload};
 /// A stalled node's last rounds. It may have gone on hearing for some after it was last heard, so
 /// the other side keeps as many, from one below the last event that it saw.
 const ROUNDS_RECALLED: Round = 8;
-/// As far above its frontier as a node takes pushes.
-const ROUNDS_ABOVE_MAX: usize = 32;
 /// Some will be liars, and some will have been in the same cut.
 const NEIGHBOURS_TOLD: usize = 10;
 const TELL_EVERY: Duration = Duration::from_secs(1);
@@ -167,11 +165,17 @@ pub(crate) struct LastRounds {
 }
 
 impl LastRounds {
-    pub fn of(now: Duration, dag: &Dag<Payload>, gossip: &Gossip) -> Option<LastRounds> {
+    pub fn of(
+        now: Duration,
+        dag: &Dag<Payload>,
+        gossip: &Gossip,
+        is_narrow: bool,
+    ) -> Option<LastRounds> {
         let last = (0..=dag.frontier()).rev().take(ROUNDS_RECALLED as usize);
-        // One that heard and could not ask has signatures of rounds that it never reached.
+        // One that heard and could not ask has signatures of rounds that it never reached. A
+        // narrow link has better uses.
         let above = gossip.signatures_from(dag.at(dag.frontier() + 1)).map(|(round, _)| round);
-        let last = last.chain(above.take(ROUNDS_ABOVE_MAX));
+        let last = last.chain(above.take(if is_narrow { 0 } else { ROUNDS_RECALLED as usize }));
         let mut room = MESSAGE_BYTES_MAX / 4;
         let fits =
             |sum: &Sum| room.checked_sub(codec::encoded_len(sum)).map(|left| room = left).is_some();

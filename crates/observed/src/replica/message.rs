@@ -33,6 +33,7 @@ pub enum Message {
     Question(Question),
     Answer(Answer),
     /// "I held these, and have moved on without the runs that would show them to be no forks."
+    /// Or, beside a probe, "I hold this of an author that is still writing."
     Skipped(Vec<(MemberId, Seal)>),
     /// "Keep this of my own history."
     Copy(Part),

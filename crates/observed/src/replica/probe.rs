@@ -5,6 +5,9 @@
 //! compares exact snapshots only for the *quiet* authors, among whom are the dead and the withheld.
 //! For the others it compares just which streams they have, which finds a branch left by a lost
 //! disk. Each probe has a fresh salt, so a collision of its short fingerprints does not recur.
+//!
+//! A forker could push a branch to each of two neighbours, and never fall quiet. So with each probe
+//! goes the seal of one author that is not quiet.
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -46,12 +49,19 @@ impl Replica {
         let among = if unprobed.is_empty() { &outbox.routes.neighbours } else { &unprobed };
         let free = among.iter().filter(|&peer| outbox.may_send(peer, Class::Observed));
         let Some(peer) = free.choose(&mut self.rng) else { return };
-        let (salt, members) = (self.rng.random(), self.roster.members.len());
+        let (salt, members) = (self.rng.random::<u64>(), self.roster.members.len());
         let authors = (0..members as u16).map(MemberId);
-        let quiet = authors.filter(|&author| self.is_quiet(now, author)).collect();
+        let quiet: MemberSet = authors.filter(|&author| self.is_quiet(now, author)).collect();
         let lined_up = line_up(&quiet, members);
         let fingerprints =
             lined_up.chunks(GROUP).map(|it| fingerprint(salt, &quiet, it, &self.store)).collect();
+        let busy = lined_up[quiet.len()..].iter().flat_map(|&author| {
+            self.store.holding(author).branches().iter().map(move |it| (author, it.seal))
+        });
+        let busy = Vec::from_iter(busy);
+        if let Some(at) = salt.checked_rem(busy.len() as u64) {
+            outbox.send(peer, Class::Observed, &Message::Skipped(vec![busy[at as usize]]));
+        }
         let probe = Request::Probe(Probe { salt, quiet, fingerprints });
         outbox.send(peer, Class::Observed, &Message::Request(probe));
         self.probed.insert(peer);

@@ -41,6 +41,12 @@ impl Mark {
         Mark { place, inherited: 0, tag: Default::default() }
     }
 
+    /// It may rank lower than the snapshot's own.
+    pub fn of(seal: &Seal) -> Mark {
+        let tag = *seal.content.0.first_chunk().expect("a hash is 32 bytes");
+        Mark { place: seal.place, inherited: 0, tag }
+    }
+
     /// The place does not matter, since a liar can seal one content in any of its streams.
     pub fn names(&self, content: Hash) -> bool {
         content.0.starts_with(&self.tag)

@@ -26,12 +26,23 @@ fn stream(number: u64) -> StartId {
 /// Member 0's next batch after `base`, signed with the key of `signer` and composed as `name`.
 fn next_run(
     network: &Network,
+    signer: (usize, &str),
+    base: &Contribution,
+    after: u64,
+    updates: &[Update],
+) -> (Run, Contribution) {
+    next_run_at(Timestamp(0), network, signer, base, after, updates)
+}
+
+fn next_run_at(
+    time: Timestamp,
+    network: &Network,
     (signer, name): (usize, &str),
     base: &Contribution,
     after: u64,
     updates: &[Update],
 ) -> (Run, Contribution) {
-    let batch = compose((id(0), name), base, Timestamp(0), updates, |_| Vec::new()).unwrap();
+    let batch = compose((id(0), name), base, time, updates, |_| Vec::new()).unwrap();
     let (batches, key) = (batch.pack(), trial::member_key(signer));
     let next = base.fold(Owner::Checked, stream(7), &batches).unwrap();
     let signature =
@@ -60,6 +71,51 @@ fn a_stream_forked_across_a_cut_is_proven_and_ends_the_same_everywhere() {
         network.settle(|node| node != 0, 20);
         let proof = network.nodes.iter().find_map(|node| node.proofs.first()).expect("a proof");
         assert_convicts(&network, proof);
+    }
+}
+
+/// Of half a second.
+const TURNS_LINKED: u32 = 20;
+
+/// Member 0 pushes one branch to 1 and a quicker one to 3, and never falls quiet. The sides are
+/// linked after so many turns.
+fn write_to_both_sides(turns_apart: u32) -> Network {
+    let mut network = Network::ring(5, &[]);
+    network.link(vec![(1, 2), (3, 4)]);
+    let mut sides = [1, 3].map(|side| (side, 0, Contribution::default()));
+    for turn in 0..turns_apart + TURNS_LINKED {
+        if turn == turns_apart {
+            network.link(vec![(1, 2), (2, 3), (3, 4)]);
+        }
+        for (side, after, base) in &mut sides {
+            for _ in 0..*side {
+                let (updates, now) = ([add("fleet/n", *side as i64)], network.now().wall);
+                let (run, next) = next_run_at(now, &network, (0, "p001"), base, *after, &updates);
+                network.inject(0, *side, &Message::push(run));
+                (*after, *base) = (*after + 1, next);
+            }
+        }
+        network.run(0.5);
+    }
+    network
+}
+
+#[test]
+fn a_stream_is_proven_forked_while_its_author_goes_on_writing_to_both_sides() {
+    let network = write_to_both_sides(2);
+    let proof = network.nodes.iter().find_map(|node| node.proofs.first()).expect("a proof");
+    assert_convicts(&network, proof);
+}
+
+/// Runs of the longer are on offer at first, and do not fit the shorter.
+#[test]
+fn a_side_soon_takes_the_longer_branch_though_it_is_still_being_pushed_the_shorter() {
+    for turns_apart in [2, 100] {
+        let network = write_to_both_sides(turns_apart);
+        let Some(Content::Counter(total)) = network.read(2, "fleet/n") else {
+            panic!("no counter")
+        };
+        assert!(total > (turns_apart + TURNS_LINKED).into(), "{total} is of the shorter branch");
     }
 }
 

@@ -1,0 +1,14 @@
+# votes-21: a forker of its stream that never fell quiet
+
+**How it showed.** Found by the fixer of a43, in writing its test. A liar pushed one branch of its stream to one side and another to the other, and went on writing to both. The sides were neighbours,
+and for as long as it wrote they showed different values and had no proof (simulated).
+
+**Cause.** For an author that is being pushed, a probe compares only which streams two nodes hold, since they are never at quite the same place. Both branches were of one stream.
+
+**Fix.** With each probe goes the seal of one such author, drawn at random. The neighbour holds it against its runs. If it is beyond them, it is a claim like any other: a push of the same branch soon meets it, and else it is fetched.
+
+**Tests.** `a_stream_is_proven_forked_while_its_author_goes_on_writing_to_both_sides` and `a_side_soon_takes_the_longer_branch_though_it_is_still_being_pushed_the_shorter`.
+
+**Cost.** About 150 bytes and one signature check for each probe.
+
+**Limits.** Each probe tries one author, so among 480 a branch that only one node is shown takes some hundreds of probes to meet the other. Branches that are by then far apart converge, and [have no proof](a34-a-stream-fork-with-no-batches-between.md).
