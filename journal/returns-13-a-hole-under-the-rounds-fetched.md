@@ -10,3 +10,7 @@ lower to repair, whose answers are datagrams.
 **Tests.** `a_node_that_gets_no_datagrams_fetches_a_latecomers_events_from_rounds_that_it_has_passed`. It first showed in `a_node_that_gets_no_datagram_of_a_round_keeps_up_on_streams`.
 
 **Cost.** None without a liar. With one, up to three short requests for each round down to the floor, while a node lags.
+
+**It was still slow.** A fixer of observed state found that the test passed by luck: with the latecomer's silence moved by quarters of a second, a round took over its 5 s in 5 runs of 16, and up to 6.6 s. Each of the latecomer's
+events was learnt of only from the one above, a round trip for each. Now the eight rounds under the lowest known one are asked for together, as far as they lack its author. In 32 such runs the longest round took 3.0 s (simulated).
+`a_latecomers_events_are_fetched_as_quickly_whenever_it_falls_silent` plays fifteen. It costs up to eight short requests that may bring nothing.

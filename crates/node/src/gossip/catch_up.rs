@@ -19,6 +19,8 @@ use super::needs::{Holdings, WINDOW_ROUNDS};
 
 /// For one round. The first answer may be a liar's, or lack a latecomer that the round above cites.
 const ASKS_MAX: u32 = 3;
+/// Under a latecomer's lowest event that is known to be cited.
+const GUESSED_ROUNDS_MAX: usize = 8;
 /// For each author, until answers have shown better. A smooth round takes 10, and a rough one 80.
 const AUTHOR_BYTES_GUESS: f32 = 40.0;
 /// What an answer takes besides.
@@ -121,7 +123,13 @@ impl CatchUp {
         let whole = dag.last_whole_round().max(dag.floor());
         // A latecomer's events hang on each other, and are cited only some rounds after the first.
         let first = (dag.floor() + 1..=whole).rfind(|&round| !held.lacks_parents(round));
-        let first = first.unwrap_or(dag.floor());
+        let hole = first.unwrap_or(dag.floor());
+        // To learn of each from the one above would take a round trip for every round.
+        let late = if hole < whole { held.waiting(hole + 1) } else { MemberSet::new() };
+        let late = late.difference(dag.authors(hole));
+        let below = (dag.floor() + 1..hole).rev().take(GUESSED_ROUNDS_MAX);
+        let first =
+            below.take_while(|&round| !late.is_subset(dag.authors(round))).last().unwrap_or(hole);
         self.rounds = self.rounds.split_off(&dag.at(dag.floor()));
         self.rounds.range_mut(..dag.at(first)).for_each(|(_, fetch)| fetch.is_wanted = false);
         let is_over = |&round: &Round| !around.suppliers(dag.at(round + 2)).is_empty();
@@ -133,7 +141,8 @@ impl CatchUp {
             if is_awaited || !fetch.receipts.is_empty() {
                 continue;
             }
-            if fetch.asks >= ASKS_MAX || is_enough(&here, round, held) {
+            let is_guessed = round < hole && fetch.asks == 0 && !late.is_subset(&here);
+            if fetch.asks >= ASKS_MAX || !is_guessed && is_enough(&here, round, held) {
                 fetch.is_wanted = false;
                 continue;
             }

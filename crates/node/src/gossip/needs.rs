@@ -55,11 +55,19 @@ impl Holdings<'_> {
 
     /// Whether an event of a round seems to be cited, and to be waiting for its own parents.
     pub fn lacks_parents(&self, round: Round) -> bool {
+        !self.waiting(round).is_empty()
+    }
+
+    /// The authors of such events.
+    pub fn waiting(&self, round: Round) -> MemberSet {
         let inbox = |round| self.rounds.get(&self.dag.at(round));
-        let Some((here, above)) = inbox(round).zip(inbox(round + 1)) else { return false };
+        let Some((here, above)) = inbox(round).zip(inbox(round + 1)) else {
+            return MemberSet::new();
+        };
         let waits = |it: &Candidate| it.obstacle() == Some(&Unfit::NeedsParents);
-        let mut cited = here.unread().filter(|(_, signers, _)| signers.overlap(&above.cited) > 0);
-        cited.any(|(.., candidates)| candidates.iter().any(waits))
+        let cited = here.unread().filter(|(_, signers, _)| signers.overlap(&above.cited) > 0);
+        let waiting = cited.filter(|(.., candidates)| candidates.iter().any(waits));
+        waiting.flat_map(|(_, signers, _)| signers.iter()).collect()
     }
 
     /// Those whose events of a round are fetched only if they are cited.

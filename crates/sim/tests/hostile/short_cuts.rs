@@ -275,7 +275,17 @@ fn a_flood_of_offers_of_orphans_buys_few_replies() -> Outcome {
 #[test]
 fn a_node_that_gets_no_datagrams_fetches_a_latecomers_events_from_rounds_that_it_has_passed()
 -> Outcome {
+    a_latecomer_is_fetched(Duration::ZERO)
+}
+
+#[test]
+fn a_latecomers_events_are_fetched_as_quickly_whenever_it_falls_silent() -> Outcome {
+    (1..16).try_for_each(|it| a_latecomer_is_fetched(Duration::from_millis(250) * it))
+}
+
+fn a_latecomer_is_fetched(after: Duration) -> Outcome {
     let (mut fleet, late) = (live_fleet(7)?, 3);
+    fleet.run(after)?;
     fleet.close_slow_path();
     let unheard = fleet.hosts[late].clock(fleet.now()).uptime + Duration::from_secs(10);
     for host in 1..7 {
