@@ -8,10 +8,12 @@
 get half of what is neither held nor set aside. So any number of later tokens leave it room to double, or to reach its share.
 
 No rule can promise more without being told what each token needs: one that is greedy and one that is merely large send the same writes.
-A token that has yet to write still gets only half of what is left, which after a dozen greedy ones is a few dozen keys. A floor for each of 256 tokens
-would mend that, at the price of an eighth of the room for a hundred keys each, and was not built. It stays open
-(`a_dozen_greedy_clients_leave_a_newcomer_a_hundred_keys`, marked as expected to fail).
 
-**Test.** `a_dozen_greedy_tokens_leave_one_that_is_at_work_its_room_to_grow`, across a restart.
+A token that had yet to write still got only half of what was left, which after a dozen greedy ones was a few dozen keys. So 100 keys and 8 KiB are now set aside
+for each of the 256 tokens that a node can have, and a token gets no more than two thirds of what lies above those floors.
 
-**Cost.** Room that is set aside may lie unused: beside a token with 50,000 keys, a newcomer gets 50,000 and not 75,000. `shares.json` has a new shape.
+**Tests.** `a_dozen_greedy_tokens_leave_one_that_is_at_work_its_room_to_grow`, across a restart, `a_dozen_greedy_clients_leave_a_newcomer_a_hundred_keys` and
+`every_client_gets_its_floor_within_the_quota_however_greedy_the_rest`.
+
+**Cost.** Room that is set aside may lie unused: beside a token with 50,000 keys, a newcomer gets 50,000 and not 75,000. The floors take an eighth, so a third
+greedy token gets about 16,500 and not 25,000. `shares.json` has a new shape.

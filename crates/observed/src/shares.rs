@@ -5,13 +5,19 @@
 //! cut back, in proportion, whenever they add up to more than there is.
 //!
 //! What is left shrinks as others come, which could stop a client that is already at work. So as much
-//! again as a client holds is set aside for it, as far as its share went when it took that.
+//! again as a client holds is set aside for it, as far as its share went when it took that. And a
+//! floor is set aside for every client that a node can have, so that no number of others leave it nothing.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::state::usage::{QUOTA, Usage};
+
+/// As many tokens as a node can have.
+const CLIENTS_MAX: usize = 256;
+/// For all of them together it is an eighth of the room.
+const FLOOR: Usage = Usage { keys: 100, bytes: 8 << 10 };
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shares(BTreeMap<String, Share>);
@@ -71,15 +77,19 @@ impl Shares {
         each(|of| (of(held) + of(after)).saturating_sub(of(before)))
     }
 
-    /// Half of what others neither hold nor are assured of, or what `client` was assured of.
+    /// Half of what others neither hold nor are assured of, or what `client` was assured of. Of what
+    /// lies above the floors it gets no more than two thirds.
     fn limit(&self, client: &str, change: Change, used: Usage) -> Usage {
         let (held, assured) = (self.after(client, change), self.of(client).assured);
         each(|of| {
-            let others = self.0.iter().filter(|(other, _)| *other != client);
-            let set_aside: usize =
-                others.map(|(_, it)| of(it.assured).saturating_sub(of(it.held))).sum();
-            let left = (of(QUOTA) + of(held)).saturating_sub(of(used) + set_aside);
-            (left / 2).max(of(assured))
+            let others = self.0.iter().filter(|(other, it)| *other != client && of(it.held) > 0);
+            let left = |floor: usize| {
+                let set_aside = |it: &Share| of(it.assured).max(floor).saturating_sub(of(it.held));
+                let set_aside = others.clone().map(|(_, it)| set_aside(it)).sum::<usize>()
+                    + floor * CLIENTS_MAX.saturating_sub(others.clone().count());
+                (of(QUOTA) + of(held)).saturating_sub(of(used) + set_aside)
+            };
+            (left(0) / 2).min(left(of(FLOOR)) * 2 / 3).max(of(FLOOR)).max(of(assured))
         })
     }
 }
@@ -109,7 +119,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "no room for a newcomer")] // Open: a20
     fn a_dozen_greedy_clients_leave_a_newcomer_a_hundred_keys() {
         let (mut shares, mut keys) = (Shares::default(), 0);
         let usage = |keys| Usage { keys, bytes: 0 };
@@ -121,5 +130,20 @@ mod tests {
             }
         }
         assert!(shares.allow("new", adding(100), usage(keys + 100)), "no room for a newcomer");
+    }
+
+    #[test]
+    fn every_client_gets_its_floor_within_the_quota_however_greedy_the_rest() {
+        let (mut shares, mut keys) = (Shares::default(), 0);
+        let usage = |keys| Usage { keys, bytes: 0 };
+        let adding = Change { before: usage(0), after: usage(10) };
+        for client in (0..CLIENTS_MAX).map(|number| number.to_string()) {
+            let before = keys;
+            while shares.allow(&client, adding, usage(keys + 10)) {
+                keys += 10;
+                shares.charge(&client, adding, usage(keys));
+            }
+            assert!(keys >= before + FLOOR.keys && keys <= QUOTA.keys, "{client} at {keys}");
+        }
     }
 }
