@@ -9,7 +9,7 @@
 //! start, and pass one over only when it is long silent, very slow or loses its link. So answering
 //! first gains a liar nothing, and neither does holding on to its place.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -19,13 +19,18 @@ use tidewatch_mesh::Class;
 use super::Replica;
 use super::message::Message;
 use super::outbox::{Outbox, PACKET_BYTES};
-use crate::record;
+use crate::record::{self, Opening};
+use crate::state::holding::Holding;
 use crate::state::pack::{Pack, Unpack};
 
-/// As many neighbours as a node on the thinnest link has.
-const KEEPERS: usize = 4;
-/// A segment is seldom over 8 MB, but it opens with the author's whole state.
+/// Two thirds of the neighbours that a node keeps on a good link, so that the rest may be silent.
+/// It is more than can lie in a fleet of up to 48.
+const KEEPERS: usize = 16;
+/// A segment is seldom over 8 MB, but it opens with the author's whole state, and may grow as large
+/// as the fleet's. More than this goes as several copies.
 const COPY_BYTES_MAX: u64 = 64 << 20;
+/// Of the runs in one copy. A keeper spends about a second on reading one, and the rest is a gap.
+const RUNS_BYTES_MAX: u64 = 12 << 20;
 /// Every record of an author's has a hash or a signature.
 const RECORD_BYTES_MIN: usize = 32;
 const PART_BYTES_MAX: usize = 32 << 10;
@@ -60,18 +65,75 @@ pub struct Parcel {
 }
 
 impl Parcel {
-    /// None if the segment has no updates of `author`'s.
-    pub fn of(segment: Timestamp, records: Vec<Vec<u8>>, author: MemberId) -> Option<Parcel> {
-        let (own, mut bytes) = (record::thin(records, author), Vec::new());
-        own.iter().find(|it| record::decode(it).is_some_and(|it| it.0.as_run().is_some()))?;
-        own.iter().for_each(|record| bytes.chunk(record));
-        let label = Label { segment, content: Hash::of_bytes(&bytes), bytes: bytes.len() as u64 };
-        Some(Parcel { label, bytes })
+    /// One, unless that would be too large. None if the segment has no updates of `author`'s.
+    pub fn of(segment: Timestamp, records: Vec<Vec<u8>>, author: MemberId) -> Vec<Parcel> {
+        let own = record::thin(records, author);
+        let is_run = |it: &&Vec<u8>| record::decode(it).is_some_and(|it| it.0.as_run().is_some());
+        let runs_bytes: u64 = own.iter().filter(is_run).map(|it| framed_bytes(it)).sum();
+        if runs_bytes == 0 {
+            return Vec::new();
+        }
+        let is_small = runs_bytes <= RUNS_BYTES_MAX
+            && own.iter().map(|it| framed_bytes(it)).sum::<u64>() <= COPY_BYTES_MAX;
+        let pieces = if is_small { vec![own] } else { split(segment, own) };
+        let pack = |(records, name): (Vec<Vec<u8>>, u64)| {
+            let mut bytes = Vec::new();
+            records.iter().for_each(|record| bytes.chunk(record));
+            let (segment, content) = (Timestamp(name), Hash::of_bytes(&bytes));
+            Parcel { label: Label { segment, content, bytes: bytes.len() as u64 }, bytes }
+        };
+        pieces.into_iter().zip(segment.0..).map(pack).collect()
     }
 
     pub fn label(&self) -> Label {
         self.label
     }
+}
+
+/// One author's runs, as segments that each fit a copy, and are named a millisecond apart. Each opens
+/// with the branch that its first run follows, and as many others as fit half of it.
+fn split(segment: Timestamp, own: Vec<Vec<u8>>) -> Vec<Vec<Vec<u8>>> {
+    let wall = record::opening_of(&own).map_or(segment, |it| it.wall);
+    let (mut holding, mut pieces) = (Holding::default(), Vec::<Vec<Vec<u8>>>::new());
+    // Of the last piece: the size of its runs, and the snapshots that a reader of it comes to.
+    let (mut size, mut reached) = (0, BTreeSet::new());
+    for bytes in own {
+        let Some((record, pages)) = record::decode(&bytes) else { continue };
+        let led_to = record.replay(pages, &holding);
+        if let Some(run) = record.as_run() {
+            let mut branches = holding.branches().to_vec();
+            branches.sort_by_key(|it| !run.follows(it.seal.place));
+            let base = branches.first().filter(|it| run.follows(it.seal.place));
+            if pieces.is_empty()
+                || size + framed_bytes(&bytes) > RUNS_BYTES_MAX
+                || base.is_some_and(|it| !reached.contains(&it.seal.content))
+            {
+                let opening = Opening { name: Timestamp(segment.0 + pieces.len() as u64), wall };
+                let (mut piece, mut room) = (Vec::new(), COPY_BYTES_MAX / 2);
+                (size, reached) = (0, BTreeSet::new());
+                for branch in branches {
+                    let snapshot = record::snapshot(&branch, &BTreeMap::new());
+                    if let Some(left) = room.checked_sub(framed_bytes(&snapshot)) {
+                        room = left;
+                        reached.insert(branch.seal.content);
+                        piece.push(snapshot);
+                    }
+                }
+                piece.insert(0, record::opening(opening, piece.len()));
+                pieces.push(piece);
+            }
+            size += framed_bytes(&bytes);
+            reached.extend(led_to.iter().map(|it| it.seal.content));
+            pieces.last_mut().expect("one has been begun").push(bytes);
+        }
+        led_to.and_then(|snapshot| holding.admit(&snapshot, None));
+    }
+    pieces
+}
+
+/// At most, with its length before it.
+fn framed_bytes(record: &[u8]) -> u64 {
+    record.len() as u64 + 5
 }
 
 impl Part {

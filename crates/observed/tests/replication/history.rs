@@ -1,5 +1,6 @@
 //! Past updates, from a node's own log and from their author.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -135,15 +136,20 @@ fn keep_for(network: &mut Network, keepers: &mut [Keeper], seconds: u32) -> bool
 
 #[test]
 fn a_segment_counts_as_shared_only_once_more_have_flushed_it_than_can_lie() {
-    for (members, liars) in [(4, 1), (7, 2), (16, 3)] {
+    for (members, liars) in [(4, 1), (7, 2), (16, 3), (16, 5), (47, 15)] {
         share_beside_liars(members, liars);
     }
 }
 
 #[test]
-#[should_panic(expected = "on the word of 4")] // Open: streams-1
 fn four_liars_can_not_make_a_segment_count_as_shared_in_a_large_fleet() {
     share_beside_liars(16, 4);
+}
+
+#[test]
+#[should_panic(expected = "on the word of 16")] // Open: streams-1
+fn sixteen_liars_can_not_make_a_segment_count_as_shared_in_a_larger_fleet() {
+    share_beside_liars(49, 16);
 }
 
 fn share_beside_liars(members: usize, liars: usize) {
@@ -156,18 +162,22 @@ fn share_beside_liars(members: usize, liars: usize) {
     }
     let (&name, records) = network.nodes[0].disk.history.last_key_value().unwrap();
     let own = record::thin(records.clone(), id(0));
-    let parcel = Parcel::of(name, records.clone(), id(0)).unwrap();
+    let parcel = Parcel::of(name, records.clone(), id(0)).remove(0);
     network.nodes[0].replica.share(parcel);
     assert!(!keep_for(&mut network, &mut keepers, 5), "in a cut");
 
     network.link((1..members).map(|other| (0, other)).collect());
     keepers[1..=liars].iter_mut().for_each(|keeper| keeper.lies = true);
     network.nodes[liars + 1..].iter_mut().for_each(|node| node.disk_is_stuck = true);
-    assert!(!keep_for(&mut network, &mut keepers, 200), "on the word of {liars}");
+    // Each silent neighbour has its turn of 30 s.
+    let seconds = (30 * members as u32).max(500);
+    assert!(!keep_for(&mut network, &mut keepers, seconds), "on the word of {liars}");
     assert_eq!(network.read(members - 1, "p001/n"), counter(3));
 
-    network.nodes[members - 1].disk_is_stuck = false;
-    assert!(keep_for(&mut network, &mut keepers, 500), "{members} members");
+    // Just enough to make up over a third.
+    let honest = members / 3 + 1 - liars;
+    network.nodes[members - honest..].iter_mut().for_each(|node| node.disk_is_stuck = false);
+    assert!(keep_for(&mut network, &mut keepers, seconds), "{members} members");
     let bytes = &keepers[members - 1].bytes;
     let label = Label { segment: name, content: Hash::of_bytes(bytes), bytes: 0 };
     assert_eq!(label.unpack(bytes, id(0)), Some(own));
@@ -176,7 +186,7 @@ fn share_beside_liars(members: usize, liars: usize) {
 
 fn share_a_large_parcel(network: &mut Network) -> Label {
     (0..20).for_each(|seed| network.write(0, &noise(0, 2000, 60, seed)));
-    let parcel = Parcel::of(Timestamp(1), network.nodes[0].disk.log.clone(), id(0)).unwrap();
+    let parcel = Parcel::of(Timestamp(1), network.nodes[0].disk.log.clone(), id(0)).remove(0);
     let label = parcel.label();
     network.nodes[0].replica.share(parcel);
     label
@@ -197,14 +207,50 @@ fn keepers_that_take_nothing_are_sent_next_to_nothing_until_they_do() {
 
 #[test]
 fn a_thin_uplink_sends_each_keeper_its_copy_about_once() {
-    let mut network = Network::ring(16, &[1, 2, 3, 4]);
-    let label = share_a_large_parcel(&mut network);
-    network.capacities.insert(0, Capacity { up_bits_s: 64_000, ..VESSEL });
-    let mut keepers = Vec::from_iter((0..16).map(|_| Keeper::default()));
-    let before = network.nodes[0].replica.progress().sent_bytes;
-    let took = (1..100).find(|_| keep_for(&mut network, &mut keepers, 20));
-    let sent = network.nodes[0].replica.progress().sent_bytes - before;
-    assert!(took.is_some() && sent < 6 * label.bytes, "{sent} for four of {}", label.bytes);
+    for (members, needed) in [(10, 4), (16, 6), (50, 16)] {
+        let mut network = Network::ring(members, &[]);
+        network.link((1..members.min(2 * needed + 1)).map(|other| (0, other)).collect());
+        let label = share_a_large_parcel(&mut network);
+        network.capacities.insert(0, Capacity { up_bits_s: 64_000, ..VESSEL });
+        let mut keepers = Vec::from_iter((0..members).map(|_| Keeper::default()));
+        let before = network.nodes[0].replica.progress().sent_bytes;
+        let took = (1..25 * needed).find(|_| keep_for(&mut network, &mut keepers, 20));
+        let sent = network.nodes[0].replica.progress().sent_bytes - before;
+        let allowed = label.bytes * needed as u64 * 3 / 2;
+        assert!(took.is_some() && sent < allowed, "{sent} for {needed} of {}", label.bytes);
+    }
+}
+
+/// A segment grows as large as the whole fleet's state. Here it is many, put end to end.
+#[test]
+fn a_segment_of_over_64_mb_is_shared_and_read_back_whole() {
+    let mut network = Network::ring(2, &[]);
+    network.write(0, &[set("p001/first", 0)]);
+    let mut records = network.nodes[0].disk.log.clone();
+    let long = Update { key: "p001/t".into(), action: Action::Set(Value::Text("x".repeat(4096))) };
+    for value in 0..70 {
+        network.write(0, &[vec![long.clone(); 250], vec![set("p001/r", value)]].concat());
+    }
+    let Disk { history, log, .. } = std::mem::take(&mut network.nodes[0].disk);
+    let is_run = |it: &Vec<u8>| record::decode(it).is_some_and(|it| it.0.as_run().is_some());
+    records.extend(history.into_values().chain([log]).flatten().filter(is_run).skip(1));
+    assert!(records.iter().map(Vec::len).sum::<usize>() > 64 << 20);
+
+    let wide = Capacity { up_bits_s: 100_000_000, down_bits_s: 100_000_000 };
+    network.capacities.extend([(0, wide), (1, wide)]);
+    network.link(vec![(0, 1)]);
+    let mut copies = BTreeMap::new();
+    for parcel in Parcel::of(record::opened(&records).unwrap(), records, id(0)) {
+        let (label, mut keepers) = (parcel.label(), [(); 2].map(|()| Keeper::default()));
+        network.nodes[0].replica.share(parcel);
+        assert!((0..60).any(|_| keep_for(&mut network, &mut keepers, 10)), "it is never shared");
+        copies.insert(label.segment, label.unpack(&keepers[1].bytes, id(0)).unwrap());
+    }
+    let query = Query { author: Some(id(0)), from: Timestamp(1), ..all_of("p001/r") };
+    let (names, read) = (Vec::from_iter(copies.keys().copied()), |name| copies[&name].clone());
+    let kept = items(|at| history::page_of_copies("p001", &query, (at, usize::MAX), &names, read));
+    let updates = kept.iter().skip_while(|it| matches!(it, Item::Gap(_)));
+    assert_eq!(Vec::from_iter(updates.map(value)), Vec::from_iter(0..70));
 }
 
 /// Whether member 0 of four has a large parcel shared within two minutes, whichever of the others

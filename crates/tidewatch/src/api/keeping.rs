@@ -1,6 +1,6 @@
 //! Giving this node's own history to other nodes, and keeping theirs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tidewatch_fleet::{MemberId, Timestamp};
@@ -22,20 +22,20 @@ const RETRY_EVERY: Duration = Duration::from_secs(5);
 
 /// Has each closed segment copied, the oldest first, and notes how far that has come.
 pub async fn share(api: Api) -> Result<(), Problem> {
-    let (me, mut failed) = (api.node.with(|node, _, _| node.me()).await?, None);
+    let (me, mut failed) = (api.node.with(|node, _, _| node.me()).await?, BTreeSet::new());
     loop {
         let (segments, began) = (history::segments(&api), Instant::now());
         let unshared = spawn_blocking(move || segments.unshared()).await.unwrap_or_default();
         let mut rest = (began.elapsed() * LISTING_ONE_IN).max(IDLE_LOOK_EVERY);
         for name in unshared {
             if let Err(error) = share_one(&api, name, me).await? {
-                if failed.replace(name) != Some(name) {
-                    warn!(
-                        "history can't be shared, so none that is later will be removed: {error}"
-                    );
+                if failed.insert(name) {
+                    warn!("some history can't be shared, so it will not be removed: {error}");
                 }
                 rest = rest.max(RETRY_EVERY);
-                break;
+                if history::with_files(&api, move |it| it.skip(name)).await?.is_err() {
+                    break;
+                }
             }
         }
         sleep(rest).await;
@@ -49,19 +49,19 @@ async fn share_one(
 ) -> Result<Result<(), DiskError>, Problem> {
     let telemetry = api.node.telemetry();
     loop {
-        let parcel = match history::with_files(api, move |it| it.parcel(name, me)).await? {
-            Ok(parcel) => parcel,
+        let parcels = match history::with_files(api, move |it| it.parcels(name, me)).await? {
+            Ok(parcels) => parcels,
             Err(error) => return Ok(Err(error)),
         };
-        let sent = parcel.as_ref().map(Parcel::label);
-        if let Some(parcel) = parcel {
+        let sent = Vec::from_iter(parcels.iter().map(Parcel::label));
+        for parcel in parcels {
             telemetry.with(|replica, _, _| replica.share(parcel)).await?;
             let began = Instant::now();
             while !telemetry.with(|replica, _, _| replica.is_shared()).await? {
                 sleep(pause(began)).await;
             }
         }
-        match history::with_files(api, move |it| it.note_sent(name, me, sent)).await? {
+        match history::with_files(api, move |it| it.note_sent(name, me, &sent)).await? {
             Ok(false) => {}
             noted => return Ok(noted.map(drop)),
         }

@@ -26,6 +26,8 @@ const WHOLE: &str = "log";
 const THINNED: &str = "own";
 /// An empty file, whose name says that other nodes have flushed what we wrote in earlier segments.
 const SHARED: &str = "shared";
+/// An empty file beside a segment that could not be read, and so is not shared though later ones are.
+const SKIPPED: &str = "skipped";
 /// A shorter log says more about a start than about the fleet.
 const OUTLOOK_NEEDS: Duration = Duration::from_secs(60);
 const DAY: Duration = Duration::from_secs(86_400);
@@ -147,7 +149,8 @@ impl Segments {
         let thinned =
             expired.into_iter().map(|opened| self.thin(opened, me)).fold(Ok(()), Result::and);
         let expired = self.expired(THINNED, retention.own_days, retention.own_mb);
-        let mut shared = expired.into_iter().filter(|&opened| opened < shared_before);
+        let mut shared =
+            expired.into_iter().filter(|&it| it < shared_before && !self.is_skipped(it));
         shared.try_for_each(|opened| self.remove(opened, THINNED))?;
         self.expire_copies(retention).and(thinned)
     }
@@ -225,7 +228,7 @@ impl Segments {
                 let mut attempts = [WHOLE, THINNED].into_iter().map(|kind| copy(opened, kind));
                 attempts.find(|it| !is_gone(it)).transpose()?;
             }
-            for (name, kind, _) in self.list_where(copies::is_copy) {
+            for (name, kind, _) in self.list_where(|it| copies::is_copy(it) || it == SKIPPED) {
                 Some(copy(name, &kind)).filter(|it| !is_gone(it)).transpose()?;
             }
             shared.map(|before| fs::write(backup.path(before, SHARED), "")).transpose()?;
@@ -250,11 +253,13 @@ impl Segments {
         outcome
     }
 
-    /// Of our own, only ever the very oldest. Or else copies, first if those take more room than our
-    /// own. False if nothing may go.
+    /// Of our own, only ever the oldest that was not skipped. Or else copies, first if those take more
+    /// room than our own. False if nothing may go.
     pub(super) fn remove_oldest_shared(&self) -> Result<bool, DiskError> {
-        let oldest = |kind| Some((self.list(kind).first()?.0, kind));
-        let is_shared = |&(opened, _): &(Timestamp, _)| Some(opened) < self.shared_before();
+        let shared_before = self.shared_before();
+        let oldest =
+            |kind| Some((self.list(kind).iter().find(|it| !self.is_skipped(it.0))?.0, kind));
+        let is_shared = |&(opened, _): &(Timestamp, _)| Some(opened) < shared_before;
         let own = [THINNED, WHOLE].into_iter().find_map(oldest).filter(is_shared);
         let copies = self.copies();
         match own.filter(|_| self.bytes() >= copies.bytes()) {
@@ -267,9 +272,15 @@ impl Segments {
         [WHOLE, THINNED].into_iter().flat_map(|kind| self.list(kind)).map(|(_, bytes)| bytes).sum()
     }
 
-    /// Other nodes have flushed what we wrote in the segments opened before this.
+    /// Other nodes have flushed what we wrote in the segments opened before this, but for any that
+    /// were skipped.
     pub fn shared_before(&self) -> Option<Timestamp> {
         self.list(SHARED).last().map(|&(before, _)| before)
+    }
+
+    /// In doubt, it was.
+    fn is_skipped(&self, opened: Timestamp) -> bool {
+        self.path(opened, SKIPPED).try_exists().unwrap_or(true)
     }
 
     fn thin(&self, opened: Timestamp, me: MemberId) -> Result<(), DiskError> {

@@ -12,7 +12,7 @@ use tidewatch_fleet::{MemberId, Timestamp};
 use tidewatch_observed::history::{self, Bookmark, Page, Query};
 use tidewatch_observed::{Label, Parcel, Part};
 
-use super::{DAY, Retention, Segments, THINNED, WHOLE};
+use super::{DAY, Retention, SKIPPED, Segments, THINNED, WHOLE};
 use crate::disk::{DiskError, Log};
 use crate::files::flush_folder_of;
 
@@ -36,7 +36,8 @@ impl Segments {
         let (shared_before, inode) =
             (self.shared_before(), |path| fs::metadata(path).map(|it| it.ino()));
         let mut names = self.names(&[WHOLE, THINNED]);
-        names.retain(|&name| Some(name) >= shared_before);
+        let skipped = self.names(&[SKIPPED]);
+        names.retain(|name| Some(*name) >= shared_before || skipped.contains(name));
         // After a crash in its closing, the last is still the log, and will grow.
         names.pop_if(|&mut name| {
             matches!((inode(self.path(name, WHOLE)), inode(self.log.clone())), (Ok(it), Ok(log)) if it == log)
@@ -45,7 +46,7 @@ impl Segments {
     }
 
     /// None if this node, `me`, wrote nothing in that segment.
-    pub fn parcel(&self, name: Timestamp, me: MemberId) -> Result<Option<Parcel>, DiskError> {
+    pub fn parcels(&self, name: Timestamp, me: MemberId) -> Result<Vec<Parcel>, DiskError> {
         let records = match Log::read(&self.path(name, WHOLE)) {
             Err(error) if error.is_gone() => Log::read(&self.path(name, THINNED))?,
             records => records?,
@@ -53,18 +54,26 @@ impl Segments {
         Ok(Parcel::of(name, records, me))
     }
 
-    /// Notes that keepers have flushed the parcel that was `sent` of a segment. False if that has
+    /// Notes that keepers have flushed the parcels that were `sent` of a segment. False if that has
     /// been closed again meanwhile with more in it, as happens to a log that was put back.
     pub fn note_sent(
         &self,
         name: Timestamp,
         me: MemberId,
-        sent: Option<Label>,
+        sent: &[Label],
     ) -> Result<bool, DiskError> {
-        if self.parcel(name, me)?.map(|it| it.label()) != sent {
+        if !self.parcels(name, me)?.iter().map(Parcel::label).eq(sent.iter().copied()) {
             return Ok(false);
         }
+        self.remove(name, SKIPPED)?;
         self.note_shared(Timestamp(name.0 + 1)).map(|()| true)
+    }
+
+    /// Lets later segments be shared before this one, which is kept until it has been.
+    pub fn skip(&self, name: Timestamp) -> Result<(), DiskError> {
+        let path = self.path(name, SKIPPED);
+        let noted = fs::write(&path, "").and_then(|()| flush_folder_of(&path));
+        noted.map_err(DiskError::at("create", &path))
     }
 
     /// Gives how many bytes of the copy are here. That is all of them only once it is flushed.

@@ -131,6 +131,32 @@ fn a_segment_that_can_not_be_read_is_kept_and_shows_as_a_gap() {
 }
 
 #[test]
+fn a_segment_that_was_skipped_is_kept_until_it_has_been_shared_in_its_turn() {
+    let data = tempfile::tempdir().unwrap();
+    let segments = twenty_days(data.path());
+    let share = |name| {
+        let sent = Vec::from_iter(segments.parcels(name, ME).unwrap().iter().map(|it| it.label()));
+        assert!(segments.note_sent(name, ME, &sent).unwrap());
+    };
+    let skipped = segments.unshared()[5];
+    for name in segments.unshared() {
+        if name == skipped { segments.skip(name).unwrap() } else { share(name) }
+    }
+    let backup = Segments::at(&data.path().join("backup"));
+    fs::create_dir(data.path().join("backup")).unwrap();
+    segments.copy_closed(&backup).unwrap();
+    while backup.remove_oldest_shared().unwrap() {}
+    let nothing = Retention { fleet_days: Some(0), fleet_mb: 0, own_days: Some(0), own_mb: 0 };
+    segments.expire(ME, nothing, segments.shared_before().unwrap()).unwrap();
+    for disk in [&segments, &backup] {
+        assert_eq!([disk.names(&[WHOLE, THINNED]), disk.unshared()], [[skipped]; 2]);
+    }
+
+    share(skipped);
+    assert!(segments.unshared().is_empty() && segments.remove_oldest_shared().unwrap());
+}
+
+#[test]
 fn the_member_that_has_sent_most_loses_its_oldest_copies() {
     let data = tempfile::tempdir().unwrap();
     let segments = Segments::at(data.path());
@@ -221,10 +247,12 @@ fn a_segment_that_is_closed_again_while_it_is_sent_does_not_count_as_shared() {
         (record::opened(&backup).unwrap(), Log::open(&segments.log).unwrap());
     let [first, second] = [backup.clone(), log_after(backup, day(0), &[3])].map(|records| {
         log.replace(&records).and_then(|()| segments.close(name)).unwrap();
-        segments.parcel(name, ME).unwrap().map(|it| it.label())
+        [segments.parcels(name, ME).unwrap()[0].label()]
     });
-    assert!(!segments.note_sent(name, ME, first).unwrap() && segments.shared_before().is_none());
-    assert!(segments.note_sent(name, ME, second).unwrap() && segments.shared_before() > Some(name));
+    assert!(!segments.note_sent(name, ME, &first).unwrap() && segments.shared_before().is_none());
+    assert!(
+        segments.note_sent(name, ME, &second).unwrap() && segments.shared_before() > Some(name)
+    );
 }
 
 #[test]
