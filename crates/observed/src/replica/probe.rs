@@ -37,7 +37,8 @@ impl Replica {
             (self.cadence.time_for(self.answer_bytes), self.cadence.round_trip / 2);
         let wait = match haste {
             Haste::Urgent => soonest,
-            Haste::Soon => soonest.max(answer * ANSWERS_ONE_IN / 4),
+            // It may need two answers of every neighbour, so many are asked in one round trip.
+            Haste::Soon => answer * ANSWERS_ONE_IN / 4,
             Haste::None => self.cadence.settle.max(answer * ANSWERS_ONE_IN),
         };
         // Pushes that fill the uplink may be of updates that are on no other disk.

@@ -23,11 +23,7 @@ fn started_with_a_liar() -> Fleet {
 
 fn fleet_with_a_liar() -> Result<Fleet, Violation> {
     let mut fleet = started_with_a_liar();
-    while (1..=VESSEL).any(|host| status(&fleet, host).state != State::Live) {
-        assert!(fleet.now() < seconds(60));
-        fleet.run(seconds(1))?;
-    }
-    fleet.run(seconds(20))?;
+    fleet.settle(seconds(60))?;
     Ok(fleet)
 }
 
@@ -78,9 +74,15 @@ fn a_vessel_with_no_vote_is_heard_everywhere_until_it_dies_whatever_a_liar_claim
 }
 
 #[test]
-#[should_panic(expected = "has_caught_up: false")] // Open: observed-25
 fn a_fleet_that_starts_with_one_silent_liar_settles_within_a_minute() {
     started_with_a_liar().settle(seconds(60)).unwrap();
+}
+
+#[test]
+fn a_fleet_that_starts_with_no_liar_settles_within_half_a_minute() -> Outcome {
+    let mut fleet = Fleet::found(Layout::new(VESSEL + 1, Profile::GEO), 1);
+    (0..=VESSEL).for_each(|host| fleet.start(host));
+    fleet.settle(seconds(30)).map(drop)
 }
 
 #[test]
