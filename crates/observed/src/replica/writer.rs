@@ -12,7 +12,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tidewatch_fleet::{
-    Crypto, Hash, Member, MemberId, Purpose, SecretKey, Signature, StartId, Timestamp,
+    Crypto, Hash, Member, MemberId, Purpose, Roster, SecretKey, Signature, StartId, Timestamp,
 };
 
 use super::Client;
@@ -113,7 +113,7 @@ impl Writer {
 
     pub fn write(
         &mut self,
-        (me, name): (MemberId, &str),
+        (me, roster): (MemberId, &Roster),
         time: Timestamp,
         (updates, client): (&[Update], Option<Client>),
         store: &mut Store,
@@ -146,6 +146,7 @@ impl Writer {
             tip: &self.tip,
             has_other_branches: apart().next().is_some(),
         };
+        let name = &roster.members[me.index()].name;
         let mut batch = update::compose_with(own, (me, name), time, updates, |key| {
             others(me, &self.tip, store, key)
         })?;
@@ -162,7 +163,7 @@ impl Writer {
         }
         let packed = batch.pack();
         let next = self.tip.fold(Owner::Checked, self.start, &packed)?;
-        self.check_room(&next, updates, only_frees)?;
+        self.check_room(&next, updates, only_frees, roster.members.len())?;
         if let Some(client) = client {
             self.charge(client.name, &next, updates)?;
         }
@@ -253,13 +254,18 @@ impl Writer {
         next: &Contribution,
         updates: &[Update],
         only_frees: bool,
+        members: usize,
     ) -> Result<(), Flaw> {
         if !only_frees && next.outgrows(&self.tip, QUOTA) {
             return Err(Flaw::Full);
         }
-        let insertions = updates.iter().filter(|it| matches!(it.action, Action::Insert(_)));
-        let sets: BTreeSet<_> = insertions.map(|update| &update.key).collect();
-        let overfull = sets.into_iter().find(|key| next.is_set_overfull(key));
+        let sets = |is: fn(&Action) -> bool| {
+            BTreeSet::from_iter(updates.iter().filter(|it| is(&it.action)).map(|it| &it.key))
+        };
+        let mut grown = sets(|it| matches!(it, Action::Insert(_))).into_iter();
+        let mut shrunk = sets(|it| matches!(it, Action::Remove(_))).into_iter();
+        let overfull = (grown.find(|key| next.is_set_overfull(key)))
+            .or_else(|| shrunk.find(|key| next.overburies(&self.tip, key, members)));
         overfull.map_or(Ok(()), |key| Err(Flaw::CellFull(key.clone())))
     }
 

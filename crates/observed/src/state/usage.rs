@@ -6,7 +6,10 @@
 //! *compacts* its dictionary. That moves every slot, so other nodes must fetch its pages anew, and
 //! the margin is what keeps it rare.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use tidewatch_fleet::MemberId;
 
 use super::Flaw;
 use super::cell;
@@ -20,6 +23,14 @@ pub const QUOTA: Usage = Usage { keys: 200_000, bytes: 16 << 20 };
 /// Of one set's elements, with 12 bytes beside each. The rest of its cell is room for tombstones.
 pub const SET_BYTES_MAX: usize = cell::CELL_BYTES_MAX / 4;
 const INSERTION_BYTES: usize = 12;
+
+/// So many are sure to fit beside a set's elements.
+const TOMBSTONES_ROOM: usize = (cell::CELL_BYTES_MAX - SET_BYTES_MAX) / 32;
+/// Of those, these are shared out equally among the members whose writes they name. So one that
+/// never drops its insertions can't use up the room for removing another's.
+const TOMBSTONES_RESERVED: usize = 4096;
+/// The rest. A deletion that would need more names whole cells.
+pub(crate) const TOMBSTONES_MAX: usize = TOMBSTONES_ROOM - TOMBSTONES_RESERVED;
 
 /// What pages take beside a key's text and its cell, at most.
 const ENTRY_BYTES: usize = 6;
@@ -73,6 +84,24 @@ impl Contribution {
             cell.insertions().map(|(element, _)| element.len() + INSERTION_BYTES).sum()
         };
         self.cell(key).map_or(0, bytes) > SET_BYTES_MAX
+    }
+
+    /// Whether `key` has gained tombstones since `before` that take what is kept for other `members`.
+    pub(crate) fn overburies(&self, before: &Contribution, key: &str, members: usize) -> bool {
+        let by_author = |of: &Contribution| {
+            let mut counts = BTreeMap::<MemberId, usize>::new();
+            let tags = of.cell(key).into_iter().flat_map(|cell| cell.tombstones.into_keys());
+            tags.for_each(|tag| *counts.entry(tag.author).or_default() += 1);
+            counts
+        };
+        // Each takes several bytes, so most cells need not be read.
+        self.packed_cell(key).len() > TOMBSTONES_MAX && {
+            let (now, before) = (by_author(self), by_author(before));
+            let is_over = |(author, count): (&MemberId, &usize)| {
+                *count > TOMBSTONES_RESERVED / members && Some(count) > before.get(author)
+            };
+            now.values().sum::<usize>() > TOMBSTONES_MAX && now.iter().any(is_over)
+        }
     }
 
     pub(crate) fn needs_compacting(&self) -> bool {

@@ -18,18 +18,16 @@ use tidewatch_fleet::{MemberId, Timestamp};
 use super::index::Index;
 use super::{Action, Former};
 use crate::state::batch::{Garbage, Op};
-use crate::state::cell::{Body, CELL_BYTES_MAX, Cell, Kind};
+use crate::state::cell::{Body, Cell, Kind};
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
+use crate::state::usage::TOMBSTONES_MAX;
 use crate::view;
 
 /// Authors' updates reach a reader in any order. One that saw a tombstone go before the write that
 /// it named would show that write again for a moment, so a tombstone outlasts the usual delays.
 const TOMBSTONE_AGE_MIN: Duration = Duration::from_secs(15);
-
-/// As many as are sure to fit a cell. A deletion that would need more names whole cells.
-const TOMBSTONES_MAX: usize = CELL_BYTES_MAX / 32;
 
 pub struct Context<'a> {
     me: MemberId,

@@ -821,6 +821,30 @@ fn removing_a_liars_elements_one_by_one_does_not_fill_the_removers_cell() {
     }
 }
 
+#[test]
+fn a_liar_whose_elements_fill_the_removers_cell_keeps_no_other_alarm_from_being_raised_or_cleared()
+{
+    let (mut network, junk) = beside_a_liars_large_set(2);
+    let alarms = Vec::from_iter((2..10).map(|it| format!("A{it}")));
+    alarms.iter().for_each(|it| network.write(1, &[insert("fleet/s", it)]));
+    network.settle(|node| node != 0, 30);
+    let (removals, mut removed) = (junk.iter().map(|it| crate::remove("fleet/s", it)), 0);
+    for size in [BATCH_UPDATES_MAX, 1000, 100, 10, 1] {
+        let batch = |from| Vec::from_iter(removals.clone().skip(from).take(size));
+        while network.try_write(2, &batch(removed)).is_ok() {
+            removed += size;
+            network.run(0.2);
+        }
+    }
+    let cleared = Vec::from_iter(alarms.iter().map(|it| crate::remove("fleet/s", it)));
+    let raised = Vec::from_iter((0..1000).map(|it| insert("fleet/s", &format!("B{it}"))));
+    for updates in [cleared, raised, vec![delete("fleet/s")]] {
+        assert_eq!(network.try_write(2, &updates).err(), None, "{:?}", updates[0]);
+        network.run(0.2);
+    }
+    assert_eq!(network.read(2, "fleet/s"), None);
+}
+
 /// The same patch, with its one write listed so many times that it takes nearly all the effort
 /// that a delta may. It leads to the same snapshot, so the author's signature holds.
 fn padded(patch: Patch) -> Patch {
