@@ -133,8 +133,10 @@ impl Author {
             _ if is_one_step => return None,
             // After a join, the cell's last write may hide those of another branch.
             Some(_) => Some(to).filter(|_| rewound_ms > 0)?,
-            // It may have been deleted and compacted away. Most authors never wrote a shared key.
-            None => Some(to).filter(|_| before.is_some() || !key.starts_with(SHARED))?,
+            // It may have been deleted and compacted away. Most authors never wrote a shared key,
+            // and one that drops any shows that as it shows a join.
+            None if before.is_some() || !key.starts_with(SHARED) => to,
+            None => Some(to).filter(|_| rewound_ms > 0)?,
         };
         // It begins at the last write that is known, so that a trend can see how late that was.
         Some((from.min(before.map_or(from, |cell| cell.time)), to))

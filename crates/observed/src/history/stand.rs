@@ -20,7 +20,8 @@ pub struct Stand {
 pub struct Bounds {
     pub from: Timestamp,
     pub to: Timestamp,
-    /// How far the clock went back among them. Joining a branch counts as that too.
+    /// How far the clock went back among them. Joining a branch counts as that too, and so does
+    /// dropping a shared key.
     pub rewound_ms: u64,
 }
 

@@ -33,6 +33,7 @@ pub struct Contribution {
     pub(crate) time: Timestamp,
     /// How far the author's clock has gone backwards between batches, in all. The times between two
     /// snapshots stray from theirs by no more than this grew, which lets history be searched by time.
+    /// It also grows whenever a shared key may have been dropped without a trace.
     pub(crate) rewound_ms: u64,
     pub(crate) keys: Arc<Dictionary>,
     pub(crate) cells: Vec<Page>,
@@ -167,7 +168,7 @@ impl Contribution {
         let mut joined = self.clone();
         joined.vector.absorb(&other.vector);
         // The other's batches were made at any time up to its own, and now come after ours.
-        let apart_ms = self.time.0.abs_diff(other.time.0);
+        let apart_ms = self.time.0.abs_diff(other.time.0).max(1);
         joined.rewound_ms = self.rewound_ms.max(other.rewound_ms).saturating_add(apart_ms);
         let theirs = other.entries().filter(|(key, _)| self.keys.slot(key).is_none());
         let cells = self.entries().chain(theirs).filter_map(|(key, _)| {

@@ -14,7 +14,7 @@ use tidewatch_fleet::MemberId;
 use super::Flaw;
 use super::cell;
 use super::contribution::{CONTRIBUTION_BYTES_MAX, Contribution};
-use super::dictionary::KEYS_MAX;
+use super::dictionary::{KEYS_MAX, SHARED};
 use super::fingerprints;
 
 /// Any one author could hold the 150,000 keys planned for the whole fleet.
@@ -118,7 +118,10 @@ impl Contribution {
     }
 
     pub(crate) fn compacted(&self) -> Result<Contribution, Flaw> {
-        self.holding_only(self.live_entries())
+        let drops_shared = (self.entries())
+            .any(|(key, cell)| key.starts_with(SHARED) && cell::is_void(cell, &self.vector));
+        let rewound_ms = self.rewound_ms.saturating_add(drops_shared.into());
+        Ok(Contribution { rewound_ms, ..self.holding_only(self.live_entries())? })
     }
 
     fn live_entries(&self) -> impl Iterator<Item = (&str, &[u8])> {

@@ -360,6 +360,45 @@ fn a_gap_takes_in_every_update_that_it_hides_though_the_clock_went_back_meanwhil
     }
 }
 
+/// Member 1 is cut off while 0 writes a shared key, deletes it, and then does `forget`.
+fn assert_a_deleted_shared_key_leaves_a_gap(forget: fn(&mut Network)) {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[set("p001/r", 0)]);
+    network.settle(all, 5);
+    let links = network.links();
+    network.cut_off(|node| node == 1);
+    (1..=5).for_each(|value| network.write(0, &[set("fleet/job", value)]));
+    network.write(0, &[delete("fleet/job")]);
+    network.settle(|node| node != 1, 5);
+    forget(&mut network);
+    network.settle(|node| node != 1, 30);
+    network.link(links);
+    network.settle(all, 30);
+    network.run(2.0);
+    let found = local(&network, 1, &all_of("fleet/job"));
+    assert!(matches!(&found[..], [Item::Gap(it)] if it.author == Some(id(0))), "{found:?}");
+}
+
+#[test]
+fn a_shared_key_that_was_deleted_and_compacted_away_in_a_cut_leaves_a_gap() {
+    assert_a_deleted_shared_key_leaves_a_gap(|network| {
+        let keys = Vec::from_iter((0..12_000).map(|it| format!("p001/{it}")));
+        for update in [|key: &str| set(key, 1), delete] {
+            for keys in keys.chunks(6000) {
+                network.write(0, &Vec::from_iter(keys.iter().map(|key| update(key))));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_shared_key_that_was_deleted_and_left_out_of_a_join_in_a_cut_leaves_a_gap() {
+    assert_a_deleted_shared_key_leaves_a_gap(|network| {
+        network.restart_on(0, Disk::default());
+        network.write(0, &[set("p001/r", 1)]);
+    });
+}
+
 #[test]
 fn a_span_is_found_without_reading_the_segments_far_from_it() {
     let (network, times) = days_with_a_wrong_clock(&[0; 64]);
