@@ -283,7 +283,8 @@ impl Copies {
     }
 }
 
-fn are_enough(keepers: &MemberSet, me: MemberId, roster: &Roster) -> bool {
+/// Whether to go by the word of these neighbours.
+pub(super) fn are_enough(keepers: &MemberSet, me: MemberId, roster: &Roster) -> bool {
     let others: MemberSet = roster.all_active().map(|(id, _)| id).filter(|&id| id != me).collect();
     let count = keepers.iter().filter(|&keeper| others.contains(keeper)).count();
     count > 0

@@ -1,11 +1,12 @@
 //! What a node learns about itself from the answers to its probes.
 //!
 //! *Has it caught up since it started?* It can't tell an old disk from a current one. So it has
-//! once it holds all that three neighbours claimed, its own lost updates among them. The first three
+//! once it holds all that enough neighbours claimed, its own lost updates among them. Enough are three
+//! or more that are [not all liars](are_enough), since a liar may claim nothing. The first three
 //! to answer are waited for a little longer, in case they know more. Every answer counts, so a claim
 //! that is never made good costs that one short wait, however many liars there are.
 //!
-//! Nodes that lost their disks together must not vouch for each other. So the three must have caught
+//! Nodes that lost their disks together must not vouch for each other. So they must have caught
 //! up themselves, and are asked only once this node is live, when they are not on an island either.
 //! After a start of the whole fleet nobody has, so it is as good to hold all that every neighbour
 //! claimed, once each of them can say the same.
@@ -13,9 +14,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet};
+use tidewatch_fleet::{MemberId, MemberSet, Roster};
 
 use super::cadence::Cadence;
+use super::copies::are_enough;
 use super::message::{Claimed, Standing};
 use super::store::Store;
 use crate::port::Routes;
@@ -26,7 +28,7 @@ const WITNESSES: usize = 3;
 /// For more links to come up, or silent neighbours to speak, when too few have been heard.
 const LINKS_WAIT: Duration = Duration::from_secs(2);
 const SILENCE_WAIT: Duration = Duration::from_secs(30);
-/// Until three witnesses are content, a liar can put off the end of each wait above, by giving a little
+/// Until enough witnesses are content, a liar can put off the end of each wait above, by giving a little
 /// or by linking anew. So the few are waited for only until the link could have brought this much.
 const WAITED_BYTES_MAX: usize = 3 * CONTRIBUTION_BYTES_MAX;
 /// A witness may be on a satellite link, however fast ours is. So ours counts as no faster than that.
@@ -58,6 +60,9 @@ pub struct Readiness {
     has_been_live: bool,
     /// In the order heard.
     witnesses: Vec<Witness>,
+    /// Whether enough of them had caught up themselves, and whether enough such have their claims met.
+    are_sure: bool,
+    are_content: bool,
     /// When anything that is waited for last came.
     moved_at: Duration,
     reviewed_at: Duration,
@@ -75,6 +80,8 @@ impl Readiness {
             to_tell,
             has_been_live: false,
             witnesses,
+            are_sure: false,
+            are_content: false,
             moved_at,
             reviewed_at,
             waited_bytes,
@@ -104,14 +111,13 @@ impl Readiness {
             return (MemberSet::new(), Haste::None);
         }
         let mut unheard = neighbours.difference(&self.heard_of(Standing::Behind));
-        let sure = self.heard_of(Standing::CaughtUp);
         if unheard.is_empty() && self.has_been_live {
             unheard = neighbours.difference(&self.heard_of(Standing::Level));
         }
         let haste = match self.witnesses.len() {
             _ if unheard.is_empty() => Haste::None,
             ..WITNESSES => Haste::Urgent,
-            _ if self.has_been_live && sure.len() < WITNESSES => Haste::Soon,
+            _ if self.has_been_live && !self.are_sure => Haste::Soon,
             _ => Haste::None,
         };
         (unheard, haste)
@@ -152,16 +158,15 @@ impl Readiness {
     /// worth waiting on for longer, or a liar could keep us waiting by giving a little at a time.
     pub fn fetched(&mut self, now: Duration, author: MemberId) {
         let is_owed = self.witnesses.iter().any(|it| it.owed.contains_key(&author));
-        if is_owed && (author == self.me || self.content() < WITNESSES) {
+        if is_owed && (author == self.me || !self.are_content) {
             self.moved_at = now;
         }
     }
 
-    /// `others` is how many other members there are.
     pub fn review(
         &mut self,
         now: Duration,
-        (Routes { neighbours, is_live, .. }, others): (&Routes, usize),
+        (Routes { neighbours, is_live, .. }, roster): (&Routes, &Roster),
         cadence: &Cadence,
         is_lacking: impl Fn(MemberId, &[Mark]) -> bool,
     ) {
@@ -176,7 +181,11 @@ impl Readiness {
             let now_held = witness.owed.extract_if(.., |&author, marks| !is_lacking(author, marks));
             met.extend(now_held.map(|(author, _)| author));
         }
-        if !is_live || met.contains(self.me) || !met.is_empty() && self.content() < WITNESSES {
+        let suffice =
+            |them: MemberSet| them.len() >= WITNESSES && are_enough(&them, self.me, roster);
+        (self.are_sure, self.are_content) =
+            (suffice(self.heard_of(Standing::CaughtUp)), suffice(self.content()));
+        if !is_live || met.contains(self.me) || !met.is_empty() && !self.are_content {
             self.moved_at = now;
         }
         // By then a feed has had its time, and each claimant has been asked.
@@ -198,7 +207,8 @@ impl Readiness {
                 && !neighbours.is_empty()
                 && neighbours.is_subset(&self.heard_of(standing))
         };
-        let has_caught_up = match self.content() >= WITNESSES {
+        let others = roster.all_active().filter(|&(id, _)| id != self.me).count();
+        let has_caught_up = match self.are_content {
             _ if others == 0 => true,
             _ if !self.has_been_live => false,
             true => first_are_met || still > patience,
@@ -220,9 +230,9 @@ impl Readiness {
         self.witnesses.iter().filter(|it| it.standing >= standing).map(|it| it.peer).collect()
     }
 
-    /// How many that had caught up themselves have had their claims met.
-    fn content(&self) -> usize {
+    /// Those that had caught up themselves, and have had their claims met.
+    fn content(&self) -> MemberSet {
         let is_content = |it: &&Witness| it.standing == Standing::CaughtUp && it.owed.is_empty();
-        self.witnesses.iter().filter(is_content).count()
+        self.witnesses.iter().filter(is_content).map(|it| it.peer).collect()
     }
 }

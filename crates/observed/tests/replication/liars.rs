@@ -233,6 +233,36 @@ fn a_claim_that_only_one_slow_witness_can_make_good_is_waited_for() {
     assert!(!has_caught_up || network.read(0, "p002/r").is_some(), "it answers without the claim");
 }
 
+/// The liars are played by members that have caught up with each other, and have heard nobody else.
+fn assert_liars_vouch_for_no_empty_disk(members: usize, liars: usize) {
+    let mut network = Network::ring(members, &[]);
+    let among = |side: std::ops::Range<usize>| {
+        side.clone().flat_map(move |a| (side.start..a).map(move |b| (a, b)))
+    };
+    let sides = Vec::from_iter(among(1..liars + 1).chain(among(liars + 1..members)));
+    network.link(sides.clone());
+    network.write(members - 1, &[set("fleet/r", 1)]);
+    network.run(60.0);
+    assert!(network.nodes[1..].iter().all(|node| node.replica.progress().has_caught_up));
+
+    network.nodes[liars + 1..].iter_mut().for_each(|node| node.is_mute = true);
+    network.link(sides.into_iter().chain((1..members).map(|peer| (0, peer))).collect());
+    network.restart_on(0, Disk::default());
+    network.run(20.0);
+    assert!(!network.nodes[0].replica.progress().has_caught_up, "on the word of {liars}");
+    network.nodes.iter_mut().for_each(|node| node.is_mute = false);
+    network.run(15.0);
+    assert!(network.nodes[0].replica.progress().has_caught_up);
+    assert_eq!(network.read(0, "fleet/r"), register(1));
+}
+
+#[test]
+fn liars_that_answer_first_and_claim_nothing_do_not_open_an_empty_disks_reads() {
+    for (members, liars) in [(10, 3), (22, 7)] {
+        assert_liars_vouch_for_no_empty_disk(members, liars);
+    }
+}
+
 /// The whole fleet starts, and two honest witnesses are all that there can be. The liar says that it
 /// is behind, claims a state that it never gives, and links anew every 20 s.
 #[test]
