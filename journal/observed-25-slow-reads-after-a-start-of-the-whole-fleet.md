@@ -12,7 +12,7 @@ Its fixer found it. It cost time, and gave no wrong answer. These figures are si
 **Cause.** When nobody has caught up, a node needs every neighbour to say that it holds all that its own neighbours claimed. That takes two probes of each,
 and they were sent one to a half round trip. With 50 neighbours that is 45 s, as long as the last resort.
 
-**Fix.** While it waits for that, a node probes a neighbour in every turn, as long as the answers take no more than a quarter of its downlink (`replica/probe.rs`).
+**Fix.** While it waits for that, a node with over eight neighbours probes one in every turn, as long as the answers take no more than a quarter of its downlink (`replica/probe.rs`).
 
 A neighbour that never answers still makes its neighbours, and theirs, wait for the last resort, about 39 s after `live`. That is meant: to nodes that lost their
 disks together, the one slow neighbour that holds the data looks just like the liar.

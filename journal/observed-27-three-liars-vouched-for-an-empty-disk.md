@@ -7,9 +7,9 @@ It was found by reading the argument of [a7](a7-a-claim-that-is-never-made-good.
 
 **Fix.** They must also have over a third of the weight, or be sixteen, as the keepers of [streams-1](streams-1-the-only-copy-of-a-cut.md) must. A node with too few
 such neighbours waits for all that it has. So in a fleet of over 48, sixteen liars that all answer first can still do it. So can fewer in any fleet, if no honest
-neighbour is linked, or none answers before the last resort.
+neighbour is linked, or none answers for 30 s.
 
 **Test.** `liars_that_answer_first_and_claim_nothing_do_not_open_an_empty_disks_reads`.
 
 **Cost.** After a start, up to sixteen answers are needed where three were. A node on a thin link has fewer neighbours than that, so one that is silent holds its reads
-for the last resort, of 45 s or more.
+for 30 s or more.

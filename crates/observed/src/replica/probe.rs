@@ -25,6 +25,9 @@ use crate::state::snapshot::Mark;
 const GROUP: usize = 8;
 /// Answers to probes take at most one part in so many of the downlink.
 const ANSWERS_ONE_IN: u32 = 16;
+/// A node that has started may need two answers of every neighbour, so with more than these it asks
+/// one in every turn.
+const FEW_NEIGHBOURS: usize = 8;
 /// While pushes are queued, probes are so many times further apart at most.
 const FULL_WAITS: u32 = 4;
 
@@ -35,10 +38,11 @@ impl Replica {
             self.readiness.unheard(&outbox.routes.neighbours.difference(&self.probed));
         let (answer, soonest) =
             (self.cadence.time_for(self.answer_bytes), self.cadence.round_trip / 2);
+        let has_many = outbox.routes.neighbours.len() > FEW_NEIGHBOURS;
         let wait = match haste {
             Haste::Urgent => soonest,
-            // It may need two answers of every neighbour, so many are asked in one round trip.
-            Haste::Soon => answer * ANSWERS_ONE_IN / 4,
+            Haste::Soon if has_many => answer * ANSWERS_ONE_IN / 4,
+            Haste::Soon => soonest.max(answer * ANSWERS_ONE_IN / 4),
             Haste::None => self.cadence.settle.max(answer * ANSWERS_ONE_IN),
         };
         // Pushes that fill the uplink may be of updates that are on no other disk.

@@ -216,6 +216,10 @@ impl Readiness {
             false if neighbours.len() >= others && has_met(Standing::Behind) => true,
             false if has_met(Standing::Level) => still > LINKS_WAIT,
             false if self.waited_bytes > WAITED_BYTES_MAX => true,
+            // The few that are content may be liars, so the rest are given time to speak.
+            false if self.content().len() >= WITNESSES && still > patience.max(SILENCE_WAIT) => {
+                true
+            }
             // Most of any node's neighbours may be liars, and must not keep it from its work.
             false => !self.witnesses.is_empty() && still > patience + SILENCE_WAIT,
         };
