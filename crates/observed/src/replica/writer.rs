@@ -463,14 +463,21 @@ impl Writer {
             let lost = Cell::unpack(packed, branch.vector()).ok();
             let Some(lost) = lost.filter(|it| it.body != Body::Deleted) else { continue };
             let (mut taken, mut own) = (since.takes(key, &lost), self.tip.cell(key));
+            // With no tombstone, our value of a private key has taken nothing from a former key's.
+            let is_plain = is_former && !key.starts_with(SHARED);
+            let is_our_word = is_plain && own.as_ref().is_some_and(|it| it.tombstones.is_empty());
             if let Some(Body::Register(_, source)) =
                 own.as_mut().filter(|it| taken.is_empty() && since.wrote(it)).map(|it| &mut it.body)
                 && let Some(earlier) = lost.source()
             {
-                let described = since.describe(key, source, earlier);
+                let mut described = since.describe(key, source, earlier);
+                if is_our_word {
+                    described = source.clone().after(described);
+                } else if described != *source && is_buried(store, key, author, &lost) {
+                    described = source.clone();
+                }
                 // Readers know that a later key's value hides an earlier key's, for as long as it
                 // lasts, and keeps its unit.
-                let is_plain = is_former && !key.starts_with(SHARED);
                 if !is_plain || described != source.clone().after(earlier.clone()) {
                     *source = described;
                     taken.insert(lost.dot);
@@ -522,6 +529,13 @@ fn only_frees(updates: &[Update], batch: &Batch) -> bool {
     updates.iter().all(|update| update.action.takes_away())
         && count(|it| matches!(it, Step::Define(_)))
             <= count(|it| matches!(it, Step::Apply(_, Op::Bury(_))))
+}
+
+/// Whether a register of `author`'s has been replaced or deleted, and its unit and age limit with it.
+fn is_buried(store: &Store, key: &str, author: MemberId, cell: &Cell) -> bool {
+    let tag = Tag { author, dot: cell.dot };
+    let mut cells = store.snapshots(None).filter_map(|it| it.contribution.cell(key));
+    cells.any(|it| it.tombstones.contains_key(&tag))
 }
 
 /// Two branches' cells, less what other members have deleted of a counter that is in both. A total

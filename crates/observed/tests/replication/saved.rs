@@ -415,6 +415,48 @@ fn a_key_keeps_its_unit_and_its_age_limit_through_a_new_signing_key() {
     assert_eq!(description_after(rotate), (Some("rpm".into()), true));
 }
 
+fn measure(network: &mut Network, node: usize, key: &str, unit: &str, stale_after_s: u32) {
+    let source =
+        Source { unit: Some(unit.into()), stale_after_s: Some(stale_after_s), ..Source::default() };
+    let action = Action::Measure(Value::Int(1), source);
+    network.write(node, &[Update { key: key.into(), action }]);
+    rest(network);
+}
+
+/// Member 0 gives a key in kW, and after `change` it is in MW and the member has a new signing key.
+fn assert_a_restart_brings_back_no_unit(key: &str, change: fn(&mut Network, &str)) {
+    let mut network = Network::ring(3, &[1]);
+    network.vouches_at_once = true;
+    measure(&mut network, 0, key, "kW", 0);
+    change(&mut network, key);
+    for update in [set(key, 6), set("p001/other", 1)] {
+        network.write(0, &[update]);
+        rest(&mut network);
+        let source = network.nodes[2].replica.view().get(key).unwrap().source;
+        assert_eq!((source.unit.as_deref(), source.stale_after_s), (Some("MW"), Some(60)));
+        network.restart(0);
+    }
+}
+
+#[test]
+fn a_restart_brings_back_no_unit_of_a_former_keys_that_another_member_replaced() {
+    assert_a_restart_brings_back_no_unit("fleet/power", |network, key| {
+        measure(network, 1, key, "MW", 60);
+        rotate(network);
+        rest(network);
+    });
+}
+
+#[test]
+fn a_restart_brings_back_no_unit_of_a_former_keys_that_was_replaced_on_a_lost_disk() {
+    assert_a_restart_brings_back_no_unit("p001/power", |network, key| {
+        rotate(network);
+        measure(network, 0, key, "MW", 60);
+        network.restart_on(0, Disk::default());
+        rest(network);
+    });
+}
+
 #[test]
 fn a_key_keeps_its_unit_and_its_age_limit_through_a_lost_disk() {
     let lose = |network: &mut Network| network.restart_on(0, Disk::default());
