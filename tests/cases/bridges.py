@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 import edges
-from edges import SAM, WORDS, start_opcua, trust_the_refused, until, within
+from edges import ADA, SAM, WORDS, start_opcua, trust_the_refused, until, within
 
 CASES = {}
 PLANT = str(Path(__file__).resolve().parents[2] / "examples/plant")
@@ -455,6 +455,54 @@ def control_replay_no_broken_connection(site):
 @case
 def control_replay_no_broker_crash(site):
     return replay_story(site, signal.SIGTERM, True)
+
+
+# Others
+
+
+@case
+def retraction_behind_a_bookmark_that_is_of_no_use(site):
+    site.found(4, register=True)
+    site.start_broker()
+    (site.dir / "bookmark").write_text('{"fleet": "%s", "position": 3}' % ("0" * 64))
+    site.crew_sent("T043", "C3")
+    site.say("T043", None, False)
+    work = ("--publish", "final", "--bookmark", "bookmark", "--map", "scada/=p001/", "--notes", "bookmark/notes")
+    site.spawn("bridge", [edges.BIN / "tidewatch", "mqtt", "--broker", "%s:%d" % site.broker_at, *WORDS, *work], site.bridge_env())
+    is_heard = bool(within(20, lambda: not site.is_safe("T043", "p002")))
+    return is_heard, f"the plant's NOT isolated was {'' if is_heard else 'not '}ordered. {edges.last_words(site)}"
+
+
+@case
+def null_of_bad_quality(site):
+    site.found(1)
+    site.start_broker()
+    site.start_bridge("--map", "scada/=p001/")
+    for payload in b'{"value": 3, "quality": "good"}', b'{"value": null, "quality": "bad"}':
+        site.publish("scada/gas", payload, "-q", "1")
+    within(10, lambda: reading(site, "p001/gas")["quality"] == "bad")
+    shown = reading(site, "p001/gas")
+    return (shown["value"], shown["quality"]) == (3, "bad"), f"the sensor is down, and the node shows {shown}"
+
+
+def half_signed_story(site, keys):
+    site.found(4, register=True)
+    site.crew_sent("T043", "C3")
+    site.must("lock-on", "T043", *ADA, node="p001")
+    keys = [word for it in keys for word in ("--key", f"fleet/people/{it}.key")]
+    code, _ = site.command("override", "T043", "--remove", "ada", "--release", "--reason", "ashore", *keys, node="p001")
+    drafts = site.get("/v1/drafts")["drafts"]
+    return code == (4 if drafts else 3), f"the override exits {code}, and {len(drafts)} drafts wait"
+
+
+@case
+def refused_override_stays_open(site):
+    return half_signed_story(site, ["cat", "sam"])
+
+
+@case
+def control_refused_at_the_first_key(site):
+    return half_signed_story(site, ["sam", "cat"])
 
 
 if __name__ == "__main__":

@@ -33,7 +33,9 @@ pub fn run(input: &[u8]) {
         for change in group.hear(&topic, &payload).unwrap_or_default() {
             match change {
                 Change::Update(it) => assert!(it.key.starts_with("p001/wind/") && it.set.is_some()),
-                Change::Gone(prefix) => assert!(prefix.starts_with("p001/wind/")),
+                Change::Gone(prefix) | Change::Down(prefix) => {
+                    assert!(prefix.starts_with("p001/wind/"))
+                }
                 Change::Dropped { .. } => {}
             }
         }

@@ -33,6 +33,8 @@ pub enum Change {
     Update(Update),
     /// The source of the keys with this prefix has gone, so their last values are stale.
     Gone(String),
+    /// The source of this key has no value just now, so its last one is bad.
+    Down(String),
     Dropped {
         source: String,
         why: String,
@@ -210,6 +212,16 @@ impl Writer {
                     }
                     dropped += self.mark(&mut batch);
                 }
+                Change::Down(key) => {
+                    dropped += self.save(&std::mem::take(&mut batch).updates);
+                    match self.read_latest("key", &key) {
+                        Some(last) => {
+                            let bad = last.into_iter().filter_map(|it| marked(it, Quality::Bad));
+                            dropped += bad.map(|it| self.add(&mut batch, it)).sum::<i64>();
+                        }
+                        None => dropped += log_drop(&key, "a null, and the node has not caught up"),
+                    }
+                }
                 Change::Dropped { source, why } => dropped += log_drop(&source, &why),
             }
         }
@@ -224,7 +236,10 @@ impl Writer {
     fn mark(&self, batch: &mut Batch) -> i64 {
         let dropped = self.save(&std::mem::take(batch).updates);
         let marks = self.gone().settle(|prefix| {
-            let saved = self.read_latest("prefix", prefix)?.into_iter().filter_map(as_stale);
+            let saved = self
+                .read_latest("prefix", prefix)?
+                .into_iter()
+                .filter_map(|it| marked(it, Quality::Stale));
             Some(saved.filter(|it| !self.is_aside(it)).collect())
         });
         dropped + marks.into_iter().map(|it| self.add(batch, it)).sum::<i64>()
@@ -401,15 +416,14 @@ fn log_drop(source: &str, why: &str) -> i64 {
     1
 }
 
-fn as_stale(reading: Reading) -> Option<Update> {
+fn marked(reading: Reading, mark: Quality) -> Option<Update> {
     let Reading { key, kind, value, source_time, quality, .. } = reading;
     let set = Some(serde_json::from_value(value).ok()?);
-    let stale = Some(Quality::Stale);
-    (kind == Kind::Register && quality != stale).then(|| Update {
+    (kind == Kind::Register && quality != Some(mark)).then(|| Update {
         key,
         set,
         source_time,
-        quality: stale,
+        quality: Some(mark),
         ..Update::default()
     })
 }

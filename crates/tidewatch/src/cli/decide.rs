@@ -307,9 +307,15 @@ impl Waiter {
         };
         // All of the draft that was shown, and none of what the node answers with.
         let signings: Result<Vec<_>> = signers.iter().map(|it| it.sign(&draft)).collect();
+        let mut has_signed = false;
         for signing in signings.context("nothing was signed")? {
             match send(|| client.post(&format!("{path}/signatures"), &signing)) {
-                Ok(signed) => draft = signed,
+                Ok(signed) => (draft, has_signed) = (signed, true),
+                // The signatures before it stand, and someone else may yet add the last.
+                Err(Failure::Refused(problem)) if has_signed && draft.decision.is_none() => {
+                    eprintln!("{}", print::plain(&format!("A signature was refused: {problem}")));
+                    return Ok(self.unsigned(&draft));
+                }
                 Err(Failure::Refused(problem)) => return Ok(self.refused(&problem)),
                 Err(Failure::NotTaken(problem)) => {
                     bail!(anyhow!(problem).context("the signature was not taken"))
@@ -332,16 +338,17 @@ impl Waiter {
         }
         match draft.decision {
             Some(id) => self.follow_id(client, id),
-            None => {
-                match self.common.json {
-                    true => print::json(&draft),
-                    false => {
-                        print::line(format!("NOT YET PROPOSED: draft {id} waits to be signed."))
-                    }
-                }
-                Ok(ExitCode::from(PENDING))
-            }
+            None => Ok(self.unsigned(&draft)),
         }
+    }
+
+    fn unsigned(&self, draft: &Draft) -> ExitCode {
+        let id = print::short(draft.id);
+        match self.common.json {
+            true => print::json(draft),
+            false => print::line(format!("NOT YET PROPOSED: draft {id} waits to be signed.")),
+        }
+        ExitCode::from(PENDING)
     }
 
     fn follow_id(&self, client: &Client, id: Hash) -> Result<ExitCode> {

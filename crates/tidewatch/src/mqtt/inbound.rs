@@ -55,17 +55,7 @@ pub fn save_messages(
                 doubts = Doubts::default();
             }
             writer.apply(run.iter().flat_map(|&(verdict, message)| {
-                let updates =
-                    message.payload().and_then(|it| mapping::updates(map, &message.topic, it));
-                match (updates, verdict) {
-                    (Ok(updates), Verdict::New) => {
-                        updates.into_iter().map(Change::Update).collect()
-                    }
-                    (Ok(updates), _) => {
-                        updates.into_iter().flat_map(|it| doubts.weigh(writer, it)).collect()
-                    }
-                    (Err(why), _) => vec![Change::dropped(&message.topic, why)],
-                }
+                changes(writer, map, message, (verdict == Verdict::InDoubt).then_some(&mut doubts))
             }));
         }
         if due.is_empty() {
@@ -75,6 +65,26 @@ pub fn save_messages(
         session.acknowledge(&messages)?;
         last_batch = messages.first().map(|_| Instant::now()).or(last_batch);
     }
+}
+
+fn changes(
+    writer: &Writer,
+    map: &[Mapping],
+    message: &Message,
+    doubts: Option<&mut Doubts>,
+) -> Vec<Change> {
+    let (topic, payload) = (&message.topic, message.payload());
+    let down = payload.as_ref().map_or(Vec::new(), |it| mapping::down(map, topic, it));
+    let mut changes = match (payload.and_then(|it| mapping::updates(map, topic, it)), doubts) {
+        (Ok(updates), None) => updates.into_iter().map(Change::Update).collect(),
+        (Ok(updates), Some(doubts)) => {
+            updates.into_iter().flat_map(|it| doubts.weigh(writer, it)).collect()
+        }
+        (Err(why), _) if down.is_empty() => vec![Change::dropped(topic, why)],
+        (Err(_), _) => Vec::new(),
+    };
+    changes.extend(down.into_iter().map(Change::Down));
+    changes
 }
 
 /// Sparkplug is sent at QoS 0 and only when a value changes, so nothing is known of the time between

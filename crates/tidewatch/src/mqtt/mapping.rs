@@ -135,6 +135,22 @@ pub fn updates(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Result<Vec<
     }
 }
 
+/// The keys of which a message says that they have no value just now, and no good quality.
+pub fn down(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Vec<String> {
+    let mapping = mappings.iter().find(|it| it.covers(topic) && topic.len() <= TOPIC_BYTES_MAX);
+    let has_null = payload.windows(4).any(|it| it == b"null");
+    let Some((mapping, Ok(object))) = mapping.filter(|_| has_null).map(|it| (it, parse(payload)))
+    else {
+        return Vec::new();
+    };
+    let said = object.pointer(&mapping.quality).filter(|it| !it.is_null()).map(quality);
+    let key = format!("{}{}", mapping.keys, &topic[mapping.topics.len()..]);
+    let fields = mapping.fields.iter().map(|pointer| (pointer, format!("{key}{pointer}")));
+    let keys = [(&mapping.value, key.clone())].into_iter().chain(fields);
+    let nulls = keys.filter(|(pointer, _)| object.pointer(pointer).is_some_and(Value::is_null));
+    nulls.filter(|_| said.is_some_and(|it| it != Quality::Good)).map(|(_, key)| key).collect()
+}
+
 /// JSON, or else a number as a controller prints it, or else text.
 fn parse(payload: &[u8]) -> Result<Value> {
     let text = str::from_utf8(payload).context("the payload is not text")?.trim();

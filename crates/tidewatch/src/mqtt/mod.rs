@@ -141,10 +141,14 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         }
     }
     let _name = claim_name(served.first_fleet, &bridge)?;
-    let outbound = match (&args.publish, &args.bookmark) {
-        (Some(topic), Some(path)) => Some((topic, Bookmark::open(path, served.fleet)?)),
-        _ => None,
-    };
+    let outbound = args.publish.as_ref().zip(args.bookmark.as_ref());
+    let folder = args.notes.clone().unwrap_or_else(|| state_dir().join("mqtt"));
+    let notes = || open_notes(&folder, served.first_fleet, &bridge);
+    // A file that one job needs must not keep retractions from the order. That job waits for it.
+    if args.isolation.is_none() {
+        outbound.map(|(_, path)| Bookmark::open(path, served.fleet)).transpose()?;
+        (!args.map.is_empty()).then(notes).transpose()?;
+    }
     let (turbines, watch) = &match args.state.is_some() || args.isolation.is_some() {
         true => (bridge::turbines(node, name, &args.turbine)?, Watch::start(node)),
         false => Default::default(),
@@ -154,16 +158,16 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     let ours = &Ours::new(turbines, may_grow);
     let dropped_key = format!("{name}/mqtt/malformed");
     let writer = &Writer::new(node, dropped_key, args.stale_after);
-    let folder = args.notes.clone().unwrap_or_else(|| state_dir().join("mqtt"));
-    let notes = (!args.map.is_empty()).then(|| open_notes(&folder, served.first_fleet, &bridge));
-    let notes = notes.transpose()?;
 
     thread::scope(|threads| {
-        if let Some((mut saved, overflow)) = notes {
-            let writer = writer.waiting_for_room(overflow);
-            let mut probes = true;
-            let run =
-                move || inbound::save_messages(&writer, broker, &args.map, &mut saved, &mut probes);
+        if !args.map.is_empty() {
+            let run = move || {
+                let ((mut saved, overflow), mut probes) = (notes()?, true);
+                let writer = writer.waiting_for_room(overflow);
+                for_ever("saving messages", || {
+                    inbound::save_messages(&writer, broker, &args.map, &mut saved, &mut probes)
+                })
+            };
             threads.spawn(move || for_ever("saving messages", run));
         }
         for group in &args.sparkplug {
@@ -171,9 +175,10 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             let run = move || inbound::follow_group(&writer, broker, name, group);
             threads.spawn(move || for_ever("following Sparkplug", run));
         }
-        if let Some((topic, mut bookmark)) = outbound {
-            let run = move || outbound::run(node, broker, topic, &mut bookmark);
-            threads.spawn(|| for_ever("publishing decisions", run));
+        if let Some((topic, path)) = outbound {
+            let open = move || Bookmark::open(path, served.fleet);
+            let run = move || outbound::run(node, broker, topic, &mut open()?);
+            threads.spawn(move || for_ever("publishing decisions", run));
         }
         let publish_state = move |turbine: String| {
             let Some(prefix) = &args.state else { return };

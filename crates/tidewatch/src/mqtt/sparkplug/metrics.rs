@@ -98,7 +98,7 @@ impl Metrics {
             }
             return Ok(());
         }
-        if pass.is_birth {
+        if pass.is_birth && !(metric.is_historical() && self.declared.contains_key(name)) {
             let datatype = DataType::try_from(metric.datatype() as i32).unwrap_or_default();
             self.declared.insert(name.into(), Declared { datatype, live: None });
         }

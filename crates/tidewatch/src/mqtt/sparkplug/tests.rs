@@ -24,6 +24,7 @@ fn hear(group: &mut Group, levels: &str, seq: u64, metrics: &[Metric]) -> Vec<St
             let (value, unit) = (serde_json::json!(it.set), it.unit.unwrap_or_default());
             format!("{} {value}{unit} {:?}", it.key, it.quality.unwrap())
         }
+        Change::Down(key) => format!("{key} down"),
         Change::Gone(prefix) => format!("{prefix} gone"),
         Change::Dropped { .. } => "dropped".into(),
     };
@@ -112,4 +113,11 @@ fn nulls_copy_a_text_once_and_an_oversized_one_never() {
         hear(&mut group, "NBIRTH/e", 0, &[declare("t", 1, DataType::String, text)]);
         assert_eq!(hear(&mut group, "NDATA/e", 1, &nulls).len(), copies);
     }
+}
+
+#[test]
+fn a_births_live_value_stands_though_history_follows_it() {
+    let reading = |value| declare("t", 1, DataType::Int8, IntValue(value));
+    let birth = [reading(5), Metric { is_historical: Some(true), ..reading(3) }];
+    assert_eq!(hear(&mut group(), "NBIRTH/e", 0, &birth).last().unwrap(), "p/wind/e/t 5 Good");
 }

@@ -96,7 +96,8 @@ export const isolation = ({ id, turbine, retraction }, isolated) => ({
   words: () => `Say that ${turbine} is ${isolated ? "" : "NOT "}isolated`
     + (isolated && retraction ? ` again, though it was not at position ${retraction}` : ""),
   decision: () => ({ kind: "isolation", isolated, ...(isolated ? { lockout: id, after: retraction } : { turbine }) }),
-  caution: "This is the platform's own word, and people will board on it.",
+  caution: "This is the platform's own word, and people will board on it."
+    + (isolated && retraction ? " It has been taken back, so make sure of the turbine now, with this open." : ""),
 });
 
 export const withdraw = (id, words) => ({
