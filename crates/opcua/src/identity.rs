@@ -51,3 +51,57 @@ impl Identity {
         Ok(Identity { uri, pki: pki.into() })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::process::Command;
+
+    use opcua::crypto::SecurityPolicy;
+
+    use super::*;
+    use crate::session::POLICIES;
+
+    #[test]
+    fn every_policy_signs_and_seals_as_openssl_does() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = CertificateStore::new(&Identity::open(dir.path(), "p001", None).unwrap().pki);
+        let private = store.read_own_pkey().unwrap();
+        let public = store.read_own_cert().unwrap().public_key().unwrap();
+        fs::write(dir.path().join("key"), private.to_der().unwrap().as_bytes()).unwrap();
+        let openssl = |words: String, input: &[u8]| {
+            fs::write(dir.path().join("in"), input).unwrap();
+            let mut command = Command::new("openssl");
+            let done = command.args(words.split(' ')).current_dir(&dir).output().unwrap();
+            assert!(done.status.success(), "{words}: {}", String::from_utf8_lossy(&done.stderr));
+            done.stdout
+        };
+        for policy in POLICIES {
+            let (hash, padding) = match policy {
+                SecurityPolicy::Aes256Sha256RsaPss => ("sha256", "pss -sigopt rsa_pss_saltlen:32"),
+                _ => ("sha1", "pkcs1"),
+            };
+            let oaep = format!("-pkeyopt rsa_padding_mode:oaep -pkeyopt rsa_oaep_md:{hash}");
+            let seal = |way| format!("pkeyutl {way} -inkey key -keyform DER {oaep} -in in");
+            let sign = |way| {
+                format!("dgst -sha256 -keyform DER {way} -sigopt rsa_padding_mode:{padding} in")
+            };
+            let mut bytes = [0; 256];
+
+            let mut sealed = openssl(seal("-encrypt"), b"free");
+            let length = policy.asymmetric_decrypt(&private, &sealed, &mut bytes).unwrap();
+            assert_eq!(&bytes[..length], b"free");
+            sealed[9] ^= 1;
+            assert!(policy.asymmetric_decrypt(&private, &sealed, &mut bytes).is_err());
+            policy.asymmetric_encrypt(&public, b"free", &mut bytes).unwrap();
+            assert_eq!(openssl(seal("-decrypt"), &bytes), b"free");
+
+            let signed = openssl(sign("-sign key"), b"free");
+            let holds = |text| policy.asymmetric_verify_signature(&public, text, &signed).is_ok();
+            assert!(holds(b"free") && !holds(b"held"));
+            policy.asymmetric_sign(&private, b"free", &mut bytes).unwrap();
+            fs::write(dir.path().join("signed"), bytes).unwrap();
+            openssl(sign("-prverify key -signature signed"), b"free");
+        }
+    }
+}

@@ -24,11 +24,15 @@ fn no_liar_is_built_into_the_program() {
     assert!(crates.contains(&"node".into()) && !crates.contains(&"liars".into()), "{crates:?}");
 }
 
-/// Decrypting with it leaks the key by its timing (RUSTSEC-2023-0071).
+/// Decrypting with a release before 0.10 leaks the key by its timing (RUSTSEC-2023-0071). Our own
+/// crate of that name only passes calls on.
 #[test]
-#[should_panic(expected = "it has the rsa crate")] // Open: a39
 fn the_opc_ua_server_has_no_rsa_that_leaks_timing() {
-    assert!(!tree_of("tidewatch-opcua").contains("\nrsa v"), "it has the rsa crate");
+    let (tree, ours) = (tree_of("tidewatch-opcua"), "crates/rsa)");
+    for rsa in tree.lines().filter(|line| line.starts_with("rsa v")) {
+        assert!(rsa.starts_with("rsa v0.10.") || rsa.contains(ours), "it has {rsa}");
+    }
+    assert!(!tree_of("rsa@0.9.99").contains("num-bigint"), "it has the old arithmetic");
 }
 
 #[test]
