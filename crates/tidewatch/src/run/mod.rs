@@ -47,7 +47,19 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     if folder.room().is_full() {
         folder.room().reclaim();
     }
-    let runtime = Runtime::start(folder, &config, step)?;
+    let runtime = match Runtime::start(folder, &config, step) {
+        Err(error) if folder.room().is_full() => {
+            tracing::error!(
+                "the disk is full, and this node will start once it has room: {error:#}"
+            );
+            thread::sleep(ROOM_CHECK_EVERY);
+            while !folder.room().reclaim() {
+                thread::sleep(ROOM_CHECK_EVERY);
+            }
+            return start_afresh(socket).context("the node must be started again by hand");
+        }
+        started => started?,
+    };
     info!("started, with peers on {} and the API on {}", config.peer, config.api);
 
     let executor = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
