@@ -18,7 +18,7 @@ type Outcome = Result<(), Violation>;
 type Event = (MemberId, Bundle);
 
 const MEMBERS: usize = 16;
-/// Its node signs in every round, as an honest one does.
+/// Its node signs as an honest one does, which is in nearly every round.
 const FORKER: MemberId = MemberId(0);
 /// Its node is off, so its slots are empty until a story fills them.
 const HIDER: MemberId = MemberId(1);
@@ -86,6 +86,14 @@ impl Story {
         (author, Bundle::single(sum.into_inner(), draft))
     }
 
+    /// A second event of the forker's. If its node skipped that round, everyone is shown a first.
+    fn fork(&mut self, round: Round, parent: Option<&Event>) -> Event {
+        if !self.seen.lock().unwrap()[&round].contains_key(&FORKER) {
+            self.show(&self.sign(FORKER, round, None, 1), 2..self.fleet.hosts.len());
+        }
+        self.sign(FORKER, round, parent, 0)
+    }
+
     /// By the forker's link.
     fn show(&mut self, (_, event): &Event, hosts: impl IntoIterator<Item = usize>) {
         self.tell(&Message::Events(event.clone()), hosts);
@@ -124,7 +132,7 @@ fn a_fork_hidden_under_another_is_fetched_by_those_who_hold_the_other_branches()
     let branches = [0, 1].map(|branch| story.sign(HIDER, round, None, branch));
     story.show(&branches[0], first.clone());
     story.show(&branches[1], second);
-    let mut tip = story.sign(FORKER, round + 1, Some(&branches[0]), 0);
+    let mut tip = story.fork(round + 1, Some(&branches[0]));
     story.show(&tip, first.clone());
     for round in round + 2..round + 6 {
         for _ in 0..50 {
@@ -229,7 +237,8 @@ fn a_second_branch_for_a_round_below_the_floor_convicts() -> Outcome {
     while story.frontier() < round + 36 {
         story.work(Duration::from_secs(1))?;
     }
-    story.show(&story.sign(FORKER, round, None, 0), [HALVES[0].start]);
+    let second = story.fork(round, None);
+    story.show(&second, [HALVES[0].start]);
     assert_eq!(story.expelled_in_the_end()?, [FORKER]);
     Ok(())
 }
@@ -255,7 +264,8 @@ fn a_second_branch_that_comes_too_late_for_a_relay_convicts() -> Outcome {
     let grid = story.fleet.hosts[0].node().unwrap().mesh().grid();
     let line = grid.members(grid.lines_of(FORKER).next().unwrap());
     let relay = line.iter().find(|&it| it > HIDER).unwrap();
-    story.show(&story.sign(FORKER, story.frontier() - 3, None, 0), [relay.index()]);
+    let second = story.fork(story.frontier() - 3, None);
+    story.show(&second, [relay.index()]);
     assert_eq!(story.expelled_in_the_end()?, [FORKER]);
     Ok(())
 }
@@ -277,7 +287,7 @@ fn a_hidden_fork_halts_no_fleet_wherever_the_next_checkpoint_falls() -> Outcome 
         while story.frontier() < round + 6 {
             story.work(Duration::from_millis(100))?;
         }
-        let mut tip = story.sign(FORKER, round + 1, Some(&branches[0]), 0);
+        let mut tip = story.fork(round + 1, Some(&branches[0]));
         for round in round + 2..=story.frontier() {
             story.show(&tip, first.clone());
             tip = story.sign(HIDER, round, Some(&tip), 0);
