@@ -10,6 +10,7 @@ such neighbours waits for all that it has. So in a fleet of over 48, sixteen lia
 neighbour is linked, or none answers for 30 s.
 
 **Test.** `liars_that_answer_first_and_claim_nothing_do_not_open_an_empty_disks_reads`.
+`sixteen_liars_do_not_open_an_empty_disks_reads_in_a_larger_fleet` is expected to fail.
 
 **Cost.** After a start, up to sixteen answers are needed where three were. A node on a thin link has fewer neighbours than that, so one that is silent holds its reads
 for 30 s or more.

@@ -71,6 +71,8 @@ pub struct Bookmark {
     first: bool,
     /// Only the gaps at the end of history are left, and `items` counts those.
     is_ending: bool,
+    /// An earlier segment that reached further than those after it open, as when a log is put back.
+    ahead: Option<Timestamp>,
 }
 
 /// A gap is always its page's last item, so that it can be filled before the next page is read.
@@ -116,18 +118,25 @@ fn page_within(
     let mut shelf = Shelf::new(query, segments, read);
     let mut at = bookmark.map_or(0, |it| segments.partition_point(|&name| name < it.segment));
     let mut pager = Pager { page: Page::default(), room_bytes: bytes_max, skip: 0, given: 0 };
+    let mut ahead = bookmark.and_then(|it| it.ahead);
     for turn in 0.. {
         let Some(&segment) = segments.get(at) else { break };
         // If retention has taken the bookmarked segment, the next one is now the first.
         let resumed = bookmark.filter(|bookmark| bookmark.segment == segment);
-        let mut here =
-            resumed.unwrap_or(Bookmark { segment, items: 0, first: at == 0, is_ending: false });
+        let mut here = resumed.unwrap_or(Bookmark {
+            segment,
+            items: 0,
+            first: at == 0,
+            is_ending: false,
+            ahead,
+        });
         if turn == PAGE_SEGMENTS_MAX {
             return Page { next: Some(here), ..pager.page };
         }
         let this = shelf.get(at);
         let following = (at + 1 < segments.len() && !here.is_ending).then(|| shelf.get(at + 1));
         let mut scan = Scan::new(query, trust);
+        ahead.take_if(|&mut name| !shelf.recall_ahead(name, &this, &mut scan));
         if !here.first {
             shelf.recall_twins(at, &this, &mut scan);
             shelf.mend_opening(at, &this, following.as_deref(), &mut scan);
@@ -140,6 +149,7 @@ fn page_within(
             Some(next) => {
                 next.opening().iter().for_each(|it| scan.check(it, &mut pager));
                 scan.give_owed(|author| next.may_lack(author), &mut pager);
+                ahead = ahead.or(next.opens_behind(&scan).then_some(segment));
             }
             None if pager.is_full() => {}
             None => {

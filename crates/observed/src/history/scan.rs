@@ -52,6 +52,17 @@ impl<'a> Scan<'a> {
         }
     }
 
+    /// The last batch of each stream that has been given, as updates or as a gap.
+    pub fn accounted(&self) -> impl Iterator<Item = (MemberId, Place)> {
+        self.authors.iter().flat_map(|(&id, author)| {
+            author
+                .accounted
+                .0
+                .iter()
+                .map(move |(&start, &sequence)| (id, Place { start, sequence }))
+        })
+    }
+
     /// For a snapshot that the next segment opens with, which is news only if records are missing.
     pub(super) fn check(&mut self, bytes: &[u8], pager: &mut Pager) {
         let Some(author) = record::author(bytes).filter(|&it| self.query.wants(it)) else { return };

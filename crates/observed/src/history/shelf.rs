@@ -49,6 +49,13 @@ impl Segment {
         !self.is_sound || !self.stands.contains_key(&author)
     }
 
+    /// Whether its opening lacks some batch that `scan` has accounted for.
+    pub fn opens_behind(&self, scan: &Scan) -> bool {
+        scan.accounted().any(|(author, place)| {
+            !self.stands.get(&author).into_iter().flatten().any(|it| it.vector.covers(place))
+        })
+    }
+
     pub fn opening(&self) -> &[Vec<u8>] {
         &self.records[self.opening.clone()]
     }
@@ -91,6 +98,15 @@ impl<'a, R: FnMut(Timestamp) -> Vec<Vec<u8>>> Shelf<'a, R> {
             let earlier = self.get(earlier);
             earlier.records.iter().filter(wanted).for_each(|record| scan.assume(record));
         }
+    }
+
+    /// Tells a new scan of `this` segment what an earlier one has accounted for. False if its own
+    /// opening says as much.
+    pub fn recall_ahead(&mut self, name: Timestamp, this: &Segment, scan: &mut Scan) -> bool {
+        let (query, Ok(at)) = (self.query, self.names.binary_search(&name)) else { return false };
+        let wanted = |it: &&Vec<u8>| record::author(it).is_some_and(|it| query.wants(it));
+        self.get(at).records.iter().filter(wanted).for_each(|record| scan.assume(record));
+        this.opens_behind(scan)
     }
 
     /// Where the opening of `this` segment may lack a snapshot, tells its scan what the segments
@@ -142,7 +158,11 @@ impl<'a, R: FnMut(Timestamp) -> Vec<Vec<u8>>> Shelf<'a, R> {
         let (Some(earlier), Some(later)) = (self.stands(earlier), self.stands(later)) else {
             return false;
         };
-        earlier.keys().all(|author| later.contains_key(author))
+        // One that opens with less may give again what came before those between.
+        let is_kept = |author, branch: &Stand| {
+            later.get(author).into_iter().flatten().any(|it| it.vector.covers_all(&branch.vector))
+        };
+        earlier.iter().all(|(author, branches)| branches.iter().all(|it| is_kept(author, it)))
             && later.iter().all(|(author, branches)| {
                 let earlier = earlier.get(author).map_or(&[][..], Vec::as_slice);
                 !branches.iter().any(|branch| branch.may_concern(earlier, self.query))

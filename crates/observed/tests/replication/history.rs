@@ -399,6 +399,42 @@ fn a_shared_key_that_was_deleted_and_left_out_of_a_join_in_a_cut_leaves_a_gap() 
     });
 }
 
+/// The later segments stay, and it closes some more before it has caught up.
+#[test]
+fn a_log_that_is_put_back_beside_later_segments_gives_no_update_twice() {
+    for (rolls_in_cut, rolls_after) in [(1, 1), (1, 3), (3, 1), (3, 3)] {
+        let (mut network, mut added) = (Network::ring(2, &[1]), 0);
+        let mut roll = |network: &mut Network, times| {
+            for _ in 0..times {
+                added += 1;
+                network.write(0, &[add("p001/n", added)]);
+                network.run(3.0);
+                network.uptime += record::SEGMENT_AGE_MAX * 2;
+                network.write(1, &[set("p002/r", added)]);
+            }
+        };
+        roll(&mut network, 2);
+        let log = network.nodes[1].disk.log.clone();
+        roll(&mut network, 4);
+        let history = network.nodes[1].disk.history.clone();
+        let newest = *history.last_key_value().unwrap().0;
+        network.link(Vec::new());
+        network.restart_on(1, Disk { log, history, ..Disk::default() });
+        network.nodes[1].replica.follow_segment(newest);
+        roll(&mut network, rolls_in_cut);
+        network.link(vec![(0, 1)]);
+        network.settle(all, 20);
+        roll(&mut network, rolls_after);
+
+        let fill = |item| match item {
+            Item::Gap(gap) => local(&network, 0, &gap),
+            update => vec![update],
+        };
+        let found = local(&network, 1, &all_of("p001/n")).into_iter().flat_map(fill);
+        assert_eq!(Vec::from_iter(found.map(|it| value(&it))), Vec::from_iter(1..=added));
+    }
+}
+
 #[test]
 fn a_span_is_found_without_reading_the_segments_far_from_it() {
     let (network, times) = days_with_a_wrong_clock(&[0; 64]);

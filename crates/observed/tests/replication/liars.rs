@@ -263,6 +263,12 @@ fn liars_that_answer_first_and_claim_nothing_do_not_open_an_empty_disks_reads() 
     }
 }
 
+#[test]
+#[should_panic(expected = "on the word of 16")] // Open: observed-27
+fn sixteen_liars_do_not_open_an_empty_disks_reads_in_a_larger_fleet() {
+    assert_liars_vouch_for_no_empty_disk(49, 16);
+}
+
 /// The whole fleet starts, and two honest witnesses are all that there can be. The liar says that it
 /// is behind, claims a state that it never gives, and links anew every 20 s.
 #[test]
