@@ -30,6 +30,8 @@ pub struct Scope {
     /// Those whose signatures held.
     pub signed_by: Vec<String>,
     pub boarding: Option<Boarding>,
+    /// The locked turbines for which a member's leaving counted as a retraction.
+    pub retracted: Vec<String>,
 }
 
 /// A decision left the turbine safe to board.

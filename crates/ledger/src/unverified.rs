@@ -65,6 +65,13 @@ impl UnverifiedProposal {
 
     /// By when a winner of this `time` must be elected for that time to judge it fairly.
     pub fn deadline(&self, time: Timestamp) -> Option<Timestamp> {
+        // If the voters' clocks have reached its date, that is true, and `time` is from before a stall.
+        let made = Some(self.0.made()).filter(|&made| made > time.after(LEAD_MAX));
+        let second_before = made.map(|it| Timestamp(it.0 - it.0 % 1000 - 1000));
+        second_before.into_iter().chain(self.deadline_to_expire(time)).min()
+    }
+
+    fn deadline_to_expire(&self, time: Timestamp) -> Option<Timestamp> {
         let last = self.0.expires_at().filter(|&last| time <= last)?;
         // Nor may it be refused as dated ahead of a time that has long passed.
         let last = self.0.earliest().filter(|&first| time < first).map_or(last, |it| it.min(last));

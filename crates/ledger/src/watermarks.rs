@@ -6,7 +6,7 @@
 //! repeat one. Only an author's own signatures move its marks, so a liar silences only itself.
 //!
 //! An honest author must never be silenced, whatever its clock or disk. So it has two kinds of
-//! start, which are remembered apart. Of the *passing* kind only the latest few are kept, and it
+//! start, which are remembered apart. Of the *passing* kind only the latest few are kept for over a year, and it
 //! uses one only when it can see that this will do. All else goes under a *lasting* start, of which
 //! there is room for more than a machine's life should need.
 //!
@@ -16,6 +16,7 @@
 //! can have touched those.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Member, MemberId, PublicKey, StartId, Timestamp};
@@ -27,10 +28,13 @@ pub const SEQUENCE_WINDOW: u64 = 4096;
 
 const WORDS_MAX: u64 = SEQUENCE_WINDOW / 64 + 1;
 
+/// These are kept however old they are.
 const PASSING_STARTS_MAX: usize = 32;
+/// More are kept this long. A lost disk forgets a start, whose proposal a dark vessel may yet bring.
+const PASSING_LIFE: Duration = Duration::from_secs(366 * 24 * 3600);
 
-/// An honest start takes one word, and so this is how many lasting ones are kept.
-const LASTING_WORDS_MAX: usize = 1024;
+/// An honest start takes one word, and so this is how many of each kind there is room for.
+const KEPT_WORDS_MAX: usize = 1024;
 
 const LASTING_BIT: u64 = 1 << 63;
 
@@ -136,14 +140,14 @@ impl Watermarks {
         })
     }
 
-    pub fn mark(&mut self, origin: Origin, made: Timestamp) {
+    pub fn mark(&mut self, origin: Origin, made: Timestamp, now: Timestamp) {
         let (author, memory) = (self.0.entry(origin.author).or_default(), Memory::of(origin.start));
         let of_key = author.later.get_mut(&Tag::on(origin.start)).unwrap_or(&mut author.first);
         let marks = of_key.entry(memory).or_default();
         let start = marks.starts.entry(origin.start).or_default();
         start.insert(origin.sequence);
         start.last_made = start.last_made.max(made);
-        while marks.is_overfull(memory)
+        while marks.is_overfull(memory, now)
             && let Some((last_made, oldest)) =
                 marks.starts.iter().map(|(&id, start)| (start.last_made, id)).min()
         {
@@ -173,11 +177,13 @@ impl Watermarks {
 }
 
 impl Marks {
-    fn is_overfull(&self, memory: Memory) -> bool {
+    fn is_overfull(&self, memory: Memory, now: Timestamp) -> bool {
         let words = self.starts.values().map(|start| start.words.len().max(1));
+        let is_full = words.sum::<usize>() > KEPT_WORDS_MAX;
+        let has_old = || self.starts.values().any(|it| now.since(it.last_made) > PASSING_LIFE);
         match memory {
-            Memory::Passing => self.starts.len() > PASSING_STARTS_MAX,
-            Memory::Lasting => words.sum::<usize>() > LASTING_WORDS_MAX,
+            Memory::Passing => self.starts.len() > PASSING_STARTS_MAX && (is_full || has_old()),
+            Memory::Lasting => is_full,
         }
     }
 }

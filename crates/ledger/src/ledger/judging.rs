@@ -38,7 +38,7 @@ impl Ledger {
             use Decision::*;
             !matches!(it.decision(), Withdraw(_) | Retraction(_) | Forward(_))
         });
-        let dates = proposals.iter().filter(|it| !self.is_spent(it)).map(|it| it.made());
+        let dates = proposals.iter().filter(|it| !self.is_spent(it)).flat_map(|it| dates(it));
         let time = dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max);
         self.judge_all(crypto, time, proposals.iter().map(Arc::as_ref))
     }
@@ -68,7 +68,7 @@ impl Ledger {
             }
             // A second proposal under one origin is not judged, but must stay spent like the first.
             let is_second = self.has_judged(&proposal.origin());
-            self.watermarks.mark(proposal.origin(), proposal.made());
+            self.watermarks.mark(proposal.origin(), proposal.made(), self.agreed_time);
             if is_second || self.is_stray_motion(proposal) {
                 continue;
             }
@@ -81,7 +81,11 @@ impl Ledger {
                     let via = (proposal.author(), forward.key);
                     if before.members[forwarded.author().index()].key == forward.key {
                         if !self.is_spent(&forwarded) && !self.is_stray_motion(&forwarded) {
-                            self.watermarks.mark(forwarded.origin(), forwarded.made());
+                            self.watermarks.mark(
+                                forwarded.origin(),
+                                forwarded.made(),
+                                self.agreed_time,
+                            );
                             self.decide(crypto, &before, &forwarded, None, &mut entries);
                         }
                     } else if self.takes_forward(crypto, &forwarded, via) {
@@ -128,7 +132,7 @@ impl Ledger {
             if let Some(via) = forwarded_by {
                 self.work.forwarded.insert(withdrawn, via);
             } else if withdrawn.author() == proposal.author() || withdrawn.verify(crypto, before) {
-                self.watermarks.mark(withdrawn.origin(), withdrawn.made());
+                self.watermarks.mark(withdrawn.origin(), withdrawn.made(), self.agreed_time);
                 self.work.repeats.insert(withdrawn, self.position() + 1, false);
             } else {
                 self.work.withdrawn.insert(withdrawn, proposal.author());
@@ -228,7 +232,8 @@ impl Ledger {
             Ok(Effect::Work(change)) => self.work.make(change, position, case.time),
             Ok(Effect::Membership(next)) => {
                 let before = std::mem::replace(&mut self.membership, next).roster;
-                self.work.heed_departures(&before, &self.membership.roster, position);
+                scope.retracted =
+                    self.work.heed_departures(&before, &self.membership.roster, position);
             }
             Ok(Effect::Vouch(vouch)) => {
                 self.vouches.hear(case.author, vouch, &self.membership.roster)
@@ -295,6 +300,16 @@ impl Ledger {
         };
         change.map(work::Change::Lockouts).map(Effect::Work)
     }
+}
+
+/// Its own, and those of what it encloses. At most, a forward holds a withdrawal, and that a third.
+fn dates(proposal: &Proposal) -> impl Iterator<Item = Timestamp> + use<> {
+    let within = |it: &Proposal| match it.decision() {
+        Decision::Withdraw(enclosed) => enclosed.open(),
+        Decision::Forward(forward) => forward.proposal.open(),
+        _ => None,
+    };
+    std::iter::successors(Some(proposal.clone()), within).take(3).map(|it| it.made())
 }
 
 /// What a withdrawal encloses, if that is well formed and of a kind that can be withdrawn. Nobody

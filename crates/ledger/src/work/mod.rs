@@ -20,7 +20,7 @@ use crate::repeats::Repeats;
 use crate::spent::Spent;
 use crate::withdrawn::Withdrawn;
 use crate::{
-    Amendment, Boarding, Decision, Dispatch, Flaw, Grant, Isolation, Lock, Lockout, Owner,
+    Act, Amendment, Boarding, Decision, Dispatch, Flaw, Grant, Isolation, Lock, Lockout, Owner,
     PersonalKey, Proposal, REFOUNDING_STEP, Refusal, Register, Request, Retracted, Role, Scope,
     is_same_name,
 };
@@ -29,6 +29,8 @@ use crate::{
 const SHIFT: Duration = Duration::from_secs(12 * 3600);
 /// As much as is written on a tag. Every node hashes it at every checkpoint.
 const TAG_BYTES_MAX: usize = 100;
+/// An entry must fit a message. It is more than all the turbines of the largest fleet that we plan for.
+const LISTED_TURBINES_MAX: usize = 1024;
 const OFFER_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// From each member: a crew. A further one takes the place of its oldest.
 const OFFERS_MAX: usize = 12;
@@ -155,9 +157,15 @@ impl Work {
     }
 
     /// For a change of the roster at `position`. With no register, any member can take a word back.
-    pub fn heed_departures(&mut self, before: &Roster, after: &Roster, position: u64) {
+    /// Gives the turbines whose word it has voided.
+    pub fn heed_departures(
+        &mut self,
+        before: &Roster,
+        after: &Roster,
+        position: u64,
+    ) -> Vec<String> {
         self.lost = self.lost.iter().filter(|&id| after.active(id).is_none()).collect();
-        let Some(register) = &self.register else { return };
+        let Some(register) = &self.register else { return Vec::new() };
         let has_left = |id| before.active(id).is_some() && after.active(id).is_none();
         let platform =
             |turbine: &str| before.by_name(register.turbine(turbine).ok()?.platform.as_ref()?);
@@ -166,6 +174,8 @@ impl Work {
             |it| platform(it).is_some_and(has_left),
             position,
         );
+        let voided = self.lockouts.iter().filter(|it| it.changed_at == position);
+        voided.map(|it| it.turbine.clone()).take(LISTED_TURBINES_MAX).collect()
     }
 
     /// Before anything else, so that a slip of the finger is answered as one.
@@ -376,6 +386,11 @@ impl Work {
         if let (Decision::Override(_) | Decision::Motion(_), Some(lockout)) = (decision, cited) {
             people.extend(lockout.people());
         }
+        if let Decision::Motion(approved) = decision
+            && let (Act::Handover { to, .. }, Some(_)) = (&approved.motion.act, &self.register)
+        {
+            people.push(to);
+        }
         people.sort_unstable();
         people.dedup();
         Scope {
@@ -384,6 +399,7 @@ impl Work {
             people: people.into_iter().cloned().collect(),
             signed_by: Vec::new(),
             boarding: None,
+            retracted: Vec::new(),
         }
     }
 

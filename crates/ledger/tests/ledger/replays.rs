@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use tidewatch_fleet::{MemberId, StartId, Timestamp, codec, trial};
 use tidewatch_ledger::{Act, Decision, Memory, Proposal, SEQUENCE_WINDOW, start_under};
 
-use crate::fleet::{Fleet, MINUTE, keys, lockout, retraction};
+use crate::fleet::{DAY, Fleet, MINUTE, keys, lockout, retraction};
 
 /// A decision that is refused, and so adds nothing to the ledger but its mark.
 fn idle() -> Decision {
@@ -84,6 +84,22 @@ fn a_member_with_many_starts_and_a_dead_clock_can_still_propose() {
         let proposal = fleet.sign_as(0, lasting(1000), sequence, lockout(&format!("T{sequence}")));
         assert_eq!(fleet.order(&[&proposal]), [Ok(proposal.id())]);
     }
+}
+
+/// Its author has lost its disk, and so can't know that it is pending.
+#[test]
+fn a_proposal_of_a_passing_start_outlasts_a_thousand_more_and_they_are_forgotten_in_a_year() {
+    let mut fleet = Fleet::of(1);
+    let waiting = fleet.sign_as(0, 0, 0, lockout("T1"));
+    let before = codec::encoded_len(&fleet.ledger);
+    for start in 1..=1000 {
+        fleet.wait(MINUTE * 60);
+        fleet.order(&[&fleet.sign_as(0, start, 0, idle())]);
+    }
+    assert_eq!(fleet.order(&[&waiting]), [Ok(waiting.id())]);
+    fleet.wait(DAY * 367);
+    fleet.order(&[&fleet.sign_as(0, 1001, 0, idle())]);
+    assert!(codec::encoded_len(&fleet.ledger) < before + 2000);
 }
 
 /// As many wide starts as push the horizon of lasting ones to the end of time.

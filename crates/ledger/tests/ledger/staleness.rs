@@ -107,8 +107,10 @@ fn the_first_winner_after_a_stall_leaves_what_its_old_time_would_misjudge() {
     let [clear, lockout] = [&at_its_start, &in_its_middle].map(UnverifiedProposal::from);
     assert_eq!(
         [&clear, &lockout].map(|it| it.deadline(before)),
-        [Some(before.after(MINUTE * 2)), None]
+        [Some(before.after(MINUTE * 2)), Some(before.after(MINUTE * 30 - SECOND))]
     );
+    assert!(lockout.awaits_later_time(before, before, lockout.deadline(before)));
+    assert!(!lockout.awaits_later_time(before, before, Some(before.after(MINUTE * 29))));
     assert!(clear.awaits_later_time(before, before, clear.deadline(before)));
     assert!(!clear.awaits_later_time(before, before, Some(before.after(MINUTE))));
     assert!(lockout.awaits_later_time(before, fleet.time, None));
@@ -129,4 +131,16 @@ fn no_entry_is_dated_before_its_proposal() {
     let proposal = fleet.sign(0, lockout("T1"));
     let entries = fleet.ledger.apply(&fleet.crypto, parents_time, [&proposal]);
     assert_eq!(entries[0].agreed_time, proposal.made());
+}
+
+#[test]
+fn what_is_withdrawn_is_not_agreed_before_it_was_made() {
+    let mut fleet = Fleet::of(4);
+    let time = fleet.time;
+    fleet.wait(Duration::from_millis(44));
+    let first = fleet.sign(0, lockout("T1"));
+    fleet.time = time;
+    let withdrawal = fleet.sign(0, Decision::Withdraw(Enclosed::of(&first)));
+    assert_eq!(fleet.order(&[&withdrawal]).len(), 2);
+    assert!(fleet.entries.iter().all(|it| it.agreed_time >= it.proposal.made()));
 }

@@ -373,6 +373,26 @@ fn a_release_from_the_end_of_a_stall_is_granted_though_another_members_clock_is_
     Ok(())
 }
 
+#[test]
+fn a_slow_clock_has_no_other_members_lockout_agreed_before_it_was_made() -> Outcome {
+    let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), 1);
+    fleet.hosts[0].clock_skew_ms = -60 * MINUTE_MS;
+    for stall in 0..40 {
+        settle(&mut fleet)?;
+        fleet.cut(&BTreeSet::from([2, 3]));
+        fleet.run(SECOND * 10)?;
+        let ids =
+            [1, 2, 3].map(|it| fleet.lock_out(it, &format!("T{stall}x{it}")).unwrap().unwrap());
+        fleet.run(SECOND * 3)?;
+        fleet.heal();
+        settle(&mut fleet)?;
+        for entry in ids.map(|id| fleet.audit().entry_of(&id).unwrap()) {
+            assert!(entry.agreed_time >= entry.proposal.made(), "in stall {stall}");
+        }
+    }
+    Ok(())
+}
+
 /// The stewards' approvals lapse a minute into a stall of five, and no vote is cast before its end.
 #[test]
 fn an_override_whose_approvals_lapsed_in_a_stall_frees_nothing() -> Outcome {

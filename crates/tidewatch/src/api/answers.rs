@@ -255,6 +255,9 @@ pub struct Subject {
     /// The rows of the register that it puts or removes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rows: Option<Rows>,
+    /// The locked turbines for which a removal or an expulsion counted as a retraction.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retracted: Vec<String>,
     /// The lockout or dispatch that is handed over, or that the stewards override.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]

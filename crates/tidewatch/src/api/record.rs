@@ -67,10 +67,10 @@ fn accused(roster: &Roster, evidence: &[Evidence]) -> String {
 
 fn subject(
     decision: &Decision,
-    Scope { turbine, crew, people, .. }: Scope,
+    Scope { turbine, crew, people, retracted, .. }: Scope,
     roster: &Roster,
 ) -> Subject {
-    let none = Subject { turbine, crew, people, ..Subject::default() };
+    let none = Subject { turbine, crew, people, retracted, ..Subject::default() };
     match decision.clone() {
         Decision::Lockout { turbine } => Subject { turbine: Some(turbine), ..none },
         Decision::Dispatch { lockout, crew } => {

@@ -47,10 +47,11 @@ impl Filter {
         fn has<'a>(wanted: &Option<String>, mut names: impl Iterator<Item = &'a String>) -> bool {
             wanted.as_ref().is_none_or(|wanted| names.any(|name| is_same_name(name, wanted)))
         }
-        let Subject { turbine, crew, relieved, aboard, people, rows, .. } = &record.subject;
+        let Subject { turbine, crew, relieved, aboard, people, rows, retracted, .. } =
+            &record.subject;
         let rows = rows.clone().unwrap_or_default();
         let token = record.signed_by.is_empty().then_some(&record.operator);
-        has(&self.turbine, turbine.iter().chain(&rows.turbines))
+        has(&self.turbine, turbine.iter().chain(&rows.turbines).chain(retracted))
             && has(&self.crew, crew.iter().chain(relieved).chain(aboard).chain(&rows.crews))
             && has(
                 &self.person,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use comfy_table::{Table, presets};
 use serde::Serialize;
 use tidewatch_fleet::Hash;
+use tidewatch_ledger::Act;
 
 use crate::api::{ID_DIGITS_MIN, Outcome, Record, Subject, Time};
 
@@ -97,8 +98,15 @@ pub fn decision(record: &Record) -> String {
         person.clone(),
         record.subject.isolated.map(|it| if it { "isolated" } else { "NOT isolated" }.into()),
         decision.map(|id| format!("decision {}", short(id))),
+        is_of_a_dispatch(record).then(|| "only the dispatch".into()),
     ];
     parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
+}
+
+/// Whether it is a stewards' act on a dispatch, which reads like one on its lockout.
+fn is_of_a_dispatch(record: &Record) -> bool {
+    let act = record.subject.act.clone().and_then(|it| serde_json::from_value::<Act>(it).ok());
+    act.as_ref().and_then(Act::grant).is_some_and(|grant| grant.is_dispatch)
 }
 
 /// The people who signed it, or else the token, and the node.

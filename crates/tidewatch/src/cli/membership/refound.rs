@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use tidewatch_fleet::{Genesis, Roster};
+use tidewatch_fleet::{Genesis, Member, Roster};
 use tidewatch_ledger::{Lockout, Refounding};
 use tidewatch_node::{LeftOut, Node};
 
@@ -127,8 +127,13 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     }
     let new = refounding.approved(&folder.genesis()?).context("nothing was changed")?;
     let (roster, base) = (new.roster(), &refounding.ledger);
+    // A node whose key was replaced while it was away takes up the next as it starts.
+    let (key, next) = (folder.key()?.public(), folder::read_key(&folder.next_key_path()).ok());
+    let is_next = |it: &Member| {
+        it.former_keys.contains(&key) && next.as_ref().is_some_and(|next| next.public() == it.key)
+    };
     ensure!(
-        roster.by_key(&folder.key()?.public()).is_some_and(|me| roster.active(me).is_some()),
+        roster.all_active().any(|(_, it)| it.key == key || is_next(it)),
         "this node is not in the new fleet. Its stewards can readmit it under a new key"
     );
     let (node, mut archive, ..) = runtime::recover(folder, clock::Clock::start().now())?;
