@@ -14,6 +14,7 @@ The first fix missed a `true` that had yet to be granted. The plant retained it,
 
 That still left a turbine that needs no word, as its fixer saw by reading: its plant's "not isolated" got the 409, and it stayed safe to board. A member that is out is not heard, so nobody
 can know what its plant says. The leaving now counts as a retraction for all its turbines, and a lockout that is granted while it is out needs a word, even in the head that removes it.
+So does each later one until the turbine has had a word, as a tester of the core asked (`nor_is_it_after_a_readmission_until_its_platform_has_spoken`).
 
 **Tests.** The case `retraction_of_a_removed_platform`, `the_word_of_a_platform_that_can_no_longer_take_it_back_is_void`,
 `a_word_from_before_a_removal_does_not_count_after_a_readmission`, and `a_turbine_that_needs_no_word_is_not_boarded_while_its_platform_is_out`.

@@ -174,6 +174,8 @@ impl Work {
             |it| platform(it).is_some_and(has_left),
             position,
         );
+        let turbines = register.turbines().filter(|it| platform(&it.name).is_some_and(has_left));
+        turbines.for_each(|it| self.lockouts.require_word(&it.name));
         let voided = self.lockouts.iter().filter(|it| it.changed_at == position);
         voided.map(|it| it.turbine.clone()).take(LISTED_TURBINES_MAX).collect()
     }

@@ -159,3 +159,15 @@ fn a_turbine_that_needs_no_word_is_not_boarded_while_its_platform_is_out() {
         assert!(fleet.live().is_safe_to_board());
     }
 }
+
+#[test]
+fn nor_is_it_after_a_readmission_until_its_platform_has_spoken() {
+    let mut rows = founding();
+    rows.turbines.push(Turbine { platform: Some("p002".into()), ..turbine("T003", false) });
+    let mut fleet = Fleet::with(&rows);
+    fleet.enact(Act::Remove { member: "p002".into() }).unwrap();
+    assert_eq!(fleet.decide(1, retraction("T003")), Err(Refusal::NotAMember));
+    fleet.enact(Act::Readmit { member: "p002".into(), keys: keys(9), weight: 1 }).unwrap();
+    fleet.ask(0, &["sam"], lockout("T003")).unwrap();
+    assert!(fleet.live().needs_isolation);
+}
