@@ -27,6 +27,10 @@ const ENVELOPE_BYTES_MAX: usize = 116;
 /// What a forward's request has beside the proposal in it. With its envelope, it still fits any event.
 const FORWARD_BYTES_MAX: usize = 64;
 const REQUEST_BYTES_MAX: usize = PROPOSAL_BYTES_MAX - ENVELOPE_BYTES_MAX;
+/// What a withdrawal has beside the request in it, with the longest names and passkey, and no reason.
+const WITHDRAWAL_BYTES_MAX: usize = 768;
+/// A change of the register can be made in parts, so it leaves room to be withdrawn.
+const CHANGE_BYTES_MAX: usize = REQUEST_BYTES_MAX - WITHDRAWAL_BYTES_MAX;
 pub const REASON_BYTES_MAX: usize = 512;
 const EXPIRY_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
 
@@ -67,6 +71,8 @@ pub enum Invalid {
     Override,
     #[error("the request must be at most {REQUEST_BYTES_MAX} bytes in all")]
     TooLarge,
+    #[error("a change of the register must be at most {CHANGE_BYTES_MAX} bytes; make it in parts")]
+    TooManyRows,
 }
 
 impl Request {
@@ -144,6 +150,10 @@ impl Request {
         check_reason(self.reason.as_deref())?;
         if self.expires_in.is_some_and(|span| span.is_zero() || span > EXPIRY_MAX) {
             return Err(Invalid::Expiry);
+        }
+        let is_change = matches!(self.decision, Decision::Register(_));
+        if is_change && codec::encoded_len(self) > CHANGE_BYTES_MAX {
+            return Err(Invalid::TooManyRows);
         }
         let bytes_max = match self.decision {
             Decision::Expel(_) => EXPULSION_BYTES_MAX - ENVELOPE_BYTES_MAX,

@@ -6,8 +6,8 @@ use proptest::prelude::*;
 use tidewatch_fleet::{Hash, MemberId, Signature, trial};
 use tidewatch_ledger::Decision::{LockOff, LockOn};
 use tidewatch_ledger::{
-    Act, Amendment, Decision, Enclosed, Ledger, Override, PersonalSignature, Proposal, Refounding,
-    Refusal, Request, Role,
+    Aboard, Act, Amendment, Decision, Enclosed, Ledger, Override, PersonalSignature, Proposal,
+    Refounding, Refusal, Request, Role,
 };
 
 use crate::fleet::{Fleet, dispatch, keys, lockout};
@@ -203,6 +203,35 @@ fn a_token_may_ask_again_once_its_node_has_seen_the_withdrawal_and_others_need_n
         assert_eq!(fleet.ledger.receipt(MemberId(author), &sends).is_some(), author == 0);
         fleet.decide(author, sends).unwrap();
     }
+}
+
+#[test]
+fn the_largest_change_of_the_register_can_be_withdrawn() {
+    let mut fleet = Fleet::with(&founding());
+    let change = |count| {
+        let turbines = (0..count).map(|it| turbine(&format!("New{it}"), false)).collect();
+        let rows = Amendment { turbines, ..Amendment::default() };
+        fleet.signed(HERE, &["cat", "cy"], Decision::Register(rows.into()))
+    };
+    let largest = (1..120).rev().map(change).find(|it| it.validate().is_ok()).unwrap();
+    let largest = fleet.sign_request(HERE, largest);
+    let withdrawal = fleet.signed(THERE, &["cat"], withdraw(&largest));
+    assert_eq!(withdrawal.validate(), Ok(()));
+    fleet.submit(THERE, withdrawal).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "TooLarge")] // Open: core-11
+fn so_can_the_largest_override() {
+    let (mut fleet, lockout, _) = Fleet::at_work();
+    let people = Vec::from_iter((0..24).map(|it| format!("a-very-long-name-{it:03}")));
+    let seen = Aboard { people: people.clone(), ..fleet.live().aboard() };
+    let order = Override { lockout, seen, remove: people, to: None, release: true };
+    let request = fleet.signed(HERE, &["cat", "cy"], Decision::Override(order.into()));
+    let request = Request { reason: Some("x".repeat(512)), ..request };
+    assert!(request.validate().is_ok());
+    let largest = fleet.sign_request(HERE, request);
+    fleet.signed(THERE, &["cat"], withdraw(&largest)).validate().unwrap();
 }
 
 #[test]
