@@ -16,3 +16,4 @@ Evidence stays in the order alone, and the ledger says where. The same liars now
 **Open.** Vouches have no bound: each key that is replaced gives each liar another say, of 272 bytes. 159 liars and 960 new keys make 42 MB, which takes
 nearly three minutes at 2 Mbit/s. `liars_who_stay_through_years_of_new_keys_can_not_keep_an_empty_disk_away_for_two_minutes` is marked as expected to fail.
 A quota for each voucher would lose what only one honest member holds. The likely cure is to keep vouches out of what must be fetched before voting. That has not been tried.
+Shorter hashes, or a quota with one snapshot free in each say, would only move the limit: a liar's say looks just like a dark vessel's ([a5](a5-a-thief-of-a-retired-key.md)), so each must leave something.
