@@ -9,7 +9,7 @@ With the fork at the very start of the cut that still happened in 2 of 40 simula
 ten rounds. No fixed window closes this.
 
 **Fix.** What a returning node recalls is also held against [the archive, which has every round](votes-11-forks-that-go-unproven.md). Unless its link is narrow, it now recalls eight rounds above its frontier too, whose signatures it heard and could not read.
-Over 40 seeds, each with the fork 0, 1, 4 and 10 s into the cut, the island took a branch in 121 runs and all 121 were proven (simulated). The rounds around an absent member's last event are still kept apart, since a cut may outlast the archive's room.
+Over 40 seeds, each with the fork 0, 1, 4 and 10 s into the cut, the island took a branch in 120 runs and all were proven (simulated). The rounds around an absent member's last event are still kept apart, since a cut may outlast the archive's room.
 
 **Also mended.** A place in the store is reused before the index says so. After a crash between the two, one round's signatures passed for another's, and could have had honest members distrusted.
 What is loaded is now held to its height.

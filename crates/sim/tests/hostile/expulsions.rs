@@ -362,6 +362,14 @@ fn go_on_for(fleet: &mut Fleet, crews: &mut Crews, rounds: u64) -> Outcome {
     Ok(())
 }
 
+/// For three rounds running, since the forker's node may skip one.
+fn show_second_branches(fleet: &mut Fleet, from: Height) {
+    for round in from.round..from.round + 3 {
+        let second = sign(fleet, FORKER, Purpose::Event, Height { round, ..from }, 1);
+        show(fleet, FORKER, vec![second.into_inner()]);
+    }
+}
+
 /// Each honest node starts again in turn, so only disks have the first half.
 #[test]
 fn a_second_half_of_either_kind_convicts_after_300_rounds_and_a_start_of_every_node() -> Outcome {
@@ -377,7 +385,7 @@ fn a_second_half_of_either_kind_convicts_after_300_rounds_and_a_start_of_every_n
         }
         let second = sign(&fleet, FORKER, purpose, height, 1).into_inner();
         match purpose {
-            Purpose::Event => show(&mut fleet, FORKER, vec![second]),
+            Purpose::Event => show_second_branches(&mut fleet, height),
             _ => tell(&mut fleet, FORKER, &Message::Attestations(second)),
         }
         crews.work(&mut fleet, WHILE)?;
@@ -390,8 +398,7 @@ fn a_second_half_of_either_kind_convicts_after_300_rounds_and_a_start_of_every_n
 fn a_second_branch_convicts_though_it_comes_100_rounds_early() -> Outcome {
     let (mut fleet, mut crews) = fleet(7, 1..2)?;
     let height = Height { round: lately(&fleet, 0).round + 100, ..lately(&fleet, 0) };
-    let early = sign(&fleet, FORKER, Purpose::Event, height, 1).into_inner();
-    show(&mut fleet, FORKER, vec![early]);
+    show_second_branches(&mut fleet, height);
     crews.work(&mut fleet, PROMISED)?;
     assert_expelled(&fleet, FORKER);
     Ok(())
@@ -414,10 +421,26 @@ fn false_halves_out_of_reach_convict_nobody_and_hide_no_true_one() -> Outcome {
     }
     let forged = fork(&fleet, framer, past).remove(0).signature;
     let second = sign(&fleet, FORKER, Purpose::Event, past, 1).into_inner();
-    show(&mut fleet, framer, vec![Sum { signature: forged, ..second.clone() }]);
-    show(&mut fleet, FORKER, vec![second]);
+    show(&mut fleet, framer, vec![Sum { signature: forged, ..second }]);
+    show_second_branches(&mut fleet, past);
     crews.work(&mut fleet, WHILE)?;
     assert_expelled(&fleet, FORKER);
     assert_eq!(fleet.hosts[0].node().unwrap().ledger().convictions(), 1);
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the forker still has weight 1")] // Open: votes-11
+fn two_events_of_a_round_far_ahead_meet_though_each_was_shown_to_one_node() {
+    let (mut fleet, mut crews) = fleet(7, 1..2).unwrap();
+    let height = Height { round: 100_000, ..lately(&fleet, 0) };
+    for (host, sum) in [0, 2].into_iter().zip(fork(&fleet, FORKER, height)) {
+        let bundle = Bundle { height, sums: vec![sum], drafts: Vec::new() };
+        let input =
+            Input::Received { peer: FORKER, bytes: codec::encode(&Message::Events(bundle)) };
+        let clock = fleet.hosts[host].clock(fleet.now());
+        fleet.hosts[host].node_mut().unwrap().step(clock, input, &mut Vec::new());
+    }
+    crews.work(&mut fleet, PROMISED).unwrap();
+    assert_expelled(&fleet, FORKER);
 }
