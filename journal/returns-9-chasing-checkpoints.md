@@ -1,9 +1,20 @@
-# returns-9: nodes behind deep queues chase checkpoints (open)
+# returns-9: nodes behind deep queues chased checkpoints (mostly mended)
 
-**How it showed.** Simulated: of eight nodes that returned on faded links with 3 s of queue, six or seven were not live in two minutes, and were 12 to 43 s behind.
+**How it showed.** The review of d77cf73 found it, simulated: of eight nodes that returned on faded links with 3 s of queue, six or seven were not live in two minutes, and were 12 to 43 s behind.
 
-**Cause.** A certificate and its entries take some 20 s there. By then every neighbour's certificate is over six rounds ahead again, so the node asks for no round, and jumps again.
+**Cause.** A certificate and its entries take some 20 s there. By then every neighbour's certificate is over six rounds ahead again, so the node asked for no round, and jumped again.
+Nor did any neighbour still have the rounds.
 
-**Fix.** None has been tried. After one jump a node should fetch rounds, for which its neighbours must keep them for longer.
+**Fix.** Neighbours keep 72 rounds below their floor. After a jump a node fetches rounds, and jumps again only if it is 60 behind or gains none for 20 s. While it is gaining
+on the fleet, it does not give up and follow.
 
-**Test.** `nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minutes`, which is expected to fail.
+| Of 64 returns, on seeds 1 to 8, simulated | Live within 120 s |
+|---|---|
+| Before | 14 |
+| Now | 63, the slowest in 116 s |
+
+**Still open.** One return of seed 2 misses, and there is little slack: others' transfers leave these nodes about 150 kbit/s, and each exchange takes several seconds.
+
+**Tests.** `nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minutes`. `every_node_that_returns_behind_a_deep_queue_has_slack` is expected to fail.
+
+**Cost.** Each node holds about 60 more rounds in memory. A node whose neighbours can't serve the rounds waits 20 s before it jumps again.

@@ -22,6 +22,9 @@ use crate::{Body, Event, Hint, Print, Reading, parents_digest};
 const GUESSES_MAX: usize = 8;
 /// A member is new for a round for each known forker, since many take longer to tell everyone of.
 const NEWCOMER_ROUNDS_MAX: usize = 6;
+/// Kept under the floor for a peer that began from an older checkpoint. On a bad link that peer is
+/// some 50 rounds behind by the time it has the ledger.
+pub const SERVED_ROUNDS: Round = 72;
 /// With fewer, a reader can guess which branches are meant, and nobody need wait.
 pub const MANY_FORKS: usize = 3;
 
@@ -344,11 +347,13 @@ impl<P> Dag<P> {
     }
 
     /// Raises the floor to what [`floor_below`](crate::floor_below) gives for a head taken here.
-    /// The rounds from the former floor up can still be read, but no longer grow.
+    /// The rounds from the former floor up, and [`SERVED_ROUNDS`] at least, can still be read, but
+    /// no longer grow.
     pub fn prune(&mut self, floor: Round) {
         if floor > self.floor {
-            self.layers.drain(..(self.floor - self.oldest) as usize);
-            (self.oldest, self.floor) = (self.floor, floor);
+            let oldest = floor.saturating_sub(SERVED_ROUNDS).clamp(self.oldest, self.floor);
+            self.layers.drain(..(oldest - self.oldest) as usize);
+            (self.oldest, self.floor) = (oldest, floor);
         }
     }
 

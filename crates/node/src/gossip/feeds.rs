@@ -269,6 +269,7 @@ mod tests {
             let standing = Standing {
                 shunned: MemberSet::new(),
                 head: Height::default(),
+                reach: Height::default(),
                 period: Duration::ZERO,
                 timing: Timing::of(Duration::from_millis(600), Patience::default()),
                 is_behind: false,

@@ -31,6 +31,8 @@ impl Standing {
 
 pub(crate) struct Standing {
     pub head: Height,
+    /// The head, or as far above it as this node means to go by rounds.
+    pub reach: Height,
     /// The least time that a round is taking.
     pub period: Duration,
     pub timing: Timing,
@@ -93,7 +95,7 @@ impl Surroundings<'_> {
         holders.retain(|&peer| {
             self.neighbours
                 .summary(peer)
-                .is_some_and(|it| !is_worth_a_jump(it.certified, self.head))
+                .is_some_and(|it| !is_worth_a_jump(it.certified, self.reach))
         });
         holders
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewatch_fleet::{Height, Now, Roster};
+use tidewatch_fleet::{Height, Now, Roster, Round};
 use tidewatch_ledger::{Certificate, Succession};
 use tidewatch_order::{Body, Winner};
 
@@ -204,6 +204,7 @@ impl Node {
         self.review_accusations();
         self.freshness.renew_marker();
         self.following.jumped(now.uptime);
+        self.least_gap = Some(Round::MAX).filter(|_| !self.following.is_on());
         self.rewrite_log(out);
     }
 

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, Now, Round};
+use tidewatch_order::SERVED_ROUNDS;
 
 use super::Node;
 use crate::gossip::neighbours::leads;
@@ -18,6 +19,10 @@ const BEHIND_ROUNDS: u64 = 2;
 pub(super) const ADRIFT: Duration = Duration::from_secs(10);
 /// Neighbours' claims to be ahead hold a node back only while it has gained a round this recently.
 const GAINING: Duration = Duration::from_secs(4);
+/// A block less than neighbours keep, since their floors rise while a request travels.
+const PURSUIT_ROUNDS: Round = SERVED_ROUNDS - 12;
+/// With no new round for this long, the rounds are not to be had, and a ledger may be.
+const PURSUIT_STALL: Duration = Duration::from_secs(20);
 
 /// The frontier, and since when it has stood there.
 pub(super) struct Progress {
@@ -40,6 +45,27 @@ impl Node {
         let just_turned =
             theirs.epoch.checked_sub(1) == Some(ours.epoch) && theirs.round <= BEHIND_ROUNDS;
         leads(theirs, ours, BEHIND_ROUNDS) && !just_turned
+    }
+
+    /// No certificate up to here is worth a jump. A ledger takes several exchanges, so behind a deep
+    /// queue the next one is due before the last has come, and a node that jumped again would never
+    /// be current. So after a jump it fetches rounds, for as long as they come and are served.
+    pub(super) fn reach(&self) -> Height {
+        let head = self.agreement.head();
+        let ahead = if self.least_gap.is_some() { PURSUIT_ROUNDS } else { 0 };
+        Height { round: head.round + ahead, ..head }
+    }
+
+    pub(super) fn review_pursuit(&mut self, now: Now) {
+        let Some(least) = self.least_gap else { return };
+        let (theirs, ours) = (self.neighbours.typical().frontier, self.progress.frontier);
+        let gap = theirs.round.saturating_sub(ours.round);
+        if self.following.is_on() || !self.progress.has_moved_within(now, PURSUIT_STALL) {
+            self.least_gap = None;
+        } else if gap < least && theirs.epoch == ours.epoch {
+            self.least_gap = Some(gap);
+            self.following.gained(now.uptime);
+        }
     }
 
     /// Returning nodes that signed the rounds they are fetching would cite each other's events,

@@ -68,6 +68,7 @@ impl Node {
                 since: now.uptime,
                 took: Default::default(),
             },
+            least_gap: None,
             adrift_at: None,
             agreement,
             pool: Default::default(),

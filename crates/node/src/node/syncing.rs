@@ -15,6 +15,7 @@ impl Node {
             |(peer, summary)| Neighbour { peer, proven: self.mesh.proven(peer), summary };
         let context = &Context {
             me: self.me,
+            reach: self.reach(),
             agreement: &self.agreement,
             pool: &self.pool,
             neighbours: self.neighbours.responsive(&self.mesh).map(neighbour).collect(),

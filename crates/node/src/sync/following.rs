@@ -77,6 +77,11 @@ impl Following {
         }
     }
 
+    /// It is closer to the fleet than it has been since its jump, so the attempt is not failing.
+    pub fn gained(&mut self, now: Duration) {
+        self.attempt_began = now;
+    }
+
     pub fn update(
         &mut self,
         now: Duration,

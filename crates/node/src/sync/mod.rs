@@ -67,6 +67,8 @@ pub(crate) struct Syncer {
 /// The rest of the node, as of one tick.
 pub(crate) struct Context<'a> {
     pub me: MemberId,
+    /// The head, or as far above it as this node means to go by rounds.
+    pub reach: Height,
     pub agreement: &'a Agreement,
     pub pool: &'a Pool,
     /// The responsive ones.
@@ -345,6 +347,7 @@ impl Sources<Want> for Holders<'_> {
                 let claimants = context.certified(|theirs| {
                     theirs > above
                         && self.trust.can_check(theirs)
+                        && (theirs <= head || theirs > context.reach)
                         && self.ledger.is_worth_asking(self.now, theirs, head)
                 });
                 claimants.difference(self.outdated)

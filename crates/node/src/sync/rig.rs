@@ -184,6 +184,7 @@ impl Peer {
         let (round_trip, down_bits_s, is_following) =
             (ONE_WAY * 2, LINK.down_bits_s, self.is_following);
         let context = &Context {
+            reach: self.agreement.head(),
             me,
             agreement,
             pool,
