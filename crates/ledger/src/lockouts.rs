@@ -348,12 +348,12 @@ impl Lockouts {
     }
 
     /// It needs no lockout, and then holds for the turbine's next. `others` could be meant too.
-    pub fn retract(&self, turbine: &str, others: Vec<String>, word: Isolation) -> Verdict {
-        let has_room = self.retracted.len() < RETRACTED_MAX || self.is_retracted(turbine);
-        if !has_room && self.on(turbine).is_none() {
+    pub fn retract(&self, turbines: Vec<String>, word: Isolation) -> Verdict {
+        let is_known = |it: &String| self.is_retracted(it) || self.on(it).is_some();
+        if self.retracted.len() >= RETRACTED_MAX && !turbines.iter().any(is_known) {
             return Err(Refusal::NoSuchLockout);
         }
-        Ok(Change::Word { turbines: [vec![turbine.into()], others].concat(), word })
+        Ok(Change::Word { turbines, word })
     }
 
     /// A refounding may leave out a retraction that no survivor knows of. So it counts as one

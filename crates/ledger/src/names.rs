@@ -26,6 +26,11 @@ pub fn is_same_name(one: &str, other: &str) -> bool {
     skeleton(one).eq(skeleton(other)) && agree(&gaps(one), &gaps(other))
 }
 
+/// Whether all that could be meant by one could be meant by the other.
+pub(crate) fn has_same_readings(one: &str, other: &str) -> bool {
+    key(one) == key(other)
+}
+
 /// What every spelling of a name has.
 fn skeleton(name: &str) -> impl Iterator<Item = u8> {
     name.bytes().filter(|&it| !is_filler(it.into())).map(|it| it.to_ascii_uppercase())

@@ -7,6 +7,7 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, Timestamp};
 
 use super::Ledger;
 use super::judging::{Effect, enclosed};
+use crate::names::has_same_readings;
 use crate::work::Case;
 use crate::{
     Consent, Decision, Lockout, Origin, Proposal, Refusal, Request, Scope, Signer, is_same_name,
@@ -92,12 +93,21 @@ impl Ledger {
         unsigned.is_ok_and(|signers| signers.is_empty()).then_some(origin)
     }
 
-    /// The lockout whose word a proposal would take back, if it is a retraction that would be granted.
-    pub fn would_retract(&self, proposal: &Proposal) -> Option<&Lockout> {
-        let Decision::Retraction(retracted) = proposal.decision() else { return None };
-        let (turbine, author) = (self.work.retracted(retracted).ok()?, proposal.author());
-        self.ensure_member(author, proposal.decision()).ok()?;
-        self.lockout_on(turbine).filter(|_| self.work.may_retract(self.roster(), author, turbine))
+    /// A turbine's name as its lockout or the register has it, if that loses no reading of it.
+    pub fn own_spelling(&self, given: &str) -> Option<&String> {
+        let live = self.work.lockouts.all_on(given).map(|lockout| &lockout.turbine);
+        let listed = self.register().and_then(|it| it.turbine(given).ok()).map(|it| &it.name);
+        live.chain(listed).find(|name| has_same_readings(name, given))
+    }
+
+    /// The lockouts whose word a proposal would take back, if it is a retraction that would be granted.
+    pub fn would_retract(&self, proposal: &Proposal) -> Vec<&Lockout> {
+        let (Decision::Retraction(it), author) = (proposal.decision(), proposal.author()) else {
+            return Vec::new();
+        };
+        let turbines = self.ensure_member(author, proposal.decision());
+        let turbines = turbines.and_then(|_| self.work.readings(it, self.roster(), author));
+        turbines.iter().flatten().filter_map(|turbine| self.lockout_on(turbine)).collect()
     }
 
     fn would_grant(
@@ -106,8 +116,23 @@ impl Ledger {
         request: &Request,
         made: Timestamp,
     ) -> Result<Vec<Signer>, Refusal> {
-        let (crypto, roster) = (&Crypto::new(self.fleet), self.roster());
-        let time = made.max(self.agreed_time);
+        self.ensure_may_ask(author, request, made)?;
+        self.screen_newcomer(author, request, made)
+    }
+
+    /// Whether this is a motion whose approvals the order would spend, whatever its verdict.
+    pub fn would_spend(&self, author: MemberId, request: &Request, made: Timestamp) -> bool {
+        matches!(request.decision, Decision::Motion(_))
+            && self.ensure_may_ask(author, request, made).is_ok()
+    }
+
+    fn ensure_may_ask(
+        &self,
+        author: MemberId,
+        request: &Request,
+        made: Timestamp,
+    ) -> Result<(), Refusal> {
+        let (crypto, time) = (&Crypto::new(self.fleet), made.max(self.agreed_time));
         self.ensure_member(author, &request.decision)?;
         if let Decision::Motion(approved) = &request.decision {
             self.membership.check_approvals(crypto, approved, time)?;
@@ -115,6 +140,18 @@ impl Ledger {
                 return Err(Refusal::WrongProposer);
             }
         }
+        Ok(())
+    }
+
+    /// Who has yet to sign, for an author whose admission this ledger may not have reached.
+    pub fn screen_newcomer(
+        &self,
+        author: MemberId,
+        request: &Request,
+        made: Timestamp,
+    ) -> Result<Vec<Signer>, Refusal> {
+        let (crypto, roster) = (&Crypto::new(self.fleet), self.roster());
+        let time = made.max(self.agreed_time);
         let enclosed = enclosed(roster, request);
         let enclosed = enclosed.as_ref();
         let case = Case { crypto, roster, time, id: Hash::ZERO, author, made, request, enclosed };
@@ -189,7 +226,7 @@ impl Ledger {
                 Refusal::AlreadyPending { proposal: rival.id() }
             }
             (Isolation { lockout, .. }, Decision::Retraction(_)) => {
-                self.would_retract(rival).filter(|it| it.id == *lockout)?;
+                self.would_retract(rival).iter().find(|it| it.id == *lockout)?;
                 Refusal::Superseded
             }
             // The first may be final elsewhere, and a word that names it on its way.

@@ -77,9 +77,7 @@ impl Work {
                 (Token(platform.ok_or(Refusal::NotPlatform)?, None), Refusal::NotPlatform)
             }
             Decision::Retraction(it) => {
-                if !self.may_retract(case.roster, case.author, self.retracted(it)?) {
-                    return Err(Refusal::NotPlatform);
-                }
+                self.readings(it, case.roster, case.author)?;
                 (AnyToken, Refusal::NotPlatform)
             }
             Decision::Withdraw(_) => {

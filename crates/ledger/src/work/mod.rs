@@ -218,7 +218,7 @@ impl Work {
             }
             &Decision::Isolation { lockout, after } => lockouts.isolate(lockout, after, word(true)),
             Decision::Retraction(it) => {
-                lockouts.retract(self.retracted(it)?, self.readings(it, case), word(false))
+                lockouts.retract(self.readings(it, case.roster, author)?, word(false))
             }
             Decision::OfferKey { person, key } => {
                 Flaw::BadKey.unless(key.is_sound(), person)?;
@@ -290,11 +290,22 @@ impl Work {
     }
 
     /// All that a name could mean, of what its author may speak for. In doubt, none is isolated.
-    fn readings(&self, retracted: &Retracted, case: &Case) -> Vec<String> {
-        let Retracted::Turbine(name) = retracted else { return Vec::new() };
-        let live = self.lockouts.all_on(name).map(|lockout| &lockout.turbine);
-        let all = live.chain(self.register.is_none().then_some(name));
-        all.filter(|it| self.may_retract(case.roster, case.author, it)).cloned().collect()
+    pub fn readings(
+        &self,
+        retracted: &Retracted,
+        roster: &Roster,
+        author: MemberId,
+    ) -> Result<Vec<String>, Refusal> {
+        let mut all = vec![self.retracted(retracted)?];
+        if let Retracted::Turbine(name) = retracted {
+            all.extend(self.lockouts.all_on(name).map(|lockout| &lockout.turbine));
+            all.extend(self.register.is_none().then_some(name));
+        }
+        all.retain(|it| self.may_retract(roster, author, it));
+        if all.is_empty() {
+            return Err(Refusal::NotPlatform);
+        }
+        Ok(all.into_iter().cloned().collect())
     }
 
     /// Someone who may be given a lockout or a dispatch, and could then end it.

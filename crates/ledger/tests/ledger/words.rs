@@ -2,7 +2,7 @@
 
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::Decision::{Clear, Isolation, Release, Withdraw};
-use tidewatch_ledger::{Act, Enclosed, Refusal, Request, Turbine};
+use tidewatch_ledger::{Act, Amendment, Enclosed, Refusal, Request, Turbine};
 
 use crate::fleet::{DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
 use crate::site::{PLATFORM, founding, turbine};
@@ -27,6 +27,19 @@ fn a_word_counts_only_if_it_names_the_last_retraction() {
     }
     isolate(&mut fleet, last).unwrap();
     assert!(fleet.live().is_safe_to_board());
+}
+
+#[test]
+fn a_platform_retracts_its_own_reading_of_a_name_though_the_first_is_anothers() {
+    let anothers = Turbine { platform: Some("p002".into()), ..turbine("A12", false) };
+    let turbines = vec![anothers, turbine("A0102", false)];
+    let mut fleet = Fleet::with(&Amendment { turbines, ..founding() });
+    for name in ["A12", "A0102"] {
+        fleet.ask(PLATFORM, &["sam"], lockout(name)).unwrap();
+    }
+    fleet.decide(PLATFORM, retraction("A01-02")).unwrap();
+    let word = |name| fleet.ledger.lockout_on(name).unwrap().isolation.map(|it| it.isolated);
+    assert_eq!([word("A12"), word("A0102")], [None, Some(false)]);
 }
 
 #[test]

@@ -228,8 +228,11 @@ impl Node {
         }
         let (ledger, made) = (&self.agreement.ledger, self.date_for(now, &request.decision));
         match ledger.screen(self.me, &request, made, self.rivals()) {
-            // A newcomer's ledger has yet to reach its own admission.
-            Err(Refusal::NotAMember) if ledger.roster().epoch < self.sync.trust.roster().epoch => {}
+            Err(Refusal::NotAMember) if self.is_ledger_behind_roster() => {}
+            // Only the order can refuse a motion for good. Turned away here, it could be brought again.
+            Err(refusal)
+                if !matches!(refusal, Refusal::AlreadyPending { .. })
+                    && ledger.would_spend(self.me, &request, made) => {}
             verdict => verdict.map_err(|refusal| self.refusing(refusal))?,
         }
         if !self.proposals.has_room_for(&request.decision, ledger) {
@@ -247,8 +250,18 @@ impl Node {
         let made = self.date_for(now, &request.decision);
         let after = self.ledger().receipt(self.me, &request.decision);
         let request = &Request { after, ..request.clone() };
-        let signers = self.ledger().screen_draft(self.me, request, made, self.rivals());
+        let signers = match self.ledger().screen_draft(self.me, request, made, self.rivals()) {
+            Err(Refusal::NotAMember) if self.is_ledger_behind_roster() => {
+                self.ledger().screen_newcomer(self.me, request, made)
+            }
+            signers => signers,
+        };
         signers.map_err(|refusal| self.refusing(refusal))
+    }
+
+    /// A newcomer's ledger has then yet to reach its own admission.
+    fn is_ledger_behind_roster(&self) -> bool {
+        self.ledger().roster().epoch < self.sync.trust.roster().epoch
     }
 
     /// Until then its disk may be old or empty.

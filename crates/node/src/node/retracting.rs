@@ -61,8 +61,8 @@ impl Node {
     fn retract_unsaved(&mut self, now: Now, request: Request) {
         let (ledger, decision) = (self.ledger(), &request.decision);
         let is_answered = |last: &Arc<Proposal>| {
-            let word = ledger.would_retract(last).map(|lockout| lockout.isolation);
-            !ledger.is_spent(last) || word.is_none_or(|it| it.is_some_and(|word| !word.isolated))
+            let has_it = |it: &Lockout| it.isolation.is_some_and(|word| !word.isolated);
+            !ledger.is_spent(last) || ledger.would_retract(last).into_iter().all(has_it)
         };
         let last = self.proposals.unsaved.iter().find(|it| it.decision() == decision);
         if last.map_or(self.has_room_to_retract(decision), |it| !is_answered(it)) {
@@ -122,7 +122,7 @@ impl Node {
 
     /// The lockouts for which a retraction is pending here.
     pub fn being_retracted(&self) -> BTreeSet<Hash> {
-        let retracted = self.rivals().filter_map(|it| self.ledger().would_retract(it));
+        let retracted = self.rivals().flat_map(|it| self.ledger().would_retract(it));
         retracted.map(|lockout| lockout.id).collect()
     }
 
@@ -155,8 +155,7 @@ impl Node {
     fn has_room_to_retract(&self, decision: &Decision) -> bool {
         let ledger = self.ledger();
         let is_known = matches!(decision, Decision::Retraction(Retracted::Turbine(name))
-            if ledger.lockout_on(name).is_some()
-                || ledger.register().is_some_and(|it| it.turbine(name).is_ok()));
+            if ledger.own_spelling(name).is_some());
         let open = self.proposals.open().filter(|it| is_retraction(it));
         (is_known || open.count() + self.proposals.unsaved.len() < CROWDED)
             && !self.proposals.is_ahead_by(SEQUENCE_WINDOW * 3 / 4, ledger)

@@ -307,7 +307,7 @@ impl Pool {
             });
         for (word, retraction) in its_authors.flat_map(|old| [(old, new), (new, old)]) {
             if let Decision::Isolation { lockout, .. } = word.decision()
-                && ledger.would_retract(retraction).is_some_and(|it| it.id == *lockout)
+                && ledger.would_retract(retraction).iter().any(|it| it.id == *lockout)
             {
                 self.retracted.insert(word.origin(), retraction.origin());
             }

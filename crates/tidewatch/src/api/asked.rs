@@ -298,10 +298,8 @@ impl Kind {
 
 /// Of a turbine by the name that the node has for it, so that its repeats are seen to be that.
 fn retraction(node: &Node, given: String) -> Decision {
-    let ledger = node.ledger();
-    let name = (ledger.lockout_on(&given).map(|it| &it.turbine))
-        .or_else(|| Some(&ledger.register()?.turbine(&given).ok()?.name));
-    Decision::Retraction(Retracted::Turbine(name.cloned().unwrap_or(given)))
+    let name = node.ledger().own_spelling(&given).cloned();
+    Decision::Retraction(Retracted::Turbine(name.unwrap_or(given)))
 }
 
 /// The turbine of a lockout that is live, pending or long over.
