@@ -91,6 +91,11 @@ impl Rules {
                 let signed = |index| askers.contains(&Who::Person(trial::person(index)));
                 require((0..2).all(signed), "two controllers override")?;
             }
+            // By the id of a lockout that has ended. It stands for all of its platform's turbines.
+            Decision::Retraction(Retracted::Lockout(_)) if entry.scope.turbine.is_none() => {
+                let is_platform = self.has_register && proposal.author() == MemberId(0);
+                require(is_platform, "only its platform speaks for a turbine")?;
+            }
             word @ (Decision::Isolation { .. } | Decision::Retraction(_)) => {
                 let turbine = entry.scope.turbine.clone().ok_or("a word is about a turbine")?;
                 match word {

@@ -55,7 +55,8 @@ fn megabytes_for(mentions: usize) -> Result<usize, Violation> {
         fleet.hosts[0].node_mut().unwrap().step(now, input, &mut Vec::new());
     }
     fleet.run(Duration::from_secs(3))?;
-    let more = peak_megabytes() - before;
+    // The kernel sums its counts lazily, so the peak can seem to fall a little.
+    let more = peak_megabytes().saturating_sub(before);
     println!("{mentions} mentions: {more} MB more, in {:?}", began.elapsed());
     Ok(more)
 }

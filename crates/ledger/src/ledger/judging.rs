@@ -228,6 +228,11 @@ impl Ledger {
         let mut scope = self.work.scope(about);
         scope.signed_by = self.work.spend_signatures(case);
         let refusal = verdict.as_ref().err().cloned();
+        if let (Decision::Retraction(it), Ok(_)) = (proposal.decision(), &verdict) {
+            let all = self.work.readings(it, case.roster, case.author).unwrap_or_default();
+            scope.retracted.extend(all.into_iter().filter(|it| Some(it) != scope.turbine.as_ref()));
+            scope.retracted.dedup();
+        }
         match verdict {
             Ok(Effect::Work(change)) => self.work.make(change, position, case.time),
             Ok(Effect::Membership(next)) => {

@@ -296,7 +296,15 @@ impl Work {
         roster: &Roster,
         author: MemberId,
     ) -> Result<Vec<String>, Refusal> {
-        let mut all = vec![self.retracted(retracted)?];
+        let mut all = match (self.retracted(retracted), &self.register) {
+            // Its node knew only the id. Which turbine that was is forgotten, so it is all of its own.
+            (Err(Refusal::NoSuchLockout), Some(register)) => {
+                let name = roster.get(author).map(|member| &member.name);
+                let own = register.turbines().filter(|it| it.platform.as_ref() == name);
+                own.map(|turbine| &turbine.name).collect()
+            }
+            (first, _) => vec![first?],
+        };
         if let Retracted::Turbine(name) = retracted {
             all.extend(self.lockouts.all_on(name).map(|lockout| &lockout.turbine));
             all.extend(self.register.is_none().then_some(name));

@@ -26,7 +26,7 @@ pub enum Known {
     Ordered(Entry),
 }
 
-/// In every case nothing new was signed, but for a retraction that meets a failed disk.
+/// In every case nothing new was signed, but for a retraction that is sent unsaved.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
     #[error(transparent)]
@@ -35,6 +35,11 @@ pub enum ProposeError {
     Refused(#[from] Refusal),
     #[error("this node has yet to catch up, and by what it has so far, {0}. Ask again")]
     NotCurrent(Refusal),
+    #[error(
+        "this node is not current, and by what it has, {0}. In case that has changed, it sends the \
+         retraction, but has not saved it. Check the name, and ask again"
+    )]
+    SentUnsaved(Refusal),
     #[error("this idempotency key was used for a different request, decision {0}")]
     KeyReused(Hash),
     #[error(
@@ -63,7 +68,7 @@ pub(super) struct Proposals {
     keys: BTreeMap<String, Keyed>,
     /// Retractions that have never left this process, and wait for earlier ones to be judged.
     pub held: BTreeSet<Hash>,
-    /// The last retraction of each turbine that was sent with no disk to save it on.
+    /// The last retraction of each turbine that was sent and not saved.
     pub unsaved: Vec<Arc<Proposal>>,
     /// Further keys for those that are held, until they are flushed.
     repeats: Vec<Own>,
@@ -72,7 +77,8 @@ pub(super) struct Proposals {
 
 struct Own {
     proposal: Arc<Proposal>,
-    /// Until it is flushed, nothing else may learn of it, or of its idempotency key.
+    /// Until it is flushed, nothing else may learn of its idempotency key, nor of it, unless it is a
+    /// retraction.
     unflushed: Option<(Ticket, Option<String>)>,
 }
 
@@ -130,7 +136,8 @@ impl Proposals {
     }
 
     pub fn resolve(&mut self, id: &Hash) {
-        self.open.remove(id);
+        // A retraction can be ordered before its flush, which its client is still waiting for.
+        self.repeats.extend(self.open.remove(id).filter(|own| own.unflushed.is_some()));
     }
 
     /// Has the archive look for the verdicts that it lacks.
@@ -418,9 +425,17 @@ impl Node {
                 released.extend((!self.proposals.held.contains(&id)).then(|| own.proposal.clone()));
             }
         }
-        released
-            .into_iter()
-            .for_each(|proposal| self.take_note(now, Some(self.me), Verified::Proposal(proposal)));
+        released.into_iter().for_each(|proposal| self.send_own(now, proposal));
+    }
+
+    /// Unless it is a retraction that has gone ahead of its flush.
+    pub(super) fn send_own(&mut self, now: Now, proposal: Arc<Proposal>) {
+        let has_gone = matches!(proposal.decision(), Decision::Retraction(_))
+            && (self.pool.proposal(proposal.origin()).is_some_and(|it| *it == proposal)
+                || self.ledger().is_spent(&proposal));
+        if !has_gone {
+            self.take_note(now, Some(self.me), Verified::Proposal(proposal));
+        }
     }
 
     /// The decision that was made under an idempotency key.

@@ -6,7 +6,8 @@
 //! will be ordered after every repeat that comes meanwhile, and can stand for them all. Each token
 //! has its own, since a bridge must be able to tell its operator's retraction from those that it made.
 //!
-//! With a disk that has failed, a retraction is not acknowledged, but it is sent. Nobody else may
+//! A retraction is acknowledged once it is flushed, but sent at once, since the disk may hang or fail.
+//! So is one that only a register which is not current speaks against. Nobody else may
 //! make it, and one that is ordered twice costs only a further word. No later start can sign another
 //! proposal under its origin, since each draws its own.
 
@@ -19,7 +20,7 @@ use tidewatch_ledger::{Decision, Lockout, Proposal, Request, Retracted, SEQUENCE
 use super::{Node, ProposeError};
 use crate::Effect;
 use crate::archive::Keyed;
-use crate::pool::{NOTES_PER_AUTHOR_MAX, Verified};
+use crate::pool::NOTES_PER_AUTHOR_MAX;
 
 /// For one turbine: a plant, its operator, and a retry of each.
 const SENT_MAX: usize = 4;
@@ -34,7 +35,14 @@ impl Node {
         idempotency_key: Option<String>,
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
-        self.screen_draft(now, &request)?;
+        match self.screen_draft(now, &request) {
+            // It may as well be a slip of the hand, so it is not acknowledged.
+            Err(ProposeError::Refused(refusal)) if !self.freshness.is_current(now.uptime) => {
+                self.retract_unsaved(now, request);
+                return Err(ProposeError::SentUnsaved(refusal));
+            }
+            screened => screened?,
+        };
         if let Some(failure) = self.log.failure.clone() {
             self.retract_unsaved(now, request);
             return Err(ProposeError::Disk(failure));
@@ -53,10 +61,14 @@ impl Node {
         let must_wait = self.sent_like(decision) >= SENT_MAX;
         let id = self.sign_proposal(now, request, idempotency_key, out);
         self.proposals.held.extend(must_wait.then_some(id));
+        let own = self.proposals.unflushed().find(|it| it.id() == id).cloned();
+        if let Some(own) = own.filter(|_| !must_wait) {
+            self.send_own(now, own);
+        }
         Ok(id)
     }
 
-    /// A client is told to ask again, and may do so for days. This node can say "isolated" no more, so
+    /// A client is told to ask again, and may do so for days. Meanwhile this node can't say "isolated", so
     /// its last retraction stands for the rest, unless the turbine has a lockout that it missed.
     fn retract_unsaved(&mut self, now: Now, request: Request) {
         let (ledger, decision) = (self.ledger(), &request.decision);
@@ -72,7 +84,7 @@ impl Node {
         }
     }
 
-    /// For when the flush that they were waiting for has failed.
+    /// For when the flush that they were waiting for has failed. Those that were held are sent too.
     pub(super) fn send_unflushed_retractions(&mut self, now: Now) {
         let unflushed = self.proposals.unflushed().filter(|it| is_retraction(it));
         for proposal in Vec::from_iter(unflushed.cloned()) {
@@ -84,7 +96,7 @@ impl Node {
     fn send_unsaved(&mut self, now: Now, proposal: Arc<Proposal>) {
         self.proposals.unsaved.retain(|it| it.decision() != proposal.decision());
         self.proposals.unsaved.push(proposal.clone());
-        self.take_note(now, Some(self.me), Verified::Proposal(proposal));
+        self.send_own(now, proposal);
     }
 
     /// Whether a retraction may be answered with the one that was made under its key. It is news
@@ -107,10 +119,12 @@ impl Node {
     }
 
     pub(super) fn release_retractions(&mut self, now: Now) {
+        let (ledger, has_failed) = (&self.agreement.ledger, self.log.failure.is_some());
+        self.proposals.unsaved.retain(|it| has_failed || !ledger.is_spent(it));
         let is_due = |it: &&Arc<Proposal>| self.sent_like(it.decision()) < SENT_MAX;
         for proposal in Vec::from_iter(self.held_retractions().filter(is_due).cloned()) {
             self.proposals.held.remove(&proposal.id());
-            self.take_note(now, Some(self.me), Verified::Proposal(proposal));
+            self.send_own(now, proposal);
         }
     }
 

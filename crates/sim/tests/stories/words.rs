@@ -35,6 +35,12 @@ impl Site {
         self.settle().map(|()| id)
     }
 
+    fn ask_in_a_cut(&mut self, decision: Decision) -> Outcome {
+        let request = self.fleet.signed(1, &[person(2)], Request::by("crew", decision)).unwrap();
+        self.fleet.propose(1, request).unwrap().unwrap();
+        self.fleet.run(seconds(20))
+    }
+
     fn settle(&mut self) -> Outcome {
         self.fleet.run(seconds(1))?;
         self.fleet.settle(PROMISED).map(drop)
@@ -235,6 +241,55 @@ fn a_node_on_an_empty_disk_takes_a_retraction_and_refuses_nothing_by_that_disk()
     site.fleet.heal();
     site.settle()?;
     assert!(!site.is_safe_at(1));
+    Ok(())
+}
+
+#[test]
+fn a_retraction_by_the_id_of_a_lockout_that_has_ended_stands_for_the_next() -> Outcome {
+    let mut site = Site::at_work(1)?;
+    site.cut();
+    site.restart(Some(Backup::default()));
+    site.say(Decision::Retraction(Retracted::Lockout(site.lockout))).unwrap();
+    for _ in 0..2 {
+        let live = site.fleet.hosts[1].node().unwrap().ledger().lockout_on(TURBINE).unwrap();
+        let decision = match &live.dispatch {
+            Some(dispatch) => Decision::Clear { dispatch: dispatch.id },
+            None => Decision::Release { lockout: live.id },
+        };
+        site.ask_in_a_cut(decision)?;
+    }
+    site.ask_in_a_cut(Decision::Lockout { turbine: TURBINE.into() })?;
+    site.fleet.heal();
+    site.settle()?;
+    assert!(site.retraction_at(1).is_some(), "the next lockout has no retraction");
+    Ok(())
+}
+
+#[test]
+fn a_retraction_is_ordered_while_its_flush_hangs() -> Outcome {
+    let mut site = Site::at_work(1)?;
+    site.fleet.hosts[PLATFORM].disk_lag = seconds(60);
+    site.retract()?;
+    site.fleet.run(seconds(30))?;
+    assert!(site.retraction_at(1).is_some(), "it has not been sent");
+    site.fleet.hosts[PLATFORM].disk_lag = Duration::ZERO;
+    site.settle()
+}
+
+#[test]
+fn a_platform_that_is_cut_off_sends_a_retraction_of_a_turbine_that_it_has_not_heard_of() -> Outcome
+{
+    let mut site = Site::at_work(1)?;
+    site.cut();
+    site.fleet.run(seconds(40))?;
+    let position = site.fleet.audit().position();
+    for _ in 0..10 {
+        let answer = site.say(Decision::Retraction(Retracted::Turbine("NEW".into())));
+        assert!(matches!(answer, Err(ProposeError::SentUnsaved(_))), "{answer:?}");
+    }
+    site.fleet.heal();
+    site.fleet.run(seconds(60))?;
+    assert_eq!(site.fleet.audit().position(), position + 1);
     Ok(())
 }
 

@@ -85,6 +85,9 @@ impl From<WriteError> for Problem {
             WriteError::Refused(ProposeError::NotCurrent(_)) => {
                 Problem::unavailable("not_current", error)
             }
+            WriteError::Refused(ProposeError::SentUnsaved(_)) => {
+                Problem::unavailable("sent_unsaved", error)
+            }
             WriteError::Refused(ProposeError::KeyReused(id)) => Problem {
                 conflicts_with: Some(id),
                 ..Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused", error)

@@ -118,7 +118,8 @@ fn a_dark_holders_lockout_is_handed_over_and_its_dispatch_overridden() {
     office.enact("b", &format!("override {crew} --reason ashore"));
     office.grant("b", json!({"kind": "release", "lockout": id}));
     let order = office.one_order(&["a", "b", "c"]);
-    assert_eq!([&order[3]["kind"], &order[3]["reason"]], ["override", "ashore"]);
+    assert_eq!([&order[2]["status"], &order[2]["code"]], ["refused", "crew_aboard"]);
+    assert_eq!([&order[4]["kind"], &order[4]["reason"]], ["override", "ashore"]);
 }
 
 #[test]
