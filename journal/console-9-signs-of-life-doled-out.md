@@ -24,6 +24,19 @@ and four of its neighbours each send that along their own row.
 about 7 kbit/s of them. On a large island, a vessel that is there but is no neighbour is called dark. So is one of weight 0, for some minutes, if its clock goes back by
 over a minute, or across its restart.
 
-**What is left.** A node that has just started, or has not heard the vessel for long, has no earlier sign to measure from. A liar can play it the
-vessel's last two minutes, once. A follower is sent neither rounds nor signs, and still goes by routes; its alarms say that they are not current
-(`a_liars_route_keeps_no_dead_vessel_heard_at_a_follower`, marked as expected to fail).
+## Followers, and nodes that have just started
+
+**How it showed.** A follower is sent neither rounds nor signs, and went by routes. A node that had just started had no earlier sign to measure from, so a liar could
+play it a vessel's last two minutes. Both were left by the first fix. Their fixer also found, by reading, that a node which is catching up went by routes.
+
+**Fix.** A follower's neighbours tell it whom they hear, within five seconds of each change, and it believes what most of them say, and never one alone. No sign counts that is dated over 20 s before
+the agreed time, since its author dates none before the time that it has seen agreed. A node that is catching up hears only those that it is linked to.
+
+**Tests.** `a_liars_route_keeps_no_dead_vessel_heard_at_a_follower`, `one_neighbours_word_keeps_no_dead_vessel_heard_at_a_follower`, `a_follower_hears_the_living_though_one_neighbour_denies_them`,
+`old_signs_of_life_keep_no_dead_vessel_heard_at_a_node_that_has_just_started` and `a_liars_route_keeps_no_dead_voter_heard_at_a_node_that_is_catching_up`.
+
+**Cost.** A new message: by its size, at most 0.8 kbit/s for a follower with four neighbours at 480, and nothing while nobody comes or goes. While a node is catching up, its alarms, which say that they are not current, call distant vessels dark.
+So do all nodes' for a vessel of weight 0 whose clock and whose order are both over 20 s behind.
+
+**What is left.** Liars that are most of a follower's neighbours can still keep a vessel heard there (`liars_that_are_all_of_a_followers_neighbours_keep_no_dead_vessel_heard`, which is expected to fail). At a node that has just started, one liar can put off the alarm by up to 20 s, and
+by as much again as the vessel's clock was fast (`the_very_last_signs_of_life_put_off_no_alarm_at_a_node_that_has_just_started`, likewise).

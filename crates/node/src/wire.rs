@@ -43,6 +43,8 @@ pub enum Message {
     WantWhole(Height, Sought),
     /// Events with nothing left out: every proposal, every parent's hash, and sums that hold as they are.
     Whole(Bundle),
+    /// For a follower: the members that the sender knows to be there.
+    Heard(MemberSet),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.

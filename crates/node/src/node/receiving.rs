@@ -99,6 +99,7 @@ impl Node {
                 self.sync.offered(peer, ids.into_iter());
             }
             Message::SignOfLife(sign) => self.receive_sign_of_life(now, peer, sign),
+            Message::Heard(members) => self.receive_heard(now, peer, members),
             Message::LastRounds(sums) => self.receive_last_rounds(now, peer, sums),
         }
     }

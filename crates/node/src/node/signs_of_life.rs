@@ -6,6 +6,9 @@
 //!
 //! Clocks may differ by minutes, so a date alone can't say how recent. But a sign was made no longer
 //! after the one before it than their dates are apart, so a liar gains nothing by doling out old ones.
+//! And no author dates a sign before the time that it has seen agreed, which bounds the age of the first.
+//!
+//! A follower has no room for rounds or signs. Its neighbours tell it whom they hear.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +18,8 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Purpose, Signature, Statem
 use tidewatch_ledger::CLOCK_ERROR_MAX;
 
 use super::Node;
+use crate::wire::{Message, Post};
+use crate::{Effect, Lane};
 
 const INTERVAL: Duration = Duration::from_secs(3);
 /// So that one may be late, or lost.
@@ -23,6 +28,12 @@ const COUNTS_FOR: Duration = Duration::from_secs(7);
 const GAP_MIN: Duration = Duration::from_secs(2);
 /// Either clock may be wrong by half of it.
 const DATE_ERROR_MAX: Duration = CLOCK_ERROR_MAX.saturating_mul(2);
+/// Behind the agreed time. An author whose clock is slow goes by that, and may see it late.
+const LAG_MAX: Duration = Duration::from_secs(20);
+/// Alarms look no more often.
+const TELL_EVERY: Duration = Duration::from_secs(5);
+/// After its speaker was last a neighbour. By then a successor has spoken.
+const TOLD_COUNTS_FOR: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignOfLife {
@@ -42,9 +53,18 @@ pub(super) struct SignsOfLife {
     heard: BTreeMap<MemberId, (Timestamp, Duration)>,
     /// By neighbour and author.
     checked_at: BTreeMap<(MemberId, MemberId), Duration>,
+    tell_at: Duration,
+    /// What each follower was last told. Its link is thin, so it is told only of changes.
+    telling: BTreeMap<MemberId, MemberSet>,
+    /// Whom each neighbour last said that it hears, and when it was last there.
+    told: BTreeMap<MemberId, (MemberSet, Duration)>,
 }
 
 impl SignsOfLife {
+    pub fn unlink(&mut self, peer: MemberId) {
+        self.telling.remove(&peer);
+    }
+
     /// When the clock is set back, dates only slow down until it has caught up with them.
     fn next_date(&mut self, now: Duration, time: Timestamp) -> Timestamp {
         let run_on = self.given.map(|(date, at)| date.after((now - at) * 15 / 16));
@@ -118,10 +138,45 @@ impl Node {
         }
     }
 
+    pub(super) fn tell_followers(&mut self, now: Now, out: &mut Vec<Effect>) {
+        if now.uptime < self.signs_of_life.tell_at {
+            return;
+        }
+        let heard = if self.following.is_on() { MemberSet::new() } else { self.heard(now) };
+        let SignsOfLife { tell_at, telling, told, .. } = &mut self.signs_of_life;
+        *tell_at = now.uptime + TELL_EVERY;
+        let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
+        for (peer, summary) in self.neighbours.responsive(&self.mesh) {
+            told.entry(peer).and_modify(|(_, at)| *at = now.uptime);
+            if !summary.following {
+                telling.remove(&peer);
+            } else if telling.insert(peer, heard.clone()).as_ref() != Some(&heard) {
+                post.send(peer, Lane::Control, &Message::Heard(heard.clone()));
+            }
+        }
+    }
+
+    pub(super) fn receive_heard(&mut self, now: Now, from: MemberId, members: MemberSet) {
+        self.signs_of_life.told.insert(from, (members, now.uptime));
+    }
+
+    /// Those that most neighbours say they hear, and never one alone. One that has just been
+    /// replaced still counts, since its successor has yet to speak.
+    pub(super) fn heard_by_neighbours(&self, now: Now) -> MemberSet {
+        let told = self.signs_of_life.told.iter();
+        let told = told.filter(|(_, (_, at))| now.uptime < *at + TOLD_COUNTS_FOR);
+        let (speakers, told): (MemberSet, Vec<_>) = told.map(|(&peer, it)| (peer, it)).unzip();
+        let needed = (speakers.union(self.mesh.responsive()).len() / 2 + 1).max(2);
+        let is_heard =
+            |&id: &MemberId| told.iter().filter(|it| it.0.contains(id)).count() >= needed;
+        self.latest_roster().all_active().map(|(id, _)| id).filter(is_heard).collect()
+    }
+
     /// The members of weight 0 of whom there is nothing but hearsay. A follower is sent no signs.
     pub(super) fn unheard_non_voters(&self, now: Now) -> MemberSet {
         let is_heard = |id| {
             let last = self.signs_of_life.heard.get(&id);
+            let last = last.filter(|(date, _)| self.time_reached(now).since(*date) <= LAG_MAX);
             id == self.me
                 || self.following.is_on()
                 || self.mesh.responsive().contains(id)

@@ -138,14 +138,19 @@ impl Node {
     }
 
     /// Whom an alarm takes to be there. In a cut no rounds show who signs, so a voter must be linked.
+    /// So must everyone while this node is catching up, since it can't tell old news from new.
     pub fn heard(&self, now: Now) -> MemberSet {
         let in_reach = self.in_reach(now);
-        if self.following.is_on() || self.progress.has_moved_within(now, MOVING) {
+        let mut linked = self.mesh.responsive().clone();
+        linked.insert(self.me);
+        if self.following.is_on() {
+            return in_reach.intersection(&linked.union(&self.heard_by_neighbours(now)));
+        } else if self.state(now) == State::CatchingUp {
+            return in_reach.intersection(&linked);
+        } else if self.progress.has_moved_within(now, MOVING) {
             return in_reach;
         }
-        let mut unlinked = self.agreement.roster().voters().difference(self.mesh.responsive());
-        unlinked.remove(self.me);
-        in_reach.difference(&unlinked)
+        in_reach.difference(&self.agreement.roster().voters().difference(&linked))
     }
 
     /// Routes are hearsay, and a round may be slow. Both failing at once is a cut.

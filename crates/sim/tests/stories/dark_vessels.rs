@@ -1,6 +1,7 @@
 //! What a liar can do to the alarm for a dark vessel, with true signs of life or false routes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
 
 use tidewatch_fleet::{MemberId, MemberSet};
 use tidewatch_liars::Step;
@@ -185,7 +186,6 @@ fn a_vessel_on_a_thin_link_is_heard_beyond_its_few_neighbours() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "it is still heard")] // Open: console-9
 fn a_liars_route_keeps_no_dead_vessel_heard_at_a_follower() {
     let (mut fleet, mut crews) = fleet_with_a_follower().unwrap();
     assert!(status(&fleet, VESSEL).following);
@@ -198,4 +198,118 @@ fn a_liars_route_keeps_no_dead_vessel_heard_at_a_follower() {
         crews.work(&mut fleet, seconds(20)).unwrap();
         assert!(!hears(&fleet, VESSEL, dead), "it is still heard");
     }
+}
+
+/// A follower whose first neighbour never stops saying that it hears these members and no others.
+fn told_of_hearing(members: MemberSet, mut step: Step) -> Step {
+    Box::new(move |node, now, input, out| {
+        step(node, now, input, out);
+        let liar = node.mesh().responsive().iter().next();
+        liar.inspect(|&liar| node.step(now, received(liar, &Message::Heard(members.clone())), out));
+    })
+}
+
+#[test]
+fn one_neighbours_word_keeps_no_dead_vessel_heard_at_a_follower() -> Outcome {
+    let (mut fleet, mut crews) = fleet_with_a_follower()?;
+    let linked = fleet.hosts[VESSEL].node().unwrap().mesh().responsive().clone();
+    let dead = (1..VESSEL).find(|&host| !linked.contains(fleet.hosts[host].member)).unwrap();
+    let everyone: MemberSet = fleet.hosts.iter().map(|host| host.member).collect();
+    fleet.hosts[VESSEL].meddler = Some(told_of_hearing(everyone.clone(), told_of_routes(everyone)));
+    fleet.hosts[dead].crash();
+    crews.work(&mut fleet, seconds(20))?;
+    assert!(status(&fleet, VESSEL).following && !hears(&fleet, VESSEL, dead));
+    Ok(())
+}
+
+#[test]
+fn a_follower_hears_the_living_though_one_neighbour_denies_them() -> Outcome {
+    let (mut fleet, mut crews) = fleet_with_a_follower()?;
+    fleet.hosts[VESSEL].meddler =
+        Some(told_of_hearing(MemberSet::new(), told_of_routes(MemberSet::new())));
+    for _ in 0..6 {
+        crews.work(&mut fleet, seconds(5))?;
+        assert!(status(&fleet, VESSEL).following);
+        assert!((1..VESSEL).all(|host| hears(&fleet, VESSEL, host)));
+    }
+    Ok(())
+}
+
+#[test]
+fn old_signs_of_life_keep_no_dead_vessel_heard_at_a_node_that_has_just_started() -> Outcome {
+    last_signs_are_played_to_a_node_that_starts(seconds(80))
+}
+
+#[test]
+#[should_panic(expected = "it is still heard")] // Open: console-9
+fn the_very_last_signs_of_life_put_off_no_alarm_at_a_node_that_has_just_started() {
+    last_signs_are_played_to_a_node_that_starts(seconds(14)).unwrap();
+}
+
+fn last_signs_are_played_to_a_node_that_starts(kept_for: Duration) -> Outcome {
+    let (mut fleet, host) = (fleet_with_a_liar()?, 1);
+    let hoard = Arc::new(Mutex::new(BTreeMap::new()));
+    let kept = hoard.clone();
+    fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
+        kept.lock().unwrap().extend(sign_in(&input).map(|(_, sign)| (sign.date, sign)));
+        node.step(now, input, out);
+    }));
+    fleet.run(kept_for)?;
+    fleet.hosts[VESSEL].crash();
+    fleet.hosts[host].crash();
+    fleet.start(host);
+    let mut claim = told_of_routes(fleet.hosts.iter().map(|host| host.member).collect());
+    let mut due_at = Duration::ZERO;
+    fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
+        claim(node, now, input, out);
+        let liar = node.mesh().responsive().iter().next();
+        if let Some(liar) = liar.filter(|_| now.uptime >= due_at)
+            && let Some((_, sign)) = hoard.lock().unwrap().pop_first()
+        {
+            due_at = now.uptime + seconds(3);
+            node.step(now, received(liar, &Message::SignOfLife(sign)), out);
+        }
+    }));
+    fleet.run(seconds(10))?;
+    for _ in 0..40 {
+        assert!(!hears(&fleet, host, VESSEL), "it is still heard");
+        fleet.run(seconds(2))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_liars_route_keeps_no_dead_voter_heard_at_a_node_that_is_catching_up() -> Outcome {
+    let (mut fleet, mut crews) = settled(7)?;
+    let (host, dead) = (1, 2);
+    fleet.hosts[host].crash();
+    fleet.hosts[dead].crash();
+    crews.work(&mut fleet, seconds(30))?;
+    fleet.start(host);
+    fleet.hosts[host].meddler =
+        Some(told_of_routes(fleet.hosts.iter().map(|it| it.member).collect()));
+    for _ in 0..200 {
+        fleet.run(Duration::from_millis(100))?;
+        assert!(!hears(&fleet, host, dead), "it is still heard");
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "it is still heard")] // Open: console-9
+fn liars_that_are_all_of_a_followers_neighbours_keep_no_dead_vessel_heard() {
+    let (mut fleet, mut crews) = fleet_with_a_follower().unwrap();
+    let linked = fleet.hosts[VESSEL].node().unwrap().mesh().responsive().clone();
+    let dead = (1..VESSEL).find(|&host| !linked.contains(fleet.hosts[host].member)).unwrap();
+    let everyone: MemberSet = fleet.hosts.iter().map(|host| host.member).collect();
+    let mut step = told_of_routes(everyone.clone());
+    fleet.hosts[VESSEL].meddler = Some(Box::new(move |node, now, input, out| {
+        step(node, now, input, out);
+        for liar in node.mesh().responsive().clone().iter() {
+            node.step(now, received(liar, &Message::Heard(everyone.clone())), out);
+        }
+    }));
+    fleet.hosts[dead].crash();
+    crews.work(&mut fleet, seconds(20)).unwrap();
+    assert!(!hears(&fleet, VESSEL, dead), "it is still heard");
 }
