@@ -21,6 +21,8 @@ use crate::folder::trial::Manifest;
 /// A node that says nothing for this long is taken to be gone. It says something on a stream at
 /// each heartbeat, and only a plain read of lockouts has it wait longer than one.
 const SILENCE_MAX: Duration = HEARTBEAT.saturating_mul(4);
+/// The largest answer is a checkpoint, which a busy fleet or its liars take to tens of megabytes.
+const ANSWER_BYTES_MAX: u64 = 1 << 30;
 
 /// Which node to talk to. With none of these, it is the first node of the running demo.
 #[derive(Debug, Clone, Default, clap::Args)]
@@ -234,7 +236,7 @@ impl Client {
 
     fn parse<T: DeserializeOwned>(&self, mut response: Response<Body>) -> Result<T, ClientError> {
         let status = response.status();
-        let answer = response.body_mut().read_json();
+        let answer = response.body_mut().with_config().limit(ANSWER_BYTES_MAX).read_json();
         answer.map_err(|cause| self.no_answer(format!("an unreadable {status} ({cause})")))
     }
 
@@ -248,4 +250,17 @@ pub struct Event {
     pub id: String,
     pub name: String,
     pub data: String,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_as_large_as_a_busy_fleets_checkpoint_is_read() {
+        let text = "x".repeat(13 << 20);
+        let response = Response::new(Body::builder().data(format!("\"{text}\"")));
+        let answer = Client::new("http://127.0.0.1:1", "").parse::<String>(response);
+        assert_eq!(answer.unwrap().len(), text.len());
+    }
 }
