@@ -188,6 +188,22 @@ fn a_member_keeps_what_it_saved_under_its_old_key_and_a_thief_of_that_key_adds_n
 }
 
 #[test]
+fn what_a_member_saved_under_its_old_key_is_shared_within_seconds_of_its_switch() -> Outcome {
+    let mut fleet = fleet()?;
+    fleet.cut(&BTreeSet::from([AUTHOR]));
+    let mut stewards = Stewards::default();
+    enact(&mut fleet, stewards.rotation(AUTHOR, SecretKey::from_seed([9; 32])))?;
+    fleet.write(AUTHOR, 1);
+    fleet.run(WHILE)?;
+    fleet.heal();
+    assert_eq!(stewards.welcome(&mut fleet, &BTreeSet::new()), None);
+    // Four of these go on catching up after the cut.
+    fleet.run(Duration::from_secs(10))?;
+    assert!(counts(&fleet, "batches").contains(&2));
+    Ok(())
+}
+
+#[test]
 fn a_member_that_is_put_back_to_before_its_new_key_keeps_what_it_saves_meanwhile() -> Outcome {
     let mut fleet = fleet()?;
     let old = fleet.hosts[AUTHOR].config.clone();

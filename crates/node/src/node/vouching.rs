@@ -45,8 +45,10 @@ impl Node {
                 self.port.discard(member, snapshots);
                 continue;
             }
-            let turn = turns.get(&member).copied().unwrap_or_else(|| {
-                now.uptime + GRACE + wait_for_turn(roster.members.len(), &mut self.rng)
+            let turn = turns.get(&member).copied().unwrap_or_else(|| match member == self.me {
+                // Its last writes under the old key are on this disk alone until it has spoken.
+                true => now.uptime,
+                false => now.uptime + GRACE + wait_for_turn(roster.members.len(), &mut self.rng),
             });
             self.vouching.turns.insert(member, turn);
             let vouch = Vouch { member, retired_keys, snapshots };
