@@ -1,14 +1,19 @@
 //! A register as a folder of three CSV files. A column that is not known is ignored, so that an
-//! export from an asset system can be used as it is.
+//! export from an asset system can be used as it is. But it may be a misspelling of one that is
+//! missing, and a turbine with no platform needs no word on isolation. So then the file is refused.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use tidewatch_fleet::Genesis;
 use tidewatch_ledger::{Ledger, Register};
 
 use crate::api::Changes;
+
+/// With no `needs_isolation`, a turbine that has a platform needs its word, which is safe.
+const TURBINE_COLUMNS: [&str; 6] =
+    ["name", "turbine", "unit_id", "latitude", "longitude", "needs_isolation"];
 
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct Source {
@@ -24,9 +29,13 @@ impl Source {
     pub fn read(&self) -> Result<Option<Changes>> {
         let Some(dir) = &self.register else { return Ok(None) };
         let changes = Changes {
-            turbines: rows(&dir.join("turbines.csv"))?,
-            crews: rows(&dir.join("crews.csv"))?,
-            people: rows(&dir.join("people.csv"))?,
+            turbines: rows(&dir.join("turbines.csv"), &TURBINE_COLUMNS, &["platform"])?,
+            crews: rows(&dir.join("crews.csv"), &["name"], &["vessel"])?,
+            people: rows(
+                &dir.join("people.csv"),
+                &["name", "full_name", "role"],
+                &["crew", "key"],
+            )?,
             domain: self.domain.clone(),
             ..Changes::default()
         };
@@ -36,13 +45,28 @@ impl Source {
     }
 }
 
-fn rows<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+/// The `optional` columns may be left out only if all that are there are those or the `usual`.
+fn rows<T: DeserializeOwned>(path: &Path, usual: &[&str], optional: &[&str]) -> Result<Vec<T>> {
     if !path.exists() {
         return Ok(Vec::new());
     }
+    let cannot = || format!("can't read {}", path.display());
     let reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path);
-    let rows = reader.and_then(|reader| reader.into_deserialize().collect());
-    rows.with_context(|| format!("can't read {}", path.display()))
+    let mut reader = reader.with_context(cannot)?;
+    let spelt = |column: &str| column.to_lowercase().replace([' ', '-'], "_");
+    let columns: csv::StringRecord =
+        reader.headers().with_context(cannot)?.iter().map(spelt).collect();
+    let unknown = columns.iter().find(|it| !usual.contains(it) && !optional.contains(it));
+    let missing = optional.iter().find(|&&name| !columns.iter().any(|it| it == name));
+    if let Some((unknown, missing)) = unknown.zip(missing) {
+        bail!(
+            "{} has the unknown column {unknown:?}, and none named {missing:?}. Rename that, or add \
+             this and leave it empty",
+            path.display()
+        );
+    }
+    reader.set_headers(columns);
+    reader.into_deserialize().collect::<Result<_, _>>().with_context(cannot)
 }
 
 /// Has the fleet start with this register.

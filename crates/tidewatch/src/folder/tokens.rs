@@ -15,7 +15,7 @@ use tidewatch_fleet::Hash;
 const FILE: &str = "tokens.json";
 
 /// A token's name is signed into every proposal that it makes.
-const NAME_BYTES_MAX: usize = 32;
+pub const NAME_BYTES_MAX: usize = 32;
 
 /// Keeps the file cheap to read for each request.
 const TOKENS_MAX: usize = 256;

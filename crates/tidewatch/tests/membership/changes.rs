@@ -138,3 +138,41 @@ fn an_empty_disk_finds_the_fleet_by_itself_after_every_other_key_has_changed() {
     office.await_status("d", "voting", true);
     office.one_order(&ALL);
 }
+
+fn draft_of_turbines(office: &Office, csv: &str) -> (i32, String) {
+    office.shell("rm -f motion.json; mkdir -p register");
+    fs::write(office.path("register/turbines.csv"), csv).unwrap();
+    office.attempt("motion draft --via a motion.json register --register register")
+}
+
+#[test]
+fn a_turbine_does_not_lose_its_platform_to_the_spelling_of_a_column() {
+    let office = Office::empty();
+    let draft = |columns| {
+        draft_of_turbines(&office, &format!("name,latitude,longitude,{columns}\nT1,54,6,a,true\n"))
+    };
+    for columns in ["Platform,Needs Isolation", "platform,serviced"] {
+        let (_, printed) = draft(columns);
+        assert!(printed.contains("platform a, needs its word"), "{columns}: {printed}");
+    }
+    let (code, printed) = draft("platfrom,serviced");
+    assert!(code == 1 && printed.contains("platfrom"), "{printed}");
+}
+
+#[test]
+fn a_motion_that_is_too_large_to_propose_is_not_signed() {
+    let office = Office::found(&["a"]);
+    let draft = |turbines: usize| {
+        let rows: String = (0..turbines).map(|it| format!("T{it},54,6\n")).collect();
+        draft_of_turbines(&office, &format!("name,latitude,longitude\n{rows}")).0
+    };
+    assert_eq!(draft(420), 1);
+    let approve = |key| format!("motion approve motion.json --genesis genesis.json --key {key}");
+    let most = Vec::from_iter(1..420).partition_point(|&turbines| draft(turbines) == 0);
+    let is_signed =
+        |&turbines: &usize| draft(turbines) == 0 && office.attempt(&approve("s1")).0 == 0;
+    (1..=most).rev().find(is_signed).unwrap();
+    office.run(&approve("s2"));
+    let (_, printed) = office.attempt(&format!("motion propose motion.json {}", office.at("a")));
+    assert!(printed.contains("at position 1"), "{printed}");
+}

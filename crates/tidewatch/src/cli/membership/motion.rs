@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
-use tidewatch_fleet::{Crypto, Genesis, Hash, PublicKey, PublicKeys, Purpose, Rules};
-use tidewatch_ledger::{Act, Approval, Approved, Grant, Motion};
+use tidewatch_fleet::{Crypto, Genesis, Hash, PublicKey, PublicKeys, Purpose, Rules, Signature};
+use tidewatch_ledger::{Act, Approval, Approved, Decision, Grant, Motion, Request};
 
 use super::founding::{Panel, member_keys, read_card};
 use crate::api::{Lockouts, Status};
@@ -17,6 +17,7 @@ use crate::cli::print;
 use crate::client::Connection;
 use crate::files;
 use crate::folder::register::Source;
+use crate::folder::tokens;
 use crate::keystore::Key;
 use crate::{clock, folder, words};
 
@@ -152,6 +153,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             let motion =
                 Motion { act: act.resolve(connection)?, via, reason: reason.clone(), lapses };
             motion.validate()?;
+            check_size(&motion, 1)?;
             ensure!(
                 motion.act.keys().is_none_or(PublicKeys::are_possessed),
                 "those keys do not prove that one holder has them both. Get the file again"
@@ -165,6 +167,8 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             let mut approved = read(file)?;
             show(&approved);
             steward.approve(approved.motion.hash(), &mut approved.approvals)?;
+            let needed = usize::from(steward.genesis()?.stewards.needed);
+            check_size(&approved.motion, needed.max(approved.approvals.len()))?;
             files::write_json(file, &approved)?;
             print::line(format!("Signed. It has {} approvals.", approved.approvals.len()));
         }
@@ -175,6 +179,20 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Before the stewards spend days on signing what no node would take.
+fn check_size(motion: &Motion, approvals: usize) -> Result<()> {
+    let approval = Approval { steward: PublicKey([0; 32]), signature: Signature([0; 64]) };
+    let approved = Approved { motion: motion.clone(), approvals: vec![approval; approvals] };
+    let longest_operator = "x".repeat(tokens::NAME_BYTES_MAX);
+    Request::by(&longest_operator, Decision::Motion(approved.into())).validate().with_context(
+        || {
+            format!(
+                "nothing was written. With {approvals} approvals it is too large, so split it up"
+            )
+        },
+    )
 }
 
 fn name_at(connection: &Connection) -> Result<String> {
