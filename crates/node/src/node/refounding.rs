@@ -34,7 +34,7 @@ pub enum Contradiction {
     Stewards,
 }
 
-/// What is final on a node, and is not in the ledger that a refounding starts from.
+/// What a node has, and the fleet that a refounding starts will lack.
 #[derive(Debug, Default)]
 pub struct LeftOut {
     pub entries: Vec<Entry>,
@@ -42,6 +42,8 @@ pub struct LeftOut {
     pub gaps: Vec<RangeInclusive<u64>>,
     /// Live here, and otherwise or not at all in the new fleet.
     pub lockouts: Vec<Lockout>,
+    /// This node's own that have no verdict here, and will not be proposed again.
+    pub pending: Vec<Proposal>,
 }
 
 impl LeftOut {
@@ -129,7 +131,17 @@ impl Node {
         let last = self.last_ledger(base, &entries);
         let is_left_out = |it: &&Lockout| base.lockout_on(&it.turbine) != Some(it);
         let lockouts = last.lockouts().filter(is_left_out).cloned().collect();
-        LeftOut { entries, gaps, lockouts }
+        let mut seen: BTreeSet<_> = entries.iter().map(|it| it.proposal.id()).collect();
+        let mut pending: Vec<_> = self.own_proposals(archive).collect();
+        pending.retain(|it| {
+            !last.is_spent(it) && may_have_lost(it, base, &last) && seen.insert(it.id())
+        });
+        LeftOut { entries, gaps, lockouts, pending }
+    }
+
+    /// Some may come twice, and some may have been ordered.
+    fn own_proposals(&self, archive: &Archive) -> impl Iterator<Item = Proposal> {
+        self.proposals.saved().map(|it| Proposal::clone(it)).chain(archive.keyed_proposals())
     }
 
     /// The latest that this node can work out. The archive may go further than a damaged log.
@@ -159,7 +171,7 @@ impl Node {
     }
 
     /// Fills an empty `store` with the order up to `base`, and gives the new fleet's first log.
-    /// The log proposes again whatever of this node's was pending at `base`, or granted after it.
+    /// The log proposes again what is safe of this node's, pending at `base` or granted after it.
     /// It holds the same of those who can't sign again, to be forwarded.
     pub fn migrate(
         &self,
@@ -175,14 +187,13 @@ impl Node {
         let LeftOut { entries, lockouts, .. } = self.left_out(archive, base);
         let last = self.last_ledger(base, &entries);
         let ordered = entries.iter().map(|it| (it.proposal.clone(), Some(it.refusal.is_none())));
-        let saved = self.proposals.saved().map(|it| Proposal::clone(it));
-        let others = saved.chain(archive.keyed_proposals()).map(|it| (it, None));
+        let others = Vec::from_iter(self.own_proposals(archive).map(|it| (it, None)));
         let (mut again, mut ids, mut dropped) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         let is_own = |it: &Proposal| it.author() == self.me && !base.is_spent(it);
         for (proposal, is_granted) in ordered.chain(others).filter(|(it, _)| is_own(it)) {
             let id = proposal.id();
             let is_due = match is_granted {
-                None if !last.is_spent(&proposal) => true,
+                None if !last.is_spent(&proposal) => !may_have_lost(&proposal, base, &last),
                 // Its verdict may lie in a gap.
                 _ => is_granted != Some(false) && bears_repeating(&proposal, &last),
             };
@@ -257,6 +268,18 @@ impl Node {
 /// node vouches and announces again by itself. A motion is refused there, but someone awaits that.
 fn outlives_its_fleet(decision: &Decision) -> bool {
     decision.is_crew_work() || matches!(decision, Decision::Motion(_))
+}
+
+/// Of a proposal that is pending. The new fleet would grant it in its first seconds, before anyone
+/// could make good a decision that is left out. Only another survivor may know of that decision, so
+/// what does not only protect is never repeated. Nor is a lockout that would take another's place.
+fn may_have_lost(proposal: &Proposal, base: &Ledger, last: &Ledger) -> bool {
+    match proposal.decision() {
+        Decision::Lockout { turbine } => {
+            base.lockout_on(turbine).is_none() && last.lockout_on(turbine).is_some()
+        }
+        decision => decision.is_crew_work() && !decision.protects(),
+    }
 }
 
 /// Of a proposal that was granted. A crew may have gone aboard since, by a decision that is left out

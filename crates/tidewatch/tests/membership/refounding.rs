@@ -203,6 +203,17 @@ fn a_release_that_is_left_out_does_not_free_a_turbine_that_was_locked_again() {
 
 #[test]
 fn an_adoption_can_be_killed_at_any_step_and_run_again() {
+    killed_at_each_step("", "a/fleet-*/data");
+}
+
+#[test]
+fn an_adoption_on_a_mount_point_can_be_killed_at_any_step_and_run_again() {
+    let mounted = r#"unshare -rm sh -ec 'mount --bind a/data a/data; "$0" "$@"'"#;
+    killed_at_each_step(mounted, "a/data/fleet-*");
+}
+
+/// `wrapper` runs each `adopt`.
+fn killed_at_each_step(wrapper: &str, old_data: &str) {
     let mut office = Office::found(&["a", "b"]);
     office.enact("a", "weight b 2");
     let held = grant_and_certify(&office, lockout("T1"));
@@ -212,12 +223,15 @@ fn an_adoption_can_be_killed_at_any_step_and_run_again() {
 
     let adopt = "refound adopt new.json --dir a";
     for step in 1.. {
+        let strace = format!("{wrapper} strace -o /dev/null");
         let kill = format!("inject=rename,renameat,renameat2:error=EIO:signal=KILL:when={step}");
         let first_try = office.shell(&format!(
-            "rm -r a; cp -a before a; strace -o /dev/null -e {kill} {TIDEWATCH} {adopt} || true"
+            "rm -r a; cp -a before a; {strace} -e {kill} {TIDEWATCH} {adopt} || true"
         ));
-        office.run(adopt);
-        office.shell("cd a/fleet-*; test -s data/decisions.log; test -s successions.json");
+        office.shell(&format!("{wrapper} {TIDEWATCH} {adopt}"));
+        office.shell(&format!(
+            "test -s {old_data}/decisions.log; test -s a/fleet-*/successions.json"
+        ));
         office.start("a");
         office.await_status("a", "state", "live");
         assert_eq!(office.order("a")[1]["id"], held, "after a kill at step {step}");
@@ -307,6 +321,41 @@ fn a_repeat_of_a_decision_that_was_left_out_is_told_so_and_does_nothing() {
     office.grant("a", lockout("T2"));
     assert_eq!(office.get("a", "/v1/lockouts")["lockouts"][0]["id"], first);
     office.grant("a", release);
+}
+
+#[test]
+fn what_is_pending_and_may_have_lost_is_listed_and_not_proposed_again() {
+    let mut office = Office::found(&["a", "b", "c", "d"]);
+    let other = office.grant("a", lockout("T0"));
+    let first = grant_and_certify(&office, lockout("T1"));
+    approved_refounding(&office, "b c d");
+    office.stop("a");
+    office.grant("b", json!({"kind": "dispatch", "lockout": first, "crew": "C1"}));
+    office.grant("b", lockout("T2"));
+    office.await_status("b", "certified_position", 4);
+    ["b", "c", "d"].iter().for_each(|name| office.stop(name));
+    office.start("a");
+    let client = office.client("a");
+    let requests = [
+        ("dispatch", json!({"kind": "dispatch", "lockout": first, "crew": "C2"})),
+        ("release", json!({"kind": "release", "lockout": other, "expires_in_s": 3600})),
+        ("lockout", lockout("T2")),
+    ];
+    let ids = requests.each_ref().map(|(key, it)| client.propose(it, key).unwrap().id.to_string());
+    office.start("b");
+    office.await_status("a", "position", 4);
+    ["a", "b"].iter().for_each(|name| office.stop(name));
+
+    let listed = office.run("refound adopt new.json --dir a --abandon-later-decisions");
+    office.start("a");
+    office.await_status("a", "state", "live");
+    office.grant("a", lockout("T3"));
+    assert!(office.order("a").iter().all(|it| ids.iter().all(|id| it["id"] != *id)));
+    for ((key, request), id) in requests.iter().zip(ids) {
+        let answer = client.propose(request, key).map(drop);
+        let Err(ClientError::Problem(problem)) = answer else { panic!("{key}: {answer:?}") };
+        assert!(problem.code == "left_out" && listed.contains(&id[..12]), "{key}: {listed}");
+    }
 }
 
 #[test]

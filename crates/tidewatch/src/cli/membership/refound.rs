@@ -4,6 +4,7 @@
 //! shown the risk. Nothing of the old fleet is deleted.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -20,6 +21,9 @@ use crate::disk::{self, Databases, Log};
 use crate::files;
 use crate::folder::{self, Folder, Lock};
 use crate::{clock, runtime};
+
+const ASIDE: &str = "fleet-";
+const DRAFT: &str = "data.draft";
 
 const RISK: &str = "\
 THE RISK
@@ -150,6 +154,13 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
              see that these {later} are made good by hand, and add --abandon-later-decisions"
         );
     }
+    if !left_out.pending.is_empty() {
+        print::line("These are pending here, and will not be proposed again. Ask anew if need be:");
+        print::log_header();
+        for proposal in &left_out.pending {
+            print::log_entry(&Record::pending(proposal, node.ledger()));
+        }
+    }
     if let lacking @ 1.. = archive.missing_of(base.position()) {
         print::line(format!(
             "This node lacks {lacking} of the {} entries that are kept, and will ask the others.",
@@ -157,13 +168,12 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
         ));
     }
 
-    let _ = fs::remove_dir_all(&swap.data);
-    fs::create_dir(&swap.data).with_context(|| format!("can't create {}", swap.data.display()))?;
-    let databases = Databases::open(&swap.data, false)?;
+    let data = swap.create_data()?;
+    let databases = Databases::open(data, false)?;
     let records = node.migrate(&mut archive, base, &new, Box::new(databases.clone()));
     databases.flush()?;
     drop((databases, archive));
-    Log::create(&swap.data.join(disk::DECISION_LOG), &records)?;
+    Log::create(&data.join(disk::DECISION_LOG), &records)?;
     files::write_json(&swap.genesis, &new)?;
     swap.finish(&new)
 }
@@ -178,7 +188,7 @@ fn name_accused(node: &Node, new: &Roster) {
     }
 }
 
-fn list(LeftOut { entries, gaps, lockouts }: &LeftOut, roster: &Roster) {
+fn list(LeftOut { entries, gaps, lockouts, .. }: &LeftOut, roster: &Roster) {
     print::line("These are final here, and are not in the new order:");
     print::log_header();
     entries.iter().for_each(|entry| print::log_entry(&Record::ordered(entry, roster)));
@@ -212,18 +222,40 @@ struct Swap<'a> {
     /// The new fleet's, both whole before anything is moved.
     data: PathBuf,
     genesis: PathBuf,
+    /// Nothing can be moved into or out of a `data/` that is a volume of its own. So there the new
+    /// data waits, and the old stays, in folders within it.
+    data_within: PathBuf,
+    aside_within: PathBuf,
 }
 
 impl<'a> Swap<'a> {
     fn of(refounding: &Refounding, folder: &'a Folder) -> Swap<'a> {
-        let (path, old) = (folder.path(), print::short(refounding.ledger.fleet()));
-        let aside = Folder::new(path.join(format!("fleet-{old}")));
+        let old = format!("{ASIDE}{}", print::short(refounding.ledger.fleet()));
         Swap {
             folder,
-            aside,
-            data: path.join("data.draft"),
-            genesis: path.join("genesis.next.json"),
+            aside: Folder::new(folder.path().join(&old)),
+            data: folder.path().join(DRAFT),
+            genesis: folder.path().join("genesis.next.json"),
+            data_within: folder.data().join(DRAFT),
+            aside_within: folder.data().join(old),
         }
+    }
+
+    /// Gives an empty folder for the new fleet's data.
+    fn create_data(&self) -> Result<&Path> {
+        let (outside, within) = (&self.data, &self.data_within);
+        let _ = [outside, within].map(fs::remove_dir_all);
+        fs::create_dir(within).with_context(|| format!("can't create {}", within.display()))?;
+        let data = match fs::rename(within, outside) {
+            Err(error) if error.kind() == ErrorKind::CrossesDevices => within,
+            moved => moved.map(|()| outside).context("nothing was changed")?,
+        };
+        files::flush_folder_of(within)?;
+        Ok(data)
+    }
+
+    fn is_within(&self) -> bool {
+        self.data_within.exists() || self.aside_within.exists()
     }
 
     fn has_begun(&self) -> bool {
@@ -243,7 +275,7 @@ impl<'a> Swap<'a> {
         if !is_done {
             self.move_files().context("the node can't start yet. Mend that, and run this again")?;
         }
-        let aside = self.aside.path().display();
+        let aside = if self.is_within() { &self.aside_within } else { self.aside.path() }.display();
         print::line(format!("Adopted. The old fleet's data is in {aside}. Start the node."));
         Ok(())
     }
@@ -252,7 +284,8 @@ impl<'a> Swap<'a> {
         let (folder, aside) = (self.folder, &self.aside);
         fs::create_dir_all(aside.path())?;
         files::flush_folder_of(aside.path())?;
-        for path in [Folder::genesis_path, Folder::successions_path, Folder::data] {
+        let data = (!self.is_within()).then_some(Folder::data as _);
+        for path in [Folder::genesis_path, Folder::successions_path].into_iter().chain(data) {
             // Once the old `data/` has gone, the one here is the new, or an empty one of the lock's.
             if path(folder).exists() && !path(aside).exists() {
                 rename(&path(folder), &path(aside))?;
@@ -261,8 +294,34 @@ impl<'a> Swap<'a> {
         if self.data.exists() {
             rename(&self.data, &folder.data())?;
         }
+        if self.data_within.exists() {
+            self.move_files_within()?;
+        }
         rename(&self.genesis, &folder.genesis_path())
     }
+
+    fn move_files_within(&self) -> Result<()> {
+        let (data, part) = (self.folder.data(), self.aside_within.with_extension("part"));
+        if !self.aside_within.exists() {
+            fs::create_dir_all(&part)?;
+            move_contents(&data, &part)?;
+            rename(&part, &self.aside_within)?;
+        }
+        move_contents(&self.data_within, &data)?;
+        fs::remove_dir(&self.data_within)?;
+        Ok(files::flush_folder_of(&self.data_within)?)
+    }
+}
+
+/// Leaves the folders of this and earlier swaps, and the file system's own.
+fn move_contents(from: &Path, to: &Path) -> Result<()> {
+    for entry in Vec::from_iter(fs::read_dir(from)?) {
+        let name = entry?.file_name();
+        if ![ASIDE, DRAFT, "lost+found"].iter().any(|it| name.to_string_lossy().starts_with(it)) {
+            rename(&from.join(&name), &to.join(&name))?;
+        }
+    }
+    Ok(())
 }
 
 fn rename(from: &Path, to: &Path) -> Result<()> {
