@@ -42,7 +42,16 @@ fn replace_all_keys(times: u8, proposers: usize) -> Outcome {
             fleet.run(seconds(1))?;
         }
         let epoch = fleet.hosts[0].status(fleet.now()).unwrap().epoch;
-        let chain = fleet.hosts[0].archive().unwrap().successions(epoch).unwrap();
+        let mut waited = 0;
+        let chain = loop {
+            match fleet.hosts[0].archive().unwrap().successions(epoch) {
+                Ok(chain) => break chain,
+                Err(missing) => assert!(waited < 10, "{missing}"),
+            }
+            // The epoch may have begun before its succession is certified.
+            fleet.run(seconds(1))?;
+            waited += 1;
+        };
         let longest = chain.windows(16.min(chain.len())).map(codec::encoded_len).max().unwrap();
         println!(
             "{:?}: {epoch} epochs, and 16 successions take up to {longest} bytes",
