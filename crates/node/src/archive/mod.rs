@@ -28,7 +28,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, MemberId, Roster};
 use tidewatch_ledger::merkle::{Peaks, Subtree};
-use tidewatch_ledger::{Certificate, Decision, Entry, KeyHash, Proposal, Refusal, Succession};
+use tidewatch_ledger::{Certificate, Entry, KeyHash, Proposal, Refusal, Request, Succession};
 
 use self::backfill::Backfill;
 use self::census::Census;
@@ -68,19 +68,24 @@ pub struct Idempotency {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keyed {
     pub(crate) id: Hash,
-    decision: Hash,
+    asked: Hash,
     /// By a refounding. It has no verdict in this fleet, and will get none.
     pub(crate) is_left_out: bool,
 }
 
 impl Keyed {
     pub(crate) fn of(proposal: &Proposal) -> Keyed {
-        let decision = Hash::of("decision", proposal.decision());
-        Keyed { id: proposal.id(), decision, is_left_out: false }
+        Keyed { id: proposal.id(), asked: Keyed::asked(proposal.request()), is_left_out: false }
     }
 
-    pub(crate) fn was_for(&self, decision: &Decision) -> bool {
-        self.decision == Hash::of("decision", decision)
+    pub(crate) fn was_for(&self, request: &Request) -> bool {
+        self.asked == Keyed::asked(request)
+    }
+
+    /// All that the client chose. A repeat is drafted anew, and need not be signed again.
+    fn asked(request: &Request) -> Hash {
+        let Request { decision, operator, reason, expires_in, due_in, .. } = request;
+        Hash::of("asked", &(decision, operator, reason, expires_in, due_in))
     }
 }
 

@@ -216,7 +216,7 @@ impl Node {
         self.mend_log(out);
         let earlier = idempotency.as_ref().map_or(Ok(None), |it| self.earlier(it, out));
         if let Decision::Retraction(_) = request.decision
-            && !matches!(earlier, Ok(Some(it)) if self.still_stands(it, &request.decision))
+            && !matches!(earlier, Ok(Some(it)) if self.still_stands(it, &request))
         {
             // A key that is in use goes on naming its first decision.
             let key = idempotency.map(|it| it.key).filter(|_| earlier == Ok(None));
@@ -225,7 +225,7 @@ impl Node {
         if let Some(earlier) = earlier? {
             let pooled = || self.own_pending().find(|it| it.id() == earlier.id).cloned();
             let copy = idempotency.and_then(|it| it.proposal).or_else(pooled);
-            if let Some(copy) = copy.filter(|_| earlier.was_for(&request.decision)) {
+            if let Some(copy) = copy.filter(|_| earlier.was_for(&request)) {
                 self.reopen(copy, out);
             }
             return self.repeat(earlier, &request, out);
@@ -491,7 +491,7 @@ impl Node {
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
         let id = earlier.id;
-        if !earlier.was_for(&request.decision) {
+        if !earlier.was_for(request) {
             return Err(ProposeError::KeyReused(id));
         }
         if self.proposals.is_flushed(id) {

@@ -101,8 +101,10 @@ impl Node {
 
     /// Whether a retraction may be answered with the one that was made under its key. It is news
     /// unless nobody can have said "isolated" since, which only the turbine's own platform can know.
-    pub(super) fn still_stands(&self, earlier: Keyed, decision: &Decision) -> bool {
-        let Decision::Retraction(Retracted::Turbine(name)) = decision else { return false };
+    pub(super) fn still_stands(&self, earlier: Keyed, request: &Request) -> bool {
+        let Decision::Retraction(Retracted::Turbine(name)) = &request.decision else {
+            return false;
+        };
         let ledger = self.ledger();
         let platform = ledger.register().and_then(|it| it.turbine(name).ok()?.platform.as_ref());
         let Some(lockout) = ledger.lockout_on(name) else { return false };
@@ -111,7 +113,7 @@ impl Node {
         };
         let is_pending =
             self.proposals.open().any(|it| it.id() == earlier.id && !ledger.is_spent(it));
-        earlier.was_for(decision)
+        earlier.was_for(request)
             && self.has_been_live()
             && platform.and_then(|it| ledger.roster().by_name(it)) == Some(self.me)
             && !self.rivals().map(Proposal::decision).any(is_word)

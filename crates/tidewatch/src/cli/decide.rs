@@ -128,7 +128,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             let challenge = draft.request.challenge(draft.fleet, draft.via);
             ensure!(print::is_start_of(id, challenge), "the node gave another draft than {id}");
             if let Some(decision) = draft.decision {
-                return waiter.follow_id(&client, decision);
+                return waiter.follow_id(&client, decision, &[]);
             }
             waiter.show(&client, &draft).context("nothing was signed")?;
             ensure!(*yes || confirms()?, "nothing was signed");
@@ -221,7 +221,7 @@ impl Terms {
         };
         // It needs nobody's signature, or it repeats one that had them all.
         if let Some(decision) = draft.decision {
-            return waiter.follow_id(&client, decision);
+            return waiter.follow_id(&client, decision, &signers);
         }
         ensure!(
             signing::is_faithful(&draft.request, &body, named.as_ref()),
@@ -337,7 +337,7 @@ impl Waiter {
             };
         }
         match draft.decision {
-            Some(id) => self.follow_id(client, id),
+            Some(id) => self.follow_id(client, id, signers),
             None => Ok(self.unsigned(&draft)),
         }
     }
@@ -351,10 +351,20 @@ impl Waiter {
         ExitCode::from(PENDING)
     }
 
-    fn follow_id(&self, client: &Client, id: Hash) -> Result<ExitCode> {
-        let record = client.get(&format!("/v1/decisions/{id}?stale=true")).with_context(|| {
-            format!("it WAS proposed, and its outcome is unknown. Run: tidewatch wait {id}")
-        })?;
+    fn follow_id(&self, client: &Client, id: Hash, signers: &[Signer]) -> Result<ExitCode> {
+        let record: Record =
+            client.get(&format!("/v1/decisions/{id}?stale=true")).with_context(|| {
+                format!("it WAS proposed, and its outcome is unknown. Run: tidewatch wait {id}")
+            })?;
+        // People who share a token may have chosen one idempotency key.
+        ensure!(
+            record.status == Outcome::Refused
+                || record.signed_by.is_empty()
+                || signers.is_empty()
+                || signers.iter().any(|it| record.signed_by.contains(&it.person)),
+            "nothing was proposed: that key is of decision {id}, which was signed by {}",
+            record.signed_by.join(" and ")
+        );
         self.follow(client, record)
     }
 

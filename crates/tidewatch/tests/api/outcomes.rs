@@ -122,6 +122,22 @@ fn a_signed_command_that_is_run_again_with_its_key_gives_its_own_decision_and_no
 }
 
 #[test]
+fn another_token_signer_or_term_under_a_used_key_is_not_told_that_it_is_final() {
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
+    let lockout = |rest: &str| run(&fleet, &format!("lockout T043 --idempotency-key K {rest}"));
+    let first = lockout("--key people/sam.key").exits(0);
+    let token = run(&fleet, "token issue desk --role operator --dir p001").exits(0);
+    let desk = format!("--token {}", token.trim());
+    for other in [&desk, "--reason blades", "--due-in 30", "--expires-in 30"] {
+        let said = lockout(&format!("--key people/sam.key {other}")).exits(1);
+        assert!(said.contains("used for a different request"), "{other}: {said}");
+    }
+    assert!(lockout("--key people/cat.key").exits(1).contains("signed by sam"));
+    assert_eq!(lockout("--key people/sam.key").exits(0), first);
+}
+
+#[test]
 fn a_repeat_on_a_new_disk_is_final_and_a_refusal_says_that_an_earlier_run_may_have_done_it() {
     let mut fleet = Fleet::live(4);
     let line = "lockout T042 --idempotency-key K";
