@@ -1,11 +1,15 @@
-# outside-19: others show a removal on a lost disk before it has taken effect (open)
+# outside-19: others showed a removal on a lost disk before it had taken effect
 
 **How it showed.** In both runs of the case `mix` with seed 303545994, after the fix of outside-8. A node on an old or empty disk saved removals and deletions while it was cut off.
-Just after the cut, other nodes showed those batches beside the values that they had removed (B22). In the end every value was right.
-The reads may have been `stale` ones. `tests/outside` judges such values only once they have spread, so it does not see this.
+Just after the cut, other nodes showed those batches beside the values that they had removed (B22). In the end every value was right. The outside check found it.
 
-**Cause.** Inferred from outside. Only the author joins its two branches, and a reader that holds both before that merges them as concurrent.
+**Cause.** Only the author joins its two branches, and a reader that held both before that merged them as concurrent. It counted a repeated add twice, too.
 
-**Fix.** None yet.
+**Fix.** A node that gets a second branch keeps it and passes it on, but goes on showing the first until the author's join comes. It waits 20 s and the time after which an author is quiet,
+or until it has itself caught up after a start. Its own writes meanwhile take away only what it shows. Without that, eight of the model's 200 stories went wrong.
 
-**Test.** `python3 tests/cases mix`, which is expected to fail. It takes ten minutes and depends on a race, so CI does not play it.
+**Tests.** `no_read_shows_a_new_disks_batch_beside_what_it_removed_or_repeated`, `a_second_branch_is_shown_in_the_end_though_its_author_never_joins_it`, and the case `mix`.
+
+**Cost.** The second branch is read that much later. Two nodes that hold the same may differ meanwhile.
+
+**What is left.** If the author is cut off again before its join has left it, readers merge the two as before, until it is back. To hide saved writes for as long would be worse.

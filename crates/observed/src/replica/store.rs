@@ -2,6 +2,9 @@
 //!
 //! What a node admits it may show and pass on at once, since its author has it saved. But it
 //! *claims* to hold a snapshot only once that is flushed.
+//!
+//! A second branch of one author is *withheld* from readers for a while. Only its author knows what
+//! the later of the two has removed or repeated of the earlier, and its join is soon to follow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -33,6 +36,14 @@ const SEGMENT_BYTES: usize = 8 << 20;
 struct Kept {
     holding: Holding,
     claimed: Vec<Mark>,
+    withholding: Option<Withholding>,
+}
+
+/// Of one signing key's branches, only those that take in `shown` are read.
+#[derive(Debug, Clone, Copy)]
+struct Withholding {
+    shown: Place,
+    since: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -138,6 +149,25 @@ impl Store {
         self.authors.iter().map(|author| &author.holding)
     }
 
+    pub fn is_withheld(&self, branch: &Snapshot) -> bool {
+        let Kept { holding, withholding, .. } = self.kept(branch.author);
+        withholding.is_some_and(|Withholding { shown, .. }| {
+            branch.key() == shown.key() && !branch.vector().covers(shown) && holding.covers(shown)
+        })
+    }
+
+    /// Shows what has been withheld for as long as `patience`.
+    pub fn stop_withholding(&mut self, now: Duration, patience: Duration) {
+        for at in 0..self.authors.len() {
+            let Kept { holding, withholding, .. } = &mut self.authors[at];
+            if let Some(ended) = withholding.take_if(|it| now >= it.since + patience)
+                && let Some(branch) = { holding.branches_near(ended.shown).next().cloned() }
+            {
+                self.note_all_keys(now, &branch, &[]);
+            }
+        }
+    }
+
     /// Of one author, or of all in their order.
     pub fn snapshots(&self, author: Option<MemberId>) -> impl Iterator<Item = &Snapshot> {
         let kept = author.map_or(&self.authors[..], |it| std::slice::from_ref(self.kept(it)));
@@ -197,6 +227,10 @@ impl Store {
         if self.show(now, snapshot, run) && !self.has_unsaved(snapshot.author) {
             let kept = self.kept_mut(snapshot.author);
             kept.claimed = kept.holding.marks();
+        }
+        // Whatever else waits, a client must be able to read what it has been told is saved.
+        if let Some(withholding) = &mut self.kept_mut(snapshot.author).withholding {
+            withholding.shown = snapshot.seal.place;
         }
     }
 
@@ -313,8 +347,15 @@ impl Store {
 
     fn show(&mut self, now: Duration, snapshot: &Arc<Snapshot>, run: Option<&Arc<Run>>) -> bool {
         let kept = self.kept_mut(snapshot.author);
+        let place = snapshot.seal.place;
+        let before = Vec::from_iter(kept.holding.branches_near(place).map(|it| it.seal.place));
         let Some(replaced) = kept.holding.admit(snapshot, run) else { return false };
-        let is_alone = kept.holding.branches_near(snapshot.seal.place).count() == 1;
+        let is_alone = kept.holding.branches_near(place).count() == 1;
+        if is_alone {
+            kept.withholding.take_if(|it| it.shown.key() == place.key());
+        } else if let [shown] = before[..] {
+            kept.withholding.get_or_insert(Withholding { shown, since: now });
+        }
         match &replaced[..] {
             [old] if is_alone || run.is_some() => {
                 self.changes.note(now, || snapshot.contribution.changes_since(&old.contribution))

@@ -562,5 +562,7 @@ fn without_deleted_totals(
 fn others<'a>(me: MemberId, tip: &Contribution, store: &'a Store, key: &str) -> Vec<&'a Snapshot> {
     let is_taken_in = |it: &Snapshot| it.author == me && tip.vector.covers_all(it.vector());
     let owner = (!key.starts_with(SHARED)).then_some(me);
-    store.snapshots(owner).filter(|it| !is_taken_in(it)).collect()
+    // A write takes away only what its client could have read.
+    let is_unseen = |it: &Snapshot| it.author != me && store.is_withheld(it);
+    store.snapshots(owner).filter(|it| !is_taken_in(it) && !is_unseen(it)).collect()
 }

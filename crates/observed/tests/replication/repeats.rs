@@ -136,3 +136,46 @@ fn a_repeat_that_was_taken_in_a_cut_replaces_no_later_reading() {
         );
     }
 }
+
+/// A new disk has removed, deleted and repeated, in a cut, what the rest hold of the lost one.
+fn healed(is_old: bool) -> Network {
+    let mut network = Network::ring(6, &[1]);
+    network.write(0, &[set("p001/other", 1)]);
+    let (disk, links) = (network.nodes[0].disk.clone(), network.links());
+    network.write(0, &[insert("p001/alarms", "A"), set("p001/r", 1)]);
+    send(&mut network, "first", &adds());
+    all_count(&mut network, 5);
+    network.cut_off(|index| index == 0);
+    network.restart_on(0, if is_old { disk } else { Disk::default() });
+    send(&mut network, "first", &adds());
+    network.write(0, &[remove("p001/alarms", "A"), delete("p001/r"), set("p001/done", 1)]);
+    network.link(links);
+    network
+}
+
+#[test]
+fn no_read_shows_a_new_disks_batch_beside_what_it_removed_or_repeated() {
+    for mut network in [true, false].map(healed) {
+        for _ in 0..500 {
+            network.tick();
+            for node in (0..6).filter(|&node| network.read(node, "p001/done").is_some()) {
+                let shown = ["p001/alarms", "p001/r", "p001/n"].map(|key| network.read(node, key));
+                assert_eq!(shown, [elements(&[]), None, counter(5)], "at node {node}");
+            }
+        }
+        assert!((0..6).all(|node| network.read(node, "p001/done").is_some()));
+    }
+}
+
+#[test]
+fn a_second_branch_is_shown_in_the_end_though_its_author_never_joins_it() {
+    let mut network = healed(false);
+    network.nodes[0].disk_is_stuck = true;
+    network.run(40.0);
+    for node in 1..6 {
+        assert_eq!(
+            ["p001/other", "p001/done"].map(|key| network.read(node, key)),
+            [register(1), register(1)]
+        );
+    }
+}
