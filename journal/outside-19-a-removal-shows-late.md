@@ -8,7 +8,8 @@ Just after the cut, other nodes showed those batches beside the values that they
 **Fix.** A node that gets a second branch keeps it and passes it on, but goes on showing the first until the author's join comes. It waits 20 s and the time after which an author is quiet,
 or until it has itself caught up after a start. Its own writes meanwhile take away only what it shows. Without that, eight of the model's 200 stories went wrong.
 
-**Tests.** `no_read_shows_a_new_disks_batch_beside_what_it_removed_or_repeated`, `a_second_branch_is_shown_in_the_end_though_its_author_never_joins_it`, and the case `mix`.
+**Tests.** `no_read_shows_a_new_disks_batch_beside_what_it_removed_or_repeated`, `a_second_branch_is_shown_in_the_end_though_its_author_never_joins_it`,
+and `a_reader_that_starts_with_both_branches_on_its_disk_waits_for_the_join_too`. The case `mix` found that last one after the first fix, and also [outside-22](outside-22-a-removal-across-a-new-key.md).
 
 **Cost.** The second branch is read that much later. Two nodes that hold the same may differ meanwhile.
 

@@ -7,6 +7,9 @@
 //! a deletion, a unit or an age limit. A branch that comes back is joined as if it had been here
 //! when they were made.
 //!
+//! That fails if this disk was away while another was used. A branch shows so by having heard of
+//! this disk, and having opened another. Only the present start is then sure to be the later.
+//!
 //! The join is an ordinary signed snapshot, so readers need none of this. A note is logged just
 //! before its batch, and counts after a crash only if the batch is there too.
 
@@ -16,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, StartId};
 
 use crate::state::cell::{Body, Cell, Side};
+use crate::state::dictionary::SHARED;
 use crate::state::source::Source;
 use crate::state::tag::Dot;
 use crate::state::vector::{KeyId, Place, STARTS_MAX, VersionVector};
@@ -122,6 +126,12 @@ impl Precedence {
         self.streams.last().map(|it| it.start)
     }
 
+    /// Whether a `branch` was written on another disk, after this one had been. `own` is what this has.
+    pub fn came_between(&self, branch: &VersionVector, own: &VersionVector) -> bool {
+        self.streams.iter().any(|it| branch.reached(it.start) > 0)
+            && branch.places().iter().any(|it| it.opens_disk() && own.reached(it.start) == 0)
+    }
+
     /// What was written here, under any of `keys`, after all that a branch with this vector holds. One that
     /// has heard of a stream may have been written after it.
     pub fn since(&self, branch: &VersionVector, keys: &[KeyId]) -> Since<'_> {
@@ -187,8 +197,15 @@ impl Since<'_> {
             return Cell::join(me, ours, (lost, knows));
         };
         let unseen = lost.as_ref().filter(|it| !ours.1.covers(it.dot.place));
-        let described = later.source().zip(unseen.and_then(Cell::source));
-        let described = described.map(|(own, lost)| self.describe(key, own, lost));
+        let described = later.source().zip(unseen).and_then(|(own, lost)| {
+            // The lost branch may have taken away what our reading kept from an older one.
+            let is_outdated = !key.starts_with(SHARED)
+                && later.tombstones.is_empty()
+                && self.is_all_besides(knows, ours.1);
+            let own = if is_outdated { self.given(key, own) } else { own.clone() };
+            let lost = lost.source().cloned().or(is_outdated.then(Source::default))?;
+            Some(self.describe(key, &own, &lost))
+        });
         let mut joined = Cell::join_later(me, ours, (lost, knows))?;
         if let (Body::Register(_, source), Some(described)) = (&mut joined.body, described) {
             *source = described;
@@ -206,6 +223,19 @@ impl Since<'_> {
             source.stale_after_s = lost.stale_after_s.or(source.stale_after_s);
         }
         source
+    }
+
+    /// Our `own` reading's source, without what it only kept from an earlier one.
+    fn given(&self, key: &str, own: &Source) -> Source {
+        let unit = own.unit.clone().filter(|_| self.has(Intent::Unit(key)));
+        let stale_after_s = own.stale_after_s.filter(|_| self.has(Intent::AgeLimit(key)));
+        Source { unit, stale_after_s, ..own.clone() }
+    }
+
+    /// Whether these writes are all that `ours` has and a `lost` branch lacks, with no intent forgotten.
+    fn is_all_besides(&self, lost: &VersionVector, ours: &VersionVector) -> bool {
+        self.intents.len() < INTENTS_KEPT
+            && ours.places().iter().all(|&it| self.streams.contains(&it.start) || lost.covers(it))
     }
 
     fn has(&self, intent: Intent) -> bool {

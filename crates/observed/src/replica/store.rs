@@ -43,7 +43,32 @@ struct Kept {
 #[derive(Debug, Clone, Copy)]
 struct Withholding {
     shown: Place,
-    since: Duration,
+    /// From the first turn at which it is seen.
+    since: Option<Duration>,
+}
+
+impl Kept {
+    /// As [`Holding::admit`].
+    fn admit(
+        &mut self,
+        snapshot: &Arc<Snapshot>,
+        run: Option<&Arc<Run>>,
+    ) -> Option<Vec<Arc<Snapshot>>> {
+        let place = snapshot.seal.place;
+        let before = Vec::from_iter(self.holding.branches_near(place).map(|it| it.seal.place));
+        let replaced = self.holding.admit(snapshot, run)?;
+        if self.holding.branches_near(place).count() == 1 {
+            self.withholding.take_if(|it| it.shown.key() == place.key());
+        } else if let [shown] = before[..] {
+            self.withholding.get_or_insert(Withholding { shown, since: None });
+        } else if let Some(it) = &mut self.withholding
+            && snapshot.vector().covers(it.shown)
+            && replaced.iter().any(|old| old.seal.place == it.shown)
+        {
+            it.shown = place;
+        }
+        Some(replaced)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -113,11 +138,11 @@ impl Store {
             } else if let Some(author) =
                 record::author(&bytes).filter(|it| it.index() < MEMBERS_MAX)
             {
-                let holding = &mut store.kept_mut(author).holding;
+                let kept = store.kept_mut(author);
                 if let Record::Discard(content) = record {
-                    holding.discard(content);
-                } else if let Some(snapshot) = record.replay(pages, holding) {
-                    holding.admit(&snapshot, record.as_run());
+                    kept.holding.discard(content);
+                } else if let Some(snapshot) = record.replay(pages, &kept.holding) {
+                    kept.admit(&snapshot, record.as_run());
                 }
             }
         }
@@ -127,6 +152,8 @@ impl Store {
         added.into_iter().for_each(|it| store.doubtful.insert(it));
         noted.retain(|note| store.holding(me).covers(note.place));
         noted.iter().for_each(|note| store.precedence.insert(note));
+        // Either of our own may hold what a client was told is saved.
+        store.kept_mut(me).withholding = None;
         store.authors.iter_mut().for_each(|author| author.claimed = author.holding.marks());
         store
     }
@@ -160,7 +187,8 @@ impl Store {
     pub fn stop_withholding(&mut self, now: Duration, patience: Duration) {
         for at in 0..self.authors.len() {
             let Kept { holding, withholding, .. } = &mut self.authors[at];
-            if let Some(ended) = withholding.take_if(|it| now >= it.since + patience)
+            if let Some(ended) =
+                withholding.take_if(|it| now >= *it.since.get_or_insert(now) + patience)
                 && let Some(branch) = { holding.branches_near(ended.shown).next().cloned() }
             {
                 self.note_all_keys(now, &branch, &[]);
@@ -280,6 +308,16 @@ impl Store {
         }
     }
 
+    /// As `restored`, but what was written in this `start` is still the later.
+    pub fn restored_before(&mut self, start: StartId) {
+        let mut notes = self.precedence.notes();
+        self.restored();
+        if let Some(note) = notes.pop_if(|it| it.place.start == start) {
+            self.precedence.insert(&note);
+            self.log(record::noted(vec![note]));
+        }
+    }
+
     pub fn log(&mut self, record: Vec<u8>) {
         self.unsaved_bytes += record.len();
         self.unsaved.push(record);
@@ -347,15 +385,8 @@ impl Store {
 
     fn show(&mut self, now: Duration, snapshot: &Arc<Snapshot>, run: Option<&Arc<Run>>) -> bool {
         let kept = self.kept_mut(snapshot.author);
-        let place = snapshot.seal.place;
-        let before = Vec::from_iter(kept.holding.branches_near(place).map(|it| it.seal.place));
-        let Some(replaced) = kept.holding.admit(snapshot, run) else { return false };
-        let is_alone = kept.holding.branches_near(place).count() == 1;
-        if is_alone {
-            kept.withholding.take_if(|it| it.shown.key() == place.key());
-        } else if let [shown] = before[..] {
-            kept.withholding.get_or_insert(Withholding { shown, since: now });
-        }
+        let Some(replaced) = kept.admit(snapshot, run) else { return false };
+        let is_alone = kept.holding.branches_near(snapshot.seal.place).count() == 1;
         match &replaced[..] {
             [old] if is_alone || run.is_some() => {
                 self.changes.note(now, || snapshot.contribution.changes_since(&old.contribution))

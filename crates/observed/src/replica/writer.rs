@@ -49,7 +49,7 @@ pub struct Writer {
     key: SecretKey,
     /// All that this member has had, the oldest first.
     keys: Vec<KeyId>,
-    start: StartId,
+    pub start: StartId,
     nonces: ChaCha20Rng,
     indexes: Indexes,
     tip: Contribution,
@@ -367,6 +367,14 @@ impl Writer {
                 continue;
             }
             if !self.outranked.contains(&content) {
+                // The clock alone can say whether our earlier starts came before that disk or after.
+                if branch.key() == key
+                    && !self.tip.vector.places().is_empty()
+                    && store.precedence.came_between(branch.vector(), &self.tip.vector)
+                    && (self.written.is_some() || self.tip.time <= branch.contribution.time)
+                {
+                    store.restored_before(self.start);
+                }
                 let fingerprints = Vec::from_iter(branch.contribution.fingerprints());
                 store.remember_all(&fingerprints);
                 self.count_once(&branch, fingerprints, store);

@@ -43,6 +43,11 @@ pub fn stream(key: &PublicKey, random: u64) -> StartId {
     StartId(u64::from(KeyId::of(key).0) << KeyId::RANDOM_BITS | random)
 }
 
+/// The last bit of a stream's id says that no client had written on its disk before it.
+pub(crate) fn marked(start: StartId, opens_disk: bool) -> StartId {
+    StartId(start.0 & !1 | u64::from(opens_disk))
+}
+
 /// One batch of one stream. Sequences begin at 1.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
@@ -51,6 +56,10 @@ pub struct Place {
 }
 
 impl Place {
+    pub(crate) fn opens_disk(&self) -> bool {
+        self.start == marked(self.start, true)
+    }
+
     pub fn key(&self) -> KeyId {
         KeyId((self.start.0 >> KeyId::RANDOM_BITS) as u16)
     }

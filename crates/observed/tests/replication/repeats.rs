@@ -179,3 +179,39 @@ fn a_second_branch_is_shown_in_the_end_though_its_author_never_joins_it() {
         );
     }
 }
+
+#[test]
+fn a_reader_that_starts_with_both_branches_on_its_disk_waits_for_the_join_too() {
+    let mut network = healed(true);
+    network.nodes[0].disk_is_stuck = true;
+    network.run(10.0);
+    network.cut_off(|index| index == 1);
+    network.restart(1);
+    let shown = |network: &Network| ["p001/done", "p001/r"].map(|key| network.read(1, key));
+    assert_eq!(shown(&network), [None, register(1)]);
+    network.run(40.0);
+    assert_eq!(shown(&network)[0], register(1));
+}
+
+/// The retired key's last batch has yet to be vouched for.
+#[test]
+#[should_panic(expected = "a removal shows beside what it removed")] // Open: outside-22
+fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_unseen() {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[insert("p001/alarms", "A")]);
+    network.run(5.0);
+    let links = network.links();
+    network.cut_off(|index| index == 0);
+    network.write(0, &[remove("p001/alarms", "A")]);
+    give_a_new_key(&mut network);
+    (0..3).for_each(|node| network.restart(node));
+    network.link(links);
+    network.write(0, &[remove("p001/alarms", "A"), set("p001/done", 1)]);
+    network.run(10.0);
+    assert_eq!(network.read(1, "p001/done"), register(1));
+    assert_eq!(
+        network.read(1, "p001/alarms"),
+        elements(&[]),
+        "a removal shows beside what it removed"
+    );
+}

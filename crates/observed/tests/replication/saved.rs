@@ -224,6 +224,35 @@ fn a_backup_that_is_put_back_does_not_pass_for_later_than_the_disk_that_came_bet
     assert_eq!(["p001/r", "p001/q"].map(|key| network.read(2, key)), [register(2), register(2)]);
 }
 
+/// Nothing shows the volume to have been away: it is the very same file.
+#[test]
+fn a_volume_that_comes_back_does_not_pass_for_later_than_the_disk_that_came_between() {
+    for writes_at_once in [false, true] {
+        let mut network = Network::ring(3, &[1]);
+        network.write(0, &[set("p001/r", 1), insert("p001/s", "fire")]);
+        rest(&mut network);
+        let links = network.links();
+        network.cut_off(|node| node == 0);
+        network.restart(0);
+        network.write(0, &[set("p001/r", 2), super::remove("p001/s", "fire")]);
+        let volume = network.nodes[0].disk.clone();
+        network.restart_on(0, Disk::default());
+        network.link(links);
+        rest(&mut network);
+        network.write(0, &[set("p001/r", 3), insert("p001/s", "fire"), set("p001/q", 3)]);
+        rest(&mut network);
+        network.restart_on(0, volume);
+        if writes_at_once {
+            network.write(0, &[delete("p001/q")]);
+        }
+        rest(&mut network);
+        assert_eq!(
+            ["p001/r", "p001/s", "p001/q"].map(|key| network.read(2, key)),
+            [register(3), elements(&["fire"]), register(3).filter(|_| !writes_at_once)]
+        );
+    }
+}
+
 /// The deleter holds the second value and not the first.
 #[test]
 fn a_deletion_does_not_bring_back_a_value_that_had_been_replaced() {
@@ -479,6 +508,27 @@ fn a_unit_that_was_changed_on_a_lost_disk_stands_unless_another_has_been_given_s
     rest(&mut network);
     let units = keys.map(|key| network.nodes[2].replica.view().get(key).unwrap().source.unit);
     assert_eq!(units, [Some("rad/s".into()), Some("rpm".into()), None]);
+}
+
+#[test]
+fn a_unit_and_an_age_limit_that_were_taken_away_do_not_come_back_with_a_backup() {
+    let measure = |key: &str, unit: &str, stale_after_s| {
+        let source = Source { unit: Some(unit.into()), stale_after_s, ..Source::default() };
+        Update { key: key.into(), action: Action::Measure(Value::Int(1), source) }
+    };
+    let (mut network, keys) = (Network::ring(3, &[1]), ["p001/a", "p001/b", "p001/c"]);
+    network.write(0, &keys.map(|key| measure(key, "kW", Some(0))));
+    let backup = network.nodes[0].disk.clone();
+    network.write(0, &[measure(keys[0], "", None), delete(keys[1])]);
+    rest(&mut network);
+    network.restart_on(0, backup);
+    network.write(0, &keys.map(|key| set(key, 3)));
+    rest(&mut network);
+    let sources = keys.map(|key| network.nodes[2].replica.view().get(key).unwrap().source);
+    assert_eq!(
+        sources.map(|it| (it.unit, it.stale_after_s)),
+        [(None, Some(0)), (None, None), (Some("kW".into()), Some(0))]
+    );
 }
 
 #[test]
