@@ -11,6 +11,6 @@ or until it has itself caught up after a start. Its own writes meanwhile take aw
 **Tests.** `no_read_shows_a_new_disks_batch_beside_what_it_removed_or_repeated`, `a_second_branch_is_shown_in_the_end_though_its_author_never_joins_it`,
 and `a_reader_that_starts_with_both_branches_on_its_disk_waits_for_the_join_too`. The case `mix` found that last one after the first fix, and also [outside-22](outside-22-a-removal-across-a-new-key.md).
 
-**Cost.** The second branch is read that much later. Two nodes that hold the same may differ meanwhile.
+**Cost.** The second branch is read that much later. Meanwhile the node's `observed_digest` equals no other's.
 
 **What is left.** If the author is cut off again before its join has left it, readers merge the two as before, until it is back. To hide saved writes for as long would be worse.

@@ -1,7 +1,7 @@
 use std::sync::{Arc, Mutex};
 
 use tidewatch_fleet::{Timestamp, codec, trial};
-use tidewatch_ledger::{Refusal, Request};
+use tidewatch_ledger::{Decision, Refusal, Request};
 
 use tidewatch_mesh::Class;
 
