@@ -124,6 +124,30 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 One entry for each bug of the review of d77cf73, and for each that mending them showed: how it showed, its cause, its fix, its test and its cost.
 [The README](../README.md#known-issues) lists those that are open.
 
+- [a3: a passkey signs blind](a3-a-passkey-signs-blind.md)
+- [a5: a liar with a retired key can replace what that key had saved (open)](a5-a-thief-of-a-retired-key.md)
+- [a7: an honest witness's claim is given up after about 15 s (open)](a7-a-claim-that-is-never-made-good.md)
+- [a8: one token pushed out another's idempotency keys](a8-one-token-pushed-out-anothers-keys.md)
+- [a15: a proposal older than a thousand starts (open)](a15-a-proposal-older-than-a-thousand-starts.md)
+- [a20: a greedy token stopped an honest one](a20-a-greedy-token-stopped-an-honest-one.md)
+- [a32: a branch that an island takes late in a cut](a32-a-branch-that-an-island-takes-late.md)
+- [a33: two attestations failed to meet one time in fifty](a33-two-attestations-that-failed-to-meet.md)
+- [a34: a forked stream with no batches between its halves](a34-a-stream-fork-with-no-batches-between.md)
+- [a35: a retired key convicts a forker and a thief's victim, or neither](a35-a-retired-key-convicts-both-or-neither.md)
+- [a39: the OPC UA bridge's RSA leaked timing](a39-rsa-that-leaks-timing.md)
+- [a43: two planted bugs that no test caught](a43-two-planted-bugs-that-no-test-caught.md)
+- [clients-1: the MQTT bridge dropped NOT isolated for a turbine that it did not know](clients-1-a-retraction-of-a-turbine-that-the-bridge-did-not-know.md)
+- [clients-2: a platform with a full disk turned away NOT isolated](clients-2-a-retraction-on-a-full-disk.md)
+- [clients-3: the bridges wrote a backup's readings over newer ones](clients-3-a-backups-readings-written-back.md)
+- [clients-4: no alarm for a retraction in a cut, or for a removal](clients-4-no-alarm-for-a-retraction-in-a-cut.md)
+- [clients-5: an OPC UA source that was off rewrote other writers' readings](clients-5-a-source-marked-others-readings-stale.md)
+- [clients-6: a new message was taken for a replay](clients-6-a-new-message-taken-for-a-replay.md)
+- [clients-7: two OPC UA variables shared a key](clients-7-two-variables-shared-a-key.md)
+- [clients-8: the OPC UA bridge took a removal for its own retraction](clients-8-a-removal-taken-for-the-bridges-retraction.md)
+- [clients-10: a command said REFUSED of a request that was still open](clients-10-refused-and-still-open.md)
+- [clients-11: a bookmark stopped retractions](clients-11-a-bookmark-stopped-retractions.md)
+- [clients-12: a null left its value good](clients-12-a-null-left-its-value-good.md)
+- [clients-13: a Sparkplug birth lost its live value](clients-13-a-birth-lost-its-live-value.md)
 - [console-1: a liar kept a dead vessel heard](console-1-a-liar-kept-a-dead-vessel-heard.md)
 - [console-2: a permit of a replaced roster](console-2-a-permit-of-a-replaced-roster.md)
 - [console-3: *More* went on saying "Lock on"](console-3-more-went-on-saying-lock-on.md)
@@ -133,6 +157,15 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [console-7: `overdue` fell silent in a cut](console-7-overdue-fell-silent-in-a-cut.md)
 - [console-8: a vessel taken from the register](console-8-a-vessel-taken-from-the-register.md)
 - [console-9: a liar could still put off `vessel_dark`, or raise it](console-9-signs-of-life-doled-out.md)
+- [core-1: the history of a deleted `fleet/` key was empty, with no gap](core-1-a-deleted-shared-key-left-no-gap.md)
+- [core-2: after a new key and a restart, a reading got back its retired key's unit](core-2-a-former-keys-unit-came-back.md)
+- [core-3: entries that were agreed before they were made](core-3-agreed-before-it-was-made.md)
+- [core-4: a saved lockout vanished after 32 starts of its author](core-4-a-lockout-lost-to-thirty-two-starts.md)
+- [core-6 (operator-3): after a backup was copied over a node's folder, history gave updates twice](core-6-a-log-put-back-beside-later-segments.md)
+- [core-8: an admitted member on an empty disk took no lockout](core-8-an-admitted-member-took-no-lockout.md)
+- [core-9: the API took one reading away from a retraction](core-9-a-retraction-lost-a-reading.md)
+- [core-10: a retraction by the id of a lockout that had ended was refused](core-10-a-retraction-by-an-ended-id.md)
+- [core-11: a request that was too large to withdraw (partly open)](core-11-too-large-to-withdraw.md)
 - [disks-1: two power cuts at the end of an epoch stopped the fleet for ever](disks-1-two-power-cuts-at-the-end-of-an-epoch.md)
 - [disks-3 (outside-5): a node that was killed amid its change of key never started again](disks-3-killed-amid-a-change-of-key.md)
 - [disks-5: one flipped bit in the archive had a live node deny final decisions](disks-5-an-index-that-misleads.md)
@@ -168,6 +201,8 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [edges-16: an old word names a new retraction](edges-16-an-old-word-names-a-new-retraction.md)
 - [edges-17: an operator's retraction is taken for the bridge's own](edges-17-an-operators-retraction-taken-for-the-bridges.md)
 - [edges-18: a retraction that the bridge passed over](edges-18-a-retraction-that-the-bridge-passed-over.md)
+- [edges-19: an old word counts for a lockout that a refounding makes again](edges-19-an-old-word-for-a-lockout-that-is-made-again.md)
+- [edges-20: a silent plant stayed isolated](edges-20-a-silent-plant-stayed-isolated.md)
 - [known-3: two lockouts for a hyphen](known-3-two-lockouts-for-a-hyphen.md)
 - [known-5: three tests of full disks failed on a starved machine](known-5-a-race-in-the-tests-of-full-disks.md)
 - [locks-1 (outside-1): a retraction lost to a clock](locks-1-a-retraction-lost-to-a-clock.md)
@@ -193,8 +228,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [locks-21: a second try outlived a withdrawal](locks-21-a-second-try-outlived-a-withdrawal.md)
 - [locks-22: a thief silenced every later key](locks-22-a-thief-silenced-every-later-key.md)
 - [locks-23: a retraction with two readings](locks-23-a-retraction-with-two-readings.md)
-- [locks-24: a token's forgotten first try (open)](locks-24-a-tokens-forgotten-first-try.md)
+- [locks-24: a token's forgotten first try](locks-24-a-tokens-forgotten-first-try.md)
 - [locks-25: aged floods kept all backlog out of a pool](locks-25-aged-floods-kept-out-all-backlog.md)
+- [locks-26: one controller's withdrawals hold up two others](locks-26-one-controller-holds-up-two-others.md)
 - [observed-1: a liar's answer about its history aborted a node](observed-1-a-liars-history-aborted-a-trend.md)
 - [observed-2: reading a liar's key stopped every write](observed-2-a-liars-key-stopped-writes.md)
 - [observed-3 (outside-7, known-1): a saved write lost to its node's own earlier one](observed-3-a-write-lost-to-its-own-past.md)
@@ -219,17 +255,28 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [observed-22: a liar reordered its streams, and a removal named the wrong write](observed-22-the-same-bytes-by-another-vector.md)
 - [observed-23: a liar that came and went kept a small fleet from all reads](observed-23-a-liar-that-came-and-went.md)
 - [observed-24: adds that had been deleted came back when two branches were joined](observed-24-a-deleted-total-in-two-branches.md)
+- [observed-25: after a start of the whole fleet, reads of observed state waited up to 50 s past `live`](observed-25-slow-reads-after-a-start-of-the-whole-fleet.md)
+- [observed-26: a node on a fast link gave up on an honest witness in seconds](observed-26-a-fast-link-cut-the-wait-short.md)
+- [observed-27: three liars made a node on an empty disk answer with nothing](observed-27-three-liars-vouched-for-an-empty-disk.md)
+- [operator-1: a retraction that a refounding left out, on a turbine with no lockout in its checkpoint](operator-1-a-retraction-left-out-with-its-lockout.md)
+- [operator-2: a node that was put back to before its new key deleted what it had saved](operator-2-put-back-to-before-a-new-key.md)
+- [operator-4: a survivor whose key was replaced while it was down could not adopt a refounding](operator-4-a-survivor-between-two-keys.md)
+- [operator-5: the record's filters left out the stewards' acts](operator-5-the-record-left-out-the-stewards.md)
+- [operator-6: two things that a full disk stopped for good](operator-6-two-ways-to-stay-down-after-a-full-disk.md)
+- [operator-7: a motion that was called refused was granted later](operator-7-a-refused-motion-granted-later.md)
 - [outside-4: a false 409 from an old disk](outside-4-a-false-409-from-an-old-disk.md)
 - [outside-6: an old view given as current](outside-6-an-old-view-given-as-current.md)
 - [outside-8: a saved removal or deletion did nothing after a lost disk](outside-8-a-removal-on-a-lost-disk.md)
 - [outside-9: nodes that lost their disks vouched for each other](outside-9-lost-disks-vouched-for-each-other.md)
 - [outside-11: a deletion brought back a value that had been replaced](outside-11-a-replaced-value-came-back.md)
-- [outside-13: a repeat with its key applies twice after an old or empty disk (open)](outside-13-a-repeat-across-a-lost-disk.md)
+- [outside-13: a repeat with its key applied twice after an old or empty disk](outside-13-a-repeat-across-a-lost-disk.md)
 - [outside-15: too late for what was never ordered](outside-15-too-late-for-what-was-never-ordered.md)
 - [outside-16: a merged retraction forgets its key at a restart](outside-16-a-merged-retraction-forgets-its-key.md)
 - [outside-17: a removed platform's word stands, and it can't take it back](outside-17-a-removed-platforms-word-stands.md)
-- [outside-18: a node is live for a moment though it must upgrade (open)](outside-18-live-though-it-must-upgrade.md)
+- [outside-18: a node was live for a moment though it must upgrade](outside-18-live-though-it-must-upgrade.md)
 - [outside-19: others show a removal on a lost disk before it has taken effect (open)](outside-19-a-removal-shows-late.md)
+- [outside-20: an idempotency key refused or swallowed a retraction](outside-20-a-key-swallowed-a-retraction.md)
+- [outside-21: a repeat that a new disk takes early can replace a later reading (open)](outside-21-a-repeat-replaces-a-later-reading.md)
 - [returns-1: relays multiplied padded hints](returns-1-padded-hints.md)
 - [returns-2: old certificates kept a node away](returns-2-old-certificates-kept-a-node-away.md)
 - [returns-3: a backlog that filled its own uplink](returns-3-a-backlog-that-filled-its-own-uplink.md)
@@ -237,7 +284,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [returns-6: a liar that signed early silenced its relays](returns-6-early-events.md)
 - [returns-7: a liar's wants took 280 MB, for good](returns-7-wants-that-stayed.md)
 - [returns-8: padded words of a roll call filled every link](returns-8-padded-words.md)
-- [returns-9: nodes behind deep queues chase checkpoints (open)](returns-9-chasing-checkpoints.md)
+- [returns-9: nodes behind deep queues chased checkpoints (mostly mended)](returns-9-chasing-checkpoints.md)
 - [returns-10: a change of roster threw away a follower's replay](returns-10-a-change-of-roster-threw-away-a-replay.md)
 - [returns-11: a full backlog takes three minutes on double hops (open)](returns-11-a-full-backlog-on-double-hops.md)
 - [returns-12: slow rounds were called isolation](returns-12-slow-rounds-were-called-isolation.md)
@@ -267,6 +314,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [streams-10: one bit in a log's header lost all its saved writes at an upgrade](streams-10-one-bit-in-a-header.md)
 - [streams-11: after damage, a slow clock had a node delete history that nobody held](streams-11-a-slow-clock-after-damage.md)
 - [streams-12: history stands as the present](streams-12-history-stands-as-the-present.md)
+- [streams-13: an insert into a full set was acknowledged and dropped](streams-13-an-insert-into-a-full-set.md)
 - [votes-1: a mention meant one thing to each half of the fleet](votes-1-a-mention-that-meant-two-things.md)
 - [votes-2: a newcomer's signature spoilt the certificate that admitted it](votes-2-a-newcomer-spoilt-a-certificate.md)
 - [votes-3: a false hint hid a fork, and halted the fleet](votes-3-a-false-hint-hid-a-fork.md)
@@ -275,9 +323,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [votes-6, disks-4: accusations that were carried into a new fleet discredited the honest](votes-6-accusations-carried-into-a-new-fleet.md)
 - [votes-7: expelled members' keys shielded the next forker](votes-7-expelled-keys-shielded-the-next-forker.md)
 - [votes-8: a forker put off its own expulsion](votes-8-a-forker-put-off-its-own-expulsion.md)
-- [votes-9: a fork in padded sums has no proof (open)](votes-9-a-fork-in-padded-sums.md)
+- [votes-9: a fork in padded sums had no proof](votes-9-a-fork-in-padded-sums.md)
 - [votes-10: half of the fleet could not raise its floor](votes-10-floors-that-could-not-meet.md)
-- [votes-11: forks that go unproven (open)](votes-11-forks-that-go-unproven.md)
+- [votes-11: forks that go unproven](votes-11-forks-that-go-unproven.md)
 - [votes-12: liars' attestations crowded out the true ones](votes-12-attestations-crowded-out.md)
 - [votes-13: an answer expanded each of its sums to a whole round](votes-13-an-answer-that-expanded.md)
 - [votes-14: false hints made a node send wants of any length](votes-14-wants-on-a-liars-word.md)
@@ -287,11 +335,5 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [votes-18: every offer of orphans bought a reply](votes-18-replies-to-rumours.md)
 - [votes-19: one liar's replays kept a roll call from ever ending](votes-19-replayed-words.md)
 - [votes-20: two limits that the slow path lacked](votes-20-two-limits-that-the-slow-path-lacked.md)
-- [a3: a passkey signs blind](a3-a-passkey-signs-blind.md)
-- [a5: a liar with a retired key can replace what that key had saved (open)](a5-a-thief-of-a-retired-key.md)
-- [a7: an honest witness's claim is given up after about 15 s (open)](a7-a-claim-that-is-never-made-good.md)
-- [a8: one token pushed out another's idempotency keys](a8-one-token-pushed-out-anothers-keys.md)
-- [a15: a proposal older than a thousand starts (open)](a15-a-proposal-older-than-a-thousand-starts.md)
-- [a20: a greedy token stopped an honest one](a20-a-greedy-token-stopped-an-honest-one.md)
-- [a32: a branch that an island takes late in a cut](a32-a-branch-that-an-island-takes-late.md)
-- [a39: the OPC UA server's RSA leaks timing (open)](a39-rsa-that-leaks-timing.md)
+- [votes-21: a forker of its stream that never fell quiet](votes-21-a-forker-that-never-fell-quiet.md)
+- [votes-22: a story of a fork that had none](votes-22-a-story-of-a-fork-that-had-none.md)

@@ -30,7 +30,7 @@ pub struct Scope {
     /// Those whose signatures held.
     pub signed_by: Vec<String>,
     pub boarding: Option<Boarding>,
-    /// The locked turbines for which a member's leaving counted as a retraction.
+    /// The turbines for which a member's leaving counted as a retraction, or a retraction's further ones.
     pub retracted: Vec<String>,
 }
 

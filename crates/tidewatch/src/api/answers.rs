@@ -255,7 +255,8 @@ pub struct Subject {
     /// The rows of the register that it puts or removes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rows: Option<Rows>,
-    /// The locked turbines for which a removal or an expulsion counted as a retraction.
+    /// The locked turbines for which a removal or an expulsion counted as a retraction, and those
+    /// that a retraction stood for besides `turbine`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retracted: Vec<String>,
     /// The lockout or dispatch that is handed over, or that the stewards override.
