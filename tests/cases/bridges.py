@@ -4,6 +4,7 @@
     unshare -nm sh -c 'ip link set lo up; python3 bridges.py BIN_DIR [CASE...]'
 """
 
+import json
 import shutil
 import signal
 import subprocess
@@ -12,10 +13,11 @@ import time
 from pathlib import Path
 
 import edges
-from edges import ADA, SAM, WORDS, start_opcua, trust_the_refused, until, within
+from edges import ADA, SAM, WORDS, field, start_opcua, trust_the_refused, until, within
 
 CASES = {}
 PLANT = str(Path(__file__).resolve().parents[2] / "examples/plant")
+MAP = ("--map", "scada/shared/=fleet/,scada/=p001/")
 CONTROLLERS = ("--key", "fleet/people/cat.key", "--key", "fleet/people/cy.key")
 
 
@@ -455,6 +457,262 @@ def control_replay_no_broken_connection(site):
 @case
 def control_replay_no_broker_crash(site):
     return replay_story(site, signal.SIGTERM, True)
+
+
+# A NOT isolated that the bridge may miss
+
+
+def is_retracted(site, turbine, after):
+    is_ordered = bool(within(30, lambda: not site.is_safe(turbine, "p002")))
+    return is_ordered, f"{after}, the plant's NOT isolated was {'' if is_ordered else 'not '}ordered. {edges.last_words(site)}"
+
+
+def autosave(site):
+    site.running["broker"].send_signal(signal.SIGUSR1)
+    until("the broker to save", (site.dir / "mosquitto.db").exists)
+
+
+@case
+def bridge_restarts_on_a_full_disk(site):
+    site.found(4, register=True)
+    (disk := site.dir / "disk").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", disk], check=True)
+    try:
+        site.start_broker()
+        site.start_bridge(*WORDS, *MAP, "--notes", disk)
+        until("both jobs", lambda: site.log("bridge").count("subscribed") == 2)
+        site.crew_sent("T043", "C3")
+        site.end("bridge", signal.SIGTERM)
+        subprocess.run(["dd", "if=/dev/zero", f"of={disk}/filler", "bs=4k"], capture_output=True)
+        site.say("T043", None, False)
+        scada(site, "rpm", 11.4)
+        site.spawn("bridge", site.bridge_command, site.bridge_env())
+        holds, said = is_retracted(site, "T043", "with the disk of the notes full")
+        rpm = within(20, lambda: site.value("p001/rpm"))
+        return holds and rpm == 11.4, f"{said}. The reading is {rpm}"
+    finally:
+        subprocess.run(["umount", "-l", disk])
+
+
+def power_cut_story(site, true_is_ordered):
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    lockout = site.crew_sent("T042", "C3")
+    if not true_is_ordered:
+        site.end("bridge")
+    site.say("T042", lockout, True)
+    if true_is_ordered:
+        until("the word", lambda: site.is_safe("T042", "p002"))
+        site.end("bridge")
+    autosave(site)
+    site.say("T042", lockout, False)
+    site.end("broker")
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    retraction = within(30, lambda: site.state("T042")["retraction"])
+    if not retraction or site.is_safe("T042"):
+        return False, f"the broker lost the plant's NOT isolated. The retraction is {retraction}, and safe_to_board is {site.is_safe('T042')}"
+    site.publish("isolated/T042", json.dumps({"lockout": lockout, "isolated": True, "after": retraction}).encode(), "-q", "1", "-r")
+    is_safe = bool(within(30, lambda: site.is_safe("T042")))
+    return is_safe, f"the old word was taken back. After the plant's answer, safe_to_board is {is_safe}"
+
+
+@case
+def false_lost_when_broker_and_bridge_crash(site):
+    return power_cut_story(site, True)
+
+
+@case
+def false_lost_behind_a_true_that_no_bridge_had_heard(site):
+    return power_cut_story(site, False)
+
+
+@case
+def no_while_the_bridge_is_away_and_no_word_stands(site):
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    site.crew_sent("T043", "C3")
+    site.end("bridge")
+    site.publish("isolated/T043", b'{"isolated": false}', "-q", "1")
+    site.start_bridge(*WORDS)
+    return is_retracted(site, "T043", "from the broker's queue")
+
+
+@case
+def disk_hangs(site):
+    lockout = edges.isolated_over_mqtt(site)
+    site.crew_sent("T043", "C4")
+    is_safe = lambda: [(site.is_safe(it, "p002"), site.state(it)["safe_to_board"]) for it in ("T042", "T043")]
+    until("both to be safe", lambda: is_safe() == [(True, True)] * 2)
+    hang = ["-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=300s"]
+    site.spawn("strace", ["strace", "-f", "-o", "/dev/null", *hang, "-p", site.running["p001"].pid])
+    until("strace", lambda: "attached" in site.log("strace"))
+    for turbine in "T042", "T043":
+        site.publish("isolated/T044", b"rubbish", "-q", "1")
+        site.say(turbine, lockout, False)
+        time.sleep(1)
+    holds = within(15, lambda: is_safe() == [(False, False)] * 2)
+    said = f"p001's flushes hang, and its plant said NOT isolated twice. Safe at p002 and on the bridge's topic: {is_safe()}"
+    site.end("strace")
+    return bool(holds), said
+
+
+@case
+def stranger_in_a_cut_and_the_bridge_ends(site):
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    cut(site)
+    (site.dir / "more").mkdir()
+    (site.dir / "more/turbines.csv").write_text("name,latitude,longitude,platform,needs_isolation\nT050,54.3,6.5,p001,false\n")
+    site.must("register", "change", "--register", "more", *CONTROLLERS, node="p002")
+    site.must("lockout", "T050", *SAM, node="p002")
+    site.must("dispatch", "T050", "C3", *SAM, node="p002")
+    site.say("T050", None, False)
+    until("p001 to know of the cut", lambda: site.get("/v1/status")["state"] != "live")
+    time.sleep(5)
+    site.end("bridge")
+    heal()
+    site.await_live("p001")
+    return is_retracted(site, "T050", "for a turbine that was added in a cut")
+
+
+# A crashed broker's queue, with numbers that skip or come round
+
+
+def scada(site, topic, *payloads, flags=()):
+    lines = "".join(json.dumps(it) + "\n" for it in payloads)
+    site.mosquitto("mosquitto_pub", f"scada/{topic}", "-q", "1", "-l", *flags, payload=lines.encode())
+
+
+def mark(site, number):
+    """Waits for the bridge to have saved all that came before. A full queue may drop a mark."""
+    until("a mark", lambda: scada(site, "mark", number) or within(5, lambda: site.value("p001/mark") == number), 200)
+
+
+def timed(value):
+    return {"value": value, "timestamp": int(time.time() * 1000), "quality": "good"}
+
+
+def winds(site, count):
+    for at in range(0, count, 5000):
+        scada(site, "wind", *map(timed, range(at, min(at + 5000, count))))
+
+
+def old_queue_story(site, before=0, behind=lambda: None, later=0, queue_max=0):
+    site.found(1)
+    site.start_broker(queue_max)
+    site.start_bridge(*MAP)
+    mark(site, 0.5)
+    site.end("bridge")
+    time.sleep(1)
+    winds(site, before)
+    scada(site, "rpm", timed(0))
+    scada(site, "alarms", {"remove": "GAS"})
+    behind()
+    autosave(site)
+    time.sleep(3)
+    site.start_bridge(*MAP)
+    winds(site, later)
+    mark(site, 1)
+    scada(site, "rpm", timed(11.4))
+    scada(site, "alarms", {"insert": "GAS"})
+    mark(site, 2)
+    site.end("broker")
+    site.start_broker(queue_max)
+    mark(site, 3)
+    now = site.value("p001/rpm"), site.value("p001/alarms")
+    return now == (11.4, ["GAS"]), f"11.4 rpm and the alarm GAS were saved last. After the broker's crash the node shows {now}"
+
+
+@case
+def replay_after_a_message_expired(site):
+    expiry = "-V", "5", "-D", "publish", "message-expiry-interval", "2"
+    return old_queue_story(site, behind=lambda: scada(site, "heartbeat", 1, flags=expiry))
+
+
+@case
+def replay_after_the_queue_overflowed(site):
+    return old_queue_story(site, behind=lambda: winds(site, 1400), queue_max=1000)
+
+
+@case
+def replay_after_the_numbers_came_round(site):
+    return old_queue_story(site, before=2000, later=64500)
+
+
+@case
+def doubt_writes_back_over_another_node(site):
+    site.found(4)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    site.end("bridge")
+    time.sleep(1)
+    scada(site, "shared/limit", 100)
+    autosave(site)
+    site.start_bridge(*MAP)
+    scada(site, "shared/limit", 80)
+    until("80", lambda: reading(site, "fleet/limit", "p002")["value"] == 80)
+    cut(site)
+    assert site.call("POST", "/v1/observed", {"updates": [{"key": "fleet/limit", "set": 0}]}, node="p002")[0] == 200
+    time.sleep(3)
+    site.end("broker")
+    site.start_broker()
+    mark(site, 1)
+    heal()
+    until("the cut to end", lambda: reading(site, "p001/mark", "p002")["value"] == 1)
+    limit = reading(site, "fleet/limit", "p002")["value"]
+    return limit == 0, f"p002 wrote 0 last, and shows {limit}"
+
+
+# Sparkplug
+
+
+def birth(site, levels, seq, name, value):
+    site.publish(f"spBv1.0/wind/{levels}", field(2, field(1, name) + field(4, 3) + field(10, value)) + field(3, seq))
+
+
+@case
+def death_after_the_node_restarted_in_a_cut(site):
+    site.found(4)
+    site.start_broker()
+    site.start_bridge("--sparkplug", "wind")
+    shown = lambda: [(it["value"], it["quality"]) for it in site.get("/v1/observed?stale=true&prefix=p001/wind/")["values"]]
+    until("p001 to catch up", lambda: site.get("/v1/status")["observed_caught_up"])
+    time.sleep(3)
+    birth(site, "NBIRTH/gw", 0, b"rpm", 7)
+    until("the reading", shown)
+    cut(site)
+    site.end("p001")
+    site.start("p001")
+    site.publish("spBv1.0/wind/NDEATH/gw", field(3, 1))
+    return bool(within(30, lambda: shown() == [(7, "stale")])), f"the edge node died, and p001 shows {shown()}"
+
+
+def folder_story(site, metric):
+    site.found(1)
+    site.start_broker()
+    site.start_bridge("--sparkplug", "wind")
+    shown = lambda: sorted((it["value"], it["quality"]) for it in site.get("/v1/observed?prefix=p001/wind/")["values"])
+    birth(site, "NBIRTH/gw", 0, b"Gearbox/Temp", 140)
+    birth(site, "DBIRTH/gw/Gearbox", 1, metric, 21)
+    until("the device", lambda: (21, "good") in shown())
+    born = shown()
+    site.publish("spBv1.0/wind/DDEATH/gw/Gearbox", field(3, 2))
+    until("its death", lambda: (21, "stale") in shown())
+    return (140, "good") in born and (140, "good") in shown(), f"the edge node is at 140. With its device the node has {born}, and then {shown()}"
+
+
+@case
+def sparkplug_metrics_share_a_key(site):
+    return folder_story(site, b"Temp")
+
+
+@case
+def sparkplug_device_marks_its_edges_metric(site):
+    return folder_story(site, b"Oil")
 
 
 # Others

@@ -2,18 +2,18 @@
 //!
 //! A mark is the last value, written again. A node that has not caught up may be on an old disk, and
 //! to write its values back would put them over later ones. So marks wait for it, but for those of
-//! values that were written meanwhile.
+//! values that this process wrote.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use super::RETRY;
+use super::{RETRY, check_texts};
 use crate::api::{Quality, Update};
 
 #[derive(Default)]
 pub struct Gone {
     prefixes: BTreeSet<String>,
-    /// The last value of each key that was written while a mark waited, and has not gone since.
+    /// The last value of each key that was written, and has not gone since.
     written: BTreeMap<String, Update>,
     next_try: Option<Instant>,
     /// If others write under the same prefixes, the keys that may be marked.
@@ -37,7 +37,7 @@ impl Gone {
     }
 
     pub fn note(&mut self, update: &Update) {
-        if !self.is_empty() {
+        if check_texts(update).is_ok() {
             self.written.insert(update.key.clone(), update.clone());
         }
     }
@@ -53,10 +53,9 @@ impl Gone {
         };
         let mut marks =
             BTreeMap::from_iter(read.concat().into_iter().map(|it| (it.key.clone(), it)));
-        let written = std::mem::take(&mut self.written);
         self.prefixes.clear();
         let is_own = |key: &String| self.own.as_ref().is_none_or(|own| own.contains(key));
-        marks.retain(|key, _| is_own(key) && !written.contains_key(key));
+        marks.retain(|key, _| is_own(key) && !self.written.contains_key(key));
         marks.into_values().collect()
     }
 }

@@ -8,13 +8,16 @@
 //! A plant that can't be heard may be saying "not isolated", so its silence takes back the word that
 //! stands. It does so once: an operator who has made sure may then give the word in its place.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde_json::{Value, json};
 use tidewatch_fleet::Hash;
 
-use super::{Backoff, View, Watch};
+use super::{Backoff, LOOK_EVERY, View, Watch};
 use crate::api::{Lockout, OrderPage, Outcome, Record};
 use crate::cli::print::segment;
 use crate::client::{Client, ClientError};
@@ -23,6 +26,10 @@ use crate::client::{Client, ClientError};
 const OWN_MAX: usize = 16;
 /// The statuses that blame the turbine that a retraction names.
 const NOT_OURS: [u16; 4] = [400, 404, 409, 422];
+/// A node may have been cut off, or be about to learn of the turbine. By the last of so many refusals
+/// it knows that.
+const REFUSALS_MAX: u32 = 20;
+const REFUSED_WAIT: Duration = Duration::from_secs(2);
 
 /// What a plant has said of a turbine.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,8 +43,15 @@ pub struct IsolationWord {
     turbine: String,
     watch: Watch,
     heard: Option<Word>,
-    /// The plant has said "not isolated", and the node has yet to save that.
+    /// What was heard had waited in a broker, which may have lost what came after it.
+    is_old: bool,
+    /// The plant has said "not isolated", and the node has yet to be asked to save that.
     owes_retraction: bool,
+    /// The node's answers to come, by whether they are to "isolated". Its disk may hang, and the plant
+    /// must be heard meanwhile.
+    answers: BTreeMap<bool, Receiver<Result<Record, ClientError>>>,
+    /// How often a stranger's retraction has been refused, and when last.
+    refused: Option<(u32, Instant)>,
     is_silent: bool,
     /// The plant has fallen silent, and the node has yet to show whether anyone's word stood.
     is_in_doubt: bool,
@@ -54,7 +68,10 @@ impl IsolationWord {
             turbine: turbine.into(),
             watch: watch.clone(),
             heard: None,
+            is_old: false,
             owes_retraction: false,
+            answers: BTreeMap::new(),
+            refused: None,
             is_silent: false,
             is_in_doubt: false,
             awaited: Vec::new(),
@@ -63,16 +80,30 @@ impl IsolationWord {
         }
     }
 
+    /// For a plant whose "not isolated" may have been lost before the bridge started.
+    pub fn in_doubt(self) -> IsolationWord {
+        IsolationWord { is_in_doubt: true, ..self }
+    }
+
     /// Says whether it is a change. A plant that goes on saying "not isolated" has said it once.
     pub fn hear(&mut self, word: Word) -> bool {
         let is_change = self.heard.replace(word) != Some(word);
-        self.owes_retraction |= is_change && word == Word::NotIsolated;
-        self.is_silent = false;
+        if is_change && word == Word::NotIsolated {
+            (self.owes_retraction, self.refused) = (true, None);
+            self.watch.owe_retraction(&self.turbine);
+        }
+        (self.is_silent, self.is_old) = (false, false);
         is_change
     }
 
+    /// What was last heard may not be the plant's last word. If it is "isolated", that is taken back in
+    /// place of being passed on, so that the plant is asked again.
+    pub fn doubt_what_was_heard(&mut self) {
+        self.is_old = true;
+    }
+
     pub fn owes_retraction(&self) -> bool {
-        self.owes_retraction
+        self.owes_retraction || self.answers.contains_key(&false)
     }
 
     /// The plant is listened to, and has said nothing that counts.
@@ -119,12 +150,19 @@ impl IsolationWord {
 
     /// For a turbine that is not known to be this platform's. Fails if the node knows it not to be.
     pub fn give_as_a_stranger(&mut self, node: &Client) -> Result<()> {
+        if self.refused.is_some_and(|(_, at)| at.elapsed() < REFUSED_WAIT) {
+            return Ok(());
+        }
         let Err(error) = self.retract_if_owed(node) else { return Ok(()) };
         match error.downcast_ref() {
             Some(ClientError::Problem(problem)) if NOT_OURS.contains(&problem.status) => {
-                self.owes_retraction = false;
-                self.watch.settle_retraction(&self.turbine);
-                return Err(error);
+                let refusals = self.refused.map_or(1, |(earlier, _)| earlier + 1);
+                self.refused = Some((refusals, Instant::now()));
+                if refusals >= REFUSALS_MAX {
+                    self.owes_retraction = false;
+                    self.watch.settle_retraction(&self.turbine);
+                    return Err(error);
+                }
             }
             _ => self.backoff.tell(error.context(self.turbine.clone())),
         }
@@ -133,7 +171,8 @@ impl IsolationWord {
 
     fn try_to_give(&mut self, node: &Client, view: Option<&View>) -> Result<()> {
         self.retract_if_owed(node)?;
-        let Some(view) = view else { return Ok(()) };
+        self.take_answer(true, Duration::ZERO)?;
+        let Some(view) = view.filter(|_| self.answers.is_empty()) else { return Ok(()) };
         self.follow(node, view)?;
         if self.is_in_doubt {
             let stands = view.lockout_on(&self.turbine).is_some_and(|live| {
@@ -158,7 +197,11 @@ impl IsolationWord {
                     && view.is_current()
                     && !self.owes_retraction =>
             {
-                self.propose(node, json!({"isolated": true, "lockout": lockout, "after": after}))?;
+                let word = json!({"isolated": true, "lockout": lockout, "after": after});
+                match self.is_old {
+                    true => self.owes_retraction = true,
+                    false => self.propose(node, word)?,
+                }
             }
             _ => {}
         }
@@ -166,20 +209,36 @@ impl IsolationWord {
     }
 
     fn retract_if_owed(&mut self, node: &Client) -> Result<()> {
-        if self.owes_retraction {
+        self.take_answer(false, Duration::ZERO)?;
+        if self.owes_retraction && !self.answers.contains_key(&false) {
             self.watch.owe_retraction(&self.turbine);
+            (self.owes_retraction, self.is_in_doubt) = (false, false);
             self.propose(node, json!({"isolated": false}))?;
-            self.owes_retraction = false;
-            self.watch.settle_retraction(&self.turbine);
         }
         Ok(())
     }
 
     fn propose(&mut self, node: &Client, word: Value) -> Result<()> {
-        let (turbine, isolated) = (&self.turbine, word["isolated"] == true);
-        let record: Record =
-            node.post(&format!("/v1/turbines/{}/isolation", segment(turbine)), &word)?;
-        tracing::info!(turbine, isolated, "proposed the plant's word");
+        let path = format!("/v1/turbines/{}/isolation", segment(&self.turbine));
+        let (node, isolated) = (node.clone(), word["isolated"] == true);
+        let (sender, answer) = mpsc::channel();
+        thread::spawn(move || _ = sender.send(node.post(&path, &word)));
+        self.answers.insert(isolated, answer);
+        self.take_answer(isolated, LOOK_EVERY)
+    }
+
+    fn take_answer(&mut self, isolated: bool, patience: Duration) -> Result<()> {
+        let answer = match self.answers.get(&isolated).map(|it| it.recv_timeout(patience)) {
+            None | Some(Err(RecvTimeoutError::Timeout)) => return Ok(()),
+            Some(answer) => answer.expect("its thread always answers"),
+        };
+        self.answers.remove(&isolated);
+        self.owes_retraction |= !isolated && answer.is_err();
+        let record = answer?;
+        tracing::info!(turbine = self.turbine, isolated, "proposed the plant's word");
+        if !isolated && !self.owes_retraction {
+            self.watch.settle_retraction(&self.turbine);
+        }
         if !self.own.contains(&record.id) {
             self.own.push_front(record.id);
             self.own.truncate(OWN_MAX);

@@ -37,6 +37,7 @@ impl Overflow {
             for (key, texts) in &sets {
                 texts.iter().for_each(|text| overflow.insert(key, text));
             }
+            overflow.is_flushed = true;
         }
         overflow.flush()?;
         Ok(overflow)

@@ -12,8 +12,8 @@ use tidewatch_observed::{Value, WriteError};
 
 use super::aside::Aside;
 use super::gone::Gone;
-use super::{Backoff, Overflow, RETRY};
-use crate::api::{Kind, Problem, Quality, Reading, Readings, Saved, Scalar, Status, Update};
+use super::{Backoff, LOOK_EVERY, Overflow, RETRY};
+use crate::api::{Kind, Problem, Quality, Reading, Readings, Scalar, Status, Update};
 use crate::client::{Client, ClientError};
 
 /// The statuses that blame the update itself. Any other, such as a revoked token's or a full
@@ -199,7 +199,9 @@ impl Writer {
                 Change::Update(update) => {
                     let stale_after_s = update.source_time.and(self.stale_after_s);
                     let update = Update { stale_after_s, ..update };
-                    self.gone().note(&update);
+                    if matches!(self.when_full, WhenFull::SetAside(_)) {
+                        self.gone().note(&update);
+                    }
                     dropped += self.add(&mut batch, update);
                 }
                 Change::Gone(prefix) => {
@@ -207,10 +209,11 @@ impl Writer {
                     let unsaved = self.aside().map_or(Vec::new(), |it| it.as_stale(&prefix));
                     let mut written = self.gone().add(prefix);
                     written.retain(|it| !self.is_aside(it));
-                    for update in written.into_iter().chain(unsaved) {
-                        dropped += self.add(&mut batch, update);
-                    }
+                    dropped += unsaved.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
                     dropped += self.mark(&mut batch);
+                    // Otherwise the node's own values serve, since a key may have been deleted.
+                    written.retain(|_| self.owes_marks());
+                    dropped += written.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
                 }
                 Change::Down(key) => {
                     dropped += self.save(&std::mem::take(&mut batch).updates);
@@ -229,7 +232,7 @@ impl Writer {
         dropped += self.save(&batch.updates);
         self.look_for_room();
         self.overflow().into_iter().for_each(|mut overflow| self.tend(&mut overflow));
-        self.count(dropped, |count| self.giving_up().post(&[count]).map_err(Unsaved::why));
+        self.count(dropped);
     }
 
     /// Adds the marks that are due. Returns how many updates were dropped.
@@ -245,26 +248,26 @@ impl Writer {
         dropped + marks.into_iter().map(|it| self.add(batch, it)).sum::<i64>()
     }
 
-    /// Logs what was dropped and tries once to count it, for a caller that must not wait for room
-    /// on the node's disk.
+    /// Logs what was dropped, for a caller that must not wait for the node's disk. It is left to
+    /// [`Writer::count_for_ever`].
     pub fn note_dropped(&self, dropped: &[(&str, String)]) {
-        if !dropped.is_empty() {
-            self.count(dropped.iter().map(|(source, why)| log_drop(source, why)).sum(), |count| {
-                match self.node.post::<Saved>("/v1/observed", &json!({"updates": [count]})) {
-                    Err(ClientError::Problem(problem)) => Err(problem.to_string()),
-                    // With no answer it may have been saved, and is not counted twice.
-                    _ => Ok(()),
-                }
-            });
+        let dropped = dropped.iter().map(|(source, why)| log_drop(source, why)).sum();
+        self.uncounted.fetch_add(dropped, Ordering::Relaxed);
+    }
+
+    pub fn count_for_ever(&self) -> ! {
+        loop {
+            thread::sleep(LOOK_EVERY);
+            self.count(0);
         }
     }
 
     /// What the node refuses to count goes with the next count.
-    fn count(&self, dropped: i64, post: impl FnOnce(Update) -> Result<(), String>) {
+    fn count(&self, dropped: i64) {
         let due = dropped + self.uncounted.swap(0, Ordering::Relaxed);
         let count = Update { key: self.dropped_key.clone(), add: Some(due), ..Update::default() };
         if due > 0
-            && let Err(why) = post(count)
+            && let Err(why) = self.giving_up().post(&[count]).map_err(Unsaved::why)
         {
             self.uncounted.fetch_add(due, Ordering::Relaxed);
             if dropped > 0 {

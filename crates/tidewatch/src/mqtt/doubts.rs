@@ -2,6 +2,8 @@
 //!
 //! Nothing tells the two apart, so it takes nothing back. A reading goes into the history, and the
 //! later value stands, with the quality `uncertain`. An alarm may be raised by it, and is not cleared.
+//!
+//! Another node may have a later value of a shared key, so no reading of one is written at all.
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -30,6 +32,9 @@ impl Doubts {
             return Vec::new();
         }
         let key = &update.key;
+        if update.set.is_some() && is_shared(key) {
+            return vec![drop_shared(key)];
+        }
         while !self.before.contains_key(key) {
             if let Some(mut values) = writer.read_latest("key", key) {
                 self.before.insert(key.clone(), values.pop());
@@ -66,6 +71,19 @@ impl Doubts {
         });
         [update].into_iter().chain(later).map(at_best_uncertain).map(Change::Update).collect()
     }
+}
+
+/// A null writes the last value again.
+pub fn weigh_null(key: String) -> Change {
+    if is_shared(&key) { drop_shared(&key) } else { Change::Down(key) }
+}
+
+fn is_shared(key: &str) -> bool {
+    key.starts_with("fleet/")
+}
+
+fn drop_shared(key: &str) -> Change {
+    Change::dropped(key, "it may be old, and another node may have written since")
 }
 
 fn at_best_uncertain(update: Update) -> Update {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::broker::{Broker, Delivery, Message, OnDisconnect};
-use super::doubts::Doubts;
+use super::doubts::{Doubts, weigh_null};
 use super::mapping::{self, Mapping};
 use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
@@ -75,6 +75,7 @@ fn changes(
 ) -> Vec<Change> {
     let (topic, payload) = (&message.topic, message.payload());
     let down = payload.as_ref().map_or(Vec::new(), |it| mapping::down(map, topic, it));
+    let null = if doubts.is_some() { weigh_null } else { Change::Down };
     let mut changes = match (payload.and_then(|it| mapping::updates(map, topic, it)), doubts) {
         (Ok(updates), None) => updates.into_iter().map(Change::Update).collect(),
         (Ok(updates), Some(doubts)) => {
@@ -83,7 +84,7 @@ fn changes(
         (Err(why), _) if down.is_empty() => vec![Change::dropped(topic, why)],
         (Err(_), _) => Vec::new(),
     };
-    changes.extend(down.into_iter().map(Change::Down));
+    changes.extend(down.into_iter().map(null));
     changes
 }
 

@@ -156,8 +156,8 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     turbines.iter().try_for_each(|turbine| topic(turbine).map(drop))?;
     let may_grow = args.turbine.is_empty() && !turbines.is_empty();
     let ours = &Ours::new(turbines, may_grow);
-    let dropped_key = format!("{name}/mqtt/malformed");
-    let writer = &Writer::new(node, dropped_key, args.stale_after);
+    let writer = || Writer::new(node, format!("{name}/mqtt/malformed"), args.stale_after);
+    let (writer, counter) = (&writer(), &writer());
 
     thread::scope(|threads| {
         if !args.map.is_empty() {
@@ -196,7 +196,8 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         }
         if let Some(prefix) = &args.isolation {
             let mut isolations = Isolations::of(ours, watch);
-            let run = move || isolations.follow(writer, broker, prefix);
+            let run = move || isolations.follow(counter, broker, prefix);
+            threads.spawn(|| counter.count_for_ever());
             threads.spawn(|| for_ever("bringing word of isolation", run));
         }
     });

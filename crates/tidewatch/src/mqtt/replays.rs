@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use tidewatch_fleet::Hash;
 
-use super::broker::Message;
+use super::broker::{IN_FLIGHT_MAX, Message};
 use crate::files;
 
 /// Mosquitto writes its queue down every half hour. This is that long at 580 a second, in 8 MB.
@@ -42,6 +42,8 @@ pub struct Saved {
     /// Oldest first. Each ends in its message's number.
     prints: VecDeque<u64>,
     last_id: u16,
+    /// How many of the latest have each had the next number.
+    run: usize,
     place: Place,
     /// This connection has brought all that the broker had queued.
     is_past_queue: bool,
@@ -170,6 +172,12 @@ impl Saved {
         self.is_past_queue = true;
     }
 
+    /// Whether this may be the last message that was saved, and not one that merely had its number
+    /// before the count came round.
+    fn may_end_at(&self, at: usize) -> bool {
+        self.prints.back().is_some_and(|&last| last == self.prints[at] || last >> 16 == 0)
+    }
+
     /// Unless it is old, it must be dealt with before the next connection is made.
     pub fn judge(&mut self, message: &Message) -> Verdict {
         if message.id == 0 {
@@ -179,7 +187,8 @@ impl Saved {
         let mut prints = self.prints.iter();
         let found = match self.place {
             // One that follows the last to be saved was lost on its way, whatever it is like.
-            _ if follows => None,
+            Place::Start if follows => None,
+            Place::Replaying(at) if follows && message.is_resent && self.may_end_at(at) => None,
             _ if self.is_past_queue && !message.is_resent => None,
             Place::Start => prints.rposition(|it| *it == print),
             Place::Replaying(at) => {
@@ -194,8 +203,10 @@ impl Saved {
             }
             return if self.has_doubts { Verdict::InDoubt } else { Verdict::Old };
         }
-        // Numbers tell messages apart only if the broker counts upwards.
-        if self.place == Place::News && !follows {
+        // Numbers tell messages apart only if the broker counts upwards. It may skip any number of them,
+        // for messages that expired or found its queue full.
+        let rises = message.id.wrapping_sub(self.last_id).cast_signed() > 0;
+        if self.place == Place::News && !rises && self.run <= IN_FLIGHT_MAX {
             self.prints.clear();
             self.notes.iter_mut().for_each(|notes| notes.held = None);
         }
@@ -207,6 +218,7 @@ impl Saved {
             self.prints.pop_front();
         }
         self.prints.push_back(print);
+        self.run = if follows { self.run + 1 } else { 0 };
         (self.place, self.last_id, self.has_doubts) = (Place::News, message.id, false);
         Verdict::New
     }
@@ -298,6 +310,19 @@ mod tests {
         let all: Vec<_> = (1..=u16::MAX).map(|id| format!("{id}:{}", id % 3)).collect();
         connection(saved, &all.join(" "));
         assert_eq!(connection(saved, "1:1' 2:2'"), "1:1' 2:2'");
+    }
+
+    #[test]
+    fn a_queue_is_known_again_though_numbers_were_skipped_or_have_come_round() {
+        let sent = |ids: std::ops::Range<u32>, mark: &str| {
+            Vec::from_iter(ids.map(|n| format!("{}:{n}{mark}", n % 65535 + 1))).join(" ")
+        };
+        for (queued, later) in [(0..3, 4..6), (0..1000, 50_000..50_002), (0..9, 9..65_540)] {
+            let saved = &mut Saved::default();
+            connection(saved, &format!("{} {}", sent(queued.clone(), ""), sent(later, "")));
+            assert_eq!(connection(saved, &sent(queued.clone(), "'")), "");
+            assert_eq!(connection(saved, &sent(queued.clone(), "")), sent(queued, "?"));
+        }
     }
 
     #[test]

@@ -87,6 +87,10 @@ impl Ours {
         Ours { names: Mutex::new(names.into()), may_grow }
     }
 
+    fn names(&self) -> Vec<String> {
+        self.names.lock().expect("no holder panics").clone()
+    }
+
     fn has(&self, turbine: &str) -> bool {
         self.names.lock().expect("no holder panics").iter().any(|it| is_same_name(it, turbine))
     }
@@ -114,13 +118,15 @@ impl<'a> Isolations<'a> {
 
     fn word_on(&mut self, turbine: &str) -> (&String, &mut IsolationWord) {
         if !self.words.keys().any(|it| is_same_name(it, turbine)) {
-            self.words.insert(turbine.into(), IsolationWord::on(turbine, self.watch));
+            // Nothing tells what the broker has been through while the bridge was away.
+            self.words.insert(turbine.into(), IsolationWord::on(turbine, self.watch).in_doubt());
         }
         self.words.iter_mut().find(|(it, _)| is_same_name(it, turbine)).expect("it was put there")
     }
 
     /// Proposes what is due, by the view that `view` gives for each turbine.
     fn give<'v>(&mut self, writer: &Writer, view: impl Fn(&String) -> Option<&'v View>) {
+        self.ours.names().iter().for_each(|turbine| _ = self.word_on(turbine));
         let mut dropped = Vec::new();
         for (turbine, word) in &mut self.words {
             if self.ours.has(turbine) {
@@ -135,15 +141,14 @@ impl<'a> Isolations<'a> {
     /// A broker that is lost may have taken a retraction with it.
     pub fn follow(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
         let failure = self.listen(writer, broker, prefix);
-        let names = self.ours.names.lock().expect("no holder panics").clone();
-        names.iter().for_each(|turbine| self.word_on(turbine).1.lose_plant());
+        self.ours.names().iter().for_each(|turbine| self.word_on(turbine).1.lose_plant());
         let view = self.watch.view();
         self.give(writer, |_| view.as_deref());
         failure
     }
 
     /// The broker's queue brings the retractions that were made while the bridge was away, and keeps
-    /// each until the node has saved it. An old `true` in it is overtaken, here or in the order.
+    /// each until the node has saved it. A `true` from before this connection is never passed on.
     fn listen(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
         let session = broker.connect("isolation", OnDisconnect::Queue)?;
         self.words.values_mut().for_each(IsolationWord::forget);
@@ -153,7 +158,8 @@ impl<'a> Isolations<'a> {
             let messages = session.messages(LOOK_EVERY)?;
             let (mut changed, mut dropped) = (BTreeSet::new(), Vec::new());
             for message in &messages {
-                if let Err(why) = self.hear(message, prefix, &mut changed) {
+                let is_old = message.is_retained || subscribed.is_none();
+                if let Err(why) = self.hear(message, is_old, prefix, &mut changed) {
                     dropped.push((message.topic.as_str(), format!("{why:#}")));
                 }
             }
@@ -182,6 +188,7 @@ impl<'a> Isolations<'a> {
     fn hear(
         &mut self,
         message: &Message,
+        is_old: bool,
         prefix: &str,
         changed: &mut BTreeSet<String>,
     ) -> Result<()> {
@@ -195,6 +202,9 @@ impl<'a> Isolations<'a> {
         let said = word_in(message);
         if word.hear(*said.as_ref().unwrap_or(&Word::NotIsolated)) {
             changed.insert(turbine.clone());
+        }
+        if is_old {
+            word.doubt_what_was_heard();
         }
         said.map(drop).context("it is taken for NOT isolated")
     }

@@ -461,6 +461,7 @@ fn only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout() {
         });
     };
     let bridge = plant.bridge_for(&work);
+    bridge.prints("subscribed");
     plant.lock_out("T1");
     let id = &eventually("the lockout", || {
         plant.retained("state/T1").get("lockout").filter(|id| id.is_string()).cloned()
@@ -511,6 +512,7 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
     let isolated =
         |after: &Value| json!({"lockout": id, "isolated": true, "after": after}).to_string();
     let mut bridge = plant.bridge_for(&work);
+    bridge.prints("subscribed");
     let (mut named, mut dropped) = (Value::Null, 0);
     for plant_says in [None, Some(r#"{"lockout": null, "isolated": false}"#), Some("rubbish")] {
         say(&isolated(&named));

@@ -52,6 +52,11 @@ impl Metrics {
         self.declared.len()
     }
 
+    pub fn has_any_under(&self, folder: &str) -> bool {
+        let mut from = self.declared.range(folder.to_owned()..);
+        from.next().is_some_and(|(name, _)| name.starts_with(folder))
+    }
+
     fn take(&mut self, payload: &Payload, is_birth: bool, changes: &mut Vec<Change>) -> bool {
         let (time, overwritten) = (payload.timestamp, BTreeMap::new());
         let mut pass = Pass { is_birth, time, changes, all_declared: true, overwritten };

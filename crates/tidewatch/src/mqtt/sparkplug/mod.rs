@@ -48,6 +48,17 @@ struct Edge {
     last_asked: Option<Instant>,
 }
 
+impl Edge {
+    /// A device's name may be that of a folder of the edge node's own metrics. None has a `+` in it.
+    fn folder_of(&self, device: &str) -> String {
+        let mut folder = format!("{device}/");
+        while self.born.get(&None).is_some_and(|own| own.has_any_under(&folder)) {
+            folder.insert(device.len(), '+');
+        }
+        folder
+    }
+}
+
 impl Group {
     pub fn new(node: &str, id: &str) -> Group {
         let (topics, keys) = (format!("{NAMESPACE}/{id}/"), format!("{node}/{id}/"));
@@ -94,14 +105,14 @@ impl Group {
             _ => bail!("that is no Sparkplug topic"),
         };
         let payload = Payload::decode(payload)?;
-        let keys =
-            format!("{}{name}/{}", self.keys, device.map_or(String::new(), |it| format!("{it}/")));
+        let keys = format!("{}{name}/", self.keys);
         if kind.ends_with("BIRTH") {
             let known = self.edges.values().flat_map(|edge| edge.born.values()).map(Metrics::len);
             let all = known.sum::<usize>() + payload.metrics.len();
             ensure!(all <= METRICS_MAX, "the group would have over {METRICS_MAX} metrics");
         }
         let (edge, device) = (self.edge(name)?, device.map(String::from));
+        let keys = keys + &device.as_ref().map_or(String::new(), |it| edge.folder_of(it));
         let mut changes = Vec::new();
         match kind {
             "NDEATH" => {
