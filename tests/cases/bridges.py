@@ -691,6 +691,34 @@ def death_after_the_node_restarted_in_a_cut(site):
     return bool(within(30, lambda: shown() == [(7, "stale")])), f"the edge node died, and p001 shows {shown()}"
 
 
+@case
+def backup_written_back_while_the_holder_is_away(site):
+    site.found(7)
+    key, far = "p001/wind/gateway/T042/RotSpd", list(site.nodes)[2:]
+    site.start_broker()
+    site.start_bridge("--sparkplug", "wind")
+    site.spawn("turbine", [sys.executable, PLANT + "/edge_node.py", *site.broker_at])
+    until("a reading", lambda: all(reading(site, key, it)["value"] == 11.4 for it in site.nodes))
+    back_up(site)
+    for name in far:
+        cut(site, name)
+    tell(site, "turbine", "14.5")
+    until("14.5", lambda: reading(site, key, "p002")["value"] == 14.5)
+    time.sleep(3)
+    for name in "bridge", "turbine", "p001":
+        site.end(name)
+    site.end("p002", signal.SIGTERM)
+    restore(site)
+    heal()
+    site.start("p001")
+    site.start_bridge("--sparkplug", "wind")
+    until("the mark", lambda: reading(site, key, "p003")["quality"] == "stale", 120)
+    site.start("p002")
+    site.await_live("p002")
+    shown = lambda: {(it["value"], it["quality"]) for it in (reading(site, key, name) for name in site.nodes)}
+    return bool(within(40, lambda: shown() == {(14.5, "stale")})), f"14.5 was the last reading, and only p002 held it. The nodes show {shown()}"
+
+
 def folder_story(site, metric):
     site.found(1)
     site.start_broker()

@@ -20,7 +20,7 @@ use tidewatch_fleet::{Hash, MemberId, StartId};
 
 use crate::state::cell::{Body, Cell, Side};
 use crate::state::dictionary::SHARED;
-use crate::state::source::Source;
+use crate::state::source::{Quality, Source};
 use crate::state::tag::Dot;
 use crate::state::vector::{KeyId, Place, STARTS_MAX, VersionVector};
 use crate::update::{Action, Update};
@@ -149,6 +149,17 @@ impl Precedence {
     }
 }
 
+/// A stale reading stands for the last of a source that has gone. If a lost branch has one that was
+/// measured later, it is that one which is stale.
+fn move_mark(own: &mut Body, lost: &Body) {
+    if let (Body::Register(value, source), Body::Register(last, measured)) = (own, lost)
+        && source.quality == Some(Quality::Stale)
+        && source.time.is_some_and(|time| Some(time) < measured.time)
+    {
+        (*value, source.time) = (last.clone(), measured.time);
+    }
+}
+
 /// What was written on this disk since some lost branch.
 pub struct Since<'a> {
     intents: &'a BTreeMap<Digest, (u64, StartId)>,
@@ -193,6 +204,13 @@ impl Since<'_> {
             let taken = self.takes(key, &lost);
             lost.without(|dot| taken.contains(&dot))
         });
+        let mut ours = ours;
+        if let (Some(own), Some(lost)) = (&mut ours.0, &lost)
+            && self.wrote(own)
+            && !ours.1.covers(lost.dot.place)
+        {
+            move_mark(&mut own.body, &lost.body);
+        }
         let Some(later) = ours.0.as_ref().filter(|it| self.wrote(it)) else {
             return Cell::join(me, ours, (lost, knows));
         };

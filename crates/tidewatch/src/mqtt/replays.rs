@@ -259,6 +259,8 @@ mod tests {
     fn what_a_crashed_broker_sends_again_is_not_saved_and_the_same_words_said_anew_are() {
         let saved = &mut Saved::default();
         connection(saved, "1:off 2:on 3:off 4:on");
+        let unsure = &mut Saved { prints: saved.prints.clone(), last_id: 4, ..Saved::default() };
+        assert_eq!(connection(unsure, "1:off' 2:on' 3:off 4:on"), "3:off? 4:on?");
         assert_eq!(connection(saved, "1:off' 2:on' | 3:off 4:on"), "3:off 4:on");
         assert_eq!(connection(saved, "4:on' 5:off' 6:on"), "5:off' 6:on");
     }
@@ -275,6 +277,8 @@ mod tests {
         };
         life("1:off 2:on", true);
         life("3:off 4:on", true);
+        let unsure = &mut Saved::open(&dir.path().join("saved"));
+        assert_eq!(connection(unsure, "1:off' 2:on' 3:off"), "3:off?");
         assert_eq!(life("1:off' 2:on' | 3:off", false), "3:off");
         assert_eq!(life("1:off' 2:on' 3:off'", true), "3:off'");
     }
