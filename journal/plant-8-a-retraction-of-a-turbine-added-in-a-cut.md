@@ -9,3 +9,5 @@
 **Tests.** The case `stranger_in_a_cut_and_the_bridge_ends`, and `a_platform_that_is_cut_off_sends_a_retraction_of_a_turbine_that_it_has_not_heard_of`.
 
 **Cost.** A `false` on a mistyped topic is asked twenty times, and is counted as malformed 40 s late.
+
+**What is left.** Until the node has noticed the cut, it still refuses. An operator is told that nothing was proposed, and must ask again.

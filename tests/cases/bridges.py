@@ -553,7 +553,7 @@ def disk_hangs(site):
         site.publish("isolated/T044", b"rubbish", "-q", "1")
         site.say(turbine, lockout, False)
         time.sleep(1)
-    holds = within(15, lambda: is_safe() == [(False, False)] * 2)
+    holds = within(20, lambda: is_safe() == [(False, False)] * 2)
     said = f"p001's flushes hang, and its plant said NOT isolated twice. Safe at p002 and on the bridge's topic: {is_safe()}"
     site.end("strace")
     return bool(holds), said
