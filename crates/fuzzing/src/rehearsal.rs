@@ -13,7 +13,7 @@ use tidewatch_fleet::{
     Claim, Crypto, Equivocation, Genesis, Hash, MemberId, Now, PublicKey, Purpose, Signature,
     SignedClaim, Timestamp, codec, trial,
 };
-use tidewatch_ledger::{Decision, Entry, Origin, Proof, Proposal, Refounding, Request};
+use tidewatch_ledger::{Decision, Entry, KeyHash, Origin, Proof, Proposal, Refounding, Request};
 use tidewatch_node::archive::Archive;
 use tidewatch_node::wire::Message;
 use tidewatch_node::{
@@ -247,7 +247,7 @@ pub fn updates(step: u32) -> Vec<Update> {
 }
 
 pub fn liars_proposal(origin: Origin, made: Timestamp, request: &Request) -> Proposal {
-    let fields = (Origin { author: LIAR, ..origin }, made, request, BLANK);
+    let fields = (Origin { author: LIAR, ..origin }, made, None::<KeyHash>, request, BLANK);
     codec::decode(&codec::encode(&fields)).expect("this is a proposal's shape")
 }
 
