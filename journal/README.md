@@ -144,6 +144,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [clients-6: a new message was taken for a replay](clients-6-a-new-message-taken-for-a-replay.md)
 - [clients-7: two OPC UA variables shared a key](clients-7-two-variables-shared-a-key.md)
 - [clients-8: the OPC UA bridge took a removal for its own retraction](clients-8-a-removal-taken-for-the-bridges-retraction.md)
+- [clients-9: another person's request under a used idempotency key was told "final"](clients-9-anothers-request-under-a-used-key.md)
 - [clients-10: a command said REFUSED of a request that was still open](clients-10-refused-and-still-open.md)
 - [clients-11: a bookmark stopped retractions](clients-11-a-bookmark-stopped-retractions.md)
 - [clients-12: a null left its value good](clients-12-a-null-left-its-value-good.md)
@@ -161,7 +162,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [core-2: after a new key and a restart, a reading got back its retired key's unit](core-2-a-former-keys-unit-came-back.md)
 - [core-3: entries that were agreed before they were made](core-3-agreed-before-it-was-made.md)
 - [core-4: a saved lockout vanished after 32 starts of its author](core-4-a-lockout-lost-to-thirty-two-starts.md)
+- [core-5: an old volume that came back replaced newer saved writes](core-5-an-old-volume-comes-back.md)
 - [core-6 (operator-3): after a backup was copied over a node's folder, history gave updates twice](core-6-a-log-put-back-beside-later-segments.md)
+- [core-7: a unit or an age limit that had been taken away came back from a backup](core-7-a-unit-comes-back-from-a-backup.md)
 - [core-8: an admitted member on an empty disk took no lockout](core-8-an-admitted-member-took-no-lockout.md)
 - [core-9: the API took one reading away from a retraction](core-9-a-retraction-lost-a-reading.md)
 - [core-10: a retraction by the id of a lockout that had ended was refused](core-10-a-retraction-by-an-ended-id.md)
@@ -264,6 +267,12 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [operator-5: the record's filters left out the stewards' acts](operator-5-the-record-left-out-the-stewards.md)
 - [operator-6: two things that a full disk stopped for good](operator-6-two-ways-to-stay-down-after-a-full-disk.md)
 - [operator-7: a motion that was called refused was granted later](operator-7-a-refused-motion-granted-later.md)
+- [operator-8: `refound draft` could not read a busy fleet's checkpoint](operator-8-a-checkpoint-too-large-to-read.md)
+- [operator-9: a refounding proposed again a request that had lost](operator-9-a-request-that-had-lost-was-made-again.md)
+- [operator-10: a turbine lost its platform to the spelling of a column](operator-10-a-column-that-was-ignored.md)
+- [operator-11: an old key's last writes waited for a turn](operator-11-an-old-keys-last-writes-waited.md)
+- [operator-12: a motion that was too large was drafted and signed](operator-12-a-motion-too-large-to-propose.md)
+- [operator-13: `adopt` stopped halfway if `data/` was a mount point](operator-13-data-on-a-volume-of-its-own.md)
 - [outside-4: a false 409 from an old disk](outside-4-a-false-409-from-an-old-disk.md)
 - [outside-6: an old view given as current](outside-6-an-old-view-given-as-current.md)
 - [outside-8: a saved removal or deletion did nothing after a lost disk](outside-8-a-removal-on-a-lost-disk.md)
@@ -274,9 +283,10 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [outside-16: a merged retraction forgets its key at a restart](outside-16-a-merged-retraction-forgets-its-key.md)
 - [outside-17: a removed platform's word stands, and it can't take it back](outside-17-a-removed-platforms-word-stands.md)
 - [outside-18: a node was live for a moment though it must upgrade](outside-18-live-though-it-must-upgrade.md)
-- [outside-19: others show a removal on a lost disk before it has taken effect (open)](outside-19-a-removal-shows-late.md)
+- [outside-19: others showed a removal on a lost disk before it had taken effect](outside-19-a-removal-shows-late.md)
 - [outside-20: an idempotency key refused or swallowed a retraction](outside-20-a-key-swallowed-a-retraction.md)
 - [outside-21: a repeat that a new disk takes early can replace a later reading (open)](outside-21-a-repeat-replaces-a-later-reading.md)
+- [outside-22: a removal under a new key shows beside the element, until the old key's last updates come (open)](outside-22-a-removal-across-a-new-key.md)
 - [returns-1: relays multiplied padded hints](returns-1-padded-hints.md)
 - [returns-2: old certificates kept a node away](returns-2-old-certificates-kept-a-node-away.md)
 - [returns-3: a backlog that filled its own uplink](returns-3-a-backlog-that-filled-its-own-uplink.md)
