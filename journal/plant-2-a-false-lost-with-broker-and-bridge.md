@@ -12,4 +12,4 @@ Its fixer found a second way, by reading: where the old `true` had never been or
 **Cost.** After each restart of the bridge the plant or an operator must give the word again, and `not_isolated` is raised if people are aboard.
 
 **What is left.** A turbine that needs no isolation, and has had no word, has none to take back. A first `false` for it that a broker loses is made up for only if the plant says it again.
-To retract there too would leave every such turbine unsafe after each restart, with no plant that ever answers.
+To retract there too would leave every such turbine unsafe after each restart, with no plant that ever answers. The case `first_false_lost_when_broker_and_bridge_crash` is expected to fail.

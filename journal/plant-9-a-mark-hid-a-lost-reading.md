@@ -13,3 +13,4 @@ When the holder was back, the whole fleet showed the backup's reading. A tester 
 **Cost.** In this one case a source time decides which value stands.
 
 **What is left.** The older value still stands, as stale, if either reading has no source time, if the source's clock was put back between them, or if the lost branch can't be joined, as under a former key.
+The case `backup_with_no_source_time_written_back` is expected to fail. To mend it, a mark would have to say which write it marks.

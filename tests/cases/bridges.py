@@ -529,6 +529,21 @@ def false_lost_behind_a_true_that_no_bridge_had_heard(site):
 
 
 @case
+def first_false_lost_when_broker_and_bridge_crash(site):
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    site.crew_sent("T043", "C3")
+    site.end("bridge")
+    autosave(site)
+    site.say("T043", None, False)
+    site.end("broker")
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    return is_retracted(site, "T043", "for a turbine that needs no isolation")
+
+
+@case
 def no_while_the_bridge_is_away_and_no_word_stands(site):
     site.found(4, register=True)
     site.start_broker()
@@ -670,8 +685,9 @@ def doubt_writes_back_over_another_node(site):
 # Sparkplug
 
 
-def birth(site, levels, seq, name, value):
-    site.publish(f"spBv1.0/wind/{levels}", field(2, field(1, name) + field(4, 3) + field(10, value)) + field(3, seq))
+def birth(site, levels, seq, name, value, is_timed=False):
+    now = field(1, int(time.time() * 1000)) if is_timed else b""
+    site.publish(f"spBv1.0/wind/{levels}", now + field(2, field(1, name) + field(4, 3) + field(10, value)) + field(3, seq))
 
 
 @case
@@ -691,21 +707,21 @@ def death_after_the_node_restarted_in_a_cut(site):
     return bool(within(30, lambda: shown() == [(7, "stale")])), f"the edge node died, and p001 shows {shown()}"
 
 
-@case
-def backup_written_back_while_the_holder_is_away(site):
+def holder_story(site, is_timed):
     site.found(7)
     key, far = "p001/wind/gateway/T042/RotSpd", list(site.nodes)[2:]
     site.start_broker()
     site.start_bridge("--sparkplug", "wind")
-    site.spawn("turbine", [sys.executable, PLANT + "/edge_node.py", *site.broker_at])
-    until("a reading", lambda: all(reading(site, key, it)["value"] == 11.4 for it in site.nodes))
+    say = lambda value: birth(site, "NBIRTH/gateway", 0, b"T042/RotSpd", value, is_timed)
+    say(11)
+    until("a reading", lambda: all(reading(site, key, it)["value"] == 11 for it in site.nodes))
     back_up(site)
     for name in far:
         cut(site, name)
-    tell(site, "turbine", "14.5")
-    until("14.5", lambda: reading(site, key, "p002")["value"] == 14.5)
+    say(14)
+    until("14", lambda: reading(site, key, "p002")["value"] == 14)
     time.sleep(3)
-    for name in "bridge", "turbine", "p001":
+    for name in "bridge", "p001":
         site.end(name)
     site.end("p002", signal.SIGTERM)
     restore(site)
@@ -716,7 +732,17 @@ def backup_written_back_while_the_holder_is_away(site):
     site.start("p002")
     site.await_live("p002")
     shown = lambda: {(it["value"], it["quality"]) for it in (reading(site, key, name) for name in site.nodes)}
-    return bool(within(40, lambda: shown() == {(14.5, "stale")})), f"14.5 was the last reading, and only p002 held it. The nodes show {shown()}"
+    return bool(within(40, lambda: shown() == {(14, "stale")})), f"14 was the last reading, and only p002 held it. The nodes show {shown()}"
+
+
+@case
+def backup_written_back_while_the_holder_is_away(site):
+    return holder_story(site, True)
+
+
+@case
+def backup_with_no_source_time_written_back(site):
+    return holder_story(site, False)
 
 
 def folder_story(site, metric):
