@@ -43,6 +43,12 @@ pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
 /// Only its owner can read it. It never replaces a file: a secret may be the only copy.
 pub fn create_secret(path: &Path, text: &str) -> Result<()> {
     fill(File::options().write(true).create_new(true).mode(0o600), path, text)
+        .inspect_err(|error| {
+            // What a full disk left of it would be in the way of the next try.
+            if error.kind() == io::ErrorKind::StorageFull {
+                let _ = fs::remove_file(path);
+            }
+        })
         .and_then(|()| flush_folder_of(path))
         .with_context(|| format!("can't write {}", path.display()))
 }

@@ -93,8 +93,12 @@ fn rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it() -> Outc
     crews.work(&mut fleet, seconds(50))?;
     let is_held_up = Arc::new(AtomicBool::new(true));
     let is_lost = is_held_up.clone();
+    let (note, floors) = mpsc::channel();
     lose(&mut fleet, 0, move |message| match message {
         Message::Answer(_, Answer::Entries(_) | Answer::Piece(_)) => is_lost.load(Relaxed),
+        Message::Answer(_, Answer::Certificate(it, _)) => {
+            note.send(tidewatch_order::floor_below(it.checkpoint.height.round)).is_err()
+        }
         _ => false,
     });
     let (tell, asked) = mpsc::channel();
@@ -119,6 +123,7 @@ fn rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it() -> Outc
     let asked: Vec<_> = asked.try_iter().collect();
     // The floor is always fetched, since what is pushed lacks its parents' digest.
     let floor = *asked.iter().min().expect("it has a floor");
+    assert!(floor < first || floors.try_iter().any(|it| it == floor), "{floor} is no floor");
     assert!(asked.iter().all(|&round| round < first || round == floor), "{first}: {asked:?}");
     Ok(())
 }

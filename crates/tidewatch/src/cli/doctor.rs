@@ -82,6 +82,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
 fn files(folder: &Folder) -> Result<Finding> {
     let (genesis, key) = (folder.genesis()?, folder.key()?.public());
     genesis.check_possession()?;
+    folder.chain(&genesis)?;
     let fleet = format!("fleet {} ({})", genesis.name, print::short(genesis.fleet()));
     Ok(Sound(match genesis.members.iter().find(|member| member.key == key) {
         Some(member) => format!("{} of {fleet}", member.name),

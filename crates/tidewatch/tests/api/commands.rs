@@ -117,6 +117,8 @@ fn the_doctor_names_what_is_wrong() {
     let key = fleet.folder(0).join("node.key");
     fs::set_permissions(key, fs::Permissions::from_mode(0o644)).unwrap();
     assert!(matches!(&failures(&fleet)[..], [only] if only.contains("chmod 600")));
+    fs::write(fleet.folder(0).join("successions.json"), "[{").unwrap();
+    assert!(failures(&fleet).iter().any(|line| line.contains("successions.json")));
 }
 
 #[test]
