@@ -8,6 +8,9 @@
 //! by the first run that brings it, or else by a gap at the first snapshot that takes it in. The
 //! next segment's opening is such a snapshot, so what damage or a missing segment took is a gap too.
 //!
+//! A bookmark says which places have been given, since its segment may expire before the next page.
+//! If they are too many to say and it does, what came before the next segment is a gap with no ends.
+//!
 //! Updates are sought by their author's clock, which may have jumped either way. So no segment is
 //! passed over by its own date, but only when the snapshots around it show that its updates all lie
 //! outside the span: each says its time, and how far its author's clock had gone back by then.
@@ -31,6 +34,8 @@ use crate::update::Action;
 pub const PAGE_BYTES_MAX: usize = 16 << 10;
 /// A gap in more streams is given as several, so that each fits a page and a bookmark.
 pub(crate) const GAP_STREAMS_MAX: usize = 32;
+/// A bookmark must fit a URL, at about 25 characters for each stream.
+const BOOKMARK_STREAMS_MAX: usize = 128;
 /// Bounds the work of one page, which may therefore be empty and yet not the last.
 const PAGE_SEGMENTS_MAX: usize = 8;
 /// For one segment of a copy, about a second. What is left of it after that is a gap.
@@ -48,6 +53,8 @@ pub struct Query {
     /// beginning, and one that `through` lacks is not wanted.
     pub after: Option<Vec<Place>>,
     pub through: Option<Vec<Place>>,
+    /// Batches within the gap, each with how many of its updates have been given already.
+    pub begun: Vec<(Place, u32)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -57,22 +64,52 @@ pub enum Item {
         time: Timestamp,
         action: Action,
     },
-    /// Some updates may be missing here. This query would find them on their author.
+    /// Some updates may be missing here. This query would find them on their author. But one with
+    /// no ends would also find some that have been given, and must not be asked.
     Gap(Query),
 }
 
 /// Where a page ended, on the node that made it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
-    /// The segment's name, and how many of its items have been given.
+    /// The segment's name, and how many of its items have been given beside `given`.
     segment: Timestamp,
     items: u32,
+    given: Vec<Given>,
+    /// More has been given than `given` says.
+    has_overflowed: bool,
+    /// Such a bookmark's segment has expired, so nobody knows how much of this one's opening is news.
+    is_adrift: bool,
     /// Nothing is kept from before this segment, so what it opens with is a gap.
     first: bool,
     /// Only the gaps at the end of history are left, and `items` counts those.
     is_ending: bool,
     /// An earlier segment that reached further than those after it open, as when a log is put back.
     ahead: Option<Timestamp>,
+}
+
+/// An author's stream up to a place, and so many updates of the batch after that.
+type Given = (MemberId, Place, u32);
+
+impl Bookmark {
+    pub fn is_bounded(&self) -> bool {
+        self.given.len() <= BOOKMARK_STREAMS_MAX
+    }
+
+    /// Where `scan` has come to, which began here and has offered so many `items`.
+    fn after(self, scan: &Scan, items: u32) -> Bookmark {
+        let given = Vec::from_iter(scan.given().take(BOOKMARK_STREAMS_MAX + 1));
+        if self.is_adrift || given.len() > BOOKMARK_STREAMS_MAX {
+            return Bookmark { items, has_overflowed: true, ..self };
+        }
+        Bookmark { items: 0, given, has_overflowed: false, is_ending: false, ..self }
+    }
+
+    /// The same at the beginning of a later segment.
+    fn before(self, segment: Timestamp, first: bool) -> Bookmark {
+        let is_adrift = first && self.has_overflowed;
+        Bookmark { segment, items: 0, is_adrift, first, is_ending: false, ..self }
+    }
 }
 
 /// A gap is always its page's last item, so that it can be filled before the next page is read.
@@ -116,26 +153,21 @@ fn page_within(
         return Page { items: asked.into_iter().collect(), next: None };
     }
     let mut shelf = Shelf::new(query, segments, read);
-    let mut at = bookmark.map_or(0, |it| segments.partition_point(|&name| name < it.segment));
-    let mut pager = Pager { page: Page::default(), room_bytes: bytes_max, skip: 0, given: 0 };
-    let mut ahead = bookmark.and_then(|it| it.ahead);
+    let mut here = bookmark.unwrap_or(Bookmark { first: true, ..Bookmark::default() });
+    let mut at = segments.partition_point(|&name| name < here.segment);
+    let mut pager = Pager { room_bytes: bytes_max, ..Pager::default() };
     for turn in 0.. {
         let Some(&segment) = segments.get(at) else { break };
-        // If retention has taken the bookmarked segment, the next one is now the first.
-        let resumed = bookmark.filter(|bookmark| bookmark.segment == segment);
-        let mut here = resumed.unwrap_or(Bookmark {
-            segment,
-            items: 0,
-            first: at == 0,
-            is_ending: false,
-            ahead,
-        });
+        if segment != here.segment {
+            // If retention has taken the bookmarked segment, the next one is now the first.
+            here = here.before(segment, turn == 0);
+        }
         if turn == PAGE_SEGMENTS_MAX {
             return Page { next: Some(here), ..pager.page };
         }
         let this = shelf.get(at);
         let following = (at + 1 < segments.len() && !here.is_ending).then(|| shelf.get(at + 1));
-        let mut scan = Scan::new(query, trust);
+        let (mut scan, mut ahead) = (Scan::new(query, trust, &here.given), here.ahead);
         ahead.take_if(|&mut name| !shelf.recall_ahead(name, &this, &mut scan));
         if !here.first {
             shelf.recall_twins(at, &this, &mut scan);
@@ -143,8 +175,10 @@ fn page_within(
         }
         pager.begin(if here.is_ending { u32::MAX } else { here.items });
         for (position, record) in this.records.iter().enumerate() {
+            pager.is_adrift = here.is_adrift && position < this.opening.end;
             scan.take(record, here.first || position >= this.opening.end, &mut pager);
         }
+        pager.is_adrift = false;
         match &following {
             Some(next) => {
                 next.opening().iter().for_each(|it| scan.check(it, &mut pager));
@@ -158,24 +192,29 @@ fn page_within(
                 scan.finish(&mut pager);
             }
         }
+        here = here.after(&scan, pager.given);
         if pager.is_full() {
-            return Page { next: Some(Bookmark { items: pager.given, ..here }), ..pager.page };
+            return Page { next: Some(here), ..pager.page };
         }
         if following.is_none() {
             break;
         }
+        here.ahead = ahead;
         at = shelf.next_of_interest(at + 1);
     }
     pager.page
 }
 
 /// A page in the making. It is offered all of a segment's items, from the first.
+#[derive(Default)]
 struct Pager {
     page: Page,
     room_bytes: usize,
     /// How many of them earlier pages had, and how many have been offered.
     skip: u32,
     given: u32,
+    /// Gaps are given with no ends.
+    is_adrift: bool,
 }
 
 impl Pager {
@@ -210,6 +249,7 @@ impl Query {
     /// Whether it names no more streams than a gap does.
     pub fn is_bounded(&self) -> bool {
         [&self.after, &self.through].into_iter().flatten().all(|it| it.len() <= GAP_STREAMS_MAX)
+            && self.begun.len() <= GAP_STREAMS_MAX
     }
 
     /// What it wants of a stream's batches that come `after` one sequence and go `through` another.

@@ -154,7 +154,15 @@ mod tests {
 
     fn gap(from: u64, to: u64) -> Item {
         let (from, to) = (Timestamp(from), Timestamp(to));
-        Item::Gap(Query { key: "k".into(), author: None, from, to, after: None, through: None })
+        Item::Gap(Query {
+            key: "k".into(),
+            author: None,
+            from,
+            to,
+            after: None,
+            through: None,
+            begun: Vec::new(),
+        })
     }
 
     fn buckets<const N: usize>(items: [Item; N]) -> Vec<Bucket> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidewatch_fleet::{MemberId, StartId, Timestamp};
 
 use super::stand::{Bounds, Stand};
-use super::{GAP_STREAMS_MAX, Item, Pager, Query};
+use super::{GAP_STREAMS_MAX, Given, Item, Pager, Query};
 use crate::record::{self, Record};
 use crate::state::batch::{Batch, Garbage, Op, Step};
 use crate::state::cell::Body;
@@ -29,6 +29,8 @@ struct Author {
     holding: Holding,
     /// What has been given, as updates or as a gap.
     accounted: Reach,
+    /// How many updates have been given of batches that are not yet accounted for.
+    begun: BTreeMap<Place, u32>,
     /// What records have named that could not be read.
     owed: Reach,
 }
@@ -41,8 +43,30 @@ pub struct Scan<'a> {
 }
 
 impl<'a> Scan<'a> {
-    pub fn new(query: &'a Query, (owner, effort): (Owner<'a>, Effort)) -> Scan<'a> {
-        Scan { query, owner, effort, authors: BTreeMap::new() }
+    pub fn new(
+        query: &'a Query,
+        (owner, effort): (Owner<'a>, Effort),
+        given: &[Given],
+    ) -> Scan<'a> {
+        let mut authors = BTreeMap::<_, Author>::new();
+        if let Some(id) = query.author {
+            authors.entry(id).or_default().begun.extend(query.begun.iter().copied());
+        }
+        for &(id, place, updates) in given {
+            let author = authors.entry(id).or_default();
+            author.accounted.extend(&[place]);
+            author.begun.extend((updates > 0).then_some((following(place), updates)));
+        }
+        Scan { query, owner, effort, authors }
+    }
+
+    /// For a later scan to go on from.
+    pub(super) fn given(&self) -> impl Iterator<Item = Given> {
+        self.accounted().filter_map(|(id, place)| {
+            let updates = self.authors[&id].begun.get(&following(place)).copied();
+            let is_wanted = self.query.within(place.start, 0, place.sequence).is_some();
+            (is_wanted || updates.is_some()).then_some((id, place, updates.unwrap_or(0)))
+        })
     }
 
     /// For a record of an earlier segment.
@@ -100,6 +124,9 @@ impl<'a> Scan<'a> {
                 author.give_gaps(query, id, (query.from, query.to), &places(&record), pager)
             }
         }
+        if pager.is_full() {
+            return;
+        }
         author.accounted.extend(&places(&record));
         if let Some(snapshot) = snapshot {
             author.holding.admit(&snapshot, None);
@@ -108,7 +135,7 @@ impl<'a> Scan<'a> {
 
     /// After the last segment: what damage has taken from its end, and what was asked for by its
     /// place and never came.
-    pub(super) fn finish(mut self, pager: &mut Pager) {
+    pub(super) fn finish(&mut self, pager: &mut Pager) {
         let query = self.query;
         if let Some((author, through)) = query.author.zip(query.through.as_ref()) {
             self.authors.entry(author).or_default().owed.extend(through);
@@ -117,11 +144,12 @@ impl<'a> Scan<'a> {
     }
 
     /// Gaps for the records that could not be read, of authors that no later snapshot speaks for.
-    pub(super) fn give_owed(&self, is_last: impl Fn(MemberId) -> bool, pager: &mut Pager) {
+    pub(super) fn give_owed(&mut self, is_last: impl Fn(MemberId) -> bool, pager: &mut Pager) {
         let query = self.query;
-        for (&id, author) in self.authors.iter().filter(|(id, _)| is_last(**id)) {
+        for (&id, author) in self.authors.iter_mut().filter(|(id, _)| is_last(**id)) {
             let owed = author.owed.0.iter().map(|(&start, &sequence)| Place { start, sequence });
-            author.give_gaps(query, id, (query.from, query.to), &Vec::from_iter(owed), pager);
+            let owed = Vec::from_iter(owed);
+            author.give_gaps(query, id, (query.from, query.to), &owed, pager);
         }
     }
 }
@@ -155,7 +183,7 @@ impl Author {
 
     /// For those of the batches up to `places` that are wanted and not yet accounted for.
     fn give_gaps(
-        &self,
+        &mut self,
         query: &Query,
         author: MemberId,
         (from, to): (Timestamp, Timestamp),
@@ -168,15 +196,21 @@ impl Author {
             Some((Place { start, sequence: after }, Place { start, sequence: through }))
         });
         for ends in Vec::from_iter(ends).chunks(GAP_STREAMS_MAX) {
-            let (after, through) = ends.iter().copied().unzip();
+            if pager.is_full() {
+                return;
+            }
+            let (after, through): (Vec<_>, Vec<_>) = ends.iter().copied().unzip();
+            self.accounted.extend(&through);
+            let begun = after.iter().filter_map(|&it| self.begun.remove_entry(&following(it)));
+            let begun = begun.collect();
             let (key, author) = (query.key.clone(), Some(author));
-            let (after, through) = (Some(after), Some(through));
-            pager.offer(Item::Gap(Query { key, author, from, to, after, through }));
+            let (after, through) = (!pager.is_adrift).then_some((after, through)).unzip();
+            pager.offer(Item::Gap(Query { key, author, from, to, after, through, begun }));
         }
     }
 
     /// Those of a run's updates that are wanted and not yet accounted for. It led to `snapshot`.
-    fn give_updates(&self, query: &Query, run: &Run, snapshot: &Snapshot, pager: &mut Pager) {
+    fn give_updates(&mut self, query: &Query, run: &Run, snapshot: &Snapshot, pager: &mut Pager) {
         let (Some(key), Some(base), Some((after, through))) = (
             snapshot.contribution.keys.slot(&query.key),
             self.holding.base_of(run),
@@ -191,6 +225,8 @@ impl Author {
             (time, sequence) = (batch.time(time), sequence + 1);
             let is_wanted =
                 (query.from..=query.to).contains(&time) && sequence > after && sequence <= through;
+            let (place, mut updates) = (Place { start: run.start, sequence }, 0);
+            let given = self.begun.get(&place).copied().unwrap_or(0);
             for step in batch.steps {
                 if let Step::Apply(slot, op) = step
                     && slot == key
@@ -198,8 +234,16 @@ impl Author {
                     && let Some(action) = action(op, time, &mut described)
                     && is_wanted
                 {
-                    pager.offer(Item::Update { author: run.author, time, action });
+                    updates += 1;
+                    if updates > given {
+                        pager.offer(Item::Update { author: run.author, time, action });
+                    }
                 }
+            }
+            if pager.is_full() {
+                self.accounted.extend(&[Place { sequence: sequence - 1, ..place }]);
+                self.begun.insert(place, updates);
+                return;
             }
         }
     }
@@ -220,6 +264,10 @@ impl Reach {
             *reached = place.sequence.max(*reached);
         }
     }
+}
+
+fn following(place: Place) -> Place {
+    Place { sequence: place.sequence.saturating_add(1), ..place }
 }
 
 /// How far a record says that its author had come.

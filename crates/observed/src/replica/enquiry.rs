@@ -144,6 +144,7 @@ impl Replica {
         // A question that comes round a loop in the routes finds itself here, and ends.
         if busy
             || !question.query.is_bounded()
+            || question.bookmark.as_ref().is_some_and(|it| !it.is_bounded())
             || open.contains_key(&question.id)
             || question.query.key.len() > KEY_BYTES_MAX
         {

@@ -18,12 +18,12 @@ use super::*;
 
 fn all_of(key: &str) -> Query {
     let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
-    Query { key: key.into(), author: None, from, to, after: None, through: None }
+    Query { key: key.into(), author: None, from, to, after: None, through: None, begun: Vec::new() }
 }
 
 fn items(mut page: impl FnMut(Option<Bookmark>) -> Page) -> Vec<Item> {
     let first = page(None);
-    let pages = std::iter::successors(Some(first), |last| Some(page(Some(last.next?))));
+    let pages = std::iter::successors(Some(first), |last| Some(page(Some(last.next.clone()?))));
     pages.flat_map(|page| page.items).collect()
 }
 
@@ -432,6 +432,60 @@ fn a_log_that_is_put_back_beside_later_segments_gives_no_update_twice() {
         };
         let found = local(&network, 1, &all_of("p001/n")).into_iter().flat_map(fill);
         assert_eq!(Vec::from_iter(found.map(|it| value(&it))), Vec::from_iter(1..=added));
+    }
+}
+
+/// Member 0 adds each number from 1, in so many starts and batches of a size. Member 1 lets its oldest
+/// segment go after some of its `pages`, and member 0 fills the gaps that have ends.
+fn read_as_segments_expire(starts: i64, size: i64, pages: &[usize]) -> (Vec<i64>, usize) {
+    let (mut network, mut numbers) = (Network::ring(2, &[1]), 1..);
+    for start in 0..starts {
+        network.restart(0);
+        network.run(3.0);
+        for _ in 0..8000 / starts / size {
+            let batch = numbers.by_ref().take(size as usize).map(|it| add("p001/n", it));
+            network.write(0, &Vec::from_iter(batch));
+            network.run(1.0);
+        }
+        if start >= starts - 3 {
+            network.uptime += record::SEGMENT_AGE_MAX * 2;
+            network.write(1, &[set("p002/r", start)]);
+        }
+    }
+    network.run(5.0);
+    let (mut disk, mut turns) = (network.nodes[1].disk.clone(), 0..);
+    disk.history.pop_first();
+    let found = items(|bookmark| {
+        if pages.contains(&turns.next().unwrap()) {
+            disk.history.pop_first();
+        }
+        disk.page(&all_of("p001/n"), bookmark)
+    });
+    let found = found.into_iter().flat_map(|item| match item {
+        Item::Gap(gap) if gap.through.is_some() => local(&network, 0, &gap),
+        item => vec![item],
+    });
+    let (gaps, updates): (Vec<_>, _) = found.partition(|it| matches!(it, Item::Gap(_)));
+    (updates.iter().map(value).collect(), gaps.len())
+}
+
+#[test]
+fn a_segment_that_expires_between_two_pages_is_filled_from_where_the_first_ended() {
+    for (starts, size) in [(4, 500), (4, 2000), (40, 100)] {
+        for pages in [&[1][..], &[2], &[3], &[1, 2], &[2, 4], &[1, 2, 3]] {
+            let (found, gaps) = read_as_segments_expire(starts, size, pages);
+            let (story, count) = ((starts, size, pages), found.len());
+            assert!(found.into_iter().eq(1..=8000) && gaps == 0, "{count} of 8000 in {story:?}");
+        }
+    }
+}
+
+#[test]
+fn a_segment_that_expires_under_a_bookmark_of_too_many_streams_leaves_a_gap_and_no_repeat() {
+    for page in 1..9 {
+        let (found, gaps) = read_as_segments_expire(200, 40, &[page]);
+        assert!(found.is_sorted_by(|a, b| a < b), "a repeat after page {page}");
+        assert!(found.len() == 8000 || gaps > 0, "no gap after page {page}");
     }
 }
 

@@ -444,7 +444,7 @@ impl Network {
             match output {
                 Output::Saved(receipt) => node.saved = node.saved.max(Some(receipt)),
                 Output::Question(question) => {
-                    let page = node.disk.page(&question.query, question.bookmark);
+                    let page = node.disk.page(&question.query, question.bookmark.clone());
                     node.replica.answer(&question, &page);
                 }
                 Output::Disk(chore) => node.flushing.push(chore),

@@ -540,12 +540,20 @@ fn control_a_key_keeps_its_unit_and_its_age_limit_through_a_restart() {
 
 fn all_of(key: &str) -> Query {
     let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
-    Query { key: key.into(), author: Some(id(0)), from, to, after: None, through: None }
+    Query {
+        key: key.into(),
+        author: Some(id(0)),
+        from,
+        to,
+        after: None,
+        through: None,
+        begun: Vec::new(),
+    }
 }
 
 fn items(mut page: impl FnMut(Option<Bookmark>) -> Page) -> Vec<Item> {
     let first = page(None);
-    let pages = std::iter::successors(Some(first), |last| Some(page(Some(last.next?))));
+    let pages = std::iter::successors(Some(first), |last| Some(page(Some(last.next.clone()?))));
     pages.flat_map(|page| page.items).collect()
 }
 

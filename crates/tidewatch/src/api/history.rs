@@ -92,7 +92,9 @@ impl Filling {
     /// The next page of it. Any gaps in that are final. The author is waited for `until` then.
     pub async fn step(&mut self, api: &Api, until: Option<Instant>) -> Result<Vec<Item>, Problem> {
         if let Some((gap, bookmark)) = self.of_copies.take() {
-            if until.is_some_and(|until| Instant::now() >= until + COPIES_MAX) {
+            if gap.through.is_none()
+                || until.is_some_and(|until| Instant::now() >= until + COPIES_MAX)
+            {
                 return Ok(vec![Item::Gap(gap)]);
             }
             let page = read_copies(api, gap.clone(), bookmark).await?;
@@ -100,7 +102,11 @@ impl Filling {
             return Ok(page.items);
         }
         let Some((gap, bookmark)) = self.of_author.take() else { return Ok(Vec::new()) };
-        let Some(Page { mut items, next }) = ask_author(api, gap.clone(), bookmark, until).await?
+        if gap.through.is_none() {
+            return Ok(vec![Item::Gap(gap)]);
+        }
+        let Some(Page { mut items, next }) =
+            ask_author(api, gap.clone(), bookmark.clone(), until).await?
         else {
             // If the author has given a part, the copies would give that again.
             return Ok(match bookmark {
@@ -150,7 +156,7 @@ pub async fn history(
             false => position.gap.step(&api, None).await?,
             true => {
                 let Page { mut items, next } =
-                    read(&api, query.clone(), position.here, PAGE_BYTES_MAX).await?;
+                    read(&api, query.clone(), position.here.take(), PAGE_BYTES_MAX).await?;
                 position.here = next;
                 if let Some(Item::Gap(gap)) = items.pop_if(|item| matches!(item, Item::Gap(_))) {
                     position.gap = Filling::of(gap);
@@ -185,7 +191,18 @@ pub(super) async fn query(
     let author = author.or((owner != "fleet").then_some(owner));
     let author =
         author.map(|name| roster.by_name(name).ok_or_else(|| unknown(name))).transpose()?;
-    Ok((history::Query { key: key.into(), author, from, to, after: None, through: None }, roster))
+    Ok((
+        history::Query {
+            key: key.into(),
+            author,
+            from,
+            to,
+            after: None,
+            through: None,
+            begun: Vec::new(),
+        },
+        roster,
+    ))
 }
 
 impl History {
@@ -308,7 +325,9 @@ pub async fn answer_questions(api: Api) -> Result<(), Problem> {
         };
         let began = Instant::now();
         let query = history::Query { author: Some(question.author), ..question.query.clone() };
-        let Ok(page) = read(&api, query, question.bookmark, PAGE_BYTES_MAX).await else { continue };
+        let Ok(page) = read(&api, query, question.bookmark.clone(), PAGE_BYTES_MAX).await else {
+            continue;
+        };
         api.node.telemetry().with(move |replica, _, _| replica.answer(&question, &page)).await?;
         sleep(began.elapsed() * REST_SHARE).await;
     }

@@ -49,10 +49,18 @@ fn twenty_days_by(data: &Path, clock: impl Fn(u32) -> Timestamp) -> Segments {
 /// The amounts added, with -1 for a gap.
 fn history(segments: &Segments, author: Option<MemberId>) -> Vec<i64> {
     let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
-    let query = Query { key: "p001/n".into(), author, from, to, after: None, through: None };
+    let query = Query {
+        key: "p001/n".into(),
+        author,
+        from,
+        to,
+        after: None,
+        through: None,
+        begun: Vec::new(),
+    };
     let first = segments.page(ME, &query, None, usize::MAX).unwrap();
     let pages = std::iter::successors(Some(first), |page| {
-        Some(segments.page(ME, &query, Some(page.next?), usize::MAX).unwrap())
+        Some(segments.page(ME, &query, Some(page.next.clone()?), usize::MAX).unwrap())
     });
     let amount = |item| match item {
         Item::Update { action: Action::Add(amount), .. } => amount,
@@ -198,9 +206,10 @@ fn keep(keeper: &Segments, segment: &[Vec<u8>]) {
 
 fn amounts_in_copies(keeper: &Segments) -> Vec<i64> {
     let (key, from, to) = ("p001/n".into(), Timestamp(0), Timestamp(u64::MAX));
-    let query = Query { key, author: Some(ME), from, to, after: None, through: None };
+    let query =
+        Query { key, author: Some(ME), from, to, after: None, through: None, begun: Vec::new() };
     let page = |bookmark| keeper.page_of_copies((ME, "p001"), &query, (bookmark, usize::MAX));
-    let pages = std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next?))));
+    let pages = std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next.clone()?))));
     let amount = |item| match item {
         Item::Update { action: Action::Add(amount), .. } => Some(amount),
         _ => None,
