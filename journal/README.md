@@ -285,8 +285,8 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [outside-18: a node was live for a moment though it must upgrade](outside-18-live-though-it-must-upgrade.md)
 - [outside-19: others showed a removal on a lost disk before it had taken effect](outside-19-a-removal-shows-late.md)
 - [outside-20: an idempotency key refused or swallowed a retraction](outside-20-a-key-swallowed-a-retraction.md)
-- [outside-21: a repeat that a new disk takes early can replace a later reading (open)](outside-21-a-repeat-replaces-a-later-reading.md)
-- [outside-22: a removal under a new key shows beside the element, until the old key's last updates come (open)](outside-22-a-removal-across-a-new-key.md)
+- [outside-21: a repeat that a new disk takes early can replace a later reading (in part)](outside-21-a-repeat-replaces-a-later-reading.md)
+- [outside-22: a removal under a new key showed beside the element, until the old key's last updates came](outside-22-a-removal-across-a-new-key.md)
 - [returns-1: relays multiplied padded hints](returns-1-padded-hints.md)
 - [returns-2: old certificates kept a node away](returns-2-old-certificates-kept-a-node-away.md)
 - [returns-3: a backlog that filled its own uplink](returns-3-a-backlog-that-filled-its-own-uplink.md)

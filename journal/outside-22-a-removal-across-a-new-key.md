@@ -1,11 +1,13 @@
-# outside-22: a removal under a new key shows beside the element, until the old key's last updates come (open)
+# outside-22: a removal under a new key showed beside the element, until the old key's last updates came
 
 **How it showed.** In the case `mix`, with seed 303545994 and 240 s of faults. A node removed an alarm in one of its old key's last four batches, and again under its new key.
 Another node lacked those four for over 17 s, and showed the second removal's batch beside the alarm. In the end every value was right. The fixer of outside-19 found it, by that case.
 
 **Cause.** A retired key's last snapshot spreads only once it is vouched for. The second removal found nothing to remove at its author, and so left no tombstone.
 
-**Fix.** None has been tried. Such a removal could always leave a tombstone for former keys, but those are never dropped, so every set of a node that once had another key would grow with age.
-It would have to do so only until the vouch.
+**Fix.** While a node holds a snapshot of its own that is not vouched for, and for a minute after, each removal or deletion leaves a tombstone for former keys (`replica/retired.rs`, `update/context.rs`).
+Those are never dropped, so it leaves none once it has used half its room, or 1,280 in one set. A node that is cut off for longer is catching up, and may show a removed element until it has.
 
-**Test.** `a_removal_under_a_new_key_takes_what_the_old_key_had_removed_unseen`, which is expected to fail. `mix` shows it now and then.
+**Tests.** `a_removal_under_a_new_key_takes_what_the_old_key_had_removed_unseen` and `a_deletion_under_a_new_key_takes_what_the_old_key_had_deleted_unseen_and_only_until_the_vouch`.
+
+**Cost.** About 15 bytes for each element removed in that time, and a key for each deletion, for as long as the new key is in use.

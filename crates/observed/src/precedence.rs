@@ -39,7 +39,11 @@ enum Intent<'a> {
     AgeLimit(&'a str),
 }
 
-type Digest = [u8; 8];
+pub type Digest = [u8; 8];
+
+pub fn intents(update: &Update) -> impl Iterator<Item = Digest> {
+    Intent::of(update).into_iter().flatten().map(|it| it.digest())
+}
 
 impl Intent<'_> {
     fn of(Update { key, action }: &Update) -> [Option<Intent<'_>>; 2] {
@@ -79,7 +83,7 @@ pub struct Precedence {
 impl Precedence {
     /// Takes in a batch, and gives what must be logged of it.
     pub fn note(&mut self, place: Place, updates: &[Update]) -> Option<Note> {
-        let intents = updates.iter().flat_map(Intent::of).flatten().map(|it| it.digest());
+        let intents = updates.iter().flat_map(intents);
         let is_news = |it: &Digest| self.intents.get(it).is_none_or(|it| it.1 != place.start);
         let note = Note { place, intents: intents.filter(is_news).collect() };
         if note.intents.is_empty() && self.last_stream() == Some(place.start) {
@@ -102,6 +106,20 @@ impl Precedence {
             }
         }
         self.keep_only(INTENTS_MAX);
+    }
+
+    /// The last stream in which an intent was made.
+    pub fn made_in(&self, intent: Digest) -> Option<StartId> {
+        self.intents.get(&intent).map(|it| it.1)
+    }
+
+    /// For an intent that only a repeat has made since it was made in the stream `before`, if ever.
+    pub fn take_back(&mut self, intent: Digest, before: Option<StartId>) {
+        let Some((serial, _)) = self.intents.remove(&intent) else { return };
+        match before {
+            Some(start) => _ = self.intents.insert(intent, (serial, start)),
+            None => _ = self.oldest_first.remove(&serial),
+        }
     }
 
     /// Every lost branch that the neighbours hold has been joined.

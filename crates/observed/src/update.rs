@@ -160,6 +160,8 @@ pub(crate) struct Former<'a> {
     pub keys: &'a [KeyId],
     /// What one of them wrote may be yet to come.
     pub may_be_missing: bool,
+    /// Other nodes may yet hold what one of them has taken away.
+    pub may_lag: bool,
 }
 
 /// As [`compose`], for an author that keeps its `indexes` from one batch to the next.

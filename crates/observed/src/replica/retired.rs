@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Roster};
 
@@ -13,17 +14,27 @@ use super::Replica;
 use crate::state::holding::BRANCHES_MAX;
 use crate::state::snapshot::Seal;
 
+/// For a snapshot that has been vouched for to reach the nodes that are linked.
+const SPREADING: Duration = Duration::from_secs(60);
+
 #[derive(Debug)]
 pub struct Retired {
     vouched: Arc<BTreeSet<(MemberId, Hash)>>,
     /// Authors of which we may hold a snapshot that we would no longer take.
     unchecked: MemberSet,
+    /// When we last held such a snapshot of our own.
+    own_unvouched_at: Option<Duration>,
 }
 
 impl Retired {
     pub fn new(roster: &Roster) -> Retired {
         let unchecked = roster.iter().filter(|(_, it)| it.retired_keys() > 0).map(|(id, _)| id);
-        Retired { vouched: Arc::default(), unchecked: unchecked.collect() }
+        Retired { vouched: Arc::default(), unchecked: unchecked.collect(), own_unvouched_at: None }
+    }
+
+    /// Whether other nodes may get what we write before the last that our former keys wrote.
+    pub fn may_lag(&self, now: Duration, me: MemberId) -> bool {
+        self.unchecked.contains(me) || self.own_unvouched_at.is_some_and(|it| now < it + SPREADING)
     }
 
     pub fn follow(&mut self, old: &Roster, new: &Roster) {
@@ -43,7 +54,7 @@ impl Replica {
 
     /// By author, the snapshots held that other nodes would not take. They are given only once they
     /// are flushed, since a crash could otherwise bring back an earlier one after our say.
-    pub(super) fn unvouched(&mut self) -> Vec<(MemberId, Vec<Hash>)> {
+    pub(super) fn unvouched(&mut self, now: Duration) -> Vec<(MemberId, Vec<Hash>)> {
         let mut unvouched = Vec::new();
         for author in self.retired.unchecked.clone().iter() {
             let holding = self.store.holding(author);
@@ -55,6 +66,9 @@ impl Replica {
                 .collect();
             let is_flushed =
                 |&it: &Hash| self.store.claimed(author).iter().any(|mark| mark.names(it));
+            if author == self.me && !snapshots.is_empty() {
+                self.retired.own_unvouched_at = Some(now);
+            }
             if snapshots.is_empty() {
                 self.retired.unchecked.remove(author);
             } else if snapshots.iter().all(is_flushed) {

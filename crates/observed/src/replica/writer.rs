@@ -16,6 +16,7 @@ use tidewatch_fleet::{
 };
 
 use super::Client;
+use super::refold::{Traces, Undone};
 use super::store::Store;
 use crate::idempotency::{Added, Entry};
 use crate::record;
@@ -61,6 +62,7 @@ pub struct Writer {
     written: Option<Place>,
     /// The registers for fingerprints, the next to be used first.
     turns: BTreeMap<Ring, VecDeque<String>>,
+    traces: Traces,
     /// The sweep under way has found garbage.
     has_swept: bool,
     /// The signed snapshot that the tip grew from, and the unsigned batches since.
@@ -70,6 +72,8 @@ pub struct Writer {
     saving: Vec<Commit>,
     saved_through: u64,
     pub has_caught_up: bool,
+    /// Other nodes may lack the last that a former key wrote.
+    pub former_may_lag: bool,
     pub shares: Shares,
 }
 
@@ -100,6 +104,7 @@ impl Writer {
             outranked: BTreeSet::new(),
             written: None,
             turns: BTreeMap::new(),
+            traces: Traces::default(),
             has_swept: false,
             base: None,
             open: None,
@@ -107,6 +112,7 @@ impl Writer {
             saving,
             saved_through: 0,
             has_caught_up: false,
+            former_may_lag: false,
             shares: Shares::default(),
         }
     }
@@ -136,12 +142,14 @@ impl Writer {
         let keys = &self.keys[..self.keys.len() - 1];
         let is_held = |&key: &KeyId| store.snapshots(Some(me)).any(|it| it.key() == key);
         // A deletion then leaves a tombstone that stays, so keys that come and go must not fill us.
-        let may_be_missing = !self.has_caught_up
-            && !keys.iter().all(is_held)
-            && self.tip.footprint().keys < QUOTA.keys / 2
-            && self.tip.footprint().bytes < QUOTA.bytes / 2;
+        let has_room = || {
+            self.tip.footprint().keys < QUOTA.keys / 2
+                && self.tip.footprint().bytes < QUOTA.bytes / 2
+        };
+        let may_be_missing = !self.has_caught_up && !keys.iter().all(is_held) && has_room();
+        let may_lag = self.former_may_lag && keys.iter().any(is_held) && has_room();
         let own = Own {
-            former: Former { keys, may_be_missing },
+            former: Former { keys, may_be_missing, may_lag },
             indexes: &mut self.indexes,
             tip: &self.tip,
             has_other_branches: apart().next().is_some(),
@@ -167,6 +175,8 @@ impl Writer {
         if let Some(client) = client {
             self.charge(client.name, &next, updates)?;
         }
+        let written = (updates, keyed.map(|it| it.1));
+        self.traces.follow(written, batch, (&self.tip, &next), &store.precedence);
         let place = self.append(me, packed, next);
         self.written = Some(place);
         store.note(place, updates);
@@ -366,6 +376,7 @@ impl Writer {
             if self.tip.vector.covers_all(branch.vector()) {
                 continue;
             }
+            let mut undone = Undone::default();
             if !self.outranked.contains(&content) {
                 // The clock alone can say whether our earlier starts came before that disk or after.
                 if branch.key() == key
@@ -377,9 +388,15 @@ impl Writer {
                 }
                 let fingerprints = Vec::from_iter(branch.contribution.fingerprints());
                 store.remember_all(&fingerprints);
+                if branch.key() == key {
+                    undone = self.undo_repeats(me, &fingerprints, store);
+                }
                 self.count_once(&branch, fingerprints, store);
             }
-            if branch.key() == key && !self.apart.contains(&content) && self.join(&branch, store) {
+            if branch.key() == key
+                && !self.apart.contains(&content)
+                && self.join(&branch, undone, store)
+            {
                 self.turns.clear();
                 continue;
             }
@@ -389,6 +406,18 @@ impl Writer {
                 self.outrank(&branch, store);
             }
         }
+    }
+
+    /// What the tip would be without the batches of this start that a `lost` branch has too.
+    fn undo_repeats(
+        &mut self,
+        me: MemberId,
+        lost: &[(Fingerprint, Place)],
+        store: &Store,
+    ) -> Undone {
+        let unheard = lost.iter().filter(|(_, place)| !self.tip.vector.covers(*place));
+        let repeats = unheard.map(|(fingerprint, _)| *fingerprint).collect();
+        self.traces.without(&repeats, &self.tip, |key, cell| is_buried(store, key, me, cell))
     }
 
     /// Takes off what was added here by batches that a lost branch has too. What a deletion has met
@@ -430,7 +459,7 @@ impl Writer {
         }
     }
 
-    fn join(&mut self, branch: &Snapshot, store: &mut Store) -> bool {
+    fn join(&mut self, branch: &Snapshot, undone: Undone, store: &mut Store) -> bool {
         // One that has no room for another stream is left as it is, and the tip begins afresh.
         if branch.vector().is_full() && branch.vector().reached(self.start) == 0 {
             return false;
@@ -441,8 +470,10 @@ impl Writer {
             (self.tip, self.base) = (branch.contribution.clone(), Some(branch.seal.place));
             return true;
         }
+        undone.intents.into_iter().for_each(|(it, before)| store.precedence.take_back(it, before));
         let (me, since) = (branch.author, store.precedence.since(branch.vector(), &[branch.key()]));
         let joined = self.tip.join(&branch.contribution, |key, (ours, knows), (lost, knew)| {
+            let ours = undone.cells.get(key).cloned().unwrap_or(ours);
             let [ours, lost] = without_deleted_totals(me, store, key, [ours, lost]);
             since.join(me, key, (ours, knows), (lost, knew))
         });

@@ -28,6 +28,8 @@ use crate::view;
 /// Authors' updates reach a reader in any order. One that saw a tombstone go before the write that
 /// it named would show that write again for a moment, so a tombstone outlasts the usual delays.
 const TOMBSTONE_AGE_MIN: Duration = Duration::from_secs(15);
+/// Those for former keys stay, so a set leaves no more for what those keys may have taken already.
+const LAGGING_TOMBSTONES_MAX: usize = TOMBSTONES_MAX / 16;
 
 pub struct Context<'a> {
     me: MemberId,
@@ -179,6 +181,8 @@ impl<'a> Context<'a> {
         // The write that we name may yet be lost with a disk, and an earlier one stand in its place.
         let meets_former =
             tags.iter().any(|it| it.author == self.me && former.keys.contains(&it.dot.place.key()));
+        let held = self.buried.len() + self.own.as_ref().map_or(0, |it| it.tombstones.len());
+        let meets_former = meets_former || former.may_lag && held < LAGGING_TOMBSTONES_MAX;
         let for_former_keys = match action {
             Action::Remove(it) if meets_former => Some(Tag::of_former_keys(self.me, Some(it))),
             Action::Delete if meets_former || former.may_be_missing => {
@@ -196,7 +200,6 @@ impl<'a> Context<'a> {
             self.is_to_bury(tag) || counting.contains(&tag.author) && !self.has_buried(tag)
         });
         tags.dedup();
-        let held = self.buried.len() + self.own.as_ref().map_or(0, |it| it.tombstones.len());
         if *action == Action::Delete && !tags.is_empty() && held + tags.len() > TOMBSTONES_MAX {
             tags = self.wholes();
             tags.retain(|tag| self.is_to_bury(tag));

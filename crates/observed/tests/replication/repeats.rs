@@ -120,7 +120,6 @@ fn a_repeat_that_was_deleted_is_not_taken_off_what_was_added_since() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat has replaced a later reading")] // Open: outside-21
 fn a_repeat_that_was_taken_in_a_cut_replaces_no_later_reading() {
     for (mut network, disk) in lost_disks() {
         let links = network.links();
@@ -135,6 +134,84 @@ fn a_repeat_that_was_taken_in_a_cut_replaces_no_later_reading() {
             "the repeat has replaced a later reading"
         );
     }
+}
+
+/// The lost disk took `first` and then `later`. The next repeats `first` in a cut, between the two
+/// batches that are `new`.
+fn read_after_a_repeat(
+    is_old: bool,
+    [first, later]: [&Update; 2],
+    new: [Option<&Update>; 2],
+    meanwhile: fn(&mut Network),
+) -> Option<Content> {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[set("p001/other", 1)]);
+    let (disk, links) = (network.nodes[0].disk.clone(), network.links());
+    send(&mut network, "first", std::slice::from_ref(first));
+    network.write(0, std::slice::from_ref(later));
+    network.run(5.0);
+    network.cut_off(|index| index == 0);
+    network.restart_on(0, if is_old { disk } else { Disk::default() });
+    new[0].inspect(|&it| network.write(0, std::slice::from_ref(it)));
+    send(&mut network, "first", std::slice::from_ref(first));
+    new[1].inspect(|&it| network.write(0, std::slice::from_ref(it)));
+    meanwhile(&mut network);
+    network.link(links);
+    network.run(10.0);
+    network.settle(all, 60);
+    network.read(1, &first.key)
+}
+
+#[test]
+fn a_repeat_that_was_taken_in_a_cut_undoes_nothing_and_hides_no_write_beside_it() {
+    for (key, is_old) in ["p001/k", "fleet/k"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let stories = [
+            (set(key, 1), set(key, 2), set(key, 3), [register(2), register(3)]),
+            (set(key, 1), delete(key), set(key, 3), [None, register(3)]),
+            (delete(key), set(key, 2), set(key, 3), [register(2), register(3)]),
+            (delete(key), set(key, 2), delete(key), [register(2), None]),
+            (add(key, 1), delete(key), add(key, 3), [None, counter(3)]),
+            (delete(key), add(key, 2), add(key, 3), [counter(2), counter(5)]),
+            (
+                insert(key, "A"),
+                remove(key, "A"),
+                insert(key, "B"),
+                [elements(&[]), elements(&["B"])],
+            ),
+            (
+                insert(key, "A"),
+                remove(key, "A"),
+                insert(key, "A"),
+                [elements(&[]), elements(&["A"])],
+            ),
+            (
+                remove(key, "A"),
+                insert(key, "A"),
+                insert(key, "B"),
+                [elements(&["A"]), elements(&["A", "B"])],
+            ),
+            (
+                remove(key, "A"),
+                insert(key, "A"),
+                remove(key, "A"),
+                [elements(&["A"]), elements(&[])],
+            ),
+        ];
+        for (first, later, new, [alone, beside]) in stories {
+            let read = [[None, None], [Some(&new), None], [None, Some(&new)]]
+                .map(|new| read_after_a_repeat(is_old, [&first, &later], new, |_| ()));
+            assert_eq!(read, [alone, beside.clone(), beside], "{first:?}, {later:?}, {new:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the repeat has replaced a later reading")] // Open: outside-21
+fn a_repeat_replaces_no_later_reading_though_its_node_restarts_before_it_has_caught_up() {
+    let lost = [&set("p001/r", 1), &set("p001/r", 2)];
+    let read = read_after_a_repeat(false, lost, [None, None], |network| network.restart(0));
+    assert_eq!(read, register(2), "the repeat has replaced a later reading");
 }
 
 /// A new disk has removed, deleted and repeated, in a cut, what the rest hold of the lost one.
@@ -195,7 +272,6 @@ fn a_reader_that_starts_with_both_branches_on_its_disk_waits_for_the_join_too() 
 
 /// The retired key's last batch has yet to be vouched for.
 #[test]
-#[should_panic(expected = "a removal shows beside what it removed")] // Open: outside-22
 fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_unseen() {
     let mut network = Network::ring(3, &[1]);
     network.write(0, &[insert("p001/alarms", "A")]);
@@ -214,4 +290,27 @@ fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_unseen() {
         elements(&[]),
         "a removal shows beside what it removed"
     );
+}
+
+#[test]
+fn a_deletion_under_a_new_key_takes_what_the_old_key_had_deleted_unseen_and_only_until_the_vouch() {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[add("p001/n", 1)]);
+    network.run(5.0);
+    let links = network.links();
+    network.cut_off(|index| index == 0);
+    network.write(0, &[delete("p001/n")]);
+    give_a_new_key(&mut network);
+    (0..3).for_each(|node| network.restart(node));
+    network.link(links);
+    network.run(100.0);
+    network.write(0, &[delete("p001/n"), add("p001/n", 2)]);
+    network.run(10.0);
+    assert_eq!(network.read(1, "p001/n"), counter(2));
+
+    network.vouches_at_once = true;
+    network.run(70.0);
+    let cells = network.nodes[0].replica.view().cells();
+    network.write(0, &[delete("p001/never")]);
+    assert_eq!(network.nodes[0].replica.view().cells(), cells);
 }

@@ -209,7 +209,8 @@ fn amounts_in_copies(keeper: &Segments) -> Vec<i64> {
     let query =
         Query { key, author: Some(ME), from, to, after: None, through: None, begun: Vec::new() };
     let page = |bookmark| keeper.page_of_copies((ME, "p001"), &query, (bookmark, usize::MAX));
-    let pages = std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next.clone()?))));
+    let pages =
+        std::iter::successors(Some(page(None)), |last| Some(page(Some(last.next.clone()?))));
     let amount = |item| match item {
         Item::Update { action: Action::Add(amount), .. } => Some(amount),
         _ => None,
