@@ -7,6 +7,8 @@ Once that was cleared, the same file freed the turbine. The stewards had signed 
 
 **Fix.** A motion whose approvals hold, at the node that it names, is proposed whatever the screening says. The order then refuses it for good.
 
-**Test.** The case `a_motion_that_its_node_refused_is_never_granted`.
+A tester of that fix found that a second `motion propose` in a cut still printed REFUSED, as `already_pending`. The command now waits for the first one's verdict.
+
+**Tests.** The cases `a_motion_that_its_node_refused_is_never_granted` and `a_pending_motion_that_is_proposed_again_is_not_called_refused`.
 
 **Cost.** Such a refusal takes one finality, and in a cut the motion stays pending. A motion that was tried too early, such as `rules`, must be drafted and approved again.

@@ -3,12 +3,14 @@
 import time
 
 import intruders
+from checks import batches
 from client import until
 from faults import apart, blocked, lose, names, spoil, stopped
 from membership import AGREED_WITHIN_S, all_give_no_weight, give_new_key, move, platform, readmit
 
 # Long enough for a neighbour to have flushed what it shows.
 FLUSHED_S = 15
+PUSHED_S = 2
 
 
 def rotate(trial, member, at, stolen=False):
@@ -49,8 +51,14 @@ def dark_witness(trial):
     trial.say("the member is", author.name, "and the witness", witness.name)
     with blocked(trial, "dark", *apart([author, witness], rest)):
         time.sleep(FLUSHED_S)
-        held = trial.load.witness(witness, author)
-        trial.record.probe("saved", "only the witness holds them", held != trial.load.witness(at, author), True)
+        # The author goes on writing, and its latest batch may open a page that the witness has yet to be sent.
+        page = batches.prefix(author.name, trial.load.last_batch[author.name])
+
+        def shown(node):
+            return node.get("/v1/observed", prefix=page, stale="true").get("values")
+
+        held = until(lambda: shown(witness), PUSHED_S)
+        trial.record.probe("saved", "only the witness holds them", bool(held) and shown(at) not in (None, held), True)
         trial.record.probe("membership", f"{author.name} is removed", move(trial, at, "remove", author.name), 0)
         trial.record.probe("membership", "every node gives it no weight", all_give_no_weight(rest, author), True)
         fleet.members.remove(author)
@@ -58,8 +66,9 @@ def dark_witness(trial):
         spoil(trial, author, lose)
 
     def has_spread():
-        held = trial.load.witness(witness, author)
-        return bool(held) and all(trial.load.witness(node, author) == held for node in rest)
+        held, last = shown(witness), trial.load.witness(witness, author)
+        has_both = (shown(node) == held and trial.load.witness(node, author) == last for node in rest)
+        return bool(held and last) and all(has_both)
 
     spread = until(has_spread, AGREED_WITHIN_S)
     trial.record.probe("saved", f"what {witness.name} held of the removed {author.name} reaches all", spread, True)

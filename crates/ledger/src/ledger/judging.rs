@@ -6,7 +6,7 @@ use tidewatch_fleet::{Crypto, MemberId, PublicKey, Roster, Rules, Timestamp};
 
 use super::{LEAD_MAX, Ledger};
 use crate::membership::Membership;
-use crate::work::{self, Case};
+use crate::work::{self, Case, LISTED_TURBINES_MAX};
 use crate::{Act, Decision, Entry, Owner, Proposal, Refusal, Request, UnverifiedProposal, Vouch};
 
 /// What granting a decision would do.
@@ -232,6 +232,7 @@ impl Ledger {
             let all = self.work.readings(it, case.roster, case.author).unwrap_or_default();
             scope.retracted.extend(all.into_iter().filter(|it| Some(it) != scope.turbine.as_ref()));
             scope.retracted.dedup();
+            scope.retracted.truncate(LISTED_TURBINES_MAX);
         }
         match verdict {
             Ok(Effect::Work(change)) => self.work.make(change, position, case.time),

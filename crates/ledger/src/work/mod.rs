@@ -30,7 +30,7 @@ const SHIFT: Duration = Duration::from_secs(12 * 3600);
 /// As much as is written on a tag. Every node hashes it at every checkpoint.
 const TAG_BYTES_MAX: usize = 100;
 /// An entry must fit a message. It is more than all the turbines of the largest fleet that we plan for.
-const LISTED_TURBINES_MAX: usize = 1024;
+pub(crate) const LISTED_TURBINES_MAX: usize = 1024;
 const OFFER_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// From each member: a crew. A further one takes the place of its oldest.
 const OFFERS_MAX: usize = 12;

@@ -200,6 +200,12 @@ impl Terms {
         );
 
         let settle = |failure| match failure {
+            // A motion has one verdict, and this is not it.
+            Failure::Refused(Problem { code, conflicts_with: Some(first), .. })
+                if code == "already_pending" && body["kind"] == "motion" =>
+            {
+                waiter.follow_id(&client, first, &[])
+            }
             Failure::Refused(problem) => {
                 // A node that has lost its disk refuses the repeat of what it had proposed.
                 if self.idempotency_key.is_some() {
