@@ -70,8 +70,10 @@ fn the_ledger_can_be_offered_after(liars: u16) {
             order.crypto.sign_sum(&key, MemberId(liar), Purpose::Attestation, height, content)
         };
         let terms: Vec<_> = (0..CONTENTS).map(attest).collect();
-        let sum = order.crypto.add_sums(&Vec::from_iter(&terms)).into_inner();
-        order.take(liar, [((own, liar.into()), Decision::Expel(vec![Evidence::Sums(vec![sum])]))]);
+        // No one sum may take over half of it.
+        let add = |half| order.crypto.add_sums(&Vec::from_iter(half)).into_inner();
+        let sums = terms.chunks(terms.len() / 2).map(add).collect();
+        order.take(liar, [((own, liar.into()), Decision::Expel(vec![Evidence::Sums(sums)]))]);
         for voucher in liar + 1..liars {
             let snapshots = (0..8).map(|it| padding((liar, voucher, it))).collect();
             let vouch = Vouch { member: MemberId(liar), retired_keys: 1, snapshots };
