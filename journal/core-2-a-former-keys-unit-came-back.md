@@ -7,7 +7,7 @@ A tester of the core found it.
 took every unit that no client had given on this disk for such a one.
 
 **Fix.** A write that has a tombstone, whoever left it, gives no unit or age limit. And a private key's cell with no tombstones has inherited nothing from a former key,
-so what it says stands (`replica/writer.rs`).
+so what it says stands (`replica/writer.rs`). For two former keys, see [readings-3](readings-3-a-unit-came-back-after-a-second-new-key.md).
 
 One case is left, which the cell can't tell from inheriting. The unit of a `fleet/` key is given under the new key, that disk is lost, the key is written with no unit, and only then does
 an older write to it under the retired key arrive. That write's unit is taken.

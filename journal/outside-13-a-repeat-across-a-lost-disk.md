@@ -22,4 +22,4 @@ and the files `repeats.rs` among the tests of the ledger and of replication.
 A repeat is 503 `history_missing` while the first is being fetched.
 
 **What is left.** Memory is bounded. A decision can still be granted twice if the ledger has forgotten its key and the new disk has yet to fetch its entry. A batch can, if its fingerprint has been
-replaced, or if the disk that took the repeat is lost too, or its signing key replaced, before the first comes back. See also [outside-21](outside-21-a-repeat-replaces-a-later-reading.md).
+replaced, or if the disk that took the repeat is lost too, or its signing key replaced, before the first comes back. See also [readings-4](readings-4-a-keyed-add-counted-twice.md) and [outside-21](outside-21-a-repeat-replaces-a-later-reading.md).

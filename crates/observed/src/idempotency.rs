@@ -19,10 +19,16 @@ use crate::update::{Action, Update};
 /// Half an hour of ten writes a second. Each segment of the log opens with them all, in 0.6 MB.
 pub const REMEMBERED_MAX: usize = 16_384;
 
-/// Of one start's notes of adds. A client repeats a write soon after its node is back.
-const START_ADDED_BYTES_MAX: usize = 256 << 10;
-/// Of those of all starts. Each segment of the log opens with them.
-const ADDED_BYTES_MAX: usize = 1 << 20;
+/// Of notes of adds, until the node has caught up. Each segment of the log opens with them.
+const ADDED_MAX: Bytes = Bytes { of_a_start: 4 << 20, of_all: 8 << 20 };
+/// From then on, for a branch that only a dark node holds. A client repeats a write soon after its
+/// node is back.
+const ADDED_KEPT: Bytes = Bytes { of_a_start: 256 << 10, of_all: 1 << 20 };
+
+struct Bytes {
+    of_a_start: usize,
+    of_all: usize,
+}
 
 /// A client's name for a write.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -139,18 +145,32 @@ pub struct Doubtful {
 }
 
 impl Doubtful {
-    pub fn has_room(&self, start: StartId) -> bool {
-        self.start.is_none_or(|(last, bytes)| last != start || bytes < START_ADDED_BYTES_MAX)
+    pub fn has_room(&self, start: StartId, has_caught_up: bool) -> bool {
+        let limit = if has_caught_up { ADDED_KEPT } else { ADDED_MAX };
+        self.start.is_none_or(|(last, bytes)| last != start || bytes < limit.of_a_start)
+    }
+
+    /// Every lost branch that the neighbours hold has been joined.
+    pub fn caught_up(&mut self) {
+        for added in std::mem::take(self).added {
+            if self.has_room(added.place.start, true) {
+                self.insert_within(added, ADDED_KEPT);
+            }
+        }
     }
 
     pub fn insert(&mut self, added: Added) {
+        self.insert_within(added, ADDED_MAX);
+    }
+
+    fn insert_within(&mut self, added: Added, limit: Bytes) {
         let (start, bytes) = (added.place.start, codec::encoded_len(&added));
         if added.amounts.is_empty() {
             self.added.retain(|it| it.fingerprint != added.fingerprint);
             self.bytes = self.added.iter().map(codec::encoded_len).sum();
             return;
         }
-        while self.bytes + bytes > ADDED_BYTES_MAX
+        while self.bytes + bytes > limit.of_all
             && let Some(oldest) = self.added.pop_front()
         {
             self.bytes -= codec::encoded_len(&oldest);

@@ -196,7 +196,11 @@ pub(crate) fn compose_with<'a>(
     let (mut ops, nobody) = (BTreeMap::new(), Index::default());
     for (key, (meets_others, positions)) in by_key {
         let snapshots = if meets_others { others(key) } else { Vec::new() };
-        let index = if snapshots.is_empty() { &nobody } else { indexes.of(me, key, &snapshots) };
+        let index = if snapshots.is_empty() {
+            &nobody
+        } else {
+            indexes.of((me, former.keys), key, &snapshots)
+        };
         let mut context = Context::new((me, key), own.cell(key), snapshots, index);
         for at in positions {
             let said = context.ops(&updates[at].action, time, former);
@@ -228,7 +232,7 @@ pub(crate) fn sweep<'a>(
     for &key in keys {
         let Some(cell) = own.cell(key).filter(|it| !it.is_void()) else { continue };
         let snapshots = others(key);
-        let index = indexes.of(me, key, &snapshots);
+        let index = indexes.of((me, &[]), key, &snapshots);
         if let Some(op) = Context::new((me, key), Some(cell), snapshots, index).sweep(time) {
             draft.push(key, op);
         }

@@ -130,6 +130,9 @@ impl Traces {
             if said(&all) != said(&now) || now.as_ref().is_some_and(|it| is_met(&key, it)) {
                 continue;
             }
+            if let Some((rest, now)) = rest.as_mut().zip(now.as_ref()) {
+                rest.correct(now);
+            }
             // Another batch leaves no tombstone where a repeat has left one.
             if let Some((rest, now)) = rest.as_mut().zip(now)
                 && trace.writes.iter().any(|it| !is_repeat(&it.batch))

@@ -30,10 +30,12 @@ use crate::state::fingerprints::{Fingerprint, Ring};
 use crate::state::holding::BRANCHES_MAX;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
+use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
 use crate::state::vector::{KeyId, Place};
 use crate::update::{self, Action, Former, Indexes, Own, Update, WriteError};
+use crate::view;
 
 /// Batches waiting for a flush to begin. Past this, clients are asked to come back.
 const OPEN_BYTES_MAX: usize = 1 << 20;
@@ -183,7 +185,7 @@ impl Writer {
         if let Some((key, fingerprint)) = keyed {
             self.turns.entry(ring).and_modify(|turns| turns.rotate_left(1));
             store.remember(Entry::new(key, updates, place));
-            if store.doubtful.has_room(self.start)
+            if store.doubtful.has_room(self.start, self.has_caught_up)
                 && let Some(added) = Added::by(place, fingerprint, updates)
             {
                 store.doubt(added);
@@ -477,6 +479,8 @@ impl Writer {
             let [ours, lost] = without_deleted_totals(me, store, key, [ours, lost]);
             since.join(me, key, (ours, knows), (lost, knew))
         });
+        let joined =
+            joined.and_then(|it| it.with_fingerprints_of([&self.tip, &branch.contribution]));
         let joined = joined.ok().filter(|it| !it.outgrows(&self.tip, QUOTA));
         joined.is_some_and(|joined| self.leap(me, joined, store))
     }
@@ -502,24 +506,39 @@ impl Writer {
             let lost = Cell::unpack(packed, branch.vector()).ok();
             let Some(lost) = lost.filter(|it| it.body != Body::Deleted) else { continue };
             let (mut taken, mut own) = (since.takes(key, &lost), self.tip.cell(key));
-            // With no tombstone, our value of a private key has taken nothing from a former key's.
+            // With no tombstone for that key's writes, our value of a private key has taken nothing
+            // from them.
             let is_plain = is_former && !key.starts_with(SHARED);
-            let is_our_word = is_plain && own.as_ref().is_some_and(|it| it.tombstones.is_empty());
+            let has_met = |it: &Tag| it.dot.place.key() == branch.key();
+            let is_our_word =
+                is_plain && own.as_ref().is_some_and(|it| !it.tombstones.keys().any(has_met));
             if let Some(Body::Register(_, source)) =
                 own.as_mut().filter(|it| taken.is_empty() && since.wrote(it)).map(|it| &mut it.body)
                 && let Some(earlier) = lost.source()
             {
+                // Readers know that a later key's value hides an earlier key's, for as long as it
+                // lasts, and keeps its unit. So ours need only say where a unit was taken away.
                 let mut described = since.describe(key, source, earlier);
                 if is_our_word {
-                    described = source.clone().after(described);
-                } else if described != *source && is_buried(store, key, author, &lost) {
-                    described = source.clone();
-                }
-                // Readers know that a later key's value hides an earlier key's, for as long as it
-                // lasts, and keeps its unit.
-                if !is_plain || described != source.clone().after(earlier.clone()) {
-                    *source = described;
-                    taken.insert(lost.dot);
+                    if source.clone().after(described) != source.clone().after(earlier.clone())
+                        && let Some(between) = self.described_after(store, key, (author, &lost), at)
+                    {
+                        let between = present.describe(key, &Source::default(), &between);
+                        let shown = source.clone().after(between);
+                        let described = shown.clone().after(since.describe(key, &shown, earlier));
+                        if described != shown.after(earlier.clone()) {
+                            *source = described;
+                            taken.insert(lost.dot);
+                        }
+                    }
+                } else {
+                    if described != *source && is_buried(store, key, author, &lost) {
+                        described = source.clone();
+                    }
+                    if !is_plain || described != source.clone().after(earlier.clone()) {
+                        *source = described;
+                        taken.insert(lost.dot);
+                    }
                 }
             }
             let (body, overrides, tombstones) = Default::default();
@@ -541,6 +560,26 @@ impl Writer {
         {
             self.leap(author, next, store);
         }
+    }
+
+    /// The unit and the age limit that the former keys after the one `at` give a private key. None
+    /// if a later key has buried that one's `lost` value, which then gives nothing.
+    fn described_after(
+        &self,
+        store: &Store,
+        key: &str,
+        (me, lost): (MemberId, &Cell),
+        at: usize,
+    ) -> Option<Source> {
+        let cells = view::cells(store.holding(me).branches(), key);
+        let under = |id: &KeyId| cells.iter().map(|it| &it.1).find(|it| it.dot.place.key() == *id);
+        let later = Vec::from_iter(self.keys[at + 1..].iter().rev().filter_map(under));
+        let tags = [Tag { author: me, dot: lost.dot }, Tag::of_former_keys(me, None)];
+        if later.iter().any(|it| tags.iter().any(|tag| it.tombstones.contains_key(tag))) {
+            return None;
+        }
+        let former = later.iter().filter(|it| Some(&it.dot.place.key()) != self.keys.last());
+        Some(former.filter_map(|it| it.source()).cloned().fold(Source::default(), Source::after))
     }
 
     /// Makes a change that no batch can describe the next step of our stream, if there is room.

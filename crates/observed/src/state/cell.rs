@@ -64,6 +64,8 @@ pub struct Total {
     /// If a join brought it from another branch, that branch's last write. Whoever deletes the
     /// cell's own last write may never have seen this.
     pub joined: Option<Dot>,
+    /// How often a repeat has been taken off it since its last add. A backup may lack some of those.
+    pub corrections: u32,
 }
 
 /// One branch's cell for a key, and that branch's version vector.
@@ -81,6 +83,7 @@ const COUNTER: u8 = VALUE_TAGS;
 const SET: u8 = VALUE_TAGS + 1;
 const DELETED: u8 = VALUE_TAGS + 2;
 const JOINED_COUNTER: u8 = VALUE_TAGS + 3;
+const CORRECTED_COUNTER: u8 = VALUE_TAGS + 4;
 /// Added to the tag of a register's value.
 const HAS_SOURCE: u8 = 16;
 
@@ -112,7 +115,7 @@ impl Body {
                 let total = totals.extract_if(stream, |_, _| true).last();
                 let amount = total.map_or(0, |it| it.1.amount).checked_add(amount);
                 let amount = amount.ok_or(Misfit::Overflow)?;
-                totals.insert(dot.place, Total { amount, joined: None });
+                totals.insert(dot.place, Total { amount, joined: None, corrections: 0 });
                 Body::Counter(totals)
             }
             (Body::Deleted, op @ (Op::Insert(_) | Op::Remove(_))) => {
@@ -202,6 +205,22 @@ impl Cell {
                 totals.range_mut(place..=Place { sequence: u64::MAX, ..place }).next()
         {
             total.amount = total.amount.saturating_sub(amount);
+            total.corrections = total.corrections.saturating_add(1);
+        }
+    }
+
+    /// For a cell that is `whole` folded again without some adds. Its totals stand in for that one's.
+    pub fn correct(&mut self, whole: &Cell) {
+        let (Body::Counter(totals), Body::Counter(whole)) = (&mut self.body, &whole.body) else {
+            return;
+        };
+        for (&place, old) in whole {
+            let stream = Place { sequence: 0, ..place }..=place;
+            if let Some((_, total)) = totals.extract_if(stream, |_, _| true).last() {
+                let corrections =
+                    old.corrections.saturating_add((total.amount != old.amount).into());
+                totals.insert(place, Total { corrections, ..total });
+            }
         }
     }
 
@@ -284,7 +303,10 @@ impl Cell {
                 (Body::Counter(totals), Body::Counter(more)) => {
                     for (place, total) in more {
                         let joined = total.joined.or(Some(other.dot));
-                        totals.entry(place).or_insert(Total { joined, ..total });
+                        let kept = totals.entry(place).or_insert(Total { joined, ..total });
+                        if total.corrections > kept.corrections {
+                            *kept = Total { joined: kept.joined, ..total };
+                        }
                     }
                 }
                 (Body::Set(set), Body::Set(more)) => *set = set.iter().chain(more.iter()).collect(),
@@ -346,11 +368,19 @@ impl Cell {
             }
             Body::Counter(totals) => {
                 let is_joined = totals.values().any(|it| it.joined.is_some());
-                to.push(if is_joined { JOINED_COUNTER } else { COUNTER });
+                let tag = match totals.values().any(|it| it.corrections > 0) {
+                    true => CORRECTED_COUNTER,
+                    false if is_joined => JOINED_COUNTER,
+                    false => COUNTER,
+                };
+                to.push(tag);
                 to.list(totals, |(place, total), to| {
                     vector.pack_place(*place, to);
                     to.int(total.amount);
-                    if is_joined {
+                    if tag == CORRECTED_COUNTER {
+                        to.uint(total.corrections.into());
+                    }
+                    if tag != COUNTER {
                         to.list(total.joined, |dot, to| {
                             vector.pack_place(dot.place, to);
                             to.uint(dot.nonce.into());
@@ -382,14 +412,15 @@ impl Cell {
         let (place, time) = (vector.unpack_place(from)?, Timestamp(from.uint()?));
         let body = match from.byte()? {
             DELETED => Body::Deleted,
-            tag @ (COUNTER | JOINED_COUNTER) => {
+            tag @ (COUNTER | JOINED_COUNTER | CORRECTED_COUNTER) => {
                 let dot = |from: &mut Unpack| {
                     Ok(Dot { place: vector.unpack_place(from)?, nonce: from.narrow()? })
                 };
                 let totals = from.list(|from| {
                     let (place, amount) = (vector.unpack_place(from)?, from.int()?);
+                    let corrections = if tag == CORRECTED_COUNTER { from.narrow()? } else { 0 };
                     let joined = if tag == COUNTER { None } else { from.list(dot)?.pop() };
-                    Ok((place, Total { amount, joined }))
+                    Ok((place, Total { amount, joined, corrections }))
                 })?;
                 Body::Counter(totals.into_iter().collect())
             }

@@ -4,8 +4,11 @@
 //! key and its updates. The registers are used in turn, so they hold the last few. They are signed,
 //! sent and fetched like any other cell, and so come back with the writes that they stand for.
 
+use std::collections::BTreeMap;
+
+use super::Flaw;
 use super::batch::{Batch, Op, Step};
-use super::cell::Body;
+use super::cell::{Body, Cell};
 use super::contribution::Contribution;
 use super::dictionary::{Definition, Slot};
 use super::source::Source;
@@ -48,12 +51,42 @@ impl Contribution {
 
     /// A ring's registers, in the order in which to use them: the empty ones, and then the oldest.
     pub(crate) fn turns(&self, ring: Ring) -> Vec<String> {
-        let mut keys = Vec::from_iter(ring.keys());
-        keys.sort_by_cached_key(|key| {
-            let place = self.cell(key)?.dot.place;
-            Some((self.vector.position(place.start), place.sequence))
-        });
+        let cells = Vec::from_iter(ring.keys().filter_map(|key| self.cell(&key)));
+        let (age, mut keys) = (self.ages(&cells), Vec::from_iter(ring.keys()));
+        keys.sort_by_cached_key(|key| age.get(&self.cell(key)?.dot.place));
         keys
+    }
+
+    /// For a join of two `branches`, which may have used the same registers. Those of their last
+    /// fingerprints that it has dropped take the registers of older ones.
+    pub(crate) fn with_fingerprints_of(self, branches: [&Contribution; 2]) -> Result<Self, Flaw> {
+        let mut moved = Vec::new();
+        for ring in [Ring::Adding, Ring::Other] {
+            let cells = branches.iter().flat_map(|it| ring.keys().filter_map(|key| it.cell(&key)));
+            let by_place = BTreeMap::from_iter(cells.map(|it| (it.dot.place, it)));
+            let mut cells = Vec::from_iter(by_place.into_values());
+            let age = self.ages(&cells);
+            cells.sort_by_key(|it| age[&it.dot.place]);
+            let last = cells.into_iter().rev().take(ring.keys().count());
+            let mut dropped = BTreeMap::from_iter(last.map(|it| (it.dot.place, it)));
+            let free = Vec::from_iter(ring.keys().filter(|key| {
+                self.cell(key).is_none_or(|it| dropped.remove(&it.dot.place).is_none())
+            }));
+            moved.extend(free.into_iter().zip(dropped.into_values()));
+        }
+        if moved.is_empty() {
+            return Ok(self);
+        }
+        self.with_cells(&moved.iter().map(|(key, cell)| (key.as_str(), cell.clone())).collect())
+    }
+
+    /// By the place of each of `cells`, what sorts them with the oldest first. A join lists a lost
+    /// branch's streams after later ones, so streams go by the time of their last.
+    fn ages(&self, cells: &[Cell]) -> BTreeMap<Place, impl Ord + Copy + use<>> {
+        let times = BTreeMap::from_iter(cells.iter().map(|it| (it.dot.place, it.time)));
+        let last = BTreeMap::from_iter(times.iter().map(|(place, &time)| (place.start, time)));
+        let age = |it: Place| (last[&it.start], self.vector.position(it.start), it.sequence);
+        times.keys().map(|&place| (place, age(place))).collect()
     }
 }
 

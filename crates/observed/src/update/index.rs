@@ -12,7 +12,7 @@ use tidewatch_fleet::{Hash, MemberId, StartId};
 use crate::state::cell::Cell;
 use crate::state::snapshot::Snapshot;
 use crate::state::tag::Tag;
-use crate::state::vector::VersionVector;
+use crate::state::vector::{KeyId, VersionVector};
 
 /// A plant writes a few shared keys often. Any more are read afresh for each batch.
 const KEYS_MAX: usize = 16;
@@ -59,8 +59,13 @@ impl Indexes {
         }
     }
 
-    /// This node is `me`.
-    pub(super) fn of(&mut self, me: MemberId, key: &str, snapshots: &[&Snapshot]) -> &Index {
+    /// This node is `me`, with its former keys, the oldest first.
+    pub(super) fn of(
+        &mut self,
+        me: (MemberId, &[KeyId]),
+        key: &str,
+        snapshots: &[&Snapshot],
+    ) -> &Index {
         self.used += 1;
         let index = if self.used <= KEYS_MAX {
             let (used, index) = self.by_key.entry(key.into()).or_default();
@@ -98,7 +103,7 @@ impl Index {
         self.insertions.get(element).into_iter().flat_map(|tags| tags.keys().copied())
     }
 
-    fn refresh(&mut self, me: MemberId, key: &str, snapshots: &[&Snapshot]) {
+    fn refresh(&mut self, (me, former): (MemberId, &[KeyId]), key: &str, snapshots: &[&Snapshot]) {
         let mut earlier = std::mem::take(&mut self.parts).into_iter();
         self.parts.reserve(snapshots.len());
         for snapshot in snapshots {
@@ -116,11 +121,13 @@ impl Index {
                     }
                     (old, packed) => {
                         let mut cell = Cell::unpack(packed, snapshot.vector()).ok();
-                        // Our own former keys have no say over this one.
+                        // Our own former keys have no say over later ones.
                         if let Some(cell) = cell.as_mut().filter(|_| snapshot.author == me) {
                             let key = snapshot.key();
+                            let earlier = || former.iter().take_while(|&&it| it != key);
+                            let has_say = |over| over == key || earlier().any(|&it| it == over);
                             cell.tombstones
-                                .retain(|it, _| it.author != me || it.dot.place.key() == key);
+                                .retain(|it, _| it.author != me || has_say(it.dot.place.key()));
                         }
                         let (packed, vector) = (packed.into(), snapshot.vector().clone());
                         let part = Part { stream, snapshot: content, packed, vector, cell };

@@ -105,6 +105,83 @@ fn a_repeat_counts_once_though_only_a_dark_neighbour_held_the_first() {
     }
 }
 
+/// Member 0 comes back on `disk` in a cut, which ends after `meanwhile`.
+fn in_a_cut(network: &mut Network, disk: Disk, meanwhile: impl FnOnce(&mut Network)) {
+    let links = network.links();
+    network.cut_off(|index| index == 0);
+    network.restart_on(0, disk);
+    meanwhile(network);
+    network.link(links);
+}
+
+/// The first batch is repeated after so many others, which each add to 100 keys of 200 bytes.
+fn assert_a_repeat_counts_once_after(batches: usize) {
+    let [_, (mut network, disk)] = lost_disks();
+    let large = Vec::from_iter((0..100).map(|it| add(&format!("p001/{it:0195}"), 1)));
+    in_a_cut(&mut network, disk, |network| {
+        (0..batches).for_each(|it| send(network, &format!("large {it}"), &large));
+        send(network, "first", &adds());
+        network.uptime += record::SEGMENT_AGE_MAX * 2;
+        network.write(0, &[set("p001/other", 1)]);
+        network.run(1.0);
+        network.restart(0);
+    });
+    network.run(10.0);
+    network.settle(all, 60);
+    assert_eq!(network.read(1, "p001/n"), counter(6), "the repeat has counted twice");
+}
+
+#[test]
+fn a_repeat_counts_once_after_megabytes_of_other_adds_in_the_same_cut() {
+    assert_a_repeat_counts_once_after(150);
+}
+
+#[test]
+#[should_panic(expected = "the repeat has counted twice")] // Open: readings-4
+fn a_repeat_counts_once_after_any_number_of_other_adds_in_the_same_cut() {
+    assert_a_repeat_counts_once_after(450);
+}
+
+#[test]
+fn a_backup_does_not_bring_back_a_repeat_that_was_taken_off() {
+    for (order, restarts) in [["first", "new"], ["new", "first"]]
+        .into_iter()
+        .flat_map(|order| [(order, true), (order, false)])
+    {
+        for (mut network, disk) in lost_disks() {
+            let mut backup = Disk::default();
+            in_a_cut(&mut network, disk, |network| {
+                order.iter().for_each(|key| send(network, key, &adds()));
+                backup = network.nodes[0].disk.clone();
+                if restarts {
+                    network.restart(0);
+                }
+            });
+            all_count(&mut network, 11);
+            in_a_cut(&mut network, backup, |network| send(network, "last", &adds()));
+            all_count(&mut network, 16);
+        }
+    }
+}
+
+#[test]
+fn the_last_fingerprints_of_two_disks_outlast_their_join_and_the_next_lost_disk() {
+    for earlier in [0, 256] {
+        let mut network = Network::ring(4, &[1, 2]);
+        (0..earlier).for_each(|it| send(&mut network, &format!("earlier {it}"), &adds()));
+        send(&mut network, "first", &adds());
+        all_count(&mut network, 5 * earlier + 5);
+        in_a_cut(&mut network, Disk::default(), |network| send(network, "second", &adds()));
+        all_count(&mut network, 5 * earlier + 10);
+        send(&mut network, "third", &adds());
+        all_count(&mut network, 5 * earlier + 15);
+        network.restart_on(0, Disk::default());
+        all_count(&mut network, 5 * earlier + 15);
+        ["first", "second", "third"].iter().for_each(|key| send(&mut network, key, &adds()));
+        all_count(&mut network, 5 * earlier + 15);
+    }
+}
+
 #[test]
 fn a_repeat_that_was_deleted_is_not_taken_off_what_was_added_since() {
     for (mut network, disk) in lost_disks() {

@@ -68,8 +68,9 @@ fn rest(network: &mut Network) {
 /// Gives member 0 a new key. All that the old one signed has reached everybody.
 fn rotate(network: &mut Network) {
     network.run(2.0);
-    let (key, mut roster) = (SecretKey::from_seed([9; 32]), Roster::clone(&network.roster));
+    let mut roster = Roster::clone(&network.roster);
     let member = &mut roster.members[0];
+    let key = SecretKey::from_seed([9 + member.former_keys.len() as u8; 32]);
     member.former_keys.push(std::mem::replace(&mut member.key, key.public()));
     network.roster = Arc::new(roster);
     network.keys.insert(0, key);
@@ -484,6 +485,43 @@ fn a_restart_brings_back_no_unit_of_a_former_keys_that_was_replaced_on_a_lost_di
         network.restart_on(0, Disk::default());
         rest(network);
     });
+}
+
+/// The unit of `key` after member 0 has gone through a `story`, in which any other word is a unit.
+fn unit_after(key: &str, story: &str) -> Option<String> {
+    let mut network = Network::ring(3, &[1]);
+    network.vouches_at_once = true;
+    for word in story.split(' ') {
+        match word {
+            "rotate" => rotate(&mut network),
+            "restart" => network.restart(0),
+            "lose" => network.restart_on(0, Disk::default()),
+            "set" => network.write(0, &[set(key, 6)]),
+            "other" => network.write(0, &[set("p001/other", 1)]),
+            "delete" => network.write(0, &[delete(key)]),
+            "none" => measure(&mut network, 0, key, "", 0),
+            unit => measure(&mut network, 0, key, unit, 0),
+        }
+        rest(&mut network);
+    }
+    network.nodes[2].replica.view().get(key).unwrap().source.unit
+}
+
+#[test]
+fn a_unit_that_was_taken_away_stays_away_through_a_second_new_key() {
+    for key in ["fleet/power", "p001/power"] {
+        for story in ["kW rotate none rotate set", "kW rotate delete lose rotate set"] {
+            assert_eq!(unit_after(key, story), None, "{key}: {story}");
+        }
+    }
+}
+
+#[test]
+fn a_unit_that_was_given_on_a_lost_disk_stands_over_those_of_two_former_keys() {
+    for first in ["W rotate kW", "MW rotate kW", "W rotate delete kW"] {
+        let story = format!("{first} rotate set restart set MW lose set restart other");
+        assert_eq!(unit_after("p001/power", &story).as_deref(), Some("MW"), "{story}");
+    }
 }
 
 #[test]

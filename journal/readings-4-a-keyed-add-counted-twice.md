@@ -1,0 +1,28 @@
+# readings-4: three ways in which a keyed add still counted twice (in part)
+
+**How it showed.** A tester of observed state's fixes found three wrong totals that [outside-13](outside-13-a-repeat-across-a-lost-disk.md) had left.
+
+1. A repeat was taken off, and the node was then put back to a backup that still had it. It counted again.
+2. A new disk took a keyed add before it had caught up, and was lost in turn. The first disk's last batch was then not known as a repeat.
+3. A new disk took 150 repeats of 101 adds each in a cut, and a third of them counted twice.
+
+**Cause.**
+
+1. Taking off changed a total and kept its place, and a join took two totals of one place to be equal.
+2. Both disks began with the first register for fingerprints, and the join kept one cell of the two.
+3. A start noted only its first 256 kB of adds.
+
+**Fix.**
+
+1. A total counts its corrections, and a join takes the one with more. A total that is folded again without a repeat keeps its place (`state/cell.rs`).
+2. A join keeps the last fingerprints of both branches, in whichever registers are free or oldest. The clock orders the streams for that (`state/fingerprints.rs`).
+3. Until the node has caught up, a start notes 4 MB (`idempotency.rs`).
+
+**Tests.** `a_backup_does_not_bring_back_a_repeat_that_was_taken_off`, `the_last_fingerprints_of_two_disks_outlast_their_join_and_the_next_lost_disk` and
+`a_repeat_counts_once_after_megabytes_of_other_adds_in_the_same_cut`.
+
+**Cost.** A corrected counter's cell has a new tag, and two more bytes for each total. Until a node has caught up, each segment of its log may open with 8 MB of notes, and not 1 MB.
+
+**What is left.** A repeat still counts twice if it follows 4 MB of keyed adds in one start (some 100,000), or 256 kB once the node has caught up without the lost branch, or if 8 MB of later notes push its own out.
+`a_repeat_counts_once_after_any_number_of_other_adds_in_the_same_cut` is expected to fail. Any of those adds may be the repeat, so a node that is cut off must note them without bound or refuse them.
+The way out is to read them back from its history, which was not tried. By reading, a repeat also comes back with a later part of its own stream, if a restored disk took it off without that part.
