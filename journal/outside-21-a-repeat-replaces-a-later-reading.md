@@ -7,11 +7,13 @@ Likewise for an insertion, a removal or a deletion, and for an add whose counter
 
 **Fix.** From the first keyed batch that touches a cell in a start, the node keeps the cell as it was and every op since. When a lost branch has some of those batches, the node folds
 the others again and joins that, without the repeats' removals and deletions (`replica/refold.rs`). So a real write before or after the repeat stands.
+Until the node has caught up it logs all that, and each segment opens with it. So it outlasts a restart.
 
-**Tests.** `a_repeat_that_was_taken_in_a_cut_replaces_no_later_reading` and `a_repeat_that_was_taken_in_a_cut_undoes_nothing_and_hides_no_write_beside_it`.
+**Tests.** `a_repeat_that_was_taken_in_a_cut_replaces_no_later_reading`, `a_repeat_that_was_taken_in_a_cut_undoes_nothing_and_hides_no_write_beside_it` and
+`a_repeat_replaces_no_later_reading_though_its_node_restarts_before_it_has_caught_up`.
 
-**Cost.** Up to 8 MB of memory on a node whose clients use keys.
+**Cost.** Up to 8 MB of memory on a node whose clients use keys, and what earlier starts have left if none of them caught up. The log has a new record, which takes as much until the node has caught up.
 
-**What is left.** All this is in memory, for a start's first 30,000 or so keyed readings. The repeat takes effect as before if the node restarts before the lost branch is back, if that is a former key's,
-or if another member has meanwhile removed from the cell. `a_repeat_replaces_no_later_reading_though_its_node_restarts_before_it_has_caught_up` is expected to fail.
-To log it would take a record with whole cells, which each segment must open with.
+**What is left.** All this is for a start's first 30,000 or so keyed readings. The repeat takes effect as before if the lost branch is a former key's, if another member has meanwhile removed from the cell,
+or if the node caught up without that branch and then restarted. So it does if several starts have logged over 8 MB.
+`a_repeat_replaces_no_later_reading_though_its_node_gets_a_new_key_before_it_has_caught_up` is expected to fail. Both branches are then a retired key's, which nobody joins. That was not tried.

@@ -13,6 +13,7 @@ use tidewatch_fleet::{Hash, MemberId, Timestamp, codec};
 
 use crate::idempotency::{Added, Entry};
 use crate::precedence::Note;
+use crate::replica::refold::Traced;
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
 use crate::state::holding::Holding;
@@ -57,6 +58,8 @@ pub enum Record {
     Restored,
     /// Adds of our own that may repeat those of a lost branch.
     Added(Vec<Added>),
+    /// What cells of our own would be without batches that may repeat those of a lost branch.
+    Traced(Traced),
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -120,6 +123,10 @@ pub(crate) fn added(added: Vec<Added>) -> Vec<u8> {
     frame(None, &Record::Added(added))
 }
 
+pub(crate) fn traced(traced: Traced) -> Vec<u8> {
+    frame(None, &Record::Traced(traced))
+}
+
 pub(crate) fn restored() -> Vec<u8> {
     frame(None, &Record::Restored)
 }
@@ -157,7 +164,9 @@ impl Record {
     ) -> Option<Arc<Snapshot>> {
         let snapshot = match self {
             Record::Opening(..) | Record::Discard(_) | Record::Keyed(_) => return None,
-            Record::Noted(_) | Record::Restored | Record::Added(_) => return None,
+            Record::Noted(_) | Record::Restored | Record::Added(_) | Record::Traced(_) => {
+                return None;
+            }
             Record::Run(run, expected) => {
                 let snapshot = run.fold(owner, holding.base_of(run)?, effort).ok();
                 snapshot.filter(|snapshot| check(snapshot) == *expected)?

@@ -1,19 +1,25 @@
 //! What a cell would be, had a repeated batch not been taken for a new one.
 //!
 //! A cell does not keep what a write replaced. So from the first batch with an idempotency key that
-//! touches it in this start, the cell as it was is kept here, with every op since. When a lost branch
+//! touches it after a start, the cell as it was is kept here, with every op since. When a lost branch
 //! turns out to have some of those batches, the others are folded again, and that is what is joined.
+//!
+//! Until the node has caught up all this is logged too, so that it outlasts a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{StartId, Timestamp, codec};
 
 use crate::precedence::{self, Digest, Precedence};
 use crate::state::batch::{Batch, Op, Step};
-use crate::state::cell::Cell;
+use crate::state::cell::{Body, Cell};
 use crate::state::contribution::Contribution;
 use crate::state::fingerprints::Fingerprint;
+use crate::state::pack::Unpack;
 use crate::state::tag::Dot;
+use crate::state::vector::{Place, VersionVector};
 use crate::update::Update;
 
 /// About 30,000 readings. A client repeats a write soon after its node is back.
@@ -21,17 +27,25 @@ const BYTES_MAX: usize = 8 << 20;
 /// Roughly what a cell or an op takes in memory, beside its contents.
 const ENTRY_BYTES: usize = 160;
 
-#[derive(Debug)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 struct Write {
     batch: Option<Fingerprint>,
-    op: Op,
-    at: (Dot, u32),
+    /// Packed as a batch of its own.
+    op: Vec<u8>,
+    /// The place and the nonce of its batch, and its position in that.
+    at: (Place, u32, u32),
     time: Timestamp,
 }
 
-#[derive(Debug)]
+/// All that is kept of a cell, or what one batch adds to that.
+#[derive(Debug, Clone, Serialize, Deserialize)]
 struct Trace {
-    before: Option<Cell>,
+    /// The first batch that was followed.
+    since: Place,
+    /// Which of the batches since then it has, counting from zero.
+    batches: Range<u32>,
+    /// Packed, with the streams that it names.
+    before: Option<(Vec<u8>, VersionVector)>,
     writes: Vec<Write>,
     /// Each with the stream in which it had last been made before, and the batches that have made it.
     intents: BTreeMap<Digest, (Option<StartId>, Vec<Option<Fingerprint>>)>,
@@ -44,50 +58,125 @@ pub struct Undone {
     pub intents: Vec<(Digest, Option<StartId>)>,
 }
 
+/// A change to the traces, in which none stands for one that is given up.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Traced {
+    /// It counts after a crash only if this batch is there too.
+    pub(crate) place: Option<Place>,
+    by_key: BTreeMap<String, Option<Trace>>,
+}
+
 #[derive(Debug, Default)]
 pub struct Traces {
     by_key: BTreeMap<String, Trace>,
+    /// Of what this start has added.
     bytes: usize,
+    has_caught_up: bool,
+    unlogged: Vec<Traced>,
 }
 
 impl Traces {
-    /// For a client's batch that leads from `tip` to `next`, before `precedence` has noted it.
+    /// Each start may add as much again, so too much from earlier ones is given up.
+    pub fn replay(log: Vec<Traced>) -> Traces {
+        let mut traces = Traces::default();
+        log.into_iter().for_each(|it| traces.insert(it));
+        if codec::encoded_len(&traces.by_key) > BYTES_MAX {
+            traces.give_up(Vec::from_iter(traces.by_key.keys().cloned()));
+            traces.by_key.clear();
+        }
+        traces
+    }
+
+    /// What is yet to be logged.
+    pub fn news(&mut self) -> Vec<Traced> {
+        std::mem::take(&mut self.unlogged)
+    }
+
+    /// What a segment opens with.
+    pub fn all(&self) -> Option<Traced> {
+        let by_key = self.by_key.iter().map(|(key, it)| (key.clone(), Some(it.clone())));
+        (!self.has_caught_up && !self.by_key.is_empty())
+            .then(|| Traced { place: None, by_key: by_key.collect() })
+    }
+
+    /// From now on they are kept in memory alone, for a branch that only a dark node holds.
+    pub fn caught_up(&mut self) {
+        self.give_up(Vec::from_iter(self.by_key.keys().cloned()));
+        self.has_caught_up = true;
+    }
+
+    /// As far as the log goes.
+    fn give_up(&mut self, keys: Vec<String>) {
+        self.log(&Traced { place: None, by_key: keys.into_iter().map(|it| (it, None)).collect() });
+    }
+
+    fn log(&mut self, traced: &Traced) {
+        if !self.has_caught_up && !traced.by_key.is_empty() {
+            self.unlogged.push(traced.clone());
+        }
+    }
+
+    /// A trace of which damage to the log has taken a part is given up.
+    fn insert(&mut self, traced: Traced) {
+        for (key, more) in traced.by_key {
+            let trace = match (self.by_key.remove(&key), more) {
+                (_, Some(more)) if more.batches.start == 0 => more,
+                (Some(mut trace), Some(more))
+                    if (trace.since, trace.batches.end) == (more.since, more.batches.start) =>
+                {
+                    trace.batches.end = more.batches.end;
+                    trace.writes.extend(more.writes);
+                    for (it, (before, batches)) in more.intents {
+                        trace.intents.entry(it).or_insert((before, Vec::new())).1.extend(batches);
+                    }
+                    trace
+                }
+                _ => continue,
+            };
+            self.by_key.insert(key, trace);
+        }
+    }
+
+    /// For a client's batch at `place` that leads from `tip` to `next`, before `precedence` has noted it.
     pub fn follow(
         &mut self,
         (updates, fingerprint): (&[Update], Option<Fingerprint>),
-        batch: Batch,
+        (batch, place): (Batch, Place),
         (tip, next): (&Contribution, &Contribution),
         precedence: &Precedence,
     ) {
-        for update in updates {
+        let mut by_key = BTreeMap::<String, Option<Trace>>::new();
+        for update @ Update { key, .. } in updates {
+            let known = self.by_key.get(key);
             if self.bytes > BYTES_MAX {
-                self.by_key.remove(&update.key);
-            } else if fingerprint.is_some() && !self.by_key.contains_key(&update.key) {
-                let (before, writes, intents) =
-                    (tip.cell(&update.key), Vec::new(), BTreeMap::new());
-                self.bytes += before.as_ref().map_or(0, |it| {
-                    let mut packed = Vec::new();
-                    it.pack(&tip.vector, &mut packed);
-                    2 * packed.len()
-                });
-                self.bytes += 2 * ENTRY_BYTES;
-                self.by_key.insert(update.key.clone(), Trace { before, writes, intents });
+                if known.is_some() || by_key.contains_key(key) {
+                    by_key.insert(key.clone(), None);
+                }
+            } else if !by_key.contains_key(key) && (known.is_some() || fingerprint.is_some()) {
+                let (since, count) = known.map_or((place, 0), |it| (it.since, it.batches.end));
+                let before = known.is_none().then(|| tip.cell(key)).flatten();
+                let before = before.map(|it| packed(&it, &tip.vector));
+                if known.is_none() {
+                    self.bytes += 2 * (ENTRY_BYTES + before.as_ref().map_or(0, |it| it.0.len()));
+                }
+                let (batches, (writes, intents)) = (count..count + 1, Default::default());
+                by_key.insert(key.clone(), Some(Trace { since, batches, before, writes, intents }));
             }
-            let Some(trace) = self.by_key.get_mut(&update.key) else { continue };
+            let Some(Some(trace)) = by_key.get_mut(key) else { continue };
             self.bytes += codec::encoded_len(update) + ENTRY_BYTES;
             for it in precedence::intents(update) {
                 let made = trace.intents.entry(it).or_insert((precedence.made_in(it), Vec::new()));
                 made.1.push(fingerprint);
             }
         }
-        if self.by_key.is_empty() {
+        if by_key.is_empty() {
             return;
         }
         let mut cells = BTreeMap::new();
         for (step, position) in batch.steps.into_iter().zip(0..) {
             let Step::Apply(slot, mut op) = step else { continue };
             let key = next.keys.key(slot);
-            let Some(trace) = self.by_key.get_mut(key) else { continue };
+            let Some(Some(trace)) = by_key.get_mut(key) else { continue };
             let last = || next.cell(key).map(|it| (it.dot, it.time, it.source().cloned()));
             let Some((dot, time, source)) = cells.entry(slot).or_insert_with(last).clone() else {
                 continue;
@@ -102,8 +191,13 @@ impl Traces {
                 Op::Bury(_) => continue,
                 _ => {}
             }
-            trace.writes.push(Write { batch: fingerprint, op, at: (dot, position), time });
+            let op = Batch { steps: vec![Step::Apply(0, op)], ..Batch::default() }.pack();
+            let at = (dot.place, dot.nonce, position);
+            trace.writes.push(Write { batch: fingerprint, op, at, time });
         }
+        let traced = Traced { place: Some(place), by_key };
+        self.log(&traced);
+        self.insert(traced);
     }
 
     /// A cell of the `tip` that anything else has changed, or that `is_met`, is left as it is.
@@ -115,9 +209,12 @@ impl Traces {
     ) -> Undone {
         let is_repeat = |it: &Option<Fingerprint>| it.is_some_and(|it| repeats.contains(&it));
         let touched = self.by_key.extract_if(.., |_, trace| {
-            trace.writes.iter().any(|it| is_repeat(&it.batch))
-                || trace.intents.values().any(|it| it.1.iter().any(is_repeat))
+            tip.vector.covers(trace.since)
+                && (trace.writes.iter().any(|it| is_repeat(&it.batch))
+                    || trace.intents.values().any(|it| it.1.iter().any(is_repeat)))
         });
+        let touched = BTreeMap::from_iter(touched);
+        self.give_up(Vec::from_iter(touched.keys().cloned()));
         let (mut cells, mut intents) = (BTreeMap::new(), Vec::new());
         for (key, trace) in touched {
             let now = tip.cell(&key);
@@ -151,10 +248,39 @@ impl Trace {
     /// None if the ops do not fit. Pruning names the parts of a cell by where they were.
     fn fold(&self, is_left_out: impl Fn(&Option<Fingerprint>) -> bool) -> Option<Option<Cell>> {
         let mut writes = self.writes.iter().filter(|it| !is_left_out(&it.batch));
-        writes.try_fold(self.before.clone(), |cell, it| match &it.op {
-            Op::Prune(garbage) if garbage.is_deleted || !garbage.parts.is_empty() => None,
-            Op::Prune(_) => Some(cell),
-            op => Cell::after(cell, op.clone(), it.at, it.time).ok().map(Some),
+        let before = self.before.as_ref().map(|(cell, vector)| Cell::unpack(cell, vector));
+        writes.try_fold(before.transpose().ok()?.map(spelt_out), |cell, it| {
+            let Step::Apply(_, op) = Batch::unpack(&mut Unpack(&it.op)).ok()?.0.steps.pop()? else {
+                return None;
+            };
+            let (place, nonce, position) = it.at;
+            match op {
+                Op::Prune(garbage) if garbage.is_deleted || !garbage.parts.is_empty() => None,
+                Op::Prune(_) => Some(cell),
+                op => {
+                    Cell::after(cell, op, (Dot { place, nonce }, position), it.time).ok().map(Some)
+                }
+            }
         })
     }
+}
+
+/// With only those streams of its `vector` that it names.
+fn packed(cell: &Cell, vector: &VersionVector) -> (Vec<u8>, VersionVector) {
+    let mut named = BTreeSet::from_iter(cell.dots().map(|it| it.place.start));
+    if let Body::Counter(totals) = &cell.body {
+        named.extend(totals.keys().map(|it| it.start));
+    }
+    let places = named.into_iter().map(|start| Place { start, sequence: vector.reached(start) });
+    let (mut packed, vector) = (Vec::new(), Vec::from_iter(places).into());
+    spelt_out(cell.clone()).pack(&vector, &mut packed);
+    (packed, vector)
+}
+
+/// A set's bytes name streams by the vector that they came with, and this can be packed by any.
+fn spelt_out(mut cell: Cell) -> Cell {
+    if let Body::Set(set) = &mut cell.body {
+        *set = set.iter().collect();
+    }
+    cell
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Timestamp};
 
+use super::refold::Traces;
 use super::{Chore, Output};
 use crate::changes::Changes;
 use crate::idempotency::{Added, Doubtful, Entry, IdempotencyKey, Remembered};
@@ -89,6 +90,7 @@ pub struct Store {
     pub changes: Changes,
     remembered: Remembered,
     pub doubtful: Doubtful,
+    pub traces: Traces,
     pub precedence: Precedence,
     segment: Segment,
     /// Nodes that see the same traffic should not all write out their state in the same second.
@@ -111,6 +113,7 @@ impl Store {
             changes: Changes::new(start),
             remembered: Remembered::default(),
             doubtful: Doubtful::default(),
+            traces: Traces::default(),
             precedence: Precedence::default(),
             segment: Segment::default(),
             segment_bytes: SEGMENT_BYTES - start.0 as usize % (SEGMENT_BYTES / 2),
@@ -125,6 +128,7 @@ impl Store {
         let later = records.iter().skip(1 + record::opening_snapshots(&records));
         store.segment.bytes = later.map(Vec::len).sum();
         let (mut keyed, mut noted, mut added) = (Vec::new(), Vec::new(), Vec::new());
+        let mut traced = Vec::new();
         for bytes in records {
             let Some((record, pages)) = record::decode(&bytes) else { continue };
             if let Record::Keyed(entries) = record {
@@ -133,6 +137,8 @@ impl Store {
                 noted.extend(notes);
             } else if let Record::Added(more) = record {
                 added.extend(more);
+            } else if let Record::Traced(more) = record {
+                traced.push(more);
             } else if let Record::Restored = record {
                 noted.clear();
             } else if let Some(author) =
@@ -150,6 +156,8 @@ impl Store {
         keyed.into_iter().for_each(|entry| store.remembered.insert(entry));
         added.retain(|it| store.holding(me).covers(it.place));
         added.into_iter().for_each(|it| store.doubtful.insert(it));
+        traced.retain(|it| it.place.is_none_or(|place| store.holding(me).covers(place)));
+        store.traces = Traces::replay(traced);
         noted.retain(|note| store.holding(me).covers(note.place));
         noted.iter().for_each(|note| store.precedence.insert(note));
         // Either of our own may hold what a client was told is saved.
@@ -295,6 +303,11 @@ impl Store {
         self.doubtful.insert(added);
     }
 
+    /// Before any batch that follows a change to them.
+    pub fn log_traces(&mut self) {
+        self.traces.news().into_iter().for_each(|it| self.log(record::traced(it)));
+    }
+
     /// For a client's batch that is yet to be logged.
     pub fn note(&mut self, place: Place, updates: &[Update]) {
         if let Some(note) = self.precedence.note(place, updates) {
@@ -356,6 +369,7 @@ impl Store {
             opening.extend(keyed.map(record::keyed));
             let added = Vec::from_iter(self.doubtful.iter().cloned());
             opening.extend((!added.is_empty()).then(|| record::added(added)));
+            opening.extend(self.traces.all().map(record::traced));
             let noted = Some(self.precedence.notes()).filter(|notes| !notes.is_empty());
             opening.extend(noted.map(record::noted));
             out.push(Output::Disk(Chore::Roll { closed, opening }));

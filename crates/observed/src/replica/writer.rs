@@ -16,7 +16,7 @@ use tidewatch_fleet::{
 };
 
 use super::Client;
-use super::refold::{Traces, Undone};
+use super::refold::Undone;
 use super::store::Store;
 use crate::idempotency::{Added, Entry};
 use crate::record;
@@ -64,7 +64,6 @@ pub struct Writer {
     written: Option<Place>,
     /// The registers for fingerprints, the next to be used first.
     turns: BTreeMap<Ring, VecDeque<String>>,
-    traces: Traces,
     /// The sweep under way has found garbage.
     has_swept: bool,
     /// The signed snapshot that the tip grew from, and the unsigned batches since.
@@ -106,7 +105,6 @@ impl Writer {
             outranked: BTreeSet::new(),
             written: None,
             turns: BTreeMap::new(),
-            traces: Traces::default(),
             has_swept: false,
             base: None,
             open: None,
@@ -178,8 +176,10 @@ impl Writer {
             self.charge(client.name, &next, updates)?;
         }
         let written = (updates, keyed.map(|it| it.1));
-        self.traces.follow(written, batch, (&self.tip, &next), &store.precedence);
-        let place = self.append(me, packed, next);
+        let place = Place { start: self.start, sequence: next.vector.reached(self.start) };
+        store.traces.follow(written, (batch, place), (&self.tip, &next), &store.precedence);
+        store.log_traces();
+        self.append(me, packed, next);
         self.written = Some(place);
         store.note(place, updates);
         if let Some((key, fingerprint)) = keyed {
@@ -236,7 +236,7 @@ impl Writer {
     }
 
     /// Makes `next` the tip, which a batch has led to.
-    fn append(&mut self, me: MemberId, packed: Vec<u8>, next: Contribution) -> Place {
+    fn append(&mut self, me: MemberId, packed: Vec<u8>, next: Contribution) {
         let after = mem::replace(&mut self.tip, next).vector.reached(self.start);
         let open = self.open.get_or_insert_with(|| Run {
             author: me,
@@ -249,7 +249,6 @@ impl Writer {
         });
         open.count += 1;
         open.batches.extend(packed);
-        Place { start: self.start, sequence: after + 1 }
     }
 
     fn compact(&mut self, me: MemberId, store: &mut Store) {
@@ -410,16 +409,20 @@ impl Writer {
         }
     }
 
-    /// What the tip would be without the batches of this start that a `lost` branch has too.
+    /// What the tip would be without the batches of this disk's that a `lost` branch has too.
     fn undo_repeats(
         &mut self,
         me: MemberId,
         lost: &[(Fingerprint, Place)],
-        store: &Store,
+        store: &mut Store,
     ) -> Undone {
         let unheard = lost.iter().filter(|(_, place)| !self.tip.vector.covers(*place));
         let repeats = unheard.map(|(fingerprint, _)| *fingerprint).collect();
-        self.traces.without(&repeats, &self.tip, |key, cell| is_buried(store, key, me, cell))
+        let mut traces = mem::take(&mut store.traces);
+        let undone = traces.without(&repeats, &self.tip, |key, it| is_buried(store, key, me, it));
+        store.traces = traces;
+        store.log_traces();
+        undone
     }
 
     /// Takes off what was added here by batches that a lost branch has too. What a deletion has met

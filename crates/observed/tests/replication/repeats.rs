@@ -239,6 +239,38 @@ fn read_after_a_repeat(
     network.read(1, &first.key)
 }
 
+fn restart_in_a_new_segment(network: &mut Network) {
+    network.restart(0);
+    network.write(0, &[set("p001/other", 2)]);
+    network.uptime += record::SEGMENT_AGE_MAX * 2;
+    network.write(0, &[set("p001/other", 3)]);
+    network.run(1.0);
+    network.restart(0);
+}
+
+#[test]
+fn a_deletion_after_a_restart_stands_though_a_repeat_had_made_it_before() {
+    let lost = [&delete("p001/r"), &set("p001/r", 2)];
+    let read = read_after_a_repeat(false, lost, [None, None], |network| {
+        network.restart(0);
+        network.write(0, &[delete("p001/r")]);
+        network.restart(0);
+    });
+    assert_eq!(read, None);
+}
+
+#[test]
+#[should_panic(expected = "the repeat has replaced a later reading")] // Open: outside-21
+fn a_repeat_replaces_no_later_reading_though_its_node_gets_a_new_key_before_it_has_caught_up() {
+    let lost = [&set("p001/r", 1), &set("p001/r", 2)];
+    let read = read_after_a_repeat(false, lost, [None, None], |network| {
+        network.vouches_at_once = true;
+        give_a_new_key(network);
+        (0..3).for_each(|node| network.restart(node));
+    });
+    assert_eq!(read, register(2), "the repeat has replaced a later reading");
+}
+
 #[test]
 fn a_repeat_that_was_taken_in_a_cut_undoes_nothing_and_hides_no_write_beside_it() {
     for (key, is_old) in ["p001/k", "fleet/k"].into_iter().flat_map(|it| [(it, true), (it, false)])
@@ -276,15 +308,22 @@ fn a_repeat_that_was_taken_in_a_cut_undoes_nothing_and_hides_no_write_beside_it(
             ),
         ];
         for (first, later, new, [alone, beside]) in stories {
-            let read = [[None, None], [Some(&new), None], [None, Some(&new)]]
-                .map(|new| read_after_a_repeat(is_old, [&first, &later], new, |_| ()));
-            assert_eq!(read, [alone, beside.clone(), beside], "{first:?}, {later:?}, {new:?}");
+            for meanwhile in
+                [|_: &mut Network| (), |it: &mut Network| it.restart(0), restart_in_a_new_segment]
+            {
+                let read = [[None, None], [Some(&new), None], [None, Some(&new)]]
+                    .map(|new| read_after_a_repeat(is_old, [&first, &later], new, meanwhile));
+                assert_eq!(
+                    read,
+                    [&alone, &beside, &beside].map(Clone::clone),
+                    "{first:?}, {later:?}, {new:?}"
+                );
+            }
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "the repeat has replaced a later reading")] // Open: outside-21
 fn a_repeat_replaces_no_later_reading_though_its_node_restarts_before_it_has_caught_up() {
     let lost = [&set("p001/r", 1), &set("p001/r", 2)];
     let read = read_after_a_repeat(false, lost, [None, None], |network| network.restart(0));
