@@ -35,4 +35,4 @@ author up. A lock is not forwarded while its lockout is pending. A member that i
 `a_thief_of_one_key_does_not_use_up_what_may_be_forwarded_for_another`.
 
 **Cost.** A new form of the ledger. A liar can add 32 kB more for each retired key that it has, and with a lost member's key can lock out and retract in that name. A holder whose own 1,024 are used up
-has no cover for a second key that is also stolen. A lock is refused if its lockout's author adopts only after the lock was forwarded.
+has no cover for a second key that is also stolen.

@@ -51,6 +51,8 @@ pub enum Record {
     Diverged(u64),
     /// Another member's, which was pending here. Its author may be lost, and this be the only copy.
     Held(Arc<Proposal>),
+    /// Those that came from a former fleet and must wait, each with the grant that is to go first.
+    Deferred(BTreeMap<Hash, Option<Hash>>),
 }
 
 #[derive(Debug, Clone, Default)]

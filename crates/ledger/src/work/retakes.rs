@@ -77,7 +77,10 @@ impl Retakes {
     /// Whether they may have asked for it before they withdrew its like.
     pub fn voids(&self, decision: &Decision, by: &Asker, after: &[Hash]) -> bool {
         let mut since = self.alike(decision, by.node()).skip_while(|it| it.by != *by).peekable();
-        since.peek().is_some() && !since.any(|it| after.contains(&it.receipt))
+        // A retraction is of one kind with the word that it takes back.
+        !decision.protects()
+            && since.peek().is_some()
+            && !since.any(|it| after.contains(&it.receipt))
     }
 
     pub fn insert(&mut self, withdrawn: &Decision, by: Asker, withdrawal: Hash, live: &Lockouts) {

@@ -122,8 +122,9 @@ impl Node {
         // A lock would be refused if it came before its lockout.
         let waiting: BTreeSet<_> =
             self.forwarding.stranded.keys().chain(&others).copied().collect();
-        let stranded = self.forwarding.stranded.iter_mut().filter(|(_, it)| {
+        let stranded = self.forwarding.stranded.iter_mut().filter(|(id, it)| {
             ledger.may_forward(self.me, it.forward.key)
+                && !self.deferring.deferred.contains_key(id)
                 && it.proposal.decision().cites().is_none_or(|grant| !waiting.contains(&grant))
         });
         let mut due: Vec<_> =

@@ -401,7 +401,8 @@ impl Node {
         let is_signed_again =
             |it: &Proposal| self.pool.proposal(it.origin()).is_some_and(|new| new.id() == it.id());
         let stranded = self.forwarding.proposals().filter(move |it| !is_signed_again(it));
-        self.pool.proposals().map(|(proposal, _)| proposal).chain(stranded).map(Arc::as_ref)
+        let pooled = self.pool.proposals().map(|(proposal, _)| proposal);
+        pooled.chain(stranded).chain(self.own_deferred()).map(Arc::as_ref)
     }
 
     pub(super) fn release_proposals(&mut self, now: Now, flushed: Ticket, out: &mut Vec<Effect>) {

@@ -74,6 +74,7 @@ impl Node {
             pool: Default::default(),
             proposals: Proposals::new(start_under(StartId(rng.random()), key.public())),
             forwarding: Default::default(),
+            deferring: Default::default(),
             voter: Default::default(),
             returning: Default::default(),
             resting: Default::default(),
@@ -143,6 +144,7 @@ impl Node {
                     }
                 }
                 Record::Held(proposal) => held.push(proposal),
+                Record::Deferred(deferred) => self.deferring.deferred = deferred,
                 Record::Proposed { proposal, idempotency_key } => {
                     if let Some(key) = idempotency_key {
                         done.extend(Task::remember(key, &proposal).map(Effect::Archive));
@@ -176,9 +178,8 @@ impl Node {
             let signed = it.signed_claim();
             roster.get(it.author()).is_some_and(|by| !crypto.verify(&signed.statement(by.key)))
         });
-        for proposal in
-            self.proposals.saved().filter(|proposal| !self.agreement.ledger.is_spent(proposal))
-        {
+        let is_due = |it: &&Arc<Proposal>| !self.ledger().is_spent(it) && !self.is_deferred(it);
+        for proposal in &Vec::from_iter(self.proposals.saved().filter(is_due).cloned()) {
             self.pool.insert_backlog(now.uptime, proposal.clone());
             self.pool.heed_withdrawal(proposal, &self.agreement.ledger);
         }
@@ -204,6 +205,8 @@ impl Node {
         records.extend(self.proposals.records());
         let pending = self.forwarding.proposals().chain(self.pool.proposals().map(|(it, _)| it));
         records.extend(pending.filter(|it| self.must_hold(it)).cloned().map(Record::Held));
+        let deferred = &self.deferring.deferred;
+        records.extend((!deferred.is_empty()).then(|| Record::Deferred(deferred.clone())));
         records.extend(
             agreement
                 .certified()

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use tidewatch_fleet::{Crypto, Epoch, Genesis, MemberSet, Standing, codec};
 use tidewatch_ledger::{
     Approval, Decision, Entry, Ledger, Lockout, Memory, Origin, Owner, Proposal, Refounding,
-    Request,
+    Request, Retracted,
 };
 
 use super::Node;
+use super::deferring::to_defer;
 use super::forwarding::forward_of;
 use crate::archive::{Archive, Missing};
 use crate::{Record, Store, first_record};
@@ -218,9 +219,13 @@ impl Node {
         let is_lost = |it: &&Lockout| {
             !ids.contains(&it.id) && base.lockout_on(&it.turbine).is_none_or(|old| old.id != it.id)
         };
+        let held = self.stranded_by(genesis, &entries, &last);
+        let deferred = codec::encode(&Record::Deferred(to_defer(&again, &held, base, &last)));
         let start = Memory::Lasting.start(self.proposals.drawn());
+        let afresh = lockouts.iter().filter(is_lost).filter_map(|it| self.lock_out_afresh(it));
+        let retractions = self.retract_afresh(genesis, &entries, &lockouts);
         for (sequence, request) in
-            (0..).zip(lockouts.iter().filter(is_lost).filter_map(|it| self.lock_out_afresh(it)))
+            (0..).zip(retractions.filter(|_| base.register().is_none()).chain(afresh))
         {
             let origin = Origin { author: self.me, start, sequence };
             let (crypto, made) = (&self.agreement.crypto, last.agreed_time());
@@ -230,9 +235,8 @@ impl Node {
             codec::encode(&Record::Proposed { proposal: Arc::new(proposal), idempotency_key: None })
         };
         let opening = first_record(genesis, &self.key.public());
-        let held = self.stranded_by(genesis, &entries, &last);
         let held = held.into_iter().map(|it| codec::encode(&Record::Held(it)));
-        [opening].into_iter().chain(again.into_iter().map(record)).chain(held).collect()
+        [opening, deferred].into_iter().chain(again.into_iter().map(record)).chain(held).collect()
     }
 
     /// What is pending here, or protects someone and is left out, under a key that the new fleet lacks.
@@ -253,6 +257,32 @@ impl Node {
         let all = granted.filter(still_protects).chain(pending);
         let stranded = all.filter_map(|it| Some(forward_of(it, &crypto, &heir)?.0));
         stranded.filter(|it| self.must_hold(it)).collect()
+    }
+
+    /// For what other survivors retracted, since they may be long in coming. Only with no register
+    /// may any node retract, and only then can a turbine be safe to board with no new word.
+    fn retract_afresh(
+        &self,
+        genesis: &Genesis,
+        entries: &[Entry],
+        lockouts: &[Lockout],
+    ) -> impl Iterator<Item = Request> {
+        let ordered = entries.iter().filter_map(|it| match it.proposal.decision() {
+            Decision::Retraction(_) if it.refusal.is_none() => {
+                Some((it.proposal.author(), it.scope.turbine.as_ref()?))
+            }
+            _ => None,
+        });
+        // Its entry may lie in a gap.
+        let standing = lockouts.iter().filter_map(|it| {
+            it.isolation.filter(|word| !word.isolated).map(|word| (word.by, &it.turbine))
+        });
+        let roster = genesis.roster();
+        let others =
+            ordered.chain(standing).filter(|&(by, _)| by != self.me && roster.active(by).is_some());
+        let turbines: BTreeSet<_> = others.map(|(_, turbine)| turbine.clone()).collect();
+        let retraction = |turbine| Decision::Retraction(Retracted::Turbine(turbine));
+        turbines.into_iter().map(move |it| Request::by("tidewatch", retraction(it)))
     }
 
     /// For a lockout of one of this node's tokens, whose proposal lies in a gap.

@@ -147,10 +147,10 @@ fn raised(
         Alarm { kind, turbine, lockout: lockout.id, crew, people, vessel, since, detail }
     };
     let mut alarms = Vec::new();
-    // A removal or a refounding takes a word back, and leaves none in its place.
-    let is_taken_back =
-        is_being_retracted || isolation.map_or(retraction.is_some(), |word| !word.isolated);
     let is_awaited = isolation.is_none() && lockout.needs_isolation;
+    // A removal or a refounding takes a word back, and leaves none in its place.
+    let is_taken_back = is_being_retracted
+        || isolation.map_or(is_awaited && retraction.is_some(), |word| !word.isolated);
     if is_taken_back && dispatch.is_some() || (is_taken_back || is_awaited) && !locks.is_empty() {
         let detail = format!("People may be on {turbine}, and it is not known to be isolated.");
         let since = isolation.filter(|word| !word.isolated).map(|word| word.said.into());

@@ -78,6 +78,7 @@ fn a_node_does_not_leave_final_decisions_behind_unless_it_is_told_to() {
         ));
     }
     let later = office.grant("a", lockout("T2"));
+    office.await_status("b", "position", 2);
     // Its next event's flush puts the votes for that decision on its disk.
     office.grant("b", json!({"kind": "dispatch", "lockout": later, "crew": "C1"}));
     ["a", "b", "c"].iter().for_each(|name| office.kill(name));

@@ -1,0 +1,111 @@
+//! The order in which what survivors bring goes into a new fleet.
+//!
+//! Each brings its own part of what was left out, and they start at different times. So the lockouts
+//! that were in force go first, and the rest is *deferred*. A lock or a dispatch would be refused if
+//! it came before its lockout. Any other lockout could take the place of one that has people on it,
+//! of which only another survivor may know.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewatch_fleet::{Hash, Now};
+use tidewatch_ledger::{Decision, Ledger, Lockout, Proposal};
+
+use super::Node;
+
+/// For a survivor that is in reach to offer what it brings, and to take its turn at forwarding.
+const TO_BRING: Duration = Duration::from_secs(10);
+/// A lockout with no known rival waits no longer than this for survivors that stay away.
+const TO_START: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub(super) struct Deferring {
+    /// Proposals that are neither sent nor forwarded yet, each with the grant that is to go first.
+    pub deferred: BTreeMap<Hash, Option<Hash>>,
+    first_current: Option<Duration>,
+    /// Since when this node has been current, with every member in reach.
+    complete_since: Option<Duration>,
+}
+
+/// Which to defer, of those that a survivor proposes again or holds. `last` is the latest ledger
+/// that it knows of the old fleet, and `base` the one that the new fleet starts from.
+pub(super) fn to_defer(
+    own: &[Proposal],
+    held: &[Arc<Proposal>],
+    base: &Ledger,
+    last: &Ledger,
+) -> BTreeMap<Hash, Option<Hash>> {
+    let inherited = grants(base);
+    let (mut deferred, mut sent) = (BTreeMap::new(), BTreeSet::new());
+    for (index, proposal) in own.iter().chain(held.iter().map(Arc::as_ref)).enumerate() {
+        let (id, start) = (proposal.id(), proposal.origin().start);
+        let first = match proposal.decision() {
+            Decision::Lockout { turbine } => {
+                Some(last.lockout_on(turbine).map(|it| it.id)).filter(|&live| live != Some(id))
+            }
+            // One start's proposals are carried together, and in their order.
+            decision => decision
+                .cites()
+                .filter(|&grant| !inherited.contains(&grant) && !sent.contains(&(grant, start)))
+                .map(Some),
+        };
+        match first {
+            Some(first) => _ = deferred.insert(id, first),
+            None => sent.extend((index < own.len()).then_some((id, start))),
+        }
+    }
+    deferred
+}
+
+fn grants(ledger: &Ledger) -> BTreeSet<Hash> {
+    ledger.lockouts().flat_map(Lockout::grants).collect()
+}
+
+impl Node {
+    pub(super) fn is_deferred(&self, proposal: &Proposal) -> bool {
+        self.deferring.deferred.contains_key(&proposal.id())
+    }
+
+    pub(super) fn own_deferred(&self) -> impl Iterator<Item = &Arc<Proposal>> {
+        let own = self.deferring.deferred.keys().filter_map(|id| self.proposals.saved_as(id));
+        own.filter(|it| !self.ledger().is_spent(it))
+    }
+
+    /// One goes once its grant is live, or else once the survivors have brought all that they have.
+    pub(super) fn release_deferred(&mut self, now: Now) {
+        if self.deferring.deferred.is_empty() {
+            return;
+        }
+        let (is_current, in_reach) = (self.freshness.is_current(now.uptime), self.mesh.reachable());
+        let is_complete =
+            is_current && self.ledger().roster().all_active().all(|(id, _)| in_reach.contains(id));
+        let Deferring { first_current, complete_since, .. } = &mut self.deferring;
+        *first_current = first_current.or(is_current.then_some(now.uptime));
+        *complete_since = complete_since.or(Some(now.uptime)).filter(|_| is_complete);
+        let has_all = complete_since.is_some_and(|since| now.uptime >= since + TO_BRING);
+        let is_overdue = first_current.is_some_and(|since| now.uptime >= since + TO_START);
+
+        let live = grants(self.ledger());
+        let pending: BTreeMap<_, _> = self.pending().map(|it| (it.id(), it.decision())).collect();
+        let turbine = |id: &Hash| match pending.get(id)? {
+            Decision::Lockout { turbine } => Some(turbine),
+            _ => None,
+        };
+        let mut deferred = self.deferring.deferred.clone();
+        let contested: BTreeSet<_> =
+            pending.keys().filter(|id| !deferred.contains_key(id)).filter_map(turbine).collect();
+        let may_go = |id: &Hash, first: Option<Hash>| {
+            let is_next = has_all && turbine(id).is_none_or(|it| !contested.contains(it));
+            first.map_or(is_next || is_overdue, |first| {
+                live.contains(&first) || is_next && !pending.contains_key(&first)
+            })
+        };
+        deferred.retain(|id, first| pending.contains_key(id) && !may_go(id, *first));
+        let released = self.own_deferred().filter(|it| !deferred.contains_key(&it.id()));
+        let mut released = Vec::from_iter(released.cloned());
+        released.sort_by_key(|it| it.origin());
+        self.deferring.deferred = deferred;
+        released.into_iter().for_each(|proposal| self.send_own(now, proposal));
+    }
+}
