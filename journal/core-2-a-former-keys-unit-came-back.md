@@ -11,6 +11,7 @@ so what it says stands (`replica/writer.rs`). For two former keys, see [readings
 
 One case is left, which the cell can't tell from inheriting. The unit of a `fleet/` key is given under the new key, that disk is lost, the key is written with no unit, and only then does
 an older write to it under the retired key arrive. That write's unit is taken.
+`a_late_write_of_a_retired_keys_brings_back_no_unit_after_a_lost_disk` is expected to fail.
 
 **Tests.** `a_restart_brings_back_no_unit_of_a_former_keys_that_another_member_replaced` and `a_restart_brings_back_no_unit_of_a_former_keys_that_was_replaced_on_a_lost_disk`.
 

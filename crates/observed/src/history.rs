@@ -182,7 +182,7 @@ fn page_within(
         match &following {
             Some(next) => {
                 next.opening().iter().for_each(|it| scan.check(it, &mut pager));
-                scan.give_owed(|author| next.may_lack(author), &mut pager);
+                scan.give_owed(&mut pager);
                 ahead = ahead.or(next.opens_behind(&scan).then_some(segment));
             }
             None if pager.is_full() => {}

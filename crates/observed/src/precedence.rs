@@ -191,7 +191,11 @@ impl Since<'_> {
 
     /// Whether the cell's last write is one of these.
     pub fn wrote(&self, cell: &Cell) -> bool {
-        self.streams.contains(&cell.dot.place.start)
+        self.has_stream(cell.dot.place.start)
+    }
+
+    pub fn has_stream(&self, start: StartId) -> bool {
+        self.streams.contains(&start)
     }
 
     pub fn deleted(&self, key: &str) -> bool {

@@ -140,13 +140,13 @@ impl<'a> Scan<'a> {
         if let Some((author, through)) = query.author.zip(query.through.as_ref()) {
             self.authors.entry(author).or_default().owed.extend(through);
         }
-        self.give_owed(|_| true, pager);
+        self.give_owed(pager);
     }
 
-    /// Gaps for the records that could not be read, of authors that no later snapshot speaks for.
-    pub(super) fn give_owed(&mut self, is_last: impl Fn(MemberId) -> bool, pager: &mut Pager) {
+    /// Gaps for the records that could not be read, and that no snapshot has taken in since.
+    pub(super) fn give_owed(&mut self, pager: &mut Pager) {
         let query = self.query;
-        for (&id, author) in self.authors.iter_mut().filter(|(id, _)| is_last(**id)) {
+        for (&id, author) in &mut self.authors {
             let owed = author.owed.0.iter().map(|(&start, &sequence)| Place { start, sequence });
             let owed = Vec::from_iter(owed);
             author.give_gaps(query, id, (query.from, query.to), &owed, pager);

@@ -45,7 +45,7 @@ impl Segment {
     }
 
     /// Whether damage may have taken a snapshot of `author`'s from its opening.
-    pub fn may_lack(&self, author: MemberId) -> bool {
+    fn may_lack(&self, author: MemberId) -> bool {
         !self.is_sound || !self.stands.contains_key(&author)
     }
 

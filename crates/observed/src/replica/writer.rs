@@ -15,9 +15,9 @@ use tidewatch_fleet::{
     Crypto, Hash, Member, MemberId, Purpose, Roster, SecretKey, Signature, StartId, Timestamp,
 };
 
-use super::Client;
 use super::refold::Undone;
 use super::store::Store;
+use super::{Client, carry};
 use crate::idempotency::{Added, Entry};
 use crate::record;
 use crate::shares::{Change, Shares};
@@ -26,14 +26,14 @@ use crate::state::batch::{Batch, Op, Step};
 use crate::state::cell::{Body, Cell};
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED};
-use crate::state::fingerprints::{Fingerprint, Ring};
+use crate::state::fingerprints::{self, Fingerprint, Ring};
 use crate::state::holding::BRANCHES_MAX;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
-use crate::state::vector::{KeyId, Place};
+use crate::state::vector::{KeyId, Place, VersionVector};
 use crate::update::{self, Action, Former, Indexes, Own, Update, WriteError};
 use crate::view;
 
@@ -372,6 +372,7 @@ impl Writer {
         self.outranked.retain(|&content| branches.iter().any(|it| it.seal.content == content));
         // The tip must begin as what was written on this disk, for the rest to give way to it.
         branches.sort_by_key(|it| (it.key() != key, Reverse(last.map(|s| it.vector().reached(s)))));
+        let mut has_news = false;
         for branch in branches {
             let content = branch.seal.content;
             if self.tip.vector.covers_all(branch.vector()) {
@@ -399,14 +400,57 @@ impl Writer {
                 && self.join(&branch, undone, store)
             {
                 self.turns.clear();
+                has_news = true;
                 continue;
             }
             // Branches too large to be one stay apart, and readers go on joining them.
             self.apart.extend((branch.key() == key).then_some(content));
             if self.outranked.insert(content) {
                 self.outrank(&branch, store);
+                has_news = true;
             }
         }
+        if has_news {
+            self.carry_over(me, store);
+        }
+    }
+
+    /// Writes again what this disk saved under a former key, after another had used the present one.
+    fn carry_over(&mut self, me: MemberId, store: &mut Store) {
+        let Some((&present, former)) = self.keys.split_last() else { return };
+        let here = |key| store.precedence.since(&VersionVector::default(), &[key]);
+        let now = here(present);
+        if former.is_empty() || self.tip.vector.places().iter().all(|it| now.has_stream(it.start)) {
+            return;
+        }
+        let Ok((base, place)) = self.next_step() else { return };
+        let (dot, mut cells) = (Dot { place, nonce: self.nonces.random() }, BTreeMap::new());
+        for branch in store.snapshots(Some(me)).filter(|it| former.contains(&it.key())) {
+            let then = here(branch.key());
+            for (key, _) in branch.contribution.entries().take_while(|_| !then.is_empty()) {
+                let dot = if key.starts_with(SHARED) { dot } else { Dot { nonce: 0, ..dot } };
+                if let Some(own) = cells.get(key).cloned().or_else(|| self.tip.cell(key))
+                    && let Some(old) = branch.contribution.cell(key)
+                    && !fingerprints::is_register(key)
+                    && let Some(cell) = carry::over((me, key, dot), (own, &old), (&then, &now))
+                    && !is_buried(store, key, me, &old)
+                {
+                    cells.insert(key, cell);
+                }
+            }
+        }
+        if !cells.is_empty()
+            && let Ok(next) = base.with_cells(&cells)
+        {
+            self.leap(me, next, store);
+        }
+    }
+
+    /// The tip after an empty batch, and that batch's place, for a new cell or insertion to name.
+    fn next_step(&self) -> Result<(Contribution, Place), Flaw> {
+        let base = self.tip.fold(Owner::Checked, self.start, &Batch::default().pack())?;
+        let sequence = base.vector.reached(self.start);
+        Ok((base, Place { start: self.start, sequence }))
     }
 
     /// What the tip would be without the batches of this disk's that a `lost` branch has too.
@@ -464,7 +508,7 @@ impl Writer {
         }
     }
 
-    fn join(&mut self, branch: &Snapshot, undone: Undone, store: &mut Store) -> bool {
+    fn join(&mut self, branch: &Snapshot, mut undone: Undone, store: &mut Store) -> bool {
         // One that has no room for another stream is left as it is, and the tip begins afresh.
         if branch.vector().is_full() && branch.vector().reached(self.start) == 0 {
             return false;
@@ -475,9 +519,20 @@ impl Writer {
             (self.tip, self.base) = (branch.contribution.clone(), Some(branch.seal.place));
             return true;
         }
+        let mut ours = self.tip.clone();
+        if !undone.cells.is_empty()
+            && let Ok((base, place)) = self.next_step()
+        {
+            for (key, cell) in undone.cells.iter_mut().filter_map(|it| Some((it.0, it.1.as_mut()?)))
+            {
+                let held: BTreeSet<_> = ours.cell(key).iter().flat_map(Cell::parts).collect();
+                cell.renew(place, |it| !held.contains(&it) && !branch.vector().covers(it.place));
+            }
+            ours = base;
+        }
         undone.intents.into_iter().for_each(|(it, before)| store.precedence.take_back(it, before));
         let (me, since) = (branch.author, store.precedence.since(branch.vector(), &[branch.key()]));
-        let joined = self.tip.join(&branch.contribution, |key, (ours, knows), (lost, knew)| {
+        let joined = ours.join(&branch.contribution, |key, (ours, knows), (lost, knew)| {
             let ours = undone.cells.get(key).cloned().unwrap_or(ours);
             let [ours, lost] = without_deleted_totals(me, store, key, [ours, lost]);
             since.join(me, key, (ours, knows), (lost, knew))
@@ -499,11 +554,7 @@ impl Writer {
             return;
         }
         let present = store.precedence.since(branch.vector(), &self.keys[self.keys.len() - 1..]);
-        // A new cell must name some batch of the tip's, which may have none yet.
-        let Ok(base) = self.tip.fold(Owner::Checked, self.start, &Batch::default().pack()) else {
-            return;
-        };
-        let place = Place { start: self.start, sequence: base.vector.reached(self.start) };
+        let Ok((base, place)) = self.next_step() else { return };
         let (dot, mut cells) = (Dot { place, nonce: 0 }, BTreeMap::new());
         for (key, packed) in branch.contribution.entries() {
             let lost = Cell::unpack(packed, branch.vector()).ok();

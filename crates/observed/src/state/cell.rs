@@ -264,6 +264,15 @@ impl Cell {
         self
     }
 
+    /// Moves to a new `place` the insertions that `are_back`. A branch that had seen them replaced
+    /// would drop them in a join.
+    pub fn renew(&mut self, place: Place, are_back: impl Fn(Dot) -> bool) {
+        if let Body::Set(set) = &mut self.body {
+            let renewed = |dot| if are_back(dot) { Dot { place, ..dot } } else { dot };
+            *set = set.iter().map(|(element, dot)| (element, renewed(dot))).collect();
+        }
+    }
+
     pub fn insertions(&self) -> impl Iterator<Item = (&str, Dot)> {
         let insertions = match &self.body {
             Body::Set(insertions) => Some(insertions.iter()),

@@ -435,6 +435,92 @@ fn a_log_that_is_put_back_beside_later_segments_gives_no_update_twice() {
     }
 }
 
+/// Member 0 starts so often, and then adds each number from 1. Member 1's first log is put back so
+/// many times beside its later segments, the newest of which has had some `damage`.
+fn assert_history_outlasts_restores(starts: usize, restores: usize, damage: fn(&mut Vec<Vec<u8>>)) {
+    let (mut network, mut added) = (Network::ring(2, &[1]), 0);
+    for _ in 0..starts {
+        network.restart(0);
+        network.write(0, &[set("p001/r", 0)]);
+    }
+    let mut roll = |network: &mut Network, times| {
+        for _ in 0..times {
+            for _ in 0..3 {
+                added += 1;
+                network.write(0, &[add("p001/n", added)]);
+                network.run(3.0);
+            }
+            network.uptime += record::SEGMENT_AGE_MAX * 2;
+            network.write(1, &[set("p002/r", added)]);
+        }
+    };
+    roll(&mut network, 2);
+    let log = network.nodes[1].disk.log.clone();
+    roll(&mut network, 3);
+    for _ in 0..restores {
+        let mut history = network.nodes[1].disk.history.clone();
+        damage(history.values_mut().last().unwrap());
+        let newest = *history.last_key_value().unwrap().0;
+        network.link(Vec::new());
+        network.restart_on(1, Disk { log: log.clone(), history, ..Disk::default() });
+        network.nodes[1].replica.follow_segment(newest);
+        network.write(1, &[set("p002/r", 0)]);
+        network.link(vec![(0, 1)]);
+        network.settle(all, 20);
+        roll(&mut network, 1);
+    }
+    let fill = |item| match item {
+        Item::Gap(gap) => local(&network, 0, &gap),
+        update => vec![update],
+    };
+    let found = local(&network, 1, &all_of("p001/n")).into_iter().flat_map(fill);
+    let found = Vec::from_iter(found.map(|it| value(&it)));
+    assert_eq!(found, Vec::from_iter(1..=added), "not each update once");
+}
+
+#[test]
+fn what_damage_took_just_before_a_log_was_put_back_is_a_gap() {
+    assert_history_outlasts_restores(0, 1, |records| {
+        let is_run = |it: &Vec<u8>| {
+            record::decode(it).is_some_and(|it| it.0.as_run().is_some_and(|it| it.author == id(0)))
+        };
+        records.remove(records.iter().position(is_run).unwrap());
+    });
+}
+
+#[test]
+fn a_log_that_is_put_back_twice_gives_no_update_twice() {
+    assert_history_outlasts_restores(0, 2, |_| ());
+}
+
+#[test]
+#[should_panic(expected = "not each update once")] // Open: core-6
+fn a_log_that_is_put_back_twice_gives_no_update_twice_of_an_author_that_has_started_often() {
+    assert_history_outlasts_restores(130, 2, |_| ());
+}
+
+/// Member 1 gets the old key's last update only once it is vouched for.
+#[test]
+#[should_panic(expected = "out of their author's order")] // Open: observed-28
+fn history_is_in_its_authors_order_across_a_new_key() {
+    let mut network = Network::ring(2, &[]);
+    network.write(0, &[add("p001/n", 1)]);
+    super::rotation::give_a_new_key(&mut network);
+    (0..2).for_each(|node| network.restart(node));
+    network.link(vec![(0, 1)]);
+    network.write(0, &[add("p001/n", 2)]);
+    network.run(10.0);
+    network.vouches_at_once = true;
+    network.settle(all, 60);
+    network.run(2.0);
+    let fill = |item| match item {
+        Item::Gap(gap) => local(&network, 0, &gap),
+        update => vec![update],
+    };
+    let found = local(&network, 1, &all_of("p001/n")).into_iter().flat_map(fill);
+    assert_eq!(Vec::from_iter(found.map(|it| value(&it))), [1, 2], "out of their author's order");
+}
+
 /// Member 0 adds each number from 1, in so many starts and batches of a size. Member 1 lets its oldest
 /// segment go after some of its `pages`, and member 0 fills the gaps that have ends.
 fn read_as_segments_expire(starts: i64, size: i64, pages: &[usize]) -> (Vec<i64>, usize) {

@@ -330,6 +330,27 @@ fn a_repeat_replaces_no_later_reading_though_its_node_restarts_before_it_has_cau
     assert_eq!(read, register(2), "the repeat has replaced a later reading");
 }
 
+#[test]
+fn an_insertion_that_a_repeat_had_replaced_outlasts_a_backup_that_has_the_repeat() {
+    let mut network = Network::ring(4, &[1, 2]);
+    let (links, alarm) = (network.links(), [insert("p001/s", "A")]);
+    send(&mut network, "first", &alarm);
+    network.write(0, &[remove("p001/s", "A")]);
+    network.run(5.0);
+    network.cut_off(|index| index == 0);
+    network.restart_on(0, Disk::default());
+    network.write(0, &alarm);
+    send(&mut network, "first", &alarm);
+    let backup = network.nodes[0].disk.clone();
+    network.link(links);
+    network.run(20.0);
+    network.restart_on(0, backup);
+    network.write(0, &[set("p001/other", 1)]);
+    network.run(10.0);
+    network.settle(all, 60);
+    assert_eq!(network.read(1, "p001/s"), elements(&["A"]));
+}
+
 /// A new disk has removed, deleted and repeated, in a cut, what the rest hold of the lost one.
 fn healed(is_old: bool) -> Network {
     let mut network = Network::ring(6, &[1]);

@@ -12,7 +12,7 @@ use tidewatch_observed::state::pack::Unpack;
 use tidewatch_observed::state::snapshot::{Seal, Snapshot};
 use tidewatch_observed::state::tag::{Dot, Tag};
 use tidewatch_observed::state::vector::{self, Place, SEQUENCE_MAX, STARTS_MAX, VersionVector};
-use tidewatch_observed::{compose, record};
+use tidewatch_observed::{Source, compose, record};
 
 use super::network::{Disk, Network, id};
 use super::*;
@@ -208,4 +208,98 @@ fn a_thiefs_snapshot_can_be_the_very_bytes_of_a_saved_one_that_must_be_taken() {
 #[should_panic(expected = "the thief's value stands")] // Open: a5
 fn a_thief_of_a_retired_key_replaces_nothing_that_the_key_had_saved() {
     assert_eq!(brought_late(false).1, register(1), "the thief's value stands");
+}
+
+fn switch_key(network: &mut Network) {
+    give_a_new_key(network);
+    (0..3).for_each(|node| network.restart(node));
+}
+
+fn rest(network: &mut Network) {
+    network.run(10.0);
+    network.settle(all, 60);
+}
+
+/// Member 0 has made the `first` writes under its old key and the `second` under its new one. It is
+/// then put back to between them, and makes the `third` under the old key before it switches again.
+fn put_back_across_a_new_key([first, second, third]: [&[Update]; 3]) -> Network {
+    let mut network = Network::ring(3, &[1]);
+    network.vouches_at_once = true;
+    network.write(0, first);
+    rest(&mut network);
+    let (backup, links) = (network.nodes[0].disk.clone(), network.links());
+    switch_key(&mut network);
+    network.write(0, second);
+    rest(&mut network);
+    network.cut_off(|node| node == 0);
+    let new_key = network.keys.remove(&0).unwrap();
+    network.restart_on(0, backup);
+    network.write(0, third);
+    network.keys.insert(0, new_key);
+    network.restart(0);
+    network.link(links);
+    rest(&mut network);
+    network
+}
+
+#[test]
+fn what_is_saved_on_a_backup_from_before_a_new_key_stands_over_what_that_key_wrote() {
+    for owner in ["p001", "fleet"] {
+        let keys = ["r", "s", "n", "gone", "left"].map(|it| format!("{owner}/{it}"));
+        let [r, s, n, gone, left] = &keys;
+        let mut network = put_back_across_a_new_key([
+            &[set(r, 1), insert(s, "A"), insert(s, "B"), add(n, 1), set(gone, 1), set(left, 1)],
+            &[set(r, 2), remove(s, "A"), remove(s, "B"), delete(n), delete(gone), set(left, 2)],
+            &[set(r, 3), insert(s, "A"), add(n, 7), set(gone, 3)],
+        ]);
+        let mut saved = [register(3), elements(&["A"]), counter(7), register(3), register(2)];
+        for taken in [None, Some([delete(r), remove(s, "A"), delete(n)])] {
+            if let Some(taken) = taken {
+                network.write(0, &taken);
+                saved[..3].clone_from_slice(&[None, elements(&[]), None]);
+            }
+            for _ in 0..2 {
+                rest(&mut network);
+                assert_eq!(keys.each_ref().map(|key| network.read(2, key)), saved);
+                network.restart(0);
+                network.write(0, &[set("p001/other", 1)]);
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the removal is lost")] // Open: readings-1
+fn a_removal_on_a_backup_from_before_a_new_key_takes_what_that_key_inserted() {
+    let writes = [[set("p001/r", 1)], [insert("p001/s", "A")], [remove("p001/s", "A")]];
+    let network = put_back_across_a_new_key(writes.each_ref().map(|it| &it[..]));
+    assert_eq!(network.read(2, "p001/s"), elements(&[]), "the removal is lost");
+}
+
+#[test]
+#[should_panic(expected = "the retired key's unit is back")] // Open: core-2
+fn a_late_write_of_a_retired_keys_brings_back_no_unit_after_a_lost_disk() {
+    let measure = |unit: &str| {
+        let source = Source { unit: Some(unit.into()), ..Source::default() };
+        [Update { key: "fleet/power".into(), action: Action::Measure(Value::Int(1), source) }]
+    };
+    let mut network = Network::ring(3, &[1]);
+    network.vouches_at_once = true;
+    let links = network.links();
+    network.cut_off(|node| node == 2);
+    network.write(0, &measure("kW"));
+    network.run(10.0);
+    network.link(vec![(0, 2)]);
+    give_a_new_key(&mut network);
+    (1..3).for_each(|node| network.restart(node));
+    for update in [measure("MW"), [set("fleet/power", 6)]] {
+        network.restart_on(0, Disk::default());
+        network.run(60.0);
+        network.write(0, &update);
+        network.run(10.0);
+    }
+    network.link(links);
+    rest(&mut network);
+    let unit = network.nodes[2].replica.view().get("fleet/power").unwrap().source.unit;
+    assert_eq!(unit.as_deref(), Some("MW"), "the retired key's unit is back");
 }
