@@ -11,4 +11,4 @@ and one its old age limit. A tester of the core found it.
 
 **Cost.** None.
 
-**What is left.** The old unit stays for a `fleet/` key, where another member may have given it, and if the lost branch has compacted the deleted key away.
+**What is left.** The old unit stays for a `fleet/` key, where another member may have given it.

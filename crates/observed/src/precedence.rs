@@ -8,7 +8,8 @@
 //! when they were made.
 //!
 //! That fails if this disk was away while another was used. A branch shows so by having heard of
-//! this disk, and having opened another. Only the present start is then sure to be the later.
+//! this disk, and having opened another. Only the present start is then sure to be the later,
+//! and each earlier one goes by the clock.
 //!
 //! The join is an ordinary signed snapshot, so readers need none of this. A note is logged just
 //! before its batch, and counts after a crash only if the batch is there too.
@@ -16,7 +17,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, StartId};
+use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
 
 use crate::state::cell::{Body, Cell, Side};
 use crate::state::dictionary::SHARED;
@@ -67,6 +68,7 @@ impl Intent<'_> {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Note {
     pub(crate) place: Place,
+    pub(crate) time: Timestamp,
     intents: Vec<Digest>,
 }
 
@@ -74,6 +76,8 @@ pub struct Note {
 pub struct Precedence {
     /// The first batch that was noted of each stream, the oldest first.
     streams: Vec<Place>,
+    /// When each of those was written.
+    times: BTreeMap<StartId, Timestamp>,
     /// Each with its serial number, and the last stream in which it was made.
     intents: BTreeMap<Digest, (u64, StartId)>,
     oldest_first: BTreeMap<u64, Digest>,
@@ -82,10 +86,10 @@ pub struct Precedence {
 
 impl Precedence {
     /// Takes in a batch, and gives what must be logged of it.
-    pub fn note(&mut self, place: Place, updates: &[Update]) -> Option<Note> {
+    pub fn note(&mut self, place: Place, time: Timestamp, updates: &[Update]) -> Option<Note> {
         let intents = updates.iter().flat_map(intents);
         let is_news = |it: &Digest| self.intents.get(it).is_none_or(|it| it.1 != place.start);
-        let note = Note { place, intents: intents.filter(is_news).collect() };
+        let note = Note { place, time, intents: intents.filter(is_news).collect() };
         if note.intents.is_empty() && self.last_stream() == Some(place.start) {
             return None;
         }
@@ -93,10 +97,13 @@ impl Precedence {
         Some(note)
     }
 
-    pub fn insert(&mut self, Note { place, intents }: &Note) {
+    pub fn insert(&mut self, Note { place, time, intents }: &Note) {
         if self.last_stream() != Some(place.start) {
             self.streams.push(*place);
-            self.streams.drain(..self.streams.len().saturating_sub(STARTS_MAX));
+            self.times.insert(place.start, *time);
+            for oldest in self.streams.drain(..self.streams.len().saturating_sub(STARTS_MAX)) {
+                self.times.remove(&oldest.start);
+            }
         }
         for &digest in intents {
             self.serial += 1;
@@ -135,6 +142,7 @@ impl Precedence {
         }
         let note = |&place: &Place| Note {
             place,
+            time: self.times.get(&place.start).copied().unwrap_or_default(),
             intents: by_stream.remove(&place.start).unwrap_or_default(),
         };
         self.streams.iter().map(note).collect()
@@ -237,13 +245,15 @@ impl Since<'_> {
             return Cell::join(me, ours, (lost, knows));
         };
         let unseen = lost.as_ref().filter(|it| !ours.1.covers(it.dot.place));
-        let described = later.source().zip(unseen).and_then(|(own, lost)| {
+        let described = later.source().filter(|_| unseen.is_some() || lost.is_none());
+        let described = described.and_then(|own| {
             // The lost branch may have taken away what our reading kept from an older one.
             let is_outdated = !key.starts_with(SHARED)
                 && later.tombstones.is_empty()
                 && self.is_all_besides(knows, ours.1);
             let own = if is_outdated { self.given(key, own) } else { own.clone() };
-            let lost = lost.source().cloned().or(is_outdated.then(Source::default))?;
+            let lost =
+                unseen.and_then(Cell::source).cloned().or(is_outdated.then(Source::default))?;
             Some(self.describe(key, &own, &lost))
         });
         let mut joined = Cell::join_later(me, ours, (lost, knows))?;

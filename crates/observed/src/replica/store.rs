@@ -309,8 +309,8 @@ impl Store {
     }
 
     /// For a client's batch that is yet to be logged.
-    pub fn note(&mut self, place: Place, updates: &[Update]) {
-        if let Some(note) = self.precedence.note(place, updates) {
+    pub fn note(&mut self, place: Place, time: Timestamp, updates: &[Update]) {
+        if let Some(note) = self.precedence.note(place, time, updates) {
             self.log(record::noted(vec![note]));
         }
     }
@@ -321,13 +321,16 @@ impl Store {
         }
     }
 
-    /// As `restored`, but what was written in this `start` is still the later.
-    pub fn restored_before(&mut self, start: StartId) {
+    /// As `restored`, but this `start` is still the later, and so are the last that began after a `time`.
+    pub fn restored_before(&mut self, start: StartId, time: Timestamp) {
         let mut notes = self.precedence.notes();
+        let earlier = notes.iter().rposition(|it| it.place.start != start && it.time <= time);
+        let Some(earlier) = earlier else { return };
         self.restored();
-        if let Some(note) = notes.pop_if(|it| it.place.start == start) {
-            self.precedence.insert(&note);
-            self.log(record::noted(vec![note]));
+        let later = notes.split_off(earlier + 1);
+        later.iter().for_each(|note| self.precedence.insert(note));
+        if !later.is_empty() {
+            self.log(record::noted(later));
         }
     }
 

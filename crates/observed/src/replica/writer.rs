@@ -181,7 +181,7 @@ impl Writer {
         store.log_traces();
         self.append(me, packed, next);
         self.written = Some(place);
-        store.note(place, updates);
+        store.note(place, time, updates);
         if let Some((key, fingerprint)) = keyed {
             self.turns.entry(ring).and_modify(|turns| turns.rotate_left(1));
             store.remember(Entry::new(key, updates, place));
@@ -384,9 +384,8 @@ impl Writer {
                 if branch.key() == key
                     && !self.tip.vector.places().is_empty()
                     && store.precedence.came_between(branch.vector(), &self.tip.vector)
-                    && (self.written.is_some() || self.tip.time <= branch.contribution.time)
                 {
-                    store.restored_before(self.start);
+                    store.restored_before(self.start, branch.contribution.time);
                 }
                 let fingerprints = Vec::from_iter(branch.contribution.fingerprints());
                 store.remember_all(&fingerprints);

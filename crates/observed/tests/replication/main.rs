@@ -12,6 +12,7 @@ mod rotation;
 mod saved;
 mod shared;
 mod starts;
+mod volumes;
 mod writes;
 
 use rand::{Rng, SeedableRng};
