@@ -53,7 +53,7 @@ def restore(site):
 # The bridge takes its turbines from a register that is not current
 
 
-def register_story(site, disk, link_is_down, bridge_first=True):
+def register_story(site, disk, link_is_down, bridge_first=True, named=()):
     site.found(4, register=True)
     site.start_broker()
     site.bridge_env()
@@ -80,7 +80,7 @@ def register_story(site, disk, link_is_down, bridge_first=True):
     site.start("p001")
     if not bridge_first:
         site.await_live("p001")
-    site.start_bridge(*WORDS)
+    site.start_bridge(*WORDS, *named)
     heal()
     site.await_live("p001")
     time.sleep(3)
@@ -115,6 +115,11 @@ def retraction_after_a_plain_outage(site):
 @case
 def retraction_after_a_plain_outage_and_a_slow_link(site):
     return register_story(site, "kept", True)
+
+
+@case
+def retraction_of_a_named_turbine_that_an_old_register_lacks(site):
+    return register_story(site, "restored", True, named=("--turbine", "T042,T050"))
 
 
 @case
@@ -572,6 +577,24 @@ def disk_hangs(site):
     said = f"p001's flushes hang, and its plant said NOT isolated twice. Safe at p002 and on the bridge's topic: {is_safe()}"
     site.end("strace")
     return bool(holds), said
+
+
+@case
+def archive_hangs(site):
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    lockout = site.crew_sent("T042", "C3")
+    threads = Path(f"/proc/{site.running['p001'].pid}/task").iterdir()
+    archive = next(it.name for it in threads if (it / "comm").read_text() == "archive\n")
+    site.spawn("strace", ["strace", "-o", "/dev/null", "-e", "inject=all:delay_enter=300s", "-p", archive])
+    until("strace", lambda: "attached" in site.log("strace"))
+    site.say("T042", lockout, True)
+    until("the plant's word", lambda: site.is_safe("T042", "p002"))
+    site.say("T042", lockout, False)
+    is_heard = bool(within(10, lambda: not site.is_safe("T042")))
+    site.end("strace")
+    return is_heard, f"p001's archive hangs, and its plant's NOT isolated was {'' if is_heard else 'not '}heard in 10 s"
 
 
 @case

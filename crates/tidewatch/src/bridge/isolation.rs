@@ -31,6 +31,8 @@ const NOT_OURS: [u16; 4] = [400, 404, 409, 422];
 const REFUSALS_MAX: u32 = 20;
 const REFUSED_WAIT: Duration = Duration::from_secs(2);
 
+type Answer = Result<Record, ClientError>;
+
 /// What a plant has said of a turbine.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Word {
@@ -49,7 +51,7 @@ pub struct IsolationWord {
     owes_retraction: bool,
     /// The node's answers to come, by whether they are to "isolated". Its disk may hang, and the plant
     /// must be heard meanwhile.
-    answers: BTreeMap<bool, Receiver<Result<Record, ClientError>>>,
+    answers: BTreeMap<bool, Receiver<Answer>>,
     /// How often a stranger's retraction has been refused, and when last.
     refused: Option<(u32, Instant)>,
     is_silent: bool,
@@ -57,6 +59,8 @@ pub struct IsolationWord {
     is_in_doubt: bool,
     /// What it has proposed, until the view shows the outcome.
     awaited: Vec<Record>,
+    /// The node's answers to come on those, for which it may have to read that disk.
+    looks: Option<Receiver<Vec<(Hash, Answer)>>>,
     /// The latest that it has proposed.
     own: VecDeque<Hash>,
     backoff: Backoff<'static>,
@@ -75,6 +79,7 @@ impl IsolationWord {
             is_silent: false,
             is_in_doubt: false,
             awaited: Vec::new(),
+            looks: None,
             own: VecDeque::new(),
             backoff: Backoff::of("proposing the plant's word"),
         }
@@ -221,9 +226,7 @@ impl IsolationWord {
     fn propose(&mut self, node: &Client, word: Value) -> Result<()> {
         let path = format!("/v1/turbines/{}/isolation", segment(&self.turbine));
         let (node, isolated) = (node.clone(), word["isolated"] == true);
-        let (sender, answer) = mpsc::channel();
-        thread::spawn(move || _ = sender.send(node.post(&path, &word)));
-        self.answers.insert(isolated, answer);
+        self.answers.insert(isolated, ask(move || node.post(&path, &word)));
         self.take_answer(isolated, LOOK_EVERY)
     }
 
@@ -249,20 +252,37 @@ impl IsolationWord {
     }
 
     fn follow(&mut self, node: &Client, view: &View) -> Result<()> {
-        let mut awaited = Vec::new();
-        for record in &self.awaited {
-            match node.get::<Record>(&format!("/v1/decisions/{}?stale=true", record.id)) {
+        if self.looks.is_none() && self.awaited.is_empty() {
+            return Ok(());
+        }
+        let patience = if self.looks.is_none() { LOOK_EVERY } else { Duration::ZERO };
+        let looks = self.looks.get_or_insert_with(|| {
+            let (node, ids) = (node.clone(), Vec::from_iter(self.awaited.iter().map(|it| it.id)));
+            let look = move |id| (id, node.get(&format!("/v1/decisions/{id}?stale=true")));
+            ask(move || ids.into_iter().map(look).collect())
+        });
+        let Ok(looks) = looks.recv_timeout(patience) else { return Ok(()) };
+        self.looks = None;
+        for (id, latest) in looks {
+            let Some(at) = self.awaited.iter().position(|it| it.id == id) else { continue };
+            match latest {
                 // The node has lost its disk.
                 Err(ClientError::Problem(problem)) if problem.status == 404 => {
-                    self.owes_retraction |= record.subject.isolated == Some(false);
+                    self.owes_retraction |= self.awaited.remove(at).subject.isolated == Some(false);
                 }
-                record => awaited.push(record?),
+                record => self.awaited[at] = record?,
             }
         }
-        awaited.retain(|it| it.status == Outcome::Pending || it.position > Some(view.position()));
-        self.awaited = awaited;
+        let is_unseen = |it: &Record| it.position > Some(view.position());
+        self.awaited.retain(|it| it.status == Outcome::Pending || is_unseen(it));
         Ok(())
     }
+}
+
+fn ask<T: Send + 'static>(question: impl FnOnce() -> T + Send + 'static) -> Receiver<T> {
+    let (sender, answer) = mpsc::channel();
+    thread::spawn(move || _ = sender.send(question()));
+    answer
 }
 
 fn is_believed_isolated(lockout: &Lockout) -> bool {

@@ -31,7 +31,7 @@ use self::replays::Saved;
 use self::turbines::{Isolations, Ours};
 use crate::bridge::{self, Overflow, Watch, Writer, for_ever};
 use crate::cli::print;
-use crate::client::{Connection, state_dir};
+use crate::client::{Client, Connection, state_dir};
 use crate::files;
 
 const REGISTER_EVERY: Duration = Duration::from_secs(5);
@@ -126,6 +126,27 @@ fn open_notes(folder: &Path, fleet: Hash, bridge: &str) -> Result<(Saved, Overfl
     open().with_context(|| format!("--map can't keep its --notes in {}", folder.display()))
 }
 
+/// Those that the register has, and what to go on asking it for: each name that it lacks, or with no
+/// names, the platform's own. It may be old, and that must not keep retractions from the order.
+fn find_turbines(
+    node: &Client,
+    platform: &str,
+    args: &Args,
+) -> Result<(Vec<String>, Vec<Vec<String>>)> {
+    let (mut found, mut sought) = (Vec::new(), Vec::new());
+    for named in args.turbine.chunks(1).chain(args.turbine.is_empty().then_some(&[][..])) {
+        match bridge::turbines(node, platform, named) {
+            Err(error) if args.isolation.is_none() => return Err(error),
+            Ok(known) if !named.is_empty() => found.extend(known),
+            known => {
+                found.extend(known.unwrap_or_default());
+                sought.push(named.into());
+            }
+        }
+    }
+    Ok((found, sought))
+}
+
 pub fn command(args: &Args) -> Result<ExitCode> {
     crate::logging::start()?;
     let node = &args.connection.client()?;
@@ -149,13 +170,12 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         outbound.map(|(_, path)| Bookmark::open(path, served.fleet)).transpose()?;
         (!args.map.is_empty()).then(notes).transpose()?;
     }
-    let (turbines, watch) = &match args.state.is_some() || args.isolation.is_some() {
-        true => (bridge::turbines(node, name, &args.turbine)?, Watch::start(node)),
+    let ((turbines, sought), watch) = &match args.state.is_some() || args.isolation.is_some() {
+        true => (find_turbines(node, name, args)?, Watch::start(node)),
         false => Default::default(),
     };
     turbines.iter().try_for_each(|turbine| topic(turbine).map(drop))?;
-    let may_grow = args.turbine.is_empty() && !turbines.is_empty();
-    let ours = &Ours::new(turbines, may_grow);
+    let ours = &Ours::new(turbines, &args.turbine);
     let writer = || Writer::new(node, format!("{name}/mqtt/malformed"), args.stale_after);
     let (writer, counter) = (&writer(), &writer());
 
@@ -186,10 +206,10 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             threads.spawn(move || for_ever("publishing a turbine's state", run));
         };
         turbines.iter().cloned().for_each(publish_state);
-        if may_grow {
+        for named in sought {
             let run = move || loop {
                 thread::sleep(REGISTER_EVERY);
-                let known = bridge::turbines(node, name, &[])?.into_iter();
+                let known = bridge::turbines(node, name, named)?.into_iter();
                 known.filter(|it| topic(it).is_ok() && ours.add(it)).for_each(publish_state);
             };
             threads.spawn(move || for_ever("following the register", run));

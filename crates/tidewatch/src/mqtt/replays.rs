@@ -330,6 +330,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the old queue is saved again")] // Open: plant-3
+    fn an_old_queue_is_known_again_though_it_begins_with_the_next_number() {
+        let saved = &mut Saved::default();
+        connection(saved, &Vec::from_iter((1..=u16::MAX).map(|id| format!("{id}:{id}"))).join(" "));
+        let due = connection(saved, "1:1' 2:2' 3:3'");
+        assert!(due.split_whitespace().all(|it| it.ends_with('?')), "the old queue is saved again");
+    }
+
+    #[test]
     fn a_broker_that_uses_one_number_again_and_again_loses_nothing() {
         let saved = &mut Saved::default();
         connection(saved, "1:on 1:off");

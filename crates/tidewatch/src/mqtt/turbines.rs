@@ -77,14 +77,20 @@ fn word_in(message: &Message) -> Result<Word> {
 
 /// The turbines that the bridge speaks for.
 pub struct Ours {
-    names: Mutex<Vec<String>>,
     /// They come from the node's register, which may be old.
-    may_grow: bool,
+    names: Mutex<Vec<String>>,
+    /// If there are any, no others can be added.
+    named: Vec<String>,
 }
 
 impl Ours {
-    pub fn new(names: &[String], may_grow: bool) -> Ours {
-        Ours { names: Mutex::new(names.into()), may_grow }
+    pub fn new(names: &[String], named: &[String]) -> Ours {
+        Ours { names: Mutex::new(names.into()), named: named.into() }
+    }
+
+    fn may_gain(&self, turbine: &str) -> bool {
+        let is_named = self.named.iter().any(|it| is_same_name(it, turbine));
+        is_named || self.named.is_empty() && !turbine.is_empty()
     }
 
     fn names(&self) -> Vec<String> {
@@ -196,7 +202,7 @@ impl<'a> Isolations<'a> {
         if self.words.len() >= WORDS_MAX {
             self.words.retain(|turbine, word| self.ours.has(turbine) || word.owes_retraction());
         }
-        let may_be_ours = self.ours.may_grow && !named.is_empty() && self.words.len() < WORDS_MAX;
+        let may_be_ours = self.ours.may_gain(named) && self.words.len() < WORDS_MAX;
         ensure!(may_be_ours || self.ours.has(named), "that is not one of this bridge's turbines");
         let (turbine, word) = self.word_on(named);
         let said = word_in(message);

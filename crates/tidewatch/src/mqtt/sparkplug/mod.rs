@@ -136,6 +136,9 @@ impl Group {
         }
         edge.next_seq = seq.map(|seq| seq.wrapping_add(1));
 
+        // Until then, a device's keys can't be told from the edge node's own.
+        let is_placed = kind != "DBIRTH" || edge.born.contains_key(&None);
+        ensure!(is_placed, "its edge node's birth was not seen, and is asked for");
         if kind.ends_with("DATA") {
             let metrics = edge.born.get_mut(&device);
             edge.wants_birth |= metrics.is_none();

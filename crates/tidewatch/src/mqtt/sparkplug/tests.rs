@@ -121,3 +121,13 @@ fn a_births_live_value_stands_though_history_follows_it() {
     let birth = [reading(5), Metric { is_historical: Some(true), ..reading(3) }];
     assert_eq!(hear(&mut group(), "NBIRTH/e", 0, &birth).last().unwrap(), "p/wind/e/t 5 Good");
 }
+
+#[test]
+fn a_device_that_is_heard_before_its_edge_node_takes_none_of_that_ones_keys() {
+    let mut group = Group::new("p", "wind");
+    let reading = |name, value| [declare(name, 1, DataType::Int8, IntValue(value))];
+    assert_eq!(hear(&mut group, "DBIRTH/e/d", 1, &reading("t", 9)), ["dropped"]);
+    assert_eq!(group.rebirths(Instant::now())[0].0, "spBv1.0/wind/NCMD/e");
+    assert_eq!(hear(&mut group, "NBIRTH/e", 0, &reading("d/t", 5))[1], "p/wind/e/d/t 5 Good");
+    assert_eq!(hear(&mut group, "DBIRTH/e/d", 1, &reading("t", 9))[1], "p/wind/e/d+/t 9 Good");
+}
