@@ -573,7 +573,7 @@ def disk_hangs(site):
         site.publish("isolated/T044", b"rubbish", "-q", "1")
         site.say(turbine, lockout, False)
         time.sleep(1)
-    holds = within(20, lambda: is_safe() == [(False, False)] * 2)
+    holds = within(15, lambda: is_safe() == [(False, False)] * 2)
     said = f"p001's flushes hang, and its plant said NOT isolated twice. Safe at p002 and on the bridge's topic: {is_safe()}"
     site.end("strace")
     return bool(holds), said
@@ -597,8 +597,7 @@ def archive_hangs(site):
     return is_heard, f"p001's archive hangs, and its plant's NOT isolated was {'' if is_heard else 'not '}heard in 10 s"
 
 
-@case
-def stranger_in_a_cut_and_the_bridge_ends(site):
+def stranger_story(site, node_knows_of_the_cut):
     site.found(4, register=True)
     site.start_broker()
     site.start_bridge(*WORDS)
@@ -609,12 +608,50 @@ def stranger_in_a_cut_and_the_bridge_ends(site):
     site.must("lockout", "T050", *SAM, node="p002")
     site.must("dispatch", "T050", "C3", *SAM, node="p002")
     site.say("T050", None, False)
-    until("p001 to know of the cut", lambda: site.get("/v1/status")["state"] != "live")
-    time.sleep(5)
+    if node_knows_of_the_cut:
+        until("p001 to know of the cut", lambda: site.get("/v1/status")["state"] != "live")
+    time.sleep(5 if node_knows_of_the_cut else 1)
     site.end("bridge")
     heal()
     site.await_live("p001")
     return is_retracted(site, "T050", "for a turbine that was added in a cut")
+
+
+@case
+def stranger_in_a_cut_and_the_bridge_ends(site):
+    return stranger_story(site, True)
+
+
+@case
+def stranger_early_in_a_cut_and_the_bridge_ends(site):
+    return stranger_story(site, False)
+
+
+@case
+def retraction_at_a_node_restarted_on_a_full_disk(site):
+    site.found(4, register=True)
+    site.end("p001", signal.SIGTERM)
+    data = site.dir / "fleet/p001/data"
+    data.rename(data.with_name("was"))
+    data.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=100m,mode=700", "tmpfs", data], check=True)
+    try:
+        shutil.copytree(data.with_name("was"), data, dirs_exist_ok=True)
+        site.start("p001")
+        site.await_live("p001")
+        site.start_broker()
+        site.start_bridge(*WORDS)
+        lockout = site.crew_sent("T042", "C3")
+        site.say("T042", lockout, True)
+        until("the plant's word", lambda: site.is_safe("T042", "p002"))
+        site.end("p001", signal.SIGTERM)
+        subprocess.run(["dd", "if=/dev/zero", f"of={data}/filler", "bs=4k"], capture_output=True)
+        site.start("p001")
+        site.say("T042", lockout, False)
+        is_heard = bool(within(45, lambda: not site.is_safe("T042", "p002")))
+        return is_heard, f"the plant's NOT isolated was {'' if is_heard else 'not '}ordered. {site.log('p001')[-300:]}"
+    finally:
+        subprocess.run(["umount", "-l", data])
 
 
 # A crashed broker's queue, with numbers that skip or come round
@@ -818,6 +855,121 @@ def null_of_bad_quality(site):
     within(10, lambda: reading(site, "p001/gas")["quality"] == "bad")
     shown = reading(site, "p001/gas")
     return (shown["value"], shown["quality"]) == (3, "bad"), f"the sensor is down, and the node shows {shown}"
+
+
+NULL = {"value": None, "quality": "bad"}
+
+
+def shown(site, key, node="p001"):
+    return tuple(map(reading(site, key, node).get, ("value", "quality")))
+
+
+def waiting_null_story(site, bridge_restarts):
+    site.found(4)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    cut(site)
+    site.end("p001")
+    site.start("p001")
+    scada(site, "gas", timed(0), NULL)
+    scada(site, "oil", timed(0), NULL, timed(1))
+    for number in range(3):
+        scada(site, "mark", number)
+        until("a mark", lambda: [it["value"] for it in site.get("/v1/observed?stale=true&key=p001/mark")["values"]] == [number])
+    if bridge_restarts:
+        site.end("bridge")
+        site.start_bridge(*MAP)
+    heal()
+    until("the heal", lambda: reading(site, "p001/mark", "p002")["value"] == 2 and site.get("/v1/status")["observed_caught_up"])
+    both = lambda: [shown(site, key, "p002") for key in ("p001/gas", "p001/oil")]
+    return bool(within(30, lambda: both() == [(0, "bad"), (1, "good")])), f"gas is down and oil is back, and p002 shows {both()}"
+
+
+@case
+def null_while_the_node_catches_up(site):
+    return waiting_null_story(site, False)
+
+
+@case
+def null_while_the_node_catches_up_and_the_bridge_restarts(site):
+    return waiting_null_story(site, True)
+
+
+def shared_null_story(site, node_knows_of_the_cut):
+    site.found(4)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    scada(site, "shared/limit", 80)
+    until("80", lambda: reading(site, "fleet/limit", "p002")["value"] == 80)
+    cut(site)
+    site.call("POST", "/v1/observed", {"updates": [{"key": "fleet/limit", "set": 0}]}, node="p002")
+    if node_knows_of_the_cut:
+        until("p001 to know of the cut", lambda: site.get("/v1/status")["state"] != "live")
+    scada(site, "shared/limit", NULL)
+    mark(site, 1)
+    heal()
+    now = lambda: {shown(site, "fleet/limit", it) for it in site.nodes}
+    within(120, lambda: now() in ({(0, "bad")}, {(80, "bad")}))
+    return now() == {(0, "bad")}, f"0 was the last value that anyone gave. The nodes show {now()}"
+
+
+@case
+def null_of_a_shared_key_in_a_cut(site):
+    return shared_null_story(site, True)
+
+
+@case
+def null_of_a_shared_key_early_in_a_cut(site):
+    return shared_null_story(site, False)
+
+
+@case
+def null_after_a_restore_while_the_holder_is_away(site):
+    site.found(7)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    scada(site, "rpm", timed(14.5))
+    until("14.5", lambda: all(shown(site, "p001/rpm", it)[0] == 14.5 for it in site.nodes))
+    back_up(site)
+    for number in range(3, 8):
+        cut(site, f"p00{number}")
+    scada(site, "rpm", timed(3))
+    until("3", lambda: shown(site, "p001/rpm", "p002")[0] == 3)
+    time.sleep(5)
+    site.end("bridge")
+    site.end("p001")
+    site.end("p002", signal.SIGTERM)
+    restore(site)
+    heal()
+    site.start("p001")
+    site.start_bridge(*MAP)
+    until("p001 to catch up", lambda: site.get("/v1/status")["observed_caught_up"], 120)
+    scada(site, "rpm", NULL)
+    until("the null", lambda: shown(site, "p001/rpm")[1] == "bad")
+    site.start("p002")
+    site.await_live("p002")
+    now = lambda: {shown(site, "p001/rpm", it) for it in site.nodes}
+    return bool(within(90, lambda: now() == {(3, "bad")})), f"3 was the last reading. The nodes show {now()}"
+
+
+@case
+def old_null_in_a_crashed_brokers_queue(site):
+    site.found(1)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    mark(site, 0.5)
+    site.end("bridge")
+    time.sleep(1)
+    scada(site, "rpm", timed(0) | NULL, timed(0) | NULL)
+    autosave(site)
+    site.start_bridge(*MAP)
+    mark(site, 1)
+    scada(site, "rpm", timed(11.4))
+    mark(site, 2)
+    site.end("broker")
+    site.start_broker()
+    mark(site, 3)
+    return shown(site, "p001/rpm") == (11.4, "good"), f"11.4 was said last, and the node shows {shown(site, 'p001/rpm')}"
 
 
 def half_signed_story(site, keys):

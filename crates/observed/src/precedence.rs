@@ -175,11 +175,11 @@ impl Precedence {
     }
 }
 
-/// A stale reading stands for the last of a source that has gone. If a lost branch has one that was
-/// measured later, it is that one which is stale.
+/// A stale or bad reading stands for the last of a source that has gone or is down. If a lost branch has
+/// one that was measured later, it is that one which is marked.
 fn move_mark(own: &mut Body, lost: &Body) {
     if let (Body::Register(value, source), Body::Register(last, measured)) = (own, lost)
-        && source.quality == Some(Quality::Stale)
+        && matches!(source.quality, Some(Quality::Stale | Quality::Bad))
         && source.time.is_some_and(|time| Some(time) < measured.time)
     {
         (*value, source.time) = (last.clone(), measured.time);

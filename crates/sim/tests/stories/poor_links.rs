@@ -288,3 +288,21 @@ fn a_follower_hangs_up_on_a_neighbour_that_goes_on_pushing() -> Outcome {
     }
     Ok(())
 }
+
+/// It loses nearly a second in each, so it is a minute behind long before the end.
+#[test]
+#[should_panic(expected = "the follower is over a minute behind")] // Open: a23
+fn a_follower_keeps_its_minute_though_five_of_sixteen_fill_their_events() {
+    let layout = Layout { watches_signatures: false, ..Layout::new(16, Profile::GEO) };
+    let (mut fleet, mut crews) = (Fleet::found(layout, 1), Crews::new(200, 40, 1));
+    fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    (0..16).for_each(|host| fleet.start(host));
+    crews.work(&mut fleet, seconds(30)).unwrap();
+    fleet.hosts[..5].iter_mut().for_each(|host| host.corrupt(Character::PayloadFlood));
+    for second in 0..300 {
+        crews.work(&mut fleet, seconds(1)).unwrap();
+        let passed_at = fleet.audit().passed_at(status(&fleet, 15).position);
+        let is_in_time = passed_at.is_none_or(|at| fleet.now() <= at + seconds(60));
+        assert!(is_in_time, "after {second} s, the follower is over a minute behind");
+    }
+}

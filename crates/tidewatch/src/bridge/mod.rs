@@ -4,6 +4,7 @@
 //! sends can stall or stop a voter, and a telemetry token is all the power it has.
 
 mod aside;
+mod down;
 mod gone;
 mod isolation;
 mod overflow;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
+pub use self::down::is_shared;
 pub use self::isolation::{IsolationWord, Word};
 pub use self::overflow::Overflow;
 pub use self::turbines::{LOOK_EVERY, State, TurbineState, View, Watch, turbines};

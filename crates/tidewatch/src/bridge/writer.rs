@@ -11,6 +11,7 @@ use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
 use tidewatch_observed::{Value, WriteError};
 
 use super::aside::Aside;
+use super::down::Down;
 use super::gone::Gone;
 use super::{Backoff, LOOK_EVERY, Overflow, RETRY};
 use crate::api::{Kind, Problem, Quality, Reading, Readings, Scalar, Status, Update};
@@ -94,6 +95,7 @@ pub struct Writer {
     uncounted: Arc<AtomicI64>,
     when_full: WhenFull,
     gone: Arc<Mutex<Gone>>,
+    down: Arc<Mutex<Down>>,
     /// For readings that have a source time, in place of the node's default.
     stale_after_s: Option<u32>,
 }
@@ -101,7 +103,8 @@ pub struct Writer {
 impl Writer {
     pub fn new(node: &Client, dropped_key: String, stale_after_s: Option<u32>) -> Writer {
         let (node, uncounted, gone) = (node.clone(), Arc::default(), Arc::default());
-        Writer { node, dropped_key, uncounted, gone, when_full: WhenFull::GiveUp, stale_after_s }
+        let (down, when_full) = (Arc::default(), WhenFull::GiveUp);
+        Writer { node, dropped_key, uncounted, gone, down, when_full, stale_after_s }
     }
 
     /// For a source that keeps what is not yet saved. Call [`Writer::apply`] now and then, if only
@@ -116,6 +119,7 @@ impl Writer {
         Writer {
             when_full: WhenFull::SetAside(Arc::default()),
             gone: Arc::default(),
+            down: Arc::default(),
             ..self.clone()
         }
     }
@@ -132,6 +136,10 @@ impl Writer {
 
     fn gone(&self) -> MutexGuard<'_, Gone> {
         self.gone.lock().expect("no holder panics")
+    }
+
+    fn down(&self) -> MutexGuard<'_, Down> {
+        self.down.lock().expect("no holder panics")
     }
 
     fn aside(&self) -> Option<MutexGuard<'_, Aside>> {
@@ -202,6 +210,7 @@ impl Writer {
                     if matches!(self.when_full, WhenFull::SetAside(_)) {
                         self.gone().note(&update);
                     }
+                    self.down().remove(&update.key);
                     dropped += self.add(&mut batch, update);
                 }
                 Change::Gone(prefix) => {
@@ -216,19 +225,17 @@ impl Writer {
                     dropped += written.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
                 }
                 Change::Down(key) => {
-                    dropped += self.save(&std::mem::take(&mut batch).updates);
-                    match self.read_latest("key", &key) {
-                        Some(last) => {
-                            let bad = last.into_iter().filter_map(|it| marked(it, Quality::Bad));
-                            dropped += bad.map(|it| self.add(&mut batch, it)).sum::<i64>();
-                        }
-                        None => dropped += log_drop(&key, "a null, and the node has not caught up"),
-                    }
+                    dropped += match self.down().add(&key) {
+                        true => 0,
+                        false => log_drop(&key, "too many nulls wait for the node to catch up"),
+                    };
+                    dropped += self.mark_bad(&mut batch);
                 }
                 Change::Dropped { source, why } => dropped += log_drop(&source, &why),
             }
         }
         dropped += self.mark(&mut batch);
+        dropped += self.mark_bad(&mut batch);
         dropped += self.save(&batch.updates);
         self.look_for_room();
         self.overflow().into_iter().for_each(|mut overflow| self.tend(&mut overflow));
@@ -246,6 +253,24 @@ impl Writer {
             Some(saved.filter(|it| !self.is_aside(it)).collect())
         });
         dropped + marks.into_iter().map(|it| self.add(batch, it)).sum::<i64>()
+    }
+
+    /// As [`Writer::mark`], for nulls.
+    fn mark_bad(&self, batch: &mut Batch) -> i64 {
+        let mut down = self.down();
+        if down.is_empty() {
+            return 0;
+        }
+        let mut dropped = self.save(&std::mem::take(batch).updates);
+        for key in down.take_due(&persist(|| self.node.get("/v1/status"))) {
+            let Some(last) = self.read_latest("key", &key) else {
+                down.add(&key);
+                continue;
+            };
+            let bad = last.into_iter().filter_map(|it| marked(it, Quality::Bad));
+            dropped += bad.map(|it| self.add(batch, it)).sum::<i64>();
+        }
+        dropped
     }
 
     /// Logs what was dropped, for a caller that must not wait for the node's disk. It is left to

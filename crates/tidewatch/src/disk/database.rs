@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io, mem, thread};
 
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row};
 use tracing::warn;
 
@@ -55,6 +56,17 @@ struct Shared {
     /// Held for the whole of a flush, and taken before `view`.
     writer: Mutex<Connection>,
     view: Mutex<View>,
+}
+
+/// SQLite would delete the files beside the store, and a start on a full disk could not make them again.
+impl Drop for Shared {
+    fn drop(&mut self) {
+        let (Ok(writer), Ok(view)) = (self.writer.get_mut(), self.view.get_mut()) else { return };
+        _ = writer.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)");
+        for connection in [&*writer, &view.reader] {
+            _ = connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true);
+        }
+    }
 }
 
 /// Three layers, the newest first.

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 
 use serde_json::json;
 
+use super::mapping::Null;
 use crate::api::{Kind, Quality, Reading, Update};
-use crate::bridge::{Change, LOOK_EVERY, Writer};
+use crate::bridge::{Change, LOOK_EVERY, Writer, is_shared};
 
 /// For a node that started with the broker. One that is cut off must not hold up the news for days.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(60);
@@ -74,12 +75,8 @@ impl Doubts {
 }
 
 /// A null writes the last value again.
-pub fn weigh_null(key: String) -> Change {
-    if is_shared(&key) { drop_shared(&key) } else { Change::Down(key) }
-}
-
-fn is_shared(key: &str) -> bool {
-    key.starts_with("fleet/")
+pub fn weigh_null(Null { key, is_timed }: Null) -> Option<Change> {
+    (!is_timed).then(|| if is_shared(&key) { drop_shared(&key) } else { Change::Down(key) })
 }
 
 fn drop_shared(key: &str) -> Change {

@@ -9,7 +9,7 @@ use anyhow::Result;
 
 use super::broker::{Broker, Delivery, Message, OnDisconnect};
 use super::doubts::{Doubts, weigh_null};
-use super::mapping::{self, Mapping};
+use super::mapping::{self, Mapping, Null};
 use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
 use crate::bridge::{Change, Writer};
@@ -75,7 +75,7 @@ fn changes(
 ) -> Vec<Change> {
     let (topic, payload) = (&message.topic, message.payload());
     let down = payload.as_ref().map_or(Vec::new(), |it| mapping::down(map, topic, it));
-    let null = if doubts.is_some() { weigh_null } else { Change::Down };
+    let null = if doubts.is_some() { weigh_null } else { |it: Null| Some(Change::Down(it.key)) };
     let mut changes = match (payload.and_then(|it| mapping::updates(map, topic, it)), doubts) {
         (Ok(updates), None) => updates.into_iter().map(Change::Update).collect(),
         (Ok(updates), Some(doubts)) => {
@@ -84,7 +84,7 @@ fn changes(
         (Err(why), _) if down.is_empty() => vec![Change::dropped(topic, why)],
         (Err(_), _) => Vec::new(),
     };
-    changes.extend(down.into_iter().map(null));
+    changes.extend(down.into_iter().filter_map(null));
     changes
 }
 

@@ -135,8 +135,13 @@ pub fn updates(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Result<Vec<
     }
 }
 
+pub struct Null {
+    pub key: String,
+    pub is_timed: bool,
+}
+
 /// The keys of which a message says that they have no value just now, and no good quality.
-pub fn down(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Vec<String> {
+pub fn down(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Vec<Null> {
     let mapping = mappings.iter().find(|it| it.covers(topic) && topic.len() <= TOPIC_BYTES_MAX);
     let has_null = payload.windows(4).any(|it| it == b"null");
     let Some((mapping, Ok(object))) = mapping.filter(|_| has_null).map(|it| (it, parse(payload)))
@@ -148,7 +153,9 @@ pub fn down(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Vec<String> {
     let fields = mapping.fields.iter().map(|pointer| (pointer, format!("{key}{pointer}")));
     let keys = [(&mapping.value, key.clone())].into_iter().chain(fields);
     let nulls = keys.filter(|(pointer, _)| object.pointer(pointer).is_some_and(Value::is_null));
-    nulls.filter(|_| said.is_some_and(|it| it != Quality::Good)).map(|(_, key)| key).collect()
+    let is_timed = object.pointer(&mapping.time).is_some_and(|it| time(it).is_ok());
+    let nulls = nulls.filter(|_| said.is_some_and(|it| it != Quality::Good));
+    nulls.map(|(_, key)| Null { key, is_timed }).collect()
 }
 
 /// JSON, or else a number as a controller prints it, or else text.

@@ -44,6 +44,8 @@ pub struct Saved {
     last_id: u16,
     /// How many of the latest have each had the next number.
     run: usize,
+    /// The count has gone far back, or as far on, with no long run since.
+    has_leapt: bool,
     place: Place,
     /// This connection has brought all that the broker had queued.
     is_past_queue: bool,
@@ -204,9 +206,16 @@ impl Saved {
             return if self.has_doubts { Verdict::InDoubt } else { Verdict::Old };
         }
         // Numbers tell messages apart only if the broker counts upwards. It may skip any number of them,
-        // for messages that expired or found its queue full.
+        // for messages that expired or found its queue full, so one leap proves nothing.
         let rises = message.id.wrapping_sub(self.last_id).cast_signed() > 0;
-        if self.place == Place::News && !rises && self.run <= IN_FLIGHT_MAX {
+        let falls_back = usize::from(self.last_id.wrapping_sub(message.id)) <= IN_FLIGHT_MAX;
+        let is_steady = self.run > IN_FLIGHT_MAX;
+        self.has_leapt &= !is_steady;
+        if self.place == Place::News
+            && !rises
+            && !is_steady
+            && (falls_back || std::mem::replace(&mut self.has_leapt, true))
+        {
             self.prints.clear();
             self.notes.iter_mut().for_each(|notes| notes.held = None);
         }
@@ -321,7 +330,9 @@ mod tests {
         let sent = |ids: std::ops::Range<u32>, mark: &str| {
             Vec::from_iter(ids.map(|n| format!("{}:{n}{mark}", n % 65535 + 1))).join(" ")
         };
-        for (queued, later) in [(0..3, 4..6), (0..1000, 50_000..50_002), (0..9, 9..65_540)] {
+        for (queued, later) in
+            [(0..3, 4..6), (0..3, 35_000..35_002), (0..1000, 50_000..50_002), (0..9, 9..65_540)]
+        {
             let saved = &mut Saved::default();
             connection(saved, &format!("{} {}", sent(queued.clone(), ""), sent(later, "")));
             assert_eq!(connection(saved, &sent(queued.clone(), "'")), "");
@@ -343,5 +354,7 @@ mod tests {
         let saved = &mut Saved::default();
         connection(saved, "1:on 1:off");
         assert_eq!(connection(saved, "1:on'"), "1:on'");
+        connection(saved, "30000:on 9000:off 20000:on 5000:off");
+        assert_eq!(connection(saved, "30000:on'"), "30000:on'");
     }
 }
