@@ -8,4 +8,4 @@
 
 **Test.** The case `null_of_bad_quality`.
 
-**Cost.** Two reads for each such null. At a node that has not caught up it is still dropped and counted, since the last value is not known.
+**Cost.** Two reads for each such null. At a node that has not caught up, it [waits](scada-2-a-null-at-a-node-that-had-not-caught-up.md).

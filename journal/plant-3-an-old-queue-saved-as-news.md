@@ -11,4 +11,5 @@ And a message with the number after the last was always new, even in the middle 
 
 **Cost.** None.
 
-**What is left.** An old queue whose very first message has the number after the last one saved is taken for news. That is one crash in 65,535 of those after the numbers have come round. Nothing tells it from an ordinary return to a broker.
+**What is left.** An old queue whose very first message has the number after the last one saved is taken for news. That is one crash in 65,535 of those after the numbers have come round. Nothing tells it from an ordinary return to a broker whose plant repeats itself.
+`an_old_queue_is_known_again_though_it_begins_with_the_next_number` is expected to fail.

@@ -1,0 +1,16 @@
+# a22: a follower misses its minute at full size (open)
+
+**How it showed.** In three runs of 480 real processes it was up to 118, 66 and 94 s behind, mostly while the roster kept changing.
+
+**Cause.** It has not been shown. [returns-10](returns-10-a-change-of-roster-threw-away-a-replay.md) may have been all or part of it.
+
+**Test.** None that CI can bear shows it. These were simulated for 150 s each, with 1,400 lockouts in the ledger, crews at work and 500 updates a second. Each took minutes on a busy machine.
+
+| Members | kbit/s down | The roster changes every | Furthest behind |
+|---|---|---|---|
+| 16 | 64 | 5 s, 15 s | 14 s, 14 s |
+| 16 | 40 | 10 s, once | 18 s, 21 s |
+| 40 | 64 | 10 s | 19 s |
+| 40 | 128 | 10 s | 61 s |
+
+The last is too near the line for a test, and is another story: that node was 57 s behind before the first change, and was not yet following.
