@@ -338,6 +338,20 @@ def motion(site, name, *act):
     site.must("motion", "propose", name, node="p002")
 
 
+@case
+def opcua_retraction_beside_a_turbine_that_the_register_lacks(site):
+    site.found(4, register=True)
+    site.crew_sent("T042", "C3")
+    site.must("isolated", "T042", node="p001")
+    until("the word", lambda: site.is_safe("T042", "p002"))
+    source = start_turbine(site) + "isolated = 'nsu=urn:example:wind;s=Isolated'\n"
+    serve = f"[serve]\nhost = '{site.block}.201'\nport = 4840\nturbines = ['T050']\n"
+    start_opcua(site, serve + source + source.replace("T042", "T050"))
+    # It does not trust the turbine, and so can't hear it.
+    is_ordered = bool(within(30, lambda: not site.is_safe("T042", "p002")))
+    return is_ordered, f"T042's word was {'' if is_ordered else 'not '}taken back. {site.log('opcua')[-300:]}"
+
+
 def readmission_story(site, saw_false):
     site.found(5, register=True)
     settings = start_turbine(site) + "isolated = 'nsu=urn:example:wind;s=Isolated'"

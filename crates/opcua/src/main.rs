@@ -47,19 +47,25 @@ fn main() -> Result<()> {
     let node = &args.connection.client()?;
     let name = &bridge::wait_for(node, !sources.is_empty())?.name;
     let identity = &Identity::open(pki, name, serve.as_ref().map(|serve| serve.host.as_str()))?;
-    let served =
-        serve.iter().map(|serve| Ok((serve, bridge::turbines(node, name, &serve.turbines)?)));
-    let served: Vec<_> = served.collect::<Result<_>>()?;
+    // The register may be old, and that must not keep retractions from the order.
+    if let Some(serve) = serve.as_ref().filter(|_| sources.iter().all(|it| it.isolated.is_none())) {
+        bridge::turbines(node, name, &serve.turbines)?;
+    }
     for source in sources.iter().filter(|source| source.isolated.is_some()) {
-        bridge::turbines(node, name, std::slice::from_ref(&source.name))?;
+        if let Err(error) = bridge::turbines(node, name, std::slice::from_ref(&source.name)) {
+            tracing::warn!("{error:#}. Check the name: the node may refuse its word");
+        }
     }
     let watch = &Watch::start(node);
     let dropped_key = format!("{name}/opcua/dropped");
     let writer = &Writer::new(node, dropped_key, *stale_after_s);
 
     thread::scope(|threads| {
-        for (serve, turbines) in &served {
-            let run = || block_on(server::run(serve, identity, watch, turbines));
+        if let Some(serve) = serve {
+            let run = || {
+                let turbines = &bridge::turbines(node, name, &serve.turbines)?;
+                block_on(server::run(serve, identity, watch, turbines))
+            };
             threads.spawn(move || for_ever("serving", run));
         }
         for source in sources {
