@@ -346,9 +346,13 @@ fn an_insertion_that_a_repeat_had_replaced_outlasts_a_backup_that_has_the_repeat
     network.run(20.0);
     network.restart_on(0, backup);
     network.write(0, &[set("p001/other", 1)]);
-    network.run(10.0);
-    network.settle(all, 60);
-    assert_eq!(network.read(1, "p001/s"), elements(&["A"]));
+    // Readers must join the two branches themselves, and then the author does.
+    for is_stuck in [true, false] {
+        network.nodes[0].disk_is_stuck = is_stuck;
+        network.run(60.0);
+        let shown = ["p001/other", "p001/s"].map(|key| network.read(1, key));
+        assert_eq!(shown, [register(1), elements(&["A"])]);
+    }
 }
 
 /// A new disk has removed, deleted and repeated, in a cut, what the rest hold of the lost one.
