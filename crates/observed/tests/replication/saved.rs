@@ -517,6 +517,30 @@ fn a_unit_that_was_taken_away_stays_away_through_a_second_new_key() {
 }
 
 #[test]
+#[should_panic(expected = "a deleted key's age limit is back")] // Open: readings-3
+fn a_former_keys_age_limit_stays_away_though_its_deletion_comes_back_late() {
+    let (mut network, key) = (Network::ring(4, &[1, 2]), "p001/power");
+    network.vouches_at_once = true;
+    measure(&mut network, 0, key, "kW", 60);
+    rotate(&mut network);
+    rest(&mut network);
+    let links = network.links();
+    network.cut_off(|node| node == 0 || node == 3);
+    network.write(0, &[delete(key)]);
+    network.run(10.0);
+    network.link(links.clone());
+    network.cut_off(|node| node == 3);
+    network.restart_on(0, Disk::default());
+    let source = Source { unit: Some(String::new()), ..Source::default() };
+    network.write(0, &[Update { key: key.into(), action: Action::Measure(Value::Int(6), source) }]);
+    network.run(30.0);
+    network.link(links);
+    rest(&mut network);
+    let source = network.nodes[2].replica.view().get(key).unwrap().source;
+    assert_eq!(source.stale_after_s, None, "a deleted key's age limit is back");
+}
+
+#[test]
 fn a_unit_that_was_given_on_a_lost_disk_stands_over_those_of_two_former_keys() {
     for first in ["W rotate kW", "MW rotate kW", "W rotate delete kW"] {
         let story = format!("{first} rotate set restart set MW lose set restart other");
