@@ -92,9 +92,17 @@ impl Rules {
                 require((0..2).all(signed), "two controllers override")?;
             }
             // By the id of a lockout that has ended. It stands for all of its platform's turbines.
-            Decision::Retraction(Retracted::Lockout(_)) if entry.scope.turbine.is_none() => {
+            Decision::Retraction(Retracted::Lockout(id)) if entry.scope.turbine.is_none() => {
                 let is_platform = self.has_register && proposal.author() == MemberId(0);
                 require(is_platform, "only its platform speaks for a turbine")?;
+                let has_ended = self.lockouts.iter().all(|(live, _)| live != id);
+                require(has_ended, "a word is about a turbine")?;
+                let live = Vec::from_iter(self.lockouts.iter().map(|(_, it)| it.turbine.clone()));
+                for turbine in live {
+                    self.retracted.insert(turbine.clone());
+                    let step = Step::Retraction { turbine, position: entry.position };
+                    self.lockouts.grant(proposal.id(), step, askers)?;
+                }
             }
             word @ (Decision::Isolation { .. } | Decision::Retraction(_)) => {
                 let turbine = entry.scope.turbine.clone().ok_or("a word is about a turbine")?;

@@ -247,7 +247,8 @@ fn a_second_branch_for_a_round_below_the_floor_convicts() -> Outcome {
 fn two_branches_for_a_round_below_the_floor_meet_though_each_was_shown_to_one_node() -> Outcome {
     let mut story = Story::begin()?;
     let round = story.frontier();
-    while story.frontier() < round + 60 {
+    // Past the rounds that are still served, and within those whose signatures are kept.
+    while story.frontier() < round + 100 {
         story.work(Duration::from_secs(1))?;
     }
     for (branch, half) in [0, 1].into_iter().zip(HALVES) {

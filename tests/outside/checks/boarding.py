@@ -100,14 +100,17 @@ def the_latest_word_stands(history):
     for call in history.each(call for call in history.proposals if call.body.get("isolated") is False):
         if 400 <= (call.status or 0) < 500:
             yield f"{where(call)} turns away a retraction: {call.answer}"
-    retractions = defaultdict(list)
+    retractions, is_out = defaultdict(list), {}
     for _, entry in sorted(history.order.items()):
+        if entry["kind"] in ("remove", "expel", "readmit") and not entry["code"]:
+            is_out[entry["member"]] = entry["kind"] != "readmit"
         if entry["kind"] != "isolation" or not (said := history.asked.get(entry["reason"])):
             continue
         earlier = retractions[said.body["turbine"]]
         if not entry["isolated"]:
             earlier.append((said.sent, entry["position"]))
-            if entry["status"] != "final":
+            # A platform's leaving is itself a retraction, which stands for as long as it is out.
+            if entry["status"] != "final" and not (entry["code"] == "not_a_member" and is_out.get(entry["author"])):
                 yield f"a retraction is refused: {entry}"
         elif entry["status"] == "final" and (undone := [position for sent, position in earlier if sent > said.sent]):
             yield f"a word at {entry['position']} undoes the retraction at {undone[0]}, which was said after it: {entry}"

@@ -91,6 +91,10 @@ def wrong_repeats(history, across_disks):
             entries[entry["reason"]].append(entry)
     for key, calls in requests.items():
         node, ordered, saved = calls[0].node, entries[key], None
+        # What a new disk took before it had caught up is refused by the order, and has no effect.
+        has_forgotten = history.happened("forget", node, calls[0].sent, calls[-1].at)
+        repeated = {one["id"] for one in ordered[1:] if has_forgotten and one["code"] == "repeated"}
+        ordered = [one for one in ordered if one["id"] not in repeated]
         if history.happened("forget", node, calls[0].sent, calls[-1].at) == across_disks and len(ordered) > 1:
             yield f"'{key}' is ordered {len(ordered)} times: {[(one['position'], one['status']) for one in ordered]}"
         for call in (call for call in calls if call.status in (202, 409)):
@@ -98,7 +102,9 @@ def wrong_repeats(history, across_disks):
                 history.examined += 1
                 # What was lost with the disk, and never ordered, may be proposed anew.
                 is_owed = not across_disks or saved.answer["id"] in history.by_id
-                if is_owed and call.answer.get("id") != saved.answer["id"]:
+                ids = {call.answer.get("id"), saved.answer["id"]}
+                is_twin = bool(ids & repeated) and ids <= {one["id"] for one in entries[key]}
+                if is_owed and len(ids) > 1 and not is_twin:
                     yield f"{where(call)} answers a repeat of '{key}' ({saved.at:.1f} s) with {call.answer}"
             saved = call if call.status == 202 else saved
 
