@@ -92,6 +92,8 @@ pub struct Ticket(pub u64);
 
 /// The first byte of each key in the [`Store`] whose value no peer could give back.
 pub const IRREPLACEABLE: u8 = b'k';
+/// The first bytes of the keys that nothing depends on: past signatures, and how many are kept.
+pub const EXPENDABLE: [u8; 2] = *b"yz";
 
 /// A sorted key-value store, durable by the next [`Effect::Rewrite`] at the latest.
 /// A damaged value reads as missing.

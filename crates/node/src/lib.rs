@@ -28,7 +28,8 @@ mod witness;
 pub use agreement::payload::{Attestation, Item, Payload};
 pub use freshness::PROOF_WAIT;
 pub use io::{
-    DATAGRAM_BYTES_MAX, Effect, IRREPLACEABLE, Input, MESSAGE_BYTES_MAX, Store, TICK, Ticket,
+    DATAGRAM_BYTES_MAX, EXPENDABLE, Effect, IRREPLACEABLE, Input, MESSAGE_BYTES_MAX, Store, TICK,
+    Ticket,
 };
 pub use log::{Record, Recovered, StartError, first_record};
 pub use node::{Config, Contradiction, Known, LeftOut, Node, ProposeError, State, Status};

@@ -9,14 +9,15 @@ use tidewatch_ledger::merkle::Subtree;
 use tidewatch_ledger::{KeyHash, Origin};
 
 use super::Keyed;
-use crate::{IRREPLACEABLE, Store};
+use crate::{EXPENDABLE, IRREPLACEABLE, Store};
 
 /// Half a hash still can't be matched on purpose, and the order has millions of ids.
 const SHORT_HASH_BYTES: usize = 16;
 const IDEMPOTENCY: u8 = IRREPLACEABLE;
 const POSITION: u8 = b'p';
 const HASH: u8 = b'h';
-const SIGNED: u8 = b'y';
+const SIGNED: u8 = EXPENDABLE[0];
+const SIGNED_EXTENT: u8 = EXPENDABLE[1];
 /// Read at a time, when hashes are copied.
 const SCAN_KEYS: usize = 4096;
 
@@ -63,7 +64,7 @@ impl Key<'_> {
                 [&[SIGNED][..], &epoch.to_be_bytes(), &round.to_be_bytes(), &[purpose as u8]]
                     .concat()
             }
-            Key::SignedExtent => b"z".into(),
+            Key::SignedExtent => vec![SIGNED_EXTENT],
             Key::Held => b"r".into(),
             Key::Unfiled => b"u".into(),
             Key::Certificate => b"c".into(),

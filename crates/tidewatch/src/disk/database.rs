@@ -16,6 +16,7 @@ use std::{fs, io, mem, thread};
 
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row};
+use tidewatch_node::EXPENDABLE;
 use tracing::warn;
 
 use super::{DiskError, with_suffix};
@@ -302,10 +303,12 @@ fn salvage(path: &Path) -> rusqlite::Result<()> {
     let transaction = new.transaction()?;
     // A scan ends at the first bad page, so come at it from both ends.
     for order in ["ASC", "DESC"] {
-        let query = format!("SELECT * FROM pairs ORDER BY rowid {order}");
+        // The node waits for this, and what is expendable can be most of the file.
+        let wanted = "substr(key, 1, 1) NOT IN (?, ?)";
+        let query = format!("SELECT * FROM pairs WHERE {wanted} ORDER BY rowid {order}");
         let Ok(mut all) = damaged.prepare(&query) else { break };
-        for (key, value) in all.query_map([], |row| Ok(sound(row)))?.map_while(Result::ok).flatten()
-        {
+        let rows = all.query_map(EXPENDABLE.map(|first| [first]), |row| Ok(sound(row)))?;
+        for (key, value) in rows.map_while(Result::ok).flatten() {
             put(&transaction, &release::running().disk[0], &key, &value)?;
         }
     }
@@ -390,6 +393,19 @@ mod tests {
         assert!(database.free_bytes() > 0);
         drop(database);
         assert!(fs::read(&path).unwrap().len() < 3 * whole.len());
+    }
+
+    #[test]
+    fn a_salvage_copies_all_but_the_signatures() {
+        let (_dir, path, _) = filled();
+        let database = Database::open(&path).unwrap();
+        [b"y1", b"ey"].iter().for_each(|key| database.put(*key, b"value"));
+        database.flush().unwrap();
+        drop(database);
+        salvage(&path).unwrap();
+        let kept = Database::open(&path).unwrap().scan(&[], &[255, 0], 999);
+        assert!(!kept.iter().any(|(key, _)| b"yz".contains(&key[0])));
+        assert_eq!(kept.len(), 256 - 2 + 1);
     }
 
     #[test]
