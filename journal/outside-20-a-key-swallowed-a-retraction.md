@@ -13,3 +13,6 @@ and the first is pending or the lockout's word is `false`. The order never refus
 **Cost.** Otherwise a retry of a retraction is a second entry with another id, and takes back a `true` that came between. With no register, any node can say `true`, so that is always so.
 
 **What is left.** A `false` that is answered as a repeat does not supersede a `true` that has yet to reach the node. Give each new word a new key, or none.
+
+**Open.** The second entry breaks the promise that a repeat gives the same decision (D7), with no fault at all, on the safe side. The outside check's `once` reports it in runs with a register, and is left as strict.
+`a_repeat_of_a_retraction_with_its_key_gives_the_same_decision` shows it, and is expected to fail.

@@ -56,7 +56,7 @@ pub use readiness::{Call, Readiness};
 pub use refounding::{Refounding, RefoundingError};
 pub use refusal::Refusal;
 pub use register::{Amendment, Crew, Flaw, Person, Register, Role, Turbine};
-pub use repeats::KeyHash;
+pub use repeats::{KeyHash, RECENT_KEYS_MAX};
 pub use succession::Succession;
 pub use unverified::UnverifiedProposal;
 pub use vouches::{VOUCHED_SNAPSHOTS_MAX, Vouch, Vouches};

@@ -10,7 +10,7 @@ use tidewatch_fleet::{Hash, MemberId};
 use crate::Proposal;
 
 /// The fleet's latest, for a burst at one node.
-const RECENT_MAX: usize = 4096;
+pub const RECENT_KEYS_MAX: usize = 4096;
 /// Of each member before those, so that no other can push out all of its keys.
 const OLDER_MAX: usize = 16;
 
@@ -53,7 +53,7 @@ impl Repeats {
         let Some(key) = proposal.key().filter(|_| self.first(proposal).is_none()) else { return };
         let digest = if is_forwarded { digest(&(key, proposal.decision())) } else { digest(&key) };
         self.0.push(Judged { author: proposal.author(), digest, position });
-        if let Some(last) = self.0.len().checked_sub(RECENT_MAX + 1) {
+        if let Some(last) = self.0.len().checked_sub(RECENT_KEYS_MAX + 1) {
             let mut older = (0..=last).rev().filter(|&at| self.0[at].author == self.0[last].author);
             if let Some(oldest) = older.nth(OLDER_MAX) {
                 self.0.remove(oldest);

@@ -1,6 +1,7 @@
 """A node never passes off an old view as current, and is soon current again."""
 
 import math
+import re
 from collections import defaultdict
 
 from people import is_unused
@@ -11,6 +12,8 @@ from .history import where
 NOTICE_S = 30
 REJOIN_S = 120
 FOLLOW_S = 60
+# The ledger knows the idempotency keys of this many entries.
+LEDGER_KEYS = 4096
 START_S = 5
 
 
@@ -131,8 +134,19 @@ def writes_are_taken(history):
     saved = {(call.body["reason"], call.answer["id"]) for call in history.proposals if call.status == 202}
 
     def names_what_it_saved(call):
-        """A repeat is no new write. Its record may have to be fetched, but its id must be known."""
-        return any(key == call.body.get("reason") and id in call.answer.get("detail", "") for key, id in saved)
+        """A repeat is no new write. Its record may have to be fetched, but its id or its position must be known."""
+        reason, detail = call.body.get("reason"), call.answer.get("detail", "")
+        if named := re.search(r"at position (\d+),", detail):
+            entry = history.order.get(int(named[1]), {})
+            return (entry.get("reason"), entry.get("author")) == (reason, call.node)
+        return any(key == reason and id in detail for key, id in saved)
+
+    def may_lack_its_key(call):
+        """Until a new disk has the old entries, it does not refuse what may repeat one of them."""
+        if "may repeat a decision" not in call.answer.get("detail", "") or len(history.order) <= LEDGER_KEYS:
+            return False
+        is_refusable = call.body.get("isolated") is not False and not is_unused(call.body.get("turbine"))
+        return is_refusable and history.happened("forget", call.node, until=call.at)
 
     def may_doubt_its_disk(call):
         """Until it has been live, a node neither signs nor refuses what only its disk speaks against."""
@@ -152,7 +166,8 @@ def writes_are_taken(history):
                 "overloaded": True,
                 "disk_failed": history.is_full(call.node, call.at),
                 "disk_low": history.is_full(call.node, call.at),
-                "history_missing": call.answer["code"] == "history_missing" and names_what_it_saved(call),
+                "history_missing": call.answer["code"] == "history_missing"
+                and (names_what_it_saved(call) or may_lack_its_key(call)),
                 "stopping": history.is_changing_key(call.node, call.at) or history.is_mending(call.node, call.at),
             }
             if not excused.get(call.answer["code"]):

@@ -51,6 +51,22 @@ fn what_a_retired_key_signed_bars_only_what_it_was_granted() {
 }
 
 #[test]
+#[should_panic(expected = "it is granted twice")] // Open: outside-23
+fn a_repeat_is_not_granted_again_however_many_keys_came_between() {
+    let mut fleet = Fleet::of(4);
+    let first = fleet.sign_once(0, "K", lockout("T1"));
+    assert_eq!(fleet.order(&[&first]), [Ok(first.id())]);
+    let release = Decision::Release { lockout: first.id() };
+    fleet.decide(0, release.clone()).unwrap();
+    for key in 0..4200 {
+        let other = fleet.sign_once(0, &key.to_string(), release.clone());
+        fleet.order(&[&other]);
+    }
+    let repeat = fleet.sign_once(0, "K", lockout("T1"));
+    assert_ne!(fleet.order(&[&repeat]), [Ok(repeat.id())], "it is granted twice");
+}
+
+#[test]
 fn a_flood_of_keys_takes_bounded_room_and_leaves_others_their_latest() {
     let mut fleet = Fleet::of(4);
     let first = fleet.sign_once(0, "K", lockout("T1"));

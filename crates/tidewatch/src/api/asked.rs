@@ -126,7 +126,7 @@ impl Asked {
         Asked { kind, reason, expires_in_s: None, due_in_s: None }
     }
 
-    fn retracts(&self) -> bool {
+    pub(super) fn retracts(&self) -> bool {
         matches!(self.kind, Kind::Isolation { isolated: false, .. })
     }
 

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{Ledger, Proposal};
+use tidewatch_ledger::{Ledger, Proposal, RECENT_KEYS_MAX};
 use tidewatch_node::archive::Missing;
 use tidewatch_node::{Known, ProposeError};
 use tokio::time::{Instant, timeout_at};
@@ -59,12 +59,43 @@ pub(super) async fn submit(
     headers: &HeaderMap,
 ) -> Result<(StatusCode, Json<Record>), Problem> {
     let key = asked.key(headers)?;
-    let request = asked.resolve(api, operator, key.clone()).await?;
-    let id = api.node.propose(request, key).await?;
+    let may_repeat = key.is_some() && !asked.retracts();
+    let proposing = async {
+        let request = asked.resolve(api, operator, key.clone()).await?;
+        Ok(api.node.propose(request, key).await?)
+    };
+    let id = unless_forgotten(api, may_repeat, proposing).await?;
     let record = record(api, id).await?.ok().flatten().ok_or_else(|| {
         Problem::unavailable("history_missing", format!("it was saved as {id}; ask again"))
     })?;
     Ok((StatusCode::ACCEPTED, Json(record)))
+}
+
+/// A refusal is no answer to what may repeat a decision that this node has yet to fetch.
+pub(super) async fn unless_forgotten<T>(
+    api: &Api,
+    may_repeat: bool,
+    attempt: impl Future<Output = Result<T, Problem>>,
+) -> Result<T, Problem> {
+    // Before, since the first may arrive meanwhile. And after, since a checkpoint may.
+    let lacked_keys = may_repeat && may_lack_keys(api).await?;
+    let problem = match attempt.await {
+        Err(problem) if may_repeat && [404, 409, 422].contains(&problem.status) => problem,
+        answer => return answer,
+    };
+    let is_known = ["idempotency_key_reused", "left_out"].contains(&problem.code.as_str());
+    if is_known || !(lacked_keys || may_lack_keys(api).await?) {
+        return Err(problem);
+    }
+    let detail = "this may repeat a decision that this node has yet to fetch. If it does not";
+    Err(Problem::unavailable("history_missing", format!("{detail}, {}. Ask again", problem.detail)))
+}
+
+/// Whether the archive lacks an entry that is so old that the ledger may have dropped its key.
+async fn may_lack_keys(api: &Api) -> Result<bool, Problem> {
+    let position = api.node.with(|node, _, _| node.ledger().position()).await?;
+    let old = position.saturating_sub(RECENT_KEYS_MAX as u64);
+    Ok(old > 0 && api.node.archive(move |archive| archive.missing_of(old) > 0).await?)
 }
 
 pub(super) fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {

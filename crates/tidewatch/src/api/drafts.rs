@@ -19,6 +19,7 @@ use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
 use super::access::Operator;
+use super::decisions::unless_forgotten;
 use super::extract::{Json, Path, Query};
 use super::freshness::{Staleness, Tense};
 use super::register::explain;
@@ -159,6 +160,16 @@ pub async fn create(
     Json(asked): Json<Asked>,
 ) -> Result<(StatusCode, Json<Draft>), Problem> {
     let key = asked.key(&headers)?;
+    let may_repeat = key.is_some() && !asked.retracts();
+    unless_forgotten(&api, may_repeat, begin(api.clone(), operator, asked, key)).await
+}
+
+async fn begin(
+    api: Api,
+    operator: String,
+    asked: Asked,
+    key: Option<String>,
+) -> Result<(StatusCode, Json<Draft>), Problem> {
     let request = asked.resolve(&api, &operator, key.clone()).await?;
     let resolved = api.node.with(move |node, now, _| {
         let (ledger, time) = (node.ledger(), node.date_for(now, &request.decision));

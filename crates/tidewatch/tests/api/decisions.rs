@@ -3,7 +3,7 @@ use std::{fs, thread};
 
 use jiff::SignedDuration;
 use serde_json::{Value, json};
-use tidewatch::disk::DATABASE;
+use tidewatch::disk::{DATABASE, SPARE_DATABASE};
 
 use crate::commands::run;
 use crate::http::{Caller, time};
@@ -183,6 +183,53 @@ fn a_repeat_that_an_old_disk_takes_in_a_cut_is_refused_by_the_order() {
         fleet.await_state(0, "live");
         assert_eq!(Caller::operator(fleet, 0).outcome(&second)["code"], "repeated");
     });
+}
+
+#[test]
+fn a_repeat_that_is_older_than_the_ledgers_keys_is_not_refused_while_its_entry_is_missing() {
+    let mut fleet = Fleet::live(1);
+    let plain = Caller::operator(&fleet, 0);
+    let node = plain.with("Idempotency-Key", "work order 17");
+    node.grant(lockout("T0"));
+    thread::scope(|scope| {
+        for thread in 0..20 {
+            let plain = &plain;
+            scope.spawn(move || {
+                let turbines = (1..=210).map(|it| format!("T{}", 210 * thread + it));
+                let saved = turbines.map(|turbine| {
+                    let node = plain.with("Idempotency-Key", &turbine);
+                    let ask = || Some(node.propose(&lockout(&turbine)));
+                    eventually("room", || ask().filter(|it| it.status != 503)).expect(202)
+                });
+                plain.outcome(Vec::from_iter(saved).last().unwrap());
+            });
+        }
+    });
+    let fresh = plain.with("Idempotency-Key", "work order 18");
+    fresh.propose(&lockout("T0")).problem(409, "turbine_locked");
+    // Alone in its fleet, it has nobody to fill the holes.
+    let lose = format!("rm data/{DATABASE}* data/{SPARE_DATABASE}*");
+    fleet.stop(0);
+    output_of(Command::new("sh").args(["-ec", &lose]).current_dir(fleet.folder(0)));
+    fleet.start(0);
+    fleet.await_state(0, "live");
+    node.propose(&lockout("T0")).problem(503, "history_missing");
+    // It can't tell a new key from one that it has lost.
+    fresh.propose(&lockout("T0")).problem(503, "history_missing");
+    plain.propose(&lockout("T0")).problem(409, "turbine_locked");
+    fresh.propose(&lockout("T9999")).expect(202);
+}
+
+#[test]
+#[should_panic(expected = "the repeat is another decision")] // Open: outside-20
+fn a_repeat_of_a_retraction_with_its_key_gives_the_same_decision() {
+    let fleet = Fleet::live(1);
+    let plain = Caller::operator(&fleet, 0);
+    plain.grant(lockout("T1"));
+    let node = plain.with("Idempotency-Key", "word 17");
+    let word = json!({"kind": "isolation", "isolated": false, "turbine": "T1"});
+    let [first, repeat] = [(); 2].map(|()| node.grant(word.clone())["id"].clone());
+    assert_eq!(first, repeat, "the repeat is another decision");
 }
 
 #[test]
