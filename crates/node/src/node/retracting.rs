@@ -17,7 +17,7 @@ use std::sync::Arc;
 use tidewatch_fleet::{Hash, Now};
 use tidewatch_ledger::{Decision, Lockout, Proposal, Request, Retracted, SEQUENCE_WINDOW};
 
-use super::{Node, ProposeError};
+use super::{Node, ProposeError, State};
 use crate::Effect;
 use crate::archive::Keyed;
 use crate::pool::NOTES_PER_AUTHOR_MAX;
@@ -37,7 +37,7 @@ impl Node {
     ) -> Result<Hash, ProposeError> {
         match self.screen_draft(now, &request) {
             // It may as well be a slip of the hand, so it is not acknowledged.
-            Err(ProposeError::Refused(refusal)) if !self.freshness.is_current(now.uptime) => {
+            Err(ProposeError::Refused(refusal)) if self.state(now) != State::Live => {
                 self.retract_unsaved(now, request);
                 return Err(ProposeError::SentUnsaved(refusal));
             }

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{Ledger, Proposal, RECENT_KEYS_MAX};
+use tidewatch_ledger::{Decision, Ledger, Proposal, RECENT_KEYS_MAX, Request};
 use tidewatch_node::archive::Missing;
 use tidewatch_node::{Known, ProposeError};
 use tokio::time::{Instant, timeout_at};
@@ -52,6 +52,17 @@ pub async fn propose(
     submit(&api, asked, &operator, &headers).await
 }
 
+/// A cut may have begun unnoticed, so a refusal stands only once the node has tried to prove itself.
+async fn retract(api: Api, request: Request, key: Option<String>) -> Result<Hash, WriteError> {
+    match api.node.propose(request.clone(), key.clone()).await {
+        Err(WriteError::Refused(ProposeError::Refused(_))) => {
+            let _ = api.prove_latest().await;
+            api.node.propose(request, key).await
+        }
+        outcome => outcome,
+    }
+}
+
 pub(super) async fn submit(
     api: &Api,
     asked: Asked,
@@ -62,7 +73,14 @@ pub(super) async fn submit(
     let may_repeat = key.is_some() && !asked.retracts();
     let proposing = async {
         let request = asked.resolve(api, operator, key.clone()).await?;
-        Ok(api.node.propose(request, key).await?)
+        Ok(match request.decision {
+            // A task of its own goes on though the client hangs up.
+            Decision::Retraction(_) => {
+                let task = tokio::spawn(retract(api.clone(), request, key));
+                task.await.unwrap_or(Err(WriteError::Stopped))?
+            }
+            _ => api.node.propose(request, key).await?,
+        })
     };
     let id = unless_forgotten(api, may_repeat, proposing).await?;
     let record = record(api, id).await?.ok().flatten().ok_or_else(|| {

@@ -64,11 +64,15 @@ impl Api {
         if staleness.stale {
             return self.read(Tense::Present, staleness, read).await;
         }
-        let unproven = "this node could not prove in time that it is up to date";
-        let proof = timeout(PROOF_WAIT, self.await_proof()).await;
-        proof.map_err(|_| Problem::unavailable("not_current", unproven))??;
+        self.prove_latest().await?;
         // One proof wakes all the reads that wait for it, and they must not all come at once.
         self.limits.in_turn(Some(&bearer.name), self.read(Tense::Present, staleness, read)).await
+    }
+
+    pub(super) async fn prove_latest(&self) -> Result<(), Problem> {
+        let unproven = "this node could not prove in time that it is up to date";
+        let proof = timeout(PROOF_WAIT, self.await_proof()).await;
+        proof.map_err(|_| Problem::unavailable("not_current", unproven))?
     }
 
     async fn await_proof(&self) -> Result<(), Problem> {
