@@ -10,5 +10,4 @@
 
 **Cost.** A `false` on a mistyped topic is asked twenty times, and is counted as malformed 40 s late.
 
-**What is left.** Until the node has noticed the cut, it still refuses. An operator is told that nothing was proposed, and must ask again. A bridge that ends just then, and stays away, leaves the turbine safe (scada-6).
-The case `stranger_early_in_a_cut_and_the_bridge_ends` is expected to fail. It rests on a race, so it is played on request.
+Until it had noticed the cut the node still refused, which is [scada-6](scada-6-a-retraction-early-in-a-cut.md).

@@ -334,7 +334,9 @@ impl Gossip {
                 post.send(peer, Lane::Control, &Message::Want(want));
             }
             // On the word of a few, a liar could hold off repair by saying nothing.
-            let jumped_over = around.is_jumping.then(Height::default);
+            // Neighbours keep rounds that a jump would throw away, and those would hold it up.
+            let will_jump = around.is_jumping || around.suppliers(frontier).is_empty();
+            let jumped_over = will_jump.then(Height::default);
             let fetched_from = jumped_over.or(self.catch_up.lowest());
             let fetched_from = fetched_from.filter(|_| around.is_behind);
             for (peer, want) in self.repair.wants(&held, fetched_from, around, rng) {
@@ -342,7 +344,7 @@ impl Gossip {
             }
         }
         let stall = Stall {
-            lasted: stalled_for.filter(|_| !around.following),
+            lasted: stalled_for.filter(|_| !around.following && !around.is_jumping),
             neighbours: around.mesh.responsive(),
             down_bits_s: post.budget.capacity().down_bits_s,
         };
