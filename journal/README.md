@@ -130,6 +130,8 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [a8: one token pushed out another's idempotency keys](a8-one-token-pushed-out-anothers-keys.md)
 - [a15: a proposal older than a thousand starts (open)](a15-a-proposal-older-than-a-thousand-starts.md)
 - [a20: a greedy token stopped an honest one](a20-a-greedy-token-stopped-an-honest-one.md)
+- [a22: a follower misses its minute at full size (open)](a22-a-follower-misses-its-minute-at-full-size.md)
+- [a23: liars outrun a follower (open)](a23-liars-outrun-a-follower.md)
 - [a32: a branch that an island takes late in a cut](a32-a-branch-that-an-island-takes-late.md)
 - [a33: two attestations failed to meet one time in fifty](a33-two-attestations-that-failed-to-meet.md)
 - [a34: a forked stream with no batches between its halves](a34-a-stream-fork-with-no-batches-between.md)
@@ -169,6 +171,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [core-9: the API took one reading away from a retraction](core-9-a-retraction-lost-a-reading.md)
 - [core-10: a retraction by the id of a lockout that had ended was refused](core-10-a-retraction-by-an-ended-id.md)
 - [core-11: a request that was too large to withdraw (partly open)](core-11-too-large-to-withdraw.md)
+- [core-12: history gave updates twice if its oldest segment expired between two pages](core-12-a-segment-expired-between-two-pages.md)
 - [disks-1: two power cuts at the end of an epoch stopped the fleet for ever](disks-1-two-power-cuts-at-the-end-of-an-epoch.md)
 - [disks-3 (outside-5): a node that was killed amid its change of key never started again](disks-3-killed-amid-a-change-of-key.md)
 - [disks-5: one flipped bit in the archive had a live node deny final decisions](disks-5-an-index-that-misleads.md)
@@ -261,6 +264,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [observed-25: after a start of the whole fleet, reads of observed state waited up to 50 s past `live`](observed-25-slow-reads-after-a-start-of-the-whole-fleet.md)
 - [observed-26: a node on a fast link gave up on an honest witness in seconds](observed-26-a-fast-link-cut-the-wait-short.md)
 - [observed-27: three liars made a node on an empty disk answer with nothing](observed-27-three-liars-vouched-for-an-empty-disk.md)
+- [observed-28: after a new key, history can be out of its author's order (open)](observed-28-history-out-of-order.md)
 - [operator-1: a retraction that a refounding left out, on a turbine with no lockout in its checkpoint](operator-1-a-retraction-left-out-with-its-lockout.md)
 - [operator-2: a node that was put back to before its new key deleted what it had saved](operator-2-put-back-to-before-a-new-key.md)
 - [operator-4: a survivor whose key was replaced while it was down could not adopt a refounding](operator-4-a-survivor-between-two-keys.md)
@@ -273,6 +277,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [operator-11: an old key's last writes waited for a turn](operator-11-an-old-keys-last-writes-waited.md)
 - [operator-12: a motion that was too large was drafted and signed](operator-12-a-motion-too-large-to-propose.md)
 - [operator-13: `adopt` stopped halfway if `data/` was a mount point](operator-13-data-on-a-volume-of-its-own.md)
+- [operator-14: an empty `next.key`, and a doctor that missed a damaged chain](operator-14-an-empty-key-and-a-silent-doctor.md)
 - [outside-4: a false 409 from an old disk](outside-4-a-false-409-from-an-old-disk.md)
 - [outside-6: an old view given as current](outside-6-an-old-view-given-as-current.md)
 - [outside-8: a saved removal or deletion did nothing after a lost disk](outside-8-a-removal-on-a-lost-disk.md)
@@ -287,6 +292,23 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [outside-20: an idempotency key refused or swallowed a retraction](outside-20-a-key-swallowed-a-retraction.md)
 - [outside-21: a repeat that a new disk takes early can replace a later reading (in part)](outside-21-a-repeat-replaces-a-later-reading.md)
 - [outside-22: a removal under a new key showed beside the element, until the old key's last updates came](outside-22-a-removal-across-a-new-key.md)
+- [plant-1: a full disk kept the MQTT bridge from starting](plant-1-a-full-disk-stopped-the-bridge.md)
+- [plant-2: a `false` was lost with broker and bridge](plant-2-a-false-lost-with-broker-and-bridge.md)
+- [plant-3: a crashed broker's old queue was still saved as news](plant-3-an-old-queue-saved-as-news.md)
+- [plant-4: a message in doubt wrote over another node's value](plant-4-a-doubt-wrote-over-another-node.md)
+- [plant-5: a dead source stayed good after its node's restart in a cut](plant-5-a-death-after-a-restart-in-a-cut.md)
+- [plant-6: a retraction waited for a disk that hung](plant-6-a-retraction-behind-a-disk-that-hangs.md)
+- [plant-7: two Sparkplug metrics shared a key](plant-7-two-sparkplug-metrics-shared-a-key.md)
+- [plant-8: a retraction of a turbine that was added in a cut was dropped](plant-8-a-retraction-of-a-turbine-added-in-a-cut.md)
+- [plant-9: a stale mark hid a reading that came back late](plant-9-a-mark-hid-a-lost-reading.md)
+- [plant-10: a bridge went deaf while it waited for a read](plant-10-a-bridge-went-deaf-behind-a-read.md)
+- [plant-11: a turbine that an old register lacked stopped a bridge](plant-11-a-named-turbine-stopped-the-bridge.md)
+- [readings-1: what a backup saved under a retired key was hidden by the new key's older writes (in part)](readings-1-a-backups-writes-under-a-later-key.md)
+- [readings-2: after damage and a restore, history passed over updates in silence](readings-2-damage-before-a-restore.md)
+- [readings-3: after a second new key, a retired key's unit still came back (in part)](readings-3-a-unit-came-back-after-a-second-new-key.md)
+- [readings-4: three ways in which a keyed add still counted twice (in part)](readings-4-a-keyed-add-counted-twice.md)
+- [readings-5: one restart after a volume came back ranked all its starts alike](readings-5-a-restart-after-a-volume-came-back.md)
+- [readings-6: a backup brought back the unit of a deleted key that a join had dropped](readings-6-a-unit-of-a-key-that-a-join-dropped.md)
 - [returns-1: relays multiplied padded hints](returns-1-padded-hints.md)
 - [returns-2: old certificates kept a node away](returns-2-old-certificates-kept-a-node-away.md)
 - [returns-3: a backlog that filled its own uplink](returns-3-a-backlog-that-filled-its-own-uplink.md)
@@ -300,6 +322,8 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [returns-12: slow rounds were called isolation](returns-12-slow-rounds-were-called-isolation.md)
 - [returns-13: a node that lagged never fetched a hole under its last two rounds](returns-13-a-hole-under-the-rounds-fetched.md)
 - [returns-14: a liar's words were fetched far beyond its share](returns-14-words-fetched-beyond-their-share.md)
+- [returns-15: a return after 72 hours went just over its budget of traffic (open)](returns-15-a-return-just-over-its-budget.md)
+- [returns-16: old rounds held up a jump](returns-16-old-rounds-held-up-a-jump.md)
 - [rosters-1, rosters-2: a refounding forged with retired keys, or approved by former stewards](rosters-1-a-refounding-forged-with-retired-keys.md)
 - [rosters-2: former stewards could refound a node](rosters-2-former-stewards-could-refound.md)
 - [rosters-3: a zone that no hash covered](rosters-3-a-zone-that-no-hash-covered.md)
@@ -312,6 +336,12 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [rosters-10: a forged refounding passed while a new roster was final and not certified](rosters-10-a-forged-refounding-and-an-uncertified-roster.md)
 - [rosters-11: after a refounding, a lockout that had ended beat the live one](rosters-11-an-ended-lockout-beat-the-live-one.md)
 - [rosters-12: after a refounding, a repeat was told to ask again for ever](rosters-12-a-key-that-was-told-to-ask-again-for-ever.md)
+- [scada-1: a node that was started on a full disk took no retraction](scada-1-no-retraction-after-a-start-on-a-full-disk.md)
+- [scada-2: a null was dropped while its node had not caught up](scada-2-a-null-at-a-node-that-had-not-caught-up.md)
+- [scada-3: a null wrote an old value over a later one](scada-3-a-null-wrote-an-old-value-back.md)
+- [scada-4: a long skip in a broker's numbers made the bridge forget](scada-4-a-long-skip-made-the-bridge-forget.md)
+- [scada-5: an old null made a live reading bad](scada-5-an-old-null-made-a-reading-bad.md)
+- [scada-6: a retraction early in a cut was still refused](scada-6-a-retraction-early-in-a-cut.md)
 - [streams-1: when a cut ended, a node deleted the only copy of what it had recorded in it](streams-1-the-only-copy-of-a-cut.md)
 - [streams-2: new rules came in on a fleet that was rolled back](streams-2-new-rules-on-a-fleet-that-was-rolled-back.md)
 - [streams-3: old readings after a broker's crash](streams-3-old-readings-after-a-brokers-crash.md)
@@ -325,6 +355,12 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [streams-11: after damage, a slow clock had a node delete history that nobody held](streams-11-a-slow-clock-after-damage.md)
 - [streams-12: history stands as the present](streams-12-history-stands-as-the-present.md)
 - [streams-13: an insert into a full set was acknowledged and dropped](streams-13-an-insert-into-a-full-set.md)
+- [verdicts-1: a retraction was refused as `taken_back`](verdicts-1-a-retraction-was-refused-as-taken-back.md)
+- [verdicts-2: a turbine was both safe to board and in alarm](verdicts-2-safe-to-board-and-in-alarm.md)
+- [verdicts-3: a lost member's pending lockout beat the one with people on it](verdicts-3-a-lost-members-pending-lockout-won.md)
+- [verdicts-4: a lock came before its lockout, and was refused](verdicts-4-a-lock-came-before-its-lockout.md)
+- [verdicts-5: a survivor's pending lockout beat one that it had never heard of (partly open)](verdicts-5-a-survivors-pending-lockout-won.md)
+- [verdicts-6: with no register, a dark survivor's retraction was left out](verdicts-6-a-dark-survivors-retraction-was-left-out.md)
 - [votes-1: a mention meant one thing to each half of the fleet](votes-1-a-mention-that-meant-two-things.md)
 - [votes-2: a newcomer's signature spoilt the certificate that admitted it](votes-2-a-newcomer-spoilt-a-certificate.md)
 - [votes-3: a false hint hid a fork, and halted the fleet](votes-3-a-false-hint-hid-a-fork.md)
