@@ -1,4 +1,4 @@
-# returns-9: nodes behind deep queues chased checkpoints (mostly mended)
+# returns-9: nodes behind deep queues chased checkpoints (partly mended)
 
 **How it showed.** The review of d77cf73 found it, simulated: of eight nodes that returned on faded links with 3 s of queue, six or seven were not live in two minutes, and were 12 to 43 s behind.
 
@@ -11,10 +11,11 @@ on the fleet, it does not give up and follow.
 | Of 64 returns, on seeds 1 to 8, simulated | Live within 120 s |
 |---|---|
 | Before | 14 |
-| Now | 63, the slowest in 116 s |
+| With this fix | 63 |
+| After the other fixes of that day, and [returns-16](returns-16-old-rounds-held-up-a-jump.md), which this one caused | 60. On seed 1 the slowest takes 118 s. |
 
-**Still open.** One return of seed 2 misses, and there is little slack: others' transfers leave these nodes about 150 kbit/s, and each exchange takes several seconds.
+**Still open.** Four returns miss, and there is no slack, so any change of traffic can tip seed 1 too: others' transfers leave these nodes about 150 kbit/s, and each exchange takes several seconds.
 
-**Tests.** `nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minutes`. `every_node_that_returns_behind_a_deep_queue_has_slack` is expected to fail.
+**Tests.** `nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minutes`. `so_are_they_in_the_worst_of_eight_draws_of_that_weather` is expected to fail.
 
 **Cost.** Each node holds about 60 more rounds in memory. A node whose neighbours can't serve the rounds waits 20 s before it jumps again.

@@ -193,9 +193,9 @@ fn control_a_follower_is_back_within_two_minutes_under_one_roster() -> Outcome {
 }
 
 /// A quarter of the fleet is down for a minute, and comes back on links that have faded.
-fn return_in(rain: Weather, allowed: Duration) -> Outcome {
-    let (members, mut rng) = (32, ChaCha8Rng::seed_from_u64(1));
-    let mut fleet = settled(members, Profile::GEO, 1)?;
+fn return_in(rain: Weather, seed: u64) -> Outcome {
+    let (members, mut rng) = (32, ChaCha8Rng::seed_from_u64(seed));
+    let mut fleet = settled(members, Profile::GEO, seed)?;
     fill_ledger(&mut fleet, 1400, members)?;
     let (mut crews, mut plants) = (Crews::new(200, 960, 1), Plants::new(members, 1));
     plants.updates_per_second = 1500.0;
@@ -205,7 +205,7 @@ fn return_in(rain: Weather, allowed: Duration) -> Outcome {
     (0..60).try_for_each(|_| work(&mut fleet, &mut crews, &mut plants))?;
     wet.iter().for_each(|&host| fleet.start(host));
     let mut away = BTreeSet::from_iter(wet);
-    for second in 1..=allowed.as_secs() {
+    for second in 1..=PROMISED.as_secs() {
         work(&mut fleet, &mut crews, &mut plants)?;
         away.retain(|&host| status(&fleet, host).state != State::Live);
         if away.is_empty() {
@@ -214,7 +214,7 @@ fn return_in(rain: Weather, allowed: Duration) -> Outcome {
         }
     }
     let lags = Vec::from_iter(away.iter().map(|&host| lag(&fleet, host)));
-    panic!("{away:?} have not been live in {allowed:?}, and are {lags:.0?} behind");
+    panic!("{away:?} have not been live in two minutes, and are {lags:.0?} behind");
 }
 
 /// Each of its troubles is at the most that `Weather::draw` gives, but for the loss.
@@ -229,19 +229,19 @@ const RAIN: Weather = Weather {
 
 #[test]
 fn nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minutes() -> Outcome {
-    return_in(RAIN, PROMISED)
+    return_in(RAIN, 1)
 }
 
-/// On other seeds, one in 64 misses the two minutes themselves.
+/// Three of the first eight seeds leave a node or two behind.
 #[test]
-#[should_panic(expected = "have not been live in")] // Open: returns-9
-fn every_node_that_returns_behind_a_deep_queue_has_slack() {
-    return_in(RAIN, PROMISED / 2).unwrap();
+#[should_panic(expected = "have not been live in two minutes")] // Open: returns-9
+fn so_are_they_in_the_worst_of_eight_draws_of_that_weather() {
+    return_in(RAIN, 8).unwrap();
 }
 
 #[test]
 fn control_nodes_that_return_on_faded_links_of_their_own_are_live_within_two_minutes() -> Outcome {
-    return_in(Weather { downloads: 0, uploads: 0, ..RAIN }, PROMISED)
+    return_in(Weather { downloads: 0, uploads: 0, ..RAIN }, 1)
 }
 
 /// A node takes up to 1,024 in a cut, each with a reason of up to 512 bytes.
