@@ -292,6 +292,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [outside-20: an idempotency key refused or swallowed a retraction](outside-20-a-key-swallowed-a-retraction.md)
 - [outside-21: a repeat that a new disk takes early can replace a later reading (in part)](outside-21-a-repeat-replaces-a-later-reading.md)
 - [outside-22: a removal under a new key showed beside the element, until the old key's last updates came](outside-22-a-removal-across-a-new-key.md)
+- [outside-23: just after a lost disk, an old repeat was refused, or is granted again](outside-23-an-old-repeat-on-a-new-disk.md)
 - [plant-1: a full disk kept the MQTT bridge from starting](plant-1-a-full-disk-stopped-the-bridge.md)
 - [plant-2: a `false` was lost with broker and bridge](plant-2-a-false-lost-with-broker-and-bridge.md)
 - [plant-3: a crashed broker's old queue was still saved as news](plant-3-an-old-queue-saved-as-news.md)
@@ -316,7 +317,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [returns-6: a liar that signed early silenced its relays](returns-6-early-events.md)
 - [returns-7: a liar's wants took 280 MB, for good](returns-7-wants-that-stayed.md)
 - [returns-8: padded words of a roll call filled every link](returns-8-padded-words.md)
-- [returns-9: nodes behind deep queues chased checkpoints (mostly mended)](returns-9-chasing-checkpoints.md)
+- [returns-9: nodes behind deep queues chased checkpoints (partly mended)](returns-9-chasing-checkpoints.md)
 - [returns-10: a change of roster threw away a follower's replay](returns-10-a-change-of-roster-threw-away-a-replay.md)
 - [returns-11: a full backlog takes three minutes on double hops (open)](returns-11-a-full-backlog-on-double-hops.md)
 - [returns-12: slow rounds were called isolation](returns-12-slow-rounds-were-called-isolation.md)
@@ -383,3 +384,4 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [votes-20: two limits that the slow path lacked](votes-20-two-limits-that-the-slow-path-lacked.md)
 - [votes-21: a forker of its stream that never fell quiet](votes-21-a-forker-that-never-fell-quiet.md)
 - [votes-22: a story of a fork that had none](votes-22-a-story-of-a-fork-that-had-none.md)
+- [votes-23: a damaged archive started 25 s late](votes-23-salvage-copied-the-signatures.md)
