@@ -1,6 +1,7 @@
 # returns-11: a full backlog takes three minutes on double hops (open)
 
 **How it showed.** Simulated: 1,000 lockouts with reasons of 500 bytes took 172 s to be ordered. Their node was live in 8 s.
+Seed 7400001497 with liars is the like: some 1,750 proposals and seven changes of roster are all ordered, but only about 155 s after the heal.
 
 **Cause.** One author gets about 2.3 kB of backlog into a round, and a carrier adds four proposals.
 

@@ -6,6 +6,7 @@ the cut, and the turbine stayed safe to board. That tester also found that the c
 **Cause.** A node that has yet to notice a cut believes its register.
 
 **Fix.** Before the API refuses a retraction, the node tries to prove that it is current, as for a read of lockouts, and judges it again. If it is not live by then, it sends the retraction unsaved.
+Only a node that knows of its own removal still refuses, as `retraction_of_a_removed_platform` asks.
 
 **Test.** The case `stranger_early_in_a_cut_and_the_bridge_ends`.
 

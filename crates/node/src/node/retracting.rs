@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewatch_fleet::{Hash, Now};
-use tidewatch_ledger::{Decision, Lockout, Proposal, Request, Retracted, SEQUENCE_WINDOW};
+use tidewatch_ledger::{Decision, Lockout, Proposal, Refusal, Request, Retracted, SEQUENCE_WINDOW};
 
 use super::{Node, ProposeError, State};
 use crate::Effect;
@@ -36,8 +36,11 @@ impl Node {
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
         match self.screen_draft(now, &request) {
-            // It may as well be a slip of the hand, so it is not acknowledged.
-            Err(ProposeError::Refused(refusal)) if self.state(now) != State::Live => {
+            // It may as well be a slip of the hand, so it is not acknowledged. A key that has been
+            // retired is so for good, however old this node's ledger is.
+            Err(ProposeError::Refused(refusal))
+                if refusal != Refusal::NotAMember && self.state(now) != State::Live =>
+            {
                 self.retract_unsaved(now, request);
                 return Err(ProposeError::SentUnsaved(refusal));
             }
