@@ -211,6 +211,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [edges-20: a silent plant stayed isolated](edges-20-a-silent-plant-stayed-isolated.md)
 - [known-3: two lockouts for a hyphen](known-3-two-lockouts-for-a-hyphen.md)
 - [known-5: three tests of full disks failed on a starved machine](known-5-a-race-in-the-tests-of-full-disks.md)
+- [late-1: a final lockout was deferred, and lost its turbine (open)](late-1-a-final-lockout-was-deferred.md)
+- [late-2: with no register, a dark survivor's pending retraction was dropped](late-2-a-dark-survivors-pending-retraction.md)
+- [late-3: a bad reading was taken for a mark, and lost its value (open)](late-3-a-bad-reading-was-taken-for-a-mark.md)
 - [locks-1 (outside-1): a retraction lost to a clock](locks-1-a-retraction-lost-to-a-clock.md)
 - [locks-2, edges-6: a clear of another crew](locks-2-a-clear-of-another-crew.md)
 - [locks-3: a spoilt copy withdrawn, and the real one played](locks-3-a-spoilt-copy-withdrawn.md)

@@ -967,6 +967,25 @@ def null_after_a_restore_while_the_holder_is_away(site):
 
 
 @case
+def bad_reading_on_a_new_disk_keeps_its_value(site):
+    site.found(4)
+    write = lambda **update: site.call("POST", "/v1/observed", {"updates": [{"key": "p001/gas", **update}]})[0]
+    write(set=0, quality="good", source_time="2026-05-01T12:00:00Z")
+    until("0", lambda: all(shown(site, "p001/gas", it) == (0, "good") for it in site.nodes))
+    time.sleep(2)  # A holder flushes within a second.
+    site.end("p001")
+    shutil.rmtree(site.dir / "fleet/p001/data")
+    cut(site)
+    site.start("p001")
+    # The controller's clock was reset too.
+    until("a write", lambda: write(set=90, quality="bad", source_time="2000-01-01T00:00:05Z") == 200)
+    heal()
+    now = lambda: {shown(site, "p001/gas", it) for it in site.nodes}
+    within(60, lambda: site.get("/v1/status")["observed_caught_up"] and now() in ({(0, "bad")}, {(90, "bad")}))
+    return now() == {(90, "bad")}, f"90 was saved last. The nodes show {now()}"
+
+
+@case
 def old_null_in_a_crashed_brokers_queue(site):
     site.found(1)
     site.start_broker()

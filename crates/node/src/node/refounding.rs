@@ -277,10 +277,13 @@ impl Node {
         let standing = lockouts.iter().filter_map(|it| {
             it.isolation.filter(|word| !word.isolated).map(|word| (word.by, &it.turbine))
         });
+        let pending = self.pending().filter(|it| matches!(it.decision(), Decision::Retraction(_)));
+        let pending = pending
+            .filter_map(|it| Some((it.author(), self.ledger().scope(it.request()).turbine?)));
         let roster = genesis.roster();
-        let others =
-            ordered.chain(standing).filter(|&(by, _)| by != self.me && roster.active(by).is_some());
-        let turbines: BTreeSet<_> = others.map(|(_, turbine)| turbine.clone()).collect();
+        let all = ordered.chain(standing).map(|(by, it)| (by, it.clone())).chain(pending);
+        let others = all.filter(|&(by, _)| by != self.me && roster.active(by).is_some());
+        let turbines: BTreeSet<_> = others.map(|(_, turbine)| turbine).collect();
         let retraction = |turbine| Decision::Retraction(Retracted::Turbine(turbine));
         turbines.into_iter().map(move |it| Request::by("tidewatch", retraction(it)))
     }
