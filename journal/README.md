@@ -296,6 +296,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [outside-21: a repeat that a new disk takes early can replace a later reading (in part)](outside-21-a-repeat-replaces-a-later-reading.md)
 - [outside-22: a removal under a new key showed beside the element, until the old key's last updates came](outside-22-a-removal-across-a-new-key.md)
 - [outside-23: just after a lost disk, an old repeat was refused, or is granted again](outside-23-an-old-repeat-on-a-new-disk.md)
+- [outside-24: faults of the outside check itself (open)](outside-24-faults-of-the-check.md)
 - [plant-1: a full disk kept the MQTT bridge from starting](plant-1-a-full-disk-stopped-the-bridge.md)
 - [plant-2: a `false` was lost with broker and bridge](plant-2-a-false-lost-with-broker-and-bridge.md)
 - [plant-3: a crashed broker's old queue was still saved as news](plant-3-an-old-queue-saved-as-news.md)
