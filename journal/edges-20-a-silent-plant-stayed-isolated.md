@@ -14,4 +14,15 @@ and `broker_dies_while_the_bridge_is_away`.
 
 **Cost.** Every restart of a broker or of a turbine's server takes back the word, and raises `not_isolated` if people are aboard.
 
-**What is left.** A bridge that is itself dead takes nothing back until it is started again. A controller that dies behind a living broker is noticed only by its will.
+## A dead bridge
+
+A bridge that was itself dead, hung or without a valid token took nothing back. Only its node can. Each bridge now says every second which turbines it listens for (`POST /v1/listening`), and after ten
+missed turns the node retracts once for each that is safe, or could become so with no further word. It keeps the list in `listeners.json`, since a power cut takes both. A backup may be older than the bridge, so
+a bridge's `true` also names it in its reason, and a node that starts expects to hear from each bridge whose word stands. If the file is damaged, all the platform's turbines are retracted.
+
+**Tests.** The cases `bridge_dies`, `bridge_hangs`, `opcua_bridge_dies`, `bridge_stays_dead_and_the_disk_is_lost`, `bridge_stays_dead_and_the_list_of_bridges_is_damaged`,
+`bridge_stays_dead_and_the_backup_is_from_before_it` and `control_node_is_paused_beside_its_bridge`.
+
+**Cost.** A bridge that is away for over 10 s, renamed or retired takes the word with it. A route, a file in the node's folder, and some 30 bytes in each word.
+
+**Its limits.** No word can be taken back through a node that is down or cut off. A controller that dies behind a living broker is noticed only by its will.

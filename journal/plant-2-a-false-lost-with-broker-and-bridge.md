@@ -11,5 +11,17 @@ Its fixer found a second way, by reading: where the old `true` had never been or
 
 **Cost.** After each restart of the bridge the plant or an operator must give the word again, and `not_isolated` is raised if people are aboard.
 
-**What is left.** A turbine that needs no isolation, and has had no word, has none to take back. A first `false` for it that a broker loses is made up for only if the plant says it again.
-To retract there too would leave every such turbine unsafe after each restart, with no plant that ever answers. The case `first_false_lost_when_broker_and_bridge_crash` is expected to fail.
+## A first `false`
+
+A turbine that needs no isolation, and has had no word, has none to take back, so a first `false` that the broker lost left it safe. The bridge can't tell a broker that
+crashed from one that did not, so every gap must count. It tells its node which connection it [listens](edges-20-a-silent-plant-stayed-isolated.md#a-dead-bridge) through. When that changes,
+the node retracts for each such turbine, with or without a lockout. A bridge's very first connection is no gap.
+
+**Tests.** The cases `first_false_lost_when_broker_and_bridge_crash` and `first_false_lost_before_the_lockout`.
+
+**Cost.** After each restart of a bridge or its broker, such a turbine needs one word, from its plant or an operator. `--turbine` can leave out those that have no plant to speak for them.
+
+## Tests that the fix had blunted
+
+Since a start retracts by itself, `no_while_the_bridge_is_away` and `no_after_a_pending_yes` held even if the plant's `false` was never read, and so did most of those that restart
+a bridge. A retraction that is made in doubt now gives that as its reason, and the plant's own gives none. Those cases ask for the plant's own.

@@ -11,5 +11,12 @@ And a message with the number after the last was always new, even in the middle 
 
 **Cost.** None.
 
-**What is left.** An old queue whose very first message has the number after the last one saved is taken for news. That is one crash in 65,535 of those after the numbers have come round. Nothing tells it from an ordinary return to a broker whose plant repeats itself.
-`an_old_queue_is_known_again_though_it_begins_with_the_next_number` is expected to fail.
+## A queue that begins with the next number
+
+Once the numbers had come round, an old queue whose first message had the number after the last one saved was still taken for news. Its bytes are those of an ordinary return to a broker
+whose plant repeats itself, so the difference must be put in the broker. Four times a lap the bridge now has it retain a random *milestone*, behind its acknowledgements (`mqtt/laps.rs`). When the next
+number comes with words that it has had before, the bridge asks for that. If the broker has the last one, the message is news. Otherwise it is in doubt.
+
+**Tests.** `an_old_queue_is_known_again_though_it_begins_with_the_next_number`, and the cases `replay_that_begins_with_the_next_number` and `control_a_lap_later_the_same_words_are_news`.
+
+**Cost.** One retained topic under `tidewatch-probe/`, and one more file in the notes. Where the broker forbids that topic, such a message is in doubt after any reconnection.

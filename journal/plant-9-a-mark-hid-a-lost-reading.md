@@ -6,11 +6,10 @@ When the holder was back, the whole fleet showed the backup's reading. A tester 
 **Cause.** A mark is the last value, written again, and what a node writes on its present disk wins over a lost branch. The wait of
 [clients-3](clients-3-a-backups-readings-written-back.md) can't cover a holder that is away for days.
 
-**Fix.** When a node joins a lost branch, a reading of the quality `stale` takes the value and the source time of one there that was measured later. It stays stale.
+**Fix.** A first fix let source times decide, which failed with none, with a clock that was put back and under a new key, and caused [late-3](late-3-a-bad-reading-was-taken-for-a-mark.md).
+A mark is now an update of its own, `{"key": K, "mark": "stale"}`. The node writes the value that it shows, with the tag and the time of the write that gave it (`state/mark.rs`). When the author or a reader meets
+a value that came after that write, and that the mark had not seen, the mark moves to it.
 
-**Tests.** The case `backup_written_back_while_the_holder_is_away`.
+**Tests.** The cases `backup_written_back_while_the_holder_is_away` and `backup_with_no_source_time_written_back`, and those of `replication/marks.rs`.
 
-**Cost.** In this one case a source time decides which value stands.
-
-**What is left.** The older value still stands, as stale, if either reading has no source time, if the source's clock was put back between them, or if the lost branch can't be joined, as under a former key.
-The case `backup_with_no_source_time_written_back` is expected to fail. To mend it, a mark would have to say which write it marks.
+**Cost.** A field in the API, a flag in a packed source, and about 20 bytes for each mark. A node or a token that has no room for those writes a mark that can't move, as the lesser harm.

@@ -4,10 +4,8 @@
 
 **Cause.** A null writes the last value again, and was dropped if the node could not tell which that was.
 
-**Fix.** It waits in the bridge until the node can, unless a reading of its key comes first.
+**Fix.** It waits in the bridge until the node can, unless a reading of its key comes first. At first it waited in memory, and a restart lost it. It is now flushed to the notes before it is acknowledged.
 
-**Test.** The case `null_while_the_node_catches_up`.
+**Tests.** The cases `null_while_the_node_catches_up` and `null_while_the_node_catches_up_and_the_bridge_restarts`.
 
-**Cost.** One more read for each null, and one for each batch while any waits.
-
-**What is left.** It waits in memory, so a bridge that restarts meanwhile loses it. It would have to be kept in the notes, which has not been tried. The case `null_while_the_node_catches_up_and_the_bridge_restarts` is expected to fail.
+**Cost.** One more read for each null, one for each batch while any waits, and a file in the notes.

@@ -4,11 +4,10 @@
 
 **Cause.** A null writes the node's last value again. The fix of [plant-9](plant-9-a-mark-hid-a-lost-reading.md) knew only stale marks.
 
-**Fix.** A null of a shared key that finds its node not live waits until that has been live, or following, for 30 s. A bad mark moves to a later reading of a lost branch, as a stale one does.
+**Fix.** A first fix had a null of a shared key wait out a cut, which a node may not have noticed yet. A null is now [a mark](plant-9-a-mark-hid-a-lost-reading.md), which moves to any later value that it
+had not seen, and that wait is gone.
 
-**Tests.** The cases `null_of_a_shared_key_in_a_cut` and `null_after_a_restore_while_the_holder_is_away`.
+**Tests.** The cases `null_of_a_shared_key_in_a_cut`, `null_of_a_shared_key_early_in_a_cut` and `null_after_a_restore_while_the_holder_is_away`, and
+`a_mark_in_a_cut_moves_to_a_later_value_of_a_shared_key_and_not_to_an_earlier`.
 
-**Cost.** Such a shared key keeps its quality through the cut, at its own node too, and a reading that another node gives meanwhile is marked bad.
-
-**What is left.** Until a node has noticed its cut, or heard the later write, it still writes its own value back. Only a write of a quality with no value would end that, and observed state has none.
-The case `null_of_a_shared_key_early_in_a_cut` is expected to fail. It rests on a race, so it is played on request.
+**Cost.** A reading that another node gave before the null, by the two clocks, is marked bad. Each null is an update, even of a value that is bad already.

@@ -85,7 +85,7 @@ def register_story(site, disk, link_is_down, bridge_first=True, named=()):
     site.await_live("p001")
     time.sleep(3)
     site.say("T050", lockout, False)
-    if within(20, lambda: not site.is_safe("T050", "p002")):
+    if within(20, lambda: not site.is_safe("T050", "p002") and site.plants_retractions("T050")):
         return True, "the plant's NOT isolated was ordered"
     permit, _ = site.call("GET", "/v1/lockouts/T050/permit", node="p002")
     why = [line for line in site.log("bridge").splitlines() if "dropped" in line][-1:]
@@ -481,8 +481,8 @@ def control_replay_no_broker_crash(site):
 # A NOT isolated that the bridge may miss
 
 
-def is_retracted(site, turbine, after):
-    is_ordered = bool(within(30, lambda: not site.is_safe(turbine, "p002")))
+def is_retracted(site, turbine, after, is_lost=False):
+    is_ordered = bool(within(30, lambda: not site.is_safe(turbine, "p002") and (is_lost or site.plants_retractions(turbine))))
     return is_ordered, f"{after}, the plant's NOT isolated was {'' if is_ordered else 'not '}ordered. {edges.last_words(site)}"
 
 
@@ -559,7 +559,62 @@ def first_false_lost_when_broker_and_bridge_crash(site):
     site.end("broker")
     site.start_broker()
     site.start_bridge(*WORDS)
-    return is_retracted(site, "T043", "for a turbine that needs no isolation")
+    return is_retracted(site, "T043", "for a turbine that needs no isolation", is_lost=True)
+
+
+@case
+def first_false_lost_before_the_lockout(site):
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    site.crew_sent("T044", "C4")
+    autosave(site)
+    site.running["bridge"].send_signal(signal.SIGSTOP)
+    site.end("broker")
+    # It comes back for a moment, in which the bridge does not.
+    site.start_broker()
+    site.say("T043", None, False)
+    site.end("broker")
+    site.start_broker()
+    site.running["bridge"].send_signal(signal.SIGCONT)
+    until("the bridge", lambda: site.log("bridge").count("subscribed") == 2)
+    time.sleep(5)
+    site.crew_sent("T043", "C3")
+    is_safe = site.is_safe("T043", "p002")
+    return not is_safe, f"the broker lost the plant's first NOT isolated. Under the next lockout, safe_to_board is {is_safe}"
+
+
+def dead_bridge_story(site, harm, word_by="plant"):
+    """A power cut takes node and bridge, and only the node comes back."""
+    site.found(4, register=True)
+    back_up(site)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    lockout = site.crew_sent("T042", "C3")
+    site.say("T042", lockout, True) if word_by == "plant" else site.must("isolated", "T042", node="p001")
+    until("the word", lambda: site.is_safe("T042", "p002"))
+    site.end("p001")
+    site.end("bridge")
+    harm()
+    site.start("p001")
+    site.say("T042", lockout, False)
+    site.await_live("p001")
+    return is_retracted(site, "T042", "with the bridge dead", is_lost=True)
+
+
+@case
+def bridge_stays_dead_and_the_disk_is_lost(site):
+    return dead_bridge_story(site, lambda: shutil.rmtree(site.dir / "fleet/p001/data"), "operator")
+
+
+@case
+def bridge_stays_dead_and_the_list_of_bridges_is_damaged(site):
+    return dead_bridge_story(site, lambda: (site.dir / "fleet/p001/listeners.json").write_text("[["), "operator")
+
+
+@case
+def bridge_stays_dead_and_the_backup_is_from_before_it(site):
+    return dead_bridge_story(site, lambda: restore(site))
 
 
 @case
@@ -690,7 +745,12 @@ def winds(site, count):
         scada(site, "wind", *map(timed, range(at, min(at + 5000, count))))
 
 
-def old_queue_story(site, before=0, behind=lambda: None, later=0, queue_max=0):
+def await_winds(site, count):
+    """A mark that waits behind them is said again, and would take one more number."""
+    until("the winds", lambda: site.value("p001/wind") == count - 1, 200)
+
+
+def old_queue_story(site, before=0, behind=lambda: None, later=0, queue_max=0, is_counted=False):
     site.found(1)
     site.start_broker(queue_max)
     site.start_bridge(*MAP)
@@ -705,6 +765,8 @@ def old_queue_story(site, before=0, behind=lambda: None, later=0, queue_max=0):
     time.sleep(3)
     site.start_bridge(*MAP)
     winds(site, later)
+    if is_counted:
+        await_winds(site, later)
     mark(site, 1)
     scada(site, "rpm", timed(11.4))
     scada(site, "alarms", {"insert": "GAS"})
@@ -730,6 +792,31 @@ def replay_after_the_queue_overflowed(site):
 @case
 def replay_after_the_numbers_came_round(site):
     return old_queue_story(site, before=2000, later=64500)
+
+
+@case
+def replay_that_begins_with_the_next_number(site):
+    """Seven messages of the story are no winds, so the last to be saved is a lap after the first mark."""
+    return old_queue_story(site, later=65535 - 7, is_counted=True)
+
+
+@case
+def control_a_lap_later_the_same_words_are_news(site):
+    site.found(1)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    scada(site, "brake", "released")
+    mark(site, 1)
+    winds(site, 65535 - 4)
+    await_winds(site, 65535 - 4)
+    scada(site, "brake", "applied")
+    mark(site, 2)
+    time.sleep(1)
+    site.end("bridge")
+    scada(site, "brake", "released")
+    site.start_bridge(*MAP)
+    mark(site, 3)
+    return shown(site, "p001/brake") == ("released", None), f"the plant said 'released' last, and the node shows {shown(site, 'p001/brake')}"
 
 
 @case

@@ -166,6 +166,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         "POST /v1/drafts\n\n{\"kind\":\"withdraw\",\"decision\":\"$ID\"}",
         "POST /v1/drafts/$ID/signatures\n\n{\"person\":\"ada\",\"passkey\":{\"authenticatorData\":\"AA\",\"clientDataJSON\":\"AA\",\"signature\":\"AA\"}}",
         "POST /v1/turbines/T1/isolation\n\n{\"lockout\":\"$ID\",\"isolated\":true}",
+        "POST /v1/listening\n\n{\"bridge\":\"b\",\"turbines\":[{\"turbine\":\"T1\",\"connection\":7}]}",
         "GET /v1/lockouts/T1?stale=true\n\n",
         "GET /v1/alarms?stale=true\n\n",
         "GET /v1/order.csv?turbine=t-1&from=2027-01-01T00:00:00Z&stale=true\n\n",

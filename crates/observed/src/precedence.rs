@@ -21,8 +21,8 @@ use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
 
 use crate::state::cell::{Body, Cell, Side};
 use crate::state::dictionary::SHARED;
-use crate::state::source::{Quality, Source};
-use crate::state::tag::Dot;
+use crate::state::source::Source;
+use crate::state::tag::{Dot, Tag};
 use crate::state::vector::{KeyId, Place, STARTS_MAX, VersionVector};
 use crate::update::{Action, Update};
 
@@ -55,7 +55,7 @@ impl Intent<'_> {
                 source.unit.as_ref().map(|_| Intent::Unit(key)),
                 source.stale_after_s.map(|_| Intent::AgeLimit(key)),
             ],
-            Action::Set(_) | Action::Add(_) | Action::Insert(_) => [None, None],
+            Action::Set(_) | Action::Add(_) | Action::Insert(_) | Action::Mark(_) => [None, None],
         }
     }
 
@@ -175,17 +175,6 @@ impl Precedence {
     }
 }
 
-/// A stale or bad reading stands for the last of a source that has gone or is down. If a lost branch has
-/// one that was measured later, it is that one which is marked.
-fn move_mark(own: &mut Body, lost: &Body) {
-    if let (Body::Register(value, source), Body::Register(last, measured)) = (own, lost)
-        && matches!(source.quality, Some(Quality::Stale | Quality::Bad))
-        && source.time.is_some_and(|time| Some(time) < measured.time)
-    {
-        (*value, source.time) = (last.clone(), measured.time);
-    }
-}
-
 /// What was written on this disk since some lost branch.
 pub struct Since<'a> {
     intents: &'a BTreeMap<Digest, (u64, StartId)>,
@@ -239,7 +228,7 @@ impl Since<'_> {
             && self.wrote(own)
             && !ours.1.covers(lost.dot.place)
         {
-            move_mark(&mut own.body, &lost.body);
+            self.move_mark(own, (me, lost), knows);
         }
         let Some(later) = ours.0.as_ref().filter(|it| self.wrote(it)) else {
             return Cell::join(me, ours, (lost, knows));
@@ -261,6 +250,15 @@ impl Since<'_> {
             *source = described;
         }
         Some(joined)
+    }
+
+    /// Our `own` mark takes a `lost` value, if that is later than the one that it found.
+    fn move_mark(&self, own: &mut Cell, (me, lost): (MemberId, &Cell), knows: &VersionVector) {
+        own.move_mark((me, lost), |Tag { author, dot }| match author == me {
+            true if self.has_stream(dot.place.start) => Some(false),
+            true if knows.covers(dot.place) => Some(true),
+            _ => None,
+        });
     }
 
     /// Our `own` reading's source, with the unit and the age limit that a `lost` one would have left.

@@ -94,7 +94,7 @@ impl Trend {
                 Action::Set(value) => (time, value, Source::default()),
                 Action::Measure(value, source) => (time, value, source),
                 Action::Add(amount) => (time, Value::Int(amount), Source::default()),
-                Action::Insert(_) | Action::Remove(_) | Action::Delete => return,
+                Action::Insert(_) | Action::Remove(_) | Action::Delete | Action::Mark(_) => return,
             },
         };
         let measured = source.measured(written);

@@ -18,7 +18,7 @@ use crate::state::contribution::Contribution;
 use crate::state::dictionary::{self, Definition, KEY_BYTES_MAX, SHARED, Slot};
 use crate::state::limits::{self, Excess, TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 use crate::state::snapshot::Snapshot;
-use crate::state::source::Source;
+use crate::state::source::{Quality, Source};
 use crate::state::value::Value;
 use crate::state::vector::KeyId;
 
@@ -40,6 +40,8 @@ pub enum Action {
     Insert(String),
     Remove(String),
     Delete,
+    /// Gives a register's last value this quality, whichever value that turns out to be.
+    Mark(Quality),
 }
 
 impl Action {
@@ -48,7 +50,7 @@ impl Action {
             Action::Set(_) | Action::Measure(..) => Some(Kind::Register),
             Action::Add(_) => Some(Kind::Counter),
             Action::Insert(_) | Action::Remove(_) => Some(Kind::Set),
-            Action::Delete => None,
+            Action::Delete | Action::Mark(_) => None,
         }
     }
 
@@ -57,7 +59,7 @@ impl Action {
             Action::Set(value) => limits::reading(value, &Source::default()),
             Action::Measure(value, source) => limits::reading(value, source),
             Action::Insert(element) | Action::Remove(element) => limits::text(element),
-            Action::Add(_) | Action::Delete => Ok(()),
+            Action::Add(_) | Action::Delete | Action::Mark(_) => Ok(()),
         }
     }
 

@@ -56,7 +56,7 @@ fn main() -> Result<()> {
             tracing::warn!("{error:#}. Check the name: the node may refuse its word");
         }
     }
-    let watch = &Watch::start(node);
+    let watch = &Watch::start(node, "opcua");
     let dropped_key = format!("{name}/opcua/dropped");
     let writer = &Writer::new(node, dropped_key, *stale_after_s);
 

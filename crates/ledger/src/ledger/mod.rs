@@ -115,6 +115,11 @@ impl Ledger {
         self.work.lockouts.on(turbine)
     }
 
+    /// Its next lockout will need a word, whatever the register says.
+    pub fn is_retracted(&self, turbine: &str) -> bool {
+        self.work.lockouts.is_retracted(turbine)
+    }
+
     pub fn vessel_of(&self, crew: &str) -> Option<MemberId> {
         self.roster().by_name(self.register()?.vessel_of_crew(crew)?)
     }

@@ -293,6 +293,7 @@ fn action(op: Op, time: Timestamp, described: &mut Source) -> Option<Action> {
     }
     Some(match op {
         Op::Set(value, source) => {
+            let source = Source { marks: None, ..source };
             *described = source.resolved_at(time).after(std::mem::take(described));
             match described.is_empty() {
                 true => Action::Set(value),

@@ -35,8 +35,12 @@ pub fn over(
     let ops: Vec<_> = match &former.body {
         Body::Register(value, source) if own.time < former.time && !now.wrote(&own) => {
             let source = own.source().map_or(source.clone(), |it| then.describe(key, source, it));
-            own.body = Body::Register(value.clone(), source);
-            return Some(Cell { dot, time: former.time, ..own });
+            let body = Body::Register(value.clone(), source);
+            let mut carried = Cell { dot, time: former.time, body, ..own.clone() };
+            carried.move_mark((me, &own), |it| {
+                (it.author == me).then(|| !then.has_stream(it.dot.place.start))
+            });
+            return Some(carried);
         }
         Body::Counter(totals) if hides(None) => {
             totals.iter().filter(|it| it.0.start == start).map(|it| Op::Add(it.1.amount)).collect()

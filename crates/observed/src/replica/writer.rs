@@ -17,7 +17,7 @@ use tidewatch_fleet::{
 
 use super::refold::Undone;
 use super::store::Store;
-use super::{Client, carry};
+use super::{Client, carry, marks};
 use crate::idempotency::{Added, Entry};
 use crate::record;
 use crate::shares::{Change, Shares};
@@ -35,7 +35,7 @@ use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
 use crate::state::vector::{KeyId, Place, VersionVector};
 use crate::update::{self, Action, Former, Indexes, Own, Update, WriteError};
-use crate::view;
+use crate::view::{self, Content, View};
 
 /// Batches waiting for a flush to begin. Past this, clients are asked to come back.
 const OPEN_BYTES_MAX: usize = 1 << 20;
@@ -119,6 +119,43 @@ impl Writer {
 
     pub fn write(
         &mut self,
+        (me, roster): (MemberId, &Arc<Roster>),
+        time: Timestamp,
+        asked @ (updates, _): (&[Update], Option<Client>),
+        store: &mut Store,
+    ) -> Result<Place, WriteError> {
+        if !updates.iter().any(|it| matches!(it.action, Action::Mark(_))) {
+            return self.write_as(updates, (me, roster), time, asked, store);
+        }
+        self.take_back(me, store);
+        let view = View::of(roster.clone(), store.holdings());
+        let shown = |key: &str| {
+            let mut cells = view::cells(&others(me, &self.tip, store, key), key);
+            cells.extend(self.tip.cell(key).map(|it| (me, it)));
+            cells.sort_by_key(|it| it.0);
+            let (reading, marks) = view.read(key, cells)?;
+            let Content::Register(value) = reading.content else { return None };
+            Some((value, Source { marks, ..reading.source }))
+        };
+        let mut spelt = marks::spelt_out(updates, shown);
+        match self.write_as(&spelt, (me, roster), time, asked, store) {
+            // Better a mark that can't move than a dead source's value that stays good.
+            Err(WriteError::Full(_) | WriteError::OverShare) => {
+                for update in &mut spelt {
+                    if let Action::Measure(_, source) = &mut update.action {
+                        source.marks = None;
+                    }
+                }
+                self.write_as(&spelt, (me, roster), time, asked, store)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Writes what a client's `updates` have been `spelt` out as.
+    fn write_as(
+        &mut self,
+        spelt: &[Update],
         (me, roster): (MemberId, &Roster),
         time: Timestamp,
         (updates, client): (&[Update], Option<Client>),
@@ -155,7 +192,7 @@ impl Writer {
             has_other_branches: apart().next().is_some(),
         };
         let name = &roster.members[me.index()].name;
-        let mut batch = update::compose_with(own, (me, name), time, updates, |key| {
+        let mut batch = update::compose_with(own, (me, name), time, spelt, |key| {
             others(me, &self.tip, store, key)
         })?;
         if updates.iter().any(|update| update.key.starts_with(SHARED)) {
@@ -559,6 +596,11 @@ impl Writer {
             let lost = Cell::unpack(packed, branch.vector()).ok();
             let Some(lost) = lost.filter(|it| it.body != Body::Deleted) else { continue };
             let (mut taken, mut own) = (since.takes(key, &lost), self.tip.cell(key));
+            if let Some(own) = own.as_mut().filter(|_| taken.is_empty()) {
+                let had_seen =
+                    |it: Tag| it.author == author && branch.vector().covers(it.dot.place);
+                own.move_mark((author, &lost), |it| Some(had_seen(it)));
+            }
             // With no tombstone for that key's writes, our value of a private key has taken nothing
             // from them.
             let is_plain = is_former && !key.starts_with(SHARED);

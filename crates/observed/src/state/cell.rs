@@ -307,6 +307,11 @@ impl Cell {
         });
         let ((_, mut joined), _) = both.pop()?;
         if let Some(((is_current, other), _)) = both.pop() {
+            if is_current && !is_a_later {
+                let knows = if knows_a.covers(other.dot.place) { knows_a } else { knows_b };
+                let is_known = |it: Tag| it.author == author && knows.covers(it.dot.place);
+                joined.move_mark((author, &other), |it| is_known(it).then_some(true));
+            }
             joined.tombstones.extend(other.tombstones);
             match (&mut joined.body, other.body) {
                 (Body::Counter(totals), Body::Counter(more)) => {

@@ -20,6 +20,7 @@ pub mod fingerprints;
 pub mod holding;
 pub mod insertions;
 pub mod limits;
+pub mod mark;
 pub mod pack;
 pub mod page;
 pub mod patch;

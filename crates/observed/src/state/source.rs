@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Timestamp;
 
 use super::Flaw;
+use super::mark::Origin;
 use super::pack::{Pack, Unpack};
 
 /// OPC UA's three severities, and Sparkplug's word for the last value of a source that has gone.
@@ -27,6 +28,9 @@ pub struct Source {
     pub unit: Option<String>,
     /// How long the source may be quiet before its reading is stale. Zero is for ever.
     pub stale_after_s: Option<u32>,
+    /// If it is a [mark](super::mark), the write whose value it has. No client says that, or is told it.
+    #[serde(skip)]
+    pub marks: Option<Origin>,
 }
 
 const QUALITIES: [Quality; 4] = [Quality::Good, Quality::Uncertain, Quality::Bad, Quality::Stale];
@@ -34,6 +38,7 @@ const QUALITY_BITS: u8 = 0b111;
 const HAS_TIME: u8 = 1 << 3;
 const HAS_UNIT: u8 = 1 << 4;
 const HAS_LIMIT: u8 = 1 << 5;
+const IS_MARK: u8 = 1 << 6;
 
 impl Source {
     pub fn is_empty(&self) -> bool {
@@ -66,11 +71,13 @@ impl Source {
             self.quality.map_or(0, |quality| quality as u8 + 1)
                 | flag(self.time.is_some(), HAS_TIME)
                 | flag(self.unit.is_some(), HAS_UNIT)
-                | flag(self.stale_after_s.is_some(), HAS_LIMIT),
+                | flag(self.stale_after_s.is_some(), HAS_LIMIT)
+                | flag(self.marks.is_some(), IS_MARK),
         );
         self.time.inspect(|&time| to.time(time, written));
         self.unit.as_ref().inspect(|unit| to.chunk(unit.as_bytes()));
         self.stale_after_s.inspect(|&seconds| to.uint(seconds.into()));
+        self.marks.inspect(|origin| origin.pack(written, to));
     }
 
     pub(crate) fn unpack(written: Timestamp, from: &mut Unpack) -> Result<Source, Flaw> {
@@ -83,6 +90,7 @@ impl Source {
             time: (flags & HAS_TIME != 0).then(|| from.time(written)).transpose()?,
             unit: (flags & HAS_UNIT != 0).then(|| from.text()).transpose()?,
             stale_after_s: (flags & HAS_LIMIT != 0).then(|| from.narrow()).transpose()?,
+            marks: (flags & IS_MARK != 0).then(|| Origin::unpack(written, from)).transpose()?,
         })
     }
 }

@@ -93,6 +93,8 @@ impl<'a> Context<'a> {
                 (self.total, self.described) = Default::default();
                 Op::Delete
             }
+            // One that had a value to mark has become a reading.
+            Action::Mark(_) => return Some(Vec::new()),
         };
         let (mut ops, buried) = (Vec::new(), self.bury(action, former));
         if op == Op::Delete && buried.is_empty() && self.own.is_none() && !self.is_written {

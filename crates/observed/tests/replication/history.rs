@@ -594,7 +594,7 @@ fn a_reading_keeps_its_source_in_history_and_its_unit_is_sent_once() {
     let mut network = Network::ring(2, &[1]);
     let reading = |time, unit: Option<&str>| {
         let (time, unit) = (Some(Timestamp(time)), unit.map(String::from));
-        let source = Source { time, quality: Some(Quality::Bad), unit, stale_after_s: None };
+        let source = Source { time, quality: Some(Quality::Bad), unit, ..Source::default() };
         Action::Measure(Value::Int(1), source)
     };
     let (now, unit) = (network.now().wall.0, Some("revolutions a minute"));

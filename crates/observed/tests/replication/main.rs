@@ -4,6 +4,7 @@ mod faults;
 mod freshness;
 mod history;
 mod liars;
+mod marks;
 mod model;
 mod network;
 mod repeats;

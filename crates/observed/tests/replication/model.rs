@@ -268,7 +268,7 @@ fn first_wrong<'a>(
                 false => !may_be_taken(it) && !alike.any(|by| by.node == it.node && by.follows(it)),
             }
         }
-        (Action::Remove(_) | Action::Delete, _) => false,
+        (Action::Remove(_) | Action::Delete | Action::Mark(_), _) => false,
     })
 }
 

@@ -19,6 +19,7 @@ mod isolation;
 mod keeping;
 mod limits;
 mod listen;
+mod listening;
 mod lockouts;
 mod metrics;
 mod observed;
@@ -56,6 +57,7 @@ pub use self::answers::*;
 pub use self::asked::Asked;
 pub use self::drafts::{Draft, OpenDrafts, Signing};
 pub use self::listen::{Listener, security};
+pub use self::listening::{HEARD_BY, LISTENING_EVERY, Listened, Listening};
 pub use self::lockouts::{Lockout, Lockouts, Situation};
 pub use self::permits::Permit;
 pub use self::problem::Problem;
@@ -92,6 +94,7 @@ pub struct Api {
     limits: Arc<limits::Limits>,
     drafts: Arc<drafts::Drafts>,
     hearing: Arc<alarms::LastHeard>,
+    listeners: Arc<listening::Listeners>,
 }
 
 /// Answers clients `until` that has come, and then those whose calls are under way.
@@ -110,6 +113,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     let retention = folder.config().map_err(io::Error::other)?.history;
     let api = Api {
         node,
+        listeners: listening::Listeners::open(&folder).into(),
         folder,
         tokens,
         time_to_order: metrics::time_to_order(),
@@ -125,6 +129,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     tokio::spawn(keeping::keep(api.clone()));
     tokio::spawn(history::expire(api.clone(), retention));
     tokio::spawn(alarms::listen(api.clone()));
+    tokio::spawn(listening::watch(api.clone()));
     tokio::spawn(metrics::time_proposals(api.clone()));
     Ok(router(api))
 }
@@ -136,6 +141,7 @@ fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(lockouts::lockouts))
         .routes(routes!(lockouts::situation))
         .routes(routes!(isolation::isolation))
+        .routes(routes!(listening::listening))
         .routes(routes!(permits::permit))
         .routes(routes!(permits::attesters))
         .routes(routes!(alarms::alarms))

@@ -18,7 +18,7 @@ pub struct Batch {
     pub updates: Vec<Update>,
 }
 
-/// A key and exactly one of `set`, `add`, `insert`, `remove` and `delete`.
+/// A key and exactly one of `set`, `add`, `insert`, `remove`, `delete` and `mark`.
 ///
 /// A `set` may also say what its source knows. The `source_time` and `quality` are of that reading
 /// alone. The key keeps its `unit` and `stale_after_s` until it is given others.
@@ -44,6 +44,10 @@ pub struct Update {
     /// `true` deletes the key, as far as this node has seen it written, and frees its room.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub delete: bool,
+    /// Gives a register's last value the quality `bad` or `stale`, even one that this node has yet to
+    /// learn of. It does nothing if the node has no value at all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mark: Option<Quality>,
     /// When the reading was measured, by its source's clock.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source_time: Option<Time>,
@@ -157,9 +161,18 @@ impl TryFrom<Update> for observed::Update {
     fn try_from(update: Update) -> Result<Self, Problem> {
         let Update { key, set, add, insert, remove, delete, unit, stale_after_s, .. } = update;
         let (time, quality) = (update.source_time.map(Into::into), update.quality.map(Into::into));
-        let source = Source { time, quality, unit, stale_after_s };
+        let source = Source { time, quality, unit, stale_after_s, marks: None };
         let invalid = |detail| Err(Problem::invalid(format!("{key:?} {detail}")));
         let action = match (set, add, insert, remove, delete) {
+            (None, None, None, None, false)
+                if let Some(mark @ (Quality::Bad | Quality::Stale)) = update.mark
+                    && source.is_empty() =>
+            {
+                Action::Mark(mark.into())
+            }
+            _ if update.mark.is_some() => {
+                return invalid("can have a mark only by itself, of bad or stale");
+            }
             (Some(Scalar(value)), None, None, None, false) if source.is_empty() => {
                 Action::Set(value)
             }
@@ -173,7 +186,7 @@ impl TryFrom<Update> for observed::Update {
             (None, None, Some(element), None, false) => Action::Insert(element),
             (None, None, None, Some(element), false) => Action::Remove(element),
             (None, None, None, None, true) => Action::Delete,
-            _ => return invalid("needs exactly one of set, add, insert, remove and delete"),
+            _ => return invalid("needs exactly one of set, add, insert, remove, delete and mark"),
         };
         Ok(observed::Update { key, action })
     }
@@ -184,7 +197,7 @@ impl From<observed::Update> for Update {
         let update = Update { key, ..Update::default() };
         match action {
             Action::Set(value) => Update { set: Some(Scalar(value)), ..update },
-            Action::Measure(value, Source { time, quality, unit, stale_after_s }) => Update {
+            Action::Measure(value, Source { time, quality, unit, stale_after_s, .. }) => Update {
                 set: Some(Scalar(value)),
                 source_time: time.map(Into::into),
                 quality: quality.map(Into::into),
@@ -196,6 +209,7 @@ impl From<observed::Update> for Update {
             Action::Insert(element) => Update { insert: Some(element), ..update },
             Action::Remove(element) => Update { remove: Some(element), ..update },
             Action::Delete => Update { delete: true, ..update },
+            Action::Mark(quality) => Update { mark: Some(quality.into()), ..update },
         }
     }
 }

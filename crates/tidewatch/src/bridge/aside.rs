@@ -69,7 +69,7 @@ impl Aside {
         let under = self.updates.iter().filter(|it| it.key.starts_with(prefix));
         let last: BTreeMap<_, _> = under.map(|it| (&it.key, it)).collect();
         let quality = Some(Quality::Stale);
-        let fresh = last.into_values().filter(|it| it.quality != quality);
+        let fresh = last.into_values().filter(|it| it.set.is_some() && it.quality != quality);
         fresh.map(|it| Update { quality, ..it.clone() }).collect()
     }
 }

@@ -1,25 +1,34 @@
 //! Which values are still to be marked bad, since their source has said that it has none.
 //!
-//! The mark is the last value, written again, so it waits until the node knows which that is. Of a
-//! shared key, a node that is cut off does not.
+//! A node that has yet to catch up may lack the value, and would mark nothing. So the mark waits, and on
+//! the bridge's disk, since the broker has been told that it is saved.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::path::{Path, PathBuf};
 
-use crate::api::{NodeState, Status};
+use anyhow::Result;
+
+use crate::files;
 
 /// Far more than a platform has sensors. It bounds what rubbish can make a bridge remember.
 const KEYS_MAX: usize = 100_000;
-/// For others' writes to reach a node that is live again.
-const NEWS_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Down {
     keys: BTreeSet<String>,
-    cut_off_at: Option<Instant>,
+    /// Its file, and what that holds.
+    flushed: Option<(PathBuf, BTreeSet<String>)>,
 }
 
 impl Down {
+    pub fn open(path: &Path) -> Result<Down> {
+        let keys = match path.try_exists()? {
+            true => files::read_json(path, "a bridge's nulls")?,
+            false => BTreeSet::new(),
+        };
+        Ok(Down { flushed: Some((path.into(), keys.clone())), keys })
+    }
+
     pub fn is_empty(&self) -> bool {
         self.keys.is_empty()
     }
@@ -34,14 +43,16 @@ impl Down {
         self.keys.remove(key);
     }
 
-    /// Takes out those whose last value such a node can tell.
-    pub fn take_due(&mut self, node: &Status) -> Vec<String> {
-        if node.state != NodeState::Live && !node.following {
-            self.cut_off_at = Some(Instant::now());
+    pub fn take(&mut self) -> BTreeSet<String> {
+        std::mem::take(&mut self.keys)
+    }
+
+    pub fn flush(&mut self) -> Result<()> {
+        if let Some((path, held)) = self.flushed.as_mut().filter(|it| it.1 != self.keys) {
+            files::write_json(path, &self.keys)?;
+            held.clone_from(&self.keys);
         }
-        let has_news = self.cut_off_at.is_none_or(|at| at.elapsed() >= NEWS_WAIT);
-        let is_due = |key: &String| node.observed_caught_up && (has_news || !is_shared(key));
-        self.keys.extract_if(.., is_due).collect()
+        Ok(())
     }
 }
 

@@ -1,8 +1,7 @@
 //! Which values are still to be marked stale.
 //!
-//! A mark is the last value, written again. A node that has not caught up may be on an old disk, and
-//! to write its values back would put them over later ones. So marks wait for it, but for those of
-//! values that this process wrote.
+//! A node that has not caught up may be on an old disk, and not know which keys there are. So marks wait
+//! for it, but for those of values that this process wrote.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;

@@ -6,7 +6,8 @@
 //! broker or a restart brings it back. It also waits for a current node.
 //!
 //! A plant that can't be heard may be saying "not isolated", so its silence takes back the word that
-//! stands. It does so once: an operator who has made sure may then give the word in its place.
+//! stands. It does so once: an operator who has made sure may then give the word in its place. The node
+//! does the same for a bridge that is dead, and for a turbine that has had no word to take back.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -18,7 +19,7 @@ use serde_json::{Value, json};
 use tidewatch_fleet::Hash;
 
 use super::{Backoff, LOOK_EVERY, View, Watch};
-use crate::api::{Lockout, OrderPage, Outcome, Record};
+use crate::api::{HEARD_BY, Lockout, OrderPage, Outcome, Record};
 use crate::cli::print::segment;
 use crate::client::{Client, ClientError};
 
@@ -30,6 +31,9 @@ const NOT_OURS: [u16; 4] = [400, 404, 409, 422];
 /// it knows that.
 const REFUSALS_MAX: u32 = 20;
 const REFUSED_WAIT: Duration = Duration::from_secs(2);
+
+/// The reason in the record for a retraction that is not the plant's own.
+const IN_DOUBT: &str = "the plant may have said NOT isolated unheard";
 
 type Answer = Result<Record, ClientError>;
 
@@ -49,12 +53,16 @@ pub struct IsolationWord {
     is_old: bool,
     /// The plant has said "not isolated", and the node has yet to be asked to save that.
     owes_retraction: bool,
+    /// It is the plant's own word that is owed or being saved, and not just a doubt.
+    is_said: bool,
     /// The node's answers to come, by whether they are to "isolated". Its disk may hang, and the plant
     /// must be heard meanwhile.
     answers: BTreeMap<bool, Receiver<Answer>>,
     /// How often a stranger's retraction has been refused, and when last.
     refused: Option<(u32, Instant)>,
     is_silent: bool,
+    /// By its change the node knows of a gap, however short.
+    connection: u32,
     /// The plant has fallen silent, and the node has yet to show whether anyone's word stood.
     is_in_doubt: bool,
     /// What it has proposed, until the view shows the outcome.
@@ -74,9 +82,11 @@ impl IsolationWord {
             heard: None,
             is_old: false,
             owes_retraction: false,
+            is_said: false,
             answers: BTreeMap::new(),
             refused: None,
             is_silent: false,
+            connection: rand::random(),
             is_in_doubt: false,
             awaited: Vec::new(),
             looks: None,
@@ -94,7 +104,7 @@ impl IsolationWord {
     pub fn hear(&mut self, word: Word) -> bool {
         let is_change = self.heard.replace(word) != Some(word);
         if is_change && word == Word::NotIsolated {
-            (self.owes_retraction, self.refused) = (true, None);
+            (self.owes_retraction, self.is_said, self.refused) = (true, true, None);
             self.watch.owe_retraction(&self.turbine);
         }
         (self.is_silent, self.is_old) = (false, false);
@@ -119,6 +129,7 @@ impl IsolationWord {
     /// The plant can't be listened to.
     pub fn lose_plant(&mut self) {
         if !std::mem::replace(&mut self.is_silent, true) {
+            self.connection = rand::random();
             match self.heard.take() {
                 Some(Word::Isolated { .. }) => self.owes_retraction = true,
                 _ => self.is_in_doubt = true,
@@ -148,6 +159,7 @@ impl IsolationWord {
     /// Proposes what is due, and with no view only a retraction. Call it again and again. It never
     /// fails, so that the plant is listened to while the node is away.
     pub fn give(&mut self, node: &Client, view: Option<&View>) {
+        self.watch.listens(&self.turbine, (!self.is_silent).then_some(self.connection));
         if let Err(error) = self.try_to_give(node, view) {
             self.backoff.tell(error.context(self.turbine.clone()));
         }
@@ -193,7 +205,7 @@ impl IsolationWord {
             (Some(Word::NotIsolated), Some(live))
                 if is_believed_isolated(live) || view.is_being_isolated(live) =>
             {
-                self.owes_retraction = true;
+                (self.owes_retraction, self.is_said) = (true, true);
             }
             (Some(Word::Isolated { lockout, after }), Some(live))
                 if live.id == lockout
@@ -202,7 +214,9 @@ impl IsolationWord {
                     && view.is_current()
                     && !self.owes_retraction =>
             {
-                let word = json!({"isolated": true, "lockout": lockout, "after": after});
+                let reason = format!("{HEARD_BY}{}", self.watch.bridge);
+                let word =
+                    json!({"isolated": true, "lockout": lockout, "after": after, "reason": reason});
                 match self.is_old {
                     true => self.owes_retraction = true,
                     false => self.propose(node, word)?,
@@ -218,7 +232,8 @@ impl IsolationWord {
         if self.owes_retraction && !self.answers.contains_key(&false) {
             self.watch.owe_retraction(&self.turbine);
             (self.owes_retraction, self.is_in_doubt) = (false, false);
-            self.propose(node, json!({"isolated": false}))?;
+            let reason = (!self.is_said).then_some(IN_DOUBT);
+            self.propose(node, json!({"isolated": false, "reason": reason}))?;
         }
         Ok(())
     }
@@ -240,6 +255,7 @@ impl IsolationWord {
         let record = answer?;
         tracing::info!(turbine = self.turbine, isolated, "proposed the plant's word");
         if !isolated && !self.owes_retraction {
+            self.is_said = false;
             self.watch.settle_retraction(&self.turbine);
         }
         if !self.own.contains(&record.id) {

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-pub use self::down::is_shared;
+pub use self::down::{Down, is_shared};
 pub use self::isolation::{IsolationWord, Word};
 pub use self::overflow::Overflow;
 pub use self::turbines::{LOOK_EVERY, State, TurbineState, View, Watch, turbines};

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,7 @@ use serde::Serialize;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::is_same_name;
 
-use crate::api::{Lockout, Lockouts, Register, Turbine};
+use crate::api::{LISTENING_EVERY, Listened, Listening, Lockout, Lockouts, Register, Turbine};
 use crate::client::{Client, ClientError};
 
 /// Well under the time that a decision takes.
@@ -115,18 +115,27 @@ impl View {
 
 /// Follows the node's lockouts, with one question however many turbines there are.
 #[derive(Clone, Default)]
-pub struct Watch(Arc<Mutex<Known>>);
+pub struct Watch {
+    known: Arc<Mutex<Known>>,
+    has_news: Arc<Condvar>,
+    pub(super) bridge: Arc<str>,
+}
 
 #[derive(Default)]
 struct Known {
     view: Option<Arc<View>>,
     /// The turbines with a retraction that the view may lack, and when the node saved it, if it has.
     retracted: BTreeMap<String, Option<Instant>>,
+    /// For each turbine whose plant is listened to, the connection, if there is one.
+    connections: BTreeMap<String, Option<u32>>,
 }
 
 impl Watch {
-    pub fn start(node: &Client) -> Watch {
-        let watch = Watch::default();
+    /// It also tells the node that this `bridge` lives, for as long as it does.
+    pub fn start(node: &Client, bridge: &str) -> Watch {
+        let watch = Watch { bridge: bridge.into(), ..Watch::default() };
+        let (to, reader) = (node.clone(), watch.clone());
+        thread::spawn(move || super::for_ever("telling the node", || reader.report(&to)));
         let (node, writer) = (node.clone(), watch.clone());
         thread::spawn(move || super::for_ever("watching lockouts", || writer.follow(&node)));
         watch
@@ -144,12 +153,32 @@ impl Watch {
         }
     }
 
+    fn report(&self, node: &Client) -> Result<Infallible> {
+        loop {
+            let told = self.known().connections.clone();
+            let listened = |(turbine, connection)| Listened { turbine, connection };
+            let turbines = Vec::from_iter(told.clone().into_iter().map(listened));
+            if !turbines.is_empty() {
+                let listening = Listening { bridge: self.bridge.to_string(), turbines };
+                node.post::<Listening>("/v1/listening", &listening)?;
+            }
+            let is_told = |known: &mut Known| known.connections == told;
+            drop(self.has_news.wait_timeout_while(self.known(), LISTENING_EVERY, is_told));
+        }
+    }
+
     fn known(&self) -> MutexGuard<'_, Known> {
-        self.0.lock().expect("no holder panics")
+        self.known.lock().expect("no holder panics")
     }
 
     pub fn view(&self) -> Option<Arc<View>> {
         self.known().view.clone()
+    }
+
+    pub(super) fn listens(&self, turbine: &str, connection: Option<u32>) {
+        if self.known().connections.insert(turbine.into(), connection) != Some(connection) {
+            self.has_news.notify_one();
+        }
     }
 
     pub(super) fn owe_retraction(&self, turbine: &str) {
@@ -161,7 +190,7 @@ impl Watch {
     }
 
     pub fn state(&self, turbine: &str) -> TurbineState {
-        let Known { view, retracted } = &*self.known();
+        let Known { view, retracted, .. } = &*self.known();
         let mut state =
             view.as_ref().map_or_else(|| TurbineState::unknown(turbine), |it| it.state(turbine));
         state.safe_to_board &= !retracted.keys().any(|it| is_same_name(it, turbine));

@@ -109,8 +109,9 @@ impl Writer {
 
     /// For a source that keeps what is not yet saved. Call [`Writer::apply`] now and then, if only
     /// with nothing.
-    pub fn waiting_for_room(&self, overflow: Overflow) -> Writer {
-        Writer { when_full: WhenFull::Wait(Arc::new(Mutex::new(overflow))), ..self.clone() }
+    pub fn waiting_for_room(&self, overflow: Overflow, down: Down) -> Writer {
+        let when_full = WhenFull::Wait(Arc::new(Mutex::new(overflow)));
+        Writer { when_full, down: Arc::new(Mutex::new(down)), ..self.clone() }
     }
 
     /// For one that keeps nothing, and would lose all its readings while one of them waited for room.
@@ -239,6 +240,10 @@ impl Writer {
         dropped += self.save(&batch.updates);
         self.look_for_room();
         self.overflow().into_iter().for_each(|mut overflow| self.tend(&mut overflow));
+        let mut backoff = Backoff::of("keeping nulls");
+        while let Err(error) = self.down().flush() {
+            backoff.back_off(error);
+        }
         self.count(dropped);
     }
 
@@ -249,7 +254,8 @@ impl Writer {
             let saved = self
                 .read_latest("prefix", prefix)?
                 .into_iter()
-                .filter_map(|it| marked(it, Quality::Stale));
+                .filter(|it| it.kind == Kind::Register && it.quality != Some(Quality::Stale))
+                .map(|it| marked(it.key, Quality::Stale));
             Some(saved.filter(|it| !self.is_aside(it)).collect())
         });
         dropped + marks.into_iter().map(|it| self.add(batch, it)).sum::<i64>()
@@ -258,19 +264,11 @@ impl Writer {
     /// As [`Writer::mark`], for nulls.
     fn mark_bad(&self, batch: &mut Batch) -> i64 {
         let mut down = self.down();
-        if down.is_empty() {
+        if down.is_empty() || !persist(|| self.node.get::<Status>("/v1/status")).observed_caught_up
+        {
             return 0;
         }
-        let mut dropped = self.save(&std::mem::take(batch).updates);
-        for key in down.take_due(&persist(|| self.node.get("/v1/status"))) {
-            let Some(last) = self.read_latest("key", &key) else {
-                down.add(&key);
-                continue;
-            };
-            let bad = last.into_iter().filter_map(|it| marked(it, Quality::Bad));
-            dropped += bad.map(|it| self.add(batch, it)).sum::<i64>();
-        }
-        dropped
+        down.take().into_iter().map(|key| self.add(batch, marked(key, Quality::Bad))).sum()
     }
 
     /// Logs what was dropped, for a caller that must not wait for the node's disk. It is left to
@@ -444,14 +442,6 @@ fn log_drop(source: &str, why: &str) -> i64 {
     1
 }
 
-fn marked(reading: Reading, mark: Quality) -> Option<Update> {
-    let Reading { key, kind, value, source_time, quality, .. } = reading;
-    let set = Some(serde_json::from_value(value).ok()?);
-    (kind == Kind::Register && quality != Some(mark)).then(|| Update {
-        key,
-        set,
-        source_time,
-        quality: Some(mark),
-        ..Update::default()
-    })
+fn marked(key: String, quality: Quality) -> Update {
+    Update { key, mark: Some(quality), ..Update::default() }
 }

@@ -8,6 +8,7 @@
 //! node.key          this member's secret key
 //! next.key          the key that it takes once a motion names it
 //! tokens.json       hashes of the API's tokens
+//! listeners.json    the bridges that have listened to turbines' plants
 //! data/             all else that the running node writes
 //! ```
 
@@ -149,6 +150,10 @@ impl Folder {
 
     pub fn successions_path(&self) -> PathBuf {
         self.path.join("successions.json")
+    }
+
+    pub fn listeners_path(&self) -> PathBuf {
+        self.path.join("listeners.json")
     }
 
     /// Stands for the log's first record, until the node has a fleet to name in it.

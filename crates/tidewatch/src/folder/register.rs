@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use tidewatch_fleet::Genesis;
 use tidewatch_ledger::{Ledger, Register};
 
-use crate::api::Changes;
+use crate::api::{Changes, Turbine};
 
 /// With no `needs_isolation`, a turbine that has a platform needs its word, which is safe.
 const TURBINE_COLUMNS: [&str; 6] =
@@ -28,8 +28,15 @@ pub struct Source {
 impl Source {
     pub fn read(&self) -> Result<Option<Changes>> {
         let Some(dir) = &self.register else { return Ok(None) };
+        let read =
+            |optional| rows::<Turbine>(&dir.join("turbines.csv"), &TURBINE_COLUMNS, optional);
+        let mut turbines = read(&["platform"])?;
+        // One with no platform needs no word, unless that column says so and has it refused.
+        if turbines.iter().any(|it| it.platform.is_none()) {
+            turbines = read(&["platform", "needs_isolation"])?;
+        }
         let changes = Changes {
-            turbines: rows(&dir.join("turbines.csv"), &TURBINE_COLUMNS, &["platform"])?,
+            turbines,
             crews: rows(&dir.join("crews.csv"), &["name"], &["vessel"])?,
             people: rows(
                 &dir.join("people.csv"),

@@ -74,7 +74,7 @@ impl Doubts {
     }
 }
 
-/// A null writes the last value again.
+/// An old null must not mark what another node has written since.
 pub fn weigh_null(Null { key, is_timed }: Null) -> Option<Change> {
     (!is_timed).then(|| if is_shared(&key) { drop_shared(&key) } else { Change::Down(key) })
 }

@@ -9,6 +9,7 @@ use anyhow::Result;
 
 use super::broker::{Broker, Delivery, Message, OnDisconnect};
 use super::doubts::{Doubts, weigh_null};
+use super::laps::Laps;
 use super::mapping::{self, Mapping, Null};
 use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
@@ -24,7 +25,7 @@ pub fn save_messages(
     writer: &Writer,
     broker: &Broker,
     map: &[Mapping],
-    saved: &mut Saved,
+    (saved, laps): (&mut Saved, &mut Laps),
     probes: &mut bool,
 ) -> Result<Infallible> {
     let session = broker.connect("in", OnDisconnect::Queue)?;
@@ -37,18 +38,23 @@ pub fn save_messages(
         session.requests.publish(&own, probe.into(), Delivery::AtLeastOnce)?;
     }
     saved.reconnect();
+    let mut is_probed = false;
+    laps.is_published = false;
     let (mut doubts, mut last_batch) = (Doubts::default(), None::<Instant>);
     loop {
         let messages = session.messages(QUIET)?;
         if messages.is_empty() && last_batch.is_none_or(|at| at.elapsed() >= QUIET) {
             saved.end_queue();
         }
-        let judged = messages.iter().map(|message| (saved.judge(message), message));
+        let judged = messages.iter().map(|it| (saved.judge(it, || laps.has_gone_back(broker)), it));
         // Saving a retained message would make it look new.
         let mut due =
             Vec::from_iter(judged.filter(|(it, of)| *it != Verdict::Old && !of.is_retained));
-        due.retain(|(_, message)| message.topic != own);
-        *probes |= messages.iter().any(|it| it.payload().is_ok_and(|it| it == probe));
+        let news = due.iter().filter(|(verdict, it)| *verdict == Verdict::New && it.id != 0);
+        laps.pass(news.map(|(_, message)| message.id));
+        due.retain(|(_, message)| !message.topic.starts_with(&own));
+        is_probed |= messages.iter().any(|it| it.payload().is_ok_and(|it| it == probe));
+        *probes |= is_probed;
         saved.note_ahead();
         for run in due.chunk_by(|one, next| one.0 == next.0) {
             if run[0].0 == Verdict::New {
@@ -63,6 +69,10 @@ pub fn save_messages(
         }
         saved.note();
         session.acknowledge(&messages)?;
+        // Its probe came behind the queue, and shows that the broker lets it publish there.
+        if is_probed {
+            laps.publish(broker, &session)?;
+        }
         last_batch = messages.first().map(|_| Instant::now()).or(last_batch);
     }
 }

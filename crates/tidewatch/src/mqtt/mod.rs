@@ -7,6 +7,7 @@
 mod broker;
 mod doubts;
 mod inbound;
+mod laps;
 pub mod mapping;
 pub mod outbound;
 mod replays;
@@ -25,11 +26,12 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use tidewatch_fleet::Hash;
 
+use self::laps::Laps;
 use self::mapping::Mapping;
 use self::outbound::Bookmark;
 use self::replays::Saved;
 use self::turbines::{Isolations, Ours};
-use crate::bridge::{self, Overflow, Watch, Writer, for_ever};
+use crate::bridge::{self, Down, Overflow, Watch, Writer, for_ever};
 use crate::cli::print;
 use crate::client::{Client, Connection, state_dir};
 use crate::files;
@@ -61,7 +63,7 @@ pub struct Args {
     /// Where to note the last decision published. Without this file, it starts from the first.
     #[arg(long, env = "TIDEWATCH_MQTT_BOOKMARK", value_name = "FILE")]
     bookmark: Option<PathBuf>,
-    /// The folder in which --map notes the messages that were saved, and keeps inserts into full sets.
+    /// The folder in which --map notes the messages that were saved, and keeps those that must wait.
     /// Without this, it is ~/.local/state/tidewatch/mqtt.
     #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
     notes: Option<PathBuf>,
@@ -116,12 +118,13 @@ fn claim_name(fleet: Hash, bridge: &str) -> Result<UnixDatagram> {
 }
 
 /// Without notes, a power cut that took bridge and broker would put old readings over new ones.
-fn open_notes(folder: &Path, fleet: Hash, bridge: &str) -> Result<(Saved, Overflow)> {
+fn open_notes(folder: &Path, fleet: Hash, bridge: &str) -> Result<(Saved, Laps, Overflow, Down)> {
     let file = |kind| folder.join(format!("{}-{bridge}.{kind}", print::short(fleet)));
     let open = || -> Result<_> {
         fs::create_dir_all(folder)?;
         files::flush_folder_of(folder)?;
-        Ok((Saved::open(&file("saved")), Overflow::open(&file("inserts"))?))
+        let (saved, laps) = (Saved::open(&file("saved")), Laps::open(&file("milestone")));
+        Ok((saved, laps, Overflow::open(&file("inserts"))?, Down::open(&file("nulls"))?))
     };
     open().with_context(|| format!("--map can't keep its --notes in {}", folder.display()))
 }
@@ -171,7 +174,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         (!args.map.is_empty()).then(notes).transpose()?;
     }
     let ((turbines, sought), watch) = &match args.state.is_some() || args.isolation.is_some() {
-        true => (find_turbines(node, name, args)?, Watch::start(node)),
+        true => (find_turbines(node, name, args)?, Watch::start(node, &format!("mqtt.{bridge}"))),
         false => Default::default(),
     };
     turbines.iter().try_for_each(|turbine| topic(turbine).map(drop))?;
@@ -182,10 +185,16 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     thread::scope(|threads| {
         if !args.map.is_empty() {
             let run = move || {
-                let ((mut saved, overflow), mut probes) = (notes()?, true);
-                let writer = writer.waiting_for_room(overflow);
+                let ((mut saved, mut laps, overflow, down), mut probes) = (notes()?, true);
+                let writer = writer.waiting_for_room(overflow, down);
                 for_ever("saving messages", || {
-                    inbound::save_messages(&writer, broker, &args.map, &mut saved, &mut probes)
+                    inbound::save_messages(
+                        &writer,
+                        broker,
+                        &args.map,
+                        (&mut saved, &mut laps),
+                        &mut probes,
+                    )
                 })
             };
             threads.spawn(move || for_ever("saving messages", run));

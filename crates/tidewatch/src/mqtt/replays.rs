@@ -180,18 +180,23 @@ impl Saved {
         self.prints.back().is_some_and(|&last| last == self.prints[at] || last >> 16 == 0)
     }
 
-    /// Unless it is old, it must be dealt with before the next connection is made.
-    pub fn judge(&mut self, message: &Message) -> Verdict {
+    /// Unless it is old, it must be dealt with before the next connection is made. It seldom has to ask
+    /// whether the broker [has gone back](super::laps).
+    pub fn judge(&mut self, message: &Message, has_gone_back: impl Fn() -> bool) -> Verdict {
         if message.id == 0 {
             return Verdict::New;
         }
         let (print, follows) = (print(message), message.id == self.last_id % u16::MAX + 1);
         let mut prints = self.prints.iter();
+        let is_next = match self.place {
+            Place::Start => follows,
+            Place::Replaying(at) => follows && message.is_resent && self.may_end_at(at),
+            Place::News => false,
+        };
         let found = match self.place {
-            // One that follows the last to be saved was lost on its way, whatever it is like.
-            Place::Start if follows => None,
-            Place::Replaying(at) if follows && message.is_resent && self.may_end_at(at) => None,
             _ if self.is_past_queue && !message.is_resent => None,
+            // One that follows the last to be saved was lost on its way, or is from a lap before.
+            _ if is_next => prints.rposition(|it| *it == print).filter(|_| has_gone_back()),
             Place::Start => prints.rposition(|it| *it == print),
             Place::Replaying(at) => {
                 prints.skip(at + 1).position(|it| *it == print).map(|it| at + 1 + it)
@@ -200,7 +205,7 @@ impl Saved {
         };
         if let Some(at) = found {
             self.place = Place::Replaying(at);
-            if !message.is_resent {
+            if !message.is_resent || is_next {
                 self.doubt();
             }
             return if self.has_doubts { Verdict::InDoubt } else { Verdict::Old };
@@ -244,9 +249,12 @@ mod tests {
     use super::*;
 
     /// Which of one connection's messages are saved. Each is a number and a word, and `'` if resent.
-    /// A `|` is the end of the broker's queue, and one in doubt gains a `?`.
+    /// A `|` is the end of the broker's queue, and one in doubt gains a `?`. A broker that begins
+    /// with `<` lacks the last milestone.
     fn connection(saved: &mut Saved, messages: &str) -> String {
         saved.reconnect();
+        let (has_gone_back, messages) =
+            (messages.starts_with('<'), messages.trim_start_matches('<'));
         let judge = |text: &str| {
             if text == "|" {
                 saved.end_queue();
@@ -255,7 +263,7 @@ mod tests {
             let (id, word) = text.trim_end_matches('\'').split_once(':').unwrap();
             let message =
                 Message::new("t".into(), word.to_owned().into(), false, id.parse().unwrap());
-            match saved.judge(&message.resent(text.ends_with('\''))) {
+            match saved.judge(&message.resent(text.ends_with('\'')), || has_gone_back) {
                 Verdict::New => Some(text.to_owned()),
                 Verdict::InDoubt => Some(format!("{text}?")),
                 Verdict::Old => None,
@@ -341,11 +349,10 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the old queue is saved again")] // Open: plant-3
     fn an_old_queue_is_known_again_though_it_begins_with_the_next_number() {
         let saved = &mut Saved::default();
         connection(saved, &Vec::from_iter((1..=u16::MAX).map(|id| format!("{id}:{id}"))).join(" "));
-        let due = connection(saved, "1:1' 2:2' 3:3'");
+        let due = connection(saved, "<1:1' 2:2' 3:3'");
         assert!(due.split_whitespace().all(|it| it.ends_with('?')), "the old queue is saved again");
     }
 

@@ -1,0 +1,177 @@
+//! A mark changes the quality of the last value, whichever that turns out to be.
+
+use std::time::Duration;
+
+use tidewatch_fleet::Timestamp;
+use tidewatch_observed::{Quality, Source, WriteError};
+
+use super::network::{Disk, Network};
+use super::rotation::give_a_new_key;
+use super::*;
+
+const YEAR: Duration = Duration::from_secs(365 * 86_400);
+const KEYS: [&str; 2] = ["p001/r", "fleet/r"];
+
+fn mark(key: &str) -> Update {
+    Update { key: key.into(), action: Action::Mark(Quality::Bad) }
+}
+
+fn measure(key: &str, value: i64, source: Source) -> Update {
+    Update { key: key.into(), action: Action::Measure(Value::Int(value), source) }
+}
+
+fn rest(network: &mut Network) {
+    network.run(40.0);
+    network.settle(all, 60);
+}
+
+fn assert_all_show(network: &Network, key: &str, value: i64) {
+    for node in &network.nodes {
+        let reading = node.replica.view().get(key).unwrap();
+        let shown = (Some(reading.content), reading.source.quality);
+        assert_eq!(shown, (register(value), Some(Quality::Bad)), "{key}");
+    }
+}
+
+fn switch_key(network: &mut Network) {
+    give_a_new_key(network);
+    (0..3).for_each(|node| network.restart(node));
+}
+
+/// Member 0 wrote 1 with a clock that was ahead, and then 2, which only member 1 holds. It is put back
+/// to between them, and does what it does `meanwhile` before member 1 is heard again.
+fn put_back(key: &str, meanwhile: impl Fn(&mut Network)) -> Network {
+    let mut network = Network::ring(3, &[1]);
+    network.vouches_at_once = true;
+    network.nodes[0].clock_ahead = YEAR;
+    network.write(0, &[set(key, 1)]);
+    network.nodes[0].clock_ahead = Duration::ZERO;
+    rest(&mut network);
+    let (backup, links) = (network.nodes[0].disk.clone(), network.links());
+    network.link(vec![(0, 1)]);
+    network.write(0, &[set(key, 2)]);
+    network.run(10.0);
+    network.link(vec![(0, 2)]);
+    network.restart_on(0, backup);
+    network.run(10.0);
+    meanwhile(&mut network);
+    network.run(10.0);
+    network.link(links);
+    rest(&mut network);
+    network
+}
+
+#[test]
+fn a_mark_on_an_old_disk_moves_to_the_lost_value_whatever_the_clock_did() {
+    for key in KEYS {
+        let mut network = put_back(key, |it| (0..2).for_each(|_| it.write(0, &[mark(key)])));
+        assert_all_show(&network, key, 2);
+        network.restart(0);
+        network.write(0, &[mark(key)]);
+        rest(&mut network);
+        assert_all_show(&network, key, 2);
+    }
+}
+
+#[test]
+fn a_mark_of_what_the_old_disk_has_since_written_stays_there() {
+    for key in KEYS {
+        let apart = |it: &mut Network| {
+            [set(key, 3), mark(key)].into_iter().for_each(|one| it.write(0, &[one]))
+        };
+        assert_all_show(&put_back(key, apart), key, 3);
+        assert_all_show(&put_back(key, |it| it.write(0, &[set(key, 3), mark(key)])), key, 3);
+    }
+}
+
+#[test]
+fn a_mark_moves_though_the_key_is_replaced_before_the_lost_value_is_back() {
+    for key in KEYS {
+        for is_marked_first in [true, false] {
+            let network = put_back(key, |network| {
+                is_marked_first.then(|| network.write(0, &[mark(key)]));
+                network.run(2.0);
+                switch_key(network);
+                network.run(10.0);
+                (!is_marked_first).then(|| network.write(0, &[mark(key)]));
+            });
+            assert_all_show(&network, key, 2);
+        }
+    }
+}
+
+#[test]
+fn a_mark_in_a_cut_moves_to_a_later_value_of_a_shared_key_and_not_to_an_earlier() {
+    // Who gave the value that member 0 marks, how fast its clock was, and whether member 1 had seen it.
+    for (author, ahead, was_seen) in
+        [(0, 0, true), (0, 1, true), (1, 1, true), (2, 1, true), (0, 0, false)]
+    {
+        let mut network = Network::ring(3, &[1]);
+        let links = network.links();
+        if !was_seen {
+            network.cut_off(|node| node == 0);
+            network.write(1, &[set("fleet/r", 2)]);
+            network.run(1.0);
+        }
+        network.nodes[author].clock_ahead = YEAR * ahead;
+        network.write(author, &[set("fleet/r", 1)]);
+        network.nodes[author].clock_ahead = Duration::ZERO;
+        network.run(10.0);
+        if was_seen {
+            network.cut_off(|node| node == 0);
+            network.write(1, &[set("fleet/r", 2)]);
+            network.run(1.0);
+        }
+        network.write(0, &[mark("fleet/r")]);
+        network.link(links);
+        rest(&mut network);
+        assert_all_show(&network, "fleet/r", if was_seen { 2 } else { 1 });
+    }
+}
+
+#[test]
+fn a_bad_reading_is_no_mark() {
+    let at = |time, quality| Source {
+        time: Some(Timestamp(time)),
+        quality: Some(quality),
+        ..Source::default()
+    };
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[measure("p001/r", 0, at(2000, Quality::Good))]);
+    rest(&mut network);
+    network.restart_on(0, Disk::default());
+    network.write(0, &[measure("p001/r", 90, at(1000, Quality::Bad))]);
+    rest(&mut network);
+    assert_all_show(&network, "p001/r", 90);
+}
+
+#[test]
+fn a_mark_of_what_is_no_register_writes_nothing() {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[add("p001/n", 1), set("p001/gone", 1)]);
+    network.write(0, &[mark("p001/n"), mark("p001/none"), delete("p001/gone"), mark("p001/gone")]);
+    rest(&mut network);
+    let read = ["p001/n", "p001/none", "p001/gone"].map(|key| network.read(1, key));
+    assert_eq!(read, [counter(1), None, None]);
+}
+
+#[test]
+fn a_full_node_still_marks_a_reading() {
+    let mut network = Network::ring(1, &[]);
+    let good = Source { quality: Some(Quality::Good), ..Source::default() };
+    network.write(0, &[measure("p001/r", 1, good)]);
+    let mut keys = 0..;
+    for (count, bytes) in [(100, 4000), (1, 4000), (1, 100), (1, 0)] {
+        loop {
+            let action = Action::Set(Value::Text("x".repeat(bytes)));
+            let filler = |at| Update { key: format!("p001/{at}"), action: action.clone() };
+            match network.try_write(0, &Vec::from_iter(keys.by_ref().take(count).map(filler))) {
+                Err(WriteError::Full(_)) => break,
+                _ => network.tick(),
+            }
+        }
+    }
+    network.write(0, &[mark("p001/r")]);
+    network.run(1.0);
+    assert_all_show(&network, "p001/r", 1);
+}

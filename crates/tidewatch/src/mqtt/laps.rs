@@ -1,0 +1,80 @@
+//! Whether a broker has gone back by a whole lap of its 16-bit count of messages.
+//!
+//! Its old queue may then begin with the very number that is next, and with words that the plant may as
+//! well have said again. So several times a lap the bridge has it retain a new *milestone*, behind the
+//! acknowledgements. A broker that has the last one has no queue from a lap ago.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::broker::{Broker, Delivery, OnDisconnect, Session};
+use crate::files;
+
+const QUARTER_IDS: u16 = 1 << 14;
+const RETAINED_S: u32 = 10 * 365 * 86_400;
+const RETAINED_WITHIN: Duration = Duration::from_secs(2);
+
+pub struct Laps {
+    path: PathBuf,
+    milestone: Option<String>,
+    last_id: u16,
+    /// On this connection.
+    pub is_published: bool,
+}
+
+impl Laps {
+    pub fn open(path: &Path) -> Laps {
+        Laps {
+            path: path.into(),
+            milestone: files::read(path).ok(),
+            last_id: 0,
+            is_published: false,
+        }
+    }
+
+    /// With the numbers of the messages that are news, before they are acknowledged.
+    pub fn pass(&mut self, ids: impl Iterator<Item = u16>) {
+        let mut is_due = false;
+        for id in ids {
+            let last_id = std::mem::replace(&mut self.last_id, id);
+            is_due |= last_id == 0 || id <= last_id || id / QUARTER_IDS != last_id / QUARTER_IDS;
+        }
+        if is_due {
+            let milestone = self.milestone.insert(hex::encode(rand::random::<[u8; 16]>()));
+            if let Err(error) = files::write(&self.path, milestone) {
+                tracing::warn!(?error, "after a restart, more messages may be in doubt");
+            }
+            self.is_published = false;
+        }
+    }
+
+    /// Once those are acknowledged.
+    pub fn publish(&mut self, broker: &Broker, session: &Session) -> Result<()> {
+        let is_due = !std::mem::replace(&mut self.is_published, true);
+        self.milestone.clone().filter(|_| is_due).map_or(Ok(()), |it| {
+            session.requests.publish(&topic(broker), it.into(), Delivery::Retained(RETAINED_S))
+        })
+    }
+
+    /// Or it may have: a broker that does not say is not believed.
+    pub fn has_gone_back(&self, broker: &Broker) -> bool {
+        let has_the_last = || -> Result<bool> {
+            let session = broker.connect("milestone", OnDisconnect::Forget)?;
+            session.requests.subscribe(vec![topic(broker)])?;
+            // The answer to that may come by itself.
+            let mut retained = session.messages(RETAINED_WITHIN)?;
+            if retained.is_empty() {
+                retained = session.messages(RETAINED_WITHIN)?;
+            }
+            let last = self.milestone.as_ref().map(String::as_bytes);
+            Ok(retained.iter().any(|it| last.is_some() && it.payload().ok() == last))
+        };
+        !has_the_last().unwrap_or(false)
+    }
+}
+
+fn topic(broker: &Broker) -> String {
+    format!("{}/milestone", broker.own_topic())
+}
