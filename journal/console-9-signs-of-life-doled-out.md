@@ -38,5 +38,16 @@ the agreed time, since its author dates none before the time that it has seen ag
 **Cost.** A new message: by its size, at most 0.8 kbit/s for a follower with four neighbours at 480, and nothing while nobody comes or goes. While a node is catching up, its alarms, which say that they are not current, call distant vessels dark.
 So do all nodes' for a vessel of weight 0 whose clock and whose order are both over 20 s behind.
 
-**What is left.** Liars that are most of a follower's neighbours can still keep a vessel heard there (`liars_that_are_all_of_a_followers_neighbours_keep_no_dead_vessel_heard`, which is expected to fail). At a node that has just started, one liar can put off the alarm by up to 20 s, and
-by as much again as the vessel's clock was fast (`the_very_last_signs_of_life_put_off_no_alarm_at_a_node_that_has_just_started`, likewise).
+## Liars that are all of a follower's neighbours
+
+**How it showed.** They said that they heard a dead vessel, and the follower raised no alarm.
+
+**Fix.** Every four seconds a follower *hails* each vessel that has people on a turbine (`node/src/node/hailing.rs`). It sends a random tag by way of the routes, and the vessel
+signs it. One that has signed no tag of the last 16 s is dark. Of other members, which no alarm turns on, it still goes by its neighbours.
+
+**Test.** `liars_that_are_all_of_a_followers_neighbours_keep_no_dead_vessel_heard`. Its dead member was a platform, and is now a vessel that has sent a crew.
+
+**Cost.** A new message. By its size, a follower takes about 0.2 kbit/s for each such vessel. A liar on the way can make one seem dark there.
+
+**What is left.** At a node that has just started, one liar can put off the alarm by up to 20 s, and
+by as much again as the vessel's clock was fast (`the_very_last_signs_of_life_put_off_no_alarm_at_a_node_that_has_just_started`, which is expected to fail).

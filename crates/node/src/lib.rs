@@ -32,7 +32,9 @@ pub use io::{
     Ticket,
 };
 pub use log::{Record, Recovered, StartError, first_record};
-pub use node::{Config, Contradiction, Known, LeftOut, Node, ProposeError, State, Status};
+pub use node::{
+    Config, Contradiction, Known, LeftOut, Node, ProposeError, State, Status, vessels_of,
+};
 pub use tidewatch_mesh::{Capacity, Lane};
 pub use tuning::Tuning;
 pub use voting::clearance::Fence;

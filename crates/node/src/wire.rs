@@ -10,7 +10,7 @@ use tidewatch_observed::Envelope;
 
 pub use crate::agreement::payload::Marker;
 pub use crate::gossip::{Branch, Bundle, Comparison, Draft, PackedItem, Response, Rumour, Sought};
-pub use crate::node::SignOfLife;
+pub use crate::node::{Hail, SignOfLife};
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 use crate::{Effect, Lane, sync};
 
@@ -45,6 +45,7 @@ pub enum Message {
     Whole(Bundle),
     /// For a follower: the members that the sender knows to be there.
     Heard(MemberSet),
+    Hail(Hail),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.

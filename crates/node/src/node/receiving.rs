@@ -100,6 +100,7 @@ impl Node {
             }
             Message::SignOfLife(sign) => self.receive_sign_of_life(now, peer, sign),
             Message::Heard(members) => self.receive_heard(now, peer, members),
+            Message::Hail(hail) => self.receive_hail(now, peer, hail, out),
             Message::LastRounds(sums) => self.receive_last_rounds(now, peer, sums),
         }
     }

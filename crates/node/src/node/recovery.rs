@@ -60,6 +60,7 @@ impl Node {
             accusations: Default::default(),
             judged: Default::default(),
             vouching: Default::default(),
+            hailing: Default::default(),
             signs_of_life: Default::default(),
             owed: Default::default(),
             sync: Syncer::new(trust),

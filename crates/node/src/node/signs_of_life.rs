@@ -8,7 +8,8 @@
 //! after the one before it than their dates are apart, so a liar gains nothing by doling out old ones.
 //! And no author dates a sign before the time that it has seen agreed, which bounds the age of the first.
 //!
-//! A follower has no room for rounds or signs. Its neighbours tell it whom they hear.
+//! A follower has no room for rounds or signs. Its neighbours tell it whom they hear, and it
+//! [hails](super::hailing) those that an alarm turns on.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

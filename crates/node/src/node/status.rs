@@ -144,7 +144,8 @@ impl Node {
         let mut linked = self.mesh.responsive().clone();
         linked.insert(self.me);
         if self.following.is_on() {
-            return in_reach.intersection(&linked.union(&self.heard_by_neighbours(now)));
+            let told = self.heard_by_neighbours(now).difference(&self.unanswered_vessels(now));
+            return in_reach.intersection(&linked.union(&told));
         } else if self.state(now) == State::CatchingUp {
             return in_reach.intersection(&linked);
         } else if self.progress.has_moved_within(now, MOVING) {

@@ -295,21 +295,43 @@ fn a_liars_route_keeps_no_dead_voter_heard_at_a_node_that_is_catching_up() -> Ou
     Ok(())
 }
 
+/// They say that they hear everyone, and play every answer to a hail again and again.
 #[test]
-#[should_panic(expected = "it is still heard")] // Open: console-9
-fn liars_that_are_all_of_a_followers_neighbours_keep_no_dead_vessel_heard() {
-    let (mut fleet, mut crews) = fleet_with_a_follower().unwrap();
+fn liars_that_are_all_of_a_followers_neighbours_keep_no_dead_vessel_heard() -> Outcome {
+    let (mut fleet, mut crews) = fleet_with_a_follower()?;
     let linked = fleet.hosts[VESSEL].node().unwrap().mesh().responsive().clone();
-    let dead = (1..VESSEL).find(|&host| !linked.contains(fleet.hosts[host].member)).unwrap();
+    let dead = VESSEL - 1;
+    assert!(!linked.contains(fleet.hosts[dead].member));
+    let lockout = lock_out(&mut fleet, dead, "V").unwrap();
+    fleet.run(seconds(10))?;
+    let dispatch = Decision::Dispatch { lockout, crew: "V".into() };
+    fleet.propose(dead, Request::by("ada", dispatch)).unwrap().unwrap();
     let everyone: MemberSet = fleet.hosts.iter().map(|host| host.member).collect();
-    let mut step = told_of_routes(everyone.clone());
+    let (mut step, mut answers) = (told_of_routes(everyone.clone()), Vec::new());
+    let mut due_at = Duration::ZERO;
     fleet.hosts[VESSEL].meddler = Some(Box::new(move |node, now, input, out| {
+        if let Input::Received { bytes, .. } = &input
+            && let Ok(Message::Hail(_)) = codec::decode(bytes)
+        {
+            answers.push(input.clone());
+        }
         step(node, now, input, out);
         for liar in node.mesh().responsive().clone().iter() {
             node.step(now, received(liar, &Message::Heard(everyone.clone())), out);
         }
+        if now.uptime >= due_at {
+            due_at = now.uptime + seconds(3);
+            answers.iter().for_each(|answer| node.step(now, answer.clone(), out));
+        }
     }));
+    crews.work(&mut fleet, seconds(50))?;
+    for _ in 0..5 {
+        crews.work(&mut fleet, seconds(3))?;
+        assert!(hears(&fleet, VESSEL, dead), "it is dark while it is there");
+    }
     fleet.hosts[dead].crash();
-    crews.work(&mut fleet, seconds(20)).unwrap();
+    crews.work(&mut fleet, seconds(20))?;
+    assert!(status(&fleet, VESSEL).following);
     assert!(!hears(&fleet, VESSEL, dead), "it is still heard");
+    Ok(())
 }

@@ -4,7 +4,7 @@
 //! An alarm is worked out from the ledger and from whom this node hears, each time that it is asked
 //! for. So every node raises it, with no word from the one that is dark, and it changes nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Roster, Timestamp};
 use tidewatch_ledger::{Ledger, Lockout};
-use tidewatch_node::Node;
+use tidewatch_node::{Node, vessels_of};
 use utoipa::ToSchema;
 
 use super::extract::{Json, Query};
@@ -157,7 +157,7 @@ fn raised(
         alarms.push(alarm(AlarmKind::NotIsolated, since, None, detail));
     }
     let contacts =
-        vessels(ledger, lockout).into_iter().map(|it| hearing.contact(ledger.roster(), it));
+        vessels_of(ledger, lockout).into_iter().map(|it| hearing.contact(ledger.roster(), it));
     for Contact { name, last_heard, .. } in contacts.filter(|vessel| vessel.dark) {
         let detail = format!("People are recorded on {turbine}, and their vessel {name} is dark.");
         alarms.push(alarm(AlarmKind::VesselDark, last_heard, Some(name), detail));
@@ -168,14 +168,4 @@ fn raised(
         alarms.push(alarm(AlarmKind::Overdue, Some(due.into()), None, detail));
     }
     alarms
-}
-
-/// Of its crew, and of anyone with a lock on. With no register, a vessel that sent a crew is its.
-fn vessels(ledger: &Ledger, lockout: &Lockout) -> BTreeSet<MemberId> {
-    let crew_of = |person: &String| ledger.register()?.person(person).ok()?.crew.as_ref();
-    let crews = lockout.locks.iter().filter_map(|lock| crew_of(&lock.person));
-    let crews = crews.chain(lockout.dispatch.as_ref().map(|dispatch| &dispatch.crew));
-    let sender = lockout.dispatch.as_ref().and_then(|dispatch| dispatch.dispatcher.member());
-    let is_vessel = |id: &MemberId| ledger.roster().get(*id).is_some_and(|it| it.address.is_none());
-    crews.filter_map(|crew| ledger.vessel_of(crew)).chain(sender.filter(is_vessel)).collect()
 }
