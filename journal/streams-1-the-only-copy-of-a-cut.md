@@ -8,8 +8,8 @@ neighbours take that state without the updates. And one liar's claim was as good
 
 **Fix.** A claim of state no longer counts for anything. Each closed segment's own records are sent whole to keepers
 (`observed/src/replica/copies.rs`), which flush them and say so, and which read them where the author has a gap
-(`disk/segments/copies.rs`). The author draws its keepers, and needs over a third of the weight or sixteen members. At first it was
-four, and four liars among sixteen members made it delete the only copy.
+(`disk/segments/copies.rs`). The author draws its keepers, and needs over a third of the weight. At first four members would do too, and then
+sixteen, and each time that many liars made it delete the only copy.
 
 Its fixer found two more, by reading. Each kept all later segments from being shared, until the disk was low and telemetry stopped.
 
@@ -17,20 +17,21 @@ Its fixer found two more, by reading. Each kept all later segments from being sh
 - **A segment whose own part was over 64 MB**, which no keeper takes. It now goes as several copies, each of which opens with the author's state and has
   at most 12 MB of runs. Larger ones would be kept but not read: a keeper's effort for one copy ran out after 31 MB.
 
-**Still open.** In a fleet of over 48, sixteen liars among a node's neighbours can make it delete the only copy when a limit is reached, if all
-are drawn or the others do not answer. No disk can be proven, since a liar can drop what it has just shown. So only a third of the weight will do, and a node of a large fleet
-is not linked to that much. Two ways were weighed, and neither was built.
-
-- **Never to delete on less.** No node of such a fleet would then delete any of its own history, and each would in the end refuse telemetry, with no liar at all.
-- **To reach 161 keepers of 480 through relays.** By estimate that nearly doubles each node's traffic. And the copies would fill `own_mb` in under a day, where
-  sixteen last about a week, so honest fleets would lose history sooner.
+**In a large fleet** a node is not linked to a third of the weight. No disk can be proven, since a liar can drop what it has just shown, so nothing less will do.
+Such a node still sends each segment to sixteen keepers, in case its disk is lost. But it marks the segment as *doubted*, and never deletes it. If its neighbours
+come to weigh enough, it sends the doubted ones again. The other way, to reach 161 keepers of 480 through relays, was not built: by estimate it nearly doubles each
+node's traffic, and the copies would fill `own_mb` in under a day, where sixteen last about a week.
 
 **Tests.** The cases `history_of_a_cut_on_a_small_disk`, `history_of_a_cut_past_own_mb` and `history_is_shared_past_a_segment_that_can_not_be_read`.
 `a_segment_counts_as_shared_only_once_more_have_flushed_it_than_can_lie`, which replaces the test of the old rule,
 `four_liars_can_not_make_a_segment_count_as_shared_in_a_large_fleet`, `a_segment_that_was_skipped_is_kept_until_it_has_been_shared_in_its_turn` and
-`a_segment_of_over_64_mb_is_shared_and_read_back_whole`. `sixteen_liars_can_not_make_a_segment_count_as_shared_in_a_larger_fleet` shows what is open.
+`a_segment_of_over_64_mb_is_shared_and_read_back_whole`. For large fleets, `sixteen_liars_can_not_make_a_segment_count_as_shared_in_a_larger_fleet`,
+`neighbours_that_weigh_too_little_get_sixteen_copies_that_stay_in_doubt` and `a_segment_whose_keepers_may_all_be_liars_is_kept_and_is_not_sent_again_in_its_turn`.
 
-**Cost.** Two new messages, and an empty file beside a skipped segment. A node sends its own history up to sixteen more times, in the lowest class, each segment with
+**Cost.** Two new messages, and an empty file beside a skipped or doubted segment. A node sends its own history to sixteen neighbours, or to a third of the weight where it is linked to that, in the lowest class, each segment with
 the node's own state at its head. It keeps up to `own_mb` of others' copies. A short disk now takes telemetry no faster
 than its history is copied, which was 1.3 MB a second between four real processes on a busy machine. A node of a large fleet whose link is under about 256 kbit/s
 has fewer than sixteen neighbours, so it shares and deletes nothing of its own until that mends.
+
+**In a fleet of over about 70, a node deletes none of its own history**, whatever `own_mb` and `own_days` say. By estimate that is some 20 MB a day at the full load of 480. When
+it has filled the disk, telemetry is refused until an operator moves the oldest `.own` files away. Lockouts go on.

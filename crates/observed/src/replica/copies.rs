@@ -4,10 +4,11 @@
 //! takes the sum of the updates, and not the updates. So each closed segment's own records are sent
 //! whole to some *keepers*, and count as shared once those say that they have flushed them.
 //!
-//! Nobody can prove that of its disk, so the word of one is never enough. The keepers have more
-//! weight than liars can, or else they are [`KEEPERS`]. We choose them, in an order drawn at each
-//! start, and pass one over only when it is long silent, very slow or loses its link. So answering
-//! first gains a liar nothing, and neither does holding on to its place.
+//! Nobody can prove that of its disk, so the keepers must have more weight than liars can. In a large
+//! fleet a node's neighbours have less. It then sends the segment to [`KEEPERS`], in case its disk is
+//! lost, and does not count it as shared. We choose keepers in an order drawn at each start, and pass
+//! one over only when it is long silent, very slow or loses its link. So answering first gains a liar
+//! nothing, and neither does holding on to its place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,7 +25,6 @@ use crate::state::holding::Holding;
 use crate::state::pack::{Pack, Unpack};
 
 /// Two thirds of the neighbours that a node keeps on a good link, so that the rest may be silent.
-/// It is more than can lie in a fleet of up to 48.
 const KEEPERS: usize = 16;
 /// A segment is seldom over 8 MB, but it opens with the author's whole state, and may grow as large
 /// as the fleet's. More than this goes as several copies.
@@ -179,9 +179,15 @@ pub struct Copies {
     parcel: Option<Parcel>,
     transfers: BTreeMap<MemberId, Transfer>,
     keepers: MemberSet,
+    /// The neighbours of the last turn.
+    ready: MemberSet,
     /// Those who were passed over, and when. They come after all others.
     silent_at: BTreeMap<MemberId, Duration>,
     turn_at: Duration,
+    /// When the parcel was given, and whether the neighbours that have not been passed over since
+    /// could still be enough.
+    given_at: Duration,
+    may_be_enough: bool,
     /// Secret, and so is the order of keepers that it gives.
     salt: Hash,
     /// Of others' copies: what waits for the disk, and what that has said.
@@ -196,8 +202,11 @@ impl Copies {
             parcel: None,
             transfers: BTreeMap::new(),
             keepers: MemberSet::new(),
+            ready: MemberSet::new(),
             silent_at: BTreeMap::new(),
             turn_at: Duration::ZERO,
+            given_at: Duration::ZERO,
+            may_be_enough: false,
             unwritten: BTreeMap::new(),
             receipts: BTreeMap::new(),
         }
@@ -232,6 +241,7 @@ impl Copies {
             !is_ready
         });
         let turn_lasted = now.saturating_sub(std::mem::replace(&mut self.turn_at, now));
+        self.ready = outbox.routes.ready.clone();
         let Some(parcel) = &self.parcel else { return };
         self.transfers.retain(|&peer, transfer| {
             if now > transfer.moved_at + PATIENCE {
@@ -245,7 +255,14 @@ impl Copies {
         });
         let prompt = self.transfers.iter().filter(|(_, it)| !it.is_slow()).map(|(&peer, _)| peer);
         let mut chosen = self.keepers.union(&prompt.collect());
-        while !are_enough(&chosen, me, roster) && self.transfers.len() < 2 * KEEPERS {
+        let passed_over = self.silent_at.iter().filter(|(_, at)| **at >= self.given_at);
+        let untried = self.ready.difference(&passed_over.map(|it| *it.0).collect());
+        self.may_be_enough = are_enough(&self.keepers.union(&untried), me, roster);
+        let may_be_shared = are_enough(&self.keepers.union(&self.ready), me, roster);
+        while !are_enough(&chosen, me, roster)
+            && (may_be_shared || chosen.len() < KEEPERS)
+            && self.transfers.len() < 2 * KEEPERS
+        {
             let others = outbox.routes.ready.difference(&chosen);
             let others = (others.iter()).filter(|&peer| {
                 roster.active(peer).is_some() && !self.transfers.contains_key(&peer)
@@ -283,20 +300,19 @@ impl Copies {
     }
 }
 
-/// Whether to go by the word of these neighbours.
+/// Whether to go by the word of these neighbours: one of them is honest, or there is nobody else.
 pub(super) fn are_enough(keepers: &MemberSet, me: MemberId, roster: &Roster) -> bool {
     let others: MemberSet = roster.all_active().map(|(id, _)| id).filter(|&id| id != me).collect();
     let count = keepers.iter().filter(|&keeper| others.contains(keeper)).count();
-    count > 0
-        && (count >= KEEPERS.min(others.len())
-            || roster.weight_of(keepers) >= roster.honest_minimum())
+    count > 0 && (count == others.len() || roster.weight_of(keepers) >= roster.honest_minimum())
 }
 
 impl Replica {
-    /// Sends this to keepers, in place of the last, until [`Replica::is_shared`].
+    /// Sends this to keepers, in place of the last, until [`Replica::is_shared`] or
+    /// [`Replica::is_copied_in_doubt`].
     pub fn share(&mut self, parcel: Parcel) {
         (self.copies.transfers, self.copies.keepers) = Default::default();
-        self.copies.parcel = Some(parcel);
+        (self.copies.parcel, self.copies.given_at) = (Some(parcel), self.copies.turn_at);
     }
 
     /// Whether enough others have flushed the last parcel.
@@ -304,6 +320,18 @@ impl Replica {
         let is_shared = are_enough(&self.copies.keepers, self.me, &self.roster);
         self.copies.parcel.take_if(|_| is_shared);
         is_shared
+    }
+
+    /// Whether as many say so as can be had, though they may all be liars.
+    pub fn is_copied_in_doubt(&mut self) -> bool {
+        let is_copied = self.copies.keepers.len() >= KEEPERS && !self.copies.may_be_enough;
+        self.copies.parcel.take_if(|_| is_copied);
+        is_copied
+    }
+
+    /// Whether the present neighbours would be enough.
+    pub fn has_enough_keepers(&self) -> bool {
+        are_enough(&self.copies.ready, self.me, &self.roster)
     }
 
     /// What has come of others' copies, for the caller to write down.

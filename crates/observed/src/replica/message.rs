@@ -79,6 +79,8 @@ pub struct Probe {
     /// The authors whose exact snapshots are in the fingerprints. For the rest, only their streams.
     pub quiet: MemberSet,
     pub fingerprints: Vec<[u8; 4]>,
+    /// The asker has started, and would have the authors' signatures for what is claimed.
+    pub wants_seals: bool,
 }
 
 /// How much the speaker's claims are worth to a node that is catching up.
@@ -101,4 +103,6 @@ pub enum Reply {
     Manifest(Vec<Mark>, Box<Manifest>),
     /// No bytes if the snapshot is gone.
     Pages(Span, Vec<u8>),
+    /// For the differences that it follows. They are longer, and would hold those up on a thin link.
+    Seals(Vec<(MemberId, Seal)>),
 }

@@ -67,7 +67,8 @@ impl Replica {
         if let Some(at) = salt.checked_rem(busy.len() as u64) {
             outbox.send(peer, Class::Observed, &Message::Skipped(vec![busy[at as usize]]));
         }
-        let probe = Request::Probe(Probe { salt, quiet, fingerprints });
+        let wants_seals = self.readiness.wants_seals();
+        let probe = Request::Probe(Probe { salt, quiet, fingerprints, wants_seals });
         outbox.send(peer, Class::Observed, &Message::Request(probe));
         self.probed.insert(peer);
         self.probed_at = now.uptime;
@@ -85,6 +86,9 @@ impl Replica {
         }
         // A liar's bloated answer should not stop the next probe for long.
         self.answer_bytes = bytes.min(self.roster.members.len() * 2 * size_of::<Mark>());
+        if self.readiness.wants_seals() {
+            self.awaited.witnesses.insert(peer);
+        }
         self.readiness.heard(now.uptime, (peer, standing), &claimed, &self.store);
         for claimed in claimed {
             if !self.is_on_its_way(now, &claimed) {

@@ -9,7 +9,8 @@
 //! Nodes that lost their disks together must not vouch for each other. So they must have caught
 //! up themselves, and are asked only once this node is live, when they are not on an island either.
 //! After a start of the whole fleet nobody has, so it is as good to hold all that every neighbour
-//! claimed, once each of them can say the same.
+//! claimed, once each of them can say the same. That is also the usual way in a large fleet, where a
+//! node's neighbours weigh too little to be enough.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -90,6 +91,11 @@ impl Readiness {
 
     pub fn has_caught_up(&self) -> bool {
         self.standing == Standing::CaughtUp
+    }
+
+    /// Whether answers count, and so should bring the authors' signatures.
+    pub fn wants_seals(&self) -> bool {
+        self.has_been_live && !self.has_caught_up()
     }
 
     /// What to tell neighbours. Only what is flushed is claimed, so a rise waits for that.
@@ -208,6 +214,7 @@ impl Readiness {
                 && neighbours.is_subset(&self.heard_of(standing))
         };
         let others = roster.all_active().filter(|&(id, _)| id != self.me).count();
+        let silent = neighbours.difference(&self.heard_of(Standing::Behind));
         let has_caught_up = match self.are_content {
             _ if others == 0 => true,
             _ if !self.has_been_live => false,
@@ -215,6 +222,8 @@ impl Readiness {
             // There is nobody else who could know more.
             false if neighbours.len() >= others && has_met(Standing::Behind) => true,
             false if has_met(Standing::Level) => still > LINKS_WAIT,
+            // One of them is honest, and will speak or lose its link.
+            false if roster.weight_of(&silent) >= roster.honest_minimum() => false,
             false if self.waited_bytes > WAITED_BYTES_MAX => true,
             // The few that are content may be liars, so the rest are given time to speak.
             false if self.content().len() >= WITNESSES && still > patience.max(SILENCE_WAIT) => {

@@ -16,8 +16,8 @@ use super::cadence::{AUTHOR_BYTES, Cadence};
 use super::diff::{Terms, diff};
 use super::message::{Message, REPLY_BYTES_MAX, Reply, Request, Span, Standing};
 use super::outbox::Outbox;
-use super::probe;
 use super::store::Store;
+use super::{awaited, probe};
 use crate::state::holding::MARKS_MAX;
 use crate::state::snapshot::Snapshot;
 
@@ -90,8 +90,11 @@ impl Server {
                 .and_then(|it| self.requests.pop_from(it, CLASS));
             let next = first.or_else(|| self.requests.pop(|peer, _| may_answer(peer)));
             let Some(fetch::Request { peer, want, .. }) = next else { return };
+            let wants_seals = matches!(&want, Request::Probe(probe) if probe.wants_seals);
             let reply = self.reply(now, peer, want, store, outbox);
-            let bytes = outbox.send(peer, CLASS, &Message::Reply(reply));
+            let seals = wants_seals.then(|| awaited::seals(&reply, store)).flatten();
+            let send = |reply| outbox.send(peer, CLASS, &Message::Reply(reply));
+            let bytes: usize = [reply].into_iter().chain(seals).map(send).sum();
             let served = served_bytes.entry(peer).or_default();
             *served += bytes;
             if *served >= outbox.turn_bytes(peer) {

@@ -147,9 +147,30 @@ fn four_liars_can_not_make_a_segment_count_as_shared_in_a_large_fleet() {
 }
 
 #[test]
-#[should_panic(expected = "on the word of 16")] // Open: streams-1
 fn sixteen_liars_can_not_make_a_segment_count_as_shared_in_a_larger_fleet() {
     share_beside_liars(49, 16);
+}
+
+/// Member 0 is linked to 24 of 80, and they are honest.
+#[test]
+fn neighbours_that_weigh_too_little_get_sixteen_copies_that_stay_in_doubt() {
+    let mut network = Network::ring(80, &[]);
+    let mut keepers = Vec::from_iter((0..80).map(|_| Keeper::default()));
+    (0..3).for_each(|_| network.write(0, &[add("p001/n", 1)]));
+    let parcel = |network: &Network| {
+        Parcel::of(Timestamp(1), network.nodes[0].disk.log.clone(), id(0)).remove(0)
+    };
+    for (linked, copies) in [(24, 16), (27, 27)] {
+        network.link((1..=linked).map(|other| (0, other)).collect());
+        let parcel = parcel(&network);
+        network.nodes[0].replica.share(parcel);
+        keepers.iter_mut().for_each(|keeper| keeper.bytes.clear());
+        let is_shared = keep_for(&mut network, &mut keepers, 10);
+        assert_eq!(keepers.iter().filter(|it| !it.bytes.is_empty()).count(), copies);
+        let replica = &mut network.nodes[0].replica;
+        assert_eq!([is_shared, replica.has_enough_keepers()], [linked == 27; 2]);
+        assert!(is_shared || replica.is_copied_in_doubt());
+    }
 }
 
 fn share_beside_liars(members: usize, liars: usize) {
@@ -207,7 +228,7 @@ fn keepers_that_take_nothing_are_sent_next_to_nothing_until_they_do() {
 
 #[test]
 fn a_thin_uplink_sends_each_keeper_its_copy_about_once() {
-    for (members, needed) in [(10, 4), (16, 6), (50, 16)] {
+    for (members, needed) in [(10, 4), (16, 6), (47, 16)] {
         let mut network = Network::ring(members, &[]);
         network.link((1..members.min(2 * needed + 1)).map(|other| (0, other)).collect());
         let label = share_a_large_parcel(&mut network);

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tidewatch_fleet::{Crypto, Evidence, Hash, StartId, Timestamp, trial};
+use tidewatch_fleet::{Crypto, Evidence, Hash, Roster, StartId, Timestamp, trial};
 use tidewatch_mesh::Capacity;
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
 use tidewatch_observed::state::holding::BRANCHES_MAX;
 use tidewatch_observed::state::run::Run;
-use tidewatch_observed::state::snapshot::{Manifest, Mark, Snapshot};
+use tidewatch_observed::state::snapshot::{Manifest, Mark, Seal, Snapshot};
 use tidewatch_observed::state::vector::{self, Place, VersionVector};
-use tidewatch_observed::{Message, compose, record};
+use tidewatch_observed::{Message, Reply, compose, record};
 
 use super::network::{Disk, Network, id};
 use super::*;
@@ -217,24 +217,104 @@ fn liars_that_answer_first_hold_back_reads_for_seconds() {
 }
 
 /// To node 0 this is the story above, but that the first witness is honest and its link is bad.
-#[test]
-#[should_panic(expected = "it answers without")] // Open: a7
-fn a_claim_that_only_one_slow_witness_can_make_good_is_waited_for() {
+fn start_beside_a_slow_witness(key: &str) -> Network {
     let mut network = Network::ring(8, &[]);
     network.link((2..8).flat_map(|a| (2..a).map(move |b| (a, b))).collect());
-    network.write(1, &[set("p002/r", 1)]);
+    network.write(1, &[set(key, 1)]);
     network.run(20.0);
     (network.nodes[1].withholds, network.nodes[1].answers_only_probes) = (true, true);
     network.link(vec![(0, 1)]);
     network.run(1.5);
     network.link((1..8).map(|peer| (0, peer)).collect());
     network.run(30.0);
-    let has_caught_up = network.nodes[0].replica.progress().has_caught_up;
-    assert!(!has_caught_up || network.read(0, "p002/r").is_some(), "it answers without the claim");
+    network
+}
+
+/// As the API decides it.
+fn answers_for(network: &Network, key: &str) -> bool {
+    let replica = &network.nodes[0].replica;
+    replica.progress().has_caught_up && !replica.awaits(key)
+}
+
+#[track_caller]
+fn assert_no_answer_lacks(network: &Network, key: &str) {
+    let is_right = !answers_for(network, key) || network.read(0, key).is_some();
+    assert!(is_right, "it answers without the claim");
+}
+
+#[test]
+fn a_claim_that_only_one_slow_witness_can_make_good_is_waited_for() {
+    let mut network = start_beside_a_slow_witness("p002/r");
+    assert_no_answer_lacks(&network, "p002/r");
+    assert!(!answers_for(&network, "p002/") && answers_for(&network, "p003/r"));
+    network.cut_off(|node| node == 1);
+    network.run(60.0);
+    assert_no_answer_lacks(&network, "p002/r");
+
+    (network.nodes[1].withholds, network.nodes[1].answers_only_probes) = (false, false);
+    network.link((1..8).map(|peer| (0, peer)).collect());
+    network.run(30.0);
+    assert!(answers_for(&network, "p002/r") && network.read(0, "p002/r").is_some());
+}
+
+#[test]
+#[should_panic(expected = "it answers without")] // Open: a7
+fn so_it_is_for_a_shared_key() {
+    assert_no_answer_lacks(&start_beside_a_slow_witness("fleet/r"), "fleet/r");
+}
+
+#[test]
+fn neither_a_forged_seal_nor_a_retired_keys_holds_back_an_authors_keys() {
+    let mut network = Network::ring(4, &[1, 2]);
+    let (run, written) =
+        next_run(&network, (0, "p001"), &Default::default(), 0, &[set("p001/r", 1)]);
+    let seal =
+        Snapshot::sign(&network.crypto, &trial::member_key(0), id(0), run.start, written).seal;
+    let start = vector::stream(&trial::member_key(2).public(), 1);
+    let forged = Seal { place: Place { start, sequence: 1 }, ..seal };
+    let seals = vec![(id(0), seal), (id(2), forged)];
+    let answer = [Reply::Differences(Vec::new(), Default::default()), Reply::Seals(seals)];
+    network.nodes[1].is_mute = true;
+    for _ in 0..100 {
+        answer.iter().for_each(|it| network.inject(1, 3, &Message::Reply(it.clone())));
+        network.run(0.1);
+    }
+    let awaits =
+        |network: &Network| ["p001/r", "p003/r"].map(|it| network.nodes[3].replica.awaits(it));
+    assert_eq!(awaits(&network), [true, false]);
+    let mut roster = Roster::clone(&network.roster);
+    roster.epoch += 1;
+    network.roster = Arc::new(roster);
+    super::rotation::give_a_new_key(&mut network);
+    network.run(1.0);
+    assert_eq!(awaits(&network), [false, false]);
+}
+
+/// Member 1 knows of a newcomer, or a new key, and member 2 does not yet.
+#[test]
+fn a_seal_that_can_not_be_checked_yet_does_not_stop_its_senders_pushes() {
+    let mut network = Network::ring(3, &[]);
+    network.link(vec![(1, 2)]);
+    network.run(10.0);
+    let key = trial::member_key(9);
+    let (start, nothing) = (vector::stream(&key.public(), 1), Contribution::default());
+    let seal = Snapshot::sign(&network.crypto, &key, id(0), start, nothing).seal;
+    network.nodes[1].answers_only_probes = true;
+    for step in 0..20 {
+        network.inject(1, 2, &Message::Skipped(vec![(id(step as usize % 2 * 9), seal)]));
+        network.write(1, &[set("p002/r", step)]);
+        network.run(1.0);
+        assert_eq!(network.read(2, "p002/r"), register(step));
+    }
 }
 
 /// The liars are played by members that have caught up with each other, and have heard nobody else.
 fn assert_liars_vouch_for_no_empty_disk(members: usize, liars: usize) {
+    assert_an_empty_disk_waits((members, liars), members - 1, 20.0);
+}
+
+/// It is linked to the liars and to the next few, which are silent for so many seconds.
+fn assert_an_empty_disk_waits((members, liars): (usize, usize), linked: usize, silent_s: f64) {
     let mut network = Network::ring(members, &[]);
     let among = |side: std::ops::Range<usize>| {
         side.clone().flat_map(move |a| (side.start..a).map(move |b| (a, b)))
@@ -246,9 +326,9 @@ fn assert_liars_vouch_for_no_empty_disk(members: usize, liars: usize) {
     assert!(network.nodes[1..].iter().all(|node| node.replica.progress().has_caught_up));
 
     network.nodes[liars + 1..].iter_mut().for_each(|node| node.is_mute = true);
-    network.link(sides.into_iter().chain((1..members).map(|peer| (0, peer))).collect());
+    network.link(sides.into_iter().chain((1..=linked).map(|peer| (0, peer))).collect());
     network.restart_on(0, Disk::default());
-    network.run(20.0);
+    network.run(silent_s);
     assert!(!network.nodes[0].replica.progress().has_caught_up, "on the word of {liars}");
     network.nodes.iter_mut().for_each(|node| node.is_mute = false);
     network.run(15.0);
@@ -264,9 +344,19 @@ fn liars_that_answer_first_and_claim_nothing_do_not_open_an_empty_disks_reads() 
 }
 
 #[test]
-#[should_panic(expected = "on the word of 16")] // Open: observed-27
 fn sixteen_liars_do_not_open_an_empty_disks_reads_in_a_larger_fleet() {
     assert_liars_vouch_for_no_empty_disk(49, 16);
+}
+
+#[test]
+fn nor_does_a_long_silence_of_neighbours_that_weigh_more_than_liars_can() {
+    assert_an_empty_disk_waits((10, 3), 9, 120.0);
+}
+
+#[test]
+#[should_panic(expected = "on the word of 6")] // Open: observed-27
+fn nor_that_of_a_few_honest_neighbours_beside_liars() {
+    assert_an_empty_disk_waits((22, 6), 8, 120.0);
 }
 
 /// The whole fleet starts, and two honest witnesses are all that there can be. The liar says that it

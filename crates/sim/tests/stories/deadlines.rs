@@ -232,9 +232,8 @@ fn nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minut
     return_in(RAIN, 1)
 }
 
-/// Three of the first eight seeds leave a node or two behind.
+/// Three of the first eight seeds left a node or two behind.
 #[test]
-#[should_panic(expected = "have not been live in two minutes")] // Open: returns-9
 fn so_are_they_in_the_worst_of_eight_draws_of_that_weather() {
     return_in(RAIN, 8).unwrap();
 }

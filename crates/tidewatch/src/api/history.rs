@@ -184,7 +184,7 @@ pub(super) async fn query(
     author: Option<&str>,
     (from, to): (Timestamp, Timestamp),
 ) -> Result<(history::Query, Arc<Roster>), Problem> {
-    observed::await_freshness(api, staleness).await?;
+    observed::await_freshness(api, staleness, key).await?;
     let roster = api.node.with(|node, _, _| node.latest_roster().clone()).await?;
     let owner = key.split_once('/').map_or("", |(owner, _)| owner);
     let unknown = |name| Problem::not_found(format!("no member is called {name:?}"));

@@ -19,13 +19,25 @@ const BUSY_FOR: Duration = Duration::from_secs(2);
 /// A folder may hold months of segments, and listing it takes no more than this part of the time.
 const LISTING_ONE_IN: u32 = 200;
 const RETRY_EVERY: Duration = Duration::from_secs(5);
+/// After a segment has been sent again, and is still doubted.
+const DOUBT_LASTS: Duration = Duration::from_secs(600);
 
 /// Has each closed segment copied, the oldest first, and notes how far that has come.
 pub async fn share(api: Api) -> Result<(), Problem> {
     let (me, mut failed) = (api.node.with(|node, _, _| node.me()).await?, BTreeSet::new());
+    let mut retried: Option<(Timestamp, Instant)> = None;
     loop {
-        let (segments, began) = (history::segments(&api), Instant::now());
-        let unshared = spawn_blocking(move || segments.unshared()).await.unwrap_or_default();
+        let may_retry = api.node.telemetry().with(|replica, _, _| replica.has_enough_keepers());
+        let (may_retry, segments, began) =
+            (may_retry.await?, history::segments(&api), Instant::now());
+        let list = move || (segments.unshared(), may_retry.then(|| segments.oldest_doubted()));
+        let (mut unshared, doubted) = spawn_blocking(list).await.unwrap_or_default();
+        if let Some(name) = doubted.flatten()
+            && retried.is_none_or(|(last, at)| last != name || at.elapsed() >= DOUBT_LASTS)
+        {
+            retried = Some((name, Instant::now()));
+            unshared.push(name);
+        }
         let mut rest = (began.elapsed() * LISTING_ONE_IN).max(IDLE_LOOK_EVERY);
         for name in unshared {
             if let Err(error) = share_one(&api, name, me).await? {
@@ -54,14 +66,19 @@ async fn share_one(
             Err(error) => return Ok(Err(error)),
         };
         let sent = Vec::from_iter(parcels.iter().map(Parcel::label));
+        let mut is_doubted = false;
         for parcel in parcels {
             telemetry.with(|replica, _, _| replica.share(parcel)).await?;
             let began = Instant::now();
             while !telemetry.with(|replica, _, _| replica.is_shared()).await? {
+                if telemetry.with(|replica, _, _| replica.is_copied_in_doubt()).await? {
+                    is_doubted = true;
+                    break;
+                }
                 sleep(pause(began)).await;
             }
         }
-        match history::with_files(api, move |it| it.note_sent(name, me, &sent)).await? {
+        match history::with_files(api, move |it| it.note_sent(name, me, &sent, is_doubted)).await? {
             Ok(false) => {}
             noted => return Ok(noted.map(drop)),
         }

@@ -111,7 +111,7 @@ pub async fn read(
     Query(staleness): Query<Staleness>,
 ) -> Result<Response, Problem> {
     let after = last_key(after.as_deref().unwrap_or_default())?;
-    await_freshness(&api, staleness).await?;
+    await_freshness(&api, staleness, key.as_ref().unwrap_or(&prefix)).await?;
     let view = api.node.telemetry().with(|replica, _, _| replica.view()).await?;
     aside(move || Json(page(&view, key.as_deref(), &prefix, &after)).into_response()).await
 }
@@ -149,13 +149,20 @@ fn last_key(next: &str) -> Result<String, Problem> {
 }
 
 /// A node that has just started may be on an old disk. It is live once it has the order, since no
-/// lockout should wait for telemetry. So here a live node may have to answer late.
-pub(super) async fn await_freshness(api: &Api, staleness: Staleness) -> Result<(), Problem> {
+/// lockout should wait for telemetry. So here a live node may have to answer late, for the `keys`
+/// that begin so.
+pub(super) async fn await_freshness(
+    api: &Api,
+    staleness: Staleness,
+    keys: &str,
+) -> Result<(), Problem> {
     let began = Instant::now();
     loop {
         let state = api.read(Tense::Past, staleness, |_, status, _| Ok(status.state)).await?;
-        let progress = api.node.telemetry().with(|replica, _, _| replica.progress()).await?;
-        if progress.has_caught_up || staleness.stale {
+        let keys = keys.to_owned();
+        let look = api.node.telemetry().with(move |it, _, _| (it.progress(), it.awaits(&keys)));
+        let (progress, is_awaited) = look.await?;
+        if progress.has_caught_up && !is_awaited || staleness.stale {
             return Ok(());
         }
         if state != tidewatch_node::State::Live || began.elapsed() >= CATCH_UP_WAIT {
@@ -201,7 +208,7 @@ pub async fn stream(
     let bad_id = || Problem::invalid("to resume, give the id of an event of this stream");
     let cursor =
         resumed.or(after.as_deref()).map(|id| parse_id(id).ok_or_else(bad_id)).transpose()?;
-    await_freshness(&api, staleness).await?;
+    await_freshness(&api, staleness, &prefix).await?;
 
     // The first look is made before the answer, so that nothing written after it is missed.
     let (first, cursor) = changes(&api, &prefix, cursor).await?;

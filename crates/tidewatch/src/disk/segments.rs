@@ -28,6 +28,8 @@ const THINNED: &str = "own";
 const SHARED: &str = "shared";
 /// An empty file beside a segment that could not be read, and so is not shared though later ones are.
 const SKIPPED: &str = "skipped";
+/// The same, beside one whose keepers weigh so little that they may all be liars.
+const DOUBTED: &str = "doubted";
 /// A shorter log says more about a start than about the fleet.
 const OUTLOOK_NEEDS: Duration = Duration::from_secs(60);
 const DAY: Duration = Duration::from_secs(86_400);
@@ -228,7 +230,9 @@ impl Segments {
                 let mut attempts = [WHOLE, THINNED].into_iter().map(|kind| copy(opened, kind));
                 attempts.find(|it| !is_gone(it)).transpose()?;
             }
-            for (name, kind, _) in self.list_where(|it| copies::is_copy(it) || it == SKIPPED) {
+            for (name, kind, _) in
+                self.list_where(|it| copies::is_copy(it) || [SKIPPED, DOUBTED].contains(&it))
+            {
                 Some(copy(name, &kind)).filter(|it| !is_gone(it)).transpose()?;
             }
             shared.map(|before| fs::write(backup.path(before, SHARED), "")).transpose()?;
@@ -273,14 +277,14 @@ impl Segments {
     }
 
     /// Other nodes have flushed what we wrote in the segments opened before this, but for any that
-    /// were skipped.
+    /// were skipped or are doubted.
     pub fn shared_before(&self) -> Option<Timestamp> {
         self.list(SHARED).last().map(|&(before, _)| before)
     }
 
-    /// In doubt, it was.
+    /// Or doubted. If that can't be told, it was.
     fn is_skipped(&self, opened: Timestamp) -> bool {
-        self.path(opened, SKIPPED).try_exists().unwrap_or(true)
+        [SKIPPED, DOUBTED].iter().any(|kind| self.path(opened, kind).try_exists().unwrap_or(true))
     }
 
     fn thin(&self, opened: Timestamp, me: MemberId) -> Result<(), DiskError> {

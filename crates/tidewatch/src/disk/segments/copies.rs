@@ -12,7 +12,7 @@ use tidewatch_fleet::{MemberId, Timestamp};
 use tidewatch_observed::history::{self, Bookmark, Page, Query};
 use tidewatch_observed::{Label, Parcel, Part};
 
-use super::{DAY, Retention, SKIPPED, Segments, THINNED, WHOLE};
+use super::{DAY, DOUBTED, Retention, SKIPPED, Segments, THINNED, WHOLE};
 use crate::disk::{DiskError, Log};
 use crate::files::flush_folder_of;
 
@@ -45,6 +45,12 @@ impl Segments {
         names
     }
 
+    /// The oldest that was sent only to keepers that may all be liars.
+    pub fn oldest_doubted(&self) -> Option<Timestamp> {
+        let (doubted, held) = (self.names(&[DOUBTED]), self.names(&[WHOLE, THINNED]));
+        doubted.into_iter().find(|name| held.binary_search(name).is_ok())
+    }
+
     /// None if this node, `me`, wrote nothing in that segment.
     pub fn parcels(&self, name: Timestamp, me: MemberId) -> Result<Vec<Parcel>, DiskError> {
         let records = match Log::read(&self.path(name, WHOLE)) {
@@ -55,23 +61,30 @@ impl Segments {
     }
 
     /// Notes that keepers have flushed the parcels that were `sent` of a segment. False if that has
-    /// been closed again meanwhile with more in it, as happens to a log that was put back.
+    /// been closed again meanwhile with more in it, as happens to a log that was put back. One that
+    /// `is_doubted` is not sent again in its turn, and is still kept.
     pub fn note_sent(
         &self,
         name: Timestamp,
         me: MemberId,
         sent: &[Label],
+        is_doubted: bool,
     ) -> Result<bool, DiskError> {
         if !self.parcels(name, me)?.iter().map(Parcel::label).eq(sent.iter().copied()) {
             return Ok(false);
         }
+        if is_doubted { self.mark(name, DOUBTED) } else { self.remove(name, DOUBTED) }?;
         self.remove(name, SKIPPED)?;
         self.note_shared(Timestamp(name.0 + 1)).map(|()| true)
     }
 
     /// Lets later segments be shared before this one, which is kept until it has been.
     pub fn skip(&self, name: Timestamp) -> Result<(), DiskError> {
-        let path = self.path(name, SKIPPED);
+        self.mark(name, SKIPPED)
+    }
+
+    fn mark(&self, name: Timestamp, kind: &str) -> Result<(), DiskError> {
+        let path = self.path(name, kind);
         let noted = fs::write(&path, "").and_then(|()| flush_folder_of(&path));
         noted.map_err(DiskError::at("create", &path))
     }

@@ -144,7 +144,7 @@ fn a_segment_that_was_skipped_is_kept_until_it_has_been_shared_in_its_turn() {
     let segments = twenty_days(data.path());
     let share = |name| {
         let sent = Vec::from_iter(segments.parcels(name, ME).unwrap().iter().map(|it| it.label()));
-        assert!(segments.note_sent(name, ME, &sent).unwrap());
+        assert!(segments.note_sent(name, ME, &sent, false).unwrap());
     };
     let skipped = segments.unshared()[5];
     for name in segments.unshared() {
@@ -162,6 +162,31 @@ fn a_segment_that_was_skipped_is_kept_until_it_has_been_shared_in_its_turn() {
 
     share(skipped);
     assert!(segments.unshared().is_empty() && segments.remove_oldest_shared().unwrap());
+}
+
+#[test]
+fn a_segment_whose_keepers_may_all_be_liars_is_kept_and_is_not_sent_again_in_its_turn() {
+    let data = tempfile::tempdir().unwrap();
+    let segments = twenty_days(data.path());
+    let share = |name, is_doubted| {
+        let sent = Vec::from_iter(segments.parcels(name, ME).unwrap().iter().map(|it| it.label()));
+        assert!(segments.note_sent(name, ME, &sent, is_doubted).unwrap());
+    };
+    let doubted = segments.unshared()[5];
+    segments.unshared().into_iter().for_each(|name| share(name, name == doubted));
+    let backup = Segments::at(&data.path().join("backup"));
+    fs::create_dir(data.path().join("backup")).unwrap();
+    segments.copy_closed(&backup).unwrap();
+    while backup.remove_oldest_shared().unwrap() {}
+    let nothing = Retention { fleet_days: Some(0), fleet_mb: 0, own_days: Some(0), own_mb: 0 };
+    segments.expire(ME, nothing, segments.shared_before().unwrap()).unwrap();
+    for disk in [&segments, &backup] {
+        assert_eq!(disk.names(&[WHOLE, THINNED]), [doubted]);
+        assert_eq!((disk.unshared(), disk.oldest_doubted()), (vec![], Some(doubted)));
+    }
+
+    share(doubted, false);
+    assert!(segments.oldest_doubted().is_none() && segments.remove_oldest_shared().unwrap());
 }
 
 #[test]
@@ -259,9 +284,12 @@ fn a_segment_that_is_closed_again_while_it_is_sent_does_not_count_as_shared() {
         log.replace(&records).and_then(|()| segments.close(name)).unwrap();
         [segments.parcels(name, ME).unwrap()[0].label()]
     });
-    assert!(!segments.note_sent(name, ME, &first).unwrap() && segments.shared_before().is_none());
     assert!(
-        segments.note_sent(name, ME, &second).unwrap() && segments.shared_before() > Some(name)
+        !segments.note_sent(name, ME, &first, false).unwrap() && segments.shared_before().is_none()
+    );
+    assert!(
+        segments.note_sent(name, ME, &second, false).unwrap()
+            && segments.shared_before() > Some(name)
     );
 }
 
