@@ -65,7 +65,11 @@ class Client:
         finally:
             connection.close()
         fields = dict(method=method, path=path, query=query, body=body, status=status, answer=answer)
-        return self.record.note("call", node=self.name, sent=sent, **fields)
+        call = self.record.note("call", node=self.name, sent=sent, **fields)
+        if (method, status) == ("POST", 503) and answer.get("code") in ("not_current", "history_missing"):
+            # The record must show whether the node had a right to that.
+            self.get("/v1/status")
+        return call
 
     def get(self, path, **query):
         """The answer, or an empty one unless it was a 200."""

@@ -1,7 +1,7 @@
 """For each check, a way to falsify a true record so that the check must object.
 
-Every run ends by trying them on its own record, for each check that had something to examine. A check that
-finds nothing new in the forgery has gone blind, and the run proves less than it seems to.
+Every run ends by trying them on its own record, for each check. One that finds nothing new in the forgery has gone
+blind, and the run proves less than it seems to. near_misses.py has more.
 """
 
 import copy
@@ -172,7 +172,7 @@ def last_granted(record):
 def repeat_across_disks(record):
     first = last_granted(record)
     repeat = after_the_end(record, first, node=first.node, status=409, answer={"code": "turbine_locked"})
-    record.notes.append(Note(kind="forget", at=repeat.sent - 1, node=first.node))
+    record.notes.append(Note(kind="forget", at=repeat.sent - 1, node=first.node, how="lose"))
 
 
 def false_refusal(record):
@@ -190,6 +190,12 @@ def deny_decision(record):
 def call_it_free(record):
     call = last_call(record, "/v1/lockouts")
     after_the_end(record, call, status=404, query={}, path=f"/v1/lockouts/{call.answer['lockouts'][0]['turbine']}")
+
+
+def false_permit(record):
+    call = last_call(record, "/v1/lockouts")
+    path = f"/v1/lockouts/{call.answer['lockouts'][0]['turbine']}/permit"
+    after_the_end(record, call, query={}, path=path, answer={"crew": "another", "people": []})
 
 
 def old_list(record):
@@ -264,7 +270,7 @@ FORGERIES = {
     boarding.boarding_is_safe: lambda record: last_call(record, "/v1/lockouts").answer["safe_to_board"].append("free"),
     boarding.lists_are_fresh: old_list,
     boarding.turbines_are_fresh: call_it_free,
-    boarding.permits_are_true: lambda record: last_note(record, "call", boarding.is_permit).answer.update(crew="other"),
+    boarding.permits_are_true: false_permit,
     boarding.the_latest_word_stands: undo_retraction,
     currency.minority_decides_nothing: everyone_in_minority,
     currency.isolation_is_admitted: everyone_in_minority,
@@ -277,6 +283,7 @@ FORGERIES = {
     currency.nobody_hangs: lambda record: setattr(last_call(record, "/v1/status"), "status", None),
     currency.nobody_errs: lambda record: setattr(last_call(record, "/v1/status"), "status", 500),
     currency.nobody_crashes: lambda record: record.notes.append(Note(kind="exit", at=1, node="p001", code=101)),
+    currency.clients_ran: lambda record: record.notes.append(Note(kind="died", at=1, who="a client", error="a bug")),
     observed.updates_survive: lose_batch,
     observed.same_state: lambda record: own_state(record, "/last").update(time="another"),
     observed.batches_are_whole: half_batch,

@@ -106,6 +106,7 @@ def host(chosen):
 def judge(chosen):
     """hold all the machines' records against the promises"""
     record = Record.load(*chosen.records)
+    record.note("full_size")
     calls = [call for call in record.of("call") if call.method == "POST"]
     seconds = timetable.LOAD_UNTIL - timetable.LOAD_FROM
     saved = sum(call.status == 200 for call in observed.writes(SimpleNamespace(calls=calls)).values())

@@ -149,8 +149,8 @@ class Load:
         """A platform's plant, which changes its mind, and now and then says an old word again."""
         said = []
         for _ in self.turns(node, chance, self.writes_end, 1) if node.people else []:
-            live = self.lockouts.get(node.name, [])
-            own = [one for one in live if one["needs_isolation"] and node.people.platforms[one["turbine"]] == node.name]
+            live, platforms = self.lockouts.get(node.name, []), node.people.platforms
+            own = [one for one in live if one["needs_isolation"] and platforms.get(one["turbine"]) == node.name]
             if said and chance.random() < 0.1:
                 node.say(**chance.choice(said))
             elif own:

@@ -3,6 +3,9 @@
 Each note has a `kind`, and `at`: seconds into the run when it was written.
 
     run       wall: the time of day at second 0
+    whole     every fault is to be played, so every check must find something to examine
+    full_size the record is of full_size.py, whose batches carry gauges, and where a node follows
+    died      who, error: a thread or a story of this program
     register  platforms: the fleet has one, so people sign, and each turbine has a platform (p001 unless listed).
               A draft and its signatures, or a word, are also noted as a proposal
     call      node, sent, method, path, query, body, status (None with no answer), answer
@@ -38,6 +41,7 @@ Nothing may change one in place.
 import hashlib
 import json
 import lzma
+import threading
 import time
 from collections import Counter
 from types import SimpleNamespace
@@ -75,6 +79,15 @@ class Record:
 
     def probe(self, promise, what, got, *wanted):
         self.note("probe", promise=promise, what=what, got=got, wanted=list(wanted))
+
+    def note_deaths(self):
+        """From now on, a thread that dies of an error fails the run."""
+
+        def note(death):
+            self.note("died", who=death.thread.name, error=repr(death.exc_value))
+            threading.__excepthook__(death)
+
+        threading.excepthook = note
 
     def of(self, kind):
         return [note for note in self.notes if note.kind == kind]

@@ -112,6 +112,9 @@ def story(chosen, chance, record):
 
 def run(chosen, folder, record):
     record.note("run", wall=time.time() - record.now())
+    record.note_deaths()
+    if set(chosen.faults) == set(episodes.ALL) and not chosen.seconds:
+        record.note("whole")
     threading.Thread(target=note_stalls, args=[record], daemon=True).start()
     trial = Trial(chosen, folder, record)
     try:

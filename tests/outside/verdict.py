@@ -3,44 +3,17 @@
 import multiprocessing
 import re
 import textwrap
-from collections import Counter, defaultdict
+from collections import Counter
 from pathlib import Path
 
-from checks import currency, observed
+from checks import currency, observed, probes
 from checks.history import History
 from forgeries import FORGERIES
+from near_misses import NEAR_MISSES
 from record import Record
 
 SHOWN_MAX = 4
-JUDGES = 6
-# The promises of PROMISES.md that each kind of probe tries. The last two are about the check itself.
-PROBES = {
-    "access": "M8 O8 S1",
-    "admitted": "M5 M7",
-    "backup": "K5",
-    "burst": "O14",
-    "deleted": "O6 O7",
-    "expelled": "B10 B11",
-    "flood": "D18",
-    "flushed": "B1 K1",
-    "limits": "O5 O21",
-    "membership": "M5",
-    "mended": "K2",
-    "new key": "M9",
-    "pending": "B8",
-    "permit": "L8",
-    "portable": "D22",
-    "progress": "D17",
-    "rejoined": "B9 D17",
-    "repeated": "B19 B21",
-    "replaced": "O3 O7 O9",
-    "returned": "B22 O4 O10",
-    "saved": "B3",
-    "settled": "D5 O13",
-    "shares": "S2",
-    "power": "",
-    "timetable": "",
-}
+JUDGES = 8
 
 
 def take_case(*given):
@@ -48,24 +21,25 @@ def take_case(*given):
     case = given
 
 
-def notices_forgery(check, record, breaches):
+def notices(forge, check, record, breaches):
     forged = Record(record.notes)
     try:
-        FORGERIES[check](forged)
+        forge(forged)
     except (LookupError, StopIteration, ValueError):
         return False
     return any(breach not in breaches for breach in check(History(forged)))
 
 
-def judge(check):
-    """How many things it examined, its breaches, and why it proves nothing, if so."""
-    record, history = case
+def judge(index):
+    """How many things a check examined, its breaches, and why it proves nothing, if so."""
+    record, history, checks = case
+    check, forgeries = checks[index]
     history.examined = 0
     breaches = list(check(history))
-    if not history.examined:
-        return 0, breaches, check.is_due(history) and "it examined nothing, though this run should have given it cause"
-    is_blind = not notices_forgery(check, record, set(breaches))
-    return history.examined, breaches, is_blind and "it also passes a forged record, so it proves nothing"
+    if not history.examined and check.is_due(history):
+        return 0, breaches, "it examined nothing, though this run should have given it cause"
+    missed = [forge.__name__ for forge in forgeries if not notices(forge, check, record, set(breaches))]
+    return history.examined, breaches, missed and f"it also passes a forged record, so it proves nothing: {missed}"
 
 
 def line(name, promises, examined, breaches, blindness=None, about=""):
@@ -108,20 +82,18 @@ def print_summary(record, history):
 
 def report(record):
     history, outcomes = History(record), []
+    checks = [(check, [forge, *NEAR_MISSES.get(check, [])]) for check, forge in FORGERIES.items()]
+    checks = [(check, forgeries) for check, forgeries in checks if check.applies(history)] + probes.checks(history)
     print(f"{'':7}{'Check':29}{'Examined':>8} Promises")
     # Forked, the judges share the record and need no copy of it.
-    with multiprocessing.get_context("fork").Pool(JUDGES, take_case, (record, history)) as judges:
-        for check, found in zip(FORGERIES, judges.imap(judge, FORGERIES)):
+    with multiprocessing.get_context("fork").Pool(JUDGES, take_case, (record, history, checks)) as judges:
+        for (check, _), found in zip(checks, judges.imap(judge, range(len(checks)))):
             outcomes.append(line(check.__name__, check.promises, *found, about=check.__doc__))
-    probes = defaultdict(list)
-    for probe in record.of("probe"):
-        probes[probe.promise].append(probe)
-    for kind, tried in sorted(probes.items()):
-        breaches = [f"at {p.at:.0f} s, {p.what}: {p.got}, not {p.wanted}" for p in tried if p.got not in p.wanted]
-        outcomes.append(line(f"probe: {kind}", PROBES[kind].split(), len(tried), breaches))
     print_promises(outcomes)
     print_summary(record, history)
     counts = Counter(outcome for outcome, _ in outcomes)
     failed = counts["BROKEN"] + counts["BLIND"]
-    print(f"{counts['held']} passed, {failed} failed, and {counts['idle']} had nothing to examine")
+    print(
+        f"{counts['held']} passed, {failed} failed, and {counts['idle']} were left nothing to examine by the choice of faults"
+    )
     return not failed

@@ -1,15 +1,29 @@
 """The promises, as functions of the record. Each yields a sentence for each breach that it finds."""
 
 
-def check(promises, due=lambda history: True):
-    """Names the promises of PROMISES.md that a check holds. It yields each breach, and passes whatever it judges
-    through `history.each`. If that comes to nothing in a run where it is `due`, the run fails."""
+def check(promises, due=lambda history: True, only=lambda history: True):
+    """Names the promises of PROMISES.md that a check holds, and the `only` kind of fleet that it is for. It yields each
+    breach, and passes whatever it judges through `history.each`. If that comes to nothing, the run fails, unless it
+    was told to leave faults out, and those that it played did not make the check `due`."""
 
     def mark(function):
-        function.promises, function.is_due = promises.split(), due
+        function.promises, function.applies = promises.split(), only
+        function.is_due = lambda history: history.is_whole or due(history)
         return function
 
     return mark
+
+
+def with_register(history):
+    return history.has_register
+
+
+def at_full_size(history):
+    return history.is_full_size
+
+
+def when_small(history):
+    return not history.is_full_size
 
 
 def after(*kinds):

@@ -1,9 +1,10 @@
 """No turbine is called free or safe to board when it is not."""
 
 import bisect
+import math
 from collections import defaultdict, namedtuple
 
-from . import after, after_episode, check
+from . import after_episode, check, with_register
 from .history import where
 from .rules import plain, replay
 
@@ -38,15 +39,16 @@ def lists_are_fresh(history):
 
 def timelines(history):
     """For each turbine, the positions that changed it, and how each left it: None if free."""
-    found, touched = defaultdict(lambda: ([0], [None])), None
-    for entry, turbines in replay(history):
-        if touched:
-            positions, situations = found[plain(touched["turbine"])]
-            id = turbines.lockout_at(touched["turbine"])
+    found, touched = defaultdict(lambda: ([0], [None])), []
+    for position, (entry, turbines) in enumerate(replay(history)):
+        for turbine in touched:
+            positions, situations = found[plain(turbine)]
+            id = turbines.lockout_at(turbine)
             crew = (turbines.crew_at(id) or {}).get("crew")
-            positions.append(touched["position"])
+            positions.append(position)
             situations.append(id and Situation(id, crew, frozenset(turbines.locks_at(id)), turbines.is_safe(id)))
-        touched = entry if entry and entry["status"] == "final" and entry.get("turbine") else None
+        about = [entry, *turbines.left_by(entry)] if entry and entry["status"] == "final" else []
+        touched = [one["turbine"] for one in about if one.get("turbine")]
     return found
 
 
@@ -94,25 +96,39 @@ def permits_are_true(history):
     yield from unfitting(history, is_permit)
 
 
-@check("L6 C5", due=after("register"))
+def called_safe_after(history, retraction):
+    """A list that has the turbine safe to board, from that entry until the next `true` that is granted."""
+    turbine, since = plain(history.asked[retraction["reason"]].body["turbine"]), retraction["position"]
+    words = (one for one in history.order.values() if one.get("isolated") and not one["code"])
+    later = [one["position"] for one in words if one["position"] > since and plain(one["turbine"]) == turbine]
+    lists = (
+        call
+        for call in history.reads("/v1/lockouts")
+        if since <= call.answer["position"] < min(later, default=math.inf)
+    )
+    return next((call for call in lists if turbine in map(plain, call.answer["safe_to_board"])), None)
+
+
+@check("L6 C5", only=with_register)
 def the_latest_word_stands(history):
     """A platform's retraction is always taken and always final, and nothing that it said before undoes it."""
     for call in history.each(call for call in history.proposals if call.body.get("isolated") is False):
         if 400 <= (call.status or 0) < 500:
             yield f"{where(call)} turns away a retraction: {call.answer}"
-    retractions, is_out = defaultdict(list), {}
-    for _, entry in sorted(history.order.items()):
-        if entry["kind"] in ("remove", "expel", "readmit") and not entry["code"]:
-            is_out[entry["member"]] = entry["kind"] != "readmit"
-        if entry["kind"] != "isolation" or not (said := history.asked.get(entry["reason"])):
+    retractions = defaultdict(list)
+    for entry, turbines in replay(history):
+        if not entry or entry["kind"] != "isolation" or not (said := history.asked.get(entry["reason"])):
             continue
         earlier = retractions[said.body["turbine"]]
         if not entry["isolated"]:
             earlier.append((said.sent, entry["position"]))
-            # A platform's leaving is itself a retraction, which stands for as long as it is out.
-            if entry["status"] != "final" and not (entry["code"] == "not_a_member" and is_out.get(entry["author"])):
+            # M8: a platform that is out is not heard. Its leaving must then do what the retraction would have done.
+            if entry["code"] == "not_a_member" and entry["author"] in turbines.out:
+                if call := called_safe_after(history, entry):
+                    yield f"{where(call)} calls its turbine safe to board, after this was refused: {entry}"
+            elif entry["status"] != "final":
                 yield f"a retraction is refused: {entry}"
         elif entry["status"] == "final" and (undone := [position for sent, position in earlier if sent > said.sent]):
             yield f"a word at {entry['position']} undoes the retraction at {undone[0]}, which was said after it: {entry}"
-        elif entry["code"] == "superseded" and all(position <= said.body.get("after", 0) for _, position in earlier):
+        elif entry["code"] == "superseded" and not turbines.is_superseded(entry):
             yield f"no retraction came after the one that it names, and yet it is superseded: {entry}"

@@ -6,8 +6,8 @@ from collections import defaultdict
 
 from people import is_unused
 
-from . import after, check
-from .history import where
+from . import after, at_full_size, check
+from .history import STATUS_GAP_S, where
 
 NOTICE_S = 30
 REJOIN_S = 120
@@ -57,7 +57,7 @@ def isolation_is_admitted(history):
                 yield f"{where(call)} says it is current, {call.sent - spell.since:.0f} s after it was cut off"
 
 
-@check("C8", due=after("following"))
+@check("C8", due=at_full_size)
 def margin_is_honest(history):
     """A live node does not count on members that have been cut off for 30 s, whatever liars say of them."""
     live = [call for call in history.reads("/v1/status") if call.answer["state"] == "live"]
@@ -117,7 +117,7 @@ def rejoins_in_two_minutes(history):
             yield f"after the heal at {healed.at:.0f} s, these were late to be live at the fleet's order: {late}"
 
 
-@check("C9", due=after("following"))
+@check("C9", only=at_full_size)
 def followers_keep_up(history):
     """A node whose link is too thin to vote holds each entry within a minute."""
     for spell in history.of("following"):
@@ -134,35 +134,44 @@ def writes_are_taken(history):
     saved = {(call.body["reason"], call.answer["id"]) for call in history.proposals if call.status == 202}
 
     def names_what_it_saved(call):
-        """A repeat is no new write. Its record may have to be fetched, but its id or its position must be known."""
+        """A repeat is no new write. Its record may have to be fetched, but it names a decision that got a 202."""
         reason, detail = call.body.get("reason"), call.answer.get("detail", "")
         if named := re.search(r"at position (\d+),", detail):
-            entry = history.order.get(int(named[1]), {})
-            return (entry.get("reason"), entry.get("author")) == (reason, call.node)
+            return (reason, history.order.get(int(named[1]), {}).get("id")) in saved
         return any(key == reason and id in detail for key, id in saved)
 
+    def could_be_refused(call):
+        is_protected = call.body.get("isolated") is False or is_unused(call.body.get("turbine"))
+        return call.path == "/v1/decisions" and not is_protected
+
     def may_lack_its_key(call):
-        """Until a new disk has the old entries, it does not refuse what may repeat one of them."""
-        if "may repeat a decision" not in call.answer.get("detail", "") or len(history.order) <= LEDGER_KEYS:
-            return False
-        is_refusable = call.body.get("isolated") is not False and not is_unused(call.body.get("turbine"))
-        return is_refusable and history.happened("forget", call.node, until=call.at)
+        """B21: until a lost disk has the old entries again, it does not refuse what may repeat one of them."""
+        is_said = "may repeat a decision" in call.answer.get("detail", "") and len(history.order) > LEDGER_KEYS
+        return is_said and could_be_refused(call) and history.is_refilling(call)
 
     def may_doubt_its_disk(call):
-        """Until it has been live, a node neither signs nor refuses what only its disk speaks against."""
-        if call.path != "/v1/decisions" or call.body.get("isolated") is False or is_unused(call.body.get("turbine")):
+        """B21: until it has been live, a node neither signs nor refuses what only its disk speaks against."""
+        node, before = call.node, history.last_status(call.node, call.sent)
+        if not could_be_refused(call):
             return False
-        node, status = call.node, history.last_status(call.node, call.sent)
-        if not status or not status.answer["has_been_live"] or history.happened("start", node, status.sent, call.at):
-            return True
-        return any(history.is_changing_key(node, at) or history.is_full(node, at) for at in (status.sent, call.at))
+        if not before or not before.answer["has_been_live"] or history.happened("start", node, before.sent, call.at):
+            return history.was_still(call, lambda status: not status["has_been_live"])
+        # It has been live, so it must have started itself again since that status.
+        if (
+            call.sent - before.at > STATUS_GAP_S
+            and (history.next_status(node, call.at) or before).answer["has_been_live"]
+        ):
+            return False
+        keys = (key for key in history.new_keys(node) if history.position_possible(call.at) >= key["position"])
+        is_rekeyed = history.is_changing_key(node, before.sent) or history.is_changing_key(node, call.at)
+        return history.is_mending(node, call.at) or is_rekeyed and any(history.took_up(key) > before.at for key in keys)
 
     # The answers to a draft or a word are judged as the proposal that they came to.
     writes = (call for call in history.calls if call.method == "POST")
     for call in history.each(call for call in writes if not call.path.startswith(("/v1/drafts", "/v1/turbines"))):
         if (call.status or 0) >= 500:
             excused = {
-                "not_current": may_doubt_its_disk(call),
+                "not_current": call.answer["code"] == "not_current" and may_doubt_its_disk(call),
                 "overloaded": True,
                 "disk_failed": history.is_full(call.node, call.at),
                 "disk_low": history.is_full(call.node, call.at),
@@ -191,6 +200,14 @@ def nobody_errs(history):
     for call in history.each(call for call in history.calls if (call.status or 0) >= 400):
         if (call.status == 500 or not call.answer.get("code")) and not history.is_lying(call.node, call.at):
             yield f"{where(call)} answers {call.path} with {call.status}: {call.answer}"
+
+
+@check("")
+def clients_ran(history):
+    """No client or story of this program died, so the load and the faults were as planned."""
+    history.examined += len(history.of("run"))
+    for note in history.of("died"):
+        yield f"at {note.at:.0f} s, {note.who} died of {note.error}"
 
 
 @check("S3")

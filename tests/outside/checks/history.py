@@ -13,6 +13,10 @@ KINDS = "lockout dispatch clear release relieve withdraw lock_on lock_off handov
 # Several machines keep their clocks this close.
 MACHINES_SLACK_S = 0.1
 MENDS_WITHIN_S = 30
+# Clients read a status more often than this, and after each proposal that is answered 503.
+STATUS_GAP_S = 5
+# The ways in which a node may `forget` that leave its disk alone.
+LEAVINGS = "removed", "expelled", "turned liar"
 
 
 def seconds(text):
@@ -21,6 +25,10 @@ def seconds(text):
 
 def where(call):
     return f"{call.node} at {call.at:.1f} s"
+
+
+def at_of(note):
+    return note.at
 
 
 def decided_in(call):
@@ -49,8 +57,7 @@ class History:
         self.slack = MACHINES_SLACK_S if len(self.of("run")) > 1 else 0
         self.examined = 0
         self.has_register = bool(self.of("register"))
-        # Only at full size do batches carry gauges, and only there does a node follow.
-        self.has_gauges = bool(self.of("following"))
+        self.is_whole, self.is_full_size = bool(self.of("whole")), bool(self.of("full_size"))
         endings = self.of("ended")
         self.ended = SimpleNamespace(
             at=endings[0].at,
@@ -70,6 +77,7 @@ class History:
         # Each request by its reason, as it was first sent and as it was first saved.
         self.asked = {call.body["reason"]: call for call in reversed(self.proposals)}
         self.saved = {call.body["reason"]: call for call in reversed(self.proposals) if call.status == 202}
+        self.saved_ids = {call.answer["id"]: call for call in reversed(self.proposals) if call.status == 202}
 
         self.showings = [(call, entries) for call in honest if (entries := decided_in(call))]
         # Each entry of each list, at the first call that showed that list.
@@ -119,7 +127,8 @@ class History:
 
     def is_usurpation(self, entry):
         """Where people sign, a liar may propose anything under their names, so long as it is refused."""
-        return self.has_register and entry["status"] == "refused" and self.happened("liar", entry["author"])
+        is_own = entry["id"] not in self.saved_ids and self.happened("liar", entry["author"])
+        return self.has_register and entry["status"] == "refused" and is_own
 
     def position_by(self, at):
         """How far any client had seen the order reach."""
@@ -155,9 +164,39 @@ class History:
 
     def last_status(self, node, by):
         """The last that it had given since it was started, if any."""
-        index = bisect.bisect(self.statuses[node], by, key=lambda call: call.at)
+        index = bisect.bisect(self.statuses[node], by, key=at_of)
         last = self.statuses[node][index - 1] if index else None
         return last if last and last.sent > self.last_start(node, by) else None
+
+    def next_status(self, node, since):
+        """The first that it gave before it was started again, if any."""
+        later = itertools.islice(self.statuses[node], bisect.bisect(self.statuses[node], since, key=at_of), None)
+        first = next((status for status in later if status.sent >= since), None)
+        return first if first and not self.happened("start", node, since, first.at) else None
+
+    def was_still(self, call, holds):
+        """For what is true of a status from a start until some time: it was seen true after the call, or just before."""
+        before, after = self.last_status(call.node, call.sent), self.next_status(call.node, call.at)
+        if after and holds(after.answer):
+            return True
+        if before and not self.happened("start", call.node, before.sent, call.at):
+            return holds(before.answer) and call.sent - before.at < STATUS_GAP_S
+        return call.sent - self.last_start(call.node, call.at) < STATUS_GAP_S
+
+    def is_refilling(self, call):
+        """Its node is on a lost, old or damaged disk, and has yet to be seen live with the whole order."""
+
+        def lacks_entries(status):
+            return not status["has_been_live"] or status["behind"]["history_entries"] > 0
+
+        losses = [note for note in self.of("forget") if note.node == call.node and note.at < call.at]
+        if not (lost := [note.at for note in losses if note.how not in LEAVINGS]):
+            return False
+        # A disk that then failed may have lost what it had fetched.
+        failed = [at for at in self.times["fill", call.node] if lost[-1] < at < self.last_start(call.node, call.at)]
+        lost += [min(at for at in self.times["start", call.node] if at > failed[-1])] if failed else []
+        since = (status for status in self.statuses[call.node] if lost[-1] < status.sent and status.at < call.sent)
+        return all(lacks_entries(status.answer) for status in since) and self.was_still(call, lacks_entries)
 
     def position_known(self, node, at):
         """What a node that has been live must hold: all that it has shown, and all that was final when it started."""
@@ -186,6 +225,25 @@ class History:
     def is_mending(self, node, at):
         """Its full disk has just got room, so it starts itself again."""
         return self.happened("mended", node, at, at + MENDS_WITHIN_S)
+
+    def new_keys(self, node):
+        """The entries that gave it one."""
+        granted = (entry for _, entry in sorted(self.order.items()) if not entry["code"])
+        return [entry for entry in granted if entry["kind"] in ("rotate", "readmit") and entry["member"] == node]
+
+    def took_up(self, new_key):
+        """When the member was first seen to vote after the epoch of that entry."""
+        earlier = (status.answer for status in self.reads("/v1/status"))
+        epoch = max(
+            (
+                status["epoch"]
+                for status in earlier
+                if 0 < status["position"] < new_key["position"] and status["voting"]
+            ),
+            default=0,
+        )
+        later = (status for status in self.statuses[new_key["member"]] if status.answer["epoch"] > epoch)
+        return next((status.at for status in later if status.answer["voting"]), math.inf)
 
     def is_changing_key(self, node, at):
         """From when it made a new key until it had taken it up, or the fleet had next recovered."""

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from types import SimpleNamespace
 
-from . import after, after_episode, batches, check
+from . import after_episode, at_full_size, batches, check
 from .history import unrepeated, where
 
 
@@ -127,13 +127,13 @@ def merges_are_right(history):
                 yield f"{author} lacks the {what} {gone}, which were never taken away"
 
 
-@check("B22 O4", due=after("following"))
+@check("B22 O4", only=at_full_size)
 def gauges_are_right(history):
     """In the end each gauge has the value of a batch that was kept, and not of one that a later batch replaced."""
     sent, state = writes(history), last_state(history, history.ended.nodes[0])
     values = {value["key"]: value["value"] for value in state}
     settings = defaultdict(list)
-    for author, number in sorted(batches.shown_by(state) & sent.keys()) if history.has_gauges else []:
+    for author, number in sorted(batches.shown_by(state) & sent.keys()):
         for update in batches.gauges(author, number):
             settings[update["key"]].append((update["set"], sent[author, number]))
     for key, setters in history.each(settings.items()):

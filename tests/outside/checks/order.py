@@ -81,6 +81,15 @@ def only_what_was_asked(history):
             yield f"{where(calls[0])} answered {calls[0].status}, and yet the order has {entry}"
 
 
+def is_twin(history, saved, call, repeated, ordered):
+    """A new disk that can't know the first may take a repeat that the order refuses. After that it gives the first."""
+    before, now = saved.answer["id"], call.answer.get("id")
+    if now not in repeated:
+        return before in repeated and now == ordered[0]["id"]
+    is_unknown = history.is_refilling(call) or ordered[0]["position"] > history.position_known(call.node, call.sent)
+    return is_unknown and history.happened("forget", call.node, saved.sent, call.at)
+
+
 def wrong_repeats(history, across_disks):
     """Requests that were ordered twice, or whose repeat got another answer: across a lost disk, or with none."""
     requests, entries = defaultdict(list), defaultdict(list)
@@ -103,8 +112,7 @@ def wrong_repeats(history, across_disks):
                 # What was lost with the disk, and never ordered, may be proposed anew.
                 is_owed = not across_disks or saved.answer["id"] in history.by_id
                 ids = {call.answer.get("id"), saved.answer["id"]}
-                is_twin = bool(ids & repeated) and ids <= {one["id"] for one in entries[key]}
-                if is_owed and len(ids) > 1 and not is_twin:
+                if is_owed and len(ids) > 1 and not is_twin(history, saved, call, repeated, ordered):
                     yield f"{where(call)} answers a repeat of '{key}' ({saved.at:.1f} s) with {call.answer}"
             saved = call if call.status == 202 else saved
 
@@ -137,14 +145,23 @@ def proposals_survive(history):
                     yield f"{where(call)} saved {call.answer['id']}, which was never ordered"
 
 
+def could_not_flush(history, call):
+    """Its disk was full or failing, and by the time that it should have flushed, it said that it could save nothing."""
+    node, flushed_by = call.node, call.at + FLUSHES_WITHIN_S
+    if not (history.is_full(node, call.sent) or history.is_full(node, flushed_by)):
+        return False
+    around = [history.last_status(node, call.sent), history.next_status(node, flushed_by)]
+    around += [status for status in history.statuses[node] if call.sent <= status.at and status.sent <= flushed_by]
+    return any(status and status.answer["disk_failure"] for status in around)
+
+
 def keeps(history, call):
     """Its node had the time and the room to flush what it showed, and never lost its disk."""
     node, flushed_by = call.node, call.at + FLUSHES_WITHIN_S
     is_unflushed = not history.ran(node, call.sent, flushed_by) and history.happened(
         "kill", node, call.sent, history.ended.at
     )
-    is_full = history.is_full(node, call.sent) or history.is_full(node, flushed_by)
-    return not (is_unflushed or is_full or history.happened("forget", node, call.sent))
+    return not (is_unflushed or could_not_flush(history, call) or history.happened("forget", node, call.sent))
 
 
 @check("B3 B14 D5")

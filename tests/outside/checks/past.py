@@ -2,16 +2,11 @@
 
 from collections import Counter
 
-from . import batches, check
+from . import batches, check, when_small
 from .history import seconds, where
 from .observed import writes
 
 CLOCK_SLACK_S = 2
-
-
-def is_reviewed(history):
-    """At full size a trend would read millions of updates, so no client asks for one."""
-    return bool(history.of("episode"))
 
 
 def reviews(history):
@@ -37,7 +32,7 @@ def is_in_gap(history, write, gaps):
     )
 
 
-@check("O10 O17", due=is_reviewed)
+@check("O10 O17", only=when_small)
 def history_is_exact(history):
     """History lists no update twice, and each that its node's state shows unless it lists a gap there."""
     sent = writes(history)
@@ -52,7 +47,7 @@ def history_is_exact(history):
             yield f"{what} without {silent}, and with the gaps {note.gaps}"
 
 
-@check("O10 O17", due=is_reviewed)
+@check("O10 O17", only=when_small)
 def trends_are_exact(history):
     """A trend counts no more adds than were sent, and all that its node's state shows unless it marks a gap."""
     sent = writes(history)

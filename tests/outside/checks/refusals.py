@@ -76,7 +76,7 @@ def rule_is_against(history, call, turbines):
     if body["kind"] == "withdraw":
         return False
     if code == "superseded":
-        return turbines.lockouts.get(body["lockout"], {}).get("retraction") != body.get("after")
+        return body.get("isolated") and turbines.is_superseded(body)
     if code == "no_such_lock" and body["kind"] == "override":
         return set(body["remove"]) - turbines.locks_at(body["lockout"]).keys()
     if code.startswith("no_such_"):

@@ -6,7 +6,7 @@ from collections import defaultdict
 
 from people import CONTROLLERS, SUPERVISORS, needs_isolation
 
-from . import after, check
+from . import check, with_register
 from .history import KINDS, seconds, unrepeated, where
 
 CLOCK_SLACK_S = 1
@@ -18,6 +18,9 @@ FREEING = "clear", "release", "lock_off", "override"
 # How long each kind may wait, unless its request says. Granting a lockout, a lock or a retraction late harms nobody.
 LIFETIMES_S = {"clear": 120, "release": 120, "lock_off": 120, "isolation": 120, "override": 300}
 LIFETIMES_S |= {"dispatch": 600, "relieve": 600, "handover": 600}
+LEAVING = "remove", "expel"
+# How long other nodes leave a replaced key's proposals to their author, less what a round may take.
+FORWARDED_AFTER_S = 110
 PERSONAL = "lock_on", "lock_off", "handover", "override"
 
 
@@ -34,12 +37,19 @@ def askers(entry):
     return entry["signed_by"] or [(entry["author"], entry["operator"])]
 
 
+def members_of(entry):
+    return [name.strip() for name in entry["member"].split(",")]
+
+
 class Turbines:
     """Each live lockout, dispatch and lock is kept as its entry, with its present `owner`."""
 
-    def __init__(self, has_register):
-        self.has_register = has_register
+    def __init__(self, history):
+        self.has_register = history.has_register
+        self.platform_of = history.platform_of if history.has_register else lambda turbine: None
         self.lockouts, self.dispatches, self.locks = {}, {}, {}
+        # The members that have been removed or expelled, and the turbines whose next lockout needs a word.
+        self.out, self.doubted = set(), set()
 
     def crew_at(self, lockout):
         return next((one for one in self.dispatches.values() if one["lockout"] == lockout), None)
@@ -52,6 +62,28 @@ class Turbines:
         return bool(self.crew_at(lockout)) and one.get(
             "word", not (self.has_register and needs_isolation(one["turbine"]))
         )
+
+    def is_superseded(self, word):
+        return self.lockouts.get(word["lockout"], {}).get("retraction") not in (None, word.get("after"))
+
+    def left_by(self, entry):
+        """The live lockouts whose platform this entry puts out."""
+        gone = members_of(entry) if entry["kind"] in LEAVING else []
+        return [one for one in self.lockouts.values() if self.platform_of(one["turbine"]) in gone] if gone else []
+
+    def retract(self, turbine, position):
+        self.doubted.add(plain(turbine))
+        if lockout := self.lockout_at(turbine):
+            self.lockouts[lockout] |= {"word": False, "retraction": position}
+
+    def change_roster(self, entry):
+        """A platform's leaving is a retraction."""
+        for lockout in self.left_by(entry):
+            self.retract(lockout["turbine"], entry["position"])
+        if entry["kind"] in LEAVING:
+            self.out |= set(members_of(entry))
+        elif entry["kind"] == "readmit":
+            self.out.discard(entry["member"])
 
     def locks_at(self, lockout):
         return {one["person"]: one for one in self.locks.values() if one["lockout"] == lockout}
@@ -70,6 +102,8 @@ class Turbines:
         kind, by, lockout = entry["kind"], askers(entry), self.lockout_of(entry)
         if entry["expires_at"] and seconds(entry["agreed_time"]) > seconds(entry["expires_at"]):
             return "it had expired"
+        if entry["author"] in self.out:
+            return "its author was out"
         if kind == "withdraw":
             return None  # `withdrawals_are_exact` has its rule.
         if kind == "isolation" and not entry["isolated"]:
@@ -80,6 +114,8 @@ class Turbines:
             return self.lockout_at(entry["turbine"]) and "the turbine was locked out"
         if lockout not in self.lockouts:
             return "what it names was not live"
+        if kind == "isolation" and self.is_superseded(entry):
+            return "it did not name the last retraction"
         locks, crews = self.locks_at(lockout), [plain(one["crew"]) for one in self.dispatches.values()]
         if kind in ("dispatch", "release") and self.crew_at(lockout):
             return "a crew was aboard"
@@ -109,7 +145,9 @@ class Turbines:
         if kind in ("clear", "relieve"):
             self.dispatches.pop(entry["dispatch"], None)
         if kind == "lockout":
-            self.lockouts[entry["id"]] = kept
+            if self.platform_of(entry["turbine"]) in self.out:
+                self.doubted.add(plain(entry["turbine"]))
+            self.lockouts[entry["id"]] = kept | ({"word": False} if plain(entry["turbine"]) in self.doubted else {})
         elif kind in ("dispatch", "relieve"):
             self.dispatches[entry["id"]] = kept | {"lockout": lockout}
         elif kind == "release":
@@ -120,8 +158,9 @@ class Turbines:
             self.locks.pop(entry["lock"], None)
         elif kind == "isolation" and entry["isolated"] and lockout in self.lockouts:
             self.lockouts[lockout]["word"] = True
-        elif kind == "isolation" and not entry["isolated"] and (lockout := self.lockout_at(entry["turbine"])):
-            self.lockouts[lockout] |= {"word": False, "retraction": entry["position"]}
+            self.doubted.discard(plain(self.lockouts[lockout]["turbine"]))
+        elif kind == "isolation" and not entry["isolated"]:
+            self.retract(entry["turbine"], entry["position"])
         elif kind == "handover" and lockout in self.lockouts:
             self.lockouts[lockout]["owner"] = entry["to"]
         elif kind == "override" and lockout in self.lockouts:
@@ -153,11 +192,13 @@ class Turbines:
 
 def replay(history):
     """Each entry, with the turbines as they stood before it."""
-    turbines, position = Turbines(history.has_register), 1
+    turbines, position = Turbines(history), 1
     while entry := history.order.get(position):
         yield entry, turbines
         if entry["status"] == "final" and entry["kind"] in KINDS:
             turbines.grant(entry)
+        elif entry["status"] == "final":
+            turbines.change_roster(entry)
         position += 1
     yield None, turbines
 
@@ -173,9 +214,15 @@ def signature_was_spent(history, reason, entry=None):
     theirs = [one for one in earlier if set(one["signed_by"]) & set(history.asked[reason].body["by"])]
     twins = set().union(*(reasons for reasons in drafts.values() if reason in reasons))
     overtaking = sum(seconds(one["made"]) > seconds(entry["made"]) for one in theirs) if entry else 0
-    return any(one["reason"] in twins for one in theirs) or overtaking >= OVERTAKING_SIGNATURES_MAX or (
-        any(withdraws_its_like(history, one, reason) for one in theirs)
+    return (
+        any(one["reason"] in twins for one in theirs)
+        or overtaking >= OVERTAKING_SIGNATURES_MAX
+        or (any(withdraws_its_like(history, one, reason) for one in theirs))
     )
+
+
+def protects(request):
+    return request["kind"] in ("lockout", "lock_on") or request.get("isolated") is False
 
 
 def withdraws_its_like(history, entry, reason):
@@ -183,12 +230,12 @@ def withdraws_its_like(history, entry, reason):
     call, target = history.asked[reason], history.by_id.get(entry.get("decision"), {})
     if (entry["kind"], entry["status"]) != ("withdraw", "final") or target.get("reason") not in history.asked:
         return False
-    body, fields = history.asked[target["reason"]].body, ("kind", "lockout", "dispatch", "lock", "grant")
+    body, fields = history.asked[target["reason"]].body, ("kind", "lockout", "dispatch", "lock", "grant", "isolated")
     is_alike = all(body.get(field) == call.body.get(field) for field in fields)
     drafts = (it for it in history.calls if (it.path, it.status) == ("/v1/drafts", 201) and it.body["reason"] == reason)
     drafts = drafts if entry["signed_by"] else [call]
     is_news = any(entry["position"] > history.position_known(it.node, it.sent) for it in drafts)
-    return is_alike and is_news and call.body["kind"] not in ("lockout", "lock_on")
+    return is_alike and is_news and not protects(call.body)
 
 
 def was_taken_back(history, entry):
@@ -198,11 +245,32 @@ def was_taken_back(history, entry):
     return entry["reason"] in history.asked and any(withdraws_its_like(history, one, entry["reason"]) for one in own)
 
 
-def may_be_under_a_former_key(history, entry):
-    """It was asked for before its node had taken up a new key."""
-    node, call = entry["author"], history.asked.get(entry["reason"])
-    sent = call.sent if call else 0
-    return history.happened("rekey", node, sent) or history.is_changing_key(node, sent)
+def was_left_to_others(history, entry):
+    """It makes nobody safer, and was signed by a key that was replaced two minutes before. Its node could not sign it
+    again, since that lost its disk or stayed away."""
+    node, call, agreed = entry["author"], history.asked.get(entry["reason"]), seconds(entry["agreed_time"])
+    if protects(entry) or entry["kind"] == "withdraw":
+        return False
+    if not call:
+        return history.happened("liar", node)
+    for new_key in history.new_keys(node):
+        taken_up, due = history.took_up(new_key), seconds(new_key["agreed_time"]) + FORWARDED_AFTER_S
+        could_not = history.happened("forget", node, call.sent, agreed - history.wall) or history.wall + taken_up > due
+        if call.sent < taken_up and due <= agreed and could_not:
+            return True
+    return False
+
+
+def is_second_across_disks(history, entry):
+    """It, or what it withdraws, has the key of an earlier entry, and its node lost a disk between two requests."""
+    saved = history.saved_ids.get(entry.get("decision"))
+    ids = {entry["reason"]: entry["id"]} | ({saved.body["reason"]: entry["decision"]} if saved else {})
+    for first in history.order.values() if entry.get("isolated") is not False else []:
+        if first["position"] < entry["position"] and ids.get(first["reason"], first["id"]) != first["id"]:
+            calls = [call for call in history.proposals if call.body["reason"] == first["reason"]]
+            if calls and history.happened("forget", first["author"], calls[0].sent, calls[-1].at):
+                return True
+    return False
 
 
 def against_the_rules(history, kinds):
@@ -218,11 +286,8 @@ def against_the_rules(history, kinds):
         if is_granted_word and entry["author"] != history.platform_of(entry["turbine"]):
             objection = "it is not the turbine's platform"
         is_on_the_instant = entry["code"] == "expired" and entry["agreed_time"] == entry["expires_at"]
-        has_left = entry["code"] == "not_a_member" and history.happened("forget", entry["author"])
-        # What another node forwards for a key that was replaced is granted only if it makes people safer.
-        is_safer = kind in ("lockout", "lock_on", "withdraw") or entry.get("isolated") is False
-        has_left |= entry["code"] == "key_replaced" and not is_safer and may_be_under_a_former_key(history, entry)
-        is_checked_apart = entry["code"] in ("withdrawn", "too_late", "superseded") or kind == "override"
+        is_checked_apart = entry["code"] == ("too_late" if kind == "withdraw" else "withdrawn") or kind == "override"
+        is_checked_apart &= entry.get("isolated") is not False
         if kind in FREEING and not entry["expires_at"]:
             yield f"it frees a turbine, and could have waited for ever: {entry}"
         is_ahead = seconds(entry["made"]) - seconds(entry["agreed_time"]) > CLOCK_ERROR_MAX_S
@@ -231,11 +296,13 @@ def against_the_rules(history, kinds):
             entry["code"] == "signature_used" and signature_was_spent(history, entry["reason"], entry)
         )
         objection = objection or (entry["code"] == "taken_back" and was_taken_back(history, entry))
+        objection = objection or (entry["code"] == "key_replaced" and was_left_to_others(history, entry))
+        objection = objection or (entry["code"] == "repeated" and is_second_across_disks(history, entry))
         # A liar may try to withdraw what is not its own, or what never gets an entry.
         is_checked_apart |= kind == "withdraw" and history.happened("liar", entry["author"])
         if entry["status"] == "final" and objection:
             yield f"granted though {objection}: {entry}"
-        elif entry["status"] != "final" and not (objection or is_on_the_instant or has_left or is_checked_apart):
+        elif entry["status"] != "final" and not (objection or is_on_the_instant or is_checked_apart):
             yield f"refused though no rule is against it: {entry}"
 
 
@@ -245,7 +312,7 @@ def rules_hold(history):
     yield from against_the_rules(history, set(KINDS) - set(PERSONAL if history.has_register else []))
 
 
-@check("D4 L1 L2 L4 L5", due=after("register"))
+@check("D4 L1 L2 L4 L5", only=with_register)
 def personal_rules_hold(history):
     """The same for locks, handovers and overrides, which only a fleet with a register has."""
     yield from against_the_rules(history, PERSONAL if history.has_register else [])
@@ -274,7 +341,7 @@ def withdrawals_are_exact(history):
             yield f"nobody withdrew {entry}"
 
 
-@check("L5", due=after("register"))
+@check("L5", only=with_register)
 def overrides_saw_every_lock(history):
     """No override is granted over a lock that was asked for after its controllers had signed."""
     first_sent, last_answered = {}, {}

@@ -187,6 +187,7 @@ class Part:
 
 def run(chosen, record):
     record.note("run", wall=chosen.at)
+    record.note_deaths()
     threading.Thread(target=note_stalls, args=[record], daemon=True).start()
     part = Part(chosen, record)
     with part.fleet.links():

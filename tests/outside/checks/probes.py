@@ -1,0 +1,58 @@
+"""A probe is one experiment of a story, noted with its outcome and those that the promise allows."""
+
+from types import SimpleNamespace as Note
+
+from . import check
+
+# The promises of PROMISES.md that each kind of probe tries.
+PROMISES = {
+    "access": "M8 O8 S1",
+    "admitted": "M5 M7",
+    "backup": "K5",
+    "burst": "O14",
+    "deleted": "O6 O7",
+    "expelled": "B10 B11",
+    "flood": "D18",
+    "flushed": "B1 K1",
+    "limits": "O5 O21",
+    "membership": "M5",
+    "mended": "K2",
+    "new key": "M9",
+    "pending": "B8",
+    "permit": "L8",
+    "portable": "D22",
+    "progress": "D17",
+    "rejoined": "B9 D17",
+    "repeated": "B19 B21",
+    "replaced": "O3 O7 O9",
+    "returned": "B22 O4 O10",
+    "saved": "B3",
+    "settled": "D5 O13",
+    "shares": "S2",
+}
+# These are about the run at full size itself.
+OF_FULL_SIZE = {"power": "", "timetable": ""}
+
+
+def of_kind(kind, promises):
+    """A check of those probes, and its forgery."""
+
+    @check(promises)
+    def holds(history):
+        for probe in history.each(probe for probe in history.of("probe") if probe.promise == kind):
+            if probe.got not in probe.wanted:
+                yield f"at {probe.at:.0f} s, {probe.what}: {probe.got}, not {probe.wanted}"
+
+    def other_outcome(record):
+        last = [probe for probe in record.of("probe") if probe.promise == kind][-1]
+        record.notes[:] = record.of("run") + record.of("ended")
+        record.notes.append(Note(**vars(last) | {"got": "another outcome"}))
+
+    holds.__name__, holds.__doc__ = f"probe: {kind}", ""
+    return holds, [other_outcome]
+
+
+def checks(history):
+    """One for each kind that was tried, or that should have been."""
+    kinds = {probe.promise for probe in history.of("probe")} | set(PROMISES if history.is_whole else [])
+    return [of_kind(kind, (PROMISES | OF_FULL_SIZE)[kind]) for kind in sorted(kinds)]

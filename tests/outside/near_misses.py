@@ -1,0 +1,197 @@
+"""Forgeries that fall just outside what a check excuses, so that an excuse can't grow unnoticed.
+
+Each puts a short story of one honest node in the place of the run.
+"""
+
+import itertools
+from datetime import datetime, timezone
+from types import SimpleNamespace as Note
+
+from checks import boarding, currency, order, rules
+from forgeries import everyone_in_minority
+from people import SUPERVISORS
+
+LIVE = {"has_been_live": True, "voting": True, "epoch": 0, "disk_failure": None, "behind": {"history_entries": 0}}
+
+
+class Story:
+    def __init__(self, record):
+        ended, self.numbers = record.of("ended")[0], itertools.count()
+        self.record, self.node, self.position = record, ended.nodes[0], 0
+        self.wall, self.now = record.of("run")[0].wall, ended.at
+        self.signers = SUPERVISORS[:1] if record.of("register") else []
+        record.notes[:] = [note for note in record.notes if note.kind in ("run", "register", "ended")]
+        self.note("start")
+        self.status()
+
+    def note(self, kind, **fields):
+        self.now += 1
+        self.record.notes.append(Note(kind=kind, at=self.now, node=self.node, **fields))
+
+    def call(self, method, path, status, answer, body=None):
+        self.note(
+            "call", sent=self.now + 0.5, method=method, path=path, query={}, body=body, status=status, answer=answer
+        )
+
+    def status(self, **changes):
+        self.call("GET", "/v1/status", 200, LIVE | {"position": self.position} | changes)
+
+    def time(self, ahead_s=0):
+        return datetime.fromtimestamp(self.wall + self.now + ahead_s, timezone.utc).isoformat()
+
+    def ask(self, **request):
+        """Gives the request with its id."""
+        request = {"reason": f"forged {next(self.numbers)}", "id": f"id {next(self.numbers)}"} | request
+        self.call("POST", "/v1/decisions", 202, {"id": request["id"], "status": "pending"}, request)
+        return request
+
+    def turn_away(self, code, detail="", **request):
+        request = {"kind": "lockout", "turbine": "T1", "reason": "turned away"} | request
+        self.call("POST", "/v1/decisions", 503, {"code": code, "detail": detail}, request)
+
+    def decide(self, request, code=None):
+        self.position += 1
+        entry = {"author": self.node, "operator": "trial", "signed_by": self.signers, "position": self.position}
+        entry |= {"made": self.time(), "agreed_time": self.time(), "expires_at": self.time(100)}
+        entry |= {"status": "refused" if code else "final", "code": code}
+        self.call("GET", "/v1/order", 200, {"entries": [entry | request]})
+        return request
+
+    def lock_out(self):
+        return self.decide(self.ask(kind="lockout", turbine="forged"))
+
+    def change_roster(self, kind):
+        self.decide({"kind": kind, "member": self.node, "id": kind, "reason": None})
+
+    def lose_disk(self):
+        self.note("forget", how="lose")
+        self.note("start")
+
+
+def near_miss(check):
+    def register(tell):
+        def forge(record):
+            tell(Story(record))
+
+        forge.__name__ = tell.__name__
+        NEAR_MISSES.setdefault(check, []).append(forge)
+
+    return register
+
+
+NEAR_MISSES = {rules.nothing_is_granted_late: [everyone_in_minority]}
+
+
+def ask_release(story):
+    return story.ask(kind="release", turbine="forged", lockout=story.lock_out()["id"])
+
+
+@near_miss(rules.rules_hold)
+def refused_for_a_key_that_was_replaced_later(story):
+    story.decide(ask_release(story), "key_replaced")
+    story.note("rekey")
+    story.change_roster("rotate")
+
+
+@near_miss(rules.rules_hold)
+def refused_for_a_key_though_its_node_could_sign_again(story):
+    release = ask_release(story)
+    story.note("rekey")
+    story.change_roster("rotate")
+    story.status(epoch=1)
+    story.now += 120
+    story.decide(release, "key_replaced")
+
+
+@near_miss(rules.rules_hold)
+def a_release_is_superseded(story):
+    story.decide(ask_release(story), "superseded")
+
+
+@near_miss(rules.rules_hold)
+def a_word_is_superseded_by_nothing(story):
+    word = story.ask(kind="isolation", isolated=True, turbine="forged", lockout=story.lock_out()["id"])
+    story.decide(word, "superseded")
+
+
+@near_miss(rules.rules_hold)
+def a_retraction_is_taken_back(story):
+    about = {"kind": "isolation", "turbine": "forged", "lockout": story.lock_out()["id"], "signed_by": []}
+    word, retraction = story.ask(**about, isolated=True), story.ask(**about, isolated=False)
+    story.decide(story.ask(kind="withdraw", decision=word["id"], signed_by=[]))
+    story.decide(word, "withdrawn")
+    story.decide(retraction, "taken_back")
+
+
+@near_miss(rules.rules_hold)
+def a_member_is_refused_as_none(story):
+    story.lose_disk()
+    story.decide(ask_release(story), "not_a_member")
+
+
+@near_miss(rules.rules_hold)
+def a_first_is_refused_as_repeated(story):
+    story.lose_disk()
+    story.decide(ask_release(story), "repeated")
+
+
+@near_miss(order.once)
+def a_twin_is_given_again_after_the_first(story):
+    first = story.lock_out()
+    story.lose_disk()
+    twin = story.decide(story.ask(**first | {"id": "twin"}), "repeated")
+    story.ask(**first)
+    story.ask(**twin)
+
+
+@near_miss(order.once_across_disks)
+def a_twin_is_taken_after_catching_up(story):
+    first = story.lock_out()
+    story.lose_disk()
+    story.status()
+    story.decide(story.ask(**first | {"id": "twin"}), "repeated")
+
+
+@near_miss(order.held_proposals_survive)
+def lost_by_a_full_disk_that_went_on_saving(story):
+    story.note("fill")
+    story.call("GET", "/v1/pending", 200, {"pending": [{"id": "lost", "kind": "lockout", "author": "another"}]})
+    story.now += order.FLUSHES_WITHIN_S
+    story.status()
+
+
+@near_miss(currency.writes_are_taken)
+def history_is_missing_for_what_got_no_202(story):
+    story.decide({"kind": "lockout", "turbine": "T1", "reason": "turned away", "id": "unanswered"})
+    story.turn_away("history_missing", f"it is of the decision at position {story.position}, which is missing")
+
+
+@near_miss(currency.writes_are_taken)
+def history_is_missing_after_catching_up(story):
+    for _ in range(currency.LEDGER_KEYS + 1):
+        story.lock_out()
+    story.lose_disk()
+    story.status()
+    story.turn_away("history_missing", "this may repeat a decision")
+
+
+@near_miss(currency.writes_are_taken)
+def not_current_with_no_status_to_show_it(story):
+    story.note("start")
+    story.now += 60
+    story.turn_away("not_current")
+
+
+@near_miss(currency.writes_are_taken)
+def not_current_once_it_votes_with_its_new_key(story):
+    story.note("rekey")
+    story.change_roster("rotate")
+    story.status(epoch=1)
+    story.turn_away("not_current")
+
+
+@near_miss(boarding.the_latest_word_stands)
+def safe_to_board_though_its_platform_is_not_heard(story):
+    story.change_roster("remove")
+    story.decide(story.ask(kind="isolation", isolated=False, turbine="forged"), "not_a_member")
+    story.call("GET", "/v1/lockouts", 200, {"position": story.position, "safe_to_board": ["forged"]})
