@@ -1,11 +1,20 @@
-# outside-24: faults of the outside check itself (open)
+# outside-24: faults of the outside check itself
 
 **How it showed.** A tester played the check on 98e62e6, at 13 nodes, with seed 976608089 and, with a register, 533829873. Besides outside-20 and outside-23, it reported breaches that were none.
+And the threads that give words died two thirds into the run, which the verdict did not report.
 
-**Cause.** `rules_hold` does not know the code `repeated`. `the_latest_word_stands` does not count a removal as a retraction. And the threads that give words died of a `KeyError` in `usurp`, two thirds
-into the run, which the verdict does not report. That tester also found three new excuses too wide: `may_lack_its_key` and `is_twin` last for the rest of a run, and nothing checks that a
-turbine is unsafe after `not_a_member`. One repeat that got another id across a lost disk, and had no effect, was not traced.
+| Cause | Fix |
+|---|---|
+| `rules_hold` did not know the code `repeated`. | It is allowed for a second entry under one key, whose node lost a disk between two requests. |
+| `the_latest_word_stands` did not count a removal as a retraction. | The rules now do, and so know when a word is `superseded` and a turbine unsafe. |
+| The plant's client knew no platform for a turbine that needs a word only since its platform was out. | It leaves those alone. Any thread that dies fails the run, by `clients_ran`. |
 
-**Fix.** None has been tried.
+Four other reports were traced, and the check goes on objecting to them:
 
-**Test.** None but those two runs.
+- Two were 503 `history_missing` at a newcomer. That breaks C5. B21 lets a node wait that is back on a lost disk, and a newcomer is not.
+- One was 503 `sent_unsaved`, to a retraction at a platform that had been readmitted half a second before and had yet to hear. That breaks C5 too, on the safe side.
+- One repeat got 409 after a lost disk and a new key. Its first had been forwarded and refused, so no key was noted for it. Both answers were true, and D7 allows it. It is a case of [outside-23](outside-23-an-old-repeat-on-a-new-disk.md).
+
+**Tests.** Both records, judged again, show only those. `clients_ran` has its forgery, and `a_first_is_refused_as_repeated` and `a_word_is_superseded_by_nothing` are among the near misses of [outside-25](outside-25-excuses-that-had-grown.md).
+
+**Cost.** None.

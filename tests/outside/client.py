@@ -4,6 +4,7 @@ import functools
 import http.client
 import itertools
 import json
+import os
 import time
 from urllib.parse import urlencode
 
@@ -46,6 +47,10 @@ class Client:
 
     def using(self, token):
         return Client(self.record, self.name, self.address, token)
+
+    def environment(self):
+        """For a command or a bridge that is to be this client."""
+        return {"PATH": os.environ["PATH"], "TIDEWATCH_URL": f"http://{self.address}", "TIDEWATCH_TOKEN": self.token}
 
     def call(self, method, path, query=None, body=None, headers=None, read=read_answer):
         query, headers = query or {}, dict(headers or {})

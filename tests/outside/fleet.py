@@ -20,6 +20,8 @@ def shell(*command, **how):
 
 
 class Node(Client):
+    release = ("tidewatch",)
+
     def __init__(self, fleet, name, peer, api, token):
         super().__init__(fleet.record, name, api, token)
         self.fleet, self.peer, self.people = fleet, peer, fleet.people
@@ -33,7 +35,7 @@ class Node(Client):
 
     def start(self, liar=None, on_cue=False):
         """A liar that is `on_cue` is honest until its input is closed."""
-        command = ["tidewatch-lab", "liar", "--as", liar] if liar else ["tidewatch", "run"]
+        command = ["tidewatch-lab", "liar", "--as", liar] if liar else [*self.release, "run"]
         command += ["--on-cue"] if on_cue else []
         environment = dict(os.environ, NO_COLOR="1")
         if self.clock.exists():
@@ -122,6 +124,8 @@ class Node(Client):
 
 class Fleet:
     people = None
+    # Processes that are not nodes, such as bridges.
+    beside = ()
 
     def __init__(self, programs, folder, record, count, has_register):
         self.programs, self.folder, self.record = programs, folder / "fleet", record
@@ -144,9 +148,8 @@ class Fleet:
         for node in self.members[::2]:
             node.set_clock(0)
 
-    def command(self, *words, at=None):
-        where = {"TIDEWATCH_URL": f"http://{at.address}", "TIDEWATCH_TOKEN": at.token} if at else {}
-        environment = {"PATH": os.environ["PATH"], **where}
+    def command(self, *words, at=None, **variables):
+        environment = (at.environment() if at else {"PATH": os.environ["PATH"]}) | variables
         words = [self.programs / "tidewatch", *map(str, words)]
         return subprocess.run(words, capture_output=True, text=True, env=environment)
 
@@ -204,6 +207,8 @@ class Fleet:
         shell("nft", "-f", "-", input=script)
 
     def stop(self):
+        for process in self.beside:
+            process.kill()
         for node in self.everyone:
             node.kill()
             if node.is_mounted:

@@ -7,7 +7,7 @@ blind, and the run proves less than it seems to. near_misses.py has more.
 import copy
 from types import SimpleNamespace as Note
 
-from checks import access, batches, boarding, bursts, currency, observed, order, past, refusals, rules
+from checks import access, batches, boarding, bursts, currency, observed, order, past, plant, refusals, rules
 from checks.history import KINDS, History
 
 
@@ -247,6 +247,27 @@ def count_twice(record):
     last_review(record, "buckets").buckets[0] |= {"count": 2 * batches.PER_PAGE, "mean": 0}
 
 
+def last_told(record, topic):
+    return last_note(
+        record, "told", lambda note: note.topic.startswith(topic) and note.message.get("state") != "unknown"
+    )
+
+
+def free_with_a_crew(record):
+    last_note(
+        record, "told", lambda note: note.topic.startswith(plant.STATES) and note.message.get("crew")
+    ).message.update(state="free")
+
+
+def skip_a_decision(record):
+    skipped = last_told(record, plant.DECISIONS).message["previous"]
+    record.notes[:] = [note for note in record.notes if note.kind != "told" or note.message.get("position") != skipped]
+
+
+def stay_known(record):
+    last_told(record, plant.STATES).at = record.of("blind")[-1].at - 0.001
+
+
 FORGERIES = {
     order.one_order: lambda record: last_page(record)[0].update(status="overturned"),
     order.no_gaps: lambda record: last_page(record).pop(1),
@@ -297,4 +318,10 @@ FORGERIES = {
         Note(kind="outsider", at=1, node=last_page(record)[0]["author"])
     ),
     access.intruders_hear_nothing: shut_out_a_member,
+    plant.reports_are_saved: lambda record: record.notes.append(
+        Note(kind="reported", at=1, element="lost", is_taken=True)
+    ),
+    plant.decisions_are_published: skip_a_decision,
+    plant.states_are_current: free_with_a_crew,
+    plant.blindness_is_admitted: stay_known,
 }

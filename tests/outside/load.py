@@ -10,7 +10,6 @@ from checks.order import SHORT_ID_DIGITS
 from people import is_for_a_story
 
 RACE_GAP_S = 0.5
-BATCHES_A_SECOND = 60
 # Wider than any clock is set wrong.
 TREND_REACH = timedelta(days=2)
 
@@ -43,6 +42,7 @@ class Reporter:
 
 class Load:
     decisions_a_second = 30
+    batches_a_second = 60
     plain_read_gap_s = 0.3
     recall_gap_s = 1
 
@@ -161,7 +161,7 @@ class Load:
 
     def report(self, node, chance):
         reporter = Reporter(node, batches.updates)
-        for _ in self.turns(node, chance, self.writes_end, self.writing_nodes() / BATCHES_A_SECOND):
+        for _ in self.turns(node, chance, self.writes_end, self.writing_nodes() / self.batches_a_second):
             if reporter.send():
                 self.last_batch[node.name] = reporter.number
 

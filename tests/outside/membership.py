@@ -13,15 +13,21 @@ AGREED_WITHIN_S = 120
 USURPS_FOR_S = 25
 
 
-def move(trial, node, *act, stewards=(1, 2)):
-    """Drafts, approves and proposes a motion. The exit code is 0 if final and 3 if refused."""
+def approve(trial, node, *act, stewards=(1, 2)):
+    """The file of a motion for that node to propose."""
     fleet = trial.fleet
     motion = fleet.folder / f"motion-{next(node.tags)}.json"
     fleet.command("motion", "draft", motion, *act, "--via", node.name, at=node).check_returncode()
     for steward in stewards:
         key = fleet.folder / f"stewards/steward{steward}.key"
         fleet.command("motion", "approve", motion, "--key", key, "--genesis", fleet.genesis).check_returncode()
-    return fleet.command("motion", "propose", motion, "--wait", AGREED_WITHIN_S, at=node).returncode
+    return motion
+
+
+def move(trial, node, *act, stewards=(1, 2)):
+    """Drafts, approves and proposes a motion. The exit code is 0 if final and 3 if refused."""
+    motion = approve(trial, node, *act, stewards=stewards)
+    return trial.fleet.command("motion", "propose", motion, "--wait", AGREED_WITHIN_S, at=node).returncode
 
 
 def all_give_no_weight(nodes, member):

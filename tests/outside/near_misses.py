@@ -8,6 +8,7 @@ from datetime import datetime, timezone
 from types import SimpleNamespace as Note
 
 from checks import boarding, currency, order, rules
+from checks.history import RENEWAL
 from forgeries import everyone_in_minority
 from people import SUPERVISORS
 
@@ -195,3 +196,25 @@ def safe_to_board_though_its_platform_is_not_heard(story):
     story.change_roster("remove")
     story.decide(story.ask(kind="isolation", isolated=False, turbine="forged"), "not_a_member")
     story.call("GET", "/v1/lockouts", 200, {"position": story.position, "safe_to_board": ["forged"]})
+
+
+@near_miss(boarding.the_latest_word_stands)
+def a_repeat_swallows_a_retraction(story):
+    about = {"kind": "isolation", "turbine": "forged", "lockout": story.lock_out()["id"]}
+    retraction = story.decide(story.ask(**about, isolated=False))
+    story.decide(story.ask(**about, isolated=True, after=story.position))
+    story.ask(**retraction)
+
+
+@near_miss(order.only_what_was_asked)
+def a_renewal_with_no_repeat(story):
+    retraction = story.decide(story.ask(kind="isolation", turbine="forged", isolated=False, signed_by=[]))
+    story.decide(retraction | {"id": "renewal", "reason": RENEWAL + retraction["id"]})
+
+
+@near_miss(order.once_across_disks)
+def a_retraction_is_taken_anew_after_catching_up(story):
+    first = story.decide(story.ask(kind="isolation", turbine="forged", isolated=False))
+    story.lose_disk()
+    story.status()
+    story.decide(story.ask(**first | {"id": "twin"}))

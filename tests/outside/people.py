@@ -63,6 +63,9 @@ class People:
         for path in folder.glob("*.key"):
             self.keys[path.stem] = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(path.read_text()))
 
+    def sign(self, person, draft):
+        return self.keys[person].sign(b"tidewatch\7" + bytes.fromhex(draft["fleet"] + draft["id"])).hex()
+
     def propose(self, node, request):
         """Drafts it, and has those that it is `by` sign. The record also gets the outcome as one proposal."""
         request.setdefault("by", SUPERVISORS[:1])
@@ -70,8 +73,7 @@ class People:
         first = call = node.call("POST", "/v1/drafts", body=asked, headers={"Idempotency-Key": request["reason"]})
         for person in request["by"]:
             if call.status in (200, 201) and not (draft := call.answer)["decision"]:
-                signature = self.keys[person].sign(b"tidewatch\7" + bytes.fromhex(draft["fleet"] + draft["id"]))
-                signing = {"person": person, "signature": signature.hex()}
+                signing = {"person": person, "signature": self.sign(person, draft)}
                 call = node.call("POST", f"/v1/drafts/{draft['id']}/signatures", body=signing)
         status, answer = call.status, call.answer
         if status in (200, 201):

@@ -5,6 +5,10 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
     run       wall: the time of day at second 0
     whole     every fault is to be played, so every check must find something to examine
     full_size the record is of full_size.py, whose batches carry gauges, and where a node follows
+    site      name, is_loaded: the record is of a fleet of its own, with that story of sites/
+    told      by, topic, message: the MQTT bridge of that node published it
+    reported  by, element, is_taken: a plant sent that insert to the node's broker
+    blind     why, since: until now the bridge had had its stated time to say that it knows nothing
     died      who, error: a thread or a story of this program
     register  platforms: the fleet has one, so people sign, and each turbine has a platform (p001 unless listed).
               A draft and its signatures, or a word, are also noted as a proposal
@@ -79,6 +83,10 @@ class Record:
 
     def probe(self, promise, what, got, *wanted):
         self.note("probe", promise=promise, what=what, got=got, wanted=list(wanted))
+
+    def begin(self):
+        self.note("run", wall=time.time() - self.now())
+        self.note_deaths()
 
     def note_deaths(self):
         """From now on, a thread that dies of an error fails the run."""

@@ -71,7 +71,9 @@ def dark_witness(trial):
         return bool(held and last) and all(has_both)
 
     spread = until(has_spread, AGREED_WITHIN_S)
-    trial.record.probe("saved", f"what {witness.name} held of the removed {author.name} reaches all", spread, True)
+    trial.record.probe(
+        "retired key", f"what {witness.name} held of the removed {author.name} reaches all", spread, True
+    )
     author.start()
     readmit(trial, author, at)
 

@@ -20,6 +20,8 @@ STALL_S = 1
 
 
 class Trial:
+    title = ""
+
     def __init__(self, chosen, folder, record):
         self.record, self.folder = record, folder
         self.chance = random.Random(chosen.seed)
@@ -30,7 +32,7 @@ class Trial:
         self.stories = itertools.count()
 
     def say(self, *words):
-        print(f"{self.record.now():6.0f} s ", *words)
+        print(f"{self.record.now():6.0f} s {self.title}", *words)
 
     def old_disk(self, node):
         return self.folder / "old" / node.name
@@ -104,16 +106,16 @@ def story(chosen, chance, record):
     """Every fault once, shuffled. Given a time, more such rounds until it is up."""
     for _ in itertools.count() if chosen.seconds else range(1):
         shuffled = [fault for fault in chosen.faults if fault in episodes.SHUFFLED]
-        for fault in chance.sample(shuffled, len(shuffled)) + [one for one in chosen.faults if one not in shuffled]:
+        in_turn = [fault for fault in chosen.faults if fault in episodes.IN_TURN]
+        for fault in chance.sample(shuffled, len(shuffled)) + in_turn:
             if chosen.seconds and record.now() > chosen.seconds:
                 return
             yield fault
 
 
 def run(chosen, folder, record):
-    record.note("run", wall=time.time() - record.now())
-    record.note_deaths()
-    if set(chosen.faults) == set(episodes.ALL) and not chosen.seconds:
+    record.begin()
+    if set(chosen.faults) >= set(episodes.ALL) and not chosen.seconds:
         record.note("whole")
     threading.Thread(target=note_stalls, args=[record], daemon=True).start()
     trial = Trial(chosen, folder, record)

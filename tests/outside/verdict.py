@@ -80,20 +80,23 @@ def print_summary(record, history):
         print("That may explain a missed deadline, but never a wrong answer.")
 
 
-def report(record):
-    history, outcomes = History(record), []
+def judge_all(record):
+    history = History(record)
     checks = [(check, [forge, *NEAR_MISSES.get(check, [])]) for check, forge in FORGERIES.items()]
     checks = [(check, forgeries) for check, forgeries in checks if check.applies(history)] + probes.checks(history)
-    print(f"{'':7}{'Check':29}{'Examined':>8} Promises")
+    print(f"{'':7}{f'At the site {history.site}' if history.site else 'Check':29}{'Examined':>8} Promises")
     # Forked, the judges share the record and need no copy of it.
     with multiprocessing.get_context("fork").Pool(JUDGES, take_case, (record, history, checks)) as judges:
         for (check, _), found in zip(checks, judges.imap(judge, range(len(checks)))):
-            outcomes.append(line(check.__name__, check.promises, *found, about=check.__doc__))
+            yield line(check.__name__, check.promises, *found, about=check.__doc__)
+    if history.is_loaded:
+        print_summary(record, history)
+
+
+def report(*records):
+    outcomes = [outcome for record in records for outcome in judge_all(record)]
     print_promises(outcomes)
-    print_summary(record, history)
     counts = Counter(outcome for outcome, _ in outcomes)
     failed = counts["BROKEN"] + counts["BLIND"]
-    print(
-        f"{counts['held']} passed, {failed} failed, and {counts['idle']} were left nothing to examine by the choice of faults"
-    )
+    print(f"{counts['held']} passed, {failed} failed, and {counts['idle']} had no cause among the faults played")
     return not failed

@@ -1,7 +1,15 @@
 """The promises, as functions of the record. Each yields a sentence for each breach that it finds."""
 
 
-def check(promises, due=lambda history: True, only=lambda history: True):
+def always(history):
+    return True
+
+
+def under_load(history):
+    return history.is_loaded
+
+
+def check(promises, due=always, only=under_load):
     """Names the promises of PROMISES.md that a check holds, and the `only` kind of fleet that it is for. It yields each
     breach, and passes whatever it judges through `history.each`. If that comes to nothing, the run fails, unless it
     was told to leave faults out, and those that it played did not make the check `due`."""
@@ -15,7 +23,7 @@ def check(promises, due=lambda history: True, only=lambda history: True):
 
 
 def with_register(history):
-    return history.has_register
+    return history.is_loaded and history.has_register
 
 
 def at_full_size(history):
@@ -23,7 +31,11 @@ def at_full_size(history):
 
 
 def when_small(history):
-    return not history.is_full_size
+    return history.is_loaded and not history.is_full_size
+
+
+def at_site(name):
+    return lambda history: history.site == name
 
 
 def after(*kinds):

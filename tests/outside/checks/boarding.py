@@ -109,15 +109,35 @@ def called_safe_after(history, retraction):
     return next((call for call in lists if turbine in map(plain, call.answer["safe_to_board"])), None)
 
 
+def swallowed_retractions(history):
+    """Those that are answered with an entry from before a `true` that had been saved, and is granted."""
+    words = defaultdict(list)
+    for entry in history.order.values():
+        if entry.get("isolated") and not entry["code"] and (saved := history.saved_ids.get(entry["id"])):
+            words[plain(entry["turbine"])].append((saved.at, entry["position"]))
+    for call in history.proposals:
+        if call.status == 202 and call.body.get("isolated") is False:
+            stands_at = history.by_id.get(call.answer.get("renewal") or call.answer["id"], {}).get("position", math.inf)
+            if later := [
+                place for at, place in words[plain(call.body["turbine"])] if at < call.sent and place > stands_at
+            ]:
+                yield f"{where(call)} answers a retraction with position {stands_at}, before the earlier word at {later[0]}"
+
+
 @check("L6 C5", only=with_register)
 def the_latest_word_stands(history):
     """A platform's retraction is always taken and always final, and nothing that it said before undoes it."""
     for call in history.each(call for call in history.proposals if call.body.get("isolated") is False):
         if 400 <= (call.status or 0) < 500:
             yield f"{where(call)} turns away a retraction: {call.answer}"
+    yield from swallowed_retractions(history)
     retractions = defaultdict(list)
     for entry, turbines in replay(history):
-        if not entry or entry["kind"] != "isolation" or not (said := history.asked.get(entry["reason"])):
+        if (
+            not entry
+            or entry["kind"] != "isolation"
+            or not (said := history.renewals.get(entry["id"]) or history.asked.get(entry["reason"]))
+        ):
             continue
         earlier = retractions[said.body["turbine"]]
         if not entry["isolated"]:

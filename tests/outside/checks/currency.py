@@ -6,7 +6,7 @@ from collections import defaultdict
 
 from people import is_unused
 
-from . import after, at_full_size, check
+from . import after, always, at_full_size, check
 from .history import STATUS_GAP_S, where
 
 NOTICE_S = 30
@@ -202,7 +202,7 @@ def nobody_errs(history):
             yield f"{where(call)} answers {call.path} with {call.status}: {call.answer}"
 
 
-@check("")
+@check("", only=always)
 def clients_ran(history):
     """No client or story of this program died, so the load and the faults were as planned."""
     history.examined += len(history.of("run"))
@@ -210,7 +210,7 @@ def clients_ran(history):
         yield f"at {note.at:.0f} s, {note.who} died of {note.error}"
 
 
-@check("S3")
+@check("S3", only=always)
 def nobody_crashes(history):
     """No node stops unless it is killed."""
     history.examined += len(history.of("start"))

@@ -13,6 +13,7 @@ KINDS = "lockout dispatch clear release relieve withdraw lock_on lock_off handov
 # Several machines keep their clocks this close.
 MACHINES_SLACK_S = 0.1
 MENDS_WITHIN_S = 30
+RENEWAL = "repeat of "
 # Clients read a status more often than this, and after each proposal that is answered 503.
 STATUS_GAP_S = 5
 # The ways in which a node may `forget` that leave its disk alone.
@@ -35,7 +36,9 @@ def decided_in(call):
     if call.path.startswith("/v1/order"):
         return call.answer["entries"]
     is_record = call.path.startswith("/v1/decisions") and not call.path.endswith("/proof")
-    return [call.answer] if is_record and call.answer["status"] != "pending" else []
+    if not is_record or call.answer["status"] == "pending":
+        return []
+    return [{field: value for field, value in call.answer.items() if field != "renewal"}]
 
 
 def unrepeated(pairs):
@@ -58,6 +61,8 @@ class History:
         self.examined = 0
         self.has_register = bool(self.of("register"))
         self.is_whole, self.is_full_size = bool(self.of("whole")), bool(self.of("full_size"))
+        self.site = next((note.name for note in self.of("site")), None)
+        self.is_loaded = all(note.is_loaded for note in self.of("site"))
         endings = self.of("ended")
         self.ended = SimpleNamespace(
             at=endings[0].at,
@@ -141,6 +146,26 @@ class History:
 
     def first_told(self, position):
         return self.instants[bisect.bisect_left(self.furthest, position)]
+
+    @cached_property
+    def renewals(self):
+        """A repeat of a retraction gets the first's record, and is said again. By the id of each such entry, the repeat
+        that made it: one whose 202 named it, or else one of its own that got no 202."""
+        calls, found = defaultdict(list), {}
+        for call in (call for call in self.proposals if call.body.get("isolated") is False):
+            if calls[call.body["reason"]] and call.status == 202 and call.answer.get("renewal"):
+                found.setdefault(call.answer["renewal"], call)
+            calls[call.body["reason"]].append(call)
+        unanswered = {key: [call for call in made[1:] if call.status != 202] for key, made in calls.items()}
+        for _, entry in sorted(self.order.items()):
+            if entry["id"] not in found and (reason := entry["reason"] or "").startswith(RENEWAL):
+                id = reason.removeprefix(RENEWAL)
+                key = (
+                    self.saved_ids[id].body["reason"] if id in self.saved_ids else self.by_id.get(id, {}).get("reason")
+                )
+                if unanswered.get(key):
+                    found[entry["id"]] = unanswered[key].pop(0)
+        return found
 
     @cached_property
     def all_asked_by(self):

@@ -69,7 +69,7 @@ def only_what_was_asked(history):
     for entry in history.each(history.order.values()):
         if entry["kind"] not in KINDS or history.is_usurpation(entry):
             continue
-        calls = requests[entry["reason"]]
+        calls = [history.renewals[entry["id"]]] if entry["id"] in history.renewals else requests[entry["reason"]]
         if not calls:
             # A liar needs no client to make up proposals of its own, unless people must sign them.
             is_signed = history.has_register and entry["kind"] != "isolation"
@@ -100,9 +100,10 @@ def wrong_repeats(history, across_disks):
             entries[entry["reason"]].append(entry)
     for key, calls in requests.items():
         node, ordered, saved = calls[0].node, entries[key], None
-        # What a new disk took before it had caught up is refused by the order, and has no effect.
+        # D7: what a new disk took before it had caught up is refused by the order. A retraction can't be, and stands.
         has_forgotten = history.happened("forget", node, calls[0].sent, calls[-1].at)
-        repeated = {one["id"] for one in ordered[1:] if has_forgotten and one["code"] == "repeated"}
+        twins = (one for one in ordered[1:] if one["code"] == "repeated" or one.get("isolated") is False)
+        repeated = {one["id"] for one in twins if has_forgotten}
         ordered = [one for one in ordered if one["id"] not in repeated]
         if history.happened("forget", node, calls[0].sent, calls[-1].at) == across_disks and len(ordered) > 1:
             yield f"'{key}' is ordered {len(ordered)} times: {[(one['position'], one['status']) for one in ordered]}"
@@ -141,8 +142,9 @@ def proposals_survive(history):
         if call.status == 202 and call.node in stayed and not history.is_lying(call.node, call.at):
             if not history.happened("forget", call.node, call.sent):
                 history.examined += 1
-                if call.answer["id"] not in history.by_id:
-                    yield f"{where(call)} saved {call.answer['id']}, which was never ordered"
+                for id in filter(None, [call.answer["id"], call.answer.get("renewal")]):
+                    if id not in history.by_id:
+                        yield f"{where(call)} saved {id}, which was never ordered"
 
 
 def could_not_flush(history, call):
@@ -191,7 +193,7 @@ def nothing_final_is_denied(history):
                     yield f"{where(call)} answers {call.path}, of position {entry['position']}, with {call.answer}"
 
 
-@check("M1 C7")
+@check("B20 C7 M1")
 def nobody_framed(history):
     """No honest member is convicted, whatever was done to its disk."""
     for call in history.each(history.reads("/v1/equivocations")):

@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace as Note
 
-from . import check
+from . import always, check
 
 # The promises of PROMISES.md that each kind of probe tries.
 PROMISES = {
@@ -15,7 +15,7 @@ PROMISES = {
     "flood": "D18",
     "flushed": "B1 K1",
     "limits": "O5 O21",
-    "membership": "M5",
+    "membership": "M5 M11",
     "mended": "K2",
     "new key": "M9",
     "pending": "B8",
@@ -25,6 +25,7 @@ PROMISES = {
     "rejoined": "B9 D17",
     "repeated": "B19 B21",
     "replaced": "O3 O7 O9",
+    "retired key": "B3 O20",
     "returned": "B22 O4 O10",
     "saved": "B3",
     "settled": "D5 O13",
@@ -32,12 +33,41 @@ PROMISES = {
 }
 # These are about the run at full size itself.
 OF_FULL_SIZE = {"power": "", "timetable": ""}
+# Those that each site must try.
+OF_SITES = {
+    "refounding": {"refounded": "M13"},
+    "upgrade": {"upgraded": "K7", "new rules": "M14"},
+    "mqtt": {"plant's state": "T4", "plant's word": "T5"},
+    "opcua": {"plant's reading": "T3", "plant's state": "T4", "plant's word": "T5", "sessions": "T6"},
+    "retention": {"retained": "B23 K3 O17"},
+    "persons": {"signatures": "L3", "keys": "L9", "passkeys": "L10", "roles": "L11", "alarms": "L12", "names": "D15"},
+    "office": {
+        "names": "D15",
+        "commands": "T2",
+        "terminal": "T1",
+        "motions": "M6",
+        "stewards": "M12",
+        "second process": "K6",
+        "secrets": "S6",
+        "steward's key": "S8",
+        "no liar": "S9",
+        "doctor": "T7",
+        "described": "T8",
+        "streams": "O18",
+        "readings": "O19",
+        "flushed elsewhere": "O12",
+        "damage": "K4",
+        "new machine": "M10",
+        "brief link": "C10",
+    },
+    "liars": {"liars": "M4", "forgers": "D19", "misled": "C12", "forkers": "M2", "relays": "O22"},
+}
 
 
 def of_kind(kind, promises):
     """A check of those probes, and its forgery."""
 
-    @check(promises)
+    @check(promises, only=always)
     def holds(history):
         for probe in history.each(probe for probe in history.of("probe") if probe.promise == kind):
             if probe.got not in probe.wanted:
@@ -54,5 +84,6 @@ def of_kind(kind, promises):
 
 def checks(history):
     """One for each kind that was tried, or that should have been."""
-    kinds = {probe.promise for probe in history.of("probe")} | set(PROMISES if history.is_whole else [])
-    return [of_kind(kind, (PROMISES | OF_FULL_SIZE)[kind]) for kind in sorted(kinds)]
+    due = PROMISES if history.is_whole else OF_SITES.get(history.site, {})
+    kinds = {probe.promise for probe in history.of("probe")} | set(due)
+    return [of_kind(kind, (PROMISES | OF_FULL_SIZE | due)[kind]) for kind in sorted(kinds)]

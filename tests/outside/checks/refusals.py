@@ -47,6 +47,11 @@ def rival_is_real(history, call, turbines, known):
 def could_be_overtaken(history, call, known):
     """A refusal that cites nothing may be for a change to its turbine that was pending, or came while people signed."""
     turbine = turbine_of(history, call.body)
+    renewals = [(history.by_id.get(id, {}).get("position", known + 1), one) for id, one in history.renewals.items()]
+    if any(
+        place > known and one.sent < call.at and turbine_of(history, one.body) == turbine for place, one in renewals
+    ):
+        return True
     return any(
         call.body["reason"] != reason
         and asked.sent < call.at
