@@ -218,3 +218,11 @@ def a_retraction_is_taken_anew_after_catching_up(story):
     story.lose_disk()
     story.status()
     story.decide(story.ask(**first | {"id": "twin"}))
+
+
+@near_miss(order.once)
+def a_retraction_is_ordered_twice_with_a_sound_disk(story):
+    retraction = {"kind": "isolation", "turbine": "forged", "isolated": False, "reason": "one key"}
+    story.turn_away("stopping", **retraction)
+    story.decide(retraction | {"id": "untold"})
+    story.decide(story.ask(**retraction))

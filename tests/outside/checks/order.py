@@ -11,6 +11,8 @@ DERIVED_FIELDS = {"lockout": (), "dispatch": ("turbine",), "relieve": ("turbine"
 # A node may show what it has heard a second before it has flushed it.
 FLUSHES_WITHIN_S = 2
 SHORT_ID_DIGITS = 12
+# A kill is noted just before it is done.
+KILL_TAKES_S = 0.1
 
 
 def is_as_asked(entry, body):
@@ -90,6 +92,20 @@ def is_twin(history, saved, call, repeated, ordered):
     return is_unknown and history.happened("forget", call.node, saved.sent, call.at)
 
 
+def without_unsaved(history, calls, ordered):
+    """D8: what could not be saved is not remembered. A retraction is sent all the same, and so may have one more
+    entry, whose id no client was given, for each try that was told so or that its node died in."""
+
+    def was_unsaved(call):
+        if call.status is None:
+            return history.happened("kill", call.node, call.sent - KILL_TAKES_S, call.at)
+        return call.status == 503 and call.answer["code"] in ("disk_failed", "sent_unsaved")
+
+    untold = [one for one in ordered if one.get("isolated") is False and one["id"] not in history.saved_ids]
+    unsaved = untold[: sum(map(was_unsaved, calls))] if untold else []
+    return [one for one in ordered if one not in unsaved]
+
+
 def wrong_repeats(history, across_disks):
     """Requests that were ordered twice, or whose repeat got another answer: across a lost disk, or with none."""
     requests, entries = defaultdict(list), defaultdict(list)
@@ -99,7 +115,7 @@ def wrong_repeats(history, across_disks):
         if not history.is_usurpation(entry):
             entries[entry["reason"]].append(entry)
     for key, calls in requests.items():
-        node, ordered, saved = calls[0].node, entries[key], None
+        node, ordered, saved = calls[0].node, without_unsaved(history, calls, entries[key]), None
         # D7: what a new disk took before it had caught up is refused by the order. A retraction can't be, and stands.
         has_forgotten = history.happened("forget", node, calls[0].sent, calls[-1].at)
         twins = (one for one in ordered[1:] if one["code"] == "repeated" or one.get("isolated") is False)
