@@ -9,6 +9,6 @@ Another node lacked those four for over 17 s, and showed the second removal's ba
 Those are never dropped, so it leaves none once it has used half its room, or 1,280 in one set. A node that is cut off for longer is catching up, and may show a removed element until it has.
 
 **Tests.** `a_removal_under_a_new_key_takes_what_the_old_key_had_removed_unseen` and `a_deletion_under_a_new_key_takes_what_the_old_key_had_deleted_unseen_and_only_until_the_vouch`.
-`mix` stayed listed as expected to fail after the fix, unnoticed since it is played only on request. It now holds with that seed. Its seed is drawn afresh, so it could never be relied on to fail.
+`mix` stayed listed as expected to fail after the fix, unnoticed since it is played only on request. It now holds with that seed. With 988525289 it failed in the same words, but by [outside-26](outside-26-a-reader-that-misses-the-join.md).
 
 **Cost.** About 15 bytes for each element removed in that time, and a key for each deletion, for as long as the new key is in use.

@@ -21,7 +21,8 @@
 
 C5 says that writes are taken in every state, and B21 that an old disk catches up before it answers. The last two rows are where B21 wins: d77cf73 gave a false 409 there.
 Clients now read the status after each such 503. A repeated retraction may have one [renewal](outside-20-a-key-swallowed-a-retraction.md), which must be ordered after every earlier `true`.
-One excuse is new. A retraction is sent before it is saved, so a try that was told `disk_failed` or `sent_unsaved`, or that its node died in, may have an entry beside the repeat's (D8). No client may have been given its id.
+Two excuses are new. The withdrawal of an id that a node may have yet to fetch can get 503 `history_missing`, since 404 could deny a final decision (D21).
+And a retraction is sent before it is saved, so a try that was told `disk_failed` or `sent_unsaved`, or that its node died in, may have an entry beside the repeat's (D8). No client may have been given its id.
 
 In a run of all the faults, a check or a kind of probe that examined nothing fails it. In a shorter run it must still object to its forgeries. Whether a record is of
 the full size is now said, and no longer guessed from a follower's note, so `gauges_are_right` can't fall idle there.

@@ -177,6 +177,13 @@ def history_is_missing_after_catching_up(story):
 
 
 @near_miss(currency.writes_are_taken)
+def history_is_missing_for_a_withdrawal_with_no_gap(story):
+    story.now += 60
+    story.turn_away("history_missing", kind="withdraw", decision="another's")
+    story.status()
+
+
+@near_miss(currency.writes_are_taken)
 def not_current_with_no_status_to_show_it(story):
     story.note("start")
     story.now += 60

@@ -157,14 +157,21 @@ def writes_are_taken(history):
         if not before or not before.answer["has_been_live"] or history.happened("start", node, before.sent, call.at):
             return history.was_still(call, lambda status: not status["has_been_live"])
         # It has been live, so it must have started itself again since that status.
-        if (
-            call.sent - before.at > STATUS_GAP_S
-            and (history.next_status(node, call.at) or before).answer["has_been_live"]
-        ):
+        after = history.next_status(node, call.at)
+        is_shown = after and not after.answer["has_been_live"]
+        if not is_shown and call.sent - before.at > STATUS_GAP_S:
             return False
         keys = (key for key in history.new_keys(node) if history.position_possible(call.at) >= key["position"])
         is_rekeyed = history.is_changing_key(node, before.sent) or history.is_changing_key(node, call.at)
-        return history.is_mending(node, call.at) or is_rekeyed and any(history.took_up(key) > before.at for key in keys)
+        is_mending = history.is_mending(node, call.at) or is_shown and history.is_full(node, call.at)
+        return is_mending or is_rekeyed and any(history.took_up(key) > before.at for key in keys)
+
+    def may_lie_in_a_gap(call):
+        """D21: a node that lacks entries may not answer a withdrawal with 404 for an id that it has yet to fetch."""
+        saved = history.saved_ids.get(call.body.get("decision"))
+        is_own = saved and saved.node == call.node and not history.happened("forget", call.node, saved.sent, call.at)
+        lacks_entries = history.was_still(call, lambda status: status["behind"]["history_entries"] > 0)
+        return call.body.get("kind") == "withdraw" and not is_own and lacks_entries
 
     # The answers to a draft or a word are judged as the proposal that they came to.
     writes = (call for call in history.calls if call.method == "POST")
@@ -176,7 +183,7 @@ def writes_are_taken(history):
                 "disk_failed": history.is_full(call.node, call.at),
                 "disk_low": history.is_full(call.node, call.at),
                 "history_missing": call.answer["code"] == "history_missing"
-                and (names_what_it_saved(call) or may_lack_its_key(call)),
+                and (names_what_it_saved(call) or may_lack_its_key(call) or may_lie_in_a_gap(call)),
                 "stopping": history.is_changing_key(call.node, call.at) or history.is_mending(call.node, call.at),
             }
             if not excused.get(call.answer["code"]):

@@ -217,9 +217,6 @@ class History:
         losses = [note for note in self.of("forget") if note.node == call.node and note.at < call.at]
         if not (lost := [note.at for note in losses if note.how not in LEAVINGS]):
             return False
-        # A disk that then failed may have lost what it had fetched.
-        failed = [at for at in self.times["fill", call.node] if lost[-1] < at < self.last_start(call.node, call.at)]
-        lost += [min(at for at in self.times["start", call.node] if at > failed[-1])] if failed else []
         since = (status for status in self.statuses[call.node] if lost[-1] < status.sent and status.at < call.sent)
         return all(lacks_entries(status.answer) for status in since) and self.was_still(call, lacks_entries)
 
