@@ -36,9 +36,12 @@ def call(path, body=None, headers=()):
 
 def decide(**decision):
     """Returns the decision's id once it is final. Pending grants nothing, so it keeps waiting."""
-    record = call("/v1/decisions", decision, {"Idempotency-Key": str(uuid.uuid4())})
+    key = {"Idempotency-Key": str(uuid.uuid4())}
+    record = call("/v1/decisions", decision, key)
     while record["status"] == "pending":
         record = call(f"/v1/decisions/{record['id']}?wait=30")
+    if record["code"] == "repeated":  # An earlier try was judged first, and its verdict stands.
+        record = call("/v1/decisions", decision, key)
     if record["status"] != "final":
         sys.exit(f"{record['code']}: {record['detail']}")
     print(f"{record['kind']} is final at position {record['position']}")

@@ -8,4 +8,4 @@
 
 **Tests.** The cases `null_while_the_node_catches_up` and `null_while_the_node_catches_up_and_the_bridge_restarts`.
 
-**Cost.** One more read for each null, one for each batch while any waits, and a file in the notes.
+**Cost.** Two reads for each null, one for each batch while any waits, and a file in the notes.

@@ -32,7 +32,8 @@ def publish(kind, payload, metrics=None, device=None):
 
 def command(_, message):
     if any(it.name == "Node Control/Rebirth" and it.value for it in message.payload.metrics):
-        life = metric("bdSeq", sp.DataType.INT64, 0, None)
+        # It must be that of the will. The library has already counted on, for the next connection's.
+        life = metric("bdSeq", sp.DataType.INT64, (node._bd_seq_metric.value - 1) % 256, None)
         publish("NBIRTH", sp.NBirth, [*node.metrics.values(), life])
         publish("DBIRTH", sp.DBirth, [metric("RotSpd", sp.DataType.FLOAT, speed, 2)], "T042")
 

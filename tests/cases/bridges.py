@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -1110,6 +1111,195 @@ def refused_override_stays_open(site):
 @case
 def control_refused_at_the_first_key(site):
     return half_signed_story(site, ["sam", "cat"])
+
+
+def add_turbines(site, *rows):
+    (site.dir / "more").mkdir(exist_ok=True)
+    (site.dir / "more/turbines.csv").write_text("name,latitude,longitude,platform,needs_isolation\n" + "".join(it + "\n" for it in rows))
+    site.must("register", "change", "--register", "more", *CONTROLLERS, node="p002")
+
+
+def strangers_story(site, count, named=()):
+    """The broker is the wind farm's, and has the retained `false` of other platforms' running turbines."""
+    site.found(4, register=True)
+    others = [f"W{n}" for n in range(100, 100 + count)]
+    for at in range(0, count, 20):
+        add_turbines(site, *(f"{it},54.3,6.5,p002,true" for it in others[at:at + 20]))
+    site.start_broker()
+    for it in others:
+        site.say(it, None, False)
+    site.crew_sent("T043", "C3")
+    site.start_bridge(*WORDS, *named)
+    time.sleep(3)
+    until("its state", lambda: site.state("T043")["safe_to_board"])
+    site.say("T043", None, False)
+    began = time.monotonic()
+    quick = lambda: site.get("/v1/lockouts/T043?stale=true")
+    is_heard = within(200, lambda: quick()["current"] and not quick()["safe_to_board"])
+    took = time.monotonic() - began
+    return took < 5, f"with {count} turbines of others on the broker, live p001 called T043 safe to board for {took:.1f} s after its plant said NOT isolated"
+
+
+@case
+def strangers_60(site):
+    return strangers_story(site, 60)
+
+
+@case
+def control_no_strangers(site):
+    return strangers_story(site, 0)
+
+
+@case
+def control_strangers_named(site):
+    return strangers_story(site, 60, ("--turbine", "T042,T043"))
+
+
+def name_story(site, name):
+    lockout = edges.isolated_over_mqtt(site)
+    add_turbines(site, f"{name},54.3,6.5,p001,true")
+    time.sleep(7)
+    assert site.running["bridge"].poll() is None
+    site.end("bridge", signal.SIGTERM)
+    for _ in range(3):  # As systemd would.
+        bridge = site.spawn("bridge", site.bridge_command, site.bridge_env())
+        if not within(3, lambda: bridge.poll() is not None):
+            break
+    site.say("T042", lockout, False)
+    is_heard = bool(within(20, lambda: not site.is_safe("T042", "p002")))
+    permit = site.call("GET", "/v1/lockouts/T042/permit", node="p002")[0]
+    return is_heard, f"T042's NOT isolated was {'' if is_heard else 'not '}ordered; permit {permit}. The bridge's exit code: {bridge.poll()}. {site.log('bridge').splitlines()[-1][-120:]}"
+
+
+@case
+def turbine_with_a_hash_in_its_name(site):
+    return name_story(site, "WTG#12")
+
+
+@case
+def control_turbine_with_a_hyphen(site):
+    return name_story(site, "WTG-12")
+
+
+def skipped_mark_story(site, backup_has, protocol="map"):
+    site.found(7)
+    site.start_broker()
+    if protocol == "map":
+        key, work, wanted = "p001/gas", MAP, "bad"
+        say, fail = lambda value: scada(site, "gas", timed(value)), lambda: scada(site, "gas", NULL)
+    else:
+        key, work, wanted = "p001/wind/gw/gas", ("--sparkplug", "wind", "--stale-after", "0"), "stale"
+        say = lambda value: birth(site, "NBIRTH/gw", 0, b"gas", value, True)
+        fail = lambda: site.publish("spBv1.0/wind/NDEATH/gw", field(3, 1))
+    site.start_bridge(*work)
+    until("all to catch up", lambda: all(site.get("/v1/status", it)["observed_caught_up"] for it in site.nodes))
+    if backup_has != "nothing":
+        say(5)
+        until("5", lambda: shown(site, key) == (5, "good"))
+        if backup_has == "a mark":
+            fail()
+        until("all", lambda: all(shown(site, key, it) == (5, wanted if backup_has == "a mark" else "good") for it in site.nodes))
+    back_up(site)
+    for number in range(3, 8):
+        cut(site, f"p00{number}")
+    say(0)
+    until("0", lambda: shown(site, key, "p002") == (0, "good"))
+    time.sleep(5)
+    site.end("bridge")
+    site.end("p001")
+    site.end("p002", signal.SIGTERM)
+    restore(site)
+    heal()
+    site.start("p001")
+    site.start_bridge(*work)
+    until("p001 to catch up", lambda: site.get("/v1/status")["observed_caught_up"], 120)
+    fail()
+    time.sleep(5)
+    site.start("p002")
+    site.await_live("p002")
+    now = lambda: {(*shown(site, key, it), reading(site, key, it).get("stale")) for it in site.nodes}
+    holds = within(50, lambda: {it[:2] for it in now()} == {(0, wanted)})
+    return bool(holds), f"the source's last word is that it is down. The nodes show (value, quality, stale) {now()}; dropped: {site.value('p001/mqtt/malformed')}"
+
+
+@case
+def null_is_skipped_for_a_backups_mark(site):
+    return skipped_mark_story(site, "a mark")
+
+
+@case
+def death_is_skipped_for_a_backups_mark(site):
+    return skipped_mark_story(site, "a mark", "sparkplug")
+
+
+@case
+def null_of_a_key_that_the_backup_lacks(site):
+    return skipped_mark_story(site, "nothing")
+
+
+@case
+def death_of_a_key_that_the_backup_lacks(site):
+    return skipped_mark_story(site, "nothing", "sparkplug")
+
+
+@case
+def control_null_with_a_good_backup(site):
+    return skipped_mark_story(site, "good")
+
+
+@case
+def control_death_with_a_good_backup(site):
+    return skipped_mark_story(site, "good", "sparkplug")
+
+
+def repeat_story(site, loses_disk):
+    site.found(4, register=True)
+    site.crew_sent("T043", "C3")
+    site.must("lock-on", "T043", *ADA, node="p001")
+    lock = site.get("/v1/lockouts/T043")["lockout"]["locks"][0]["id"]
+    back_up(site)
+    words = ("lock-off", lock, *ADA, "--idempotency-key", "job-17")
+    site.must(*words, node="p001")
+    time.sleep(2)
+    site.end("p001")
+    if loses_disk:
+        restore(site)
+    cut(site)
+    site.start("p001")
+    until("p001", lambda: site.get("/v1/status"))
+    threading.Timer(3, heal).start()
+    code, said = site.command(*words, node="p001")
+    time.sleep(4)
+    return code == 0, f"the lock is off, and the repeat exits {code}: {said[-400:]!r}"
+
+
+@case
+def repeat_of_a_lock_off_is_refused(site):
+    return repeat_story(site, True)
+
+
+@case
+def control_repeat_on_the_same_disk(site):
+    return repeat_story(site, False)
+
+
+@case
+def example_edge_dies_after_a_broker_restart(site):
+    site.found(1)
+    site.start_broker()
+    site.start_bridge("--sparkplug", "wind")
+    site.spawn("turbine", [sys.executable, PLANT + "/edge_node.py", *site.broker_at])
+    key = "p001/wind/gateway/T042/RotSpd"
+    until("a reading", lambda: shown(site, key)[1] == "good")
+    site.end("bridge")
+    site.end("broker", signal.SIGTERM)
+    site.start_broker()
+    time.sleep(5)
+    site.start_bridge("--sparkplug", "wind")
+    time.sleep(4)
+    until("the rebirth", lambda: shown(site, key)[1] == "good")
+    site.end("turbine")
+    return bool(within(10, lambda: shown(site, key)[1] == "stale")), f"the edge node is dead, and the node shows {shown(site, key)}"
 
 
 if __name__ == "__main__":

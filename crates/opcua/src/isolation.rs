@@ -7,6 +7,7 @@
 //! only if it was read to be false after that, and has turned true since.
 
 use std::convert::Infallible;
+use std::time::Instant;
 
 use anyhow::Result;
 use opcua::client::Session;
@@ -68,7 +69,7 @@ impl<'a> Follower<'a> {
             self.answered = None;
         }
         self.word.lose_plant();
-        self.word.give(self.node, self.watch.view().as_deref());
+        self.word.give(self.node, self.watch.view().as_deref(), Instant::now() + LOOK_EVERY);
     }
 
     pub async fn follow(&mut self, session: &Session) -> Result<Infallible> {
@@ -106,7 +107,7 @@ impl<'a> Follower<'a> {
                 Some(word) => _ = self.word.hear(word),
                 None => self.word.forget(),
             }
-            self.word.give(self.node, view.as_deref());
+            self.word.give(self.node, view.as_deref(), Instant::now() + LOOK_EVERY);
             tokio::time::sleep(LOOK_EVERY).await;
         }
     }

@@ -18,7 +18,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tidewatch_fleet::Hash;
 
-use super::{Backoff, LOOK_EVERY, View, Watch};
+use super::{Backoff, View, Watch};
 use crate::api::{HEARD_BY, Lockout, OrderPage, Outcome, Record};
 use crate::cli::print::segment;
 use crate::client::{Client, ClientError};
@@ -60,6 +60,9 @@ pub struct IsolationWord {
     answers: BTreeMap<bool, Receiver<Answer>>,
     /// How often a stranger's retraction has been refused, and when last.
     refused: Option<(u32, Instant)>,
+    asked_at: Option<Instant>,
+    /// Until then it waits for the node's answers. After that the plant must be heard again.
+    patient_until: Instant,
     is_silent: bool,
     /// By its change the node knows of a gap, however short.
     connection: u32,
@@ -85,6 +88,8 @@ impl IsolationWord {
             is_said: false,
             answers: BTreeMap::new(),
             refused: None,
+            asked_at: None,
+            patient_until: Instant::now(),
             is_silent: false,
             connection: rand::random(),
             is_in_doubt: false,
@@ -158,19 +163,28 @@ impl IsolationWord {
 
     /// Proposes what is due, and with no view only a retraction. Call it again and again. It never
     /// fails, so that the plant is listened to while the node is away.
-    pub fn give(&mut self, node: &Client, view: Option<&View>) {
+    pub fn give(&mut self, node: &Client, view: Option<&View>, patient_until: Instant) {
+        self.patient_until = patient_until;
         self.watch.listens(&self.turbine, (!self.is_silent).then_some(self.connection));
         if let Err(error) = self.try_to_give(node, view) {
             self.backoff.tell(error.context(self.turbine.clone()));
         }
     }
 
-    /// For a turbine that is not known to be this platform's. Fails if the node knows it not to be.
-    pub fn give_as_a_stranger(&mut self, node: &Client) -> Result<()> {
-        if self.refused.is_some_and(|(_, at)| at.elapsed() < REFUSED_WAIT) {
-            return Ok(());
-        }
-        let Err(error) = self.retract_if_owed(node) else { return Ok(()) };
+    /// Whether the node has yet to answer it, and when that was last asked.
+    pub fn asking(&self) -> (bool, Option<Instant>) {
+        (!self.answers.is_empty(), self.asked_at)
+    }
+
+    /// For a turbine that is not known to be this platform's. Fails if the node knows it not to be. It
+    /// never waits, since a refusal takes seconds.
+    pub fn give_as_a_stranger(&mut self, node: &Client, may_ask: bool) -> Result<()> {
+        let outcome =
+            match may_ask && self.refused.is_none_or(|(_, at)| at.elapsed() >= REFUSED_WAIT) {
+                true => self.retract_if_owed(node),
+                false => self.take_answer(false, Duration::ZERO),
+            };
+        let Err(error) = outcome else { return Ok(()) };
         match error.downcast_ref() {
             Some(ClientError::Problem(problem)) if NOT_OURS.contains(&problem.status) => {
                 let refusals = self.refused.map_or(1, |(earlier, _)| earlier + 1);
@@ -242,7 +256,12 @@ impl IsolationWord {
         let path = format!("/v1/turbines/{}/isolation", segment(&self.turbine));
         let (node, isolated) = (node.clone(), word["isolated"] == true);
         self.answers.insert(isolated, ask(move || node.post(&path, &word)));
-        self.take_answer(isolated, LOOK_EVERY)
+        self.asked_at = Some(Instant::now());
+        self.take_answer(isolated, self.patience())
+    }
+
+    fn patience(&self) -> Duration {
+        self.patient_until.saturating_duration_since(Instant::now())
     }
 
     fn take_answer(&mut self, isolated: bool, patience: Duration) -> Result<()> {
@@ -271,7 +290,7 @@ impl IsolationWord {
         if self.looks.is_none() && self.awaited.is_empty() {
             return Ok(());
         }
-        let patience = if self.looks.is_none() { LOOK_EVERY } else { Duration::ZERO };
+        let patience = if self.looks.is_none() { self.patience() } else { Duration::ZERO };
         let looks = self.looks.get_or_insert_with(|| {
             let (node, ids) = (node.clone(), Vec::from_iter(self.awaited.iter().map(|it| it.id)));
             let look = move |id| (id, node.get(&format!("/v1/decisions/{id}?stale=true")));

@@ -27,6 +27,8 @@ use crate::client::{Client, ClientError};
 use crate::folder::tokens::Role;
 
 const RETRY: Duration = Duration::from_secs(1);
+/// For a value that is to be marked, and that its node may yet be brought.
+const RESCAN_EVERY: Duration = Duration::from_secs(15);
 const REMIND_EVERY: Duration = Duration::from_secs(60);
 
 /// Waits for the node. One that is down will be back, but one that refuses the token won't change

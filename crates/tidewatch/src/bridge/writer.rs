@@ -14,7 +14,7 @@ use super::aside::Aside;
 use super::down::Down;
 use super::gone::Gone;
 use super::{Backoff, LOOK_EVERY, Overflow, RETRY};
-use crate::api::{Kind, Problem, Quality, Reading, Readings, Scalar, Status, Update};
+use crate::api::{Problem, Quality, Reading, Readings, Scalar, Status, Update};
 use crate::client::{Client, ClientError};
 
 /// The statuses that blame the update itself. Any other, such as a revoked token's or a full
@@ -251,12 +251,9 @@ impl Writer {
     fn mark(&self, batch: &mut Batch) -> i64 {
         let dropped = self.save(&std::mem::take(batch).updates);
         let marks = self.gone().settle(|prefix| {
-            let saved = self
-                .read_latest("prefix", prefix)?
-                .into_iter()
-                .filter(|it| it.kind == Kind::Register && it.quality != Some(Quality::Stale))
-                .map(|it| marked(it.key, Quality::Stale));
-            Some(saved.filter(|it| !self.is_aside(it)).collect())
+            let mut saved = self.read_latest("prefix", prefix)?;
+            saved.retain(|it| !self.aside().is_some_and(|aside| aside.has(&it.key)));
+            Some(saved)
         });
         dropped + marks.into_iter().map(|it| self.add(batch, it)).sum::<i64>()
     }
@@ -264,11 +261,20 @@ impl Writer {
     /// As [`Writer::mark`], for nulls.
     fn mark_bad(&self, batch: &mut Batch) -> i64 {
         let mut down = self.down();
-        if down.is_empty() || !persist(|| self.node.get::<Status>("/v1/status")).observed_caught_up
+        if !down.has_due() || !persist(|| self.node.get::<Status>("/v1/status")).observed_caught_up
         {
             return 0;
         }
-        down.take().into_iter().map(|key| self.add(batch, marked(key, Quality::Bad))).sum()
+        let mut dropped = self.save(&std::mem::take(batch).updates);
+        for key in down.take_due() {
+            let last = persist(|| self.pages(&[("key", &key), ("stale", "true")]));
+            dropped += match last.is_empty() {
+                false => self.add(batch, marked(key, Quality::Bad)),
+                true if down.await_value(&key) => 0,
+                true => log_drop(&key, "too many nulls are of keys that have no value"),
+            };
+        }
+        dropped
     }
 
     /// Logs what was dropped, for a caller that must not wait for the node's disk. It is left to
@@ -442,6 +448,6 @@ fn log_drop(source: &str, why: &str) -> i64 {
     1
 }
 
-fn marked(key: String, quality: Quality) -> Update {
+pub(super) fn marked(key: String, quality: Quality) -> Update {
     Update { key, mark: Some(quality), ..Update::default() }
 }

@@ -217,24 +217,35 @@ impl Terms {
             Failure::Unknown(trouble) => Err(anyhow!(trouble).context(advice.clone())),
         };
 
-        if signers.is_empty() {
-            return send(|| client.propose(&body, &key))
-                .map_or_else(settle, |record| waiter.follow(&client, record));
-        }
-        let draft = match send(|| client.draft(&body, &key)) {
-            Ok(draft) => draft,
-            Err(failure) => return settle(failure),
+        let attempt = || {
+            if signers.is_empty() {
+                return send(|| client.propose(&body, &key))
+                    .map_or_else(settle, |record| waiter.follow(&client, record));
+            }
+            let draft = match send(|| client.draft(&body, &key)) {
+                Ok(draft) => draft,
+                Err(failure) => return settle(failure),
+            };
+            // It needs nobody's signature, or it repeats one that had them all.
+            if let Some(decision) = draft.decision {
+                return waiter.follow_id(&client, decision, &signers);
+            }
+            ensure!(
+                signing::is_faithful(&draft.request, &body, named.as_ref()),
+                "the node drafted something else than was asked for. Nothing was signed. REPORT THIS, and use another node"
+            );
+            waiter.show(&client, &draft).context(nothing.clone())?;
+            waiter.sign(&client, draft, &signers, &key)
         };
-        // It needs nobody's signature, or it repeats one that had them all.
-        if let Some(decision) = draft.decision {
-            return waiter.follow_id(&client, decision, &signers);
-        }
-        ensure!(
-            signing::is_faithful(&draft.request, &body, named.as_ref()),
-            "the node drafted something else than was asked for. Nothing was signed. REPORT THIS, and use another node"
-        );
-        waiter.show(&client, &draft).context(nothing)?;
-        waiter.sign(&client, draft, &signers, &key)
+        attempt().or_else(|failure| {
+            // By now the node has learnt its keys again, and tells whether the first was this request.
+            let first = || match signers.is_empty() {
+                true => send(|| client.propose(&body, &key)).ok().map(|record| record.id),
+                false => send(|| client.draft(&body, &key)).ok()?.decision,
+            };
+            let first = failure.is::<Repeated>().then(first).flatten().ok_or(failure)?;
+            waiter.follow_id(&client, first, &signers)
+        })
     }
 }
 
@@ -242,6 +253,11 @@ fn made_under(client: &Client, key: &str) -> Option<Record> {
     let query = serde_urlencoded::to_string([("key", key), ("stale", "true")]).ok()?;
     client.get(&format!("/v1/decisions?{query}")).ok()
 }
+
+/// The refusal of a second try says nothing of the first.
+#[derive(Debug, thiserror::Error)]
+#[error("what became of the request is unknown: {0}")]
+struct Repeated(String);
 
 enum Failure {
     /// It breaks a rule.
@@ -403,6 +419,9 @@ impl Waiter {
             }
         }
         spinner.finish_and_clear();
+        if record.code.as_deref() == Some("repeated") {
+            bail!(Repeated(record.detail.unwrap_or_default()));
+        }
         match self.common.json {
             true => print::json(&record),
             false => report(&record),

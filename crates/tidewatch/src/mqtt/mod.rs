@@ -177,7 +177,6 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         true => (find_turbines(node, name, args)?, Watch::start(node, &format!("mqtt.{bridge}"))),
         false => Default::default(),
     };
-    turbines.iter().try_for_each(|turbine| topic(turbine).map(drop))?;
     let ours = &Ours::new(turbines, &args.turbine);
     let writer = || Writer::new(node, format!("{name}/mqtt/malformed"), args.stale_after);
     let (writer, counter) = (&writer(), &writer());
@@ -211,6 +210,9 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         }
         let publish_state = move |turbine: String| {
             let Some(prefix) = &args.state else { return };
+            if let Err(error) = topic(&turbine) {
+                return tracing::warn!(%error, "that turbine's state is not published");
+            }
             let run = move || turbines::publish_state(watch, broker, prefix, &turbine);
             threads.spawn(move || for_ever("publishing a turbine's state", run));
         };
@@ -219,7 +221,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             let run = move || loop {
                 thread::sleep(REGISTER_EVERY);
                 let known = bridge::turbines(node, name, named)?.into_iter();
-                known.filter(|it| topic(it).is_ok() && ours.add(it)).for_each(publish_state);
+                known.filter(|it| ours.add(it)).for_each(publish_state);
             };
             threads.spawn(move || for_ever("following the register", run));
         }

@@ -25,6 +25,8 @@ const BACKLOG_MAX: Duration = Duration::from_secs(10);
 const RETAINED_WITHIN: Duration = LOOK_EVERY.saturating_mul(2);
 /// Fewer than the 20 that Mosquitto sends ahead in MQTT 3.1.1.
 const UNACKNOWLEDGED_MAX: usize = 16;
+/// Each holds one of the token's connections, which its own turbines need too.
+const STRANGERS_ASKING_MAX: usize = 16;
 /// More than a fleet has turbines.
 const WORDS_MAX: usize = 2000;
 
@@ -133,13 +135,18 @@ impl<'a> Isolations<'a> {
     /// Proposes what is due, by the view that `view` gives for each turbine.
     fn give<'v>(&mut self, writer: &Writer, view: impl Fn(&String) -> Option<&'v View>) {
         self.ours.names().iter().for_each(|turbine| _ = self.word_on(turbine));
-        let mut dropped = Vec::new();
-        for (turbine, word) in &mut self.words {
-            if self.ours.has(turbine) {
-                word.give(&writer.node, view(turbine));
-            } else if let Err(why) = word.give_as_a_stranger(&writer.node) {
+        let (own, mut strangers): (Vec<_>, Vec<_>) =
+            self.words.iter_mut().partition(|(turbine, _)| self.ours.has(turbine));
+        let until = Instant::now() + LOOK_EVERY;
+        own.into_iter().for_each(|(turbine, word)| word.give(&writer.node, view(turbine), until));
+        // Those under way come first, and then whichever has waited longest.
+        strangers.sort_by_key(|(_, word)| (!word.asking().0, word.asking().1));
+        let (mut dropped, mut asking) = (Vec::new(), 0);
+        for (turbine, word) in strangers {
+            if let Err(why) = word.give_as_a_stranger(&writer.node, asking < STRANGERS_ASKING_MAX) {
                 dropped.push((turbine.as_str(), format!("{why:#}")));
             }
+            asking += usize::from(word.asking().0);
         }
         writer.note_dropped(&dropped);
     }

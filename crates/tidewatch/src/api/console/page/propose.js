@@ -219,7 +219,8 @@ async function follow(self, id) {
   }
   self.offer();
   const agreed = `at position ${record.position}, ${clock(record.agreed_time, now())}`;
-  if (record.status === "refused") self.tell("refused", "Refused", briefly(record.detail));
+  if (record.code === "repeated") self.tell("warning", "Unknown", `An earlier try was judged first, and may have been granted. ${FIND_OUT}`);
+  else if (record.status === "refused") self.tell("refused", "Refused", briefly(record.detail));
   else if (isOverdue(record)) self.tell("warning", "Final, but late", `Agreed ${agreed}. Check that it is still wanted.`);
   else if (record.status === "final") self.tell("final", "Final", `Agreed by the fleet ${agreed}.`);
 }
