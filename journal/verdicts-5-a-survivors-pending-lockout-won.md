@@ -5,10 +5,11 @@ The first survivor started first, and its lockout was granted. The crew and the 
 
 **Cause.** The fix of operator-9 drops such a lockout only if its own node knows of the rival.
 
-**Fix and cost.** See verdicts-3: a lockout that was only pending waits for the other survivors.
+**Fix and cost.** See verdicts-3: a lockout that was only pending waits for the other survivors. And see late-1: any survivor that saw a lockout in force now brings it, so its author may start as late as it likes.
 
-**Test.** The case `nor_does_that_of_a_survivor_that_never_heard_of_it`.
+**Tests.** The cases `nor_does_that_of_a_survivor_that_never_heard_of_it` and `nor_if_the_survivor_that_knows_better_starts_minutes_later`.
 
-**Open.** It still wins if whoever brings the left-out lockout starts over two minutes after the new fleet is live, and so does a lockout that is asked for anew. To wait without end would let one dark vessel
-hold up lockouts for days. A lockout that its node last saw in force does not wait at all, though it may have been released and replaced unheard. `adopt` lists the left-out lockout at each survivor that knows of it.
-To close this, a refounding would have to carry what is final and not certified. That has not been tried. `nor_if_the_survivor_that_knows_better_starts_minutes_later` is marked as expected to fail.
+**Open.** A rival still wins if every survivor that saw the lockout in force starts after it has gone, which is two minutes into the new fleet for one that was pending, and 10 s for a new one.
+The others can't tell that from a fleet in which there was no such lockout: their disks are the same. So the only cure is to grant no lockout on any turbine while any survivor is dark, which can be days, and leaves
+crews with no protection at all. A lockout of which only the lost members knew is gone in just the same way, and the stewards are shown that risk. `adopt` lists the lockout at each survivor that knows of it.
+`nor_if_no_other_survivor_has_heard_of_it` is marked as expected to fail.

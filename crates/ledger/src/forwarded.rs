@@ -10,7 +10,8 @@
 //!
 //! Nobody takes a former member's proposals from a neighbour, so their holder forwards those too.
 //! They are under its present key, and are judged just as if an event had carried them. Those of a
-//! member that a refounding gave up were signed for the fleet before, and that will do.
+//! member that a refounding gave up were signed for the fleet before, and that will do. So it will for a
+//! survivor's lockout or lock, which the refounding left out: its author may be long in coming.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,7 +43,8 @@ impl Forward {
         }
     }
 
-    /// What it encloses, if that is signed by a key of its author which can propose no more.
+    /// What it encloses, if that is signed by a key of its author which can propose no more, or is
+    /// a lockout or a lock that was signed for a former fleet.
     pub fn open(
         &self,
         crypto: &Crypto,
@@ -59,10 +61,12 @@ impl Forward {
         };
         let is_forged = is_later(&proposal)
             || matches!(proposal.decision(), Decision::Withdraw(it) if it.open().is_some_and(|it| is_later(&it)));
-        let former = former_fleets.iter().map(|&fleet| Crypto::new(fleet));
-        let mut fleets = [crypto.clone()].into_iter().chain(former);
-        (is_retired && !is_forged && fleets.any(|it| proposal.is_by(&it, self.key)))
-            .then_some(proposal)
+        let is_hold = author.key == self.key
+            && matches!(proposal.decision(), Decision::Lockout { .. } | Decision::LockOn { .. });
+        let former = former_fleets.iter().filter(|_| is_retired || is_hold);
+        let present = is_retired.then(|| crypto.clone());
+        let mut fleets = present.into_iter().chain(former.map(|&fleet| Crypto::new(fleet)));
+        (!is_forged && fleets.any(|it| proposal.is_by(&it, self.key))).then_some(proposal)
     }
 }
 

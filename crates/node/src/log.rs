@@ -53,6 +53,8 @@ pub enum Record {
     Held(Arc<Proposal>),
     /// Those that came from a former fleet and must wait, each with the grant that is to go first.
     Deferred(BTreeMap<Hash, Option<Hash>>),
+    /// From the record above until this one, new lockouts wait too.
+    Opened,
 }
 
 #[derive(Debug, Clone, Default)]

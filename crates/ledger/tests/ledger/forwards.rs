@@ -133,7 +133,7 @@ fn what_a_lost_member_saved_is_judged_once_after_a_refounding_and_granted_if_it_
     let held = old.decide(AUTHOR, lockout("T0")).unwrap();
     let [locks, frees, late] = [lockout("T1"), Decision::Release { lockout: held }, lockout("T2")]
         .map(|decision| old.sign(AUTHOR, decision));
-    let survivors = old.sign(0, lockout("T3"));
+    let survivors = old.sign(0, retraction("T3"));
     let refounding = draft(&old, &["p002", "p004"]);
     let mut new = old.followed_by(refounding);
     assert_eq!(forward(&mut new, HOLDER, &survivors), []);
@@ -190,4 +190,19 @@ fn what_a_removed_member_left_is_refused_once_and_uses_up_no_forwards() {
     }
     assert_eq!(forward(&mut fleet, HOLDER + 1, &pending[0]), []);
     assert_eq!(fleet.order(&[&pending[1]]), []);
+}
+
+#[test]
+fn of_a_survivor_only_a_lockout_or_a_lock_of_the_former_fleet_can_be_forwarded_and_each_once() {
+    let mut old = Fleet::of(4);
+    let held = old.decide(AUTHOR, lockout("T0")).unwrap();
+    let [locks, frees] =
+        [lockout("T1"), Decision::Release { lockout: held }].map(|it| old.sign(AUTHOR, it));
+    let mut new = Fleet::found(draft(&old, &["p003", "p004"]).draft(&old.genesis).unwrap());
+
+    assert_eq!(forward(&mut new, 0, &frees), []);
+    assert_eq!(forward(&mut new, 0, &locks), [Ok(locks.id())]);
+    assert_eq!(forward(&mut new, 0, &locks), []);
+    let signed_again = locks.signed_with(&new.crypto, &trial::member_key(AUTHOR.into()));
+    assert_eq!(new.order(&[&signed_again]), []);
 }

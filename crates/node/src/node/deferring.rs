@@ -3,7 +3,7 @@
 //! Each brings its own part of what was left out, and they start at different times. So the lockouts
 //! that were in force go first, and the rest is *deferred*. A lock or a dispatch would be refused if
 //! it came before its lockout. Any other lockout could take the place of one that has people on it,
-//! of which only another survivor may know.
+//! of which only another survivor may know. That goes for one that is asked for as the fleet opens.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,7 +13,10 @@ use tidewatch_fleet::{Hash, Now};
 use tidewatch_ledger::{Decision, Ledger, Lockout, Proposal};
 
 use super::Node;
+use crate::{Effect, Record};
 
+/// A lockout's author may know that it has been replaced since, so others bring it this much later.
+const AUTHORS_LEAD: Duration = Duration::from_secs(3);
 /// For a survivor that is in reach to offer what it brings, and to take its turn at forwarding.
 const TO_BRING: Duration = Duration::from_secs(10);
 /// A lockout with no known rival waits no longer than this for survivors that stay away.
@@ -23,9 +26,21 @@ const TO_START: Duration = Duration::from_secs(120);
 pub(super) struct Deferring {
     /// Proposals that are neither sent nor forwarded yet, each with the grant that is to go first.
     pub deferred: BTreeMap<Hash, Option<Hash>>,
-    first_current: Option<Duration>,
+    /// From the adoption of a refounding until the survivors in reach have had time to bring theirs.
+    pub is_opening: bool,
+    first_live: Option<Duration>,
     /// Since when this node has been current, with every member in reach.
     complete_since: Option<Duration>,
+}
+
+impl Deferring {
+    fn has_been_live_for(&self, span: Duration, now: Now) -> bool {
+        self.first_live.is_some_and(|since| now.uptime >= since + span)
+    }
+
+    pub fn authors_have_led(&self, now: Now) -> bool {
+        self.has_been_live_for(AUTHORS_LEAD, now)
+    }
 }
 
 /// Which to defer, of those that a survivor proposes again or holds. `last` is the latest ledger
@@ -63,7 +78,17 @@ fn grants(ledger: &Ledger) -> BTreeSet<Hash> {
 }
 
 impl Node {
-    pub(super) fn is_deferred(&self, proposal: &Proposal) -> bool {
+    /// Whether it is a lockout that was asked of this fleet, and not of a former one.
+    fn is_new_lockout(&self, proposal: &Proposal) -> bool {
+        matches!(proposal.decision(), Decision::Lockout { .. })
+            && proposal.request().after == Some(self.ledger().fleet())
+    }
+
+    /// Whether one of this node's own must wait. If so, it is sent when its time comes.
+    pub(super) fn defers(&mut self, proposal: &Proposal) -> bool {
+        if self.deferring.is_opening && self.is_new_lockout(proposal) {
+            self.deferring.deferred.insert(proposal.id(), None);
+        }
         self.deferring.deferred.contains_key(&proposal.id())
     }
 
@@ -73,18 +98,24 @@ impl Node {
     }
 
     /// One goes once its grant is live, or else once the survivors have brought all that they have.
-    pub(super) fn release_deferred(&mut self, now: Now) {
+    pub(super) fn release_deferred(&mut self, now: Now, out: &mut Vec<Effect>) {
+        if self.has_been_live() {
+            self.deferring.first_live.get_or_insert(now.uptime);
+        }
+        if self.deferring.is_opening && self.deferring.has_been_live_for(TO_BRING, now) {
+            self.deferring.is_opening = false;
+            self.log.append(&Record::Opened, out);
+        }
         if self.deferring.deferred.is_empty() {
             return;
         }
         let (is_current, in_reach) = (self.freshness.is_current(now.uptime), self.mesh.reachable());
         let is_complete =
             is_current && self.ledger().roster().all_active().all(|(id, _)| in_reach.contains(id));
-        let Deferring { first_current, complete_since, .. } = &mut self.deferring;
-        *first_current = first_current.or(is_current.then_some(now.uptime));
+        let complete_since = &mut self.deferring.complete_since;
         *complete_since = complete_since.or(Some(now.uptime)).filter(|_| is_complete);
         let has_all = complete_since.is_some_and(|since| now.uptime >= since + TO_BRING);
-        let is_overdue = first_current.is_some_and(|since| now.uptime >= since + TO_START);
+        let is_overdue = self.deferring.has_been_live_for(TO_START, now);
 
         let live = grants(self.ledger());
         let pending: BTreeMap<_, _> = self.pending().map(|it| (it.id(), it.decision())).collect();
@@ -96,6 +127,9 @@ impl Node {
         let contested: BTreeSet<_> =
             pending.keys().filter(|id| !deferred.contains_key(id)).filter_map(turbine).collect();
         let may_go = |id: &Hash, first: Option<Hash>| {
+            if self.proposals.saved_as(id).is_some_and(|it| self.is_new_lockout(it)) {
+                return !self.deferring.is_opening;
+            }
             let is_next = has_all && turbine(id).is_none_or(|it| !contested.contains(it));
             first.map_or(is_next || is_overdue, |first| {
                 live.contains(&first) || is_next && !pending.contains_key(&first)

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Crypto, Hash, Now, PublicKey, Standing};
+use tidewatch_fleet::{Crypto, Hash, Now, PublicKey, Roster, Standing};
 use tidewatch_ledger::{Decision, Forward, Ledger, Proposal};
 
 use super::Node;
@@ -35,13 +35,20 @@ struct Stranded {
     turn: Option<Duration>,
 }
 
+impl Stranded {
+    /// Whether a member still has the key that signed it, as a survivor of a refounding does.
+    fn has_its_author(&self, roster: &Roster) -> bool {
+        roster.active(self.proposal.author()).is_some_and(|author| author.key == self.forward.key)
+    }
+}
+
 impl Forwarding {
     pub fn proposals(&self) -> impl Iterator<Item = &Arc<Proposal>> {
         self.stranded.values().map(|it| &it.proposal)
     }
 }
 
-/// What to forward of a proposal that is held, if its key can propose no more.
+/// What to forward of a proposal that is held, if its key can propose no more, or a refounding left it out.
 pub(super) fn forward_of(
     held: &Proposal,
     crypto: &Crypto,
@@ -122,9 +129,11 @@ impl Node {
         // A lock would be refused if it came before its lockout.
         let waiting: BTreeSet<_> =
             self.forwarding.stranded.keys().chain(&others).copied().collect();
+        let authors_have_led = self.deferring.authors_have_led(now);
         let stranded = self.forwarding.stranded.iter_mut().filter(|(id, it)| {
             ledger.may_forward(self.me, it.forward.key)
                 && !self.deferring.deferred.contains_key(id)
+                && (authors_have_led || !it.has_its_author(ledger.roster()))
                 && it.proposal.decision().cites().is_none_or(|grant| !waiting.contains(&grant))
         });
         let mut due: Vec<_> =

@@ -429,12 +429,12 @@ impl Node {
         released.into_iter().for_each(|proposal| self.send_own(now, proposal));
     }
 
-    /// Unless it is a retraction that has gone ahead of its flush.
+    /// Unless it is a retraction that has gone ahead of its flush, or it is deferred.
     pub(super) fn send_own(&mut self, now: Now, proposal: Arc<Proposal>) {
         let has_gone = matches!(proposal.decision(), Decision::Retraction(_))
             && (self.pool.proposal(proposal.origin()).is_some_and(|it| *it == proposal)
                 || self.ledger().is_spent(&proposal));
-        if !has_gone {
+        if !has_gone && !self.defers(&proposal) {
             self.take_note(now, Some(self.me), Verified::Proposal(proposal));
         }
     }

@@ -8,6 +8,7 @@ use tidewatch_fleet::{Now, StartId};
 use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 
+use super::deferring::Deferring;
 use super::lag::Progress;
 use super::proposing::Proposals;
 use super::{Config, Node};
@@ -145,7 +146,10 @@ impl Node {
                     }
                 }
                 Record::Held(proposal) => held.push(proposal),
-                Record::Deferred(deferred) => self.deferring.deferred = deferred,
+                Record::Deferred(deferred) => {
+                    (self.deferring.deferred, self.deferring.is_opening) = (deferred, true)
+                }
+                Record::Opened => self.deferring.is_opening = false,
                 Record::Proposed { proposal, idempotency_key } => {
                     if let Some(key) = idempotency_key {
                         done.extend(Task::remember(key, &proposal).map(Effect::Archive));
@@ -179,8 +183,9 @@ impl Node {
             let signed = it.signed_claim();
             roster.get(it.author()).is_some_and(|by| !crypto.verify(&signed.statement(by.key)))
         });
-        let is_due = |it: &&Arc<Proposal>| !self.ledger().is_spent(it) && !self.is_deferred(it);
-        for proposal in &Vec::from_iter(self.proposals.saved().filter(is_due).cloned()) {
+        let mut own = Vec::from_iter(self.proposals.saved().cloned());
+        own.retain(|it| !self.ledger().is_spent(it) && !self.defers(it));
+        for proposal in &own {
             self.pool.insert_backlog(now.uptime, proposal.clone());
             self.pool.heed_withdrawal(proposal, &self.agreement.ledger);
         }
@@ -206,8 +211,11 @@ impl Node {
         records.extend(self.proposals.records());
         let pending = self.forwarding.proposals().chain(self.pool.proposals().map(|(it, _)| it));
         records.extend(pending.filter(|it| self.must_hold(it)).cloned().map(Record::Held));
-        let deferred = &self.deferring.deferred;
-        records.extend((!deferred.is_empty()).then(|| Record::Deferred(deferred.clone())));
+        let Deferring { deferred, is_opening, .. } = &self.deferring;
+        if *is_opening || !deferred.is_empty() {
+            records.push(Record::Deferred(deferred.clone()));
+            records.extend((!is_opening).then_some(Record::Opened));
+        }
         records.extend(
             agreement
                 .certified()

@@ -173,7 +173,7 @@ impl Node {
 
     /// Fills an empty `store` with the order up to `base`, and gives the new fleet's first log.
     /// The log proposes again what is safe of this node's, pending at `base` or granted after it.
-    /// It holds the same of those who can't sign again, to be forwarded.
+    /// It holds the same of others, to be forwarded.
     pub fn migrate(
         &self,
         archive: &mut Archive,
@@ -240,6 +240,7 @@ impl Node {
     }
 
     /// What is pending here, or protects someone and is left out, under a key that the new fleet lacks.
+    /// Of other survivors', only lockouts and locks.
     fn stranded_by(
         &self,
         genesis: &Genesis,
