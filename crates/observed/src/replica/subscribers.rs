@@ -5,8 +5,13 @@
 //! there to what we hold now (Almeida, Shoker and Baquero, "Delta state replicated data types").
 //! So live traffic, a burst, a thin link and a return after days are one case: the longer a
 //! subscriber waits, the more it skips, and waiting costs nobody else anything.
+//!
+//! Our own updates can't wait so, since they are on one disk until they leave. When decisions leave
+//! telemetry no room, two subscribers get a *lifeline*: a trickle of those on the decisions' lane.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet};
@@ -17,12 +22,21 @@ use super::diff::{Terms, diff};
 use super::message::Message;
 use super::outbox::{Outbox, PACKET_BYTES};
 use super::store::Store;
+use crate::port::{self, Routes};
 use crate::state::delta::Delta;
 use crate::state::holding::MARKS_MAX;
 use crate::state::patch::Footing;
 
 /// Anything larger would hold up the other authors on its lane. It is fetched, behind them.
 const DELTAS_BYTES_MAX: usize = 16 << 10;
+
+const LIFELINES: usize = 2;
+/// They begin once our own are this overdue at most subscribers, and push no more often.
+const OVERDUE: Duration = Duration::from_secs(3);
+/// They outlast the need, since a push that overtakes one on the other lane can't be taken.
+const LIFELINE_LASTS: Duration = Duration::from_secs(30);
+/// Each takes at most one part in so many of the uplink.
+const LIFELINE_ONE_IN: f64 = 32.0;
 
 #[derive(Debug)]
 struct Cursor {
@@ -42,6 +56,12 @@ struct Subscriber {
     pending_bytes: usize,
     /// When our own updates may next go.
     release_at: Duration,
+    /// For how long those have been due, while it could be sent something.
+    overdue_by: Duration,
+    lifeline_until: Duration,
+    /// Its footings for us at two earlier times, and when the later was noted. The last pushes may
+    /// still be queued when a lifeline begins, so that goes on from the earlier.
+    landmarks: ([Vec<Footing>; 2], Duration),
 }
 
 #[derive(Debug)]
@@ -68,6 +88,9 @@ impl Subscribers {
         subscriber.pending.retain(|&author, _| !cancel.contains(author));
         for ((author, mut footings), rank) in cursors.zip(0..) {
             footings.truncate(MARKS_MAX);
+            if author == self.me {
+                subscriber.landmarks.0 = [footings.clone(), footings.clone()];
+            }
             let turn =
                 subscriber.cursors.get(&author).map_or(Duration::from_nanos(rank), |it| it.turn);
             subscriber.cursors.insert(author, Cursor { footings, turn });
@@ -97,6 +120,10 @@ impl Subscribers {
 
     /// Subscribers take turns. Each is sent something once a packet is full or anything is due.
     pub fn push(&mut self, now: Duration, store: &Store, cadence: &Cadence, outbox: &mut Outbox) {
+        self.choose_lifelines(now, outbox.routes);
+        for (&peer, subscriber) in self.by_peer.iter_mut().filter(|it| now < it.1.lifeline_until) {
+            subscriber.push_lifeline(now, (self.me, peer), store, outbox);
+        }
         let is_due = |(&peer, it): (&MemberId, &Subscriber)| {
             let is_due =
                 it.pending_bytes >= PACKET_BYTES || it.pending.values().any(|&at| now >= at);
@@ -115,9 +142,63 @@ impl Subscribers {
             }
         }
     }
+
+    fn choose_lifelines(&mut self, now: Duration, routes: &Routes) {
+        let (me, turn) = (self.me, port::turn(routes.feeds.len()));
+        let mut takers =
+            Vec::from_iter(self.by_peer.iter_mut().filter(|it| it.1.cursors.contains_key(&me)));
+        for (peer, it) in &mut takers {
+            if routes.ready.contains(**peer) && it.pending.get(&me).is_some_and(|&due| now >= due) {
+                it.overdue_by += turn;
+            }
+        }
+        let others = takers.iter().filter(|it| now >= it.1.lifeline_until);
+        if others.clone().filter(|it| it.1.overdue_by >= OVERDUE).count() * 2 <= others.count() {
+            return;
+        }
+        // One that has not answered for a while gives way.
+        let is_fit = |peer, it: &Subscriber| {
+            routes.ready.contains(peer) || now < it.lifeline_until && now < it.release_at + OVERDUE
+        };
+        takers.sort_by_key(|&(&peer, ref it)| {
+            Reverse((is_fit(peer, it), now < it.lifeline_until, routes.down_bits_s(peer)))
+        });
+        for (rank, (_, it)) in takers.into_iter().enumerate() {
+            if rank < LIFELINES && now >= it.lifeline_until {
+                it.cursors.entry(me).and_modify(|own| own.footings = it.landmarks.0[0].clone());
+                it.pending.insert(me, now);
+            }
+            it.lifeline_until = if rank < LIFELINES { now + LIFELINE_LASTS } else { now };
+        }
+    }
 }
 
 impl Subscriber {
+    fn push_lifeline(
+        &mut self,
+        now: Duration,
+        (me, peer): (MemberId, MemberId),
+        store: &Store,
+        outbox: &mut Outbox,
+    ) {
+        let is_due = now >= self.release_at && self.pending.contains_key(&me);
+        let cursor = self.cursors.get_mut(&me);
+        let Some(cursor) = cursor.filter(|_| is_due && outbox.routes.ready.contains(peer)) else {
+            return;
+        };
+        let bytes_s = outbox.routes.link.up.capacity_bits_s.max(8) as f64 / 8.0 / LIFELINE_ONE_IN;
+        let Step { deltas, must_fetch, has_more, .. } = cursor.advance(me, true, store);
+        self.overdue_by = Duration::ZERO;
+        if !has_more {
+            self.pending.remove(&me);
+        }
+        let news = Vec::from_iter(must_fetch.then(|| (me, store.holding(me).marks())));
+        if !deltas.is_empty() || !news.is_empty() {
+            let bytes = outbox.send(peer, Class::Decisions, &Message::Push { deltas, news });
+            self.release_at = now + Duration::from_secs_f64(bytes as f64 / bytes_s).max(OVERDUE);
+        }
+    }
+
     fn push(
         &mut self,
         now: Duration,
@@ -133,7 +214,8 @@ impl Subscriber {
         let is_busy = link.sent_bits_s[Class::Observed as usize] > link.up.capacity_bits_s / 3;
 
         // Our own have a head start, since they are on one disk until they leave.
-        let ready = self.pending.iter().filter(|&(&author, &due)| author != me || now >= due);
+        let may_go = |due: Duration| now >= due.max(self.lifeline_until);
+        let ready = self.pending.iter().filter(|&(&author, &due)| author != me || may_go(due));
         let turn = |author| {
             let handicap = if author == me { Duration::ZERO } else { cadence.quiet };
             self.cursors.get(&author).map(|cursor| cursor.turn + handicap)
@@ -147,6 +229,10 @@ impl Subscriber {
                 break;
             }
             let is_short = is_busy || now > due + cadence.round_trip;
+            if author == me && now >= self.landmarks.1 + OVERDUE {
+                let later = mem::take(&mut self.landmarks.0[1]);
+                self.landmarks = ([later, cursor.footings.clone()], now);
+            }
             let step = cursor.advance(author, is_short, store);
             bytes += outbox.charge_reading(Class::Observed, step.read_bytes);
             let step_bytes = step.deltas.iter().map(Delta::bytes).sum::<usize>();
@@ -157,6 +243,9 @@ impl Subscriber {
             news.extend(step.must_fetch.then(|| (author, store.holding(author).marks())));
             if !step.has_more {
                 self.pending.remove(&author);
+            }
+            if author == me {
+                self.overdue_by = Duration::ZERO;
             }
             if author == me && step_bytes > 0 {
                 self.release_at = now + cadence.release;

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use tidewatch_ledger::{Act, Decision, Proposal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::{Capacity, State, Status};
+use tidewatch_observed::{Action, Update};
 use tidewatch_sim::{
     Crews, Fleet, Layout, PROMISED, Plants, Profile, Stewards, Trial, Violation, Weather,
 };
@@ -289,4 +290,44 @@ fn nodes_that_hear_everyone_do_not_say_isolated_though_finality_is_slow() -> Out
 fn nodes_that_hold_the_whole_order_are_live_though_finality_is_slow() {
     let [catching_up, live, isolated] = slow_finality().unwrap();
     assert!(live > catching_up + isolated, "they said live {live} times");
+}
+
+/// The longest, in seconds, that a faded node's saved update stays on its disk alone.
+fn time_on_one_disk(seed: u64) -> Result<u64, Violation> {
+    let members = 32;
+    let mut fleet = settled(members, Profile::GEO, seed)?;
+    let (mut crews, mut plants) = (Crews::new(200, 960, 1), Plants::new(members, 1));
+    plants.updates_per_second = 10.0 * members as f64;
+    let wet = (0..members).choose_multiple(&mut ChaCha8Rng::seed_from_u64(seed), members / 3);
+    (0..10).try_for_each(|_| work(&mut fleet, &mut crews, &mut plants))?;
+    // Decisions fill so narrow a link, as those of 480 members do one of 400 kbit/s.
+    let rain = Weather { kbit: Some([40, 90]), jitter_ms: 16, reorder: 0.1, ..Weather::CLEAR };
+    fleet.fade(wet.iter().copied(), rain);
+    let (mut alone, mut longest) = (Vec::new(), 0);
+    for second in 0..70 {
+        for &host in &wet {
+            let key = format!("{}/second/{second}", fleet.genesis.members[host].name);
+            let update = Update { key: key.clone(), action: Action::Add(1) };
+            assert!(fleet.write_uncounted(host, &[update]));
+            alone.push((host, key, second));
+        }
+        work(&mut fleet, &mut crews, &mut plants)?;
+        let views = Vec::from_iter(fleet.hosts.iter().map(|it| it.replica().unwrap().view()));
+        alone.retain(|(host, key, _)| {
+            (0..members).all(|other| other == *host || views[other].get(key).is_none())
+        });
+        longest = alone.iter().map(|it| second + 1 - it.2).fold(longest, u64::max);
+    }
+    Ok(longest)
+}
+
+#[test]
+fn a_saved_update_reaches_a_second_disk_in_half_a_minute_though_decisions_fill_the_link() -> Outcome
+{
+    [1, 2, 3].into_par_iter().try_for_each(|seed| {
+        let longest = time_on_one_disk(seed)?;
+        println!("seed {seed}: {longest} s");
+        assert!(longest <= 30, "one was on its author's disk alone for {longest} s");
+        Ok(())
+    })
 }
