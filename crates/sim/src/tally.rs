@@ -135,6 +135,7 @@ impl Tally {
         let mut signed = replica.view().snapshots().to_vec();
         signed.retain(|it| it.author == replica.me());
         let count = self.0.entry(host.index).or_default();
+        assert!(count.leak.is_none(), "a second leak would excuse what was saved since the first");
         count.leak = Some(Leak { taken: count.taken, signed, serials: Vec::new() });
         count.unsaved.clear();
     }

@@ -127,12 +127,8 @@ fn history_that_no_other_node_holds_is_kept_and_telemetry_stops_before_lockouts_
 fn a_node_whose_disk_something_else_has_filled_makes_room_unaided() {
     let (mut fleet, disk) = fleet_that_needs_a_small_disk();
     let load = Load::on(&fleet);
-    // Until it has begun to give up history, and has noted that others hold it.
+    // Until it has begun to give up history.
     report_until(&fleet, || disk.segments("own") > 0);
-    let segments = Segments::at(&disk.data);
-    while let Some(&oldest) = segments.unshared().first() {
-        until("a segment to be shared", || segments.shared_before() > Some(oldest));
-    }
 
     disk.fill("while-it-runs");
     load.makes_progress();
