@@ -12,6 +12,6 @@ One survivor stayed dark. All who knew of the lockout were live for 15 s, the tu
 - A new lockout waits until its node has first been live for 10 s. The log notes when that is over, so a restart does not end the wait.
 
 **Tests.** The cases `a_lockout_whose_author_missed_its_verdict_keeps_its_turbine_and_its_lock`, `a_lockout_that_is_asked_for_before_the_new_fleet_runs_does_not_beat_one_that_was_left_out`
-and `a_lockout_that_only_a_lagging_survivor_thinks_in_force_does_not_beat_its_successor`. In the ledger, `of_a_survivor_only_a_lockout_or_a_lock_of_the_former_fleet_can_be_forwarded_and_each_once`.
+and `a_lockout_that_only_a_lagging_survivor_thinks_in_force_does_not_beat_its_successor`. In the ledger, `of_a_survivor_only_a_guard_of_the_former_fleet_can_be_forwarded_and_each_once`.
 
 **Cost.** That wait, and one more kind of record. A survivor that lagged, or a liar, can bring back a left-out lockout or lock that had ended. Its holder must end it again.

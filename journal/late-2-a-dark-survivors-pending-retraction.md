@@ -5,7 +5,7 @@ and pending at the others. The member then went down, and was not named as lost.
 
 **Cause.** `retract_afresh` repeated other survivors' retractions only if they were ordered. What is pending is carried over only for the lost.
 
-**Fix.** It repeats those that are pending too.
+**Fix.** It repeated those that are pending too. The fix of [tools-2](tools-2-more-retractions-that-a-refounding-dropped.md) has since taken its place.
 
 **Test.** The case `a_pending_retraction_outlives_a_refounding_that_its_author_has_yet_to_adopt`.
 

@@ -5,7 +5,7 @@ The lockout and the dispatch were made again, and the turbine was safe to board.
 
 **Cause.** With no register, a lockout that is made again needs no word. And others forward only for the lost.
 
-**Fix.** With no register any node may retract. So each survivor signs its own retraction for each turbine of which it knows another survivor's to be left out.
+**Fix.** With no register any node may retract. So each survivor signs its own retraction for each turbine of which it knows another survivor's to be left out. The fix of [tools-2](tools-2-more-retractions-that-a-refounding-dropped.md) has since taken its place.
 
 **Test.** The case `a_retraction_outlives_a_refounding_that_its_author_has_yet_to_adopt`.
 

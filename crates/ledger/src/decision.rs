@@ -175,14 +175,18 @@ impl Decision {
 
     /// Granting it can put nobody in danger, whoever asked.
     pub fn protects(&self) -> bool {
-        use Decision::*;
-        let is_guard = |it: &Decision| {
-            matches!(it, Lockout { .. } | LockOn { .. } | Retraction(_) | Revoke { .. })
-        };
         match self {
-            Withdraw(enclosed) => enclosed.open().is_some_and(|it| !is_guard(it.decision())),
-            _ => is_guard(self),
+            Decision::Withdraw(enclosed) => {
+                enclosed.open().is_some_and(|it| !it.decision().is_guard())
+            }
+            _ => self.is_guard(),
         }
+    }
+
+    /// It protects by itself, and not by stopping something else.
+    pub fn is_guard(&self) -> bool {
+        use Decision::*;
+        matches!(self, Lockout { .. } | LockOn { .. } | Retraction(_) | Revoke { .. })
     }
 
     /// Whether it could put someone at risk by coming late, and so must never be dated ahead.

@@ -11,7 +11,7 @@
 //! Nobody takes a former member's proposals from a neighbour, so their holder forwards those too.
 //! They are under its present key, and are judged just as if an event had carried them. Those of a
 //! member that a refounding gave up were signed for the fleet before, and that will do. So it will for a
-//! survivor's lockout or lock, which the refounding left out: its author may be long in coming.
+//! survivor's guard, which the refounding left out: its author may be long in coming.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,7 +44,7 @@ impl Forward {
     }
 
     /// What it encloses, if that is signed by a key of its author which can propose no more, or is
-    /// a lockout or a lock that was signed for a former fleet.
+    /// a guard that was signed for a former fleet.
     pub fn open(
         &self,
         crypto: &Crypto,
@@ -61,9 +61,8 @@ impl Forward {
         };
         let is_forged = is_later(&proposal)
             || matches!(proposal.decision(), Decision::Withdraw(it) if it.open().is_some_and(|it| is_later(&it)));
-        let is_hold = author.key == self.key
-            && matches!(proposal.decision(), Decision::Lockout { .. } | Decision::LockOn { .. });
-        let former = former_fleets.iter().filter(|_| is_retired || is_hold);
+        let is_guard = author.key == self.key && proposal.decision().is_guard();
+        let former = former_fleets.iter().filter(|_| is_retired || is_guard);
         let present = is_retired.then(|| crypto.clone());
         let mut fleets = present.into_iter().chain(former.map(|&fleet| Crypto::new(fleet)));
         (!is_forged && fleets.any(|it| proposal.is_by(&it, self.key))).then_some(proposal)

@@ -78,6 +78,10 @@ impl Ledger {
         turbines
             .filter(|it| it.platform.is_some())
             .for_each(|it| work.lockouts.require_word(&it.name));
+        // So may any member, of a turbine that no register lists.
+        let is_listed = |name| self.register().is_some_and(|it| it.turbine(name).is_ok());
+        let unlisted = self.lockouts().filter(|it| !is_listed(&it.turbine));
+        unlisted.for_each(|it| work.lockouts.require_word(&it.turbine));
         work.lockouts.doubt_isolation(work.step() + self.position());
         Inheritance(codec::encode(&(&self.order, self.agreed_time, work, &self.watermarks)))
     }

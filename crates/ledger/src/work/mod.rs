@@ -256,9 +256,9 @@ impl Work {
         let platform = listed.and_then(|it| case.roster.by_name(it.platform.as_ref()?));
         // It may have been in force in a former fleet, under this id, and have had words there.
         let is_made_again = self.step() > 0 && case.request.after != Some(case.crypto.fleet());
-        // Its platform may have said "not isolated" unheard.
+        // "Not isolated" may have been said unheard, even by a platform that this register lacks.
         let is_in_doubt =
-            platform.is_some_and(|id| is_made_again || case.roster.active(id).is_none());
+            is_made_again || platform.is_some_and(|id| case.roster.active(id).is_none());
         Ok(Lockout {
             id: case.id,
             turbine: listed.map_or(turbine, |it| &it.name).clone(),

@@ -133,7 +133,7 @@ fn what_a_lost_member_saved_is_judged_once_after_a_refounding_and_granted_if_it_
     let held = old.decide(AUTHOR, lockout("T0")).unwrap();
     let [locks, frees, late] = [lockout("T1"), Decision::Release { lockout: held }, lockout("T2")]
         .map(|decision| old.sign(AUTHOR, decision));
-    let survivors = old.sign(0, retraction("T3"));
+    let survivors = old.sign(0, Decision::Release { lockout: held });
     let refounding = draft(&old, &["p002", "p004"]);
     let mut new = old.followed_by(refounding);
     assert_eq!(forward(&mut new, HOLDER, &survivors), []);
@@ -193,7 +193,7 @@ fn what_a_removed_member_left_is_refused_once_and_uses_up_no_forwards() {
 }
 
 #[test]
-fn of_a_survivor_only_a_lockout_or_a_lock_of_the_former_fleet_can_be_forwarded_and_each_once() {
+fn of_a_survivor_only_a_guard_of_the_former_fleet_can_be_forwarded_and_each_once() {
     let mut old = Fleet::of(4);
     let held = old.decide(AUTHOR, lockout("T0")).unwrap();
     let [locks, frees] =

@@ -19,6 +19,8 @@ use crate::{Effect, Record};
 const AUTHORS_LEAD: Duration = Duration::from_secs(3);
 /// For a survivor that is in reach to offer what it brings, and to take its turn at forwarding.
 const TO_BRING: Duration = Duration::from_secs(10);
+/// And then what it had deferred, by a timer of its own.
+const TO_BRING_DEFERRED: Duration = Duration::from_secs(30);
 /// A lockout with no known rival waits no longer than this for survivors that stay away.
 const TO_START: Duration = Duration::from_secs(120);
 
@@ -114,7 +116,8 @@ impl Node {
             is_current && self.ledger().roster().all_active().all(|(id, _)| in_reach.contains(id));
         let complete_since = &mut self.deferring.complete_since;
         *complete_since = complete_since.or(Some(now.uptime)).filter(|_| is_complete);
-        let has_all = complete_since.is_some_and(|since| now.uptime >= since + TO_BRING);
+        let has_had = |span| complete_since.is_some_and(|since| now.uptime >= since + span);
+        let (has_all, has_deferred) = (has_had(TO_BRING), has_had(TO_BRING_DEFERRED));
         let is_overdue = self.deferring.has_been_live_for(TO_START, now);
 
         let live = grants(self.ledger());
@@ -132,7 +135,7 @@ impl Node {
             }
             let is_next = has_all && turbine(id).is_none_or(|it| !contested.contains(it));
             first.map_or(is_next || is_overdue, |first| {
-                live.contains(&first) || is_next && !pending.contains_key(&first)
+                live.contains(&first) || is_next && has_deferred && !pending.contains_key(&first)
             })
         };
         deferred.retain(|id, first| pending.contains_key(id) && !may_go(id, *first));

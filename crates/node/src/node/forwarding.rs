@@ -36,9 +36,11 @@ struct Stranded {
 }
 
 impl Stranded {
-    /// Whether a member still has the key that signed it, as a survivor of a refounding does.
-    fn has_its_author(&self, roster: &Roster) -> bool {
-        roster.active(self.proposal.author()).is_some_and(|author| author.key == self.forward.key)
+    /// Whether it is a lockout whose author has survived a refounding, and so goes first.
+    fn is_authors_first(&self, roster: &Roster) -> bool {
+        let author = roster.active(self.proposal.author());
+        matches!(self.proposal.decision(), Decision::Lockout { .. })
+            && author.is_some_and(|author| author.key == self.forward.key)
     }
 }
 
@@ -63,9 +65,10 @@ pub(super) fn forward_of(
 }
 
 impl Node {
-    /// Whether it is another member's, and a client may be waiting for it.
+    /// Whether a client may be waiting for it, and it is another member's or a former disk's.
     pub(super) fn must_hold(&self, proposal: &Proposal) -> bool {
-        proposal.author() != self.me && !proposal.decision().is_unasked()
+        let is_logged = proposal.author() == self.me && self.proposals.is_open(&proposal.id());
+        !is_logged && !proposal.decision().is_unasked()
     }
 
     pub(super) fn log_arrivals(&mut self, now: Now, out: &mut Vec<Effect>) {
@@ -133,7 +136,7 @@ impl Node {
         let stranded = self.forwarding.stranded.iter_mut().filter(|(id, it)| {
             ledger.may_forward(self.me, it.forward.key)
                 && !self.deferring.deferred.contains_key(id)
-                && (authors_have_led || !it.has_its_author(ledger.roster()))
+                && (authors_have_led || !it.is_authors_first(ledger.roster()))
                 && it.proposal.decision().cites().is_none_or(|grant| !waiting.contains(&grant))
         });
         let mut due: Vec<_> =

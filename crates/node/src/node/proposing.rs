@@ -113,6 +113,10 @@ impl Proposals {
         self.open.get(id).filter(|own| own.unflushed.is_none()).map(|own| &own.proposal)
     }
 
+    pub fn is_open(&self, id: &Hash) -> bool {
+        self.open.contains_key(id)
+    }
+
     pub fn open(&self) -> impl Iterator<Item = &Proposal> {
         self.open.values().map(|own| own.proposal.as_ref())
     }

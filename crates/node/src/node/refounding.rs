@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidewatch_fleet::{Crypto, Epoch, Genesis, MemberSet, Standing, codec};
 use tidewatch_ledger::{
     Approval, Decision, Entry, Ledger, Lockout, Memory, Origin, Owner, Proposal, Refounding,
-    Request, Retracted,
+    Request,
 };
 
 use super::Node;
@@ -137,6 +137,10 @@ impl Node {
         pending.retain(|it| {
             !last.is_spent(it) && may_have_lost(it, base, &last) && seen.insert(it.id())
         });
+        // A thief of its key could have signed these, so it does not sign them again.
+        let heard = self.pending().filter(|it| it.author() == self.me && self.must_hold(it));
+        let heard = heard.filter(|it| !last.is_spent(it) && !it.decision().is_guard());
+        pending.extend(heard.filter(|it| seen.insert(it.id())).cloned());
         LeftOut { entries, gaps, lockouts, pending }
     }
 
@@ -223,10 +227,7 @@ impl Node {
         let deferred = codec::encode(&Record::Deferred(to_defer(&again, &held, base, &last)));
         let start = Memory::Lasting.start(self.proposals.drawn());
         let afresh = lockouts.iter().filter(is_lost).filter_map(|it| self.lock_out_afresh(it));
-        let retractions = self.retract_afresh(genesis, &entries, &lockouts);
-        for (sequence, request) in
-            (0..).zip(retractions.filter(|_| base.register().is_none()).chain(afresh))
-        {
+        for (sequence, request) in (0..).zip(afresh) {
             let origin = Origin { author: self.me, start, sequence };
             let (crypto, made) = (&self.agreement.crypto, last.agreed_time());
             again.push(Proposal::sign(crypto, &self.key, origin, made, request));
@@ -240,7 +241,7 @@ impl Node {
     }
 
     /// What is pending here, or protects someone and is left out, under a key that the new fleet lacks.
-    /// Of other survivors', only lockouts and locks.
+    /// Of survivors', only lockouts, locks, retractions and revocations.
     fn stranded_by(
         &self,
         genesis: &Genesis,
@@ -254,39 +255,11 @@ impl Node {
             decision => decision.protects(),
         };
         let granted = left_out.iter().filter(|it| it.refusal.is_none()).map(|it| &it.proposal);
+        let granted = granted.filter(|it| it.author() != self.me);
         let pending = self.pending().filter(|it| !last.is_spent(it));
         let all = granted.filter(still_protects).chain(pending);
         let stranded = all.filter_map(|it| Some(forward_of(it, &crypto, &heir)?.0));
         stranded.filter(|it| self.must_hold(it)).collect()
-    }
-
-    /// For what other survivors retracted, since they may be long in coming. Only with no register
-    /// may any node retract, and only then can a turbine be safe to board with no new word.
-    fn retract_afresh(
-        &self,
-        genesis: &Genesis,
-        entries: &[Entry],
-        lockouts: &[Lockout],
-    ) -> impl Iterator<Item = Request> {
-        let ordered = entries.iter().filter_map(|it| match it.proposal.decision() {
-            Decision::Retraction(_) if it.refusal.is_none() => {
-                Some((it.proposal.author(), it.scope.turbine.as_ref()?))
-            }
-            _ => None,
-        });
-        // Its entry may lie in a gap.
-        let standing = lockouts.iter().filter_map(|it| {
-            it.isolation.filter(|word| !word.isolated).map(|word| (word.by, &it.turbine))
-        });
-        let pending = self.pending().filter(|it| matches!(it.decision(), Decision::Retraction(_)));
-        let pending = pending
-            .filter_map(|it| Some((it.author(), self.ledger().scope(it.request()).turbine?)));
-        let roster = genesis.roster();
-        let all = ordered.chain(standing).map(|(by, it)| (by, it.clone())).chain(pending);
-        let others = all.filter(|&(by, _)| by != self.me && roster.active(by).is_some());
-        let turbines: BTreeSet<_> = others.map(|(_, turbine)| turbine).collect();
-        let retraction = |turbine| Decision::Retraction(Retracted::Turbine(turbine));
-        turbines.into_iter().map(move |it| Request::by("tidewatch", retraction(it)))
     }
 
     /// For a lockout of one of this node's tokens, whose proposal lies in a gap.
