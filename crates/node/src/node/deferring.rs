@@ -4,13 +4,14 @@
 //! that were in force go first, and the rest is *deferred*. A lock or a dispatch would be refused if
 //! it came before its lockout. Any other lockout could take the place of one that has people on it,
 //! of which only another survivor may know. That goes for one that is asked for as the fleet opens.
+//! A revocation could void the signature on any of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Now};
-use tidewatch_ledger::{Decision, Ledger, Lockout, Proposal};
+use tidewatch_ledger::{Decision, Ledger, Lockout, Proposal, is_same_name};
 
 use super::Node;
 use crate::{Effect, Record};
@@ -61,6 +62,7 @@ pub(super) fn to_defer(
             Decision::Lockout { turbine } => {
                 Some(last.lockout_on(turbine).map(|it| it.id)).filter(|&live| live != Some(id))
             }
+            decision if unkeyed(decision).is_some() => Some(None),
             // One start's proposals are carried together, and in their order.
             decision => decision
                 .cites()
@@ -73,6 +75,14 @@ pub(super) fn to_defer(
         }
     }
     deferred
+}
+
+/// The person whose signatures it voids, so that any of theirs that is still to come would be refused.
+fn unkeyed(decision: &Decision) -> Option<&String> {
+    match decision {
+        Decision::Revoke { person } | Decision::Enrol { person, .. } => Some(person),
+        _ => None,
+    }
 }
 
 fn grants(ledger: &Ledger) -> BTreeSet<Hash> {
@@ -88,7 +98,9 @@ impl Node {
 
     /// Whether one of this node's own must wait. If so, it is sent when its time comes.
     pub(super) fn defers(&mut self, proposal: &Proposal) -> bool {
-        if self.deferring.is_opening && self.is_new_lockout(proposal) {
+        let could_overtake =
+            self.is_new_lockout(proposal) || unkeyed(proposal.decision()).is_some();
+        if self.deferring.is_opening && could_overtake {
             self.deferring.deferred.insert(proposal.id(), None);
         }
         self.deferring.deferred.contains_key(&proposal.id())
@@ -132,6 +144,12 @@ impl Node {
         let may_go = |id: &Hash, first: Option<Hash>| {
             if self.proposals.saved_as(id).is_some_and(|it| self.is_new_lockout(it)) {
                 return !self.deferring.is_opening;
+            }
+            if let Some(person) = pending.get(id).and_then(|it| unkeyed(it)) {
+                let guards = self.pending().filter(|it| it.decision().is_guard() && it.id() != *id);
+                let mut signatures = guards.flat_map(|it| it.request().signatures());
+                let has_more = signatures.any(|(signer, _)| is_same_name(signer, person));
+                return is_overdue || !self.deferring.is_opening && !has_more;
             }
             let is_next = has_all && turbine(id).is_none_or(|it| !contested.contains(it));
             first.map_or(is_next || is_overdue, |first| {
