@@ -15,14 +15,18 @@
 //! passed over by its own date, but only when the snapshots around it show that its updates all lie
 //! outside the span: each says its time, and how far its author's clock had gone back by then.
 
+mod keys;
 mod scan;
 mod shelf;
 mod sieve;
 mod stand;
 
-use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, StartId, Timestamp, codec};
+use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{MemberId, Roster, StartId, Timestamp, codec};
+
+use self::keys::Keys;
 use self::scan::Scan;
 use self::shelf::Shelf;
 use crate::state::dictionary::Owner;
@@ -84,8 +88,10 @@ pub struct Bookmark {
     first: bool,
     /// Only the gaps at the end of history are left, and `items` counts those.
     is_ending: bool,
-    /// An earlier segment that reached further than those after it open, as when a log is put back.
-    ahead: Option<Timestamp>,
+    /// Earlier segments that reached further than those after them open, as when a log is put back.
+    ahead: Vec<Timestamp>,
+    /// Which of each author's signing keys is being read, if they are read in turn.
+    seniority: usize,
 }
 
 /// An author's stream up to a place, and so many updates of the batch after that.
@@ -93,7 +99,7 @@ type Given = (MemberId, Place, u32);
 
 impl Bookmark {
     pub fn is_bounded(&self) -> bool {
-        self.given.len() <= BOOKMARK_STREAMS_MAX
+        self.given.len().max(self.ahead.len()) <= BOOKMARK_STREAMS_MAX
     }
 
     /// Where `scan` has come to, which began here and has offered so many `items`.
@@ -126,10 +132,38 @@ pub fn page(
     segments: &[Timestamp],
     read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
 ) -> Page {
-    page_within((Owner::Checked, Effort::unbounded()), query, limits, segments, read)
+    page_within(
+        ((Owner::Checked, Effort::unbounded()), Keys::default()),
+        query,
+        limits,
+        segments,
+        read,
+    )
 }
 
-/// The same for copies that the member called `name` has sent, which nobody has checked.
+/// The same by a `roster`, which says which of an author's signing keys is the later. A reading then has the
+/// unit that it kept from an earlier key.
+///
+/// If it `is_in_order`, all that each author wrote under one key comes before what it wrote under the next.
+/// A retired key's last updates wait for their vouch, and so are logged after its successor's first.
+pub fn page_by(
+    (roster, is_in_order): (&Arc<Roster>, bool),
+    query: &Query,
+    limits: (Option<Bookmark>, usize),
+    segments: &[Timestamp],
+    read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
+) -> Page {
+    let wanted = roster.iter().filter(|&(id, _)| is_in_order && query.wants(id));
+    let last = wanted.map(|(_, it)| it.former_keys.len()).max().unwrap_or(0);
+    let turn = is_in_order.then(|| limits.0.as_ref().map_or(0, |it| it.seniority));
+    let (trust, keys) =
+        ((Owner::Checked, Effort::unbounded()), Keys { roster: Some(roster), turn });
+    let Page { items, next } = page_within((trust, keys), query, limits, segments, read);
+    let again = |turn| Bookmark { first: true, seniority: turn + 1, ..Bookmark::default() };
+    Page { items, next: next.or(turn.filter(|&it| it < last).map(again)) }
+}
+
+/// As [`page`], for copies that the member called `name` has sent, which nobody has checked.
 pub fn page_of_copies(
     name: &str,
     query: &Query,
@@ -138,11 +172,17 @@ pub fn page_of_copies(
     mut read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
 ) -> Page {
     let read = |segment| sieve::sift(read(segment), query.author);
-    page_within((Owner::Named(name), Effort::up_to(COPY_EFFORT_MAX)), query, limits, segments, read)
+    page_within(
+        ((Owner::Named(name), Effort::up_to(COPY_EFFORT_MAX)), Keys::default()),
+        query,
+        limits,
+        segments,
+        read,
+    )
 }
 
 fn page_within(
-    trust: (Owner, Effort),
+    (trust, keys): ((Owner, Effort), Keys),
     query: &Query,
     (bookmark, bytes_max): (Option<Bookmark>, usize),
     segments: &[Timestamp],
@@ -152,7 +192,7 @@ fn page_within(
         let asked = query.through.as_ref().map(|_| Item::Gap(query.clone()));
         return Page { items: asked.into_iter().collect(), next: None };
     }
-    let mut shelf = Shelf::new(query, segments, read);
+    let mut shelf = Shelf::new((query, keys), segments, read);
     let mut here = bookmark.unwrap_or(Bookmark { first: true, ..Bookmark::default() });
     let mut at = segments.partition_point(|&name| name < here.segment);
     let mut pager = Pager { room_bytes: bytes_max, ..Pager::default() };
@@ -167,8 +207,9 @@ fn page_within(
         }
         let this = shelf.get(at);
         let following = (at + 1 < segments.len() && !here.is_ending).then(|| shelf.get(at + 1));
-        let (mut scan, mut ahead) = (Scan::new(query, trust, &here.given), here.ahead);
-        ahead.take_if(|&mut name| !shelf.recall_ahead(name, &this, &mut scan));
+        let (mut scan, mut ahead) =
+            (Scan::new((query, keys), trust, &here.given), here.ahead.clone());
+        ahead.retain(|&name| shelf.recall_ahead(name, &this, &mut scan));
         if !here.first {
             shelf.recall_twins(at, &this, &mut scan);
             shelf.mend_opening(at, &this, following.as_deref(), &mut scan);
@@ -183,7 +224,8 @@ fn page_within(
             Some(next) => {
                 next.opening().iter().for_each(|it| scan.check(it, &mut pager));
                 scan.give_owed(&mut pager);
-                ahead = ahead.or(next.opens_behind(&scan).then_some(segment));
+                let is_ahead = next.opens_behind(&scan) && this.is_ahead_of(next, query);
+                ahead.extend(is_ahead.then_some(segment));
             }
             None if pager.is_full() => {}
             None => {

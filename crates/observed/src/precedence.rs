@@ -7,8 +7,9 @@
 //! a deletion, a unit or an age limit. A branch that comes back is joined as if it had been here
 //! when they were made.
 //!
-//! That fails if this disk was away while another was used. A branch shows so by having heard of
-//! this disk, and having opened another. Only the present start is then sure to be the later,
+//! That fails if this disk was away while another was used. A branch may be that other's if it has opened
+//! a disk, and has either heard of this one or the node's folder says that this one was away.
+//! Only the present start is then sure to be the later,
 //! and each earlier one goes by the clock.
 //!
 //! The join is an ordinary signed snapshot, so readers need none of this. A note is logged just
@@ -38,6 +39,8 @@ enum Intent<'a> {
     Remove(&'a str, &'a str),
     Unit(&'a str),
     AgeLimit(&'a str),
+    /// A reading kept the unit or the age limit of another member's.
+    Inherit(&'a str),
 }
 
 pub type Digest = [u8; 8];
@@ -85,9 +88,15 @@ pub struct Precedence {
 }
 
 impl Precedence {
-    /// Takes in a batch, and gives what must be logged of it.
-    pub fn note(&mut self, place: Place, time: Timestamp, updates: &[Update]) -> Option<Note> {
-        let intents = updates.iter().flat_map(intents);
+    /// Takes in a batch, with the keys in which it `inherits`, and gives what must be logged of it.
+    pub fn note(
+        &mut self,
+        place: Place,
+        time: Timestamp,
+        (updates, inherits): (&[Update], &[&str]),
+    ) -> Option<Note> {
+        let inherits = inherits.iter().map(|key| Intent::Inherit(key).digest());
+        let intents = updates.iter().flat_map(intents).chain(inherits);
         let is_news = |it: &Digest| self.intents.get(it).is_none_or(|it| it.1 != place.start);
         let note = Note { place, time, intents: intents.filter(is_news).collect() };
         if note.intents.is_empty() && self.last_stream() == Some(place.start) {
@@ -120,9 +129,14 @@ impl Precedence {
         self.intents.get(&intent).map(|it| it.1)
     }
 
-    /// For an intent that only a repeat has made since it was made in the stream `before`, if ever.
-    pub fn take_back(&mut self, intent: Digest, before: Option<StartId>) {
-        let Some((serial, _)) = self.intents.remove(&intent) else { return };
+    /// For an intent that only a repeat has made under `key` since it was made in the stream `before`, if
+    /// ever. If it has been made under a later key too, that stands.
+    pub fn take_back(&mut self, intent: Digest, key: KeyId, before: Option<StartId>) {
+        let is_under_key = |_: &Digest, it: &mut (u64, StartId)| KeyId::of_stream(it.1) == key;
+        let Some((_, (serial, _))) = self.intents.extract_if(intent..=intent, is_under_key).next()
+        else {
+            return;
+        };
         match before {
             Some(start) => _ = self.intents.insert(intent, (serial, start)),
             None => _ = self.oldest_first.remove(&serial),
@@ -152,10 +166,14 @@ impl Precedence {
         self.streams.last().map(|it| it.start)
     }
 
-    /// Whether a `branch` was written on another disk, after this one had been. `own` is what this has.
-    pub fn came_between(&self, branch: &VersionVector, own: &VersionVector) -> bool {
+    /// The first batch of the last stream that was noted under `key`.
+    pub fn last_under(&self, key: KeyId) -> Option<Place> {
+        self.streams.iter().rfind(|it| it.key() == key).copied()
+    }
+
+    /// Whether a `branch` has heard of anything that was written on this disk.
+    pub fn is_known_to(&self, branch: &VersionVector) -> bool {
         self.streams.iter().any(|it| branch.reached(it.start) > 0)
-            && branch.places().iter().any(|it| it.opens_disk() && own.reached(it.start) == 0)
     }
 
     /// What was written here, under any of `keys`, after all that a branch with this vector holds. One that
@@ -163,7 +181,7 @@ impl Precedence {
     pub fn since(&self, branch: &VersionVector, keys: &[KeyId]) -> Since<'_> {
         let unheard = self.streams.iter().rev().take_while(|it| branch.reached(it.start) == 0);
         let streams = unheard.filter(|it| keys.contains(&it.key())).map(|it| it.start).collect();
-        Since { intents: &self.intents, streams }
+        Since { intents: &self.intents, times: &self.times, streams }
     }
 
     fn keep_only(&mut self, count: usize) {
@@ -178,10 +196,19 @@ impl Precedence {
 /// What was written on this disk since some lost branch.
 pub struct Since<'a> {
     intents: &'a BTreeMap<Digest, (u64, StartId)>,
+    times: &'a BTreeMap<StartId, Timestamp>,
     streams: BTreeSet<StartId>,
 }
 
 impl Since<'_> {
+    pub fn began_after(&self, start: StartId, time: Timestamp) -> bool {
+        self.has_stream(start) && self.times.get(&start) > Some(&time)
+    }
+
+    pub fn has_intents(&self) -> bool {
+        !self.is_empty() && !self.intents.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.streams.is_empty()
     }
@@ -208,7 +235,17 @@ impl Since<'_> {
         removed.map(|(_, dot)| dot).collect()
     }
 
-    /// The same by their elements, where none is the whole cell.
+    /// The same for a cell under a later key than these. A backup also holds intents from before the
+    /// change of key, so only those of streams that began after its last write count.
+    pub fn takes_by_the_clock(&self, key: &str, lost: &Cell) -> BTreeSet<Dot> {
+        if self.takes(key, lost).is_empty() {
+            return BTreeSet::new();
+        }
+        let streams = self.streams.iter().copied().filter(|&it| self.began_after(it, lost.time));
+        Since { streams: streams.collect(), ..*self }.takes(key, lost)
+    }
+
+    /// As `takes`, by their elements, where none is the whole cell.
     pub fn elements_taken<'c>(&self, key: &str, lost: &'c Cell) -> Vec<Option<&'c str>> {
         if self.deleted(key) {
             return vec![None];
@@ -230,20 +267,38 @@ impl Since<'_> {
         {
             self.move_mark(own, (me, lost), knows);
         }
+        let is_level = self.is_all_besides(knows, ours.1);
+        // A join can change what a register says and keep its dot, and a backup may be from before that.
+        if let (Some(own), Some(lost)) = (&mut ours.0, &lost)
+            && is_level
+            && own.dot == lost.dot
+            && own.source().and(lost.source()).is_some()
+        {
+            own.body = lost.body.clone();
+        }
         let Some(later) = ours.0.as_ref().filter(|it| self.wrote(it)) else {
             return Cell::join(me, ours, (lost, knows));
         };
-        let unseen = lost.as_ref().filter(|it| !ours.1.covers(it.dot.place));
-        let described = later.source().filter(|_| unseen.is_some() || lost.is_none());
-        let described = described.and_then(|own| {
+        let is_seen = lost.as_ref().is_some_and(|it| ours.1.covers(it.dot.place));
+        let described = later.source().and_then(|own| {
+            let earlier = lost.as_ref().and_then(Cell::source).cloned().unwrap_or_default();
             // The lost branch may have taken away what our reading kept from an older one.
-            let is_outdated = !key.starts_with(SHARED)
-                && later.tombstones.is_empty()
-                && self.is_all_besides(knows, ours.1);
-            let own = if is_outdated { self.given(key, own) } else { own.clone() };
-            let lost =
-                unseen.and_then(Cell::source).cloned().or(is_outdated.then(Source::default))?;
-            Some(self.describe(key, &own, &lost))
+            let is_outdated = is_level && self.has_met_its_sources(me, key, later, lost.as_ref());
+            let kept = match &lost {
+                // Another member may have deleted what we have seen, so that brings nothing back.
+                _ if is_outdated && is_seen && key.starts_with(SHARED) => Source {
+                    unit: own.unit.as_ref().and(earlier.unit),
+                    stale_after_s: own.stale_after_s.and(earlier.stale_after_s),
+                    ..earlier
+                },
+                _ if is_outdated => earlier,
+                _ if is_seen => return None,
+                Some(lost) if !self.has(Intent::Inherit(key)) => {
+                    earlier.after(lost.spares(me, own.clone()))
+                }
+                _ => earlier.after(own.clone()),
+            };
+            Some(self.describe(key, &self.given(key, own), &kept))
         });
         let mut joined = Cell::join_later(me, ours, (lost, knows))?;
         if let (Body::Register(_, source), Some(described)) = (&mut joined.body, described) {
@@ -274,10 +329,27 @@ impl Since<'_> {
     }
 
     /// Our `own` reading's source, without what it only kept from an earlier one.
-    fn given(&self, key: &str, own: &Source) -> Source {
+    pub fn given(&self, key: &str, own: &Source) -> Source {
         let unit = own.unit.clone().filter(|_| self.has(Intent::Unit(key)));
         let stale_after_s = own.stale_after_s.filter(|_| self.has(Intent::AgeLimit(key)));
         Source { unit, stale_after_s, ..own.clone() }
+    }
+
+    /// Whether a `lost` cell has replaced every write in another cell from which our `own` may have kept
+    /// a unit or an age limit. A tombstone for another member's may be gone, but the intent stays.
+    fn has_met_its_sources(
+        &self,
+        me: MemberId,
+        key: &str,
+        own: &Cell,
+        lost: Option<&Cell>,
+    ) -> bool {
+        let has = |tag: &Tag| lost.is_some_and(|it| it.tombstones.contains_key(tag));
+        let replaced = own.tombstones.keys().filter(|it| !it.dot.is_of_words());
+        let (ours, others): (Vec<_>, Vec<_>) = replaced.partition(|it| it.author == me);
+        (has(&Tag::of_former_keys(me, None)) || ours.into_iter().all(has))
+            && (!self.has(Intent::Inherit(key))
+                || !others.is_empty() && others.into_iter().all(has))
     }
 
     /// Whether these writes are all that `ours` has and a `lost` branch lacks, with no intent forgotten.

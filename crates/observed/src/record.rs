@@ -60,6 +60,8 @@ pub enum Record {
     Added(Vec<Added>),
     /// What cells of our own would be without batches that may repeat those of a lost branch.
     Traced(Traced),
+    /// In the place of all that was noted before.
+    Renoted(Vec<Note>),
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -119,6 +121,10 @@ pub(crate) fn noted(notes: Vec<Note>) -> Vec<u8> {
     frame(None, &Record::Noted(notes))
 }
 
+pub(crate) fn renoted(notes: Vec<Note>) -> Vec<u8> {
+    frame(None, &Record::Renoted(notes))
+}
+
 pub(crate) fn added(added: Vec<Added>) -> Vec<u8> {
     frame(None, &Record::Added(added))
 }
@@ -164,9 +170,8 @@ impl Record {
     ) -> Option<Arc<Snapshot>> {
         let snapshot = match self {
             Record::Opening(..) | Record::Discard(_) | Record::Keyed(_) => return None,
-            Record::Noted(_) | Record::Restored | Record::Added(_) | Record::Traced(_) => {
-                return None;
-            }
+            Record::Noted(_) | Record::Renoted(_) | Record::Restored => return None,
+            Record::Added(_) | Record::Traced(_) => return None,
             Record::Run(run, expected) => {
                 let snapshot = run.fold(owner, holding.base_of(run)?, effort).ok();
                 snapshot.filter(|snapshot| check(snapshot) == *expected)?

@@ -75,9 +75,9 @@ impl Trend {
         starts.zip(buckets)
     }
 
-    /// More than one means that the numbers can't be compared.
+    /// More than one means that the numbers can't be compared. Beside another, an empty one stands for none.
     pub fn units(&self) -> impl Iterator<Item = &str> {
-        self.units.iter().map(String::as_str)
+        self.units.iter().map(String::as_str).filter(|it| !it.is_empty() || self.units.len() > 1)
     }
 
     pub fn take(&mut self, item: Item) {
@@ -106,7 +106,7 @@ impl Trend {
         } else if let Some(number) = number(&value) {
             bucket.summary = Some(Summary::with(bucket.summary, number));
             let has_room = self.units.len() < UNITS_MAX;
-            self.units.extend(source.unit.filter(|_| has_room));
+            self.units.extend(has_room.then(|| source.unit.unwrap_or_default()));
         }
     }
 

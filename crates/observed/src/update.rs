@@ -66,10 +66,6 @@ impl Action {
     pub(crate) fn takes_away(&self) -> bool {
         matches!(self, Action::Remove(_) | Action::Delete)
     }
-
-    fn takes_the_unit_away(&self) -> bool {
-        matches!(self, Action::Measure(_, source) if source.unit.as_deref() == Some(""))
-    }
 }
 
 /// Whichever it is, none of the batch was applied.
@@ -187,9 +183,8 @@ pub(crate) fn compose_with<'a>(
             by_key.entry(key).or_default().0 |= is_contested || action.takes_away();
         }
     }
-    for (at, Update { key, action }) in updates.iter().enumerate() {
-        if let Some((meets_others, positions)) = by_key.get_mut(key) {
-            *meets_others |= action.takes_the_unit_away();
+    for (at, Update { key, .. }) in updates.iter().enumerate() {
+        if let Some((_, positions)) = by_key.get_mut(key) {
             positions.push(at);
         }
     }

@@ -205,6 +205,15 @@ fn what_a_member_saved_under_its_old_key_is_shared_within_seconds_of_its_switch(
 
 #[test]
 fn a_member_that_is_put_back_to_before_its_new_key_keeps_what_it_saves_meanwhile() -> Outcome {
+    put_back_to_the_old_key(1)
+}
+
+#[test]
+fn so_does_one_that_is_put_back_more_often_than_it_has_says() -> Outcome {
+    put_back_to_the_old_key(20)
+}
+
+fn put_back_to_the_old_key(times: i128) -> Outcome {
     let mut fleet = fleet()?;
     let old = fleet.hosts[AUTHOR].config.clone();
     fleet.cut(&BTreeSet::from([AUTHOR]));
@@ -216,16 +225,18 @@ fn a_member_that_is_put_back_to_before_its_new_key_keeps_what_it_saves_meanwhile
     assert_eq!(stewards.welcome(&mut fleet, &BTreeSet::new()), None);
     fleet.settle(PROMISED)?;
 
-    fleet.replace_disk(AUTHOR, Backup::default());
-    let new = std::mem::replace(&mut fleet.hosts[AUTHOR].config, old);
-    fleet.start(AUTHOR);
-    fleet.write(AUTHOR, 1);
-    fleet.run(Duration::from_secs(1))?;
-    fleet.hosts[AUTHOR].crash();
-    fleet.hosts[AUTHOR].config = new;
-    fleet.start(AUTHOR);
-    fleet.settle(PROMISED)?;
-    assert_eq!(counts(&fleet, "batches"), [3].into());
+    for time in 1..=times {
+        fleet.replace_disk(AUTHOR, Backup::default());
+        let new = std::mem::replace(&mut fleet.hosts[AUTHOR].config, old.clone());
+        fleet.start(AUTHOR);
+        fleet.write(AUTHOR, 1);
+        fleet.run(Duration::from_secs(1))?;
+        fleet.hosts[AUTHOR].crash();
+        fleet.hosts[AUTHOR].config = new;
+        fleet.start(AUTHOR);
+        fleet.settle(PROMISED)?;
+        assert_eq!(counts(&fleet, "batches"), [2 + time].into());
+    }
     Ok(())
 }
 

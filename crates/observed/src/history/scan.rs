@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::{MemberId, StartId, Timestamp};
 
+use super::keys::Keys;
 use super::stand::{Bounds, Stand};
 use super::{GAP_STREAMS_MAX, Given, Item, Pager, Query};
 use crate::record::{self, Record};
@@ -37,6 +38,7 @@ struct Author {
 
 pub struct Scan<'a> {
     query: &'a Query,
+    keys: Keys<'a>,
     owner: Owner<'a>,
     effort: Effort,
     authors: BTreeMap<MemberId, Author>,
@@ -44,7 +46,7 @@ pub struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     pub fn new(
-        query: &'a Query,
+        (query, keys): (&'a Query, Keys<'a>),
         (owner, effort): (Owner<'a>, Effort),
         given: &[Given],
     ) -> Scan<'a> {
@@ -57,7 +59,7 @@ impl<'a> Scan<'a> {
             author.accounted.extend(&[place]);
             author.begun.extend((updates > 0).then_some((following(place), updates)));
         }
-        Scan { query, owner, effort, authors }
+        Scan { query, keys, owner, effort, authors }
     }
 
     /// For a later scan to go on from.
@@ -98,7 +100,7 @@ impl<'a> Scan<'a> {
 
     /// A snapshot that `brings_news` may stand for updates that no earlier record has shown.
     pub(super) fn take(&mut self, bytes: &[u8], brings_news: bool, pager: &mut Pager) {
-        let query = self.query;
+        let (query, keys) = (self.query, self.keys);
         let id = record::author(bytes).filter(|&it| query.wants(it) && !pager.is_full());
         let Some((id, (record, pages))) = id.and_then(|id| Some((id, record::decode(bytes)?)))
         else {
@@ -112,16 +114,16 @@ impl<'a> Scan<'a> {
         match (&record, &snapshot) {
             (Record::Run(..), None) => return author.owed.extend(&places(&record)),
             (Record::Run(run, _), Some(snapshot)) => {
-                author.give_updates(query, run, snapshot, pager)
+                author.give_updates((query, keys), run, snapshot, pager)
             }
             _ if !brings_news => {}
             (_, Some(snapshot)) => {
                 if let Some(span) = author.span_of_gap(&query.key, snapshot) {
-                    author.give_gaps(query, id, span, snapshot.vector().places(), pager);
+                    author.give_gaps((query, keys), id, span, snapshot.vector().places(), pager);
                 }
             }
             (_, None) => {
-                author.give_gaps(query, id, (query.from, query.to), &places(&record), pager)
+                author.give_gaps((query, keys), id, (query.from, query.to), &places(&record), pager)
             }
         }
         if pager.is_full() {
@@ -149,7 +151,7 @@ impl<'a> Scan<'a> {
         for (&id, author) in &mut self.authors {
             let owed = author.owed.0.iter().map(|(&start, &sequence)| Place { start, sequence });
             let owed = Vec::from_iter(owed);
-            author.give_gaps(query, id, (query.from, query.to), &owed, pager);
+            author.give_gaps((query, self.keys), id, (query.from, query.to), &owed, pager);
         }
     }
 }
@@ -184,14 +186,15 @@ impl Author {
     /// For those of the batches up to `places` that are wanted and not yet accounted for.
     fn give_gaps(
         &mut self,
-        query: &Query,
+        (query, keys): (&Query, Keys),
         author: MemberId,
         (from, to): (Timestamp, Timestamp),
         places: &[Place],
         pager: &mut Pager,
     ) {
         let (from, to) = (from.max(query.from), to.min(query.to));
-        let ends = places.iter().filter(|_| from <= to).filter_map(|&Place { start, sequence }| {
+        let places = places.iter().filter(|it| from <= to && keys.is_in_turn(author, it.key()));
+        let ends = places.filter_map(|&Place { start, sequence }| {
             let (after, through) = query.within(start, self.accounted.reached(start), sequence)?;
             Some((Place { start, sequence: after }, Place { start, sequence: through }))
         });
@@ -210,7 +213,16 @@ impl Author {
     }
 
     /// Those of a run's updates that are wanted and not yet accounted for. It led to `snapshot`.
-    fn give_updates(&mut self, query: &Query, run: &Run, snapshot: &Snapshot, pager: &mut Pager) {
+    fn give_updates(
+        &mut self,
+        (query, keys): (&Query, Keys),
+        run: &Run,
+        snapshot: &Snapshot,
+        pager: &mut Pager,
+    ) {
+        if !keys.is_in_turn(run.author, run.end().key()) {
+            return;
+        }
         let (Some(key), Some(base), Some((after, through))) = (
             snapshot.contribution.keys.slot(&query.key),
             self.holding.base_of(run),
@@ -220,7 +232,8 @@ impl Author {
         };
         let (mut time, mut sequence) = (base.time, base.vector.reached(run.start));
         let mut rest = Unpack(run.batches_after(sequence).unwrap_or_default());
-        let mut described = description(base, &query.key);
+        let described = keys.description(&query.key, run, &self.holding);
+        let mut described = described.unwrap_or_else(|| description(base, &query.key));
         while let Ok((batch, _)) = Batch::unpack(&mut rest) {
             (time, sequence) = (batch.time(time), sequence + 1);
             let is_wanted =

@@ -7,9 +7,12 @@ use std::rc::Rc;
 use tidewatch_fleet::{MemberId, Timestamp};
 
 use super::Query;
+use super::keys::Keys;
 use super::scan::Scan;
 use super::stand::Stand;
 use crate::record::{self, Record};
+use crate::state::dictionary::Owner;
+use crate::state::effort::Effort;
 
 /// One that is being scanned, and the two after it.
 const IN_MEMORY_MAX: usize = 3;
@@ -56,6 +59,20 @@ impl Segment {
         })
     }
 
+    /// Whether it has some batch that a `later` one's opening lacks.
+    pub fn is_ahead_of(&self, later: &Segment, query: &Query) -> bool {
+        let mut scan =
+            Scan::new((query, Keys::default()), (Owner::Checked, Effort::unbounded()), &[]);
+        self.recall(query, &mut scan);
+        later.opens_behind(&scan)
+    }
+
+    /// Tells a later segment's scan what this one has accounted for.
+    fn recall(&self, query: &Query, scan: &mut Scan) {
+        let wanted = |it: &&Vec<u8>| record::author(it).is_some_and(|it| query.wants(it));
+        self.records.iter().filter(wanted).for_each(|record| scan.assume(record));
+    }
+
     pub fn opening(&self) -> &[Vec<u8>] {
         &self.records[self.opening.clone()]
     }
@@ -63,6 +80,7 @@ impl Segment {
 
 pub struct Shelf<'a, R> {
     query: &'a Query,
+    keys: Keys<'a>,
     names: &'a [Timestamp],
     read: R,
     recent: VecDeque<(usize, Rc<Segment>)>,
@@ -71,8 +89,8 @@ pub struct Shelf<'a, R> {
 }
 
 impl<'a, R: FnMut(Timestamp) -> Vec<Vec<u8>>> Shelf<'a, R> {
-    pub fn new(query: &'a Query, names: &'a [Timestamp], read: R) -> Self {
-        Shelf { query, names, read, recent: VecDeque::new(), stands: BTreeMap::new() }
+    pub fn new((query, keys): (&'a Query, Keys<'a>), names: &'a [Timestamp], read: R) -> Self {
+        Shelf { query, keys, names, read, recent: VecDeque::new(), stands: BTreeMap::new() }
     }
 
     pub fn get(&mut self, at: usize) -> Rc<Segment> {
@@ -94,9 +112,7 @@ impl<'a, R: FnMut(Timestamp) -> Vec<Vec<u8>>> Shelf<'a, R> {
         let query = self.query;
         let (names, Some(opened)) = (self.names, record::opened(&this.records)) else { return };
         for earlier in (0..at).filter(|&it| names[it] >= opened).take(LOOK_BACK_MAX) {
-            let wanted = |it: &&Vec<u8>| record::author(it).is_some_and(|it| query.wants(it));
-            let earlier = self.get(earlier);
-            earlier.records.iter().filter(wanted).for_each(|record| scan.assume(record));
+            self.get(earlier).recall(query, scan);
         }
     }
 
@@ -104,9 +120,9 @@ impl<'a, R: FnMut(Timestamp) -> Vec<Vec<u8>>> Shelf<'a, R> {
     /// opening says as much.
     pub fn recall_ahead(&mut self, name: Timestamp, this: &Segment, scan: &mut Scan) -> bool {
         let (query, Ok(at)) = (self.query, self.names.binary_search(&name)) else { return false };
-        let wanted = |it: &&Vec<u8>| record::author(it).is_some_and(|it| query.wants(it));
-        self.get(at).records.iter().filter(wanted).for_each(|record| scan.assume(record));
-        this.opens_behind(scan)
+        let earlier = self.get(at);
+        earlier.recall(query, scan);
+        earlier.is_ahead_of(this, query)
     }
 
     /// Where the opening of `this` segment may lack a snapshot, tells its scan what the segments
@@ -165,7 +181,9 @@ impl<'a, R: FnMut(Timestamp) -> Vec<Vec<u8>>> Shelf<'a, R> {
         earlier.iter().all(|(author, branches)| branches.iter().all(|it| is_kept(author, it)))
             && later.iter().all(|(author, branches)| {
                 let earlier = earlier.get(author).map_or(&[][..], Vec::as_slice);
-                !branches.iter().any(|branch| branch.may_concern(earlier, self.query))
+                let mut branches =
+                    branches.iter().filter(|it| self.keys.is_in_turn(*author, it.key()));
+                !branches.any(|branch| branch.may_concern(earlier, self.query))
             })
     }
 

@@ -1,8 +1,8 @@
 //! What a disk that was put back has saved under a retired key, written again under the present one.
 //!
 //! Readers let a later key hide whatever an earlier one wrote, since that may be a thief's. Only the
-//! author knows that it made a write itself, on this disk. If its clock also puts that after what the
-//! present key wrote on another disk, it is the later.
+//! author knows that it made a write itself, on this disk. If its clock also puts that after what
+//! later keys wrote on another disk, it is the later.
 
 use std::collections::BTreeMap;
 
@@ -11,51 +11,75 @@ use tidewatch_fleet::MemberId;
 use crate::precedence::Since;
 use crate::state::batch::Op;
 use crate::state::cell::{Body, Cell};
+use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
 
-/// Our `own` cell, with what it hides of the last start that wrote a `former` key's. None if that is
-/// nothing. The two `Since` are what this disk wrote under that key and under the present one.
+/// Our `own` cell, with what it and the keys `between` hide of a `former` key's. None if that is nothing.
+/// The two `Since` are what this disk wrote under that key and under later ones.
 pub fn over(
     (me, key, dot): (MemberId, &str, Dot),
-    (mut own, former): (Cell, &Cell),
+    (own, between, former): (Option<Cell>, &[Cell], &Cell),
     (then, now): (&Since, &Since),
 ) -> Option<Cell> {
     if !then.wrote(former) || now.deleted(key) {
         return None;
     }
-    let (start, taken) = (former.dot.place.start, now.takes(key, former));
-    // A tombstone is given the time of what has been carried over it, so that is done once.
+    let later = Vec::from_iter(own.iter().chain(between));
+    let last = |tag: Tag| later.iter().filter_map(|it| it.tombstones.get(&tag).copied()).max();
+    // What has been carried over a tombstone leaves its time, so that is done once.
     let mut passed = BTreeMap::new();
-    let mut hides = |element| {
-        let tag = Tag::of_former_keys(me, element);
-        let hides = own.tombstones.get(&tag).is_some_and(|&it| it < former.time);
-        passed.extend(hides.then_some((tag, former.time)));
+    let mut hides = |element, start| {
+        let carried = Tag::of_carried(me, element);
+        let since =
+            last(Tag::of_former_keys(me, element)).map(|it| last(carried).unwrap_or(it).max(it));
+        let hides = since.is_some_and(|time| {
+            time < former.time && (start == former.dot.place.start || then.began_after(start, time))
+        });
+        passed.extend(hides.then_some((carried, former.time)));
         hides
     };
     let ops: Vec<_> = match &former.body {
-        Body::Register(value, source) if own.time < former.time && !now.wrote(&own) => {
-            let source = own.source().map_or(source.clone(), |it| then.describe(key, source, it));
-            let body = Body::Register(value.clone(), source);
-            let mut carried = Cell { dot, time: former.time, body, ..own.clone() };
-            carried.move_mark((me, &own), |it| {
-                (it.author == me).then(|| !then.has_stream(it.dot.place.start))
-            });
+        Body::Register(value, source) => {
+            let deleted = last(Tag::of_former_keys(me, None));
+            let live = || later.iter().filter(|it| it.body != Body::Deleted);
+            let hidden = live().map(|it| it.time).chain(deleted).max()?;
+            if hidden >= former.time || live().any(|it| now.wrote(it)) {
+                return None;
+            }
+            let spared = later.iter().fold(source.clone(), |source, it| it.spares(me, source));
+            let kept = live().filter_map(|it| it.source()).cloned();
+            let kept = kept.chain(deleted.is_none().then_some(spared));
+            let kept = kept.fold(Source::default(), Source::after);
+            let source = then.describe(key, &then.given(key, source), &kept);
+            let (body, overrides) = (Body::Register(value.clone(), source), Vec::new());
+            let tombstones = own.iter().flat_map(|it| it.tombstones.clone()).collect();
+            let mut carried = Cell { dot, time: former.time, body, overrides, tombstones };
+            if let Some(hiding) = live().next() {
+                carried.move_mark((me, hiding), |it| {
+                    (it.author == me).then(|| !then.has_stream(it.dot.place.start))
+                });
+            }
             return Some(carried);
         }
-        Body::Counter(totals) if hides(None) => {
-            totals.iter().filter(|it| it.0.start == start).map(|it| Op::Add(it.1.amount)).collect()
-        }
-        Body::Set(insertions) => (insertions.iter())
-            .filter(|(_, dot)| dot.place.start == start && !taken.contains(dot))
-            .filter(|(element, _)| hides(Some(element)) | hides(None))
-            .map(|(element, _)| Op::Insert(element.into()))
+        Body::Counter(totals) => (totals.iter())
+            .filter(|(place, _)| hides(None, place.start))
+            .map(|(_, total)| Op::Add(total.amount))
             .collect(),
-        _ => return None,
+        Body::Set(insertions) => {
+            let taken = now.takes(key, former);
+            (insertions.iter())
+                .filter(|(_, dot)| !taken.contains(dot))
+                .filter(|(it, dot)| hides(Some(it), dot.place.start) | hides(None, dot.place.start))
+                .map(|(element, _)| Op::Insert(element.into()))
+                .collect()
+        }
+        Body::Deleted => return None,
     };
-    let time = own.time.max(former.time);
+    let time = own.as_ref().map_or(former.time, |it| it.time.max(former.time));
+    let mut ops = ops.into_iter().zip(0..).peekable();
+    ops.peek()?;
+    let mut own =
+        ops.try_fold(own, |own, (op, at)| Cell::after(own, op, (dot, at), time).ok().map(Some))??;
     own.tombstones.extend(passed);
-    let own = (!ops.is_empty()).then_some(own)?;
-    ops.into_iter()
-        .zip(0..)
-        .try_fold(own, |own, (op, at)| Cell::after(Some(own), op, (dot, at), time).ok())
+    Some(own)
 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{StartId, Timestamp, codec};
+use tidewatch_fleet::{MemberId, StartId, Timestamp, codec};
 
 use crate::precedence::{self, Digest, Precedence};
 use crate::state::batch::{Batch, Op, Step};
@@ -18,8 +18,8 @@ use crate::state::cell::{Body, Cell};
 use crate::state::contribution::Contribution;
 use crate::state::fingerprints::Fingerprint;
 use crate::state::pack::Unpack;
-use crate::state::tag::Dot;
-use crate::state::vector::{Place, VersionVector};
+use crate::state::tag::{Dot, Tag};
+use crate::state::vector::{KeyId, Place, VersionVector};
 use crate::update::Update;
 
 /// About 30,000 readings. A client repeats a write soon after its node is back.
@@ -58,17 +58,20 @@ pub struct Undone {
     pub intents: Vec<(Digest, Option<StartId>)>,
 }
 
+/// Each signing key has a cell of its own for a key.
+type Name = (KeyId, String);
+
 /// A change to the traces, in which none stands for one that is given up.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Traced {
     /// It counts after a crash only if this batch is there too.
     pub(crate) place: Option<Place>,
-    by_key: BTreeMap<String, Option<Trace>>,
+    by_key: BTreeMap<Name, Option<Trace>>,
 }
 
 #[derive(Debug, Default)]
 pub struct Traces {
-    by_key: BTreeMap<String, Trace>,
+    by_key: BTreeMap<Name, Trace>,
     /// Of what this start has added.
     bytes: usize,
     has_caught_up: bool,
@@ -106,7 +109,7 @@ impl Traces {
     }
 
     /// As far as the log goes.
-    fn give_up(&mut self, keys: Vec<String>) {
+    fn give_up(&mut self, keys: Vec<Name>) {
         self.log(&Traced { place: None, by_key: keys.into_iter().map(|it| (it, None)).collect() });
     }
 
@@ -147,7 +150,7 @@ impl Traces {
     ) {
         let mut by_key = BTreeMap::<String, Option<Trace>>::new();
         for update @ Update { key, .. } in updates {
-            let known = self.by_key.get(key);
+            let known = self.by_key.get(&(place.key(), key.clone()));
             if self.bytes > BYTES_MAX {
                 if known.is_some() || by_key.contains_key(key) {
                     by_key.insert(key.clone(), None);
@@ -195,6 +198,7 @@ impl Traces {
             let at = (dot.place, dot.nonce, position);
             trace.writes.push(Write { batch: fingerprint, op, at, time });
         }
+        let by_key = by_key.into_iter().map(|(key, it)| ((place.key(), key), it)).collect();
         let traced = Traced { place: Some(place), by_key };
         self.log(&traced);
         self.insert(traced);
@@ -204,7 +208,7 @@ impl Traces {
     pub fn without(
         &mut self,
         repeats: &BTreeSet<Fingerprint>,
-        tip: &Contribution,
+        (me, tip): (MemberId, &Contribution),
         is_met: impl Fn(&str, &Cell) -> bool,
     ) -> Undone {
         let is_repeat = |it: &Option<Fingerprint>| it.is_some_and(|it| repeats.contains(&it));
@@ -216,7 +220,7 @@ impl Traces {
         let touched = BTreeMap::from_iter(touched);
         self.give_up(Vec::from_iter(touched.keys().cloned()));
         let (mut cells, mut intents) = (BTreeMap::new(), Vec::new());
-        for (key, trace) in touched {
+        for ((_, key), trace) in touched {
             let now = tip.cell(&key);
             let said = |it: &Option<Cell>| {
                 it.clone().filter(|it| it.body.kind().is_some()).map(|it| (it.dot, it.body))
@@ -234,7 +238,11 @@ impl Traces {
             if let Some((rest, now)) = rest.as_mut().zip(now)
                 && trace.writes.iter().any(|it| !is_repeat(&it.batch))
             {
+                let mut needless = trace.for_former_keys(me, is_repeat);
+                let needed = trace.for_former_keys(me, |it| !is_repeat(it));
+                needless.retain(|it| !needed.contains(it) && !rest.tombstones.contains_key(it));
                 rest.tombstones = now.tombstones;
+                rest.tombstones.retain(|it, _| !needless.contains(it));
             }
             let repeated = trace.intents.into_iter().filter(|it| it.1.1.iter().all(is_repeat));
             intents.extend(repeated.map(|(digest, (before, _))| (digest, before)));
@@ -244,17 +252,37 @@ impl Traces {
     }
 }
 
+impl Write {
+    fn op(&self) -> Option<Op> {
+        match Batch::unpack(&mut Unpack(&self.op)).ok()?.0.steps.pop()? {
+            Step::Apply(_, op) => Some(op),
+            Step::Define(_) => None,
+        }
+    }
+}
+
 impl Trace {
+    /// The tombstones for former keys that the chosen batches may have left.
+    fn for_former_keys(
+        &self,
+        me: MemberId,
+        is_chosen: impl Fn(&Option<Fingerprint>) -> bool,
+    ) -> BTreeSet<Tag> {
+        let tag = |it: &Write| match it.op()? {
+            Op::Delete => Some(Tag::of_former_keys(me, None)),
+            Op::Remove(element) => Some(Tag::of_former_keys(me, Some(&element))),
+            _ => None,
+        };
+        self.writes.iter().filter(|it| is_chosen(&it.batch)).filter_map(tag).collect()
+    }
+
     /// None if the ops do not fit. Pruning names the parts of a cell by where they were.
     fn fold(&self, is_left_out: impl Fn(&Option<Fingerprint>) -> bool) -> Option<Option<Cell>> {
         let mut writes = self.writes.iter().filter(|it| !is_left_out(&it.batch));
         let before = self.before.as_ref().map(|(cell, vector)| Cell::unpack(cell, vector));
         writes.try_fold(before.transpose().ok()?.map(spelt_out), |cell, it| {
-            let Step::Apply(_, op) = Batch::unpack(&mut Unpack(&it.op)).ok()?.0.steps.pop()? else {
-                return None;
-            };
             let (place, nonce, position) = it.at;
-            match op {
+            match it.op()? {
                 Op::Prune(garbage) if garbage.is_deleted || !garbage.parts.is_empty() => None,
                 Op::Prune(_) => Some(cell),
                 op => {

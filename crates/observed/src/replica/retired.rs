@@ -82,17 +82,21 @@ impl Replica {
         self.behind().contains(author)
     }
 
-    /// Drops snapshots that can never be vouched for. What they replaced is fetched again.
+    /// Drops snapshots that can never be vouched for. What they replaced is fetched again. Our
+    /// own may hold saved writes, and are countersigned.
     pub(super) fn discard(&mut self, now: Now, author: MemberId, snapshots: &[Hash]) {
         if author == self.me {
             self.writer.commit(&mut self.store);
         }
         self.claims.reconsider_useless();
         // A vouch may have been ordered since the node was told of them.
-        for &content in
-            snapshots.iter().filter(|&&it| !self.retired.vouched.contains(&(author, it)))
-        {
-            self.store.discard(now.uptime, author, content);
+        let vouched = self.retired.vouched.clone();
+        for &content in snapshots.iter().filter(|&&it| !vouched.contains(&(author, it))) {
+            let mut own = self.store.holding(self.me).branches().iter();
+            let own = own.find(|it| it.seal.content == content && author == self.me).cloned();
+            if !own.is_some_and(|it| self.countersign_as_it_is(now.uptime, &it)) {
+                self.store.discard(now.uptime, author, content);
+            }
         }
     }
 

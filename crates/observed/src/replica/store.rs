@@ -17,13 +17,13 @@ use super::refold::Traces;
 use super::{Chore, Output};
 use crate::changes::Changes;
 use crate::idempotency::{Added, Doubtful, Entry, IdempotencyKey, Remembered};
-use crate::precedence::Precedence;
+use crate::precedence::{Digest, Precedence};
 use crate::record::{self, Opening, Record};
 use crate::state::fingerprints::Fingerprint;
 use crate::state::holding::Holding;
 use crate::state::run::Run;
 use crate::state::snapshot::{Mark, Snapshot};
-use crate::state::vector::Place;
+use crate::state::vector::{KeyId, Place, VersionVector};
 use crate::update::Update;
 
 /// What was received can be had again, so it waits this long for a flush to share.
@@ -92,6 +92,7 @@ pub struct Store {
     pub doubtful: Doubtful,
     pub traces: Traces,
     pub precedence: Precedence,
+    pub has_been_away: bool,
     segment: Segment,
     /// Nodes that see the same traffic should not all write out their state in the same second.
     segment_bytes: usize,
@@ -115,6 +116,7 @@ impl Store {
             doubtful: Doubtful::default(),
             traces: Traces::default(),
             precedence: Precedence::default(),
+            has_been_away: false,
             segment: Segment::default(),
             segment_bytes: SEGMENT_BYTES - start.0 as usize % (SEGMENT_BYTES / 2),
             unsaved: Vec::new(),
@@ -135,6 +137,8 @@ impl Store {
                 keyed.extend(entries);
             } else if let Record::Noted(notes) = record {
                 noted.extend(notes);
+            } else if let Record::Renoted(notes) = record {
+                noted = notes;
             } else if let Record::Added(more) = record {
                 added.extend(more);
             } else if let Record::Traced(more) = record {
@@ -309,9 +313,17 @@ impl Store {
     }
 
     /// For a client's batch that is yet to be logged.
-    pub fn note(&mut self, place: Place, time: Timestamp, updates: &[Update]) {
-        if let Some(note) = self.precedence.note(place, time, updates) {
+    pub fn note(&mut self, place: Place, time: Timestamp, batch: (&[Update], &[&str])) {
+        if let Some(note) = self.precedence.note(place, time, batch) {
             self.log(record::noted(vec![note]));
+        }
+    }
+
+    /// As [`Precedence::take_back`]. A former key's branch is met again at each start, so it is logged.
+    pub fn take_back(&mut self, key: KeyId, intents: Vec<(Digest, Option<StartId>)>) {
+        if !intents.is_empty() {
+            intents.into_iter().for_each(|(it, before)| self.precedence.take_back(it, key, before));
+            self.log(record::renoted(self.precedence.notes()));
         }
     }
 
@@ -321,8 +333,19 @@ impl Store {
         }
     }
 
+    /// If a `lost` branch may have been written while this disk was away, the clock alone can say which
+    /// starts before this one came after it. `own` is what this disk has under the same key.
+    pub fn rank_beside(&mut self, start: StartId, lost: &Snapshot, own: &VersionVector) {
+        let opens_disk = |it: &Place| it.opens_disk() && own.reached(it.start) == 0;
+        if (self.has_been_away || self.precedence.is_known_to(lost.vector()))
+            && lost.vector().places().iter().any(opens_disk)
+        {
+            self.restored_before(start, lost.contribution.time);
+        }
+    }
+
     /// As `restored`, but this `start` is still the later, and so are the last that began after a `time`.
-    pub fn restored_before(&mut self, start: StartId, time: Timestamp) {
+    fn restored_before(&mut self, start: StartId, time: Timestamp) {
         let mut notes = self.precedence.notes();
         let earlier = notes.iter().rposition(|it| it.place.start != start && it.time <= time);
         let Some(earlier) = earlier else { return };

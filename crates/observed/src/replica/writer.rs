@@ -16,6 +16,7 @@ use tidewatch_fleet::{
 };
 
 use super::refold::Undone;
+use super::rejoin::{Ours, is_buried};
 use super::store::Store;
 use super::{Client, carry, marks};
 use crate::idempotency::{Added, Entry};
@@ -25,15 +26,15 @@ use crate::state::Flaw;
 use crate::state::batch::{Batch, Op, Step};
 use crate::state::cell::{Body, Cell};
 use crate::state::contribution::Contribution;
-use crate::state::dictionary::{Owner, SHARED};
-use crate::state::fingerprints::{self, Fingerprint, Ring};
+use crate::state::dictionary::{Owner, SHARED, Slot};
+use crate::state::fingerprints::{self, Ring};
 use crate::state::holding::BRANCHES_MAX;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
-use crate::state::vector::{KeyId, Place, VersionVector};
+use crate::state::vector::{self, KeyId, Place, VersionVector};
 use crate::update::{self, Action, Former, Indexes, Own, Update, WriteError};
 use crate::view::{self, Content, View};
 
@@ -214,11 +215,13 @@ impl Writer {
         }
         let written = (updates, keyed.map(|it| it.1));
         let place = Place { start: self.start, sequence: next.vector.reached(self.start) };
+        let inherits = Vec::from_iter(inheriting(me, &batch));
         store.traces.follow(written, (batch, place), (&self.tip, &next), &store.precedence);
         store.log_traces();
         self.append(me, packed, next);
         self.written = Some(place);
-        store.note(place, time, updates);
+        let inherits = Vec::from_iter(inherits.into_iter().map(|slot| self.tip.keys.key(slot)));
+        store.note(place, time, (updates, &inherits));
         if let Some((key, fingerprint)) = keyed {
             self.turns.entry(ring).and_modify(|turns| turns.rotate_left(1));
             store.remember(Entry::new(key, updates, place));
@@ -375,6 +378,22 @@ impl Writer {
         self.crypto.sign(&self.key, Purpose::History, digest)
     }
 
+    /// All that this member has had, the oldest first.
+    pub fn keys(&self) -> &[KeyId] {
+        &self.keys
+    }
+
+    /// A stream of a `former` key's in which nothing has been signed.
+    pub fn stream_of(&mut self, former: KeyId) -> StartId {
+        vector::marked(former.stream(self.nonces.random()), false)
+    }
+
+    /// Makes `to` the next step of a former key's, and signs for that key.
+    pub fn countersign(&self, to: Ours) -> Option<Arc<Snapshot>> {
+        let (next, _) = to.next_step().ok()?;
+        Some(Snapshot::sign(&self.crypto, &self.key, to.me, to.start, next).into())
+    }
+
     /// Whether readers here are yet to see the join of some branch that they are shown.
     pub fn is_joining(&self) -> bool {
         self.logged.iter().chain(&self.saving).any(|(_, run)| run.is_none())
@@ -417,24 +436,25 @@ impl Writer {
             }
             let mut undone = Undone::default();
             if !self.outranked.contains(&content) {
-                // The clock alone can say whether our earlier starts came before that disk or after.
-                if branch.key() == key
-                    && !self.tip.vector.places().is_empty()
-                    && store.precedence.came_between(branch.vector(), &self.tip.vector)
+                if branch.key() == key && !self.tip.vector.places().is_empty() {
+                    store.rank_beside(self.start, &branch, &self.tip.vector);
+                }
+                store.remember_all(&Vec::from_iter(branch.contribution.fingerprints()));
+                undone = self.ours(me).undo_repeats(&branch, store);
+                if let Some(next) = self.ours(me).count_once(&branch, &self.keys, store) {
+                    self.leap(me, next, store);
+                }
+                if branch.key() != key
+                    && let Some(next) = self.ours(me).beside(&branch, mem::take(&mut undone), store)
                 {
-                    store.restored_before(self.start, branch.contribution.time);
+                    self.leap(me, next, store);
                 }
-                let fingerprints = Vec::from_iter(branch.contribution.fingerprints());
-                store.remember_all(&fingerprints);
-                if branch.key() == key {
-                    undone = self.undo_repeats(me, &fingerprints, store);
-                }
-                self.count_once(&branch, fingerprints, store);
             }
             if branch.key() == key
                 && !self.apart.contains(&content)
                 && self.join(&branch, undone, store)
             {
+                self.take_again(&branch, store);
                 self.turns.clear();
                 has_news = true;
                 continue;
@@ -446,29 +466,34 @@ impl Writer {
                 has_news = true;
             }
         }
-        if has_news {
+        if has_news && self.keys.len() > 1 {
             self.carry_over(me, store);
         }
     }
 
-    /// Writes again what this disk saved under a former key, after another had used the present one.
+    /// Writes again what this disk saved under a former key, after another had used a later one.
     fn carry_over(&mut self, me: MemberId, store: &mut Store) {
-        let Some((&present, former)) = self.keys.split_last() else { return };
-        let here = |key| store.precedence.since(&VersionVector::default(), &[key]);
-        let now = here(present);
-        if former.is_empty() || self.tip.vector.places().iter().all(|it| now.has_stream(it.start)) {
-            return;
-        }
-        let Ok((base, place)) = self.next_step() else { return };
+        let here = |keys: &[KeyId]| store.precedence.since(&VersionVector::default(), keys);
+        let Ok((base, place)) = self.ours(me).next_step() else { return };
         let (dot, mut cells) = (Dot { place, nonce: self.nonces.random() }, BTreeMap::new());
-        for branch in store.snapshots(Some(me)).filter(|it| former.contains(&it.key())) {
-            let then = here(branch.key());
-            for (key, _) in branch.contribution.entries().take_while(|_| !then.is_empty()) {
+        for branch in store.snapshots(Some(me)) {
+            let Some(at) = self.keys.iter().position(|&key| key == branch.key()) else { continue };
+            let (then, later) = (here(&self.keys[at..=at]), &self.keys[at + 1..]);
+            let (now, vectors) = (here(later), store.snapshots(Some(me)).map(Snapshot::vector));
+            let mut streams = vectors.chain([&self.tip.vector]).flat_map(VersionVector::places);
+            if then.is_empty()
+                || !streams.any(|it| later.contains(&it.key()) && !now.has_stream(it.start))
+            {
+                continue;
+            }
+            for (key, packed) in branch.contribution.entries() {
                 let dot = if key.starts_with(SHARED) { dot } else { Dot { nonce: 0, ..dot } };
-                if let Some(own) = cells.get(key).cloned().or_else(|| self.tip.cell(key))
-                    && let Some(old) = branch.contribution.cell(key)
+                if let Ok(old) = Cell::unpack(packed, branch.vector())
                     && !fingerprints::is_register(key)
-                    && let Some(cell) = carry::over((me, key, dot), (own, &old), (&then, &now))
+                    && let own = cells.get(key).cloned().or_else(|| self.tip.cell(key))
+                    && let between = self.cells_between(store, (me, key), at)
+                    && let Some(cell) =
+                        carry::over((me, key, dot), (own, &between, &old), (&then, &now))
                     && !is_buried(store, key, me, &old)
                 {
                     cells.insert(key, cell);
@@ -482,69 +507,11 @@ impl Writer {
         }
     }
 
-    /// The tip after an empty batch, and that batch's place, for a new cell or insertion to name.
-    fn next_step(&self) -> Result<(Contribution, Place), Flaw> {
-        let base = self.tip.fold(Owner::Checked, self.start, &Batch::default().pack())?;
-        let sequence = base.vector.reached(self.start);
-        Ok((base, Place { start: self.start, sequence }))
+    fn ours(&self, me: MemberId) -> Ours<'_> {
+        Ours { me, tip: &self.tip, start: self.start }
     }
 
-    /// What the tip would be without the batches of this disk's that a `lost` branch has too.
-    fn undo_repeats(
-        &mut self,
-        me: MemberId,
-        lost: &[(Fingerprint, Place)],
-        store: &mut Store,
-    ) -> Undone {
-        let unheard = lost.iter().filter(|(_, place)| !self.tip.vector.covers(*place));
-        let repeats = unheard.map(|(fingerprint, _)| *fingerprint).collect();
-        let mut traces = mem::take(&mut store.traces);
-        let undone = traces.without(&repeats, &self.tip, |key, it| is_buried(store, key, me, it));
-        store.traces = traces;
-        store.log_traces();
-        undone
-    }
-
-    /// Takes off what was added here by batches that a lost branch has too. What a deletion has met
-    /// is left, since that may have taken one of the two already.
-    fn count_once(
-        &mut self,
-        branch: &Snapshot,
-        mut lost: Vec<(Fingerprint, Place)>,
-        store: &mut Store,
-    ) {
-        lost.retain(|&(_, place)| !self.tip.vector.covers(place));
-        let is_repeat = |it: &&Added| {
-            lost.iter().any(|&(fingerprint, _)| fingerprint == it.fingerprint)
-                && self.tip.vector.covers(it.place)
-                && !branch.vector().covers(it.place)
-        };
-        let repeats = Vec::from_iter(store.doubtful.iter().filter(is_repeat).cloned());
-        let (me, since) = (branch.author, store.precedence.since(branch.vector(), &self.keys));
-        let mut cells = BTreeMap::new();
-        for Added { place, amounts, .. } in &repeats {
-            for (key, amount) in amounts.iter().filter(|(key, _)| !since.deleted(key)) {
-                let both = [self.tip.cell(key), branch.contribution.cell(key)];
-                if without_deleted_totals(me, store, key, both.clone())[1] == both[1]
-                    && let [Some(own), _] = both
-                {
-                    cells.entry(key.as_str()).or_insert(own).take_off(*place, *amount);
-                }
-            }
-        }
-        if !repeats.is_empty()
-            && let Ok(next) = self.tip.with_cells(&cells)
-        {
-            let sequence = self.tip.vector.reached(self.start) + 1;
-            for Added { fingerprint, .. } in repeats {
-                let place = Place { start: self.start, sequence };
-                store.doubt(Added { place, fingerprint, amounts: Vec::new() });
-            }
-            self.leap(me, next, store);
-        }
-    }
-
-    fn join(&mut self, branch: &Snapshot, mut undone: Undone, store: &mut Store) -> bool {
+    fn join(&mut self, branch: &Snapshot, undone: Undone, store: &mut Store) -> bool {
         // One that has no room for another stream is left as it is, and the tip begins afresh.
         if branch.vector().is_full() && branch.vector().reached(self.start) == 0 {
             return false;
@@ -555,28 +522,30 @@ impl Writer {
             (self.tip, self.base) = (branch.contribution.clone(), Some(branch.seal.place));
             return true;
         }
-        let mut ours = self.tip.clone();
-        if !undone.cells.is_empty()
-            && let Ok((base, place)) = self.next_step()
-        {
-            for (key, cell) in undone.cells.iter_mut().filter_map(|it| Some((it.0, it.1.as_mut()?)))
+        let joined = self.ours(branch.author).join(branch, undone, store);
+        joined.is_some_and(|joined| self.leap(branch.author, joined, store))
+    }
+
+    /// Takes from a `branch` that has just been joined what this disk has removed or deleted under a
+    /// former key.
+    fn take_again(&mut self, branch: &Snapshot, store: &mut Store) {
+        let then = store.precedence.since(branch.vector(), &self.keys[..self.keys.len() - 1]);
+        let mut cells = BTreeMap::new();
+        for (key, packed) in branch.contribution.entries().take_while(|_| then.has_intents()) {
+            if let Ok(lost) = Cell::unpack(packed, branch.vector())
+                && let taken = then.takes_by_the_clock(key, &lost)
+                && !taken.is_empty()
+                && let Some(own) = self.tip.cell(key)
             {
-                let held: BTreeSet<_> = ours.cell(key).iter().flat_map(Cell::parts).collect();
-                cell.renew(place, |it| !held.contains(&it) && !branch.vector().covers(it.place));
+                let left = own.clone().without(|dot| taken.contains(&dot));
+                cells.extend((left != own).then_some((key, left)));
             }
-            ours = base;
         }
-        undone.intents.into_iter().for_each(|(it, before)| store.precedence.take_back(it, before));
-        let (me, since) = (branch.author, store.precedence.since(branch.vector(), &[branch.key()]));
-        let joined = ours.join(&branch.contribution, |key, (ours, knows), (lost, knew)| {
-            let ours = undone.cells.get(key).cloned().unwrap_or(ours);
-            let [ours, lost] = without_deleted_totals(me, store, key, [ours, lost]);
-            since.join(me, key, (ours, knows), (lost, knew))
-        });
-        let joined =
-            joined.and_then(|it| it.with_fingerprints_of([&self.tip, &branch.contribution]));
-        let joined = joined.ok().filter(|it| !it.outgrows(&self.tip, QUOTA));
-        joined.is_some_and(|joined| self.leap(me, joined, store))
+        if !cells.is_empty()
+            && let Ok(next) = self.tip.with_cells(&cells)
+        {
+            self.leap(branch.author, next, store);
+        }
     }
 
     /// Leaves a tombstone for each write in a branch that can't be joined, which this disk has since
@@ -586,54 +555,39 @@ impl Writer {
         let Some(at) = self.keys.iter().position(|&key| key == branch.key()) else { return };
         let since = store.precedence.since(branch.vector(), &self.keys[at..]);
         let (is_former, time) = (at + 1 < self.keys.len(), self.tip.time);
-        if since.is_empty() {
+        // As in `take_again`, for a disk that was put back to before that key.
+        let then = store.precedence.since(branch.vector(), &self.keys[..at]);
+        if since.is_empty() && !then.has_intents() {
             return;
         }
         let present = store.precedence.since(branch.vector(), &self.keys[self.keys.len() - 1..]);
-        let Ok((base, place)) = self.next_step() else { return };
+        let Ok((base, place)) = self.ours(author).next_step() else { return };
         let (dot, mut cells) = (Dot { place, nonce: 0 }, BTreeMap::new());
         for (key, packed) in branch.contribution.entries() {
             let lost = Cell::unpack(packed, branch.vector()).ok();
             let Some(lost) = lost.filter(|it| it.body != Body::Deleted) else { continue };
             let (mut taken, mut own) = (since.takes(key, &lost), self.tip.cell(key));
+            taken.extend(then.takes_by_the_clock(key, &lost));
             if let Some(own) = own.as_mut().filter(|_| taken.is_empty()) {
                 let had_seen =
                     |it: Tag| it.author == author && branch.vector().covers(it.dot.place);
                 own.move_mark((author, &lost), |it| Some(had_seen(it)));
             }
-            // With no tombstone for that key's writes, our value of a private key has taken nothing
-            // from them.
-            let is_plain = is_former && !key.starts_with(SHARED);
-            let has_met = |it: &Tag| it.dot.place.key() == branch.key();
-            let is_our_word =
-                is_plain && own.as_ref().is_some_and(|it| !it.tombstones.keys().any(has_met));
-            if let Some(Body::Register(_, source)) =
-                own.as_mut().filter(|it| taken.is_empty() && since.wrote(it)).map(|it| &mut it.body)
+            // Readers know that a later key's value hides an earlier key's, and keeps its unit.
+            if (!is_former || key.starts_with(SHARED))
+                && let Some(own) = own.as_mut().filter(|it| taken.is_empty() && since.wrote(it))
                 && let Some(earlier) = lost.source()
             {
-                // Readers know that a later key's value hides an earlier key's, for as long as it
-                // lasts, and keeps its unit. So ours need only say where a unit was taken away.
-                let mut described = since.describe(key, source, earlier);
-                if is_our_word {
-                    if source.clone().after(described) != source.clone().after(earlier.clone())
-                        && let Some(between) = self.described_after(store, key, (author, &lost), at)
-                    {
-                        let between = present.describe(key, &Source::default(), &between);
-                        let shown = source.clone().after(between);
-                        let described = shown.clone().after(since.describe(key, &shown, earlier));
-                        if described != shown.after(earlier.clone()) {
-                            *source = described;
-                            taken.insert(lost.dot);
-                        }
-                    }
-                } else {
-                    if described != *source && is_buried(store, key, author, &lost) {
-                        described = source.clone();
-                    }
-                    if !is_plain || described != source.clone().after(earlier.clone()) {
+                let later =
+                    self.cells_between(store, (author, key), at).into_iter().chain([own.clone()]);
+                let later = later.filter(|_| is_former);
+                let earlier = later.fold(earlier.clone(), |source, it| it.spares(author, source));
+                if let Body::Register(_, source) = &mut own.body {
+                    let described = since.describe(key, source, &earlier);
+                    if described != *source && !is_buried(store, key, author, &lost) {
                         *source = described;
-                        taken.insert(lost.dot);
                     }
+                    taken.insert(lost.dot);
                 }
             }
             let (body, overrides, tombstones) = Default::default();
@@ -657,24 +611,13 @@ impl Writer {
         }
     }
 
-    /// The unit and the age limit that the former keys after the one `at` give a private key. None
-    /// if a later key has buried that one's `lost` value, which then gives nothing.
-    fn described_after(
-        &self,
-        store: &Store,
-        key: &str,
-        (me, lost): (MemberId, &Cell),
-        at: usize,
-    ) -> Option<Source> {
-        let cells = view::cells(store.holding(me).branches(), key);
-        let under = |id: &KeyId| cells.iter().map(|it| &it.1).find(|it| it.dot.place.key() == *id);
-        let later = Vec::from_iter(self.keys[at + 1..].iter().rev().filter_map(under));
-        let tags = [Tag { author: me, dot: lost.dot }, Tag::of_former_keys(me, None)];
-        if later.iter().any(|it| tags.iter().any(|tag| it.tombstones.contains_key(tag))) {
-            return None;
-        }
-        let former = later.iter().filter(|it| Some(&it.dot.place.key()) != self.keys.last());
-        Some(former.filter_map(|it| it.source()).cloned().fold(Source::default(), Source::after))
+    /// Ours under the former keys after the one `at`, the latest first.
+    fn cells_between(&self, store: &Store, (me, key): (MemberId, &str), at: usize) -> Vec<Cell> {
+        let under = |&id: &KeyId| {
+            let branches = Vec::from_iter(store.snapshots(Some(me)).filter(|it| it.key() == id));
+            view::cells(&branches, key).pop().map(|it| it.1)
+        };
+        self.keys[at + 1..].iter().rev().skip(1).filter_map(under).collect()
     }
 
     /// Makes a change that no batch can describe the next step of our stream, if there is room.
@@ -704,31 +647,15 @@ fn only_frees(updates: &[Update], batch: &Batch) -> bool {
             <= count(|it| matches!(it, Step::Apply(_, Op::Bury(_))))
 }
 
-/// Whether a register of `author`'s has been replaced or deleted, and its unit and age limit with it.
-fn is_buried(store: &Store, key: &str, author: MemberId, cell: &Cell) -> bool {
-    let tag = Tag { author, dot: cell.dot };
-    let mut cells = store.snapshots(None).filter_map(|it| it.contribution.cell(key));
-    cells.any(|it| it.tombstones.contains_key(&tag))
-}
-
-/// Two branches' cells, less what other members have deleted of a counter that is in both. A total
-/// that both have is joined under the name of one write, and the deletion may have named the other.
-fn without_deleted_totals(
-    me: MemberId,
-    store: &Store,
-    key: &str,
-    cells: [Option<Cell>; 2],
-) -> [Option<Cell>; 2] {
-    let counts =
-        |it: &Option<Cell>| it.as_ref().is_some_and(|it| matches!(it.body, Body::Counter(_)));
-    if !key.starts_with(SHARED) || !cells.iter().all(counts) || cells[0] == cells[1] {
-        return cells;
-    }
-    let others = store.snapshots(None).filter(|it| it.author != me);
-    let tags =
-        others.filter_map(|it| it.contribution.cell(key)).flat_map(|it| it.tombstones.into_keys());
-    let buried: BTreeSet<_> = tags.filter(|tag| tag.author == me).map(|tag| tag.dot).collect();
-    cells.map(|cell| cell.map(|it| it.without(|dot| buried.contains(&dot))))
+/// The keys in which a reading replaces another member's, and says a unit or an age limit.
+fn inheriting(me: MemberId, batch: &Batch) -> impl Iterator<Item = Slot> {
+    batch.steps.windows(2).filter_map(move |steps| match steps {
+        [Step::Apply(slot, Op::Set(_, source)), Step::Apply(_, Op::Bury(tags))] => {
+            let is_described = source.unit.is_some() || source.stale_after_s.is_some();
+            (is_described && tags.iter().any(|it| it.author != me)).then_some(*slot)
+        }
+        _ => None,
+    })
 }
 
 /// The snapshots that may have a cell for `key`, and that our `tip` has not taken in.

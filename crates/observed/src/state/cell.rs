@@ -20,7 +20,7 @@ use super::insertions::Insertions;
 use super::limits;
 use super::pack::{Pack, Unpack};
 use super::source::Source;
-use super::tag::{Dot, Tag};
+use super::tag::{Dot, Tag, Word};
 use super::value::{VALUE_TAGS, Value};
 use super::vector::{Place, VersionVector};
 
@@ -153,6 +153,9 @@ impl Cell {
             Op::Bury(tags) => cell.tombstones.extend(tags.into_iter().map(|tag| (tag, time))),
             Op::Prune(garbage) => cell.prune(&garbage),
             op => {
+                if op == Op::Delete {
+                    cell.tombstones.retain(|tag, _| !tag.dot.is_of_words());
+                }
                 let dot = Dot { nonce: batch.nonce.wrapping_add(position + 1), ..batch };
                 cell.body = cell.body.after(op, dot, time)?;
             }
@@ -230,6 +233,14 @@ impl Cell {
             Body::Register(_, source) => Some(source),
             _ => None,
         }
+    }
+
+    /// What it leaves of a `source` that its `author` gave under an earlier signing key.
+    pub fn spares(&self, author: MemberId, source: Source) -> Source {
+        let is_spared = |word| !self.tombstones.contains_key(&Tag::of_former_words(author, word));
+        let unit = source.unit.filter(|_| is_spared(Word::Unit));
+        let stale_after_s = source.stale_after_s.filter(|_| is_spared(Word::AgeLimit));
+        Source { unit, stale_after_s, ..source }
     }
 
     /// Whether anything is left of it beside what `is_buried`.

@@ -42,9 +42,13 @@ pub fn is_register(key: &str) -> bool {
 impl Contribution {
     /// Each with the place of its batch.
     pub(crate) fn fingerprints(&self) -> impl Iterator<Item = (Fingerprint, Place)> {
-        let cells = Ring::Adding.keys().chain(Ring::Other.keys()).filter_map(|it| self.cell(&it));
-        cells.filter_map(|cell| match cell.body {
-            Body::Register(Value::Int(fingerprint), _) => Some((fingerprint, cell.dot.place)),
+        self.registers().map(|(_, fingerprint, place)| (fingerprint, place))
+    }
+
+    /// The same, each after the key of its register.
+    pub(crate) fn registers(&self) -> impl Iterator<Item = (String, Fingerprint, Place)> {
+        Ring::Adding.keys().chain(Ring::Other.keys()).filter_map(|key| match self.cell(&key)? {
+            Cell { body: Body::Register(Value::Int(it), _), dot, .. } => Some((key, it, dot.place)),
             _ => None,
         })
     }

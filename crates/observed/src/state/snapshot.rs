@@ -70,10 +70,11 @@ impl Seal {
         OpenedClaim { signed: self.signed_claim(author), chain: self.chain, state: self.content }
     }
 
-    /// One of these must hold for `member` to have signed this: with a key whose stream it is.
+    /// One of these must hold for `member` to have signed this: with the key whose stream it is, or
+    /// with a later one.
     pub fn statements(self, author: MemberId, member: &Member) -> impl Iterator<Item = Statement> {
-        let keys = [&member.key].into_iter().chain(member.former_keys.iter().rev());
-        let keys = keys.filter(move |key| KeyId::of(key) == self.place.key());
+        let keys = member.former_keys.iter().chain([&member.key]);
+        let keys = keys.skip_while(move |key| KeyId::of(key) != self.place.key());
         keys.map(move |&key| self.signed_claim(author).statement(key))
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! A stream's id begins with that of the key which signs it, and a version vector names the streams
 //! of one key only. So a retired key can't claim to know, and thereby replace, what its successor
-//! wrote.
+//! wrote. A successor may sign for an earlier key, though.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -26,7 +26,7 @@ pub const STARTS_MAX: usize = 4096;
 pub const SEQUENCE_MAX: u64 = 1 << 48;
 
 /// Tells one member's signing keys apart: the first 16 bits of the key.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyId(u16);
 
 impl KeyId {
@@ -35,12 +35,20 @@ impl KeyId {
     pub fn of(key: &PublicKey) -> KeyId {
         KeyId(key.prefix())
     }
+
+    pub(crate) fn of_stream(start: StartId) -> KeyId {
+        KeyId((start.0 >> KeyId::RANDOM_BITS) as u16)
+    }
+
+    pub(crate) fn stream(self, random: u64) -> StartId {
+        let random = random & ((1 << KeyId::RANDOM_BITS) - 1);
+        StartId(u64::from(self.0) << KeyId::RANDOM_BITS | random)
+    }
 }
 
 /// A stream that `key` may sign.
 pub fn stream(key: &PublicKey, random: u64) -> StartId {
-    let random = random & ((1 << KeyId::RANDOM_BITS) - 1);
-    StartId(u64::from(KeyId::of(key).0) << KeyId::RANDOM_BITS | random)
+    KeyId::of(key).stream(random)
 }
 
 /// The last bit of a stream's id says that no client had written on its disk before it.
@@ -61,7 +69,7 @@ impl Place {
     }
 
     pub fn key(&self) -> KeyId {
-        KeyId((self.start.0 >> KeyId::RANDOM_BITS) as u16)
+        KeyId::of_stream(self.start)
     }
 }
 

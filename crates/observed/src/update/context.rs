@@ -8,7 +8,6 @@
 //! Nobody waits for anybody, so a member that is away holds up only the tombstones of its own
 //! writes. All the cells of a set together are thus about as large as the set, however old it is.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
@@ -19,9 +18,10 @@ use super::index::Index;
 use super::{Action, Former};
 use crate::state::batch::{Garbage, Op};
 use crate::state::cell::{Body, Cell, Kind};
+use crate::state::dictionary::SHARED;
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
-use crate::state::tag::{Dot, Tag};
+use crate::state::tag::{Dot, Tag, Word};
 use crate::state::usage::TOMBSTONES_MAX;
 use crate::view;
 
@@ -78,8 +78,8 @@ impl<'a> Context<'a> {
     /// The ops that say `action`. None if it would take our adds past 64 bits.
     pub fn ops(&mut self, action: &Action, now: Timestamp, former: Former) -> Option<Vec<Op>> {
         let op = match action.clone() {
-            Action::Set(value) => Op::Set(value, self.describe(Source::default(), now)),
-            Action::Measure(value, source) => Op::Set(value, self.describe(source, now)),
+            Action::Set(value) => Op::Set(value, self.describe(Source::default(), now, former)),
+            Action::Measure(value, source) => Op::Set(value, self.describe(source, now, former)),
             Action::Add(amount) => {
                 // Branches may have met in a total that is out of range. A way back is let through.
                 let after = self.total + i128::from(amount);
@@ -113,25 +113,41 @@ impl<'a> Context<'a> {
     /// write beside it.
     pub fn sweep(&self, now: Timestamp) -> Option<Op> {
         let is_buried = |dot| self.index.is_buried(&Tag { author: self.me, dot });
-        self.own.as_ref().filter(|own| !own.is_live(is_buried))?;
-        self.garbage(now).map(Op::Prune)
+        let own = self.own.as_ref().filter(|own| !own.is_live(is_buried))?;
+        let mut garbage = self.garbage(now).unwrap_or_default();
+        garbage.tombstones.extend(positions(own.tombstones.keys(), |it| it.dot.is_of_words()));
+        garbage.tombstones.sort_unstable();
+        (garbage != Garbage::default()).then_some(Op::Prune(garbage))
     }
 
     /// What an op must say of a reading's source. The key keeps the unit and the age limit of the
     /// values that this one replaces.
-    fn describe(&mut self, mut source: Source, now: Timestamp) -> Source {
+    fn describe(&mut self, mut source: Source, now: Timestamp, former: Former) -> Source {
         if !self.is_replaced && !self.is_deleted {
-            let mut replaced: Vec<_> =
-                self.registers().filter(|(tag, _)| !self.is_buried(tag)).collect();
-            replaced.sort_by_key(|(_, cell)| Reverse(cell.time));
-            let earlier = replaced.into_iter().filter_map(|(_, cell)| cell.source()).cloned();
-            let kept = earlier.fold(self.described.clone(), Source::after);
-            source.unit = source.unit.or(kept.unit);
+            let kept = self.kept(former);
+            let taken_away = self.described.unit.as_ref().map(|_| String::new());
+            source.unit = source.unit.or(kept.unit).or(taken_away);
             source.stale_after_s = source.stale_after_s.or(kept.stale_after_s);
         }
         let news = source.clone().less(&self.described);
         self.described = source.after(mem::take(&mut self.described));
         news.relative_to(now)
+    }
+
+    /// The unit and the age limit of the value that readers show. One that it never had is that of the
+    /// next in rank, which its writer had not seen.
+    fn kept(&self, former: Former) -> Source {
+        let is_buried = |dot| self.index.is_buried(&Tag { author: self.me, dot });
+        let own = self.own.as_ref().filter(|it| it.is_live(is_buried));
+        let others = self.registers(former).filter(|(tag, _)| !self.is_buried(tag));
+        // Our other branches are the earlier, whatever their clocks said.
+        let is_in_rank = |tag: Tag| tag.author != self.me || own.is_none();
+        let others = others.map(|(tag, it)| ((is_in_rank(tag), it.time, tag.author), it));
+        let mut ranked = Vec::from_iter(others.chain(own.map(|it| ((true, it.time, self.me), it))));
+        ranked.sort_by_key(|it| it.0);
+        ranked.into_iter().fold(Source::default(), |earlier, ((.., author), cell)| {
+            cell.source().cloned().unwrap_or_default().after(cell.spares(author, earlier))
+        })
     }
 
     fn garbage(&self, now: Timestamp) -> Option<Garbage> {
@@ -172,7 +188,7 @@ impl<'a> Context<'a> {
         let mut tags: Vec<_> = match action {
             Action::Remove(element) => self.index.insertions_of(element).collect(),
             Action::Set(_) | Action::Measure(..) if !mem::replace(&mut self.is_replaced, true) => {
-                self.registers().map(|(tag, _)| tag).collect()
+                self.registers(former).map(|(tag, _)| tag).collect()
             }
             Action::Delete if !mem::replace(&mut self.is_deleted, true) => (self.index.cells())
                 .filter(|(_, cell)| cell.body != Body::Deleted)
@@ -181,8 +197,7 @@ impl<'a> Context<'a> {
             _ => Vec::new(),
         };
         // The write that we name may yet be lost with a disk, and an earlier one stand in its place.
-        let meets_former =
-            tags.iter().any(|it| it.author == self.me && former.keys.contains(&it.dot.place.key()));
+        let meets_former = tags.iter().any(|it| self.is_former(it, former));
         let held = self.buried.len() + self.own.as_ref().map_or(0, |it| it.tombstones.len());
         let meets_former = meets_former || former.may_lag && held < LAGGING_TOMBSTONES_MAX;
         let for_former_keys = match action {
@@ -208,7 +223,31 @@ impl<'a> Context<'a> {
         }
         tags.extend(for_former_keys.filter(|tag| !self.has_buried(tag)));
         tags.retain(|tag| self.buried.insert(*tag));
+        let words = self.words(action, former).map(|it| Tag::of_former_words(self.me, it));
+        tags.extend(words.filter(|tag| self.is_deleted || !self.has_buried(tag)));
         tags
+    }
+
+    /// Those that `action` gives, and that another write could otherwise replace: a former key's late one,
+    /// or another member's that has lost. A private key's cell has only what it was given.
+    fn words(&self, action: &Action, former: Former) -> impl Iterator<Item = Word> + use<> {
+        let (is_shared, has_former) = (self.key.starts_with(SHARED), !former.keys.is_empty());
+        let is_needed = |is_taken_away| match is_taken_away {
+            true => is_shared || has_former,
+            false => is_shared && has_former,
+        };
+        let words = match action {
+            Action::Measure(_, Source { unit, stale_after_s, .. }) => [
+                unit.as_ref().filter(|it| is_needed(it.is_empty())).map(|_| Word::Unit),
+                stale_after_s.filter(|_| is_needed(false)).map(|_| Word::AgeLimit),
+            ],
+            _ => [None, None],
+        };
+        words.into_iter().flatten()
+    }
+
+    fn is_former(&self, tag: &Tag, former: Former) -> bool {
+        tag.author == self.me && former.keys.contains(&tag.dot.place.key())
     }
 
     /// A tag for each cell as a whole, and for each as readers join it.
@@ -232,9 +271,11 @@ impl<'a> Context<'a> {
         self.own.iter().any(|it| it.tombstones.contains_key(tag))
     }
 
-    fn registers(&self) -> impl Iterator<Item = (Tag, &Cell)> {
+    /// Those that a value replaces. Readers see to a private key's under a former signing key.
+    fn registers(&self, former: Former) -> impl Iterator<Item = (Tag, &Cell)> {
         let registers = self.index.cells().filter(|(_, cell)| cell.source().is_some());
-        registers.map(|(author, cell)| (Tag { author, dot: cell.dot }, cell))
+        let registers = registers.map(|(author, cell)| (Tag { author, dot: cell.dot }, cell));
+        registers.filter(move |it| self.key.starts_with(SHARED) || !self.is_former(&it.0, former))
     }
 
     fn branches(&self, author: MemberId) -> impl Iterator<Item = (&Snapshot, Option<&Cell>)> {

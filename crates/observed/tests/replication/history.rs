@@ -11,6 +11,7 @@ use tidewatch_observed::history::{self, Bookmark, Item, Page, Query};
 use tidewatch_observed::record::Record;
 use tidewatch_observed::state::pack::Pack;
 use tidewatch_observed::state::run::Run;
+use tidewatch_observed::trend::Trend;
 use tidewatch_observed::{Enquiry, Label, Message, Parcel, Quality, Source, record};
 
 use super::network::{Disk, Network, VESSEL, id};
@@ -28,7 +29,7 @@ fn items(mut page: impl FnMut(Option<Bookmark>) -> Page) -> Vec<Item> {
 }
 
 fn local(network: &Network, node: usize, query: &Query) -> Vec<Item> {
-    items(|bookmark| network.nodes[node].disk.page(query, bookmark))
+    items(|bookmark| network.nodes[node].disk.page_by(&network.roster, query, bookmark))
 }
 
 fn ask(network: &mut Network, node: usize, gap: &Query, bookmark: Option<Bookmark>) -> Enquiry {
@@ -515,14 +516,12 @@ fn a_log_that_is_put_back_twice_gives_no_update_twice() {
 }
 
 #[test]
-#[should_panic(expected = "not each update once")] // Open: core-6
 fn a_log_that_is_put_back_twice_gives_no_update_twice_of_an_author_that_has_started_often() {
     assert_history_outlasts_restores(130, 2, |_| ());
 }
 
 /// Member 1 gets the old key's last update only once it is vouched for.
 #[test]
-#[should_panic(expected = "out of their author's order")] // Open: observed-28
 fn history_is_in_its_authors_order_across_a_new_key() {
     let mut network = Network::ring(2, &[]);
     network.write(0, &[add("p001/n", 1)]);
@@ -540,6 +539,56 @@ fn history_is_in_its_authors_order_across_a_new_key() {
     };
     let found = local(&network, 1, &all_of("p001/n")).into_iter().flat_map(fill);
     assert_eq!(Vec::from_iter(found.map(|it| value(&it))), [1, 2], "out of their author's order");
+}
+
+/// The lost disk's add reaches member 1 after the next disk's.
+#[test]
+#[should_panic(expected = "out of their author's order")] // Open: observed-28
+fn history_is_in_its_authors_order_across_a_lost_disk() {
+    let mut network = Network::ring(3, &[]);
+    for (amount, neighbour) in [(1, 2), (2, 1)] {
+        network.link(vec![(0, neighbour)]);
+        network.restart_on(0, Disk::default());
+        network.write(0, &[add("p001/n", amount)]);
+        network.run(10.0);
+    }
+    network.link(vec![(0, 1), (1, 2)]);
+    network.run(30.0);
+    let fill = |item| match item {
+        Item::Gap(gap) => local(&network, 2, &gap),
+        update => vec![update],
+    };
+    let found = local(&network, 1, &all_of("p001/n")).into_iter().flat_map(fill);
+    assert_eq!(Vec::from_iter(found.map(|it| value(&it))), [1, 2], "out of their author's order");
+}
+
+#[test]
+fn history_gives_a_reading_the_unit_that_it_kept_through_a_new_key() {
+    let (mut network, key) = (Network::ring(2, &[1]), "p001/power");
+    let measure = |unit: &str| {
+        let source = Source { unit: Some(unit.into()), ..Source::default() };
+        [Update { key: key.into(), action: Action::Measure(Value::Int(1), source) }]
+    };
+    let bare = || [set(key, 1)];
+    for batches in
+        [vec![measure("kW")], vec![bare(), measure("MW")], vec![bare(), measure(""), bare()]]
+    {
+        for updates in batches {
+            network.write(0, &updates);
+            network.run(5.0);
+        }
+        super::rotation::give_a_new_key(&mut network);
+        (0..2).for_each(|node| network.restart(node));
+    }
+    let (found, mut trend) =
+        (local(&network, 1, &all_of(key)), Trend::new(Timestamp(0), u64::MAX, 1));
+    let units = found.iter().map(|it| match it {
+        Item::Update { action: Action::Measure(_, source), .. } => source.unit.as_deref().unwrap(),
+        _ => "",
+    });
+    assert_eq!(Vec::from_iter(units), ["kW", "kW", "MW", "MW", "", ""]);
+    found.into_iter().for_each(|item| trend.take(item));
+    assert_eq!(Vec::from_iter(trend.units()), ["", "MW", "kW"]);
 }
 
 /// Member 0 adds each number from 1, in so many starts and batches of a size. Member 1 lets its oldest

@@ -455,10 +455,21 @@ impl Network {
 
 impl Disk {
     pub fn page(&self, query: &Query, bookmark: Option<Bookmark>) -> Page {
+        self.page_by(&trial::genesis(&[1]).roster().into(), query, bookmark)
+    }
+
+    /// Each of an author's keys in `roster` has its turn.
+    pub fn page_by(&self, roster: &Arc<Roster>, query: &Query, bookmark: Option<Bookmark>) -> Page {
         let segments: Vec<_> =
             self.history.keys().copied().chain(record::opened(&self.log)).collect();
         let read = |opened| self.history.get(&opened).unwrap_or(&self.log).clone();
-        history::page(query, (bookmark, history::PAGE_BYTES_MAX), &segments, read)
+        history::page_by(
+            (roster, true),
+            query,
+            (bookmark, history::PAGE_BYTES_MAX),
+            &segments,
+            read,
+        )
     }
 }
 

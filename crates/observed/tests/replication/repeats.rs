@@ -143,6 +143,35 @@ fn a_repeat_counts_once_after_any_number_of_other_adds_in_the_same_cut() {
 }
 
 #[test]
+#[should_panic(expected = "the repeat has counted twice")] // Open: outside-13
+fn a_repeat_counts_once_on_a_new_disk_though_it_is_over_256_batches_old() {
+    let [_, (mut network, disk)] = lost_disks();
+    (0..256).for_each(|it| send(&mut network, &format!("later {it}"), &[add("p001/other", 1)]));
+    all_count(&mut network, 6);
+    network.restart_on(0, disk);
+    all_count(&mut network, 6);
+    send(&mut network, "first", &adds());
+    assert_eq!(network.read(0, "p001/n"), counter(6), "the repeat has counted twice");
+}
+
+#[test]
+#[should_panic(expected = "the repeat has counted twice")] // Open: outside-13
+fn a_repeat_counts_once_though_the_disk_that_took_it_is_lost_too() {
+    let mut network = Network::ring(3, &[]);
+    for neighbour in [1, 2] {
+        network.link(vec![(0, neighbour)]);
+        send(&mut network, "first", &adds());
+        network.run(10.0);
+        network.link(Vec::new());
+        network.restart_on(0, Disk::default());
+    }
+    network.link(vec![(0, 1), (0, 2)]);
+    network.run(30.0);
+    network.write(0, &[set("p001/other", 1)]);
+    assert_eq!(network.read(0, "p001/n"), counter(5), "the repeat has counted twice");
+}
+
+#[test]
 fn a_backup_does_not_bring_back_a_repeat_that_was_taken_off() {
     for (order, restarts) in [["first", "new"], ["new", "first"]]
         .into_iter()
@@ -261,6 +290,17 @@ fn a_deletion_after_a_restart_stands_though_a_repeat_had_made_it_before() {
 
 #[test]
 #[should_panic(expected = "the repeat has replaced a later reading")] // Open: outside-21
+fn a_repeat_replaces_no_later_reading_after_any_number_of_other_keyed_readings_in_the_same_cut() {
+    let [_, (mut network, disk)] = lost_disks();
+    in_a_cut(&mut network, disk, |network| {
+        (0..10).for_each(|it| send(network, &format!("sweep {it}"), &sweep(0, 5000, it)));
+        send(network, "older reading", &[set("p001/r", 1)]);
+    });
+    all_count(&mut network, 6);
+    assert_eq!(network.read(1, "p001/r"), register(2), "the repeat has replaced a later reading");
+}
+
+#[test]
 fn a_repeat_replaces_no_later_reading_though_its_node_gets_a_new_key_before_it_has_caught_up() {
     let lost = [&set("p001/r", 1), &set("p001/r", 2)];
     let read = read_after_a_repeat(false, lost, [None, None], |network| {
@@ -271,43 +311,108 @@ fn a_repeat_replaces_no_later_reading_though_its_node_gets_a_new_key_before_it_h
     assert_eq!(read, register(2), "the repeat has replaced a later reading");
 }
 
+/// A batch, a later one, and a new one. Then what is read without the new one, and with it.
+fn stories(key: &str) -> [(Update, Update, Update, [Option<Content>; 2]); 10] {
+    [
+        (set(key, 1), set(key, 2), set(key, 3), [register(2), register(3)]),
+        (set(key, 1), delete(key), set(key, 3), [None, register(3)]),
+        (delete(key), set(key, 2), set(key, 3), [register(2), register(3)]),
+        (delete(key), set(key, 2), delete(key), [register(2), None]),
+        (add(key, 1), delete(key), add(key, 3), [None, counter(3)]),
+        (delete(key), add(key, 2), add(key, 3), [counter(2), counter(5)]),
+        (insert(key, "A"), remove(key, "A"), insert(key, "B"), [elements(&[]), elements(&["B"])]),
+        (insert(key, "A"), remove(key, "A"), insert(key, "A"), [elements(&[]), elements(&["A"])]),
+        (
+            remove(key, "A"),
+            insert(key, "A"),
+            insert(key, "B"),
+            [elements(&["A"]), elements(&["A", "B"])],
+        ),
+        (remove(key, "A"), insert(key, "A"), remove(key, "A"), [elements(&["A"]), elements(&[])]),
+    ]
+}
+
+fn switch_key(network: &mut Network) {
+    network.vouches_at_once = true;
+    give_a_new_key(network);
+    (0..network.nodes.len()).for_each(|node| network.restart(node));
+}
+
+/// Whether the lost disk and the repeat were under the new key, which in the end is in use.
+const KEYS: [[bool; 2]; 3] = [[false, false], [false, true], [true, false]];
+
+/// Member 0 does what is `lost` on one disk, and then what it does `again` on an empty one in a cut.
+/// Gives the first of those disks too.
+fn across_a_new_key(
+    [is_lost_new, is_repeat_new]: [bool; 2],
+    lost: impl FnOnce(&mut Network),
+    again: impl FnOnce(&mut Network),
+) -> (Network, Disk) {
+    let mut network = Network::ring(3, &[1]);
+    is_lost_new.then(|| switch_key(&mut network));
+    lost(&mut network);
+    network.run(5.0);
+    let disk = network.nodes[0].disk.clone();
+    is_repeat_new.then(|| switch_key(&mut network));
+    let new_key = is_lost_new.then(|| network.keys.remove(&0).unwrap());
+    in_a_cut(&mut network, Disk::default(), |network| {
+        again(network);
+        network.keys.extend(new_key.map(|it| (0, it)));
+        network.keys.is_empty().then(|| switch_key(network));
+        network.restart(0);
+    });
+    network.run(10.0);
+    network.settle(all, 60);
+    (network, disk)
+}
+
+#[test]
+fn a_repeat_undoes_nothing_whichever_key_signed_it_and_the_first() {
+    for (key, keys) in ["p001/k", "fleet/k"].into_iter().flat_map(|it| KEYS.map(|keys| (it, keys)))
+    {
+        for (first, later, new, [alone, beside]) in stories(key) {
+            let [first, later, new] = [first, later, new].map(|it| [it]);
+            for (at, expected) in [&alone, &beside, &beside].into_iter().enumerate() {
+                let lost = |network: &mut Network| {
+                    send(network, "first", &first);
+                    network.write(0, &later);
+                };
+                let (mut network, _) = across_a_new_key(keys, lost, |network| {
+                    (at == 1).then(|| network.write(0, &new));
+                    send(network, "first", &first);
+                    (at == 2).then(|| network.write(0, &new));
+                });
+                for _ in 0..2 {
+                    let read = network.read(1, key);
+                    assert_eq!(&read, expected, "{keys:?}: {first:?}, {later:?}, {new:?} at {at}");
+                    network.restart(0);
+                    network.write(0, &[set("p001/other", 1)]);
+                    network.settle(all, 60);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_repeat_counts_once_across_a_new_key_though_the_first_disk_comes_back() {
+    for keys in KEYS {
+        let first = |network: &mut Network| send(network, "first", &adds());
+        let (mut network, disk) = across_a_new_key(keys, first, first);
+        all_count(&mut network, 5);
+        network.restart_on(0, disk);
+        network.write(0, &[set("p001/other", 1)]);
+        all_count(&mut network, 5);
+        first(&mut network);
+        all_count(&mut network, 5);
+    }
+}
+
 #[test]
 fn a_repeat_that_was_taken_in_a_cut_undoes_nothing_and_hides_no_write_beside_it() {
     for (key, is_old) in ["p001/k", "fleet/k"].into_iter().flat_map(|it| [(it, true), (it, false)])
     {
-        let stories = [
-            (set(key, 1), set(key, 2), set(key, 3), [register(2), register(3)]),
-            (set(key, 1), delete(key), set(key, 3), [None, register(3)]),
-            (delete(key), set(key, 2), set(key, 3), [register(2), register(3)]),
-            (delete(key), set(key, 2), delete(key), [register(2), None]),
-            (add(key, 1), delete(key), add(key, 3), [None, counter(3)]),
-            (delete(key), add(key, 2), add(key, 3), [counter(2), counter(5)]),
-            (
-                insert(key, "A"),
-                remove(key, "A"),
-                insert(key, "B"),
-                [elements(&[]), elements(&["B"])],
-            ),
-            (
-                insert(key, "A"),
-                remove(key, "A"),
-                insert(key, "A"),
-                [elements(&[]), elements(&["A"])],
-            ),
-            (
-                remove(key, "A"),
-                insert(key, "A"),
-                insert(key, "B"),
-                [elements(&["A"]), elements(&["A", "B"])],
-            ),
-            (
-                remove(key, "A"),
-                insert(key, "A"),
-                remove(key, "A"),
-                [elements(&["A"]), elements(&[])],
-            ),
-        ];
-        for (first, later, new, [alone, beside]) in stories {
+        for (first, later, new, [alone, beside]) in stories(key) {
             for meanwhile in
                 [|_: &mut Network| (), |it: &mut Network| it.restart(0), restart_in_a_new_segment]
             {
@@ -396,6 +501,33 @@ fn a_second_branch_is_shown_in_the_end_though_its_author_never_joins_it() {
             [register(1), register(1)]
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "a removal shows beside what it removed")] // Open: outside-19
+fn no_read_shows_a_new_disks_batch_beside_what_it_removed_though_its_join_never_comes() {
+    let mut network = healed(false);
+    network.nodes[0].disk_is_stuck = true;
+    network.run(40.0);
+    let shown = ["p001/done", "p001/alarms"].map(|key| network.read(1, key));
+    assert_eq!(shown, [register(1), elements(&[])], "a removal shows beside what it removed");
+}
+
+#[test]
+fn a_reader_that_catches_up_before_the_join_has_come_opens_no_read_until_it_does() {
+    let mut network = healed(true);
+    network.nodes[0].disk_is_stuck = true;
+    network.run(6.0);
+    network.restart(1);
+    for tick in 0..1000 {
+        network.nodes[0].disk_is_stuck = tick < 375;
+        network.tick();
+        if network.nodes[1].replica.progress().has_caught_up {
+            let shown = ["p001/done", "p001/alarms"].map(|key| network.read(1, key));
+            assert_eq!(shown, [register(1), elements(&[])], "at tick {tick}");
+        }
+    }
+    assert!(network.nodes[1].replica.progress().has_caught_up);
 }
 
 #[test]

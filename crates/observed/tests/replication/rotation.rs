@@ -19,8 +19,9 @@ use super::*;
 
 /// To member 0, from its next start.
 pub fn give_a_new_key(network: &mut Network) {
-    let (key, mut roster) = (SecretKey::from_seed([9; 32]), Roster::clone(&network.roster));
+    let mut roster = Roster::clone(&network.roster);
     let member = &mut roster.members[0];
+    let key = SecretKey::from_seed([9 + member.former_keys.len() as u8; 32]);
     member.former_keys.push(std::mem::replace(&mut member.key, key.public()));
     network.roster = Arc::new(roster);
     network.keys.insert(0, key);
@@ -87,7 +88,9 @@ fn a_retired_key_neither_erases_nor_silences_its_successor() {
         retired_streams(0, STARTS_MAX - 1).chain([successor]).collect(),
         retired_streams(0, STARTS_MAX).collect(),
     ];
-    claims.extend((1..=BRANCHES_MAX as u64).map(|it| retired_streams(it << 20, 2).collect()));
+    // They have too many streams for their author to join them.
+    let branches = (1..=BRANCHES_MAX as u64).map(|it| retired_streams(it << 20, STARTS_MAX));
+    claims.extend(branches.map(Vec::from_iter));
     let snapshots =
         claims.into_iter().filter_map(|streams| late_snapshot(&network, streams, &updates));
     // The liar's own disk does not check signatures, so it may hold what nobody else would.
@@ -269,7 +272,6 @@ fn what_is_saved_on_a_backup_from_before_a_new_key_stands_over_what_that_key_wro
 }
 
 #[test]
-#[should_panic(expected = "the removal is lost")] // Open: readings-1
 fn a_removal_on_a_backup_from_before_a_new_key_takes_what_that_key_inserted() {
     let writes = [[set("p001/r", 1)], [insert("p001/s", "A")], [remove("p001/s", "A")]];
     let network = put_back_across_a_new_key(writes.each_ref().map(|it| &it[..]));
@@ -277,7 +279,6 @@ fn a_removal_on_a_backup_from_before_a_new_key_takes_what_that_key_inserted() {
 }
 
 #[test]
-#[should_panic(expected = "the retired key's unit is back")] // Open: core-2
 fn a_late_write_of_a_retired_keys_brings_back_no_unit_after_a_lost_disk() {
     let measure = |unit: &str| {
         let source = Source { unit: Some(unit.into()), ..Source::default() };
@@ -302,4 +303,147 @@ fn a_late_write_of_a_retired_keys_brings_back_no_unit_after_a_lost_disk() {
     rest(&mut network);
     let unit = network.nodes[2].replica.view().get("fleet/power").unwrap().source.unit;
     assert_eq!(unit.as_deref(), Some("MW"), "the retired key's unit is back");
+}
+
+/// Member 0 goes back to `backup` and its old key in a cut, and makes each batch in a start of its own.
+fn put_back(network: &mut Network, backup: &Disk, starts: &[&[Update]]) {
+    let (links, new_key) = (network.links(), network.keys.remove(&0).unwrap());
+    network.cut_off(|node| node == 0);
+    network.restart_on(0, backup.clone());
+    for updates in starts {
+        network.write(0, updates);
+        network.run(1.0);
+        network.restart(0);
+    }
+    network.keys.insert(0, new_key);
+    network.restart(0);
+    network.link(links);
+    rest(network);
+}
+
+/// Gives member 0's disk from before its new key.
+fn with_a_new_key(second: &[Update]) -> (Network, Disk) {
+    let mut network = Network::ring(3, &[1]);
+    network.vouches_at_once = true;
+    network.write(0, &[set("p001/other", 1)]);
+    rest(&mut network);
+    let backup = network.nodes[0].disk.clone();
+    switch_key(&mut network);
+    network.write(0, second);
+    rest(&mut network);
+    (network, backup)
+}
+
+#[test]
+fn every_start_on_a_backup_from_before_a_new_key_adds_and_takes_away_once() {
+    for owner in ["p001", "fleet"] {
+        let keys = ["r", "s", "n", "anew"].map(|it| format!("{owner}/{it}"));
+        let [r, s, n, anew] = &keys;
+        let second =
+            [set(r, 1), delete(s), insert(s, "A"), insert(s, "B"), add(n, 1), delete(anew)];
+        let (mut network, backup) = with_a_new_key(&second);
+        let first = [delete(r), remove(s, "A"), insert(s, "C"), delete(n), add(n, 2), add(anew, 1)];
+        put_back(&mut network, &backup, &[&first, &[insert(s, "D"), add(n, 4), add(anew, 2)]]);
+        for _ in 0..2 {
+            let read = keys.each_ref().map(|key| network.read(2, key));
+            assert_eq!(read, [None, elements(&["B", "C", "D"]), counter(6), counter(3)]);
+            network.restart(0);
+            network.write(0, &[set("p001/other", 2)]);
+            rest(&mut network);
+        }
+    }
+}
+
+#[test]
+fn a_removal_from_before_a_backup_takes_nothing_that_a_new_key_inserted_since() {
+    let writes = [[remove("p001/s", "A")], [insert("p001/s", "A")], [set("p001/r", 1)]];
+    let network = put_back_across_a_new_key(writes.each_ref().map(|it| &it[..]));
+    assert_eq!(network.read(2, "p001/s"), elements(&["A"]));
+}
+
+#[test]
+fn every_add_counts_however_often_a_node_is_put_back_to_one_retired_key() {
+    let (mut network, backup) = with_a_new_key(&[set("p001/other", 2)]);
+    for count in 1..=2 * BRANCHES_MAX as i128 {
+        put_back(&mut network, &backup, &[&[add("p001/n", 1)]]);
+        assert_eq!(network.read(2, "p001/n"), counter(count));
+    }
+}
+
+#[test]
+fn a_fork_that_a_new_key_signs_in_the_old_keys_stream_is_proven() {
+    let mut network = rotated();
+    let (start, key) = (retired_streams(0, 1).next().unwrap(), network.keys[&0].clone());
+    for node in [1, 2] {
+        let (nothing, updates) = (Contribution::default(), [set("p001/r", node as i64)]);
+        let batch = compose((id(0), "p001"), &nothing, Timestamp(0), &updates, |_| vec![]).unwrap();
+        let half = nothing.fold(Owner::Checked, start, &batch.pack()).unwrap();
+        let half = Snapshot::sign(&network.crypto, &key, id(0), start, half);
+        network.nodes[node].disk.log.push(record::snapshot(&half, &BTreeMap::new()));
+        network.restart(node);
+    }
+    network.cut_off(|node| node == 0);
+    network.run(30.0);
+    assert!(network.nodes.iter().any(|node| !node.proofs.is_empty()));
+}
+
+#[test]
+fn two_nodes_that_forked_one_retired_key_fall_quiet() {
+    let mut network = Network::ring(3, &[]);
+    network.vouches_at_once = true;
+    network.twins.insert(1, 0);
+    network.restart(1);
+    (0..2).for_each(|node| network.write(node, &[add("p001/n", 1)]));
+    give_a_new_key(&mut network);
+    network.keys.insert(1, network.keys[&0].clone());
+    (0..3).for_each(|node| network.restart(node));
+    network.link(vec![(0, 2), (1, 2)]);
+    let seals = |network: &mut Network| {
+        network.run(60.0);
+        Vec::from_iter(network.nodes[2].replica.view().snapshots().iter().map(|it| it.seal))
+    };
+    assert_eq!(seals(&mut network), seals(&mut network));
+    assert_eq!(network.read(2, "p001/n"), counter(2));
+}
+
+#[test]
+fn what_is_saved_on_a_backup_that_lacks_the_new_key_stands_under_the_next() {
+    for owner in ["p001", "fleet"] {
+        let keys = ["r", "s", "n", "gone", "anew", "left"].map(|it| format!("{owner}/{it}"));
+        let [r, s, n, gone, anew, left] = &keys;
+        let mut network = Network::ring(3, &[1]);
+        network.vouches_at_once = true;
+        network.write(0, &[set(r, 1), insert(s, "A"), add(n, 1), set(anew, 1), set(left, 1)]);
+        rest(&mut network);
+        let backup = network.nodes[0].disk.clone();
+        switch_key(&mut network);
+        network.write(0, &[set(r, 2), remove(s, "A"), insert(s, "B"), insert(s, "C"), delete(n)]);
+        network.write(0, &[add(n, 20), set(gone, 2), delete(anew), set(left, 2)]);
+        rest(&mut network);
+        network.cut_off(|node| node == 0);
+        network.keys.clear();
+        network.restart_on(0, backup);
+        network.write(0, &[set(r, 3), insert(s, "A"), remove(s, "B"), add(n, 7)]);
+        network.write(0, &[delete(gone), set(anew, 3)]);
+        for _ in 0..2 {
+            switch_key(&mut network);
+            network.link(vec![(0, 1), (1, 2), (2, 0)]);
+            for _ in 0..2 {
+                rest(&mut network);
+                assert_eq!(
+                    keys.each_ref().map(|key| network.read(2, key)),
+                    [
+                        register(3),
+                        elements(&["A", "C"]),
+                        counter(27),
+                        None,
+                        register(3),
+                        register(2)
+                    ]
+                );
+                network.restart(0);
+                network.write(0, &[set("p001/other", 1)]);
+            }
+        }
+    }
 }

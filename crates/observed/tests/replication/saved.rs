@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::network::{Disk, Network, id};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Roster, SecretKey, Timestamp, trial};
 use tidewatch_observed::history::{Bookmark, Item, Page, Query};
 use tidewatch_observed::state::batch::{Batch, Op, Step};
@@ -517,7 +519,6 @@ fn a_unit_that_was_taken_away_stays_away_through_a_second_new_key() {
 }
 
 #[test]
-#[should_panic(expected = "a deleted key's age limit is back")] // Open: readings-3
 fn a_former_keys_age_limit_stays_away_though_its_deletion_comes_back_late() {
     let (mut network, key) = (Network::ring(4, &[1, 2]), "p001/power");
     network.vouches_at_once = true;
@@ -538,6 +539,155 @@ fn a_former_keys_age_limit_stays_away_though_its_deletion_comes_back_late() {
     rest(&mut network);
     let source = network.nodes[2].replica.view().get(key).unwrap().source;
     assert_eq!(source.stale_after_s, None, "a deleted key's age limit is back");
+}
+
+/// Member 0 goes through new keys and lost disks, and may write before it has caught up.
+fn is_described_as_last_said(key: &str, seed: u64) -> Result<(), String> {
+    let (mut network, mut rng) = (Network::ring(3, &[1]), ChaCha8Rng::seed_from_u64(seed));
+    network.vouches_at_once = true;
+    let (mut said, mut told, mut backup) =
+        (None::<Source>, Vec::new(), (Disk::default(), network.keys.clone()));
+    for step in 1..=12 {
+        let events = ["rotate", "restart", "lose", "back up", "put back", "put back", ""];
+        let (event, mut present) = (events[rng.random_range(0..events.len())], None);
+        match event {
+            "rotate" => rotate(&mut network),
+            "restart" => network.restart(0),
+            "lose" => network.restart_on(0, Disk::default()),
+            "back up" => backup = (network.nodes[0].disk.clone(), network.keys.clone()),
+            "put back" => {
+                let keys = std::mem::replace(&mut network.keys, backup.1.clone());
+                let public = |keys: &BTreeMap<_, SecretKey>| keys.get(&0).map(SecretKey::public);
+                present = (public(&keys) != public(&backup.1)).then_some(keys);
+                network.cut_off(|node| node == 0 && present.is_some());
+                network.restart_on(0, backup.0.clone());
+                network.nodes[0].replica.restored();
+            }
+            _ => {}
+        }
+        let waits = rng.random_bool(0.5) && present.is_none();
+        waits.then(|| rest(&mut network));
+        let unit = [None, None, Some(String::new()), Some(step.to_string())]
+            [rng.random_range(0..4)]
+        .clone();
+        let stale_after_s = rng.random_bool(0.3).then_some(step);
+        let source = Source { unit, stale_after_s, ..Source::default() };
+        let action = match rng.random_range(0..6) {
+            0 => None,
+            1 => Some(Action::Delete),
+            _ => Some(Action::Measure(Value::Int(1), source)),
+        };
+        said = match action.clone() {
+            Some(Action::Measure(_, new)) => {
+                let old = said.unwrap_or_default();
+                let unit = new.unit.or(old.unit).filter(|it| !it.is_empty());
+                Some(Source { unit, stale_after_s: new.stale_after_s.or(old.stale_after_s), ..old })
+            }
+            Some(_) => None,
+            None => said,
+        };
+        told.push(format!("{event}, waits {waits}: {action:?}"));
+        action
+            .iter()
+            .for_each(|it| network.write(0, &[Update { key: key.into(), action: it.clone() }]));
+        if rng.random_bool(0.2) {
+            told.push("backed up".into());
+            backup = (network.nodes[0].disk.clone(), network.keys.clone());
+        }
+        if let Some(keys) = present {
+            network.keys = keys;
+            network.restart(0);
+            network.link(vec![(0, 1), (1, 2), (2, 0)]);
+        }
+        rest(&mut network);
+        let shown = network.nodes[2].replica.view().get(key).map(|it| it.source);
+        if shown != said {
+            return Err(format!("{key}, seed {seed}: {shown:?} after\n{}", told.join("\n")));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_unit_and_an_age_limit_are_as_last_said_through_new_keys_and_lost_disks() {
+    for seed in 0..600 {
+        for key in ["p001/power", "fleet/power"] {
+            is_described_as_last_said(key, seed).unwrap_or_else(|story| {
+                println!(
+                    "WRONG {}\n",
+                    story
+                        .replace("time: None, quality: None, ", "")
+                        .replace(", marks: None", "")
+                        .replace("Some(Measure(Int(1), Source", "")
+                )
+            });
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the deleted key's unit is back")] // Open: core-7
+fn a_backup_under_a_new_key_brings_back_no_unit_of_a_shared_key_that_the_old_key_deleted() {
+    let (mut network, key) = (Network::ring(3, &[1]), "fleet/power");
+    network.vouches_at_once = true;
+    measure(&mut network, 0, key, "kW", 0);
+    let backup = network.nodes[0].disk.clone();
+    network.write(0, &[delete(key)]);
+    rest(&mut network);
+    rotate(&mut network);
+    network.restart_on(0, backup);
+    network.write(0, &[set(key, 6)]);
+    rest(&mut network);
+    let unit = network.nodes[2].replica.view().get(key).unwrap().source.unit;
+    assert_eq!(unit, None, "the deleted key's unit is back");
+}
+
+#[test]
+fn a_bare_value_keeps_the_unit_that_was_shown_and_not_that_of_a_value_which_had_lost() {
+    for (unit, writer) in [("MW", 0), ("", 0), ("MW", 2), ("", 2)] {
+        let (mut network, key) = (Network::ring(3, &[1]), "fleet/export");
+        measure(&mut network, 0, key, "kW", 0);
+        network.write(0, &[set(key, 5100)]);
+        measure(&mut network, 1, key, unit, 600);
+        let shown = |network: &Network| network.nodes[2].replica.view().get(key).unwrap().source;
+        let before = shown(&network);
+        assert_eq!(before.unit.as_deref().unwrap_or_default(), unit);
+        network.write(writer, &[set(key, 6)]);
+        rest(&mut network);
+        assert_eq!(shown(&network), before);
+    }
+}
+
+/// Member 1 gives a key in kW, either before or after member 0 takes the unit away on a disk that is lost.
+#[test]
+fn a_backup_keeps_another_members_unit_unless_the_lost_disk_took_that_away() {
+    for is_taken_away in [true, false] {
+        let (mut network, key) = (Network::ring(3, &[1]), "fleet/power");
+        is_taken_away.then(|| measure(&mut network, 1, key, "kW", 0));
+        let backup = network.nodes[0].disk.clone();
+        network.cut_off(|node| node == 1 && !is_taken_away);
+        let source = Source { unit: Some(String::new()), ..Source::default() };
+        network.write(
+            0,
+            &[Update { key: key.into(), action: Action::Measure(Value::Int(1), source) }],
+        );
+        network.run(10.0);
+        network.link(vec![(0, 1)]);
+        network.restart_on(0, backup);
+        if !is_taken_away {
+            let source = Source { unit: Some("kW".into()), ..Source::default() };
+            let action = Action::Measure(Value::Int(1), source);
+            network.write(1, &[Update { key: key.into(), action }]);
+            network.run(10.0);
+        } else {
+            network.link(Vec::new());
+        }
+        network.write(0, &[set(key, 6)]);
+        network.link(vec![(0, 1), (1, 2)]);
+        rest(&mut network);
+        let unit = network.nodes[2].replica.view().get(key).unwrap().source.unit;
+        assert_eq!(unit.as_deref(), (!is_taken_away).then_some("kW"));
+    }
 }
 
 #[test]

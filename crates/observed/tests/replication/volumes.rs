@@ -1,5 +1,10 @@
 //! A disk that comes back after another has been used.
 
+use std::time::Duration;
+
+use tidewatch_fleet::{Crypto, Hash};
+use tidewatch_observed::state::snapshot::Seal;
+
 use super::network::{Disk, Network, ring};
 use super::*;
 
@@ -58,4 +63,45 @@ fn a_backup_brings_back_no_unit_of_a_deleted_key_that_a_join_has_dropped() {
         heal(&mut network);
     }
     assert_eq!(network.nodes[2].replica.view().get(key).unwrap().source.unit, None);
+}
+
+/// The fleet has a reading of 2 from one disk, and another disk has saved 1 in a cut and is started
+/// again. If the other `is_older` it was away meanwhile. If not, the first was lost, and its clock was ahead.
+/// Gives the two disks as that start finds them, and what is read in the end.
+fn beside_an_unknown_disk(is_older: bool, is_told: bool) -> ([Seal; 2], Option<Content>) {
+    let minute = Duration::from_secs(60);
+    let mut disks = [1, 2].map(|value: u32| {
+        let mut alone = Network::new(3, Crypto::simulated(Hash::ZERO), value.into());
+        let written = if value == 2 && !is_older { Duration::ZERO } else { minute * value };
+        (alone.uptime, alone.nodes[0].clock_ahead) = (written, minute * value - written);
+        alone.write(0, &[set("p001/r", value.into())]);
+        (alone.nodes[0].replica.view().snapshots()[0].seal, alone.nodes[0].disk.clone())
+    });
+    let mut network = Network::ring(3, &[]);
+    network.uptime = minute * 3;
+    network.restart_on(0, disks[1].1.clone());
+    heal(&mut network);
+    network.restart_on(0, std::mem::take(&mut disks[0].1));
+    if is_told {
+        network.nodes[0].replica.came_back();
+    }
+    heal(&mut network);
+    (disks.map(|it| it.0), network.read(2, "p001/r"))
+}
+
+#[test]
+fn a_volume_that_is_known_to_have_been_away_gives_way_to_a_disk_that_never_heard_of_it() {
+    assert_eq!(beside_an_unknown_disk(true, true).1, register(2));
+}
+
+#[test]
+fn a_machine_that_was_away_can_be_the_very_bytes_of_one_that_came_after_a_fast_clock() {
+    let (away, later) = (beside_an_unknown_disk(true, false), beside_an_unknown_disk(false, false));
+    assert_eq!((away.0, later.1), (later.0, register(1)));
+}
+
+#[test]
+#[should_panic(expected = "the older reading stands")] // Open: core-5
+fn a_whole_machine_that_comes_back_gives_way_to_one_that_never_heard_of_it() {
+    assert_eq!(beside_an_unknown_disk(true, false).1, register(2), "the older reading stands");
 }

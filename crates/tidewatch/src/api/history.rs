@@ -156,7 +156,7 @@ pub async fn history(
             false => position.gap.step(&api, None).await?,
             true => {
                 let Page { mut items, next } =
-                    read(&api, query.clone(), position.here.take(), PAGE_BYTES_MAX).await?;
+                    read(&api, (query.clone(), true), position.here.take(), PAGE_BYTES_MAX).await?;
                 position.here = next;
                 if let Some(Item::Gap(gap)) = items.pop_if(|item| matches!(item, Item::Gap(_))) {
                     position.gap = Filling::of(gap);
@@ -241,12 +241,15 @@ pub(super) async fn await_flush(api: &Api) -> Result<(), Problem> {
 
 pub(super) async fn read(
     api: &Api,
-    query: history::Query,
+    (query, is_in_order): (history::Query, bool),
     bookmark: Option<Bookmark>,
     bytes_max: usize,
 ) -> Result<Page, Problem> {
-    let me = api.node.with(|node, _, _| node.me()).await?;
-    let page = with_files(api, move |segments| segments.page(me, &query, bookmark, bytes_max));
+    let (me, roster) =
+        api.node.with(|node, _, _| (node.me(), node.latest_roster().clone())).await?;
+    let page = with_files(api, move |segments| {
+        segments.page((me, (&roster, is_in_order)), &query, bookmark, bytes_max)
+    });
     page.await?.map_err(|error| Problem::unavailable("disk_failed", error))
 }
 
@@ -325,7 +328,8 @@ pub async fn answer_questions(api: Api) -> Result<(), Problem> {
         };
         let began = Instant::now();
         let query = history::Query { author: Some(question.author), ..question.query.clone() };
-        let Ok(page) = read(&api, query, question.bookmark.clone(), PAGE_BYTES_MAX).await else {
+        let Ok(page) = read(&api, (query, false), question.bookmark.clone(), PAGE_BYTES_MAX).await
+        else {
             continue;
         };
         api.node.telemetry().with(move |replica, _, _| replica.answer(&question, &page)).await?;

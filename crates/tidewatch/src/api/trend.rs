@@ -59,7 +59,8 @@ enum Format {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Trend {
     pub key: String,
-    /// Of the readings in it. More than one means that their numbers can't be compared.
+    /// Of the readings in it. More than one means that their numbers can't be compared. Beside
+    /// another, an empty one stands for readings that had none.
     pub units: Vec<String>,
     pub bucket_s: u32,
     /// Every one, in order, the empty ones too.
@@ -107,7 +108,7 @@ pub async fn trend(
     let (mut gaps, mut bookmark) = (Vec::new(), None);
     loop {
         let Page { mut items, next } =
-            history::read(&api, query.clone(), bookmark, PAGE_BYTES_MAX).await?;
+            history::read(&api, (query.clone(), false), bookmark, PAGE_BYTES_MAX).await?;
         gaps.extend(items.pop_if(|item| matches!(item, Item::Gap(_))));
         items.into_iter().for_each(|item| found.take(item));
         bookmark = next;

@@ -9,6 +9,7 @@ mod room;
 mod segments;
 mod shares;
 pub mod version;
+pub mod volumes;
 mod writer;
 
 use std::io;

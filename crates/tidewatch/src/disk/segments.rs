@@ -11,10 +11,11 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, Timestamp};
+use tidewatch_fleet::{MemberId, Roster, Timestamp};
 use tidewatch_observed::history::{self, Bookmark, Page, Query};
 use tidewatch_observed::record;
 
@@ -106,7 +107,7 @@ impl Segments {
     /// Reads from the disk, so call it where that holds nobody up. This node is `me`.
     pub fn page(
         &self,
-        me: MemberId,
+        (me, by): (MemberId, (&Arc<Roster>, bool)),
         query: &Query,
         bookmark: Option<Bookmark>,
         bytes_max: usize,
@@ -125,7 +126,7 @@ impl Segments {
         segments.sort_unstable();
         segments.dedup();
         let last = segments.last().copied();
-        Ok(history::page(query, (bookmark, bytes_max), &segments, |opened| {
+        Ok(history::page_by(by, query, (bookmark, bytes_max), &segments, |opened| {
             let files = [WHOLE, THINNED].map(|kind| self.path(opened, kind));
             match files.iter().find(|path| path.exists()) {
                 // It may have grown and been closed since it was read.

@@ -9,6 +9,7 @@
 //! next.key          the key that it takes once a motion names it
 //! tokens.json       hashes of the API's tokens
 //! listeners.json    the bridges that have listened to turbines' plants
+//! volumes.json      each `data/` that the node has run on
 //! data/             all else that the running node writes
 //! ```
 
@@ -154,6 +155,10 @@ impl Folder {
 
     pub fn listeners_path(&self) -> PathBuf {
         self.path.join("listeners.json")
+    }
+
+    pub fn volumes_path(&self) -> PathBuf {
+        self.path.join("volumes.json")
     }
 
     /// Stands for the log's first record, until the node has a fleet to name in it.

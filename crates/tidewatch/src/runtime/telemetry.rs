@@ -129,6 +129,7 @@ pub(super) struct Thread {
 pub(super) struct Disk {
     pub log: Log,
     pub contents: Contents,
+    pub has_come_back: bool,
     pub segments: Segments,
     pub shares: SavedShares,
     /// Tells the operator, and gives the words for clients.
@@ -146,7 +147,7 @@ impl Thread {
             calls: Semaphore::new(CALLS_MAX).into(),
             writes: Semaphore::new(WRITES_MAX).into(),
         };
-        let Disk { log, contents, segments, shares, on_failure } = disk;
+        let Disk { log, contents, has_come_back, segments, shares, on_failure } = disk;
         let log = Writer::spawn("observed log", log, move |outcome| {
             let _ = post.send(Message::Flushed(outcome));
         });
@@ -160,6 +161,9 @@ impl Thread {
                 (Replica::start(config, contents.records), Vec::new(), VecDeque::new());
             if contents.suspect {
                 replica.restored();
+            }
+            if has_come_back {
+                replica.came_back();
             }
             *replica.shares() = shares.last().clone();
             segments.newest().inspect(|&newest| replica.follow_segment(newest));

@@ -58,9 +58,14 @@ fn history(segments: &Segments, author: Option<MemberId>) -> Vec<i64> {
         through: None,
         begun: Vec::new(),
     };
-    let first = segments.page(ME, &query, None, usize::MAX).unwrap();
+    let roster = tidewatch_fleet::trial::genesis(&[1, 1]).roster().into();
+    let first = segments.page((ME, (&roster, true)), &query, None, usize::MAX).unwrap();
     let pages = std::iter::successors(Some(first), |page| {
-        Some(segments.page(ME, &query, Some(page.next.clone()?), usize::MAX).unwrap())
+        Some(
+            segments
+                .page((ME, (&roster, true)), &query, Some(page.next.clone()?), usize::MAX)
+                .unwrap(),
+        )
     });
     let amount = |item| match item {
         Item::Update { action: Action::Add(amount), .. } => amount,

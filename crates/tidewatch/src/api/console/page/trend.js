@@ -51,7 +51,7 @@ function draw({ buckets, units, bucket_s: bucketS }) {
     `${total("count")} readings, in buckets of ${bucketS} s.`,
     total("gap") && `History is missing in ${total("gap")} of them, which are hatched.`,
     total("bad") && `${total("bad")} bad or stale readings are left out.`,
-    units.length > 1 && `The unit changed (${units.join(", ")}), so the numbers can't be compared.`,
+    units.length > 1 && `The unit changed (${units.map((unit) => unit || "none").join(", ")}), so the numbers can't be compared.`,
   ].filter(Boolean).join(" "));
 
   const [ink, faint, line, warning] = ["ink", "faint", "line", "warning"].map(colour);

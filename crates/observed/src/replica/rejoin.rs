@@ -1,0 +1,173 @@
+//! What this disk wrote under one signing key, as it would be had a lost branch been here before it.
+//!
+//! The batches that repeated that branch's are taken out, whichever key signed it. If it is of the same
+//! key it is then joined, as the earlier of the two.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use tidewatch_fleet::{MemberId, StartId};
+
+use super::refold::Undone;
+use super::store::Store;
+use crate::idempotency::Added;
+use crate::state::Flaw;
+use crate::state::batch::Batch;
+use crate::state::cell::{Body, Cell};
+use crate::state::contribution::Contribution;
+use crate::state::dictionary::{Owner, SHARED};
+use crate::state::fingerprints::Fingerprint;
+use crate::state::snapshot::Snapshot;
+use crate::state::tag::Tag;
+use crate::state::usage::QUOTA;
+use crate::state::vector::{KeyId, Place};
+
+/// One of this member's contributions, with the stream in which it takes its next step.
+#[derive(Clone, Copy)]
+pub struct Ours<'a> {
+    pub me: MemberId,
+    pub tip: &'a Contribution,
+    pub start: StartId,
+}
+
+impl Ours<'_> {
+    /// The tip after an empty batch, and that batch's place, for a new cell or insertion to name.
+    pub fn next_step(self) -> Result<(Contribution, Place), Flaw> {
+        let base = self.tip.fold(Owner::Checked, self.start, &Batch::default().pack())?;
+        Ok((base, self.next_place()))
+    }
+
+    /// What the tip would be without its batches that a `lost` branch has too.
+    pub fn undo_repeats(self, lost: &Snapshot, store: &mut Store) -> Undone {
+        let (repeats, mut traces) = (self.unheard(lost), mem::take(&mut store.traces));
+        let is_met = |key: &str, it: &Cell| is_buried(store, key, self.me, it);
+        let undone = traces.without(&repeats, (self.me, self.tip), is_met);
+        store.traces = traces;
+        store.log_traces();
+        undone
+    }
+
+    /// Takes off what was added by batches that a `lost` branch has too, if there are any. What a
+    /// deletion under any of the member's `keys` has met is left, since that may have taken one of the two.
+    pub fn count_once(
+        self,
+        lost: &Snapshot,
+        keys: &[KeyId],
+        store: &mut Store,
+    ) -> Option<Contribution> {
+        let unheard = self.unheard(lost);
+        let is_repeat = |it: &&Added| {
+            unheard.contains(&it.fingerprint)
+                && self.tip.vector.covers(it.place)
+                && !lost.vector().covers(it.place)
+        };
+        let repeats = Vec::from_iter(store.doubtful.iter().filter(is_repeat).cloned());
+        if repeats.is_empty() {
+            return None;
+        }
+        let (since, mut cells) = (store.precedence.since(lost.vector(), keys), BTreeMap::new());
+        for Added { place, amounts, .. } in &repeats {
+            for (key, amount) in amounts.iter().filter(|(key, _)| !since.deleted(key)) {
+                let both = [self.tip.cell(key), lost.contribution.cell(key)];
+                if without_deleted_totals(self.me, store, key, both.clone())[1] == both[1]
+                    && let [Some(own), _] = both
+                {
+                    cells.entry(key.as_str()).or_insert(own).take_off(*place, *amount);
+                }
+            }
+        }
+        let next = self.tip.with_cells(&cells).ok()?;
+        for Added { fingerprint, .. } in repeats {
+            store.doubt(Added { place: self.next_place(), fingerprint, amounts: Vec::new() });
+        }
+        Some(next)
+    }
+
+    /// For a `lost` branch of the same key. None if the two are too large to be one.
+    pub fn join(self, lost: &Snapshot, undone: Undone, store: &mut Store) -> Option<Contribution> {
+        let (ours, cells) = self.take_back(lost, undone, store);
+        let since = store.precedence.since(lost.vector(), &[lost.key()]);
+        let joined = ours.join(&lost.contribution, |key, (ours, knows), (lost, knew)| {
+            let ours = cells.get(key).cloned().unwrap_or(ours);
+            let [ours, lost] = without_deleted_totals(self.me, store, key, [ours, lost]);
+            since.join(self.me, key, (ours, knows), (lost, knew))
+        });
+        let joined = joined.and_then(|it| it.with_fingerprints_of([self.tip, &lost.contribution]));
+        joined.ok().filter(|it| !it.outgrows(self.tip, QUOTA))
+    }
+
+    /// For a `lost` branch of another key, which readers read beside ours. None if no cell changes.
+    pub fn beside(
+        self,
+        lost: &Snapshot,
+        undone: Undone,
+        store: &mut Store,
+    ) -> Option<Contribution> {
+        let (ours, mut cells) = self.take_back(lost, undone, store);
+        // The repeats' fingerprints go too, or a disk that has the firsts would take those for repeats.
+        let unheard = self.unheard(lost);
+        let repeats = self.tip.registers().filter(|it| unheard.contains(&it.1));
+        cells.extend(repeats.map(|(key, ..)| (key, None)));
+        let cells = BTreeMap::from_iter(cells.iter().filter_map(|(key, cell)| {
+            let (body, overrides, tombstones) = Default::default();
+            let void = Cell { body, overrides, tombstones, ..ours.cell(key)? };
+            Some((key.as_str(), cell.clone().unwrap_or(void)))
+        }));
+        (!cells.is_empty()).then(|| ours.with_cells(&cells).ok())?
+    }
+
+    /// Forgets the repeats' intents, and gives the cells that are `undone` with a tip that they fit.
+    fn take_back(
+        self,
+        lost: &Snapshot,
+        Undone { mut cells, intents }: Undone,
+        store: &mut Store,
+    ) -> (Contribution, BTreeMap<String, Option<Cell>>) {
+        store.take_back(self.next_place().key(), intents);
+        let Some(Ok((base, place))) = (!cells.is_empty()).then(|| self.next_step()) else {
+            return (self.tip.clone(), cells);
+        };
+        for (key, cell) in cells.iter_mut().filter_map(|it| Some((it.0, it.1.as_mut()?))) {
+            let held: BTreeSet<_> = self.tip.cell(key).iter().flat_map(Cell::parts).collect();
+            cell.renew(place, |it| !held.contains(&it) && !lost.vector().covers(it.place));
+        }
+        (base, cells)
+    }
+
+    /// Of the `lost` branch's last keyed batches, those that the tip lacks.
+    fn unheard(self, lost: &Snapshot) -> BTreeSet<Fingerprint> {
+        let fingerprints = lost.contribution.fingerprints();
+        fingerprints.filter(|it| !self.tip.vector.covers(it.1)).map(|it| it.0).collect()
+    }
+
+    fn next_place(self) -> Place {
+        Place { start: self.start, sequence: self.tip.vector.reached(self.start) + 1 }
+    }
+}
+
+/// Whether a register of `author`'s has been replaced or deleted, and its unit and age limit with it.
+pub fn is_buried(store: &Store, key: &str, author: MemberId, cell: &Cell) -> bool {
+    let tag = Tag { author, dot: cell.dot };
+    let mut cells = store.snapshots(None).filter_map(|it| it.contribution.cell(key));
+    cells.any(|it| it.tombstones.contains_key(&tag))
+}
+
+/// Two branches' cells, less what other members have deleted of a counter that is in both. A total
+/// that both have is joined under the name of one write, and the deletion may have named the other.
+fn without_deleted_totals(
+    me: MemberId,
+    store: &Store,
+    key: &str,
+    cells: [Option<Cell>; 2],
+) -> [Option<Cell>; 2] {
+    let counts =
+        |it: &Option<Cell>| it.as_ref().is_some_and(|it| matches!(it.body, Body::Counter(_)));
+    if !key.starts_with(SHARED) || !cells.iter().all(counts) || cells[0] == cells[1] {
+        return cells;
+    }
+    let others = store.snapshots(None).filter(|it| it.author != me);
+    let tags =
+        others.filter_map(|it| it.contribution.cell(key)).flat_map(|it| it.tombstones.into_keys());
+    let buried: BTreeSet<_> = tags.filter(|tag| tag.author == me).map(|tag| tag.dot).collect();
+    cells.map(|cell| cell.map(|it| it.without(|dot| buried.contains(&dot))))
+}
