@@ -23,7 +23,7 @@ use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
 use crate::state::cell::{Body, Cell, Side};
 use crate::state::dictionary::SHARED;
 use crate::state::source::Source;
-use crate::state::tag::{Dot, Tag};
+use crate::state::tag::{Dot, Tag, Word};
 use crate::state::vector::{KeyId, Place, STARTS_MAX, VersionVector};
 use crate::update::{Action, Update};
 
@@ -326,6 +326,12 @@ impl Since<'_> {
             source.stale_after_s = lost.stale_after_s.or(source.stale_after_s);
         }
         source
+    }
+
+    /// Those that `key` has been given, or has had taken away.
+    pub fn words(&self, key: &str) -> impl Iterator<Item = Word> + use<> {
+        let unit = self.has(Intent::Unit(key)).then_some(Word::Unit);
+        unit.into_iter().chain(self.has(Intent::AgeLimit(key)).then_some(Word::AgeLimit))
     }
 
     /// Our `own` reading's source, without what it only kept from an earlier one.

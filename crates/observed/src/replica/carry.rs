@@ -11,8 +11,8 @@ use tidewatch_fleet::MemberId;
 use crate::precedence::Since;
 use crate::state::batch::Op;
 use crate::state::cell::{Body, Cell};
-use crate::state::source::Source;
-use crate::state::tag::{Dot, Tag};
+use crate::state::dictionary::SHARED;
+use crate::state::tag::{Dot, Tag, Word};
 
 /// Our `own` cell, with what it and the keys `between` hide of a `former` key's. None if that is nothing.
 /// The two `Since` are what this disk wrote under that key and under later ones.
@@ -40,19 +40,27 @@ pub fn over(
     };
     let ops: Vec<_> = match &former.body {
         Body::Register(value, source) => {
-            let deleted = last(Tag::of_former_keys(me, None));
+            let words = [Word::Unit, Word::AgeLimit].map(|it| Tag::of_former_words(me, it));
+            let tags = words.into_iter().chain([Tag::of_former_keys(me, None)]);
             let live = || later.iter().filter(|it| it.body != Body::Deleted);
-            let hidden = live().map(|it| it.time).chain(deleted).max()?;
+            let hidden = live().map(|it| it.time).chain(tags.filter_map(last)).max()?;
             if hidden >= former.time || live().any(|it| now.wrote(it)) {
                 return None;
             }
-            let spared = later.iter().fold(source.clone(), |source, it| it.spares(me, source));
-            let kept = live().filter_map(|it| it.source()).cloned();
-            let kept = kept.chain(deleted.is_none().then_some(spared));
-            let kept = kept.fold(Source::default(), Source::after);
+            // It says only what it was given. Readers find the rest, under whichever key.
+            let kept = own.as_ref().and_then(Cell::source).cloned().unwrap_or_default();
             let source = then.describe(key, &then.given(key, source), &kept);
+            let mut tombstones =
+                BTreeMap::from_iter(own.iter().flat_map(|it| it.tombstones.clone()));
+            let given = then.words(key).filter(|it| {
+                key.starts_with(SHARED) || matches!(it, Word::Unit) && source.unit.is_none()
+            });
+            tombstones.extend(given.map(|it| (Tag::of_former_words(me, it), former.time)));
+            // Readers take that value for deleted, and so must the next write, which keeps its unit.
+            let is_dead = key.starts_with(SHARED) && last(Tag::of_former_keys(me, None)).is_some();
+            tombstones
+                .extend(is_dead.then_some((Tag { author: me, dot: former.dot }, former.time)));
             let (body, overrides) = (Body::Register(value.clone(), source), Vec::new());
-            let tombstones = own.iter().flat_map(|it| it.tombstones.clone()).collect();
             let mut carried = Cell { dot, time: former.time, body, overrides, tombstones };
             if let Some(hiding) = live().next() {
                 carried.move_mark((me, hiding), |it| {

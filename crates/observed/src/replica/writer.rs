@@ -581,7 +581,12 @@ impl Writer {
                 let later =
                     self.cells_between(store, (author, key), at).into_iter().chain([own.clone()]);
                 let later = later.filter(|_| is_former);
-                let earlier = later.fold(earlier.clone(), |source, it| it.spares(author, source));
+                let earlier = later.fold(earlier.clone(), |source, it| {
+                    match it.tombstones.contains_key(&Tag::of_former_keys(author, None)) {
+                        true => Source::default(),
+                        false => it.spares(author, source),
+                    }
+                });
                 if let Body::Register(_, source) = &mut own.body {
                     let described = since.describe(key, source, &earlier);
                     if described != *source && !is_buried(store, key, author, &lost) {

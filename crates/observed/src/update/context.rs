@@ -140,10 +140,14 @@ impl<'a> Context<'a> {
         let is_buried = |dot| self.index.is_buried(&Tag { author: self.me, dot });
         let own = self.own.as_ref().filter(|it| it.is_live(is_buried));
         let others = self.registers(former).filter(|(tag, _)| !self.is_buried(tag));
-        // Our other branches are the earlier, whatever their clocks said.
-        let is_in_rank = |tag: Tag| tag.author != self.me || own.is_none();
-        let others = others.map(|(tag, it)| ((is_in_rank(tag), it.time, tag.author), it));
-        let mut ranked = Vec::from_iter(others.chain(own.map(|it| ((true, it.time, self.me), it))));
+        // Our other branches are the earlier, whatever their clocks said, and go by their keys.
+        let rank = |tag: Tag| match tag.author == self.me && own.is_some() {
+            true => former.keys.iter().take_while(|&&it| it != tag.dot.place.key()).count(),
+            false => usize::MAX,
+        };
+        let others = others.map(|(tag, it)| ((rank(tag), it.time, tag.author), it));
+        let own = own.map(|it| ((usize::MAX, it.time, self.me), it));
+        let mut ranked = Vec::from_iter(others.chain(own));
         ranked.sort_by_key(|it| it.0);
         ranked.into_iter().fold(Source::default(), |earlier, ((.., author), cell)| {
             cell.source().cloned().unwrap_or_default().after(cell.spares(author, earlier))

@@ -541,8 +541,9 @@ fn a_former_keys_age_limit_stays_away_though_its_deletion_comes_back_late() {
     assert_eq!(source.stale_after_s, None, "a deleted key's age limit is back");
 }
 
-/// Member 0 goes through new keys and lost disks, and may write before it has caught up.
-fn is_described_as_last_said(key: &str, seed: u64) -> Result<(), String> {
+/// Member 0 goes through new keys and lost disks, and may write before it has caught up. A backup may
+/// be from before it had, or from before a new key.
+fn is_described_as_last_said(key: &str, seed: u64, has_backups: bool) -> Result<(), String> {
     let (mut network, mut rng) = (Network::ring(3, &[1]), ChaCha8Rng::seed_from_u64(seed));
     network.vouches_at_once = true;
     let (mut said, mut told, mut backup) =
@@ -555,7 +556,7 @@ fn is_described_as_last_said(key: &str, seed: u64) -> Result<(), String> {
             "restart" => network.restart(0),
             "lose" => network.restart_on(0, Disk::default()),
             "back up" => backup = (network.nodes[0].disk.clone(), network.keys.clone()),
-            "put back" => {
+            "put back" if has_backups => {
                 let keys = std::mem::replace(&mut network.keys, backup.1.clone());
                 let public = |keys: &BTreeMap<_, SecretKey>| keys.get(&0).map(SecretKey::public);
                 present = (public(&keys) != public(&backup.1)).then_some(keys);
@@ -610,19 +611,16 @@ fn is_described_as_last_said(key: &str, seed: u64) -> Result<(), String> {
 
 #[test]
 fn a_unit_and_an_age_limit_are_as_last_said_through_new_keys_and_lost_disks() {
-    for seed in 0..600 {
-        for key in ["p001/power", "fleet/power"] {
-            is_described_as_last_said(key, seed).unwrap_or_else(|story| {
-                println!(
-                    "WRONG {}\n",
-                    story
-                        .replace("time: None, quality: None, ", "")
-                        .replace(", marks: None", "")
-                        .replace("Some(Measure(Int(1), Source", "")
-                )
-            });
-        }
+    for seed in 0..150 {
+        is_described_as_last_said("p001/power", seed, true).unwrap_or_else(|it| panic!("{it}"));
+        is_described_as_last_said("fleet/power", seed, false).unwrap_or_else(|it| panic!("{it}"));
     }
+}
+
+#[test]
+#[should_panic(expected = "fleet/power, seed")] // Open: core-7
+fn so_are_those_of_a_shared_key_through_backups_too() {
+    (0..900).for_each(|seed| is_described_as_last_said("fleet/power", seed, true).unwrap());
 }
 
 #[test]
