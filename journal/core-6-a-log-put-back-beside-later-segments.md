@@ -9,10 +9,9 @@ state too, so its catching up was taken for news.
 **Fix.** A reader notes a segment that reached further than the next one opens, in its bookmark too, and counts what that gave until an opening has caught up with it.
 It no longer passes over segments when a later opening has less than an earlier (`history.rs`, `history/shelf.rs`).
 
-It notes one such segment at a time. So a second restore of this kind, before an opening has caught up with the first, could still give updates twice.
-Since [core-12](core-12-a-segment-expired-between-two-pages.md) a bookmark says what has been given, so that is left only for a query that meets over 128 streams.
+At first it noted one such segment at a time, and a second restore could give updates twice to a query that met over 128 streams. A bookmark now lists them all.
 
-**Tests.** `a_log_that_is_put_back_beside_later_segments_gives_no_update_twice` and `a_log_that_is_put_back_twice_gives_no_update_twice`.
-`a_log_that_is_put_back_twice_gives_no_update_twice_of_an_author_that_has_started_often` is expected to fail.
+**Tests.** `a_log_that_is_put_back_beside_later_segments_gives_no_update_twice`, `a_log_that_is_put_back_twice_gives_no_update_twice` and
+`a_log_that_is_put_back_twice_gives_no_update_twice_of_an_author_that_has_started_often`.
 
-**Cost.** A bookmark has one more field. Such a segment is read again for each one that opens behind it.
+**Cost.** A bookmark has one more field, with a name for each restore that the node has not made up for. Each such segment is read again for each one that opens behind it.

@@ -10,4 +10,4 @@ Readers take them from a member's earlier keys. A value for a `fleet/` key takes
 **Tests.** `a_key_keeps_its_unit_and_its_age_limit_through_a_new_signing_key`, `…_through_a_lost_disk`, and
 `a_unit_that_was_changed_on_a_lost_disk_stands_unless_another_has_been_given_since`.
 
-**Cost.** A hash and a lookup for each unit or limit that a client sends. History shows only the unit that an update's own key had been given.
+**Cost.** A hash and a lookup for each unit or limit that a client sends. For history, see [audit-2](audit-2-history-lost-a-unit.md).

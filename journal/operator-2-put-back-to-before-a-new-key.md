@@ -8,8 +8,10 @@ under its retired key, switched, and then deleted them. A snapshot whose `data/`
 **Fix.** For its own retired key a member has sixteen says. That gives a liar nothing, since it can write what it likes under its own name. To refuse telemetry until the node
 has been live would have broken "writes are taken in every state".
 
-**Tests.** `a_member_that_is_put_back_to_before_its_new_key_keeps_what_it_saves_meanwhile`, and the cases `writes_on_a_backup_from_before_a_change_of_key_stay` and
-`writes_on_a_snapshot_whose_data_is_deleted_stay`.
+That left a node that was put back more than fifteen times. It also left one branch each time, and a key has eight, so the ninth pushed out saved writes. Now the node joins those branches
+[under its present key](a-new-key-signs-for-the-old.md), and if it has no say left it countersigns what it would have dropped.
 
-**Cost.** The ledger counts those says, and a liar can add 4 kB more to it with each new key. A node that is put back to one retired key more than fifteen times may still drop
-what it saves before it switches.
+**Tests.** `a_member_that_is_put_back_to_before_its_new_key_keeps_what_it_saves_meanwhile`, `so_does_one_that_is_put_back_more_often_than_it_has_says`,
+`every_add_counts_however_often_a_node_is_put_back_to_one_retired_key`, and the cases `writes_on_a_backup_from_before_a_change_of_key_stay` and `writes_on_a_snapshot_whose_data_is_deleted_stay`.
+
+**Cost.** The ledger counts those says, and a liar can add 4 kB more to it with each new key.

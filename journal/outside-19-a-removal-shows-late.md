@@ -14,3 +14,4 @@ and `a_reader_that_starts_with_both_branches_on_its_disk_waits_for_the_join_too`
 **Cost.** The second branch is read that much later. Meanwhile the node's `observed_digest` equals no other's.
 
 **What is left.** If the author is cut off again before its join has left it, readers merge the two as before, until it is back. To hide saved writes for as long would be worse.
+`no_read_shows_a_new_disks_batch_beside_what_it_removed_though_its_join_never_comes` is expected to fail. See also [observed-30](observed-30-reads-opened-before-a-join.md).

@@ -6,9 +6,13 @@ Another node lacked those four for over 17 s, and showed the second removal's ba
 **Cause.** A retired key's last snapshot spreads only once it is vouched for. The second removal found nothing to remove at its author, and so left no tombstone.
 
 **Fix.** While a node holds a snapshot of its own that is not vouched for, and for a minute after, each removal or deletion leaves a tombstone for former keys (`replica/retired.rs`, `update/context.rs`).
-Those are never dropped, so it leaves none once it has used half its room, or 1,280 in one set. A node that is cut off for longer is catching up, and may show a removed element until it has.
+Those are never dropped, so it leaves none once it has used half its room, or 1,280 in one set.
 
 **Tests.** `a_removal_under_a_new_key_takes_what_the_old_key_had_removed_unseen` and `a_deletion_under_a_new_key_takes_what_the_old_key_had_deleted_unseen_and_only_until_the_vouch`.
 `mix` stayed listed as expected to fail after the fix, unnoticed since it is played only on request. It now holds with that seed. With 988525289 it failed in the same words, but by [outside-26](outside-26-a-reader-that-misses-the-join.md).
 
 **Cost.** About 15 bytes for each element removed in that time, and a key for each deletion, for as long as the new key is in use.
+
+**What is left.** A node that is cut off for longer may get the new key's removal before the old key's last snapshot, and show the element until it has both. The author can't name what it no longer
+holds, unless every removal under a new key leaves a tombstone for ever. `a_removal_under_a_new_key_takes_what_the_old_key_had_removed_at_a_node_that_was_away_for_minutes` is expected to fail.
+What the case `mix` still showed was [observed-29](observed-29-an-old-keys-last-values-came-early.md) and [observed-30](observed-30-reads-opened-before-a-join.md).

@@ -25,4 +25,6 @@
 
 **What is left.** A repeat still counts twice if it follows 4 MB of keyed adds in one start (some 100,000), or 256 kB once the node has caught up without the lost branch, or if 8 MB of later notes push its own out.
 `a_repeat_counts_once_after_any_number_of_other_adds_in_the_same_cut` is expected to fail. Any of those adds may be the repeat, so a node that is cut off must note them without bound or refuse them.
-The way out is to read them back from its history, which was not tried. By reading, a repeat also comes back with a later part of its own stream, if a restored disk took it off without that part.
+It can't refuse them, since any start in a cut may be on an old disk, and writes must be taken in every state. The way out is to read them back from its history, which has not been built.
+Either the join waits for that search, and readers meanwhile show the two branches unjoined, after any lost disk. Or the node must record which adds the notes, the traces and each search
+have already taken off, through restarts and backups, and a mistake there loses a saved add. By reading, a repeat also comes back with a later part of its own stream, if a restored disk took it off without that part.

@@ -566,6 +566,26 @@ fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_unseen() {
 }
 
 #[test]
+#[should_panic(expected = "a removal shows beside what it removed")] // Open: outside-22
+fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_at_a_node_that_was_away_for_minutes() {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[insert("p001/alarms", "A")]);
+    network.run(5.0);
+    let links = network.links();
+    network.cut_off(|index| index == 1);
+    network.write(0, &[remove("p001/alarms", "A")]);
+    switch_key(&mut network);
+    network.run(100.0);
+    network.write(0, &[remove("p001/alarms", "A"), set("p001/done", 1)]);
+    // It has yet to hear of the vouch.
+    (network.vouches_at_once, network.vouched) = Default::default();
+    network.link(links);
+    network.run(10.0);
+    let shown = ["p001/done", "p001/alarms"].map(|key| network.read(1, key));
+    assert_eq!(shown, [register(1), elements(&[])], "a removal shows beside what it removed");
+}
+
+#[test]
 fn a_deletion_under_a_new_key_takes_what_the_old_key_had_deleted_unseen_and_only_until_the_vouch() {
     let mut network = Network::ring(3, &[1]);
     network.write(0, &[add("p001/n", 1)]);

@@ -447,3 +447,24 @@ fn what_is_saved_on_a_backup_that_lacks_the_new_key_stands_under_the_next() {
         }
     }
 }
+
+/// The second key deletes what the first wrote, and its last value has yet to be vouched for.
+#[test]
+fn an_ordinary_change_of_key_writes_no_value_again() {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[set("p001/r", 1)]);
+    rest(&mut network);
+    switch_key(&mut network);
+    network.write(0, &[delete("p001/r")]);
+    rest(&mut network);
+    let links = network.links();
+    network.cut_off(|node| node == 0);
+    network.write(0, &[set("p001/r", 2), set("p001/done", 1)]);
+    switch_key(&mut network);
+    network.link(links);
+    network.run(5.0);
+    network.write(0, &[set("p001/other", 1)]);
+    network.run(10.0);
+    let shown = ["p001/other", "p001/r", "p001/done"].map(|key| network.read(2, key));
+    assert_eq!(shown, [register(1), None, None]);
+}
