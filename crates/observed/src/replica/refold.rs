@@ -18,9 +18,10 @@ use crate::state::cell::{Body, Cell};
 use crate::state::contribution::Contribution;
 use crate::state::fingerprints::Fingerprint;
 use crate::state::pack::Unpack;
+use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
 use crate::state::vector::{KeyId, Place, VersionVector};
-use crate::update::Update;
+use crate::update::{Action, Update};
 
 /// About 30,000 readings. A client repeats a write soon after its node is back.
 const BYTES_MAX: usize = 8 << 20;
@@ -175,21 +176,30 @@ impl Traces {
         if by_key.is_empty() {
             return;
         }
-        let mut cells = BTreeMap::new();
+        let (mut cells, mut given) = (BTreeMap::new(), BTreeMap::<&str, Source>::new());
+        for Update { key, action } in updates {
+            match action {
+                Action::Measure(_, source) => {
+                    let given = given.entry(key).or_default();
+                    given.unit = source.unit.clone().or(given.unit.take());
+                    given.stale_after_s = source.stale_after_s.or(given.stale_after_s);
+                }
+                Action::Delete => _ = given.remove(key.as_str()),
+                _ => {}
+            }
+        }
         for (step, position) in batch.steps.into_iter().zip(0..) {
             let Step::Apply(slot, mut op) = step else { continue };
             let key = next.keys.key(slot);
             let Some(Some(trace)) = by_key.get_mut(key) else { continue };
-            let last = || next.cell(key).map(|it| (it.dot, it.time, it.source().cloned()));
-            let Some((dot, time, source)) = cells.entry(slot).or_insert_with(last).clone() else {
-                continue;
-            };
+            let last = || next.cell(key).map(|it| (it.dot, it.time));
+            let Some((dot, time)) = *cells.entry(slot).or_insert_with(last) else { continue };
             match &mut op {
                 // It says only what had changed, perhaps since a repeat.
                 Op::Set(_, said) => {
-                    let whole = source.unwrap_or_default();
-                    said.unit = said.unit.take().or(whole.unit);
-                    said.stale_after_s = said.stale_after_s.or(whole.stale_after_s);
+                    let given = given.get(key).cloned().unwrap_or_default();
+                    said.unit = given.unit.or(said.unit.take());
+                    said.stale_after_s = given.stale_after_s.or(said.stale_after_s);
                 }
                 Op::Bury(_) => continue,
                 _ => {}

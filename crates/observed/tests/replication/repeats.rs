@@ -1,6 +1,6 @@
 //! A batch that is sent again with its key, after its node has lost the disk that took it.
 
-use tidewatch_observed::{IdempotencyKey, record};
+use tidewatch_observed::{IdempotencyKey, Source, record};
 
 use super::network::{Disk, Network};
 use super::rotation::give_a_new_key;
@@ -429,6 +429,28 @@ fn a_repeat_that_was_taken_in_a_cut_undoes_nothing_and_hides_no_write_beside_it(
 }
 
 #[test]
+fn a_repeat_leaves_no_unit_on_the_next_reading_and_takes_none_that_was_given() {
+    let measure = |unit: &str| {
+        let source = Source { unit: Some(unit.into()), ..Source::default() };
+        [Update { key: "p001/r".into(), action: Action::Measure(Value::Int(1), source) }]
+    };
+    for (last, unit) in [([set("p001/r", 6)], "MW"), (measure("kW"), "kW")] {
+        let mut network = Network::ring(3, &[1]);
+        send(&mut network, "first", &measure("kW"));
+        network.run(5.0);
+        in_a_cut(&mut network, Disk::default(), |network| {
+            network.write(0, &measure("MW"));
+            send(network, "first", &measure("kW"));
+            network.write(0, &last);
+        });
+        network.run(10.0);
+        network.settle(all, 60);
+        let shown = network.nodes[1].replica.view().get("p001/r").unwrap();
+        assert_eq!(shown.source.unit.as_deref(), Some(unit));
+    }
+}
+
+#[test]
 fn a_repeat_replaces_no_later_reading_though_its_node_restarts_before_it_has_caught_up() {
     let lost = [&set("p001/r", 1), &set("p001/r", 2)];
     let read = read_after_a_repeat(false, lost, [None, None], |network| network.restart(0));
@@ -567,7 +589,8 @@ fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_unseen() {
 
 #[test]
 #[should_panic(expected = "a removal shows beside what it removed")] // Open: outside-22
-fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_at_a_node_that_was_away_for_minutes() {
+fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_at_a_node_that_was_away_for_minutes()
+ {
     let mut network = Network::ring(3, &[1]);
     network.write(0, &[insert("p001/alarms", "A")]);
     network.run(5.0);

@@ -468,3 +468,29 @@ fn an_ordinary_change_of_key_writes_no_value_again() {
     let shown = ["p001/other", "p001/r", "p001/done"].map(|key| network.read(2, key));
     assert_eq!(shown, [register(1), None, None]);
 }
+
+#[test]
+fn a_unit_that_a_new_key_took_away_stays_away_though_the_old_keys_last_write_is_lost() {
+    for key in ["p001/pitch", "fleet/pitch"] {
+        let measure = |unit: &str| {
+            let source = Source { unit: Some(unit.into()), ..Source::default() };
+            [Update { key: key.into(), action: Action::Measure(Value::Int(1), source) }]
+        };
+        let mut network = Network::ring(3, &[1]);
+        network.write(0, &measure("deg"));
+        rest(&mut network);
+        let links = network.links();
+        network.link(Vec::new());
+        network.write(0, &[set(key, 2)]);
+        switch_key(&mut network);
+        network.write(0, &measure(""));
+        network.link(links);
+        for _ in 0..3 {
+            network.run(30.0);
+            assert_eq!(network.nodes[2].replica.view().get(key).unwrap().source.unit, None);
+            network.restart_on(0, Disk::default());
+            network.run(10.0);
+            network.write(0, &[set(key, 3)]);
+        }
+    }
+}
