@@ -369,7 +369,8 @@ impl Network {
         // Each class has four times the share of the next.
         let waited = |&(from, lane): &(usize, (Class, usize))| {
             let since = self.nodes[from].lanes[&lane].since;
-            (self.uptime + TICK - since) / 4u32.pow(lane.0 as u32 - Class::Observed as u32)
+            (self.uptime + TICK - since)
+                / 4u32.pow((lane.0 as u32).saturating_sub(Class::Observed as u32))
         };
         lanes.sort_by_cached_key(|lane| Reverse(waited(lane)));
         while !lanes.is_empty() {
