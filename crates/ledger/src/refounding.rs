@@ -6,7 +6,7 @@
 //! drafts a refounding can't slip in a member or drop a lockout.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Genesis, GenesisError, Hash, Standing};
+use tidewatch_fleet::{Crypto, Genesis, GenesisError, Hash, Height, Standing};
 
 use crate::membership::retire;
 use crate::{Approval, Certificate, CertificateError, Ledger, Refusal, Succession};
@@ -44,7 +44,10 @@ impl Refounding {
     pub fn draft(&self, old: &Genesis) -> Result<Genesis, RefoundingError> {
         let (crypto, checkpoint) = (Crypto::new(old.fleet()), &self.certificate.checkpoint);
         let attesters = Succession::follow_all(&self.successions, &crypto, old.roster())?;
-        self.certificate.verify(&crypto, &attesters)?;
+        // A fleet that never ran has only the ledger that its genesis gives.
+        if *checkpoint != Ledger::found(old).checkpoint(Height::default()) {
+            self.certificate.verify(&crypto, &attesters)?;
+        }
         if !checkpoint.matches(&self.ledger) {
             return Err(RefoundingError::WrongLedger);
         }

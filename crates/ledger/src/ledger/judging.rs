@@ -224,7 +224,7 @@ impl Ledger {
         verdict: Result<Effect, Refusal>,
     ) -> Option<Entry> {
         let (position, agreed_time) = (self.position() + 1, case.time);
-        let about = case.enclosed.unwrap_or(proposal).decision();
+        let about = case.enclosed.unwrap_or(proposal).request();
         let mut scope = self.work.scope(about);
         scope.signed_by = self.work.spend_signatures(case);
         let refusal = verdict.as_ref().err().cloned();

@@ -65,7 +65,7 @@ impl Ledger {
     /// What a request that is not yet ordered is about, as things stand.
     pub fn scope(&self, request: &Request) -> Scope {
         let enclosed = enclosed(self.roster(), request);
-        self.work.scope(enclosed.as_ref().map_or(&request.decision, Proposal::decision))
+        self.work.scope(enclosed.as_ref().map_or(request, Proposal::request))
     }
 
     /// What people are to sign along with a request that is drafted at this time.

@@ -143,7 +143,7 @@ impl Work {
             needed.remove(place.ok_or_else(|| refusal.clone())?);
             counted.push(signatory);
         }
-        let about = case.enclosed.map_or(&case.request.decision, Proposal::decision);
+        let about = case.enclosed.map_or(case.request, Proposal::request);
         let turbine = self.scope(about).turbine;
         // The grant that named the turbine may have ended while a withdrawal was on its way.
         let has_ended = case.enclosed.is_some() && turbine.is_none();

@@ -209,7 +209,8 @@ impl Work {
             Decision::Release { lockout } => lockouts.release(*lockout),
             Decision::LockOn { lockout, person } => {
                 let person = self.register()?.person(person)?.name.clone();
-                lockouts.lock_on(*lockout, Lock { id, person, since: time })
+                let lockout = self.stand_in(request).map_or(*lockout, |it| it.id);
+                lockouts.lock_on(lockout, Lock { id, person, since: time })
             }
             Decision::LockOff { lock } => lockouts.lock_off(*lock),
             Decision::Handover { grant, to } => lockouts.hand_over(*grant, self.grantee(to)?),
@@ -275,6 +276,14 @@ impl Work {
             retraction: is_made_again.then(|| self.step()),
             changed_at: 0,
         })
+    }
+
+    /// A refounding can leave a lockout out and give its turbine to another. A lock then hangs on
+    /// that one, since its owner may be aboard.
+    fn stand_in(&self, request: &Request) -> Option<&Lockout> {
+        let Decision::LockOn { lockout, .. } = request.decision else { return None };
+        let is_left_out = self.step() > 0 && self.lockouts.lockout(lockout).is_err();
+        self.lockouts.on(request.consent.as_ref()?.turbine.as_ref()?).filter(|_| is_left_out)
     }
 
     /// The turbine that a retraction is about. A lockout may be older than the register.
@@ -385,12 +394,14 @@ impl Work {
         Some(&self.lockouts.live_dispatch(decision.cites()?).ok()?.1.crew)
     }
 
-    /// What a decision is about, as things stand before it.
-    pub fn scope(&self, decision: &Decision) -> Scope {
+    /// What a request is about, as things stand before it.
+    pub fn scope(&self, request: &Request) -> Scope {
+        let decision = &request.decision;
         let cited = match decision {
             Decision::Retraction(Retracted::Turbine(name)) => self.lockouts.on(name),
             _ => decision.cites().and_then(|grant| self.lockouts.around(grant)),
         };
+        let cited = cited.or_else(|| self.stand_in(request));
         let turbine = match decision {
             Decision::Lockout { turbine } => {
                 let listed = self.register().and_then(|it| it.turbine(turbine));

@@ -14,7 +14,8 @@ use tidewatch_fleet::{Crypto, Epoch, Genesis, Height, Roster, Round, Timestamp};
 use tidewatch_ledger::{Chain, Checkpoint, Entry, Ledger};
 use tidewatch_order::{Dag, Winner, Winners, floor_below};
 
-use self::checkpoints::{Certified, Checkpoints};
+pub(crate) use self::checkpoints::Certified;
+use self::checkpoints::Checkpoints;
 use self::payload::Payload;
 
 pub(crate) struct Agreement {

@@ -141,6 +141,10 @@ impl Node {
         let mut deferred = self.deferring.deferred.clone();
         let contested: BTreeSet<_> =
             pending.keys().filter(|id| !deferred.contains_key(id)).filter_map(turbine).collect();
+        // Locks whose turbine is locked out, if only by another lockout than theirs.
+        let locks = self.pending().filter(|it| matches!(it.decision(), Decision::LockOn { .. }));
+        let displaced = locks.filter(|it| self.ledger().scope(it.request()).turbine.is_some());
+        let displaced: BTreeSet<_> = displaced.map(Proposal::id).collect();
         let may_go = |id: &Hash, first: Option<Hash>| {
             if self.proposals.saved_as(id).is_some_and(|it| self.is_new_lockout(it)) {
                 return !self.deferring.is_opening;
@@ -152,8 +156,9 @@ impl Node {
                 return is_overdue || !self.deferring.is_opening && !has_more;
             }
             let is_next = has_all && turbine(id).is_none_or(|it| !contested.contains(it));
+            let gives_up = is_next && has_deferred || displaced.contains(id);
             first.map_or(is_next || is_overdue, |first| {
-                live.contains(&first) || is_next && has_deferred && !pending.contains_key(&first)
+                live.contains(&first) || gives_up && !pending.contains_key(&first)
             })
         };
         deferred.retain(|id, first| pending.contains_key(id) && !may_go(id, *first));

@@ -7,15 +7,16 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, Epoch, Genesis, MemberSet, Standing, codec};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, Height, MemberSet, Standing, codec};
 use tidewatch_ledger::{
-    Approval, Decision, Entry, Ledger, Lockout, Memory, Origin, Owner, Proposal, Refounding,
-    Request,
+    Approval, Certificate, Decision, Entry, Ledger, Lockout, Memory, Origin, Owner, Proposal,
+    Refounding, Request,
 };
 
 use super::Node;
 use super::deferring::to_defer;
 use super::forwarding::forward_of;
+use crate::agreement::Certified;
 use crate::archive::{Archive, Missing};
 use crate::{Record, Store, first_record};
 
@@ -56,7 +57,7 @@ impl LeftOut {
 impl Node {
     /// From the last certified checkpoint, with nobody named as lost and no approvals yet.
     pub fn draft_refounding(&self) -> Option<Result<Refounding, Missing>> {
-        let certified = self.agreement.certified()?;
+        let certified = self.agreement.certified().cloned().or_else(|| self.as_refounded())?;
         let epoch = certified.certificate.checkpoint.height.epoch as usize;
         let successions =
             self.sync.trust.chain().successions().get(..epoch).map(<[_]>::to_vec).ok_or(Missing);
@@ -67,6 +68,17 @@ impl Node {
             ledger: Ledger::clone(&certified.ledger),
             successions,
         }))
+    }
+
+    /// Of a refounded fleet that has yet to order anything. Anyone can work it out from genesis, so
+    /// it needs no more attesters.
+    fn as_refounded(&self) -> Option<Certified> {
+        let (ledger, head) = (self.ledger(), self.agreement.head());
+        (head == Height::default() && !ledger.former_fleets().is_empty()).then(|| {
+            let (crypto, attester) = (&self.agreement.crypto, (self.me, self.key.clone()));
+            let certificate = Certificate::by(crypto, ledger.checkpoint(head), [attester]);
+            Certified { certificate, ledger: Arc::new(Ledger::clone(ledger)) }
+        })
     }
 
     /// Takes a refounding that [`Refounding::approved`] has turned into `new`.

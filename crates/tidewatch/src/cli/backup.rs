@@ -73,6 +73,10 @@ fn copy_logs_and_small_files(from: &Path, to: &Path, data: &Path) -> io::Result<
         if is_in_use && later.iter().any(|it| name.to_string_lossy().starts_with(it)) {
             continue;
         }
+        // The root of a volume has one, which only root can read.
+        if name == "lost+found" {
+            continue;
+        }
         if from.is_dir() {
             fs::create_dir(&to)?;
             copy_logs_and_small_files(&from, &to, data)?;
