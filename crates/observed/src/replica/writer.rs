@@ -595,6 +595,14 @@ impl Writer {
                     taken.insert(lost.dot);
                 }
             }
+            // What a key between has buried must show with the rest of its batch, which may wait for a vouch.
+            if is_former && !taken.is_empty() {
+                let (ours, between) =
+                    (present.takes(key, &lost), self.cells_between(store, (author, key), at));
+                let is_buried =
+                    |dot| between.iter().any(|it| it.tombstones.contains_key(&Tag { author, dot }));
+                taken.retain(|&dot| ours.contains(&dot) || !is_buried(dot));
+            }
             let (body, overrides, tombstones) = Default::default();
             let mut own = own.unwrap_or(Cell { dot, time, body, overrides, tombstones });
             let before = own.tombstones.len();

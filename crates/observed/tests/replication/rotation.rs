@@ -494,3 +494,61 @@ fn a_unit_that_a_new_key_took_away_stays_away_though_the_old_keys_last_write_is_
         }
     }
 }
+
+/// The second key's last batch has yet to be vouched for. The first key's alarm comes before it or after.
+fn assert_a_batch_shows_whole_after_a_second_new_key(is_late: bool) {
+    let mut network = Network::ring(3, &[1]);
+    let links = network.links();
+    network.write(0, &[insert("p001/alarms", "GAS")]);
+    rest(&mut network);
+    let first = network.nodes[1].replica.view().snapshots()[0].seal.content;
+    network.vouched = Arc::new([(id(0), first)].into());
+    switch_key(&mut network);
+    network.cut_off(|node| node == 0);
+    is_late.then(|| network.restart_on(0, Disk::default()));
+    network.write(0, &[remove("p001/alarms", "GAS"), insert("p001/alarms", "GAS_HIGH")]);
+    switch_key(&mut network);
+    network.link(links);
+    network.write(0, &[set("p001/other", 1)]);
+    network.run(30.0);
+    let shown = ["p001/other", "p001/alarms"].map(|key| network.read(2, key));
+    assert_eq!(shown, [register(1), elements(&["GAS"])], "half of a batch shows");
+    network.vouches_at_once = true;
+    rest(&mut network);
+    assert_eq!(network.read(2, "p001/alarms"), elements(&["GAS_HIGH"]));
+}
+
+#[test]
+fn a_batch_shows_whole_after_a_second_new_key() {
+    assert_a_batch_shows_whole_after_a_second_new_key(false);
+}
+
+#[test]
+#[should_panic(expected = "half of a batch shows")] // Open: audit-8
+fn so_does_one_that_a_new_disk_took_before_it_had_the_first_keys_writes() {
+    assert_a_batch_shows_whole_after_a_second_new_key(true);
+}
+
+#[test]
+fn a_backups_unit_stays_away_though_its_node_gets_a_new_key_before_it_has_caught_up() {
+    let measure = |unit: &str| {
+        let source = Source { unit: Some(unit.into()), ..Source::default() };
+        [Update { key: "p001/power".into(), action: Action::Measure(Value::Int(1), source) }]
+    };
+    let mut network = Network::ring(3, &[1]);
+    network.vouches_at_once = true;
+    network.write(0, &measure("kW"));
+    let (backup, links) = (network.nodes[0].disk.clone(), network.links());
+    network.write(0, &measure("MW"));
+    rest(&mut network);
+    network.cut_off(|node| node == 0);
+    network.restart_on(0, backup);
+    network.write(0, &[set("p001/power", 6)]);
+    switch_key(&mut network);
+    network.link(links);
+    rest(&mut network);
+    network.write(0, &[set("p001/power", 7)]);
+    rest(&mut network);
+    let unit = network.nodes[2].replica.view().get("p001/power").unwrap().source.unit;
+    assert_eq!(unit.as_deref(), Some("MW"));
+}
