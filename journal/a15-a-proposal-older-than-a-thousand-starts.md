@@ -10,6 +10,14 @@ No rule of a bounded ledger can do it. A node on an empty disk draws its start a
 Some start is in one and not the other, and its proposal must be skipped in the first and judged in the second. To keep spans of dates in place of one horizon only moves the limit, since spans must be
 merged too. What is left is a new protocol, in which a third of the weight attests from its archives that the order has no such id. That has not been tried.
 
+The argument has been checked, and holds for rules that see only the ledger. Its author's word, which [settles a forgotten key](outside-23-an-old-repeat-on-a-new-disk.md), can't be used here:
+a liar would say that its own final lockout is in no entry, and one id would be both granted and refused. Nor does an honest author have the proposal. It takes at most 1,024 at a time, so this one is on a lost disk,
+and only a dark holder has it.
+
+**Mended in part.** Passing starts beyond the last 32 were also forgotten after a year, which was sooner than is promised. They are now kept until there are 1,024, like lasting ones.
+The test is `a_proposal_of_a_passing_start_outlasts_a_thousand_more_however_long_they_take`. It replaces one that demanded the forgetting. Each start that proposes costs the ledger about 20 bytes:
+by arithmetic 0.5 MB a year, if all of 480 do so every week, up to 20 kB for each.
+
 **Test.** `a_proposal_that_waits_through_a_thousand_later_starts_still_gets_a_verdict`, marked as expected to fail.
 
 ## An expelled member's, which only a node with no vote holds (mended)

@@ -1,14 +1,12 @@
-# core-11: a request that was too large to withdraw (partly open)
+# core-11: a request that was too large to withdraw
 
 **How it showed.** A tester of the core found it, on real processes. The withdrawal of the largest change of the register was answered 400, and the change became final.
 
 **Cause.** A withdrawal encloses the whole proposal, and has the same limit of size.
 
-**Fix.** A change of the register must leave 768 bytes, which is room for a withdrawal with no reason. One that gives a long reason may have to be asked again without it.
+**Fix.** A withdrawal may be 768 bytes larger than any other request, which is room for one with no reason. One that gives a long reason may have to be asked again without it. Every event may carry it, and a forward of it.
+At first only a change of the register was made to leave that room, as it still does. An override can't be made in parts.
 
-**Test.** `the_largest_change_of_the_register_can_be_withdrawn`.
+**Tests.** `the_largest_change_of_the_register_can_be_withdrawn`, `so_can_the_largest_override`.
 
-**Cost.** A change takes about 45 turbines, not 84.
-
-**Open.** An override can't be made in parts, so to limit it would refuse one that a full turbine needs. With some twenty long names and a long reason it can't be withdrawn. That is said at once, and it expires in five minutes.
-To let withdrawals be larger would raise what every event may carry and every relay must push by half, since a heavier event is seldom cited. That has not been tried. `so_can_the_largest_override` is marked as expected to fail.
+**Cost.** A change takes about 45 turbines, not 84. A light event may hold 3.3 kB, where it was 2.5, and so a liar can add that much to the order in a round. Honest events carry no more backlog than before.

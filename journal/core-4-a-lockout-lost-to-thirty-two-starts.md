@@ -5,10 +5,9 @@ When the peer came back it dropped the lockout, and every node answered 404.
 
 **Cause.** The ledger kept 32 [passing starts](judging-each-proposal-once.md), and counted what was older as judged. An author uses one only if no earlier one has anything pending, which a lost or old disk can't know.
 
-**Fix.** Passing starts have as much room as lasting ones, 1,024, and those beyond the last 32 are forgotten only after a year. To keep a node with a suspect disk to lasting starts would not do:
+**Fix.** Passing starts have as much room as lasting ones, 1,024. To keep a node with a suspect disk to lasting starts would not do:
 every first start is suspect, and a rollback may show nothing.
 
-**Test.** `a_proposal_of_a_passing_start_outlasts_a_thousand_more_and_they_are_forgotten_in_a_year`.
+**Test.** `a_proposal_of_a_passing_start_outlasts_a_thousand_more_however_long_they_take`.
 
-**Cost.** A change of the rules. About 20 bytes of the ledger for each start of the last year that proposed, and a liar can hold some 9 kB more. A holder that stays dark for over a year, while its
-author loses its disk and starts over 32 times, still loses the proposal, as in [a15](a15-a-proposal-older-than-a-thousand-starts.md).
+**Cost.** A change of the rules. About 20 bytes of the ledger for each start that proposed, and a liar can hold some 9 kB more. At first those beyond the last 32 were forgotten after a year: see [a15](a15-a-proposal-older-than-a-thousand-starts.md).

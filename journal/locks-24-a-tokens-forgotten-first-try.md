@@ -13,4 +13,7 @@ A withdrawal that is forwarded for a retired key makes no receipt, or a thief co
 `a_forwarded_withdrawal_voids_no_try_of_the_next_key`, and in the simulator `a_token_that_has_withdrawn_a_release_can_ask_for_it_again`.
 
 **Cost.** A byte in every proposal, and a new refusal. Whoever asks again before the withdrawal is final at their node must ask once more, under any token of that node.
-The ledger keeps 33 receipts for each node, so a forgotten try stands if so many later withdrawals come from its node before it expires.
+
+The ledger keeps 33 receipts for each node, and at first a forgotten try stood if so many later withdrawals came from its node before it expired. Now a receipt that is let go leaves its agreed time,
+and a token's request that is dated no later is `taken_back`. Such a request bears a time that the fleet had reached, so no clock can save it. One that was pending through all those withdrawals must be asked for again.
+The test is `so_it_does_however_many_withdrawals_follow_from_its_node`.

@@ -13,7 +13,11 @@ Evidence stays in the order alone, and the ledger says where. The same liars now
 
 **What is left.** The marks and vouches stay. Simulated, three neighbours at 2 Mbit/s gave a ledger at 100 kB/s, so an empty disk with so few would take two minutes over 12 MB.
 
-**Open.** Vouches have no bound: each key that is replaced gives each liar another say, of 272 bytes. 159 liars and 960 new keys make 42 MB, which takes
-nearly three minutes at 2 Mbit/s. `liars_who_stay_through_years_of_new_keys_can_not_keep_an_empty_disk_away_for_two_minutes` is marked as expected to fail.
-A quota for each voucher would lose what only one honest member holds. The likely cure is to keep vouches out of what must be fetched before voting. That has not been tried.
-Shorter hashes, or a quota with one snapshot free in each say, would only move the limit: a liar's say looks just like a dark vessel's ([a5](a5-a-thief-of-a-retired-key.md)), so each must leave something.
+**A second fix.** Once passing starts had room for 1,024, the test was no longer the worst case. With all those, and dates that take ten bytes, 159 liars took the ledger to @A@ MB.
+Now an honest mark is shorter, one whose numbers are longer than an honest one's takes the room of two, and the ledger keeps half of a vouched hash. The worst is @B@ MB. The test fills both kinds of start, adds withdrawals and recalls, and has a twin, `nor_with_a_thousand_starts_of_each_kind_and_the_longest_numbers`.
+
+**Open.** Vouches have no bound: each key that is replaced gives each liar another say, of 144 bytes where it was 272. So it takes 159 liars some 1,300 new keys to pass two minutes at 2 Mbit/s, and 960 no longer do.
+That only moves the limit, and `nor_can_those_who_stay_through_more` is marked as expected to fail. Each new key of a liar's own gives it 44 kB of marks too.
+A quota for each voucher would lose what only one honest member holds: a liar's say looks just like a dark vessel's ([a5](a5-a-thief-of-a-retired-key.md)), so each must leave something.
+The cure is to give vouches entries, chained like [keyed ones](outside-23-an-old-repeat-on-a-new-disk.md), and keep only the says in the ledger. A node could then not tell whether a retired key's snapshot counts until it
+had fetched them all, so its reads of observed state would wait for the same bytes, and in the meantime it must neither vouch nor discard. That has not been built.

@@ -699,6 +699,20 @@ def stranger_early_in_a_cut_and_the_bridge_ends(site):
 
 @case
 def retraction_at_a_node_restarted_on_a_full_disk(site):
+    return retraction_after_a_start_on_a_full_disk(site, "true")
+
+
+@case
+def retraction_at_a_node_restored_to_a_full_disk(site):
+    return retraction_after_a_start_on_a_full_disk(site, "rm *-shm *-wal")
+
+
+@case
+def retraction_at_a_node_whose_new_disk_is_full(site):
+    return retraction_after_a_start_on_a_full_disk(site, "rm -r *")
+
+
+def retraction_after_a_start_on_a_full_disk(site, harm):
     site.found(4, register=True)
     site.end("p001", signal.SIGTERM)
     data = site.dir / "fleet/p001/data"
@@ -715,6 +729,7 @@ def retraction_at_a_node_restarted_on_a_full_disk(site):
         site.say("T042", lockout, True)
         until("the plant's word", lambda: site.is_safe("T042", "p002"))
         site.end("p001", signal.SIGTERM)
+        subprocess.run(harm, shell=True, cwd=data, check=True)
         subprocess.run(["dd", "if=/dev/zero", f"of={data}/filler", "bs=4k"], capture_output=True)
         site.start("p001")
         site.say("T042", lockout, False)

@@ -10,12 +10,21 @@ byte_string!(
     Hash, 32
 );
 
+byte_string!(
+    /// The first half of one, which still can't be matched on purpose.
+    HalfHash, 16
+);
+
 impl Hash {
     pub const ZERO: Hash = Hash([0; 32]);
 
     /// Hashes a value under a label, so that values of two kinds never share a hash.
     pub fn of<T: Serialize + ?Sized>(label: &str, value: &T) -> Hash {
         Hash::of_bytes(&codec::encode(&(label, value)))
+    }
+
+    pub fn half(self) -> HalfHash {
+        HalfHash(std::array::from_fn(|index| self.0[index]))
     }
 
     pub fn of_bytes(bytes: &[u8]) -> Hash {

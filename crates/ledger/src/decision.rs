@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Evidence, Hash, Rules, codec};
 
-use crate::{Amendment, Approved, Forward, PersonalKey, Proposal, Vouch};
+use crate::{Amendment, Approved, Forward, PersonalKey, Proposal, Recall, Vouch};
 
 /// Whoever asked to free a turbine is still at the screen for about this long.
 const FREEING_EXPIRY: Duration = Duration::from_secs(120);
@@ -79,6 +79,8 @@ pub enum Decision {
     Retraction(Retracted),
     /// Another member's proposal, whose key was replaced while it was pending.
     Forward(Box<Forward>),
+    /// What its author has found in the order, of what the ledger has forgotten.
+    Recall(Recall),
 }
 
 /// Which turbine a retraction is about.
@@ -148,6 +150,7 @@ impl Decision {
             Decision::Vouch(_) => "vouch",
             Decision::Announce(_) => "announce",
             Decision::Forward(_) => "forward",
+            Decision::Recall(_) => "recall",
             Decision::LockOn { .. } => "lock_on",
             Decision::LockOff { .. } => "lock_off",
             Decision::Relieve { .. } => "relieve",
@@ -170,7 +173,7 @@ impl Decision {
     /// A node proposes it with no client asking, and it may leave no entry.
     pub fn is_unasked(&self) -> bool {
         use Decision::*;
-        matches!(self, Expel(_) | Vouch(_) | Announce(_) | Forward(_))
+        matches!(self, Expel(_) | Vouch(_) | Announce(_) | Forward(_) | Recall(_))
     }
 
     /// Granting it can put nobody in danger, whoever asked.
@@ -211,7 +214,8 @@ impl Decision {
             | Motion(_)
             | Vouch(_)
             | Announce(_)
-            | Forward(_) => None,
+            | Forward(_)
+            | Recall(_) => None,
         }
     }
 

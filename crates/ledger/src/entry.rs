@@ -32,6 +32,8 @@ pub struct Scope {
     pub boarding: Option<Boarding>,
     /// The turbines for which a member's leaving counted as a retraction, or a retraction's further ones.
     pub retracted: Vec<String>,
+    /// If it is the first under an idempotency key, the position of its author's last such, or 0.
+    pub earlier_keyed: Option<u64>,
 }
 
 /// A decision left the turbine safe to board.

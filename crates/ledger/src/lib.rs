@@ -22,6 +22,7 @@ mod permit;
 mod proof;
 mod proposal;
 mod readiness;
+mod recalls;
 mod refounding;
 mod refusal;
 mod register;
@@ -45,18 +46,20 @@ pub use ledger::{CLOCK_ERROR_MAX, Ledger};
 pub use lockouts::{Dispatch, Isolation, Lock, Lockout, Owner, REFOUNDING_STEP};
 pub use membership::{Expulsion, LIABLE_FOR};
 pub use motion::{Act, Approval, Approved, Grant, Motion};
-pub use names::{canonical, is_same_name};
+pub use names::{canonical, has_same_readings, is_same_name};
 pub use passkey::{Assertion, Passkey};
 pub use permit::Permit;
 pub use proof::{EquivocationProof, FinalityProof, Proof, ProofError};
 pub use proposal::{
-    EXPULSION_BYTES_MAX, Invalid, Origin, PROPOSAL_BYTES_MAX, Proposal, REASON_BYTES_MAX, Request,
+    ENCLOSING_BYTES_MAX, EXPULSION_BYTES_MAX, Invalid, Origin, PROPOSAL_BYTES_MAX, Proposal,
+    REASON_BYTES_MAX, Request,
 };
 pub use readiness::{Call, Readiness};
+pub use recalls::{Question, RECALLED_MAX, Recall};
 pub use refounding::{Refounding, RefoundingError};
 pub use refusal::Refusal;
 pub use register::{Amendment, Crew, Flaw, Person, Register, Role, Turbine};
-pub use repeats::{KeyHash, RECENT_KEYS_MAX};
+pub use repeats::{KeyHash, Once};
 pub use succession::Succession;
 pub use unverified::UnverifiedProposal;
 pub use vouches::{VOUCHED_SNAPSHOTS_MAX, Vouch, Vouches};

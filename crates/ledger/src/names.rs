@@ -27,7 +27,7 @@ pub fn is_same_name(one: &str, other: &str) -> bool {
 }
 
 /// Whether all that could be meant by one could be meant by the other.
-pub(crate) fn has_same_readings(one: &str, other: &str) -> bool {
+pub fn has_same_readings(one: &str, other: &str) -> bool {
     key(one) == key(other)
 }
 

@@ -12,24 +12,27 @@ use crate::consent::SIGNATURES_MAX;
 use crate::lockouts::LOCKS_MAX;
 use crate::names::{self, NAME_BYTES_MAX};
 use crate::{
-    CLOCK_ERROR_MAX, Consent, Decision, KeyHash, PersonalSignature, Retracted,
+    CLOCK_ERROR_MAX, Consent, Decision, KeyHash, Once, PersonalSignature, Recall, Retracted,
     VOUCHED_SNAPSHOTS_MAX,
 };
 
 /// An everyday proposal takes about 120 bytes, and 90 to 150 more with a person's signature.
 /// This fits a motion with a dozen approvals.
 pub const PROPOSAL_BYTES_MAX: usize = 2048;
+/// A withdrawal encloses one of those, and a forward may enclose that.
+pub const ENCLOSING_BYTES_MAX: usize =
+    PROPOSAL_BYTES_MAX + WITHDRAWAL_BYTES_MAX + FORWARD_BYTES_MAX + ENVELOPE_BYTES_MAX;
 /// An expulsion alone may be larger, since it convicts every forker at once.
 pub const EXPULSION_BYTES_MAX: usize = Evidence::BYTES_MAX + PROPOSAL_BYTES_MAX;
 
 /// A proposal's origin, time, idempotency key and signature.
-const ENVELOPE_BYTES_MAX: usize = 116;
+const ENVELOPE_BYTES_MAX: usize = 126;
 /// What a forward's request has beside the proposal in it. With its envelope, it still fits any event.
 const FORWARD_BYTES_MAX: usize = 64;
 const REQUEST_BYTES_MAX: usize = PROPOSAL_BYTES_MAX - ENVELOPE_BYTES_MAX;
 /// What a withdrawal has beside the request in it, with the longest names and passkey, and no reason.
 const WITHDRAWAL_BYTES_MAX: usize = 768;
-/// A change of the register can be made in parts, so it leaves room to be withdrawn.
+/// A change of the register can be made in parts, so it need not make an event heavy.
 const CHANGE_BYTES_MAX: usize = REQUEST_BYTES_MAX - WITHDRAWAL_BYTES_MAX;
 pub const REASON_BYTES_MAX: usize = 512;
 const EXPIRY_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
@@ -117,7 +120,9 @@ impl Request {
             return Err(Invalid::Operator);
         }
         match &self.decision {
-            Decision::Lockout { turbine } | Decision::Retraction(Retracted::Turbine(turbine)) => {
+            Decision::Lockout { turbine }
+            | Decision::Retraction(Retracted::Turbine(turbine))
+            | Decision::Recall(Recall::Lockout { turbine: Some(turbine), .. }) => {
                 check_name("turbine", turbine)?
             }
             Decision::Override(order) => {
@@ -157,7 +162,8 @@ impl Request {
         }
         let bytes_max = match self.decision {
             Decision::Expel(_) => EXPULSION_BYTES_MAX - ENVELOPE_BYTES_MAX,
-            Decision::Forward(_) => PROPOSAL_BYTES_MAX + FORWARD_BYTES_MAX,
+            Decision::Withdraw(_) => REQUEST_BYTES_MAX + WITHDRAWAL_BYTES_MAX,
+            Decision::Forward(_) => ENCLOSING_BYTES_MAX - ENVELOPE_BYTES_MAX,
             _ => REQUEST_BYTES_MAX,
         };
         if codec::encoded_len(self) > bytes_max {
@@ -190,7 +196,7 @@ pub struct Origin {
 pub struct Proposal {
     origin: Origin,
     made: Timestamp,
-    key: Option<KeyHash>,
+    key: Option<Once>,
     request: Request,
     signature: Signature,
 }
@@ -213,7 +219,7 @@ impl Proposal {
         origin: Origin,
         made: Timestamp,
         request: Request,
-        idempotency_key: Option<KeyHash>,
+        idempotency_key: Option<Once>,
     ) -> Proposal {
         let signature = Signature([0; 64]);
         Proposal { origin, made, key: idempotency_key, request, signature }.signed_with(crypto, key)
@@ -265,7 +271,16 @@ impl Proposal {
 
     /// Its idempotency key. A retraction repeats nothing: the turbine may have been isolated since.
     pub fn key(&self) -> Option<KeyHash> {
-        self.key.filter(|_| !matches!(self.decision(), Decision::Retraction(_)))
+        self.asked_under().filter(|_| !matches!(self.decision(), Decision::Retraction(_)))
+    }
+
+    /// Its idempotency key, whatever its kind.
+    pub fn asked_under(&self) -> Option<KeyHash> {
+        self.key.map(|once| once.key)
+    }
+
+    pub(crate) fn searched(&self) -> u64 {
+        self.key.map_or(0, |once| once.searched)
     }
 
     pub fn request(&self) -> &Request {

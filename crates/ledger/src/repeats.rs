@@ -2,7 +2,13 @@
 //!
 //! A node on an old or empty disk takes requests before it can know what it had proposed. So a key
 //! is signed into its proposal, and of two that one member signed with one key, only the first to be
-//! ordered is judged. Memory is bounded. Older keys are known to a node once it has the whole order.
+//! ordered is judged.
+//!
+//! Memory is bounded, but the order is not. Each of a member's keyed entries names its last, so its
+//! node can tell how far it knows them all, and it signs that in too. If the ledger has forgotten a
+//! later key than that, nobody has looked, and the proposal waits (see `recalls`).
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId};
@@ -10,7 +16,7 @@ use tidewatch_fleet::{Hash, MemberId};
 use crate::Proposal;
 
 /// The fleet's latest, for a burst at one node.
-pub const RECENT_KEYS_MAX: usize = 4096;
+const RECENT_KEYS_MAX: usize = 4096;
 /// Of each member before those, so that no other can push out all of its keys.
 const OLDER_MAX: usize = 16;
 
@@ -25,48 +31,91 @@ impl KeyHash {
     }
 }
 
-/// Oldest first, so that a new one changes few of the ledger's pieces.
+/// The key that a proposal is made under.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Once {
+    pub key: KeyHash,
+    /// Its author had no entry under that key up to this position.
+    pub searched: u64,
+}
+
+type Digest = [u8; 8];
+
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Repeats(Vec<Judged>);
+pub(crate) struct Repeats {
+    /// Oldest first, so that a new one changes few of the ledger's pieces.
+    judged: Vec<Judged>,
+    /// For each member, the position of the last of its keys that was let go.
+    forgotten: BTreeMap<MemberId, u64>,
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Judged {
     author: MemberId,
-    digest: [u8; 8],
+    key: Digest,
     position: u64,
+    bars: Bars,
+}
+
+/// Which later proposals under a key are repeats. A thief of a retired key can forge what is
+/// forwarded, so that bars only the very decision that it was granted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Bars {
+    All,
+    Decision(Digest),
+    Nothing,
+}
+
+impl Bars {
+    pub fn same_as(proposal: &Proposal) -> Bars {
+        Bars::Decision(digest(proposal.decision()))
+    }
 }
 
 impl Repeats {
     pub fn position(&self, author: MemberId, key: KeyHash) -> Option<u64> {
-        self.find(author, digest(&key))
+        self.under(author, key).next().map(|it| it.position)
     }
 
-    /// Where the proposal that this one repeats was judged.
+    pub fn forgotten(&self, author: MemberId) -> u64 {
+        self.forgotten.get(&author).copied().unwrap_or(0)
+    }
+
+    /// Its key, if the first under that may be one that neither its author nor the ledger knows.
+    pub fn unsearched(&self, proposal: &Proposal) -> Option<KeyHash> {
+        proposal.key().filter(|_| proposal.searched() < self.forgotten(proposal.author()))
+    }
+
+    /// Where the proposal that this one repeats was judged, if that was lately.
     pub fn first(&self, proposal: &Proposal) -> Option<u64> {
         let (author, key) = (proposal.author(), proposal.key()?);
-        let forwarded = || self.find(author, digest(&(key, proposal.decision())));
-        self.position(author, key).or_else(forwarded)
+        let bars = |it: &&Judged| it.bars == Bars::All || it.bars == Bars::same_as(proposal);
+        self.under(author, key).find(bars).map(|it| it.position)
     }
 
-    /// A thief of a retired key can forge what `is_forwarded`, so that bars only the same decision.
-    pub fn insert(&mut self, proposal: &Proposal, position: u64, is_forwarded: bool) {
-        let Some(key) = proposal.key().filter(|_| self.first(proposal).is_none()) else { return };
-        let digest = if is_forwarded { digest(&(key, proposal.decision())) } else { digest(&key) };
-        self.0.push(Judged { author: proposal.author(), digest, position });
-        if let Some(last) = self.0.len().checked_sub(RECENT_KEYS_MAX + 1) {
-            let mut older = (0..=last).rev().filter(|&at| self.0[at].author == self.0[last].author);
+    /// For one that is no repeat. Gives the position of its author's last, which is 0 if there is none.
+    pub fn insert(&mut self, proposal: &Proposal, position: u64, bars: Bars) -> Option<u64> {
+        let (author, key) = (proposal.author(), proposal.key()?);
+        let earlier = self.judged.iter().rfind(|it| it.author == author).map(|it| it.position);
+        self.judged.push(Judged { author, key: digest(&key), position, bars });
+        if let Some(last) = self.judged.len().checked_sub(RECENT_KEYS_MAX + 1) {
+            let author = self.judged[last].author;
+            let mut older = (0..=last).rev().filter(|&at| self.judged[at].author == author);
             if let Some(oldest) = older.nth(OLDER_MAX) {
-                self.0.remove(oldest);
+                self.forgotten.insert(author, self.judged.remove(oldest).position);
             }
         }
+        Some(earlier.unwrap_or(0))
     }
 
-    fn find(&self, author: MemberId, digest: [u8; 8]) -> Option<u64> {
-        self.0.iter().find(|it| (it.author, it.digest) == (author, digest)).map(|it| it.position)
+    fn under(&self, author: MemberId, key: KeyHash) -> impl Iterator<Item = &Judged> {
+        let key = digest(&key);
+        self.judged.iter().filter(move |it| (it.author, it.key) == (author, key))
     }
 }
 
-fn digest(of: &impl Serialize) -> [u8; 8] {
+fn digest(of: &impl Serialize) -> Digest {
     let hash = Hash::of("repeat", of);
     std::array::from_fn(|index| hash.0[index])
 }

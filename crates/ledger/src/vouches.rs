@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, MemberSet, Roster};
+use tidewatch_fleet::{HalfHash, Hash, MemberId, MemberSet, Roster};
 
 /// As many as a node keeps of one author.
 pub const VOUCHED_SNAPSHOTS_MAX: usize = 8;
@@ -33,7 +33,7 @@ pub struct Vouch {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vouches {
-    snapshots: Arc<BTreeSet<(MemberId, Hash)>>,
+    snapshots: Arc<BTreeSet<(MemberId, HalfHash)>>,
     says: BTreeMap<MemberId, Says>,
 }
 
@@ -47,7 +47,7 @@ struct Says {
 
 impl Vouches {
     /// With their authors.
-    pub fn snapshots(&self) -> &Arc<BTreeSet<(MemberId, Hash)>> {
+    pub fn snapshots(&self) -> &Arc<BTreeSet<(MemberId, HalfHash)>> {
         &self.snapshots
     }
 
@@ -76,6 +76,7 @@ impl Vouches {
             true => says.own += 1,
             false => _ = says.others.insert(voucher),
         }
-        Arc::make_mut(&mut self.snapshots).extend(snapshots.into_iter().map(|it| (member, it)));
+        Arc::make_mut(&mut self.snapshots)
+            .extend(snapshots.into_iter().map(|it| (member, it.half())));
     }
 }

@@ -6,8 +6,8 @@
 //! repeat one. Only an author's own signatures move its marks, so a liar silences only itself.
 //!
 //! An honest author must never be silenced, whatever its clock or disk. So it has two kinds of
-//! start, which are remembered apart. Of the *passing* kind only the latest few are kept for over a year, and it
-//! uses one only when it can see that this will do. All else goes under a *lasting* start, of which
+//! start, which are remembered apart. It uses one of the *passing* kind only when it can see that
+//! to forget the earlier ones will do no harm. All else goes under a *lasting* start, of which
 //! there is room for more than a machine's life should need.
 //!
 //! A thief can ruin a member's marks, and they can't be wiped when its key is replaced, since the
@@ -16,7 +16,6 @@
 //! can have touched those.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Member, MemberId, PublicKey, StartId, Timestamp};
@@ -28,10 +27,8 @@ pub const SEQUENCE_WINDOW: u64 = 4096;
 
 const WORDS_MAX: u64 = SEQUENCE_WINDOW / 64 + 1;
 
-/// These are kept however old they are.
+/// These are kept however wide they are.
 const PASSING_STARTS_MAX: usize = 32;
-/// More are kept this long. A lost disk forgets a start, whose proposal a dark vessel may yet bring.
-const PASSING_LIFE: Duration = Duration::from_secs(366 * 24 * 3600);
 
 /// An honest start takes one word, and so this is how many of each kind there is room for.
 const KEPT_WORDS_MAX: usize = 1024;
@@ -112,8 +109,32 @@ struct Start {
     /// Every sequence below 64 times this is judged.
     first_word: u64,
     /// One bit for each sequence from there on.
-    words: Vec<u64>,
+    words: Vec<Word>,
     last_made: Timestamp,
+}
+
+/// An honest one is mostly a run of ones, so it is written as the length of that and what is left.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u128", into = "u128")]
+struct Word(u64);
+
+impl Word {
+    fn rest(self) -> u64 {
+        self.0.unbounded_shr(self.0.trailing_ones())
+    }
+}
+
+impl From<Word> for u128 {
+    fn from(word: Word) -> u128 {
+        u128::from(word.rest()) << 7 | u128::from(word.0.trailing_ones())
+    }
+}
+
+impl From<u128> for Word {
+    fn from(written: u128) -> Word {
+        let (rest, ones) = ((written >> 7) as u64, written as u32 & 127);
+        Word(rest.unbounded_shl(ones) | !u64::MAX.unbounded_shl(ones))
+    }
 }
 
 impl Watermarks {
@@ -140,14 +161,14 @@ impl Watermarks {
         })
     }
 
-    pub fn mark(&mut self, origin: Origin, made: Timestamp, now: Timestamp) {
+    pub fn mark(&mut self, origin: Origin, made: Timestamp) {
         let (author, memory) = (self.0.entry(origin.author).or_default(), Memory::of(origin.start));
         let of_key = author.later.get_mut(&Tag::on(origin.start)).unwrap_or(&mut author.first);
         let marks = of_key.entry(memory).or_default();
         let start = marks.starts.entry(origin.start).or_default();
         start.insert(origin.sequence);
         start.last_made = start.last_made.max(made);
-        while marks.is_overfull(memory, now)
+        while marks.is_overfull(memory)
             && let Some((last_made, oldest)) =
                 marks.starts.iter().map(|(&id, start)| (start.last_made, id)).min()
         {
@@ -177,21 +198,28 @@ impl Watermarks {
 }
 
 impl Marks {
-    fn is_overfull(&self, memory: Memory, now: Timestamp) -> bool {
-        let words = self.starts.values().map(|start| start.words.len().max(1));
+    fn is_overfull(&self, memory: Memory) -> bool {
+        let words = self.starts.values().map(Start::room);
         let is_full = words.sum::<usize>() > KEPT_WORDS_MAX;
-        let has_old = || self.starts.values().any(|it| now.since(it.last_made) > PASSING_LIFE);
         match memory {
-            Memory::Passing => self.starts.len() > PASSING_STARTS_MAX && (is_full || has_old()),
+            Memory::Passing => self.starts.len() > PASSING_STARTS_MAX && is_full,
             Memory::Lasting => is_full,
         }
     }
 }
 
 impl Start {
+    /// In words, none of which takes over 20 bytes. A liar's numbers can be longer than honest ones.
+    fn room(&self) -> usize {
+        let is_long = self.first_word >= 1 << 14
+            || self.last_made.0 >= 1 << 42
+            || matches!(self.words[..], [only] if only.rest() >= 1 << 7);
+        self.words.len().max(1) + usize::from(is_long)
+    }
+
     fn contains(&self, sequence: u64) -> bool {
         let Some(at) = (sequence / 64).checked_sub(self.first_word) else { return true };
-        at < self.words.len() as u64 && self.words[at as usize] >> (sequence % 64) & 1 == 1
+        at < self.words.len() as u64 && self.words[at as usize].0 >> (sequence % 64) & 1 == 1
     }
 
     fn insert(&mut self, sequence: u64) {
@@ -199,9 +227,9 @@ impl Start {
         let overflow = (at + 1).saturating_sub(WORDS_MAX);
         self.advance(overflow);
         let at = (at - overflow) as usize;
-        self.words.resize(self.words.len().max(at + 1), 0);
-        self.words[at] |= 1 << (sequence % 64);
-        self.advance(self.words.iter().take_while(|&&word| word == u64::MAX).count() as u64);
+        self.words.resize(self.words.len().max(at + 1), Word(0));
+        self.words[at].0 |= 1 << (sequence % 64);
+        self.advance(self.words.iter().take_while(|word| word.0 == u64::MAX).count() as u64);
     }
 
     fn advance(&mut self, words: u64) {

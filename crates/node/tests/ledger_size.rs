@@ -4,7 +4,8 @@ use tidewatch_fleet::{
     Crypto, Evidence, Hash, Height, MemberId, Purpose, SecretKey, StartId, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{
-    Act, Approved, Certificate, Decision, Ledger, Memory, Motion, Origin, Proposal, Request, Vouch,
+    Act, Approved, Certificate, Decision, Enclosed, Ledger, Memory, Motion, Origin, Proposal,
+    Recall, Request, Vouch,
 };
 use tidewatch_node::MESSAGE_BYTES_MAX;
 use tidewatch_node::sync::{Answer, Want};
@@ -24,11 +25,20 @@ struct Order {
 impl Order {
     /// Each under the start and the sequence that it is given.
     fn take(&mut self, liar: u16, all: impl IntoIterator<Item = ((StartId, u64), Decision)>) {
+        self.take_dated(liar, self.time, all);
+    }
+
+    fn take_dated(
+        &mut self,
+        liar: u16,
+        made: Timestamp,
+        all: impl IntoIterator<Item = ((StartId, u64), Decision)>,
+    ) {
         let (key, author) = (trial::member_key(liar.into()), MemberId(liar));
         let sign = |((start, sequence), decision)| {
             let (origin, request) =
                 (Origin { author, start, sequence }, Request::by("x", decision));
-            Proposal::sign(&self.crypto, &key, origin, self.time, request)
+            Proposal::sign(&self.crypto, &key, origin, made, request)
         };
         let proposals: Vec<_> = all.into_iter().map(sign).collect();
         assert!(proposals.iter().all(|it| it.verify(&self.crypto, self.ledger.roster())));
@@ -45,25 +55,49 @@ fn padding(of: (u16, u16, u64)) -> Hash {
     hash
 }
 
+/// The two ways to take the most room with marks of starts.
+#[derive(Clone, Copy)]
+enum Marks {
+    /// The few passing starts that are always kept, with every word, and all the lasting ones.
+    Widest,
+    /// As many of each kind as there may be room for, each with the longest word and this date.
+    Longest(Timestamp),
+}
+
 /// They lock nothing out, so a fleet with a register fares the same. All end up expelled.
-fn the_ledger_can_be_offered_after(liars: u16) {
+fn the_ledger_can_be_offered_after(liars: u16, marks: Marks) {
     let genesis = trial::genesis(&[1; MEMBERS]);
     let (crypto, ledger) = (Crypto::simulated(genesis.fleet()), Ledger::found(&genesis));
     let mut order = Order { crypto, ledger, time: genesis.founded, proposal_bytes: 0 };
     let size = |order: &Order| codec::encoded_len(&order.ledger) / 1000;
     let start = |memory: Memory, number: u64| memory.start(StartId(u64::MAX - number));
-    let last_bit = |word: u64| 64 * word + 63;
-
-    for liar in 0..liars {
-        let words = |it| (0..65).map(move |word| (start(Memory::Passing, it), last_bit(word)));
-        let lasting = (0..1020).map(|it| (start(Memory::Lasting, it), 63));
-        let origins = (0..32).flat_map(words).chain(lasting);
-        order.take(liar, origins.map(|origin| (origin, Decision::Announce(1))));
-    }
-    println!("with their marks of starts: {} kB", size(&order));
 
     let own = start(Memory::Lasting, 5000);
     for liar in 0..liars {
+        let recall =
+            |it| Recall::Lockout { id: padding((liar, 0, it)), turbine: Some("T".repeat(64)) };
+        order.take(liar, (0..32).map(|it| ((own, 1000 + it), Decision::Recall(recall(it)))));
+        for it in 0..33 {
+            let release = Request::by("x", Decision::Release { lockout: padding((liar, 1, it)) });
+            let origin = Origin { author: MemberId(liar), start: own, sequence: 2000 + it };
+            let key = trial::member_key(liar.into());
+            let release = Proposal::sign(&order.crypto, &key, origin, order.time, release);
+            order.take(liar, [((own, 3000 + it), Decision::Withdraw(Enclosed::of(&release)))]);
+        }
+        let many =
+            |memory, count, sequence| (0..count).map(move |it| (start(memory, it), sequence));
+        let (made, origins): (_, Vec<_>) = match marks {
+            Marks::Widest => {
+                let wide = (0..65).flat_map(|word| many(Memory::Passing, 32, 64 * word + 63));
+                (order.time, wide.chain(many(Memory::Lasting, 970, 0)).collect())
+            }
+            Marks::Longest(made) => (
+                made,
+                many(Memory::Passing, 1024, 63).chain(many(Memory::Lasting, 1024, 63)).collect(),
+            ),
+        };
+        order.take_dated(liar, made, origins.into_iter().map(|it| (it, Decision::Announce(1))));
+
         let (key, height) = (trial::member_key(liar.into()), Height { epoch: 0, round: 1 });
         let attest = |it| {
             let content = padding((liar, liar, it));
@@ -73,7 +107,10 @@ fn the_ledger_can_be_offered_after(liars: u16) {
         // No one sum may take over half of it.
         let add = |half| order.crypto.add_sums(&Vec::from_iter(half)).into_inner();
         let sums = terms.chunks(terms.len() / 2).map(add).collect();
-        order.take(liar, [((own, liar.into()), Decision::Expel(vec![Evidence::Sums(sums)]))]);
+        order.take(
+            MEMBERS as u16 - 1,
+            [((own, liar.into()), Decision::Expel(vec![Evidence::Sums(sums)]))],
+        );
         for voucher in liar + 1..liars {
             let snapshots = (0..8).map(|it| padding((liar, voucher, it))).collect();
             let vouch = Vouch { member: MemberId(liar), retired_keys: 1, snapshots };
@@ -83,12 +120,15 @@ fn the_ledger_can_be_offered_after(liars: u16) {
     let Order { crypto, ledger, proposal_bytes, .. } = &order;
     assert_eq!(ledger.convictions(), usize::from(liars));
     println!(
-        "with their evidence and vouches: {} kB, from {} kB",
+        "with their marks, evidence and vouches: {} kB, from {} kB",
         size(&order),
         proposal_bytes / 1000
     );
 
-    assert!(size(&order) < 12_000, "no link of 2 Mbit/s brings that in a minute");
+    // For each liar: 20 bytes for each word of its lasting marks, where these take 17, the longest
+    // numbers in its wide ones, its older keys, and its offers where there is a register.
+    let slack = usize::from(liars) * (1024 * 20 - 970 * 17 + 32 * 12 + 16 * 20 + 12 * 160) / 1000;
+    assert!(size(&order) + slack < 12_000, "no link of 2 Mbit/s brings that in a minute");
 
     let height = Height { epoch: ledger.roster().epoch, round: 12 };
     let honest =
@@ -108,23 +148,38 @@ fn the_ledger_can_be_offered_after(liars: u16) {
 
 #[test]
 fn liars_under_a_third_can_not_grow_the_ledger_past_what_can_be_fetched() {
-    the_ledger_can_be_offered_after(159);
+    the_ledger_can_be_offered_after(159, Marks::Widest);
+}
+
+#[test]
+fn nor_with_a_thousand_starts_of_each_kind_and_the_longest_numbers() {
+    the_ledger_can_be_offered_after(159, Marks::Longest(Timestamp(u64::MAX)));
 }
 
 #[test]
 fn control_a_fifth_of_the_fleet_can_not() {
-    the_ledger_can_be_offered_after(96);
+    the_ledger_can_be_offered_after(96, Marks::Widest);
 }
 
-/// Every honest key but one is replaced three times, and each time the liars vouch for what they like.
+#[test]
+fn liars_who_stay_through_years_of_new_keys_can_not_keep_an_empty_disk_away_for_two_minutes() {
+    the_ledger_comes_in_two_minutes_after_new_keys(3);
+}
+
 #[test]
 #[should_panic(expected = "more than 2 Mbit/s brings in two minutes")] // Open: rosters-4
-fn liars_who_stay_through_years_of_new_keys_can_not_keep_an_empty_disk_away_for_two_minutes() {
+fn nor_can_those_who_stay_through_more() {
+    the_ledger_comes_in_two_minutes_after_new_keys(5);
+}
+
+/// Every honest key but one is replaced so many times, and each time the liars vouch for what they like.
+fn the_ledger_comes_in_two_minutes_after_new_keys(times: usize) {
     let (genesis, liars, last) = (trial::genesis(&[1; MEMBERS]), 159, MEMBERS as u16 - 1);
     let (crypto, ledger) = (Crypto::simulated(genesis.fleet()), Ledger::found(&genesis));
     let mut order = Order { crypto, ledger, time: genesis.founded, proposal_bytes: 0 };
     let name = |id: u16| genesis.members[usize::from(id)].name.clone();
-    let changes = (1..=3).flat_map(|retired_keys| (liars..last).map(move |it| (it, retired_keys)));
+    let changes =
+        (1..=times).flat_map(|retired_keys| (liars..last).map(move |it| (it, retired_keys)));
     for (sequence, (honest, retired_keys)) in (0..).zip(changes) {
         let keys = SecretKey::from_seed(Hash::of("key", &sequence).0).publics().into();
         let act = Act::Rotate { member: name(honest), keys, stolen: true };

@@ -91,9 +91,20 @@ impl Rules {
                 let signed = |index| askers.contains(&Who::Person(trial::person(index)));
                 require((0..2).all(signed), "two controllers override")?;
             }
-            // By the id of a lockout that has ended. It stands for all of its platform's turbines.
+            // By the id of a lockout that has ended. With no register, its node has recalled the turbine.
+            Decision::Retraction(Retracted::Lockout(_))
+                if entry.scope.turbine.is_none() && !self.has_register =>
+            {
+                require(!entry.scope.retracted.is_empty(), "a word is about a turbine")?;
+                for turbine in entry.scope.retracted.iter().cloned() {
+                    self.retracted.insert(turbine.clone());
+                    let step = Step::Retraction { turbine, position: entry.position };
+                    self.lockouts.grant(proposal.id(), step, askers)?;
+                }
+            }
+            // With one, it stands for all of its platform's turbines.
             Decision::Retraction(Retracted::Lockout(id)) if entry.scope.turbine.is_none() => {
-                let is_platform = self.has_register && proposal.author() == MemberId(0);
+                let is_platform = proposal.author() == MemberId(0);
                 require(is_platform, "only its platform speaks for a turbine")?;
                 let has_ended = self.lockouts.iter().all(|(live, _)| live != id);
                 require(has_ended, "a word is about a turbine")?;

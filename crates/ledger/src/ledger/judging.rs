@@ -6,8 +6,12 @@ use tidewatch_fleet::{Crypto, MemberId, PublicKey, Roster, Rules, Timestamp};
 
 use super::{LEAD_MAX, Ledger};
 use crate::membership::Membership;
+use crate::repeats::Bars;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
-use crate::{Act, Decision, Entry, Owner, Proposal, Refusal, Request, UnverifiedProposal, Vouch};
+use crate::{
+    Act, Decision, Entry, Owner, Proposal, Question, Recall, Refusal, Request, Retracted,
+    UnverifiedProposal, Vouch,
+};
 
 /// What granting a decision would do.
 pub(super) enum Effect {
@@ -15,14 +19,15 @@ pub(super) enum Effect {
     Membership(Membership),
     Vouch(Vouch),
     Announce(Rules),
+    Recall(Recall),
     /// The proposal that it encloses is refused, in the next entry.
     Withdrawal,
 }
 
 impl Ledger {
     /// Judges what one winner orders. Replays, forgeries, stray motions, vouches, announcements,
-    /// forwards and needless expulsions leave no entry. If the roster changes, its epoch goes up by one. The
-    /// whole head is judged by the rules that it began with.
+    /// forwards, recalls and needless expulsions leave no entry, nor does what must wait. If the roster
+    /// changes, its epoch goes up by one. The whole head is judged by the rules that it began with.
     pub fn apply(
         &mut self,
         crypto: &Crypto,
@@ -40,63 +45,72 @@ impl Ledger {
         });
         let dates = proposals.iter().filter(|it| !self.is_spent(it)).flat_map(|it| dates(it));
         let time = dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max);
-        self.judge_all(crypto, time, proposals.iter().map(Arc::as_ref))
+        let (before, mut entries) = (self.begin_head(time), Vec::new());
+        proposals.iter().for_each(|it| self.judge_one(crypto, &before, it, &mut entries));
+        self.end_head(&before);
+        entries
     }
 
     /// Goes through entries of one agreed time again, as they were first judged.
     pub fn replay(&mut self, crypto: &Crypto, time: Timestamp, entries: &[Entry]) {
         // What was withdrawn gets its entry from its withdrawal.
         let ordered = entries.iter().filter(|entry| entry.refusal != Some(Refusal::Withdrawn));
-        self.judge_all(crypto, time, ordered.map(|entry| &entry.proposal));
+        let before = self.begin_head(time);
+        for entry in ordered {
+            self.infer_recall(entry);
+            self.judge_one(crypto, &before, &entry.proposal, &mut Vec::new());
+        }
+        self.end_head(&before);
     }
 
-    fn judge_all<'a>(
+    /// Gives the roster that the head is judged by.
+    fn begin_head(&mut self, time: Timestamp) -> Arc<Roster> {
+        self.agreed_time = self.agreed_time.max(time);
+        self.roster().clone()
+    }
+
+    fn judge_one(
         &mut self,
         crypto: &Crypto,
-        time: Timestamp,
-        proposals: impl Iterator<Item = &'a Proposal>,
-    ) -> Vec<Entry> {
-        self.agreed_time = self.agreed_time.max(time);
-        let before = self.roster().clone();
-        let mut entries = Vec::new();
-        for proposal in proposals {
-            if self.watermarks.cover(&proposal.origin(), proposal.made())
-                || self.work.withdrawn.contains(proposal)
-                || self.work.forwarded.contains(proposal)
-            {
-                continue;
-            }
-            // A second proposal under one origin is not judged, but must stay spent like the first.
-            let is_second = self.has_judged(&proposal.origin());
-            self.watermarks.mark(proposal.origin(), proposal.made(), self.agreed_time);
-            if is_second || self.is_stray_motion(proposal) {
-                continue;
-            }
-            match proposal.decision() {
-                Decision::Forward(forward) => {
-                    let Some(forwarded) = forward.open(crypto, &before, self.former_fleets())
-                    else {
-                        continue;
-                    };
-                    let via = (proposal.author(), forward.key);
-                    if before.members[forwarded.author().index()].key == forward.key {
-                        if !self.is_spent(&forwarded) && !self.is_stray_motion(&forwarded) {
-                            self.watermarks.mark(
-                                forwarded.origin(),
-                                forwarded.made(),
-                                self.agreed_time,
-                            );
-                            self.decide(crypto, &before, &forwarded, None, &mut entries);
-                        }
-                    } else if self.takes_forward(crypto, &forwarded, via) {
-                        self.work.forwarded.insert(&forwarded, via);
-                        self.decide(crypto, &before, &forwarded, Some(via), &mut entries);
-                    }
-                }
-                _ => self.decide(crypto, &before, proposal, None, &mut entries),
-            }
+        before: &Roster,
+        proposal: &Proposal,
+        entries: &mut Vec<Entry>,
+    ) {
+        if self.watermarks.cover(&proposal.origin(), proposal.made())
+            || self.work.withdrawn.contains(proposal)
+            || self.work.forwarded.contains(proposal)
+            || !self.has_judged(&proposal.origin()) && self.must_wait(proposal)
+        {
+            return;
         }
-        if *self.roster() != before {
+        // A second proposal under one origin is not judged, but must stay spent like the first.
+        let is_second = self.has_judged(&proposal.origin());
+        self.watermarks.mark(proposal.origin(), proposal.made());
+        if is_second || self.is_stray_motion(proposal) {
+            return;
+        }
+        match proposal.decision() {
+            Decision::Forward(forward) => {
+                let Some(forwarded) = forward.open(crypto, before, self.former_fleets()) else {
+                    return;
+                };
+                let via = (proposal.author(), forward.key);
+                if before.members[forwarded.author().index()].key == forward.key {
+                    if !self.is_spent(&forwarded) && !self.is_stray_motion(&forwarded) {
+                        self.watermarks.mark(forwarded.origin(), forwarded.made());
+                        self.decide(crypto, before, &forwarded, None, entries);
+                    }
+                } else if self.takes_forward(crypto, &forwarded, via) {
+                    self.work.forwarded.insert(&forwarded, via);
+                    self.decide(crypto, before, &forwarded, Some(via), entries);
+                }
+            }
+            _ => self.decide(crypto, before, proposal, None, entries),
+        }
+    }
+
+    fn end_head(&mut self, before: &Arc<Roster>) {
+        if self.roster() != before {
             Arc::make_mut(&mut self.membership.roster).epoch += 1;
             for (id, member) in self.membership.roster.iter() {
                 if before.get(id).is_some_and(|was| was.key != member.key) {
@@ -104,7 +118,6 @@ impl Ledger {
                 }
             }
         }
-        entries
     }
 
     /// Gives its verdict to a proposal that has had none, and to what that withdraws.
@@ -119,27 +132,33 @@ impl Ledger {
         let enclosed = enclosed(before, proposal.request());
         let case = Case { enclosed: enclosed.as_ref(), ..self.case(crypto, before, proposal) };
         let mut verdict = self.judge(&case, proposal);
-        if forwarded_by.is_some() && !proposal.decision().protects() {
+        // Nobody is left to recall its key. But what a former fleet's key signed may have been in force.
+        let may_repeat = |key| self.must_wait(proposal) && proposal.is_by(crypto, key);
+        if forwarded_by.is_some_and(|(_, key)| !proposal.decision().protects() || may_repeat(key)) {
             verdict = verdict.and(Err(Refusal::KeyReplaced));
         }
         let is_granted = verdict.is_ok();
-        if is_granted || forwarded_by.is_none() {
-            self.work.repeats.insert(proposal, self.position() + 1, forwarded_by.is_some());
-        }
-        entries.extend(self.record(&case, proposal, verdict));
+        let bars = match forwarded_by {
+            None => Bars::All,
+            Some(_) if is_granted => Bars::same_as(proposal),
+            Some(_) => Bars::Nothing,
+        };
+        entries.extend(self.record(&case, proposal, verdict, Some(bars)));
         if let Some(withdrawn) = enclosed.as_ref().filter(|_| is_granted) {
             // Only its author's word may spend an origin: on the withdrawal, or within it.
-            if let Some(via) = forwarded_by {
+            let bars = if let Some(via) = forwarded_by {
                 self.work.forwarded.insert(withdrawn, via);
+                Some(Bars::Nothing).filter(|_| withdrawn.author() == proposal.author())
             } else if withdrawn.author() == proposal.author() || withdrawn.verify(crypto, before) {
-                self.watermarks.mark(withdrawn.origin(), withdrawn.made(), self.agreed_time);
-                self.work.repeats.insert(withdrawn, self.position() + 1, false);
+                self.watermarks.mark(withdrawn.origin(), withdrawn.made());
+                Some(Bars::All)
             } else {
                 self.work.withdrawn.insert(withdrawn, proposal.author());
-            }
+                None
+            };
             self.work.heed_withdrawal(&case, withdrawn, forwarded_by.is_some());
             let case = self.case(crypto, before, withdrawn);
-            entries.extend(self.record(&case, withdrawn, Err(Refusal::Withdrawn)));
+            entries.extend(self.record(&case, withdrawn, Err(Refusal::Withdrawn), bars));
         }
     }
 
@@ -196,8 +215,7 @@ impl Ledger {
     }
 
     fn ensure_first(&self, proposal: &Proposal) -> Result<(), Refusal> {
-        let first = self.work.repeats.first(proposal);
-        first.map_or(Ok(()), |position| Err(Refusal::Repeated { position }))
+        self.first(proposal).map_or(Ok(()), |position| Err(Refusal::Repeated { position }))
     }
 
     /// What a member that was lost had saved still counts, if it makes people safer.
@@ -216,12 +234,14 @@ impl Ledger {
         if is_signed { Ok(()) } else { Err(Refusal::SignatureNeeded) }
     }
 
-    /// Carries out a verdict. People's signatures are spent by a refusal too.
+    /// Carries out a verdict. People's signatures are spent by a refusal too. So is an idempotency
+    /// key, if there is its author's word for it.
     fn record(
         &mut self,
         case: &Case,
         proposal: &Proposal,
         verdict: Result<Effect, Refusal>,
+        bars: Option<Bars>,
     ) -> Option<Entry> {
         let (position, agreed_time) = (self.position() + 1, case.time);
         let about = case.enclosed.unwrap_or(proposal).request();
@@ -247,15 +267,20 @@ impl Ledger {
             Ok(Effect::Announce(rules)) => {
                 self.membership.hear_announcement(case.author, rules, case.time)
             }
+            Ok(Effect::Recall(recall)) => self.hear_recall(case.author, recall),
             Err(Refusal::FalseEvidence) => _ = self.membership.discredited.insert(case.author),
             Ok(Effect::Withdrawal) | Err(_) => {}
         }
         match proposal.decision() {
             // Hundreds of nodes may report one fork, and the order needs it once.
             Decision::Expel(_) if refusal.is_some() => return None,
-            Decision::Vouch(_) | Decision::Announce(_) => return None,
+            Decision::Vouch(_) | Decision::Announce(_) | Decision::Recall(_) => return None,
+            &Decision::Retraction(Retracted::Lockout(id)) => {
+                self.work.recalls.remove(case.author, Question::Lockout(id))
+            }
             _ => {}
         }
+        scope.earlier_keyed = bars.and_then(|it| self.use_key(proposal, it));
         scope.boarding = scope.turbine.as_ref().and_then(|it| self.work.boarding(it, position));
         let entry = Entry { position, proposal: proposal.clone(), agreed_time, refusal, scope };
         self.order.push(entry.hash());
@@ -271,6 +296,7 @@ impl Ledger {
                 .map(Effect::Membership),
             Decision::Forward(_) => Err(Refusal::KeyReplaced),
             &Decision::Announce(rules) => Ok(Effect::Announce(rules)),
+            Decision::Recall(recall) => Ok(Effect::Recall(recall.clone())),
             Decision::Vouch(vouch) => Ok(Effect::Vouch(vouch.clone())),
             Decision::Motion(approved) => self.enact(&approved.motion.act, case),
             Decision::Withdraw(_) => {

@@ -2,6 +2,7 @@
 
 mod judging;
 mod screening;
+mod waiting;
 
 use std::sync::Arc;
 use std::time::Duration;

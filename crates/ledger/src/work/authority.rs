@@ -126,7 +126,9 @@ impl Work {
         };
         let Request { decision, consent, after, .. } = case.request;
         let tokens = Asker::Tokens(case.author);
-        if needed.is_empty() && self.retakes.voids(decision, &tokens, after.as_slice()) {
+        let is_taken_back = self.retakes.voids(decision, &tokens, after.as_slice())
+            || self.retakes.may_have_voided(decision, case.author, case.made);
+        if needed.is_empty() && is_taken_back {
             return Err(Refusal::TakenBack);
         }
         let Some(consent) = consent else { return Ok(needed) };
@@ -161,10 +163,15 @@ impl Work {
     /// For a withdrawal that was granted. Its signer's other signatures of the same go with it.
     /// So do a token's other tries, unless it was forwarded: a thief could void the next key's.
     pub fn heed_withdrawal(&mut self, case: &Case, withdrawn: &Proposal, is_forwarded: bool) {
-        let decision = withdrawn.decision();
+        let (decision, withdrawal) = (withdrawn.decision(), (case.id, case.time));
         if withdrawn.request().signatures().is_empty() {
             if !is_forwarded && decision.cites().is_some() {
-                self.retakes.insert(decision, Asker::Tokens(case.author), case.id, &self.lockouts);
+                self.retakes.insert(
+                    decision,
+                    Asker::Tokens(case.author),
+                    withdrawal,
+                    &self.lockouts,
+                );
             }
             return;
         }
@@ -177,7 +184,7 @@ impl Work {
         };
         if let Some(signer) = self.enrolled_signatories(case).into_iter().find(may_ask) {
             let person = Asker::Person(signer.person.name.clone());
-            self.retakes.insert(decision, person, case.id, &self.lockouts);
+            self.retakes.insert(decision, person, withdrawal, &self.lockouts);
         }
     }
 

@@ -16,13 +16,14 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 use self::retakes::Retakes;
 use crate::forwarded::Forwarded;
 use crate::lockouts::{self, Lockouts};
+use crate::recalls::Recalls;
 use crate::repeats::Repeats;
 use crate::spent::Spent;
 use crate::withdrawn::Withdrawn;
 use crate::{
     Act, Amendment, Boarding, Decision, Dispatch, Flaw, Grant, Isolation, Lock, Lockout, Owner,
-    PersonalKey, Proposal, REFOUNDING_STEP, Refusal, Register, Request, Retracted, Role, Scope,
-    is_same_name,
+    PersonalKey, Proposal, Question, REFOUNDING_STEP, Recall, Refusal, Register, Request,
+    Retracted, Role, Scope, is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -47,6 +48,7 @@ pub(crate) struct Work {
     pub retakes: Retakes,
     pub forwarded: Forwarded,
     pub repeats: Repeats,
+    pub recalls: Recalls,
     /// Those from which this one was refounded, oldest first.
     pub former_fleets: Vec<Hash>,
     /// The members that those refoundings gave up, until they are readmitted.
@@ -102,10 +104,12 @@ impl Work {
             retakes,
             forwarded,
             repeats,
+            recalls,
             former_fleets,
             lost,
         } = self;
-        (lockouts, offers, spent, withdrawn, retakes, forwarded, repeats, former_fleets, lost)
+        let judged = (spent, withdrawn, retakes, forwarded, repeats, recalls);
+        (lockouts, offers, judged, former_fleets, lost)
     }
 
     /// A small copy, on which to try what concerns one lockout.
@@ -238,7 +242,8 @@ impl Work {
             | Decision::Motion(_)
             | Decision::Vouch(_)
             | Decision::Announce(_)
-            | Decision::Forward(_) => {
+            | Decision::Forward(_)
+            | Decision::Recall(_) => {
                 unreachable!("the ledger judges these itself")
             }
         };
@@ -311,6 +316,14 @@ impl Work {
                 let name = roster.get(author).map(|member| &member.name);
                 let own = register.turbines().filter(|it| it.platform.as_ref() == name);
                 own.map(|turbine| &turbine.name).collect()
+            }
+            (Err(Refusal::NoSuchLockout), None)
+                if let &Retracted::Lockout(id) = retracted
+                    && let Some(Recall::Lockout { turbine: Some(name), .. }) =
+                        self.recalls.get(author, Question::Lockout(id)) =>
+            {
+                let live = self.lockouts.all_on(name).map(|lockout| &lockout.turbine);
+                live.chain([name]).collect()
             }
             (first, _) => vec![first?],
         };
@@ -432,6 +445,7 @@ impl Work {
             signed_by: Vec::new(),
             boarding: None,
             retracted: Vec::new(),
+            earlier_keyed: None,
         }
     }
 

@@ -6,12 +6,13 @@
 //! of that kind on that grant must name that receipt or a later one.
 //!
 //! A token signs nothing, and what it asks at one node is its own there. So its node names the
-//! receipt for it, which stops a first try that the node's disk has forgotten.
+//! receipt for it, which stops a first try that the node's disk has forgotten. Once a node's receipt is
+//! let go, dates take its place: such a request bears a time that the fleet had reached.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId};
+use tidewatch_fleet::{Hash, MemberId, Timestamp};
 
 use crate::lockouts::Lockouts;
 use crate::{Decision, Lockout};
@@ -24,9 +25,13 @@ const OF_TOKENS_MAX: usize = 32;
 /// that one can't leave it with none that counts. Two could do the thing itself.
 const NAMED_MAX: usize = 2;
 
-/// Oldest first. Each who may ask for a thing has at most one for it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Retakes(Vec<Retake>);
+pub(crate) struct Retakes {
+    /// Oldest first. Each who may ask for a thing has at most one for it.
+    kept: Vec<Retake>,
+    /// For each node, when the last withdrawal was agreed whose receipt has been let go.
+    horizons: BTreeMap<MemberId, Timestamp>,
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Retake {
@@ -35,6 +40,7 @@ struct Retake {
     by: Asker,
     /// It covers the one before, or an old withdrawal that a node kept back would undo a later one.
     receipt: Hash,
+    agreed: Timestamp,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +72,7 @@ impl Retakes {
         decision: &Decision,
         node: Option<MemberId>,
     ) -> impl DoubleEndedIterator<Item = &Retake> {
-        self.0.iter().filter(move |it| it.by.node() == node && it.is_of(decision))
+        self.kept.iter().filter(move |it| it.by.node() == node && it.is_of(decision))
     }
 
     /// The receipts for a decision that is drafted now to name, the latest first.
@@ -83,22 +89,35 @@ impl Retakes {
             && !since.any(|it| after.contains(&it.receipt))
     }
 
-    pub fn insert(&mut self, withdrawn: &Decision, by: Asker, withdrawal: Hash, live: &Lockouts) {
+    /// The same for a node's tokens, by the receipts that have been let go.
+    pub fn may_have_voided(&self, decision: &Decision, node: MemberId, made: Timestamp) -> bool {
+        let has_receipts = !decision.protects() && decision.cites().is_some();
+        has_receipts && Some(&made) <= self.horizons.get(&node)
+    }
+
+    pub fn insert(
+        &mut self,
+        withdrawn: &Decision,
+        by: Asker,
+        (withdrawal, agreed): (Hash, Timestamp),
+        live: &Lockouts,
+    ) {
         // A second try at what only makes people safer may stand.
         if withdrawn.protects() {
             return;
         }
         let receipt = Hash::of("withdrawal", &(self.last(withdrawn, by.node()), withdrawal));
         let live: BTreeSet<_> = live.iter().flat_map(Lockout::grants).collect();
-        self.0.retain(|it| !it.is_of(withdrawn) || it.by != by);
+        self.kept.retain(|it| !it.is_of(withdrawn) || it.by != by);
         let is_token = by.node().is_some();
         let may_go = |it: &Retake| {
             it.by == by && (is_token || it.grant.is_some_and(|grant| !live.contains(&grant)))
         };
         let kept = if is_token { OF_TOKENS_MAX } else { IDLE_MAX };
-        let surplus = self.0.iter().filter(|it| may_go(it)).count().saturating_sub(kept);
-        self.0.extract_if(.., |it| may_go(it)).take(surplus).for_each(drop);
+        let surplus = self.kept.iter().filter(|it| may_go(it)).count().saturating_sub(kept);
+        let gone = self.kept.extract_if(.., |it| may_go(it)).take(surplus);
+        self.horizons.extend(gone.filter_map(|it| Some((it.by.node()?, it.agreed))));
         let (kind, grant) = (withdrawn.kind().into(), withdrawn.cites());
-        self.0.push(Retake { kind, grant, by, receipt });
+        self.kept.push(Retake { kind, grant, by, receipt, agreed });
     }
 }

@@ -7,8 +7,8 @@ use tidewatch_fleet::{
     SignedClaim, StartId, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{
-    Act, Approved, Certificate, Decision, Entry, Grant, KeyHash, Ledger, Motion, Origin, Proposal,
-    Refounding, Refusal, Request, Retracted, Succession,
+    Act, Approved, Certificate, Decision, Entry, Grant, KeyHash, Ledger, Motion, Once, Origin,
+    Proposal, Refounding, Refusal, Request, Retracted, Succession,
 };
 
 pub const MINUTE: Duration = Duration::from_secs(60);
@@ -61,10 +61,15 @@ impl Fleet {
         self.sign_request_as(author, u64::MAX, self.sequence - 1, request)
     }
 
+    /// As a node does that knows none of its earlier keys.
     pub fn sign_once(&mut self, author: u16, key: &str, decision: Decision) -> Proposal {
+        self.sign_under(author, Once { key: KeyHash::of(key), searched: 0 }, decision)
+    }
+
+    pub fn sign_under(&mut self, author: u16, once: Once, decision: Decision) -> Proposal {
         let plain = self.sign(author, decision);
         let secret = secret_of(&self.ledger.roster().members[usize::from(author)].key);
-        let (request, key) = (plain.request().clone(), Some(KeyHash::of(key)));
+        let (request, key) = (plain.request().clone(), Some(once));
         Proposal::sign_once(&self.crypto, &secret, plain.origin(), self.time, request, key)
     }
 

@@ -188,7 +188,7 @@ fn each_member_has_one_say_for_each_retirement() {
             Vouch { member: MemberId(5), retired_keys, snapshots: vec![Hash([snapshot; 32])] };
         let proposal = fleet.sign(voucher, Decision::Vouch(vouch));
         assert_eq!(fleet.order(&[&proposal]), []);
-        fleet.ledger.vouches().snapshots().contains(&(MemberId(5), Hash([snapshot; 32])))
+        fleet.ledger.vouches().snapshots().contains(&(MemberId(5), Hash([snapshot; 32]).half()))
     };
     assert!(!vouch(&mut fleet, 0, 0, 1) && !vouch(&mut fleet, 0, 1, 2), "no key is retired yet");
     fleet.enact(Act::Remove { member: "p006".into() }).unwrap();

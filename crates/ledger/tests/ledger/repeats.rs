@@ -1,7 +1,9 @@
 //! Two proposals under one idempotency key, as a node makes them when it has lost its disk.
 
-use tidewatch_fleet::{codec, trial};
-use tidewatch_ledger::{Act, Decision, Enclosed, Forward, Refusal};
+use tidewatch_fleet::{MemberId, codec, trial};
+use tidewatch_ledger::{
+    Act, Decision, Enclosed, Forward, KeyHash, Once, Proposal, Recall, Refusal,
+};
 
 use crate::fleet::{Fleet, dispatch, keys, lockout, retraction};
 
@@ -44,26 +46,85 @@ fn what_a_retired_key_signed_bars_only_what_it_was_granted() {
         let forward = Forward { proposal: Enclosed::of(proposal), key };
         let _ = fleet.decide(2, Decision::Forward(forward.into()));
     }
+    // Its node must not take them for new, and refuse a repeat for the lockout that it made itself.
+    let positions =
+        ["A", "B", "C"].map(|it| fleet.ledger.position_under(MemberId(1), KeyHash::of(it)));
+    assert_eq!(positions, [3, 4, 5].map(Some));
     let new = [("A", lockout("T1")), ("B", lockout("T3")), ("C", dispatch(held, "C1"))];
     let [a, b, c] = new.map(|(key, decision)| fleet.sign_once(1, key, decision));
     let verdicts = [Err(Refusal::Repeated { position: 3 }), Ok(b.id()), Ok(c.id())];
     assert_eq!(fleet.order(&[&a, &b, &c]), verdicts);
 }
 
-#[test]
-#[should_panic(expected = "it is granted twice")] // Open: outside-23
-fn a_repeat_is_not_granted_again_however_many_keys_came_between() {
+/// Member 0 has locked out T1 under the key K and released it, and the ledger has forgotten that key.
+fn long_after_a_lockout() -> (Fleet, Proposal) {
     let mut fleet = Fleet::of(4);
     let first = fleet.sign_once(0, "K", lockout("T1"));
     assert_eq!(fleet.order(&[&first]), [Ok(first.id())]);
     let release = Decision::Release { lockout: first.id() };
     fleet.decide(0, release.clone()).unwrap();
-    for key in 0..4200 {
-        let other = fleet.sign_once(0, &key.to_string(), release.clone());
-        fleet.order(&[&other]);
-    }
+    let others = Vec::from_iter((0..4200).map(|key| {
+        let once = Once { key: KeyHash::of(&key.to_string()), searched: key + 2 };
+        fleet.sign_under(0, once, release.clone())
+    }));
+    assert_eq!(fleet.order(&Vec::from_iter(&others)).len(), 4200);
+    assert_eq!(fleet.ledger.position_under(MemberId(0), KeyHash::of("K")), None);
+    (fleet, first)
+}
+
+fn recall(fleet: &mut Fleet, author: u16, key: &str, searched: u64, first: Option<u64>) {
+    let recall = Recall::Key { key: KeyHash::of(key), searched, first };
+    let proposal = fleet.sign(author, Decision::Recall(recall));
+    assert_eq!(fleet.order(&[&proposal]), []);
+}
+
+#[test]
+fn a_repeat_is_not_granted_again_however_many_keys_came_between() {
+    let (mut fleet, _) = long_after_a_lockout();
     let repeat = fleet.sign_once(0, "K", lockout("T1"));
     assert_ne!(fleet.order(&[&repeat]), [Ok(repeat.id())], "it is granted twice");
+
+    let (mut replayed, position) = (fleet.ledger.clone(), fleet.ledger.position());
+    recall(&mut fleet, 0, "K", position, Some(1));
+    assert_eq!(fleet.order(&[&repeat]), [Err(Refusal::Repeated { position: 1 })]);
+    replayed.replay(&fleet.crypto, fleet.time, &fleet.entries[position as usize..]);
+    assert_eq!(replayed.order_hash(), fleet.ledger.order_hash());
+}
+
+#[test]
+fn a_new_key_waits_until_its_own_author_has_searched_all_that_is_forgotten() {
+    let (mut fleet, _) = long_after_a_lockout();
+    let forgotten = fleet.ledger.keys_forgotten(MemberId(0));
+    let [new, anothers] = [0, 1].map(|it| fleet.sign_once(it, "N", lockout(&format!("T{it}"))));
+    recall(&mut fleet, 0, "N", forgotten - 1, None);
+    recall(&mut fleet, 1, "N", forgotten, None);
+    assert_eq!(fleet.order(&[&new, &anothers]), [Ok(anothers.id())]);
+    let forgotten = fleet.ledger.keys_forgotten(MemberId(0));
+    recall(&mut fleet, 0, "N", forgotten, None);
+    let twin = fleet.sign_once(0, "N", lockout("T0"));
+    assert_eq!(fleet.order(&[&new, &twin]), [Ok(new.id())], "one recall has served twice");
+}
+
+#[test]
+fn a_withdrawal_waits_only_with_its_nodes_own_try_at_what_does_not_protect() {
+    let (mut fleet, _) = long_after_a_lockout();
+    let held = fleet.decide(0, lockout("T2")).unwrap();
+    let tries = [lockout("T3"), dispatch(held, "C1")].map(|it| fleet.sign_once(0, it.kind(), it));
+    let [one, other] = tries
+        .map(|it| fleet.sign_once(0, &it.id().to_string(), Decision::Withdraw(Enclosed::of(&it))));
+    assert_eq!(fleet.order(&[&one, &other]), [Ok(one.id()), Err(Refusal::Withdrawn)]);
+    let position = fleet.ledger.position();
+    recall(&mut fleet, 0, "dispatch", position, Some(3));
+    assert_eq!(fleet.order(&[&other]), [Err(Refusal::Repeated { position: 3 })]);
+}
+
+#[test]
+fn a_repeat_that_waits_is_not_granted_by_way_of_a_forward() {
+    let (mut fleet, _) = long_after_a_lockout();
+    let repeat = fleet.sign_once(0, "K", lockout("T1"));
+    fleet.enact(Act::Rotate { member: "p001".into(), keys: keys(9), stolen: true }).unwrap();
+    let forward = Forward::of(&repeat, trial::member_key(0).public()).unwrap();
+    assert_eq!(fleet.decide(2, Decision::Forward(forward.into())), Err(Refusal::KeyReplaced));
 }
 
 #[test]
@@ -72,9 +133,10 @@ fn a_flood_of_keys_takes_bounded_room_and_leaves_others_their_latest() {
     let first = fleet.sign_once(0, "K", lockout("T1"));
     fleet.order(&[&first]);
     let release = Decision::Release { lockout: first.id() };
+    let once = |it: u32| Once { key: KeyHash::of(&it.to_string()), searched: u64::MAX };
     let flood: Vec<_> =
-        (0..8000).map(|it| fleet.sign_once(1, &it.to_string(), release.clone())).collect();
-    fleet.order(&Vec::from_iter(&flood));
+        (0..8000).map(|it| fleet.sign_under(1, once(it), release.clone())).collect();
+    assert_eq!(fleet.order(&Vec::from_iter(&flood)).len(), 8000);
     assert!(codec::encoded_len(&fleet.ledger) < 60_000);
     let repeat = fleet.sign_once(0, "K", lockout("T1"));
     assert_eq!(fleet.order(&[&repeat]), [Err(Refusal::Repeated { position: 1 })]);

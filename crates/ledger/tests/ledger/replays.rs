@@ -88,7 +88,7 @@ fn a_member_with_many_starts_and_a_dead_clock_can_still_propose() {
 
 /// Its author has lost its disk, and so can't know that it is pending.
 #[test]
-fn a_proposal_of_a_passing_start_outlasts_a_thousand_more_and_they_are_forgotten_in_a_year() {
+fn a_proposal_of_a_passing_start_outlasts_a_thousand_more_however_long_they_take() {
     let mut fleet = Fleet::of(1);
     let waiting = fleet.sign_as(0, 0, 0, lockout("T1"));
     let before = codec::encoded_len(&fleet.ledger);
@@ -96,10 +96,10 @@ fn a_proposal_of_a_passing_start_outlasts_a_thousand_more_and_they_are_forgotten
         fleet.wait(MINUTE * 60);
         fleet.order(&[&fleet.sign_as(0, start, 0, idle())]);
     }
-    assert_eq!(fleet.order(&[&waiting]), [Ok(waiting.id())]);
     fleet.wait(DAY * 367);
     fleet.order(&[&fleet.sign_as(0, 1001, 0, idle())]);
-    assert!(codec::encoded_len(&fleet.ledger) < before + 2000);
+    assert_eq!(fleet.order(&[&waiting]), [Ok(waiting.id())]);
+    assert!(codec::encoded_len(&fleet.ledger) < before + 20_000);
 }
 
 /// As many wide starts as push the horizon of lasting ones to the end of time.

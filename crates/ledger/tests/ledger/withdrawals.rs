@@ -6,11 +6,11 @@ use proptest::prelude::*;
 use tidewatch_fleet::{Hash, MemberId, Signature, trial};
 use tidewatch_ledger::Decision::{LockOff, LockOn};
 use tidewatch_ledger::{
-    Aboard, Act, Amendment, Decision, Enclosed, Ledger, Override, PersonalSignature, Proposal,
-    Refounding, Refusal, Request, Role,
+    Aboard, Act, Amendment, Decision, Enclosed, Forward, Ledger, Override, PersonalSignature,
+    Proposal, Refounding, Refusal, Request, Role,
 };
 
-use crate::fleet::{Fleet, dispatch, keys, lockout};
+use crate::fleet::{Fleet, MINUTE, dispatch, keys, lockout};
 use crate::site::{founding, key, person, turbine};
 
 /// Where Ada signs her lock-off, and another node. Both outlive a refounding.
@@ -193,6 +193,22 @@ fn a_tokens_first_try_that_its_disk_has_forgotten_goes_with_the_second() {
 }
 
 #[test]
+fn so_it_does_however_many_withdrawals_follow_from_its_node() {
+    let mut fleet = Fleet::of(4);
+    let release = Decision::Release { lockout: fleet.decide(0, lockout("T1")).unwrap() };
+    let forgotten = fleet.sign_as(0, 1, 0, release.clone());
+    let others = (0..100).map(|it| Decision::Release { lockout: Hash([it; 32]) });
+    for decision in [release.clone()].into_iter().chain(others) {
+        let pending = fleet.sign(0, decision);
+        let withdrawal = fleet.sign(0, withdraw(&pending));
+        assert_eq!(fleet.order(&[&withdrawal]), [Ok(withdrawal.id()), Err(Refusal::Withdrawn)]);
+    }
+    assert_eq!(fleet.order(&[&forgotten]), [Err(Refusal::TakenBack)], "the turbine is free");
+    fleet.wait(MINUTE);
+    fleet.decide(0, release).unwrap();
+}
+
+#[test]
 fn a_token_may_ask_again_once_its_node_has_seen_the_withdrawal_and_others_need_not() {
     for author in [0, 1] {
         let mut fleet = Fleet::of(4);
@@ -221,7 +237,6 @@ fn the_largest_change_of_the_register_can_be_withdrawn() {
 }
 
 #[test]
-#[should_panic(expected = "TooLarge")] // Open: core-11
 fn so_can_the_largest_override() {
     let (mut fleet, lockout, _) = Fleet::at_work();
     let people = Vec::from_iter((0..24).map(|it| format!("a-very-long-name-{it:03}")));
@@ -231,7 +246,11 @@ fn so_can_the_largest_override() {
     let request = Request { reason: Some("x".repeat(512)), ..request };
     assert!(request.validate().is_ok());
     let largest = fleet.sign_request(HERE, request);
-    fleet.signed(THERE, &["cat"], withdraw(&largest)).validate().unwrap();
+    let withdrawal = fleet.signed(THERE, &["cat"], withdraw(&largest));
+    withdrawal.validate().unwrap();
+    let withdrawal = fleet.sign_request(THERE, withdrawal);
+    let forward = Forward::of(&withdrawal, trial::member_key(THERE.into()).public()).unwrap();
+    fleet.sign(HERE, Decision::Forward(forward.into())).request().validate().unwrap();
 }
 
 #[test]

@@ -13,7 +13,7 @@ use tidewatch_fleet::Hash;
 use tidewatch_ledger::{Entry, Origin};
 
 use super::tables::Key;
-use super::{Archive, Keyed, Missing};
+use super::{Archive, Missing};
 
 /// About 4 MB of memory, and a third of a second to read again.
 const UNFILED_MAX: usize = 32 * 1024;
@@ -91,13 +91,7 @@ impl Archive {
     fn hold(&mut self, entry: &Entry) -> Hash {
         let (id, position) = (entry.proposal.id(), entry.position);
         self.rivals.meet(&entry.proposal);
-        // The disk on which it was made may be lost.
-        if let Some(key) = entry.proposal.key().map(Key::Idempotency)
-            && self.owner == Some(entry.proposal.author())
-            && self.tables.get::<Keyed>(key).is_none()
-        {
-            self.tables.put(key, &Keyed::of(&entry.proposal));
-        }
+        self.note_key(entry);
         self.held.insert(position..position + 1);
         self.wanted.remove(position..position + 1);
         self.wanted_ids.retain(|wanted| *wanted != id);

@@ -37,6 +37,7 @@ impl Archive {
     /// was checked when it came, and can't be again if a gap hides the way up to a peak.
     pub(crate) fn inherit(&mut self, old: &Archive) {
         let size = self.order.size();
+        self.owner = old.owner;
         self.tables.copy_hashes(&old.tables, size);
         for first in (1..=size).step_by(BATCH_ENTRIES as usize) {
             let positions = first..=size.min(first + BATCH_ENTRIES - 1);

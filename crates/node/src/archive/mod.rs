@@ -10,6 +10,7 @@ mod census;
 mod excerpt;
 mod index;
 mod inheritance;
+mod keys;
 mod packed;
 mod proofs;
 mod rivals;
@@ -62,6 +63,8 @@ pub struct Idempotency {
     pub(crate) earlier: Option<Keyed>,
     /// A second copy of the earlier one, in case damage has taken it from the log.
     pub(crate) proposal: Option<Proposal>,
+    /// How far the archive knew all the member's keys.
+    pub(crate) searched: u64,
 }
 
 /// The proposal that was made under an idempotency key.
@@ -114,6 +117,8 @@ pub struct Archive {
     rivals: Rivals,
     /// The member whose idempotency keys are taken from the entries.
     pub(crate) owner: Option<MemberId>,
+    /// The positions at which it has no keyed entry that has not been noted.
+    searched: RangeSet<u64>,
 }
 
 impl Archive {
@@ -122,6 +127,7 @@ impl Archive {
         let mut archive = Archive {
             unfiled: Unfiled::default(),
             held: tables.get(Key::Held).unwrap_or_default(),
+            searched: tables.get(Key::Searched).unwrap_or_default(),
             certificate: tables.get(Key::Certificate),
             successions: (0..).map_while(|epoch| tables.get(Key::Succession(epoch))).collect(),
             tables,
@@ -200,7 +206,7 @@ impl Archive {
         let first = first.filter(|it| it.proposal.key() == Some(key));
         let earlier = first.map(|it| Keyed::of(&it.proposal)).or(earlier);
         let proposal = earlier.and_then(|it| self.tables.get(Key::Proposed(&it.id)));
-        Idempotency { key: idempotency_key, earlier, proposal }
+        Idempotency { key: idempotency_key, earlier, proposal, searched: self.keys_searched() }
     }
 
     pub fn entry(&self, id: &Hash) -> Option<Entry> {

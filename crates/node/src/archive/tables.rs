@@ -35,6 +35,10 @@ pub enum Key<'a> {
     Certificate,
     Succession(Epoch),
     Idempotency(KeyHash),
+    /// The position of our own first entry under it.
+    First(KeyHash),
+    /// The positions at which we have no such entry that is not noted.
+    Searched,
     /// Our own proposal with this id, which has an idempotency key.
     Proposed(&'a Hash),
     Absentees,
@@ -65,6 +69,8 @@ impl Key<'_> {
                     .concat()
             }
             Key::SignedExtent => vec![SIGNED_EXTENT],
+            Key::First(key) => [b"f".as_slice(), &key.0].concat(),
+            Key::Searched => b"g".into(),
             Key::Held => b"r".into(),
             Key::Unfiled => b"u".into(),
             Key::Certificate => b"c".into(),

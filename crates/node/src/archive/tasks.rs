@@ -3,6 +3,7 @@
 //! The archive reads a disk, so it has a thread of its own. It is given the node's tasks in order,
 //! and the node never waits for a report.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, SignedClaim, Sum, codec};
 use tidewatch_ledger::merkle::Peaks;
-use tidewatch_ledger::{Certificate, Chain, Entry, KeyHash, Proposal};
+use tidewatch_ledger::{Certificate, Chain, Entry, KeyHash, Proposal, Question, Recall};
 use tidewatch_mesh::fetch::{Receipt, Request, Verdict};
 
 use super::tables::Key;
@@ -32,6 +33,11 @@ pub enum Task {
     Find(Vec<Hash>),
     /// A client waits for the entry at this position.
     Hurry(u64),
+    /// The ledger has forgotten this member's idempotency keys up to the position `forgotten`.
+    Recall {
+        questions: BTreeSet<Question>,
+        forgotten: u64,
+    },
     /// Proposals whose origins are spent, to be compared with what the order holds there.
     Compare(Vec<Arc<Proposal>>),
     /// Sums that the node is about to forget, with those of one height together.
@@ -57,6 +63,7 @@ pub enum Report {
     Read(Request<Want>, Answer),
     Found(Vec<Hash>),
     Remembered(String),
+    Recalled(Vec<Recall>),
     /// Pairs of proposals under one origin.
     Rivals(Vec<[SignedClaim; 2]>),
     /// Sums of that neighbour, each before a kept one that it conflicts with. None has been checked.
@@ -107,6 +114,16 @@ impl Archive {
                 return Some(Report::Found(ids));
             }
             Task::Hurry(position) => self.hurry(position),
+            Task::Recall { questions, forgotten } => {
+                let found = questions.into_iter().filter_map(|question| match question {
+                    Question::Key(key) => self.search(key, forgotten),
+                    Question::Lockout(id) => {
+                        let turbine = self.find(&id).ok()?.and_then(|entry| entry.scope.turbine);
+                        Some(Recall::Lockout { id, turbine })
+                    }
+                });
+                return Some(Report::Recalled(found.collect()));
+            }
             Task::Compare(proposals) => proposals.iter().for_each(|it| self.compare(it)),
             Task::KeepSums(sums) => self.keep_sums(&sums),
             Task::CompareSums(peer, sums, suspects) => {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Now, StartId, Timestamp};
 use tidewatch_ledger::{
-    CLOCK_ERROR_MAX, Decision, Entry, Invalid, KeyHash, Ledger, Memory, Origin, Proposal, Refusal,
-    Request, SEQUENCE_WINDOW, Signer,
+    CLOCK_ERROR_MAX, Decision, Entry, Invalid, KeyHash, Ledger, Memory, Once, Origin, Proposal,
+    Refusal, Request, SEQUENCE_WINDOW, Signer,
 };
 
 use super::Node;
@@ -70,6 +70,8 @@ pub(super) struct Proposals {
     pub held: BTreeSet<Hash>,
     /// The last retraction of each turbine that was sent and not saved.
     pub unsaved: Vec<Arc<Proposal>>,
+    /// Another key waits in the node's folder, under which its member may be taken back.
+    pub has_next_key: bool,
     /// Further keys for those that are held, until they are flushed.
     repeats: Vec<Own>,
     look_at: Duration,
@@ -91,6 +93,7 @@ impl Proposals {
             keys: BTreeMap::new(),
             held: BTreeSet::new(),
             unsaved: Vec::new(),
+            has_next_key: false,
             repeats: Vec::new(),
             look_at: Duration::ZERO,
         }
@@ -144,13 +147,16 @@ impl Proposals {
         self.repeats.extend(self.open.remove(id).filter(|own| own.unflushed.is_some()));
     }
 
+    pub fn is_time_to_look(&mut self, now: Duration) -> bool {
+        let is_time = now >= self.look_at;
+        self.look_at = if is_time { now + LOOK_EVERY } else { self.look_at };
+        is_time
+    }
+
     /// Has the archive look for the verdicts that it lacks.
-    pub fn look_for_verdicts(&mut self, now: Duration, ledger: &Ledger, out: &mut Vec<Effect>) {
-        if now >= self.look_at {
-            self.look_at = now + LOOK_EVERY;
-            let judged = self.judged(ledger);
-            out.extend((!judged.is_empty()).then_some(Effect::Archive(Task::Find(judged))));
-        }
+    pub fn look_for_verdicts(&mut self, ledger: &Ledger, out: &mut Vec<Effect>) {
+        let judged = self.judged(ledger);
+        out.extend((!judged.is_empty()).then_some(Effect::Archive(Task::Find(judged))));
     }
 
     /// Those whose verdict only the archive can give.
@@ -207,7 +213,8 @@ impl Own {
 }
 
 impl Node {
-    /// Signs a proposal. It may be acknowledged once [`Effect::Saved`] follows with its id.
+    /// Signs a proposal. It may be acknowledged once [`Effect::Saved`] follows with its id. For a
+    /// retraction that is [`Node::repeated`], it is the id of the renewal.
     pub fn propose(
         &mut self,
         now: Now,
@@ -219,19 +226,18 @@ impl Node {
         request.validate()?;
         self.mend_log(out);
         let earlier = idempotency.as_ref().map_or(Ok(None), |it| self.earlier(it, out));
-        if let Decision::Retraction(_) = request.decision
-            && !matches!(earlier, Ok(Some(it)) if self.still_stands(it, &request))
-        {
+        let repeated = earlier.clone().ok().flatten().filter(|it| it.was_for(&request));
+        if let Some(repeated) = repeated {
+            let pooled = || self.own_pending().find(|it| it.id() == repeated.id).cloned();
+            let copy = idempotency.as_ref().and_then(|it| it.proposal.clone()).or_else(pooled);
+            copy.into_iter().for_each(|copy| self.reopen(copy, out));
+        }
+        if let Decision::Retraction(_) = request.decision {
+            request.reason = repeated.map(|it| format!("repeat of {}", it.id)).or(request.reason);
             // A key that is in use goes on naming its first decision.
-            let key = idempotency.map(|it| it.key).filter(|_| earlier == Ok(None));
-            return self.retract(now, request, key, out);
+            return self.retract(now, request, idempotency.filter(|_| earlier == Ok(None)), out);
         }
         if let Some(earlier) = earlier? {
-            let pooled = || self.own_pending().find(|it| it.id() == earlier.id).cloned();
-            let copy = idempotency.and_then(|it| it.proposal).or_else(pooled);
-            if let Some(copy) = copy.filter(|_| earlier.was_for(&request)) {
-                self.reopen(copy, out);
-            }
             return self.repeat(earlier, &request, out);
         }
         if let Some(failure) = &self.log.failure {
@@ -249,7 +255,7 @@ impl Node {
         if !self.proposals.has_room_for(&request.decision, ledger) {
             return Err(ProposeError::Overloaded);
         }
-        Ok(self.sign_proposal(now, request, idempotency.map(|it| it.key), out))
+        Ok(self.sign_proposal(now, request, idempotency, out))
     }
 
     /// Who has yet to sign a request, if it breaks no rule.
@@ -328,11 +334,13 @@ impl Node {
         &mut self,
         now: Now,
         request: Request,
-        idempotency_key: Option<String>,
+        idempotency: Option<Idempotency>,
         out: &mut Vec<Effect>,
     ) -> Hash {
         let (origin, made) = self.next_origin(now, &request.decision);
-        let (crypto, key) = (&self.agreement.crypto, idempotency_key.as_deref().map(KeyHash::of));
+        let once = |it: &Idempotency| Once { key: KeyHash::of(&it.key), searched: it.searched };
+        let (crypto, key) = (&self.agreement.crypto, idempotency.as_ref().map(once));
+        let idempotency_key = idempotency.map(|it| it.key);
         let proposal = Arc::new(Proposal::sign_once(crypto, &self.key, origin, made, request, key));
         let id = proposal.id();
         self.proposals.keys.extend(idempotency_key.clone().map(|key| (key, Keyed::of(&proposal))));
@@ -452,6 +460,12 @@ impl Node {
         Ok(self.earlier(idempotency, out)?.map(|earlier| earlier.id))
     }
 
+    /// The same, if it was made for this very request.
+    pub fn repeated(&self, idempotency: &Idempotency, request: &Request) -> Option<Hash> {
+        let earlier = self.earlier(idempotency, &mut Vec::new()).ok()??;
+        earlier.was_for(request).then_some(earlier.id)
+    }
+
     /// What this disk has not noted, the fleet may have: in the order, or pending.
     fn earlier(
         &self,
@@ -459,7 +473,7 @@ impl Node {
         out: &mut Vec<Effect>,
     ) -> Result<Option<Keyed>, ProposeError> {
         let key = KeyHash::of(&idempotency.key);
-        let pending = || self.own_pending().find(|it| it.key() == Some(key)).map(Keyed::of);
+        let pending = || self.own_pending().find(|it| it.asked_under() == Some(key)).map(Keyed::of);
         let noted = self.proposals.keys.get(&idempotency.key).copied().or(idempotency.earlier);
         match noted.or_else(pending) {
             Some(earlier) if earlier.is_left_out => Err(ProposeError::LeftOut(earlier.id)),
@@ -472,7 +486,7 @@ impl Node {
     }
 
     /// From the log, or from a neighbour.
-    fn own_pending(&self) -> impl Iterator<Item = &Proposal> {
+    pub(super) fn own_pending(&self) -> impl Iterator<Item = &Proposal> {
         let pooled = self.pool.proposals().map(|(it, _)| it.as_ref());
         self.proposals.open().chain(pooled.filter(|it| it.author() == self.me))
     }

@@ -6,6 +6,9 @@
 //! will be ordered after every repeat that comes meanwhile, and can stand for them all. Each token
 //! has its own, since a bridge must be able to tell its operator's retraction from those that it made.
 //!
+//! A repeat under one idempotency key is answered with the first. But it looks just like a new word
+//! under an old key, so it is also *renewed*, by a further retraction that has no key.
+//!
 //! A retraction is acknowledged once it is flushed, but sent at once, since the disk may hang or fail.
 //! So is one that only a register which is not current speaks against. Nobody else may
 //! make it, and one that is ordered twice costs only a further word. No later start can sign another
@@ -19,7 +22,7 @@ use tidewatch_ledger::{Decision, Lockout, Proposal, Refusal, Request, Retracted,
 
 use super::{Node, ProposeError, State};
 use crate::Effect;
-use crate::archive::Keyed;
+use crate::archive::Idempotency;
 use crate::pool::NOTES_PER_AUTHOR_MAX;
 
 /// For one turbine: a plant, its operator, and a retry of each.
@@ -32,10 +35,15 @@ impl Node {
         &mut self,
         now: Now,
         request: Request,
-        idempotency_key: Option<String>,
+        idempotency: Option<Idempotency>,
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
+        let is_by_id = matches!(request.decision, Decision::Retraction(Retracted::Lockout(_)));
         match self.screen_draft(now, &request) {
+            // It may have ended, and lie in a part of the order that this node has yet to fetch.
+            Err(ProposeError::Refused(Refusal::NoSuchLockout)) if is_by_id => {}
+            // Nobody tells it of a readmission. It signs the retraction again once it has found out.
+            Err(ProposeError::Refused(Refusal::NotAMember)) if self.proposals.has_next_key => {}
             // It may as well be a slip of the hand, so it is not acknowledged. A key that has been
             // retired is so for good, however old this node's ledger is.
             Err(ProposeError::Refused(refusal))
@@ -44,7 +52,7 @@ impl Node {
                 self.retract_unsaved(now, request);
                 return Err(ProposeError::SentUnsaved(refusal));
             }
-            screened => screened?,
+            screened => _ = screened?,
         };
         if let Some(failure) = self.log.failure.clone() {
             self.retract_unsaved(now, request);
@@ -56,19 +64,23 @@ impl Node {
         };
         let held = self.held_retractions().find(is_alike).cloned();
         if let Some(held) = held {
-            return Ok(self.answer_with(held, idempotency_key, out));
+            return Ok(self.answer_with(held, idempotency.map(|it| it.key), out));
         }
         if !self.has_room_to_retract(decision) {
             return Err(ProposeError::Overloaded);
         }
         let must_wait = self.sent_like(decision) >= SENT_MAX;
-        let id = self.sign_proposal(now, request, idempotency_key, out);
+        let id = self.sign_proposal(now, request, idempotency, out);
         self.proposals.held.extend(must_wait.then_some(id));
         let own = self.proposals.unflushed().find(|it| it.id() == id).cloned();
         if let Some(own) = own.filter(|_| !must_wait) {
             self.send_own(now, own);
         }
         Ok(id)
+    }
+
+    pub fn expect_next_key(&mut self) {
+        self.proposals.has_next_key = true;
     }
 
     /// A client is told to ask again, and may do so for days. Meanwhile this node can't say "isolated", so
@@ -100,27 +112,6 @@ impl Node {
         self.proposals.unsaved.retain(|it| it.decision() != proposal.decision());
         self.proposals.unsaved.push(proposal.clone());
         self.send_own(now, proposal);
-    }
-
-    /// Whether a retraction may be answered with the one that was made under its key. It is news
-    /// unless nobody can have said "isolated" since, which only the turbine's own platform can know.
-    pub(super) fn still_stands(&self, earlier: Keyed, request: &Request) -> bool {
-        let Decision::Retraction(Retracted::Turbine(name)) = &request.decision else {
-            return false;
-        };
-        let ledger = self.ledger();
-        let platform = ledger.register().and_then(|it| it.turbine(name).ok()?.platform.as_ref());
-        let Some(lockout) = ledger.lockout_on(name) else { return false };
-        let is_word = |it: &Decision| {
-            matches!(it, Decision::Isolation { .. }) && it.cites() == Some(lockout.id)
-        };
-        let is_pending =
-            self.proposals.open().any(|it| it.id() == earlier.id && !ledger.is_spent(it));
-        earlier.was_for(request)
-            && self.has_been_live()
-            && platform.and_then(|it| ledger.roster().by_name(it)) == Some(self.me)
-            && !self.rivals().map(Proposal::decision).any(is_word)
-            && (is_pending || lockout.isolation.is_some_and(|word| !word.isolated))
     }
 
     pub(super) fn release_retractions(&mut self, now: Now) {

@@ -111,7 +111,8 @@ impl Node {
         self.voter.is_congested = self.budget.is_congested();
         let roles = self.roles(now, round);
         let rounds = (self.agreement.head().round, round);
-        let payload = self.voter.load(now, self.me, dag, rounds, &self.pool, roles);
+        let pending = (&self.pool, &self.agreement.ledger);
+        let payload = self.voter.load(now, self.me, dag, rounds, pending, roles);
         let time =
             Timestamp(now.wall.0.checked_next_multiple_of(CLOCK_GRAIN_MS).unwrap_or(u64::MAX));
         let body = dag.compose(round, time, payload);

@@ -27,7 +27,10 @@ impl Node {
         let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };
         self.sync.serve(context, post);
         self.sync.ask(context, &mut self.rng, post);
-        self.proposals.look_for_verdicts(now.uptime, &self.agreement.ledger, out);
+        if self.proposals.is_time_to_look(now.uptime) {
+            self.proposals.look_for_verdicts(&self.agreement.ledger, out);
+            self.ask_questions(out);
+        }
     }
 
     /// Has the link's credit go where the requests went.
@@ -75,6 +78,7 @@ impl Node {
             }
             Report::Found(ids) => ids.iter().for_each(|id| self.proposals.resolve(id)),
             Report::Remembered(key) => self.proposals.remembered(&key),
+            Report::Recalled(found) => self.propose_recalls(now, found, out),
             report => self.sync.reported(
                 report,
                 &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out },

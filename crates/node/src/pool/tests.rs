@@ -24,10 +24,10 @@ fn a_backdated_forgery_that_is_ordered_does_not_drop_the_real_proposal() {
     let genesis = trial::genesis(&[1; 4]);
     let (crypto, mut ledger) = (Crypto::new(genesis.fleet()), Ledger::found(&genesis));
     // After so many starts the ledger forgets the first, and takes any older date for spent.
-    for start in 1..40 {
+    for start in 1..1040 {
         ledger.apply(&crypto, genesis.founded, [&lockout(&crypto, HONEST, start, start)]);
     }
-    let (real, forged) = (lockout(&crypto, HONEST, 40, 40), lockout(&crypto, LIAR, 40, 0));
+    let (real, forged) = (lockout(&crypto, HONEST, 1040, 1040), lockout(&crypto, LIAR, 1040, 0));
     assert!(ledger.is_spent(&forged));
 
     let mut pool = pool_with(&real);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Now, Round, codec};
-use tidewatch_ledger::{Decision, EXPULSION_BYTES_MAX, Origin, Proposal};
+use tidewatch_ledger::{Decision, EXPULSION_BYTES_MAX, Ledger, Origin, Proposal};
 use tidewatch_order::{Dag, Pacer, REACH_ROUNDS};
 
 use crate::Ticket;
@@ -26,6 +26,8 @@ const MARKERS_MAX: usize = 16;
 const MARKERS_EVERY: Round = 4;
 /// Room left in an event for markers and a bid.
 const RESERVED_BYTES: usize = 256;
+/// In one event. The first proposal may be larger, and is still pushed.
+const BACKLOG_BYTES_MAX: usize = 2304;
 /// A head reaches at least this far down, since the one before it is at least a round lower.
 const ORDERED_ROUNDS: Round = REACH_ROUNDS + 1;
 /// After this long, candidates have had their chance, and the author carries a proposal itself.
@@ -95,7 +97,7 @@ impl Voter {
         me: MemberId,
         dag: &Dag<Payload>,
         (head, round): (Round, Round),
-        pool: &Pool,
+        (pool, ledger): (&Pool, &Ledger),
         Roles { is_carrier, may_bid }: Roles,
     ) -> Payload {
         let room = if is_round_for_markers(dag, round) { MARKERS_MAX } else { 0 };
@@ -135,6 +137,7 @@ impl Voter {
             .filter(|(it, _)| !withheld.contains(&it.origin()))
             .filter(may_go)
             .filter(is_ours_to_carry)
+            .filter(|(it, _)| !ledger.must_wait(it))
             .map(|(proposal, _)| proposal)
             .collect();
         if waiting.is_empty() {
@@ -188,7 +191,7 @@ impl Voter {
         let fresh = in_turns(fresh, Proposal::made).take_while(is_in_time);
         let backlog = backlog_to_carry((me, round), dag, backlog, pool);
         // An event that is too heavy to push is seldom cited, and so orders nothing.
-        let pushed_bytes_max = self.whole_bytes_max.min(payload::LIGHT_BYTES_MAX - RESERVED_BYTES);
+        let pushed_bytes_max = self.whole_bytes_max.min(BACKLOG_BYTES_MAX);
         let chosen = fresh.chain(within(pushed_bytes_max, backlog));
         payload.extend(chosen.map(|it| Item::Proposal(it.into())).take_while(fits));
         let loaded =

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Roster};
+use tidewatch_fleet::{HalfHash, Hash, MemberId, MemberSet, Now, Roster};
 
 use super::Replica;
 use crate::state::holding::BRANCHES_MAX;
@@ -19,7 +19,7 @@ const SPREADING: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub struct Retired {
-    vouched: Arc<BTreeSet<(MemberId, Hash)>>,
+    vouched: Arc<BTreeSet<(MemberId, HalfHash)>>,
     /// Authors of which we may hold a snapshot that we would no longer take.
     unchecked: MemberSet,
     /// When we last held such a snapshot of our own.
@@ -45,7 +45,7 @@ impl Retired {
 }
 
 impl Replica {
-    pub(super) fn set_vouched(&mut self, vouched: &Arc<BTreeSet<(MemberId, Hash)>>) {
+    pub(super) fn set_vouched(&mut self, vouched: &Arc<BTreeSet<(MemberId, HalfHash)>>) {
         if !Arc::ptr_eq(&self.retired.vouched, vouched) {
             self.retired.vouched = vouched.clone();
             self.claims.reconsider_useless();
@@ -91,7 +91,7 @@ impl Replica {
         self.claims.reconsider_useless();
         // A vouch may have been ordered since the node was told of them.
         let vouched = self.retired.vouched.clone();
-        for &content in snapshots.iter().filter(|&&it| !vouched.contains(&(author, it))) {
+        for &content in snapshots.iter().filter(|&&it| !vouched.contains(&(author, it.half()))) {
             let mut own = self.store.holding(self.me).branches().iter();
             let own = own.find(|it| it.seal.content == content && author == self.me).cloned();
             if !own.is_some_and(|it| self.countersign_as_it_is(now.uptime, &it)) {
@@ -104,7 +104,7 @@ impl Replica {
     pub(super) fn shuts_out(&self, author: MemberId, seal: &Seal) -> bool {
         let is_by = |key| self.crypto.verify(&seal.signed_claim(author).statement(key));
         self.roster.get(author).is_some_and(|member| member.retired_keys() > 0)
-            && !self.retired.vouched.contains(&(author, seal.content))
+            && !self.retired.vouched.contains(&(author, seal.content.half()))
             && !self.roster.active(author).is_some_and(|member| is_by(member.key))
     }
 }

@@ -295,7 +295,7 @@ impl Network {
                 node.proofs.extend(report.equivocations);
                 for (author, snapshots) in report.unvouched.iter().filter(|_| self.vouches_at_once)
                 {
-                    let new = snapshots.iter().map(|&content| (*author, content));
+                    let new = snapshots.iter().map(|content| (*author, content.half()));
                     self.vouched = Arc::new(self.vouched.iter().copied().chain(new).collect());
                 }
                 report.mail.into_iter().for_each(|mail| node.post(now.uptime, mail));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewatch_fleet::{Hash, Roster, SecretKey, StartId, Timestamp, trial};
+use tidewatch_fleet::{Roster, SecretKey, StartId, Timestamp, trial};
 use tidewatch_observed::state::batch::{Batch, Op, Step};
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
@@ -56,8 +56,7 @@ fn late_snapshot(network: &Network, streams: Vec<StartId>, updates: &[Update]) -
 
 /// The liar vouches for these snapshots, and serves them from its disk.
 fn bring_in(network: &mut Network, snapshots: Vec<Snapshot>) {
-    let vouched: BTreeSet<(_, Hash)> =
-        snapshots.iter().map(|it| (id(0), it.seal.content)).collect();
+    let vouched: BTreeSet<_> = snapshots.iter().map(|it| (id(0), it.seal.content.half())).collect();
     let mut disk = network.nodes[1].disk.clone();
     disk.log.extend(snapshots.iter().map(|it| record::snapshot(it, &BTreeMap::new())));
     network.restart_on(1, disk);

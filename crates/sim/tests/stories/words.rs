@@ -266,6 +266,34 @@ fn a_retraction_by_the_id_of_a_lockout_that_has_ended_stands_for_the_next() -> O
 }
 
 #[test]
+fn with_no_register_it_stands_for_that_turbine_alone() -> Outcome {
+    let mut site =
+        Site { fleet: Fleet::started(Layout::new(4, Profile::GEO), 1), lockout: Hash::ZERO };
+    let ask = |site: &mut Site, decision| {
+        let id = site.fleet.propose(1, Request::by("crew", decision)).unwrap().unwrap();
+        site.fleet.run(seconds(20)).map(|()| id)
+    };
+    let lock_out = |turbine: &str| Decision::Lockout { turbine: turbine.into() };
+    site.settle()?;
+    let ended = ask(&mut site, lock_out(TURBINE))?;
+    site.cut();
+    site.restart(Some(Backup::default()));
+    let [by_id, slip] = [ended, Hash([7; 32])]
+        .map(|id| site.say(Decision::Retraction(Retracted::Lockout(id))).unwrap());
+    for decision in [Decision::Release { lockout: ended }, lock_out(TURBINE), lock_out("T1")] {
+        ask(&mut site, decision)?;
+    }
+    site.fleet.heal();
+    site.settle()?;
+    assert_eq!(verdict(&site.fleet, 1, by_id), Some(Ok(())));
+    assert_eq!(verdict(&site.fleet, 1, slip), Some(Err(Refusal::NoSuchLockout)));
+    assert!(site.retraction_at(1).is_some(), "the next lockout has no retraction");
+    let other = site.fleet.hosts[1].node().unwrap().ledger().lockout_on("T1").unwrap();
+    assert_eq!(other.retraction, None);
+    Ok(())
+}
+
+#[test]
 fn a_retraction_is_ordered_while_its_flush_hangs() -> Outcome {
     let mut site = Site::at_work(1)?;
     site.fleet.hosts[PLATFORM].disk_lag = seconds(60);

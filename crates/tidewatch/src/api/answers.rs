@@ -197,6 +197,11 @@ pub struct Record {
     /// The decision that it lost to.
     #[schema(value_type = Option<String>)]
     pub conflicts_with: Option<Hash>,
+    /// Only in the answer to a repeated `isolated: false`: the decision that says it again, in case
+    /// the turbine was called isolated since. This record's `status` says nothing of that one's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub renewal: Option<Hash>,
 }
 
 /// What a decision is about. Each kind has its own few of these fields.

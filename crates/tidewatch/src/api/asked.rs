@@ -6,8 +6,8 @@ use axum::http::HeaderMap;
 use serde::Deserialize;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{
-    Aboard, Approved, Decision, Enclosed, Override, PersonalKey, REASON_BYTES_MAX, Refusal,
-    Request, Retracted,
+    Aboard, Approved, Decision, Enclosed, Entry, Override, PersonalKey, REASON_BYTES_MAX, Refusal,
+    Request, Retracted, has_same_readings, is_same_name,
 };
 use tidewatch_node::{Known, Node};
 use utoipa::ToSchema;
@@ -143,8 +143,11 @@ impl Asked {
         operator: &str,
         idempotency_key: Option<String>,
     ) -> Result<Request, Problem> {
-        let first_id = match idempotency_key.filter(|_| !self.retracts()) {
-            Some(key) => api.node.recalling(key, |_, _, id| id).await?,
+        let first_id = match idempotency_key {
+            Some(key) => match api.node.recalling(key, |_, _, id| id).await {
+                Err(_) if self.retracts() => None,
+                recalled => recalled?,
+            },
             None => None,
         };
         let first = match first_id {
@@ -155,19 +158,28 @@ impl Asked {
             Known::Pending(proposal) => proposal.decision().clone(),
             Known::Ordered(entry) => entry.proposal.decision().clone(),
         });
-        let out_of_reach = first_id.filter(|_| first.is_none()).map(|id| {
+        let ask_again = |id| {
             Problem::unavailable("history_missing", format!("it was saved as {id}; ask again"))
-        });
+        };
+        let out_of_reach = first_id.filter(|_| first.is_none() && !self.retracts()).map(ask_again);
         let has_been_live = api.node.with(|node, _, _| node.has_been_live()).await?;
+        let repeated = first.clone().filter(|it| self.kind.repeats(it));
         let cited = match &self.kind {
             Kind::Withdraw { decision: id }
-            | Kind::Isolation { isolated: false, turbine: None, lockout: Some(id), .. } => {
+            | Kind::Isolation { isolated: false, turbine: None, lockout: Some(id), .. }
+                if repeated.is_none() =>
+            {
                 let id = id.any(api).await.map_err(|it| it.unless_behind(has_been_live))?;
-                known(api, id).await?.ok().flatten()
+                match known(api, id).await? {
+                    Err(missing) if !self.retracts() => return Err(missing.into()),
+                    known => known.ok().flatten(),
+                }
             }
             _ => None,
         };
-        let decision = api.node.with(move |node, _, _| self.kind.resolve(node, cited, first));
+        let decision = api.node.with(move |node, _, _| {
+            repeated.map_or_else(|| self.kind.resolve(node, cited, first), Ok)
+        });
         let decision = decision.await?;
         let decision =
             decision.map_err(|it| out_of_reach.unwrap_or(it.unless_behind(has_been_live)))?;
@@ -188,6 +200,24 @@ impl Asked {
 }
 
 impl Kind {
+    /// Whether this is `first` again. What that names may be unknown here, or be spelt otherwise by now.
+    fn repeats(&self, first: &Decision) -> bool {
+        match (self, first) {
+            (Kind::Withdraw { decision }, Decision::Withdraw(enclosed)) => {
+                enclosed.id().is_some_and(|id| decision.range().contains(&id))
+            }
+            (
+                Kind::Isolation { isolated: false, turbine, lockout, .. },
+                Decision::Retraction(it),
+            ) => match (it, turbine, lockout) {
+                (Retracted::Turbine(name), Some(given), _) => has_same_readings(name, given),
+                (Retracted::Lockout(id), None, Some(given)) => given.range().contains(id),
+                _ => false,
+            },
+            _ => false,
+        }
+    }
+
     /// `cited` is the decision that a withdrawal or a retraction names, and `first` the one that this may repeat.
     fn resolve(
         self,
@@ -201,15 +231,27 @@ impl Kind {
         };
         let register = node.ledger().register().cloned();
         let register = register.as_deref();
-        let listed = |given: String, found: Option<Result<&String, Refusal>>| match found {
-            Some(found) => found.cloned().map_err(|refusal| explain(refusal, register)),
-            None => Ok(given),
+        // The register may have dropped a name since the first, or spell it otherwise.
+        let listed =
+            |given: String, before: &[&String], found: Option<Result<&String, Refusal>>| {
+                let Some(found) = found else { return Ok(given) };
+                let as_at_first = before.iter().copied().find(|it| is_same_name(it, &given));
+                as_at_first.map_or(found, Ok).cloned().map_err(|refusal| explain(refusal, register))
+            };
+        let turbines = match &first {
+            Some(Decision::Lockout { turbine }) => vec![turbine],
+            _ => Vec::new(),
         };
-        let turbine =
-            |it: String| listed(it.clone(), register.map(|all| Ok(&all.turbine(&it)?.name)));
-        let crew = |it: String| listed(it.clone(), register.map(|all| Ok(&all.crew(&it)?.name)));
-        let person =
-            |it: String| listed(it.clone(), register.map(|all| Ok(&all.person(&it)?.name)));
+        let crews = Vec::from_iter(first.iter().filter_map(Decision::crew));
+        let people = first.as_ref().map_or(Vec::new(), Decision::people);
+        let turbine = |it: String| {
+            listed(it.clone(), &turbines, register.map(|all| Ok(&all.turbine(&it)?.name)))
+        };
+        let crew =
+            |it: String| listed(it.clone(), &crews, register.map(|all| Ok(&all.crew(&it)?.name)));
+        let person = |it: String| {
+            listed(it.clone(), &people, register.map(|all| Ok(&all.person(&it)?.name)))
+        };
         let key = |text: String| text.parse::<PersonalKey>().map_err(Problem::invalid);
         Ok(match self {
             Kind::Lockout { turbine: name } => Decision::Lockout { turbine: turbine(name)? },
@@ -261,26 +303,13 @@ impl Kind {
             Kind::Isolation { .. } => {
                 return Err(Problem::invalid("true needs a `lockout`, and false a `turbine`"));
             }
-            Kind::Withdraw { .. } => {
-                let id = cited.as_ref().map(|known| match known {
-                    Known::Pending(proposal) => proposal.id(),
-                    Known::Ordered(entry) => entry.proposal.id(),
-                });
-                match cited {
-                    // What it encloses may have been signed again since, with a new key.
-                    _ if let Some(Decision::Withdraw(first)) = first.filter(|_| id.is_some())
-                        && first.id() == id =>
-                    {
-                        Decision::Withdraw(first)
-                    }
-                    Some(Known::Pending(proposal)) => Decision::Withdraw(Enclosed::of(&proposal)),
-                    // It is too late, unless this repeats the withdrawal that came first.
-                    Some(Known::Ordered(entry)) => {
-                        Decision::Withdraw(Enclosed::of(&entry.proposal))
-                    }
-                    None => return Err(Problem::not_found("this node has no such decision")),
+            Kind::Withdraw { .. } => match cited {
+                // If it is ordered, the ledger says that it is too late.
+                Some(Known::Pending(proposal) | Known::Ordered(Entry { proposal, .. })) => {
+                    Decision::Withdraw(Enclosed::of(&proposal))
                 }
-            }
+                None => return Err(Problem::not_found("this node has no such decision")),
+            },
             Kind::OfferKey { person: name, key: text } => {
                 Decision::OfferKey { person: person(name)?, key: key(text)? }
             }

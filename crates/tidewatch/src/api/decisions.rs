@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use serde::Deserialize;
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{Decision, Ledger, Proposal, RECENT_KEYS_MAX, Request};
+use tidewatch_ledger::{Decision, Ledger, Proposal, Request};
 use tidewatch_node::archive::Missing;
 use tidewatch_node::{Known, ProposeError};
 use tokio::time::{Instant, timeout_at};
@@ -24,6 +24,8 @@ const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 
 /// A longer wait is cut to this, and the client asks again.
 const WAIT_MAX: Duration = Duration::from_secs(300);
+/// About as long as a node takes to notice a cut.
+const RENEWAL_WAIT: Duration = Duration::from_secs(5);
 
 /// Propose a decision.
 ///
@@ -33,7 +35,7 @@ const WAIT_MAX: Duration = Duration::from_secs(300);
     post, path = "/v1/decisions", tag = "decisions", request_body = Asked,
     params(("Idempotency-Key" = Option<String>, Header,
         description = "A repeat at this node with the same key gives the same decision. \
-                       Only `isolated: false` may be taken anew.")),
+                       That of `isolated: false` also gets a `renewal`.")),
     responses(
         (status = ACCEPTED, body = Record, description = "It is signed and flushed."),
         (status = CONFLICT, body = Problem, content_type = "application/problem+json",
@@ -52,6 +54,33 @@ pub async fn propose(
     submit(&api, asked, &operator, &headers).await
 }
 
+/// Returns a decision's id once it is saved, and that of its renewal if it is a repeated retraction.
+pub(super) async fn save(
+    api: &Api,
+    request: Request,
+    key: Option<String>,
+) -> Result<(Hash, Option<Hash>), WriteError> {
+    if !matches!(request.decision, Decision::Retraction(_)) {
+        return Ok((api.node.propose(request, key).await?, None));
+    }
+    // A task of its own goes on though the client hangs up.
+    let task = tokio::spawn(retract(api.clone(), request.clone(), key.clone()));
+    let saved = task.await.unwrap_or(Err(WriteError::Stopped));
+    let first = match key {
+        Some(key) => api.node.repeated(key, request).await.map_err(|_| WriteError::Stopped)?,
+        None => None,
+    };
+    match (first, saved) {
+        (Some(first), Ok(renewal)) if renewal != first => {
+            await_renewal(api, renewal).await;
+            Ok((first, Some(renewal)))
+        }
+        // The turbine is no longer this node's to speak for.
+        (Some(first), Err(WriteError::Refused(ProposeError::Refused(_)))) => Ok((first, None)),
+        (_, saved) => Ok((saved?, None)),
+    }
+}
+
 /// A cut may have begun unnoticed, so a refusal stands only once the node has tried to prove itself.
 async fn retract(api: Api, request: Request, key: Option<String>) -> Result<Hash, WriteError> {
     match api.node.propose(request.clone(), key.clone()).await {
@@ -60,6 +89,18 @@ async fn retract(api: Api, request: Request, key: Option<String>) -> Result<Hash
             api.node.propose(request, key).await
         }
         outcome => outcome,
+    }
+}
+
+/// For a client that takes the first's `final` for that of its repeat.
+async fn await_renewal(api: &Api, id: Hash) {
+    let mut ordered = api.node.ordered();
+    let is_due = api.node.with(move |node, now, _| {
+        node.state(now) == tidewatch_node::State::Live && node.undecided(&id).is_some()
+    });
+    if is_due.await.is_ok_and(|it| it) {
+        let news = async { while ordered.recv().await.is_ok_and(|it| it.proposal.id() != id) {} };
+        let _ = timeout_at(Instant::now() + RENEWAL_WAIT, news).await;
     }
 }
 
@@ -73,20 +114,13 @@ pub(super) async fn submit(
     let may_repeat = key.is_some() && !asked.retracts();
     let proposing = async {
         let request = asked.resolve(api, operator, key.clone()).await?;
-        Ok(match request.decision {
-            // A task of its own goes on though the client hangs up.
-            Decision::Retraction(_) => {
-                let task = tokio::spawn(retract(api.clone(), request, key));
-                task.await.unwrap_or(Err(WriteError::Stopped))?
-            }
-            _ => api.node.propose(request, key).await?,
-        })
+        Ok(save(api, request, key).await?)
     };
-    let id = unless_forgotten(api, may_repeat, proposing).await?;
+    let (id, renewal) = unless_forgotten(api, may_repeat, proposing).await?;
     let record = record(api, id).await?.ok().flatten().ok_or_else(|| {
         Problem::unavailable("history_missing", format!("it was saved as {id}; ask again"))
     })?;
-    Ok((StatusCode::ACCEPTED, Json(record)))
+    Ok((StatusCode::ACCEPTED, Json(Record { renewal, ..record })))
 }
 
 /// A refusal is no answer to what may repeat a decision that this node has yet to fetch.
@@ -109,11 +143,10 @@ pub(super) async fn unless_forgotten<T>(
     Err(Problem::unavailable("history_missing", format!("{detail}, {}. Ask again", problem.detail)))
 }
 
-/// Whether the archive lacks an entry that is so old that the ledger may have dropped its key.
+/// Whether the ledger has dropped a key of this node's that the archive has yet to fetch.
 async fn may_lack_keys(api: &Api) -> Result<bool, Problem> {
-    let position = api.node.with(|node, _, _| node.ledger().position()).await?;
-    let old = position.saturating_sub(RECENT_KEYS_MAX as u64);
-    Ok(old > 0 && api.node.archive(move |archive| archive.missing_of(old) > 0).await?)
+    let forgotten = api.node.with(|node, _, _| node.ledger().keys_forgotten(node.me())).await?;
+    Ok(forgotten > 0 && api.node.archive(|archive| archive.keys_searched()).await? < forgotten)
 }
 
 pub(super) fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {

@@ -19,7 +19,7 @@ use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
 use super::access::Operator;
-use super::decisions::unless_forgotten;
+use super::decisions::{save, unless_forgotten};
 use super::extract::{Json, Path, Query};
 use super::freshness::{Staleness, Tense};
 use super::register::explain;
@@ -260,11 +260,11 @@ async fn advance(
     if needs.is_empty() {
         let consent = request.consent.clone().filter(|it| !it.signatures.is_empty());
         let whole = Request { consent, ..request.clone() };
-        let saved = api.node.propose(whole, Some(held.idempotency_key.clone())).await;
+        let saved = save(api, whole, Some(held.idempotency_key.clone())).await;
         if let Err(WriteError::Disk(_) | WriteError::Stopped) = saved {
             held.is_in_doubt.store(true, Ordering::Relaxed);
         }
-        draft.decision = Some(saved?);
+        draft.decision = Some(saved?.0);
     }
     draft.needs = needs.iter().map(ToString::to_string).collect();
     draft.signed_by = request.signatures().iter().map(|(person, _)| person.clone()).collect();

@@ -44,8 +44,8 @@ impl Word {
 /// A platform's word on whether a turbine is isolated. A telemetry token may give it.
 ///
 /// The node signs it, and it is ordered like any decision. With a register, only the turbine's own
-/// platform may. A body that can't be read counts as `false`. A `false` is taken anew whatever its
-/// `Idempotency-Key`, unless the node is sure that nobody has said `true` since.
+/// platform may. A body that can't be read counts as `false`. A `false` stands whatever its
+/// `Idempotency-Key`: a repeat is answered with the first, and said again by its `renewal`.
 #[utoipa::path(
     post, path = "/v1/turbines/{id}/isolation", tag = "decisions", request_body = Word,
     params(("id" = String, Path, description = "The turbine's name."), ("Idempotency-Key" = Option<String>, Header)),

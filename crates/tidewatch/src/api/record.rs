@@ -37,6 +37,7 @@ impl Record {
             code: None,
             detail: None,
             conflicts_with: None,
+            renewal: None,
         }
     }
 
@@ -103,7 +104,7 @@ fn subject(
         Decision::Revoke { person } => Subject { person: Some(person), ..none },
         Decision::Register(amendment) => amending(&amendment, none),
         Decision::Expel(evidence) => Subject { member: Some(accused(roster, &evidence)), ..none },
-        Decision::Announce(_) => none,
+        Decision::Announce(_) | Decision::Recall(_) => none,
         Decision::Forward(forward) => Subject { decision: forward.proposal.id(), ..none },
         Decision::Vouch(vouch) => Subject { member: Some(name(roster, vouch.member)), ..none },
         Decision::Motion(approved) => {

@@ -219,8 +219,13 @@ impl Terms {
 
         let attempt = || {
             if signers.is_empty() {
-                return send(|| client.propose(&body, &key))
-                    .map_or_else(settle, |record| waiter.follow(&client, record));
+                return send(|| client.propose(&body, &key)).map_or_else(settle, |record| {
+                    let Some(renewal) = record.renewal else {
+                        return waiter.follow(&client, record);
+                    };
+                    eprintln!("NOTE: this repeats decision {}, and says it again.", record.id);
+                    waiter.follow_id(&client, renewal, &[])
+                });
             }
             let draft = match send(|| client.draft(&body, &key)) {
                 Ok(draft) => draft,

@@ -57,6 +57,8 @@ struct Shared {
     /// Held for the whole of a flush, and taken before `view`.
     writer: Mutex<Connection>,
     view: Mutex<View>,
+    /// It was opened only to be read.
+    is_full: bool,
 }
 
 /// SQLite would delete the files beside the store, and a start on a full disk could not make them again.
@@ -96,6 +98,22 @@ impl Database {
             connections => connections,
         }
         .map_err(failure("open", path))?;
+        Ok(Database::over(path, (writer, reader), false))
+    }
+
+    /// For a disk too full for the files that SQLite keeps beside a store. Every flush fails.
+    pub fn open_to_read(path: &Path) -> Result<Database, DiskError> {
+        let connect = || {
+            let escaped = path.as_os_str().as_encoded_bytes().iter().map(|it| format!("%{it:02X}"));
+            let uri = format!("file:{}?immutable=1", String::from_iter(escaped));
+            let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+            Connection::open_with_flags(uri, flags).or_else(|_| connect(Path::new(":memory:")))
+        };
+        let connections = connect().and_then(|writer| Ok((writer, connect()?)));
+        Ok(Database::over(path, connections.map_err(failure("open", path))?, true))
+    }
+
+    fn over(path: &Path, (writer, reader): (Connection, Connection), is_full: bool) -> Database {
         let view = View {
             unflushed: Values::new(),
             flushing: Arc::default(),
@@ -104,11 +122,8 @@ impl Database {
             mishaps: 0,
             is_damaged: false,
         };
-        Ok(Database(Arc::new(Shared {
-            path: path.into(),
-            writer: writer.into(),
-            view: view.into(),
-        })))
+        let (path, writer, view) = (path.into(), writer.into(), view.into());
+        Database(Arc::new(Shared { path, writer, view, is_full }))
     }
 
     /// For a disk that is known to be damaged. It reads the whole file, which is too slow for every
@@ -206,6 +221,9 @@ impl Database {
 
     /// Returns once every earlier put is durable.
     pub fn flush(&self) -> Result<(), DiskError> {
+        if self.0.is_full {
+            return Err(DiskError::full(&self.0.path));
+        }
         let mut writer = locked(&self.0.writer);
         let (batch, is_damaged) = {
             let view = &mut *locked(&self.0.view);

@@ -23,6 +23,17 @@ impl Databases {
     /// `data` is the node's data folder, and `is_suspect` whether its other files show damage.
     pub fn open(data: &Path, is_suspect: bool) -> Result<Databases, DiskError> {
         let open = if is_suspect { Database::open_checked } else { Database::open };
+        Databases::open_by(data, open)
+    }
+
+    pub fn open_to_read(data: &Path) -> Result<Databases, DiskError> {
+        Databases::open_by(data, Database::open_to_read)
+    }
+
+    fn open_by(
+        data: &Path,
+        open: fn(&Path) -> Result<Database, DiskError>,
+    ) -> Result<Databases, DiskError> {
         Ok(Databases {
             main: open(&data.join(DATABASE))?,
             spare: open(&data.join(SPARE_DATABASE))?,

@@ -42,6 +42,10 @@ impl DiskError {
         move |cause| DiskError { action, path: path.into(), cause }
     }
 
+    fn full(path: &Path) -> DiskError {
+        DiskError::at("write", path)(io::ErrorKind::StorageFull.into())
+    }
+
     pub fn is_full(&self) -> bool {
         use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
         matches!(self.cause.kind(), StorageFull | QuotaExceeded | FileTooLarge)

@@ -29,8 +29,11 @@ pub async fn await_next_key(folder: &Folder, node: &Handle) {
         tokio::time::sleep(LOOK_EVERY).await;
         let Ok(next) = folder::read_key(&folder.next_key_path()) else { continue };
         let public = next.public();
-        let addresses =
-            node.with(move |node, now, _| addresses(node, node.state(now), &public)).await;
+        let addresses = node.with(move |node, now, _| {
+            node.expect_next_key();
+            addresses(node, node.state(now), &public)
+        });
+        let addresses = addresses.await;
         let Some(&via) = addresses.unwrap_or_default().choose(&mut rand::rng()) else { continue };
         let folder = folder.clone();
         let fetch_chain = move || {

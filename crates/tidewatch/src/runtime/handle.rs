@@ -92,6 +92,11 @@ impl Handle {
         answer.await.map_err(|Stopped| WriteError::Stopped)?.map_err(WriteError::Refused)
     }
 
+    /// What was proposed under an idempotency key, if it was for this very request.
+    pub async fn repeated(&self, key: String, request: Request) -> Result<Option<Hash>, Stopped> {
+        self.call(Some(key), move |runtime, _, it| runtime.node.repeated(&it?, &request)).await
+    }
+
     /// Runs `read` on the archive's thread. It finds all that the node had ordered before this call.
     pub async fn archive<T: Send + 'static>(
         &self,

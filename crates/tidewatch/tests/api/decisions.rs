@@ -185,19 +185,15 @@ fn a_repeat_that_an_old_disk_takes_in_a_cut_is_refused_by_the_order() {
     });
 }
 
-#[test]
-fn a_repeat_that_is_older_than_the_ledgers_keys_is_not_refused_while_its_entry_is_missing() {
-    let mut fleet = Fleet::live(1);
-    let plain = Caller::operator(&fleet, 0);
-    let node = plain.with("Idempotency-Key", "work order 17");
-    node.grant(lockout("T0"));
+/// More than the ledger keeps keys of.
+fn lock_out_thousands(plain: &Caller, has_keys: bool) {
     thread::scope(|scope| {
         for thread in 0..20 {
-            let plain = &plain;
             scope.spawn(move || {
                 let turbines = (1..=210).map(|it| format!("T{}", 210 * thread + it));
                 let saved = turbines.map(|turbine| {
-                    let node = plain.with("Idempotency-Key", &turbine);
+                    let keyed = plain.with("Idempotency-Key", &turbine);
+                    let node = if has_keys { &keyed } else { plain };
                     let ask = || Some(node.propose(&lockout(&turbine)));
                     eventually("room", || ask().filter(|it| it.status != 503)).expect(202)
                 });
@@ -205,23 +201,67 @@ fn a_repeat_that_is_older_than_the_ledgers_keys_is_not_refused_while_its_entry_i
             });
         }
     });
-    let fresh = plain.with("Idempotency-Key", "work order 18");
-    fresh.propose(&lockout("T0")).problem(409, "turbine_locked");
-    // Alone in its fleet, it has nobody to fill the holes.
+}
+
+#[test]
+fn a_new_disk_that_takes_an_old_repeat_has_it_refused_and_a_new_request_granted() {
+    let mut fleet = Fleet::live(4);
+    let plain = Caller::operator(&fleet, 0);
+    let [old, new] = ["17", "18"].map(|key| plain.with("Idempotency-Key", key));
+    let first = old.grant(lockout("T0"));
+    plain.grant(json!({"kind": "release", "lockout": first["id"]}));
+    lock_out_thousands(&plain, true);
+    (0..4).for_each(|node| fleet.stop(node));
+    fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+    fleet.start(0);
+    let [repeat, fresh] = [(&old, "T0"), (&new, "T9999")]
+        .map(|(node, turbine)| node.propose(&lockout(turbine)).expect(202));
+    (1..4).for_each(|node| fleet.start(node));
+    fleet.await_state(0, "live");
+    assert_eq!(plain.outcome(&repeat)["code"], "repeated");
+    assert_eq!(plain.outcome(&fresh)["status"], "final");
+    assert_eq!(old.propose(&lockout("T0")).expect(202)["id"], first["id"]);
+}
+
+/// Alone in its fleet, it has nobody to fill the holes.
+fn lose_the_archive(fleet: &mut Fleet) {
     let lose = format!("rm data/{DATABASE}* data/{SPARE_DATABASE}*");
     fleet.stop(0);
     output_of(Command::new("sh").args(["-ec", &lose]).current_dir(fleet.folder(0)));
     fleet.start(0);
     fleet.await_state(0, "live");
+}
+
+#[test]
+fn a_repeat_that_is_older_than_the_ledgers_keys_is_not_refused_while_its_entry_is_missing() {
+    let mut fleet = Fleet::live(1);
+    let plain = Caller::operator(&fleet, 0);
+    let node = plain.with("Idempotency-Key", "work order 17");
+    let first = node.grant(lockout("T0"));
+    lock_out_thousands(&plain, true);
+    let fresh = plain.with("Idempotency-Key", "work order 18");
+    fresh.propose(&lockout("T0")).problem(409, "turbine_locked");
+    lose_the_archive(&mut fleet);
     node.propose(&lockout("T0")).problem(503, "history_missing");
     // It can't tell a new key from one that it has lost.
     fresh.propose(&lockout("T0")).problem(503, "history_missing");
     plain.propose(&lockout("T0")).problem(409, "turbine_locked");
     fresh.propose(&lockout("T9999")).expect(202);
+    plain
+        .propose(&json!({"kind": "withdraw", "decision": first["id"]}))
+        .problem(503, "history_missing");
 }
 
 #[test]
-#[should_panic(expected = "the repeat is another decision")] // Open: outside-20
+fn a_node_that_has_used_no_keys_refuses_plainly_whatever_it_lacks_of_the_order() {
+    let mut fleet = Fleet::live(1);
+    let plain = Caller::operator(&fleet, 0);
+    lock_out_thousands(&plain, false);
+    lose_the_archive(&mut fleet);
+    plain.with("Idempotency-Key", "new").propose(&lockout("T1")).problem(409, "turbine_locked");
+}
+
+#[test]
 fn a_repeat_of_a_retraction_with_its_key_gives_the_same_decision() {
     let fleet = Fleet::live(1);
     let plain = Caller::operator(&fleet, 0);
@@ -230,6 +270,60 @@ fn a_repeat_of_a_retraction_with_its_key_gives_the_same_decision() {
     let word = json!({"kind": "isolation", "isolated": false, "turbine": "T1"});
     let [first, repeat] = [(); 2].map(|()| node.grant(word.clone())["id"].clone());
     assert_eq!(first, repeat, "the repeat is another decision");
+}
+
+#[test]
+fn a_repeat_of_a_retraction_stops_a_word_that_was_on_its_way_and_is_known_to_a_new_disk() {
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
+    fleet.await_state(0, "live");
+    run(&fleet, "lockout T042 --key people/sam.key").exits(0);
+    let plain = Caller::operator(&fleet, 0);
+    let node = plain.with("Idempotency-Key", "word 17");
+    let word = json!({"kind": "isolation", "isolated": false, "turbine": "T042"});
+    let first = node.grant(word.clone());
+    let id = &plain.get("/v1/lockouts/T042").expect(200)["lockout"]["id"];
+    let late =
+        json!({"kind": "isolation", "isolated": true, "lockout": id, "after": first["position"]});
+    let repeat = node.propose(&word).expect(202);
+    assert_eq!(repeat["id"], first["id"]);
+    plain.propose(&late).problem(409, "superseded");
+    assert_eq!(plain.outcome(&json!({"id": repeat["renewal"]}))["status"], "final");
+
+    lose_the_disk(&mut fleet);
+    eventually("its key", || {
+        (plain.get("/v1/decisions?key=word%2017").status == 200).then_some(())
+    });
+    assert_eq!(node.propose(&word).expect(202)["id"], first["id"]);
+}
+
+fn lose_the_disk(fleet: &mut Fleet) {
+    fleet.stop(0);
+    fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+    fleet.start(0);
+    fleet.await_state(0, "live");
+}
+
+/// What it withdrew has no entry of its own, and is lost with the disk.
+#[test]
+fn a_repeat_of_a_withdrawal_that_was_refused_as_repeated_gives_the_same_decision() {
+    let mut fleet = Fleet::live(4);
+    let plain = Caller::operator(&fleet, 0);
+    let [node, again] = ["order", "withdrawal"].map(|key| plain.with("Idempotency-Key", key));
+    node.grant(lockout("T1"));
+    (0..4).for_each(|node| fleet.stop(node));
+    fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+    fleet.start(0);
+    let twin = node.propose(&lockout("T1")).expect(202);
+    let withdrawal = json!({"kind": "withdraw", "decision": twin["id"]});
+    let first = again.propose(&withdrawal).expect(202);
+    (1..4).for_each(|node| fleet.start(node));
+    fleet.await_state(0, "live");
+    assert_eq!(plain.outcome(&first)["code"], "repeated");
+    let repeat = || Some(again.propose(&withdrawal)).filter(|it| it.status != 503);
+    assert_eq!(eventually("an answer", repeat).expect(202)["id"], first["id"]);
+    lose_the_disk(&mut fleet);
+    assert_eq!(eventually("an answer", repeat).expect(202)["id"], first["id"]);
 }
 
 #[test]

@@ -176,6 +176,17 @@ fn a_repeat_of_an_override_that_freed_its_turbine_names_the_same_decision() {
 }
 
 #[test]
+fn a_repeat_names_the_same_decision_after_the_register_has_dropped_its_turbine() {
+    let day = Day::begin();
+    day.run("p001", "lockout T044 --idempotency-key job @sam");
+    day.run("p001", "release T044 @sam");
+    day.run("p001", "register change --remove-turbine T044 @cat @cy");
+    let api = Caller::operator(&day.0, 0).with("Idempotency-Key", "job");
+    let repeat = api.send("POST", "/v1/drafts", r#"{"kind": "lockout", "turbine": "t44"}"#);
+    assert_eq!(repeat.expect(201)["decision"], api.get("/v1/decisions?key=job").expect(200)["id"]);
+}
+
+#[test]
 fn a_lost_key_is_replaced_and_overdue_work_raises_an_alarm() {
     let day = Day::begin();
     day.run("p001", "lockout T043 @sam --due-in 0");

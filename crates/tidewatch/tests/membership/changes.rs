@@ -69,6 +69,21 @@ fn a_key_is_rotated_under_load_with_no_hand_on_the_node_and_no_proposal_lost() {
 }
 
 #[test]
+fn a_removed_member_that_has_its_next_key_saves_a_retraction_for_its_readmission() {
+    let office = Office::found(&ALL);
+    office.grant("d", lockout("T1"));
+    office.enact("a", "remove d");
+    office.await_status("d", "standing", "removed");
+    office.run("new key --dir d");
+    let word = json!({"kind": "isolation", "isolated": false, "turbine": "T1"});
+    until("it to be saved", || office.client("d").propose(&word, "word").is_ok());
+    office.enact("a", "readmit d d/next.key.pub");
+    until("it to be ordered", || {
+        office.get("a", "/v1/lockouts/T1")["lockout"]["isolation"]["isolated"] == false
+    });
+}
+
+#[test]
 fn a_removed_member_returns_under_a_new_key_and_at_a_new_address() {
     let mut office = Office::found(&ALL);
     let load = office.load(&["a", "b"]);

@@ -1,0 +1,48 @@
+//! Which idempotency keys this node's member has used, by the order itself.
+//!
+//! Each of a member's keyed entries names the one before it. So one that is held shows that there is
+//! no other between the two, and where to look next, whatever else of the order is missing.
+
+use rangemap::RangeSet;
+use tidewatch_ledger::{Entry, KeyHash, Recall};
+
+use super::tables::Key;
+use super::{Archive, Keyed};
+
+impl Archive {
+    /// Every key that the member used up to this position has been noted.
+    pub fn keys_searched(&self) -> u64 {
+        self.searched.get(&1).map_or(0, |positions| positions.end - 1)
+    }
+
+    /// The disk on which it was made may be lost.
+    pub(super) fn note_key(&mut self, Entry { position, proposal, scope, .. }: &Entry) {
+        let is_own = self.owner == Some(proposal.author());
+        let Some(key) = proposal.asked_under().filter(|_| is_own) else { return };
+        if self.tables.get::<Keyed>(Key::Idempotency(key)).is_none() {
+            self.tables.put(Key::Idempotency(key), &Keyed::of(proposal));
+        }
+        let Some(earlier) = scope.earlier_keyed else { return };
+        if self.tables.get::<u64>(Key::First(key)).is_none_or(|first| *position < first) {
+            self.tables.put(Key::First(key), position);
+        }
+        self.searched.insert(earlier + 1..position + 1);
+        self.tables.put(Key::Searched, &self.searched);
+        if earlier > 0 && !self.searched.contains(&earlier) {
+            self.want(earlier..earlier + 1);
+        }
+    }
+
+    /// Nothing until every key up to `forgotten` has been noted. That is the position of one.
+    pub(super) fn search(&mut self, key: KeyHash, forgotten: u64) -> Option<Recall> {
+        let gaps: RangeSet<_> = self.searched.gaps(&(1..forgotten + 1)).collect();
+        for last in gaps.iter().map(|gap| gap.end - 1) {
+            match self.entry_at(last) {
+                Some(entry) => self.note_key(&entry),
+                None => self.hurry(last),
+            }
+        }
+        let (searched, first) = (self.keys_searched(), self.tables.get(Key::First(key)));
+        (searched >= forgotten).then_some(Recall::Key { key, searched, first })
+    }
+}
