@@ -13,8 +13,8 @@ Evidence stays in the order alone, and the ledger says where. The same liars now
 
 **What is left.** The marks and vouches stay. Simulated, three neighbours at 2 Mbit/s gave a ledger at 100 kB/s, so an empty disk with so few would take two minutes over 12 MB.
 
-**A second fix.** Once passing starts had room for 1,024, the test was no longer the worst case. With all those, and dates that take ten bytes, 159 liars took the ledger to @A@ MB.
-Now an honest mark is shorter, one whose numbers are longer than an honest one's takes the room of two, and the ledger keeps half of a vouched hash. The worst is @B@ MB. The test fills both kinds of start, adds withdrawals and recalls, and has a twin, `nor_with_a_thousand_starts_of_each_kind_and_the_longest_numbers`.
+**A second fix.** Once passing starts had room for 1,024, the test was no longer the worst case. With all those, and dates that take ten bytes, 159 liars could take the ledger to over 13 MB, by arithmetic.
+Now an honest mark is shorter, one whose numbers are longer than an honest one's takes the room of two, and the ledger keeps half of a vouched hash. The test reaches 9.6 MB, and allows 0.9 more for what it leaves out. Lockouts, which only a trial fleet's liars can make, are not counted. The test fills both kinds of start, adds withdrawals and recalls, and has a twin, `nor_with_a_thousand_starts_of_each_kind_and_the_longest_numbers`.
 
 **Open.** Vouches have no bound: each key that is replaced gives each liar another say, of 144 bytes where it was 272. So it takes 159 liars some 1,300 new keys to pass two minutes at 2 Mbit/s, and 960 no longer do.
 That only moves the limit, and `nor_can_those_who_stay_through_more` is marked as expected to fail. Each new key of a liar's own gives it 44 kB of marks too.

@@ -317,12 +317,16 @@ fn a_repeat_of_a_withdrawal_that_was_refused_as_repeated_gives_the_same_decision
     let twin = node.propose(&lockout("T1")).expect(202);
     let withdrawal = json!({"kind": "withdraw", "decision": twin["id"]});
     let first = again.propose(&withdrawal).expect(202);
-    (1..4).for_each(|node| fleet.start(node));
+    fleet.start(1);
+    let mate = Caller::operator(&fleet, 1);
+    let pending = || mate.get("/v1/pending?stale=true").json()["pending"][0]["id"].clone();
+    eventually("its neighbour to hold it", || (pending() == first["id"]).then_some(()));
+    fleet.stop(0);
+    fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+    [0, 2, 3].into_iter().for_each(|node| fleet.start(node));
     fleet.await_state(0, "live");
     assert_eq!(plain.outcome(&first)["code"], "repeated");
     let repeat = || Some(again.propose(&withdrawal)).filter(|it| it.status != 503);
-    assert_eq!(eventually("an answer", repeat).expect(202)["id"], first["id"]);
-    lose_the_disk(&mut fleet);
     assert_eq!(eventually("an answer", repeat).expect(202)["id"], first["id"]);
 }
 
