@@ -51,8 +51,7 @@ pub use passkey::{Assertion, Passkey};
 pub use permit::Permit;
 pub use proof::{EquivocationProof, FinalityProof, Proof, ProofError};
 pub use proposal::{
-    ENCLOSING_BYTES_MAX, EXPULSION_BYTES_MAX, Invalid, Origin, PROPOSAL_BYTES_MAX, Proposal,
-    REASON_BYTES_MAX, Request,
+    EXPULSION_BYTES_MAX, Invalid, Origin, PROPOSAL_BYTES_MAX, Proposal, REASON_BYTES_MAX, Request,
 };
 pub use readiness::{Call, Readiness};
 pub use recalls::{Question, RECALLED_MAX, Recall};

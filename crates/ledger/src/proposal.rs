@@ -19,15 +19,12 @@ use crate::{
 /// An everyday proposal takes about 120 bytes, and 90 to 150 more with a person's signature.
 /// This fits a motion with a dozen approvals.
 pub const PROPOSAL_BYTES_MAX: usize = 2048;
-/// A withdrawal encloses one of those, and a forward may enclose that.
-pub const ENCLOSING_BYTES_MAX: usize =
-    PROPOSAL_BYTES_MAX + WITHDRAWAL_BYTES_MAX + FORWARD_BYTES_MAX + ENVELOPE_BYTES_MAX;
-/// An expulsion alone may be larger, since it convicts every forker at once.
+/// An expulsion may be far larger, since it convicts every forker at once.
 pub const EXPULSION_BYTES_MAX: usize = Evidence::BYTES_MAX + PROPOSAL_BYTES_MAX;
 
 /// A proposal's origin, time, idempotency key and signature.
 const ENVELOPE_BYTES_MAX: usize = 126;
-/// What a forward's request has beside the proposal in it. With its envelope, it still fits any event.
+/// What a forward's request has beside the proposal in it.
 const FORWARD_BYTES_MAX: usize = 64;
 const REQUEST_BYTES_MAX: usize = PROPOSAL_BYTES_MAX - ENVELOPE_BYTES_MAX;
 /// What a withdrawal has beside the request in it, with the longest names and passkey, and no reason.
@@ -163,7 +160,7 @@ impl Request {
         let bytes_max = match self.decision {
             Decision::Expel(_) => EXPULSION_BYTES_MAX - ENVELOPE_BYTES_MAX,
             Decision::Withdraw(_) => REQUEST_BYTES_MAX + WITHDRAWAL_BYTES_MAX,
-            Decision::Forward(_) => ENCLOSING_BYTES_MAX - ENVELOPE_BYTES_MAX,
+            Decision::Forward(_) => PROPOSAL_BYTES_MAX + WITHDRAWAL_BYTES_MAX + FORWARD_BYTES_MAX,
             _ => REQUEST_BYTES_MAX,
         };
         if codec::encoded_len(self) > bytes_max {
@@ -246,6 +243,13 @@ impl Proposal {
     pub fn is_bulky(&self) -> bool {
         matches!(self.decision(), Decision::Expel(_))
             && codec::encoded_len(self) > PROPOSAL_BYTES_MAX
+    }
+
+    /// A withdrawal of one of the largest, or a forward of that. It may not fit a light event.
+    pub fn is_outsize(&self) -> bool {
+        matches!(self.decision(), Decision::Withdraw(_) | Decision::Forward(_))
+            && codec::encoded_len(self)
+                > PROPOSAL_BYTES_MAX + FORWARD_BYTES_MAX + ENVELOPE_BYTES_MAX
     }
 
     /// Covers all but the signature, so that a second signature can't make a second decision.

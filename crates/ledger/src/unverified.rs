@@ -58,6 +58,10 @@ impl UnverifiedProposal {
         self.0.is_bulky()
     }
 
+    pub fn is_outsize(&self) -> bool {
+        self.0.is_outsize()
+    }
+
     /// Whether a bid may order it: if it holds at all, it can't change the roster.
     pub fn fits_a_bid(&self) -> bool {
         self.0.decision().is_crew_work()

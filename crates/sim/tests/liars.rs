@@ -400,3 +400,17 @@ fn a_bluffer_does_not_slow_a_needed_member_whose_clock_is_fast() -> Result<(), V
     assert!(fast > right * 3 / 4, "{fast} rounds against {right}");
     Ok(())
 }
+
+/// No node would sign this one, but it is as large as that of the largest override.
+#[test]
+fn a_withdrawal_that_fits_no_light_event_is_ordered_and_holds_up_no_other() -> Result<(), Violation>
+{
+    let (mut fleet, author) = (live_fleet(&[1; 24])?, 3);
+    let enclosed = codec::decode(&codec::encode(&vec![7_u8; 2650])).unwrap();
+    slip_in_any(&mut fleet, 0, author, Decision::Withdraw(enclosed));
+    lock_out(&mut fleet, 0, "T1");
+    fleet.run(MINUTE / 3)?;
+    let kinds = fleet.audit().order().map(|entry| entry.proposal.decision().kind());
+    assert_eq!(BTreeSet::from_iter(kinds), BTreeSet::from(["lockout", "withdraw"]));
+    Ok(())
+}

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     Hash, Height, MemberId, MemberSet, Purpose, Roster, Round, Sum, SumSignature, codec,
 };
-use tidewatch_ledger::{ENCLOSING_BYTES_MAX, EXPULSION_BYTES_MAX, UnverifiedProposal};
+use tidewatch_ledger::{EXPULSION_BYTES_MAX, PROPOSAL_BYTES_MAX, UnverifiedProposal};
 use tidewatch_order::ranking;
 
 /// Only this many candidates may load up in a round, so liars can't make every round heavy.
@@ -13,8 +13,8 @@ const HEAVY_CANDIDATES: usize = 12;
 const BULKY_CANDIDATES: usize = 4;
 /// Some 60 proposals: two rounds of the heaviest burst that we plan for.
 const HEAVY_BYTES_MAX: usize = 8 * 1024;
-/// Any one proposal, beside markers.
-pub(crate) const LIGHT_BYTES_MAX: usize = ENCLOSING_BYTES_MAX + 320;
+/// Any one proposal but the largest withdrawals, beside markers.
+pub(crate) const LIGHT_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + 512;
 
 pub type Payload = Vec<Item>;
 

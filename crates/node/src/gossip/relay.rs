@@ -22,10 +22,8 @@ use crate::agreement::payload::LIGHT_BYTES_MAX;
 /// Of heights: the last few rounds, and all those above them that a liar may sign before anyone else
 /// does. Anything older is left to repair.
 const GATHERINGS_MAX: usize = 11 + (EARLY_ROUNDS + NEXT_EPOCH_ROUNDS) as usize;
-/// Of a draft that is passed on, beside its payload: its citations, and the names of a few forks.
-const REST_BYTES_MAX: usize = 512;
-/// They may also have what a payload leaves of this.
-const USUAL_BYTES: usize = 2560;
+/// Of a draft that is passed on: a light payload, its citations, and the names of a few forks.
+const DRAFT_BYTES_MAX: usize = LIGHT_BYTES_MAX + 512;
 /// Of the checkpoints that a line has attested to, those that are passed on at a time. The honest
 /// are seldom spread over two, and liars can't all be in each of three.
 const CHECKPOINTS_MAX: usize = 3;
@@ -108,7 +106,7 @@ impl Relay {
             // Or a liar's body would leave this node once for each subscriber.
             let is_light = |draft: &&Draft| {
                 draft.payload_bytes() <= LIGHT_BYTES_MAX
-                    && draft.wire_bytes() <= draft.payload_bytes().max(USUAL_BYTES) + REST_BYTES_MAX
+                    && draft.wire_bytes() <= DRAFT_BYTES_MAX
                     && draft.hint.prints.is_empty()
             };
             round.unsent.push((author, sum.clone(), draft.filter(is_light).cloned()));

@@ -74,7 +74,8 @@ impl Gossip {
         let hint = Hint { digest: None, ..dag.hint(reading, dag.forkers()) };
         let is_light = codec::encoded_len(&reading.payload) <= WHOLE_BYTES_MAX;
         let draft = Draft::mentioning(reading, hint, |proposal| {
-            let has_spread = proposal.is_bulky() || pool.has_spread(proposal.claimed_origin());
+            let is_large = proposal.is_bulky() || proposal.is_outsize();
+            let has_spread = is_large || pool.has_spread(proposal.claimed_origin());
             !is_light && pool.holds(proposal) && has_spread
         });
         let mut event = Bundle::single(sum, draft);

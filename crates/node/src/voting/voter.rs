@@ -26,8 +26,6 @@ const MARKERS_MAX: usize = 16;
 const MARKERS_EVERY: Round = 4;
 /// Room left in an event for markers and a bid.
 const RESERVED_BYTES: usize = 256;
-/// In one event. The first proposal may be larger, and is still pushed.
-const BACKLOG_BYTES_MAX: usize = 2304;
 /// A head reaches at least this far down, since the one before it is at least a round lower.
 const ORDERED_ROUNDS: Round = REACH_ROUNDS + 1;
 /// After this long, candidates have had their chance, and the author carries a proposal itself.
@@ -171,6 +169,8 @@ impl Voter {
             }
         }
 
+        // A large withdrawal waits for a candidate that may be heavy, and holds up nothing meanwhile.
+        waiting.retain(|it| !it.is_outsize() || codec::encoded_len(it) < room);
         let fits = |item: &Item| {
             room.checked_sub(codec::encoded_len(item)).map(|left| room = left).is_some()
         };
@@ -191,7 +191,7 @@ impl Voter {
         let fresh = in_turns(fresh, Proposal::made).take_while(is_in_time);
         let backlog = backlog_to_carry((me, round), dag, backlog, pool);
         // An event that is too heavy to push is seldom cited, and so orders nothing.
-        let pushed_bytes_max = self.whole_bytes_max.min(BACKLOG_BYTES_MAX);
+        let pushed_bytes_max = self.whole_bytes_max.min(payload::LIGHT_BYTES_MAX - RESERVED_BYTES);
         let chosen = fresh.chain(within(pushed_bytes_max, backlog));
         payload.extend(chosen.map(|it| Item::Proposal(it.into())).take_while(fits));
         let loaded =
