@@ -1,4 +1,4 @@
-# outside-2: a readmitted platform turned a retraction away
+# outside-28: a readmitted platform turned a retraction away
 
 **How it showed.** The outside check found it. A platform had been readmitted, and had yet to hear. It answered `isolated: false` with 503 `sent_unsaved`, and later with 409 `not_a_member`, which was untrue (C5).
 
