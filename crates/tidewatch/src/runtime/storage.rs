@@ -9,6 +9,7 @@ use std::thread::{self, JoinHandle};
 use tidewatch_node::archive::{Archive, Report, Task};
 
 use super::Stopped;
+use crate::disk::Databases;
 
 /// The node's tasks come at the pace of the order and the link, and calls are bounded by the handle.
 enum Job {
@@ -24,15 +25,22 @@ impl Storage {
     /// `tell` is called on the new thread.
     pub fn spawn(
         mut archive: Archive,
+        databases: Databases,
         tell: impl Fn(Report) + Send + 'static,
     ) -> (Storage, JoinHandle<()>) {
         let (post, jobs) = mpsc::channel();
         let work = move || {
             for job in jobs {
+                let had_gaps = archive.missing() > 0;
                 match job {
                     Job::Task(task) => archive.run(task).into_iter().for_each(&tell),
                     Job::Call(call) => call(&mut archive),
                     Job::Stop => return,
+                }
+                // The log has no copy of what was fetched. The next flush that matters reports a failure.
+                if had_gaps && archive.missing() == 0 {
+                    let databases = databases.clone();
+                    thread::spawn(move || databases.flush());
                 }
                 archive.report_gaps().into_iter().for_each(&tell);
             }

@@ -297,6 +297,24 @@ fn a_repeat_of_a_retraction_stops_a_word_that_was_on_its_way_and_is_known_to_a_n
     assert_eq!(node.propose(&word).expect(202)["id"], first["id"]);
 }
 
+#[test]
+fn what_a_new_disk_has_fetched_of_the_order_outlasts_a_kill() {
+    let mut fleet = Fleet::live(4);
+    let plain = Caller::operator(&fleet, 0);
+    let node = plain.with("Idempotency-Key", "work order 17");
+    let first = node.grant(lockout("T0"));
+    lock_out_thousands(&plain, false);
+    lose_the_disk(&mut fleet);
+    let missing = || plain.get("/v1/status").json()["behind"]["history_entries"].clone();
+    eventually("the whole order", || (missing() == 0).then_some(()));
+    (1..4).for_each(|node| fleet.stop(node));
+    // It is flushed in the background.
+    thread::sleep(std::time::Duration::from_secs(5));
+    fleet.kill(0);
+    fleet.start(0);
+    assert_eq!(node.propose(&lockout("T0")).expect(202)["id"], first["id"]);
+}
+
 fn lose_the_disk(fleet: &mut Fleet) {
     fleet.stop(0);
     fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
