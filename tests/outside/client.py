@@ -118,7 +118,7 @@ class Client:
         path = f"/v1/turbines/{turbine}/isolation"
         call = self.call("POST", path, body=word, headers={"Idempotency-Key": word["reason"]})
         request = word | {"kind": "isolation", "turbine": turbine}
-        return self.record.note("call", **as_fields(call) | {"path": "/v1/decisions", "body": request})
+        return self.record.note_as_proposal(call, **as_fields(call) | {"path": "/v1/decisions", "body": request})
 
     def permit(self, turbine):
         def without_picture(response):

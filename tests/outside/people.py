@@ -80,7 +80,7 @@ class People:
             saved = answer["decision"]
             status, answer = (202, {"id": saved, "status": "pending"}) if saved else (409, {"code": "unsigned"})
         fields = dict(method="POST", path="/v1/decisions", query={}, body=request, status=status, answer=answer)
-        return node.record.note("call", node=node.name, sent=first.sent, **fields)
+        return node.record.note_as_proposal(call, node=node.name, sent=first.sent, **fields)
 
     def request(self, live, chance, moment):
         """All who share a moment go for one turbine, so that locks race with clears, releases and overrides."""

@@ -81,6 +81,12 @@ class Record:
         self.notes.append(note)
         return note
 
+    def note_as_proposal(self, call, **fields):
+        """What a draft or a word came to, at the time of its last answer."""
+        note = self.note("call", **fields)
+        note.at = call.at
+        return note
+
     def probe(self, promise, what, got, *wanted):
         self.note("probe", promise=promise, what=what, got=got, wanted=list(wanted))
 
