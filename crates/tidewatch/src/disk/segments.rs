@@ -155,6 +155,7 @@ impl Segments {
         let mut shared =
             expired.into_iter().filter(|&it| it < shared_before && !self.is_skipped(it));
         shared.try_for_each(|opened| self.remove(opened, THINNED))?;
+        self.expire_doubted(retention, shared_before)?;
         self.expire_copies(retention).and(thinned)
     }
 

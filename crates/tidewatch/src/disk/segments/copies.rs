@@ -62,7 +62,7 @@ impl Segments {
 
     /// Notes that keepers have flushed the parcels that were `sent` of a segment. False if that has
     /// been closed again meanwhile with more in it, as happens to a log that was put back. One that
-    /// `is_doubted` is not sent again in its turn, and is still kept.
+    /// `is_doubted` is not sent again in its turn, and is not given up for room on the disk.
     pub fn note_sent(
         &self,
         name: Timestamp,
@@ -150,6 +150,35 @@ impl Segments {
         names.pop_if(|last| *last == ARRIVING);
         let read = |name| Log::read(&self.path(name, &kind(author))).unwrap_or_default();
         history::page_of_copies(name, query, limits, &names, read)
+    }
+
+    /// The node is itself the one sure keeper of a doubted segment. So it keeps that for as long as an
+    /// honest keeper could have kept its copy, counting from when that was sent, and liars gain nothing.
+    pub(super) fn expire_doubted(
+        &self,
+        retention: Retention,
+        sent_before: Timestamp,
+    ) -> Result<(), DiskError> {
+        let (doubted, skipped) = (self.names(&[DOUBTED]), self.names(&[SKIPPED]));
+        let mut sent = self.list(THINNED);
+        sent.retain(|(name, _)| *name < sent_before && !skipped.contains(name));
+        let (now, mut sent_since) = (self.newest(), sent.iter().map(|it| it.1).sum::<u64>());
+        let kept_for =
+            |name| fs::metadata(self.path(name, DOUBTED)).ok()?.modified().ok()?.elapsed().ok();
+        for (name, bytes) in sent {
+            let is_old = |(now, days): (Timestamp, u32)| {
+                now.since(name) >= DAY * days && kept_for(name) >= Some(DAY * days)
+            };
+            let is_crowded_out = sent_since > u64::from(retention.own_mb) * 1_000_000;
+            sent_since -= bytes;
+            if doubted.binary_search(&name).is_ok()
+                && (is_crowded_out || now.zip(retention.own_days).is_some_and(is_old))
+            {
+                self.remove(name, THINNED)?;
+                self.remove(name, DOUBTED)?;
+            }
+        }
+        Ok(())
     }
 
     /// They are kept as a node's own history is, and in as much room again.

@@ -183,8 +183,10 @@ fn a_segment_whose_keepers_may_all_be_liars_is_kept_and_is_not_sent_again_in_its
     fs::create_dir(data.path().join("backup")).unwrap();
     segments.copy_closed(&backup).unwrap();
     while backup.remove_oldest_shared().unwrap() {}
-    let nothing = Retention { fleet_days: Some(0), fleet_mb: 0, own_days: Some(0), own_mb: 0 };
-    segments.expire(ME, nothing, segments.shared_before().unwrap()).unwrap();
+    while segments.thin_oldest(ME).unwrap() {}
+    while segments.remove_oldest_shared().unwrap() {}
+    let a_day = Retention { own_days: Some(1), ..Retention::default() };
+    segments.expire(ME, a_day, segments.shared_before().unwrap()).unwrap();
     for disk in [&segments, &backup] {
         assert_eq!(disk.names(&[WHOLE, THINNED]), [doubted]);
         assert_eq!((disk.unshared(), disk.oldest_doubted()), (vec![], Some(doubted)));
@@ -192,6 +194,40 @@ fn a_segment_whose_keepers_may_all_be_liars_is_kept_and_is_not_sent_again_in_its
 
     share(doubted, false);
     assert!(segments.oldest_doubted().is_none() && segments.remove_oldest_shared().unwrap());
+}
+
+#[test]
+fn a_doubted_segment_goes_only_when_an_honest_keepers_copy_would_have() {
+    let data = tempfile::tempdir().unwrap();
+    let segments = twenty_days(data.path());
+    while segments.thin_oldest(ME).unwrap() {}
+    let names = segments.unshared();
+    let send = |names: &[Timestamp]| {
+        for &name in names {
+            let sent = segments.parcels(name, ME).unwrap();
+            let sent = Vec::from_iter(sent.iter().map(|it| it.label()));
+            assert!(segments.note_sent(name, ME, &sent, true).unwrap());
+            let file = fs::File::options().write(true).open(segments.path(name, THINNED));
+            file.unwrap().set_len(300_000).unwrap();
+        }
+    };
+    let oldest_after = |retention| {
+        segments.expire(ME, retention, segments.shared_before().unwrap()).unwrap();
+        assert_eq!(segments.names(&[DOUBTED])[0], segments.names(&[THINNED])[0]);
+        segments.names(&[THINNED])[0]
+    };
+    // What has yet to be sent crowds out nothing at a keeper.
+    let unsent = fs::File::options().write(true).open(segments.path(names[10], THINNED));
+    unsent.unwrap().set_len(5_000_000).unwrap();
+    let limits = Retention { own_mb: 1, own_days: Some(2), ..Retention::default() };
+    send(&names[..3]);
+    assert_eq!(oldest_after(limits), names[0]);
+    send(&names[3..5]);
+    assert_eq!(oldest_after(limits), names[2]);
+
+    let sent_at = std::time::SystemTime::now() - DAY * 3;
+    fs::File::open(segments.path(names[2], DOUBTED)).unwrap().set_modified(sent_at).unwrap();
+    assert_eq!(oldest_after(limits), names[3]);
 }
 
 #[test]
