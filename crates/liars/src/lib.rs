@@ -14,6 +14,7 @@ mod misleader;
 mod relays;
 mod short_cuts;
 mod stage;
+mod stragglers;
 mod streams;
 mod timing;
 mod twin;
@@ -91,6 +92,12 @@ pub enum Character {
     SignEarly,
     /// Says the longest words of a roll call, as often as they are taken.
     WordFlood,
+    /// Gives the rounds that it is asked for in part, or late.
+    Dribble,
+    /// Tells each neighbour that it is a little ahead or behind.
+    Pose,
+    /// Sends old messages of every kind again, and old certificates to those who ask for the latest.
+    Replay,
 }
 
 impl Character {
@@ -139,6 +146,9 @@ impl Character {
             Character::PadHints => staged(amplifiers::Padder::default(), config, seed),
             Character::SignEarly => amplifiers::sign_early(config, seed),
             Character::WordFlood => staged(amplifiers::Chatterer::default(), config, seed),
+            Character::Dribble => staged(stragglers::Dribbler::default(), config, seed),
+            Character::Pose => staged(stragglers::Poser::default(), config, seed),
+            Character::Replay => staged(stragglers::Replayer::default(), config, seed),
             Character::Mislead => staged(misleader::Misleader::default(), config, seed),
         }
     }

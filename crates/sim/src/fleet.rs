@@ -174,6 +174,11 @@ impl Fleet {
         self.audit.tally.leak(&self.hosts[host]);
     }
 
+    /// Others have a key of this host's that still convicts, so its expulsion breaks no promise.
+    pub(crate) fn excuse_conviction(&mut self, host: usize) {
+        self.audit.may_be_framed.insert(host);
+    }
+
     /// No packet passes between these hosts and the rest, either way.
     pub fn cut(&mut self, island: &BTreeSet<usize>) {
         let rest: BTreeSet<usize> =

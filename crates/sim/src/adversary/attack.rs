@@ -13,6 +13,7 @@ use tidewatch_observed::{Action, Update};
 use super::coalition::Shared;
 use super::coverage::{Coverage, Feature};
 use super::forging::Line;
+use super::framing::frame;
 use super::past;
 use super::plan::Hosts;
 use super::signing::Keys;
@@ -149,7 +150,13 @@ impl Attack<'_> {
         }
         for &host in &self.plan.rotated {
             let key = SecretKey::from_seed(Hash::of("second key", &host).0);
-            let act = self.stewards.rotation_after_theft(host, key);
+            let is_spare = self.plan.captured.contains(&host) || self.plan.frail.contains(&host);
+            let act = if self.plan.is_theft_unknown && is_spare {
+                self.fleet.excuse_conviction(host);
+                self.stewards.rotation(host, key)
+            } else {
+                self.stewards.rotation_after_theft(host, key)
+            };
             self.stewards.propose(&mut self.fleet, host, act);
             self.fleet.run(SECOND)?;
             self.settle()?;
@@ -202,7 +209,16 @@ impl Attack<'_> {
                     self.coalition.lock().doctor(&mut disk);
                     self.fleet.replace_disk(*host, disk);
                 }
-                Deed::Flap(..) | Deed::Motion(_) | Deed::Forge(_) | Deed::Doctor(_) => {}
+                &Deed::Frame(host, halves) if begins && self.old_disks.contains_key(&host) => {
+                    let shown =
+                        plan.captured.first().map(|&it| frame(&self.fleet, host, halves, it));
+                    self.coalition.lock().unsent.extend(shown.into_iter().flatten());
+                }
+                Deed::Flap(..)
+                | Deed::Motion(_)
+                | Deed::Forge(_)
+                | Deed::Frame(..)
+                | Deed::Doctor(_) => {}
                 Deed::Abstain(host) => abstainers.extend([*host]),
                 Deed::Twins { disks, audience, eclipsed } => {
                     if begins {
@@ -315,12 +331,21 @@ impl Attack<'_> {
         }
     }
 
+    /// A proof that an honest node holds must cost its forker the vote.
+    fn unexpelled(&self) -> Option<String> {
+        let mut honest = self.fleet.hosts.iter().filter(|it| self.fleet.audit().answers_for(it));
+        honest.find_map(|host| {
+            let (members, _) = host.node()?.unordered_evidence().pop()?;
+            Some(format!("host {} holds a proof against {members:?}", host.index))
+        })
+    }
+
     fn settle(&mut self) -> Result<Duration, Violation> {
         let (began, nobody) = (self.fleet.now(), BTreeSet::new());
         loop {
             let awaited = self.stewards.welcome(&mut self.fleet, &nobody);
             let awaited = awaited.map(|host| format!("nobody can prove the roster to host {host}"));
-            match awaited.or_else(|| self.fleet.unsettled(&nobody)) {
+            match awaited.or_else(|| self.fleet.unsettled(&nobody)).or_else(|| self.unexpelled()) {
                 None => return Ok(self.fleet.now() - began),
                 Some(why) if self.fleet.now() >= began + PROMISED => {
                     return Err(Violation::Stuck { limit: PROMISED, why });

@@ -8,9 +8,10 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use tidewatch_fleet::{MemberId, Timestamp};
+use tidewatch_fleet::{Hash, MemberId, Timestamp};
 use tidewatch_liars::Step;
-use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, Node};
+use tidewatch_node::wire::{Bundle, Draft, PackedItem};
+use tidewatch_node::{Effect, Input, Item, Lane, MESSAGE_BYTES_MAX, Node};
 
 use super::doctoring::doctor;
 use super::events::Events;
@@ -29,6 +30,8 @@ pub(super) struct Coalition {
     pub abstainers: Hosts,
     /// By the move that began each.
     pub lines: BTreeMap<usize, Line>,
+    /// For the next of its nodes to send to every neighbour.
+    pub unsent: Vec<Vec<u8>>,
     pub view: View,
     /// The kinds that its nodes have lately sent to each peer.
     pub contacts: Contacts,
@@ -59,6 +62,7 @@ impl Shared {
             rules: Vec::new(),
             abstainers: Hosts::new(),
             lines: BTreeMap::new(),
+            unsent: Vec::new(),
             events: Events::default(),
             view: View::default(),
             contacts: Contacts::new(),
@@ -133,6 +137,10 @@ impl Coalition {
             return;
         }
         self.events.learn(effects, |author| author == node.me() && self.abstainers.contains(&host));
+        for bytes in std::mem::take(&mut self.unsent) {
+            let send = |peer| Effect::Send { peer, lane: Lane::Control, bytes: bytes.clone() };
+            effects.extend(node.mesh().neighbours().iter().map(send));
+        }
         for line in self.lines.values_mut().filter(|it| it.forgery.authors.last() == Some(&host)) {
             for bytes in line.extend((&self.events, &self.keys), node, time, &mut self.rng) {
                 let peers = node.mesh().neighbours().iter();
@@ -162,6 +170,10 @@ impl Coalition {
                 && self.rng.random_ratio(1, rule.one_in)
             {
                 let Rule { trick, is_extra, .. } = rule.clone();
+                if trick == Trick::Echo {
+                    self.echo(real, out);
+                    continue;
+                }
                 let made = self.play(&trick, &kind, real);
                 if is_extra { out.extend(made) } else { letter = made }
             }
@@ -169,9 +181,33 @@ impl Coalition {
         out.extend(letter);
     }
 
+    /// The copies meet the rules for what is said.
+    fn echo(&mut self, heard: &Letter, out: &mut Vec<Letter>) {
+        let others = (0..self.founders as u16).map(MemberId).filter(|&it| it != heard.peer);
+        for peer in others.filter(|_| heard.is_inward) {
+            self.tamper(
+                Letter { peer, is_inward: false, lane: Lane::Express, ..heard.clone() },
+                out,
+            );
+        }
+    }
+
     fn play(&mut self, trick: &Trick, kind: &str, real: &Letter) -> Option<Letter> {
         match trick {
-            Trick::Withhold => None,
+            Trick::Withhold | Trick::Echo => None,
+            Trick::Mention => redraft(real, |draft| {
+                for item in &mut draft.body.payload {
+                    if let PackedItem::Whole(Item::Proposal(proposal)) = item {
+                        *item = PackedItem::Mention(proposal.claimed_origin());
+                    }
+                }
+            }),
+            &Trick::FalseHint { names } => redraft(real, |draft| {
+                let authors = self.keys.held.keys().copied().chain((0..names).map(MemberId));
+                let authors = BTreeSet::from_iter(authors.take(names.into()));
+                let name = |author| (author, Hash(self.rng.random()));
+                draft.hint.named = authors.into_iter().map(name).collect();
+            }),
             Trick::Hold { ms } => {
                 Some(Letter { due: real.due + Duration::from_millis(*ms), ..real.clone() })
             }
@@ -203,6 +239,16 @@ impl Coalition {
         tree.each("Packed", |bundle| self.events.sign_again(&self.keys, bundle));
         tree.message(bytes)
     }
+}
+
+/// Changes what nobody signs of each body in a letter.
+fn redraft(real: &Letter, mut change: impl FnMut(&mut Draft)) -> Option<Letter> {
+    let mut tree = Tree::of_message(&real.bytes)?;
+    tree.each("Packed", |mut bundle: Bundle| {
+        bundle.drafts.iter_mut().for_each(&mut change);
+        bundle
+    });
+    Some(Letter { bytes: tree.message(&real.bytes)?, ..*real })
 }
 
 fn is_accusation(message: &[u8]) -> bool {

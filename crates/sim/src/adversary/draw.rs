@@ -6,7 +6,7 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use super::plan::Hosts;
 use super::tree::{Edit, an_edit};
 use super::view::Vocabulary;
-use super::{Deed, Disks, Forgery, Move, Plan, Rule, Trick};
+use super::{Deed, Disks, Forgery, Halves, Move, Plan, Rule, Trick};
 
 const MOVES_MAX: usize = 10;
 /// From a few rounds, which is cheap, to several checkpoints.
@@ -23,29 +23,34 @@ enum Sort {
     Twins,
     Silence,
     Forgery,
+    Framing,
     Doctoring,
     Tampering,
+    /// A forged line, and a lie in what nobody signs of it or of what cites it.
+    ShortCut,
 }
 
 /// Those that need no captured node come first.
-const SORTS: [Sort; 8] = [
+const SORTS: [Sort; 10] = [
     Sort::Outage,
     Sort::Network,
     Sort::Motion,
     Sort::Twins,
     Sort::Silence,
     Sort::Forgery,
+    Sort::Framing,
     Sort::Doctoring,
     Sort::Tampering,
+    Sort::ShortCut,
 ];
 
 fn sorts(plan: &Plan) -> &'static [Sort] {
     if plan.captured.is_empty() { &SORTS[..4] } else { &SORTS }
 }
 
-/// Small fleets, where a run is cheap and one member more or less decides a quorum.
-pub(super) fn plan(vocabulary: &Vocabulary, rng: &mut impl Rng) -> Plan {
-    let founders = if rng.random() { 4 } else { 7 };
+/// Unless told, small fleets, where a run is cheap and one member more or less decides a quorum.
+pub(super) fn plan(founders: Option<usize>, vocabulary: &Vocabulary, rng: &mut impl Rng) -> Plan {
+    let founders = founders.unwrap_or(if rng.random() { 4 } else { 7 });
     let mut hosts: Vec<_> = (0..founders).collect();
     hosts.shuffle(rng);
     let spare = (founders - 1) / 3;
@@ -55,18 +60,24 @@ pub(super) fn plan(vocabulary: &Vocabulary, rng: &mut impl Rng) -> Plan {
         1 => &hosts[rng.random_range(captured..founders)..],
         _ => &[],
     };
+    let is_theft_unknown = rng.random_ratio(1, 4);
+    let liable = if is_theft_unknown { &hosts[..spare] } else { &[] };
     let mut plan = Plan {
         seed: rng.random::<u32>().into(),
         founders,
         captured: hosts[..captured].iter().copied().collect(),
         frail: hosts[captured..spare].iter().copied().collect(),
-        rotated: rotated.iter().copied().collect(),
+        rotated: rotated.iter().chain(liable).copied().collect(),
+        is_theft_unknown,
         is_old: rng.random_ratio(1, 3),
         is_idle: rng.random_ratio(1, 4),
         moves: Vec::new(),
         seconds: pick(&SECONDS, rng),
         persists: rng.random_ratio(1, 3),
     };
+    if is_theft_unknown && captured > 0 {
+        add_a_move(&mut plan, Sort::Framing, vocabulary, rng);
+    }
     let count = rng.random_range(1..=4);
     for sort in Vec::from_iter(sorts(&plan).choose_multiple(rng, count).copied()) {
         (0..rng.random_range(1..=2)).for_each(|_| add_a_move(&mut plan, sort, vocabulary, rng));
@@ -124,7 +135,7 @@ pub(super) fn aimed(
         .and_then(|edits| edits.iter().nth(turn - turn / 4))
         .filter(|_| turn % 4 != 3);
     let rule = rule(&plan, kind, vocabulary, rng).map(|drawn| Rule {
-        is_inward: false,
+        is_inward: next.is_none() && drawn.trick == Trick::Echo,
         peers: (0..plan.founders).collect(),
         one_in: 1,
         is_extra: drawn.is_extra && next.is_none(),
@@ -146,6 +157,34 @@ fn add_a_move(plan: &mut Plan, sort: Sort, vocabulary: &Vocabulary, rng: &mut im
         plan.moves.push(Move::throughout(deed));
     }
     plan.moves.push(new);
+    if let Sort::ShortCut = sort {
+        let rules = short_cuts(plan, rng).into_iter();
+        plan.moves.extend(rules.map(|rule| Move::throughout(Deed::Tamper(rule))));
+    }
+}
+
+/// Some hosts are misled about events, both those that the coalition makes and those that it hears.
+fn short_cuts(plan: &Plan, rng: &mut impl Rng) -> Vec<Rule> {
+    let (trick, misled) = (a_short_cut(rng), some(plan, rng));
+    let rule = |kind: &str, peers: &Hosts, trick: &Trick| Rule {
+        kind: kind.into(),
+        is_inward: *trick == Trick::Echo,
+        peers: peers.clone(),
+        one_in: 1,
+        trick: trick.clone(),
+        is_extra: false,
+    };
+    let echo =
+        rng.random::<bool>().then(|| rule("Events", &(0..plan.founders).collect(), &Trick::Echo));
+    ["Events", "Response"].map(|kind| rule(kind, &misled, &trick)).into_iter().chain(echo).collect()
+}
+
+fn a_short_cut(rng: &mut impl Rng) -> Trick {
+    if rng.random() {
+        Trick::Mention
+    } else {
+        Trick::FalseHint { names: pick(&[0, 1, 2, 60, 1500], rng) }
+    }
 }
 
 fn a_deed(plan: &Plan, sort: Sort, vocabulary: &Vocabulary, rng: &mut impl Rng) -> Option<Deed> {
@@ -162,7 +201,11 @@ fn a_deed(plan: &Plan, sort: Sort, vocabulary: &Vocabulary, rng: &mut impl Rng) 
         Sort::Motion => Deed::Motion(rng.random::<u16>().into()),
         Sort::Twins => twins(plan, rng),
         Sort::Silence => Deed::Abstain(captured?),
-        Sort::Forgery => Deed::Forge(forgery(plan, rng)),
+        Sort::Forgery | Sort::ShortCut => Deed::Forge(forgery(plan, rng)),
+        Sort::Framing => Deed::Frame(
+            *plan.rotated.union(&plan.captured).choose(rng)?,
+            pick(&[Halves::Events, Halves::Attestations, Halves::Accusation], rng),
+        ),
         Sort::Doctoring => Deed::Doctor(captured?),
         Sort::Tampering => {
             Deed::Tamper(rule(plan, vocabulary.keys().choose(rng)?, vocabulary, rng)?)
@@ -205,15 +248,20 @@ fn twins(plan: &Plan, rng: &mut impl Rng) -> Deed {
 
 fn rule(plan: &Plan, kind: &str, vocabulary: &Vocabulary, rng: &mut impl Rng) -> Option<Rule> {
     let edits = vocabulary.get(kind)?;
-    let trick = match rng.random_range(0..10) {
+    let trick = match rng.random_range(0..11) {
         0 | 1 => Trick::Withhold,
+        10 => Trick::Echo,
         2 => Trick::Hold { ms: pick(&[300, 1_000, 5_000, 20_000], rng) },
         3 | 4 => Trick::Replay { kind: vocabulary.keys().choose(rng)?.clone() },
         _ => alteration(an_edit(edits, rng)?),
     };
     Some(Rule {
         kind: kind.into(),
-        is_inward: rng.random_ratio(1, if matches!(trick, Trick::Replay { .. }) { 2 } else { 6 }),
+        is_inward: match trick {
+            Trick::Echo => true,
+            Trick::Replay { .. } => rng.random(),
+            _ => rng.random_ratio(1, 6),
+        },
         peers: if rng.random_ratio(2, 3) { (0..plan.founders).collect() } else { some(plan, rng) },
         one_in: pick(&[1, 1, 1, 2, 8], rng),
         is_extra: trick != Trick::Withhold && rng.random_ratio(1, 4),

@@ -17,6 +17,7 @@ mod doctoring;
 mod draw;
 mod events;
 mod forging;
+mod framing;
 mod past;
 mod plan;
 mod search;
@@ -25,6 +26,6 @@ mod tree;
 mod view;
 
 pub use attack::{Outcome, play};
-pub use plan::{Deed, Disks, Forgery, Move, Plan, Rule, Trick};
+pub use plan::{Deed, Disks, Forgery, Halves, Move, Plan, Rule, Trick};
 pub use search::{Breach, Search, shrink};
 pub use tree::Change;

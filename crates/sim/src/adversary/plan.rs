@@ -18,8 +18,12 @@ pub struct Plan {
     pub captured: Hosts,
     /// Honest hosts that may lose their disks. With the captured, they are under a third.
     pub frail: Hosts,
-    /// Honest members that changed keys before the attack. The coalition has the old ones.
+    /// Members that changed keys before the attack. The coalition has the old ones.
     pub rotated: Hosts,
+    /// The stewards did not call those keys stolen where their members are captured or frail. So they
+    /// still convict, and a frail member may be framed.
+    #[serde(default)]
+    pub is_theft_unknown: bool,
     /// The fleet has been through dozens of power cuts, so its bounded memories have filled.
     pub is_old: bool,
     /// Honest hosts write and propose nothing during the attack, so a lie does not go out of date.
@@ -56,6 +60,8 @@ pub enum Deed {
     /// This captured node lets out no events of its own.
     Abstain(usize),
     Forge(Forgery),
+    /// The coalition forks under the first key of this host, which it must hold.
+    Frame(usize, Halves),
     /// This captured node restarts on a disk to which altered telemetry has been added, under each
     /// key that the coalition holds. It then claims, serves and vouches for that as for its own.
     Doctor(usize),
@@ -80,6 +86,15 @@ pub struct Forgery {
     pub audience: Hosts,
     /// The events carry copies of pending proposals, each altered at random.
     pub carries: bool,
+}
+
+/// How a fork is shown.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Halves {
+    Events,
+    Attestations,
+    /// Two places on a stream, in a proposal to expel their signer.
+    Accusation,
 }
 
 /// What twins start from.
@@ -116,6 +131,14 @@ pub enum Trick {
     Replay {
         kind: String,
     },
+    /// Passes on at once, to everyone, what was heard.
+    Echo,
+    /// Gives each proposal in a body as a mention, which the receiver fills in from its own pool.
+    Mention,
+    /// Gives each body a hint that names so many parents falsely, the coalition's first.
+    FalseHint {
+        names: u16,
+    },
     /// Changes one field, and signs again whatever the coalition has the keys for.
     Alter {
         field: String,
@@ -135,6 +158,9 @@ impl fmt::Display for Plan {
         writeln!(f, "Of {founders} hosts, the coalition has captured {captured:?}.")?;
         if !rotated.is_empty() {
             writeln!(f, "Hosts {rotated:?} have changed keys, and it has the old ones.")?;
+        }
+        if self.is_theft_unknown {
+            writeln!(f, "Those of captured and frail hosts still convict.")?;
         }
         if self.is_old {
             writeln!(f, "The fleet has had dozens of power cuts.")?;
@@ -168,6 +194,7 @@ impl fmt::Display for Deed {
                 let payload = if *carries { ", carrying altered proposals" } else { "" };
                 write!(f, " from {rounds_back} rounds back{payload}")
             }
+            Deed::Frame(host, halves) => write!(f, "host {host}'s first key forks, in {halves:?}"),
             Deed::Doctor(host) => write!(f, "host {host} restarts with altered telemetry"),
             Deed::Twins { disks, audience, eclipsed } => {
                 let alone = if *eclipsed { ", who hear nobody else" } else { "" };
@@ -190,6 +217,9 @@ impl fmt::Display for Rule {
             Trick::Withhold => write!(f, "is withheld")?,
             Trick::Hold { ms } => write!(f, "is held for {ms} ms")?,
             Trick::Replay { kind } => write!(f, "sets off a replayed {kind}")?,
+            Trick::Echo => write!(f, "is passed on to everyone")?,
+            Trick::Mention => write!(f, "only mentions its proposals")?,
+            Trick::FalseHint { names } => write!(f, "has hints with {names} false names")?,
             Trick::Alter { field, change } => write!(f, "is altered: {change:?} at {field}")?,
         }
         write!(f, "{}", if self.is_extra { ", and passes as it was too" } else { "" })

@@ -40,6 +40,8 @@ pub struct Search {
     pub played: usize,
     /// Off, every plan is drawn afresh. That shows what the steering is worth.
     pub is_steered: bool,
+    /// For a size of fleet other than the usual. Over 25 have relays.
+    pub founders: Option<usize>,
     vocabulary: Vocabulary,
     features: BTreeMap<Feature, Found>,
     /// Those that came nearest to missing the promised time, slowest first.
@@ -52,6 +54,7 @@ impl Search {
         Search {
             played: 0,
             is_steered: true,
+            founders: None,
             vocabulary: Vocabulary::new(),
             features: BTreeMap::new(),
             slowest: Vec::new(),
@@ -119,7 +122,7 @@ impl Search {
             6..8 => (self.desert(), true),
             _ => (None, false),
         };
-        let fresh = || (draw::plan(&self.vocabulary, &mut self.rng), false);
+        let fresh = || (draw::plan(self.founders, &self.vocabulary, &mut self.rng), false);
         plan.map_or_else(fresh, |plan| (plan, is_aimed))
     }
 
@@ -198,6 +201,7 @@ fn simpler(plan: &Plan) -> Vec<Plan> {
     with(&|plan| plan.persists = false);
     with(&|plan| plan.is_old = false);
     with(&|plan| plan.is_idle = false);
+    with(&|plan| plan.is_theft_unknown = false);
     with(&|plan| plan.rotated.clear());
     for host in &plan.rotated {
         with(&|plan| plan.rotated.retain(|it| it != host));

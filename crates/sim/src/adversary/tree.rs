@@ -25,6 +25,8 @@ pub enum Change {
     More,
     /// A number near a power of two, or a very long list.
     Most,
+    /// Some rounds' worth more, or a long list whose elements all differ.
+    Further,
     /// The same field of another message.
     Graft,
     /// Something of the right type from any kind of message, in its place or added to its list.
@@ -277,12 +279,13 @@ fn changes(value: &Value) -> &'static [Change] {
     use Change::*;
     match value {
         Value::Bool(_) => &[More],
-        Value::Number(_) => &[Least, Less, More, Most, Graft],
+        Value::Number(_) => &[Least, Less, More, Most, Further, Graft],
         Value::String(_) => &[Least, More, Graft],
         Value::Option(Some(_)) => &[Least],
         Value::Option(None) => &[Graft, Borrow],
         Value::Seq(items) if items.is_empty() => &[Graft, Borrow],
-        Value::Seq(_) | Value::Map(_) => &[Least, Less, More, Most, Borrow],
+        Value::Seq(_) => &[Least, Less, More, Most, Further, Borrow],
+        Value::Map(_) => &[Least, Less, More, Most, Borrow],
         Value::Struct(it) => match &it.data {
             _ if it.name == "MemberId" => &[More, Most, Accomplice],
             Data::NewType { value: inner @ (Value::Number(_) | Value::Seq(_)) } => changes(inner),
@@ -301,6 +304,7 @@ fn apply(change: Change, value: &mut Value<'static>, accomplice: u16, rng: &mut 
         (Value::String(text), _) => text.to_mut().push('x'),
         (Value::Option(inner), _) => *inner = None,
         (Value::Map(pairs), _) => resize(change, pairs, rng),
+        (Value::Seq(items), Change::Further) => pad(items, rng),
         (Value::Seq(items), _) => resize(change, items, rng),
         (Value::Struct(it), _) => {
             if let Data::NewType { value } = &mut it.data {
@@ -308,6 +312,34 @@ fn apply(change: Change, value: &mut Value<'static>, accomplice: u16, rng: &mut 
             }
         }
         _ => {}
+    }
+}
+
+/// Each new element is the one before it, with one more in every number and other bytes in every hash.
+fn pad(items: &mut Vec<Value<'static>>, rng: &mut impl Rng) {
+    let Some(mut next) = items.last().cloned() else { return };
+    let room = MESSAGE_BYTES_MAX / 2 / codec::encoded_len(&next).max(1);
+    for _ in 0..room.min(PADDED_LEN >> rng.random_range(0..8)) {
+        visit(&mut next, &mut String::new(), &mut |_, value| {
+            let is_hash = is_bytes(value);
+            match value {
+                Value::Seq(bytes) | Value::Tuple(bytes) if is_hash => {
+                    bytes[..2].fill_with(|| Value::Number(Number::U8(rng.random())))
+                }
+                Value::Number(_) => apply(Change::More, value, 0, rng),
+                Value::Struct(it) => match &mut it.data {
+                    Data::NewType { value: it @ Value::Number(_) } => {
+                        apply(Change::More, it, 0, rng)
+                    }
+                    Data::NewType { value: Value::Tuple(bytes) } if bytes.len() == 32 => {
+                        bytes[..2].fill_with(|| Value::Number(Number::U8(rng.random())))
+                    }
+                    _ => {}
+                },
+                _ => {}
+            }
+        });
+        items.push(next.clone());
     }
 }
 
@@ -328,7 +360,9 @@ fn resize<T: Clone + Serialize>(change: Change, items: &mut Vec<T>, rng: &mut im
 fn apply_to_number(change: Change, number: &mut Number, accomplice: u16, rng: &mut impl Rng) {
     // Limits tend to be powers of two, and narrower types take the low bits.
     let edge = (1u128 << (rng.random_range(1..=8) * 8)) - rng.random_range(0..=1);
+    let further = rng.random_range(2..=80);
     let changed = |old: u64| match change {
+        Change::Further => old.wrapping_add(further),
         Change::Least => 0,
         Change::Less | Change::Graft | Change::Borrow => old.wrapping_sub(1),
         Change::More => old.wrapping_add(1),
@@ -394,6 +428,14 @@ mod tests {
         let (_, part) = donor.parts().into_iter().find(|(name, _)| name == "MemberId").unwrap();
         tree.insert("Offer.by", &part, &mut ChaCha8Rng::seed_from_u64(0));
         assert_eq!(codec::decode(&tree.bytes()), Ok(offer(&[2], None)));
+    }
+
+    #[test]
+    fn padding_adds_elements_that_all_differ() {
+        let Letter::Offer(Offer { by, .. }) = altered("Offer.by", Change::Further) else {
+            panic!()
+        };
+        assert!(by.len() > 32 && by.is_sorted_by(|one, next| one < next), "{by:?}");
     }
 
     #[test]

@@ -10,8 +10,10 @@ use tidewatch_node::wire::Message;
 
 use super::tree::{Edit, Tree};
 
-/// Of each kind of message, and each type of part. Past this, a new one takes a random place.
+/// Of each kind of message, and each type of part. Past this, a new one takes a random place,
 const KEPT_MAX: usize = 24;
+/// but not that of the first few, which are the stalest to replay.
+const FIRST_KEPT: usize = 4;
 /// Of the messages of a kind that it has enough of.
 const KEPT_ONE_IN: u32 = 32;
 /// No kind opens with more variants.
@@ -84,5 +86,9 @@ impl View {
 }
 
 fn keep<T>(kept: &mut Vec<T>, new: T, rng: &mut impl Rng) {
-    if kept.len() < KEPT_MAX { kept.push(new) } else { kept[rng.random_range(0..KEPT_MAX)] = new }
+    if kept.len() < KEPT_MAX {
+        kept.push(new)
+    } else {
+        kept[rng.random_range(FIRST_KEPT..KEPT_MAX)] = new
+    }
 }

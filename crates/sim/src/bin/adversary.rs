@@ -17,6 +17,9 @@ struct Options {
     /// How many plans to play.
     #[arg(long, default_value_t = 1000)]
     count: usize,
+    /// The size of every fleet, in place of four or seven. Over 25 have relays.
+    #[arg(long)]
+    founders: Option<usize>,
     /// Stops after this many breaches.
     #[arg(long, default_value_t = 5)]
     breaches: usize,
@@ -46,7 +49,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     // A panic is reported as a breach, and would be again at each step of shrinking it.
     std::panic::set_hook(Box::new(|_| {}));
     let (mut search, mut failed, began) = (Search::new(options.seed), 0, Instant::now());
-    search.is_steered = !options.blind;
+    (search.is_steered, search.founders) = (!options.blind, options.founders);
     while search.played < options.count && failed < options.breaches {
         for breach in search.advance() {
             failed += 1;

@@ -75,3 +75,21 @@ fn an_empty_disk_that_hears_a_misleader_first_is_whole_a_minute_after_it_hears_t
         fleet.settle(seconds(60)).map(drop)
     })
 }
+
+/// It hears only the liars at first, and so has jumped to their checkpoint and is fetching their rounds.
+#[test]
+fn liars_that_dribble_rounds_do_not_hold_a_node_in_pursuit() -> Outcome {
+    [[1, 3], [2, 4]].into_par_iter().try_for_each(|liars| {
+        let (mut fleet, mut crews) = settled(7)?;
+        liars.iter().for_each(|&liar| fleet.hosts[liar].corrupt(Character::Dribble));
+        fleet.hosts[0].crash();
+        crews.work(&mut fleet, seconds(60))?;
+        fleet.hosts[0].deaf_to = (1..7).filter(|host| !liars.contains(host)).collect();
+        fleet.start(0);
+        crews.work(&mut fleet, seconds(30))?;
+        fleet.heal();
+        crews.work(&mut fleet, seconds(30))?;
+        assert_eq!(status(&fleet, 0).state, State::Live, "{liars:?}");
+        Ok(())
+    })
+}

@@ -1,0 +1,43 @@
+//! Forks under a member's first key, which the coalition has if that member is captured or has
+//! changed keys since.
+
+use tidewatch_fleet::{
+    Claim, Equivocation, Hash, Height, MemberId, Purpose, SignedClaim, StartId, codec, trial,
+};
+use tidewatch_ledger::{Decision, Origin, Proposal, Request};
+use tidewatch_node::wire::{Bundle, Message, Note};
+
+use super::plan::Halves;
+use crate::Fleet;
+
+/// The messages that show the fork. An accusation is by the `accuser`, a captured host.
+pub(super) fn frame(fleet: &Fleet, host: usize, halves: Halves, accuser: usize) -> Vec<Vec<u8>> {
+    let (crypto, key, author) = (&fleet.crypto, trial::member_key(host), MemberId(host as u16));
+    let contents = [1, 2].map(|half| Hash([half; 32]));
+    let sums = |purpose| {
+        let height = Height { epoch: 0, round: 3 };
+        contents.map(|it| crypto.sign_sum(&key, author, purpose, height, it).into_inner())
+    };
+    let messages = match halves {
+        Halves::Events => {
+            let sums = Vec::from(sums(Purpose::Event));
+            vec![Message::Events(Bundle { height: sums[0].height, sums, drafts: Vec::new() })]
+        }
+        Halves::Attestations => sums(Purpose::Attestation).map(Message::Attestations).into(),
+        Halves::Accusation => {
+            let [first, second] = contents.map(|content| {
+                let claim = Claim { purpose: Purpose::Stream, author, place: (1, 1), content };
+                SignedClaim { claim, signature: crypto.sign(&key, claim.purpose, claim.digest()) }
+            });
+            let evidence = Equivocation { key: key.public(), first, second }.into();
+            let (accuser, now) = (&fleet.hosts[accuser], fleet.now());
+            let start = StartId(now.as_millis() as u64);
+            let origin = Origin { author: accuser.member, start, sequence: host as u64 };
+            let (made, request) =
+                (accuser.clock(now).wall, Request::by("liar", Decision::Expel(vec![evidence])));
+            let proposal = Proposal::sign(crypto, &accuser.config.key, origin, made, request);
+            vec![Message::Note(Note::Proposal((&proposal).into()))]
+        }
+    };
+    messages.iter().map(codec::encode).collect()
+}
