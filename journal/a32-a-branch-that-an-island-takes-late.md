@@ -20,3 +20,4 @@ What is loaded is now held to its height.
 **Cost.** Twice the signatures for each absent member, in memory and on disk.
 
 **Limits.** An island that goes on reading rounds for more than eight after the fork, while nothing that it sends gets out, does not recall that round. That takes a branch which the fleet never cited.
+`two_late_branches_meet_though_one_was_shown_to_an_island_that_went_on_hearing` shows it, and is expected to fail.

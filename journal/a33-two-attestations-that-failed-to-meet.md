@@ -11,6 +11,7 @@
 **Cost.** Up to 24 more short messages a second from each node, as its link has room, while some member attests falsely and is not yet convicted.
 
 **Limits.** What the fewest have been told goes first. So dozens of liars that attest falsely at every checkpoint can keep each lie to its first six, and the odds at what they were.
+`so_it_is_though_a_hundred_do` shows it, and is expected to fail. To tell 48 neighbours of every lie of 159 liars would take some 500 messages a second from each node.
 
 A node also looks up only 16 rivals of old proposals in a tick. That loses nothing which an honest node holds: one that has a rival pending compares it itself, when the other is ordered or it jumps.
 A liar that hides its rival among replays has as good as not sent it.

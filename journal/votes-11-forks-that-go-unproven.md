@@ -20,8 +20,11 @@ Each neighbour has an allowance of this work, and one that sends a false half is
 **Cost.** Disk: estimated at over 100 MB a day at 480, and not measured there. The file does not shrink when the disk fills, but the order reuses what is dropped. Up to 96 kB of memory for each neighbour.
 The store has two new kinds of key, and an empty value now deletes its key.
 
-**Limits.** Strays are not passed on, since a node can't tell them from the honest ones that it is sent while it is behind, short of checking them all. So if *both* halves are strays, and no one node
-is shown both, they do not meet: `two_events_of_a_round_far_ahead_meet_though_each_was_shown_to_one_node` is expected to fail. Neither was ever counted, anywhere. To pass on a few checked ones for each member has not been tried. Liars can shorten the archive's memory by padding their sums, to some 4,000 rounds. If damage takes the count of what is kept, that much stays beyond the bound.
+**Halves at two nodes.** A node that is current knows that no honest member has signed a round over 1,000 ahead. It checks such an event and passes it on to every neighbour, up to 14 for each member in ten minutes:
+`two_events_of_a_round_far_ahead_meet_though_each_was_shown_to_one_node`. That costs up to 24 short messages a second from each node while a liar signs them.
+
+**Limits.** A forker that first uses up its 14 on decoys still keeps its halves apart: `so_do_they_after_twenty_decoys` is expected to fail. Any larger number has the same end, since it can sign more than the fleet can pass on. Other strays are not passed on,
+since a node can't tell them from the honest ones that a latecomer sends. Neither half was ever counted, anywhere. Liars can shorten the archive's memory by padding their sums, to some 4,000 rounds. If damage takes the count of what is kept, that much stays beyond the bound.
 
 ## What no design can close
 

@@ -17,4 +17,6 @@ was replayed, and a node takes none of its own words back. Each of a caller's ta
 **Fetching.** Replays could still use up the share and the rate by which a member's words are fetched and offered on, since nothing in an offer told an old word from a new one. A word's serial is now its author's clock, and
 words that are over 45 s from the hearer's clock have a share and a rate of their own. `old_words_that_are_replayed_do_not_keep_the_new_ones_from_being_fetched` shows it. A liar can have its own words passed on under both shares.
 
-**Limits.** A member whose clock is further out than that shares with the replays, as all did before. Calls hoarded from over 16 starts of one member can still compete with its new one.
+**Many starts.** Calls hoarded from over 16 starts of one member could take all its places. A recent call now takes the place of one that is not: `a_call_is_answered_between_replays_from_forty_earlier_starts`.
+
+**Limits.** A member whose clock is further out than 45 s shares with the replays, as all did before, since nothing else tells its new call from its old ones. `so_it_is_though_its_members_clock_is_ten_minutes_out` is expected to fail.

@@ -50,6 +50,7 @@ impl Node {
             Message::Events(bundle)
                 if !self.gossip.is_in_reach(bundle.height, &self.agreement.dag) =>
             {
+                bundle.sums.first().inspect(|sum| self.pass_on_if_early(now, peer, sum));
                 self.receive_strays(now, peer, bundle.sums)
             }
             Message::Events(bundle) => {

@@ -57,6 +57,7 @@ impl Node {
             absentees: Absentees::load(&archive),
             last_rounds: None,
             strays: Default::default(),
+            early_strays: Default::default(),
             dissents: Default::default(),
             accusations: Default::default(),
             judged: Default::default(),

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidewatch_fleet::{
-    Equivocation, Evidence, MemberId, MemberSet, Now, Purpose, SignedClaim, Standing, Sum,
+    Equivocation, Evidence, MemberId, MemberSet, Now, Purpose, Round, SignedClaim, Standing, Sum,
+    codec,
 };
 use tidewatch_ledger::{Checkpoint, Decision, Entry, Ledger, Proposal, UnverifiedProposal};
 use tidewatch_mesh::Class;
@@ -12,13 +13,15 @@ use tidewatch_order::{Signatures, floor_below};
 use super::Node;
 use crate::agreement::Agreement;
 use crate::archive::Task;
-use crate::wire::{Message, Post};
+use crate::wire::{Bundle, Message, Post};
 use crate::witness::Half;
-use crate::{Effect, Lane};
+use crate::{DATAGRAM_BYTES_MAX, Effect, Lane};
 
 /// About as many nodes speak at once, and an event may mention the proposal of any of them. Past
 /// that, an expulsion must convict someone new, which is all that limits a flood of their checks.
 const REPEATS_MAX: usize = 3;
+/// More than the quickest fleet makes while a node that has lost it still counts as current.
+const EARLY_ROUNDS: Round = 1000;
 
 impl Node {
     /// A sum or a chain must have been checked. Claims are checked here, since that costs little.
@@ -154,6 +157,26 @@ impl Node {
         self.strays.receive(now.uptime, peer, sums, self.agreement.frontier());
     }
 
+    /// A node that is in step knows that nobody has got so far. The other half may be at one node alone.
+    pub(super) fn pass_on_if_early(&mut self, now: Now, peer: MemberId, sum: &Sum) {
+        let (frontier, roster) = (self.agreement.frontier(), self.agreement.roster());
+        let is_new =
+            |&id: &MemberId| self.is_suspect(id) && self.early_strays.has_room(id, sum.height);
+        if sum.purpose == Purpose::Event
+            && sum.height.epoch == frontier.epoch
+            && sum.height.round > frontier.round + EARLY_ROUNDS
+            && codec::encoded_len(sum) <= DATAGRAM_BYTES_MAX
+            && self.freshness.is_current(now.uptime)
+            && !self.strays.is_ignored(now.uptime, peer)
+            && let Some(member) = sum.signers().iter().find(is_new)
+        {
+            match self.agreement.crypto.check_sums(roster, &[sum]) {
+                Some(sum) => self.early_strays.add(now.uptime, member, sum.into_inner()),
+                None => self.strays.ignore(now.uptime, peer),
+            }
+        }
+    }
+
     fn compare_strays(&mut self, now: Now, out: &mut Vec<Effect>) {
         for (peer, stray) in self.agreement.checkpoints.take_strays() {
             self.receive_strays(now, peer, vec![stray]);
@@ -269,6 +292,15 @@ impl Node {
                 self.dissents.next(now.uptime, self.mesh.responsive(), is_suspect, &mut self.rng)
         {
             post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(dissent));
+        }
+        let listeners = self.neighbours.responsive(&self.mesh).filter(|it| !it.1.following);
+        let listeners = listeners.map(|(peer, _)| peer).collect();
+        if post.has_room(Class::History)
+            && let Some((peers, sum)) =
+                self.early_strays.next(now.uptime, &listeners, is_suspect, &mut self.rng)
+        {
+            let bundle = Bundle { height: sum.height, sums: vec![sum], drafts: Vec::new() };
+            post.send_to_all(&peers, Lane::Bulk, &Message::Events(bundle));
         }
         self.compare_strays(now, out);
         let late = self.judged.take_late();

@@ -144,6 +144,8 @@ impl Word {
 struct Owed {
     tag: Tag,
     is_repeat: bool,
+    /// It was said just now by our clock, and so is no hoarded one.
+    is_recent: bool,
     heard_at: Duration,
 }
 
@@ -195,10 +197,16 @@ impl RollCall {
             self.tags.insert(word.author, call.tag);
             if !call.heard.contains(self.me) {
                 let owed = self.owed.entry(word.author).or_default();
+                let apart = (self.serial.wrapping_sub(word.serial) as i32).unsigned_abs();
+                let is_recent = SERIAL_UNIT * apart <= RECENT;
+                let Call { tag, is_repeat, .. } = *call;
+                let new = Owed { tag, is_repeat, is_recent, heard_at: now };
                 if let Some(same) = owed.iter_mut().find(|it| it.tag == call.tag) {
                     (same.is_repeat, same.heard_at) = (same.is_repeat || call.is_repeat, now);
                 } else if owed.len() < TAGS_OWED_MAX {
-                    owed.push(Owed { tag: call.tag, is_repeat: call.is_repeat, heard_at: now });
+                    owed.push(new);
+                } else if let Some(old) = owed.iter_mut().find(|it| is_recent && !it.is_recent) {
+                    *old = new;
                 }
             }
         }
@@ -418,6 +426,24 @@ mod tests {
     fn a_call_is_answered_between_replays_of_its_members_earlier_ones() {
         let words = |_| Vec::from([1, 7, 2].map(|tag| call(1, [tag; 4])));
         assert!(is_answered(4, [7; 4], words));
+    }
+
+    /// Forty of them come before it in every second, and are an hour old.
+    fn is_answered_among_hoarded_calls(serial: u32) -> bool {
+        let hoarded = |tag| Word { serial: 0u32.wrapping_sub(72_000), ..call(1, [tag; 4]) };
+        let own = Word { serial, ..call(1, [7; 4]) };
+        is_answered(4, [7; 4], |_| (100..140).map(hoarded).chain([own.clone()]).collect())
+    }
+
+    #[test]
+    fn a_call_is_answered_between_replays_from_forty_earlier_starts() {
+        assert!(is_answered_among_hoarded_calls(0));
+    }
+
+    #[test]
+    #[should_panic(expected = "it is never answered")] // Open: votes-19
+    fn so_it_is_though_its_members_clock_is_ten_minutes_out() {
+        assert!(is_answered_among_hoarded_calls(12_000), "it is never answered");
     }
 
     #[test]

@@ -3,6 +3,8 @@
 //! Any one node may be alone in holding the same member's attestation to the true one, and has no
 //! cause to pass that on. So a dissent must reach them all: each node tells every neighbour, a few
 //! at once and the rest by and by.
+//!
+//! Signatures for a round far ahead, which no honest member gives, are passed on in the same way.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,6 +44,11 @@ impl Dissents {
         self.has_untold = true;
     }
 
+    /// Whether it can be added and push out none. Nothing else ends the round of a stray.
+    pub fn has_room(&self, member: MemberId, height: Height) -> bool {
+        self.held.get(&member).is_none_or(|it| it.len() < HELD_MAX && !it.contains_key(&height))
+    }
+
     /// The dissent that the fewest have been told of, and whom to tell next.
     pub fn next(
         &mut self,
@@ -69,5 +76,47 @@ impl Dissents {
         let peers = neighbours.difference(told).iter().choose_multiple(rng, RUMOUR_FAN_OUT);
         told.extend(peers.iter().copied());
         Some((peers, sum.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+    use tidewatch_fleet::{Hash, Purpose, SumSignature};
+
+    use super::*;
+
+    /// So many liars attest falsely at every checkpoint, for ten minutes.
+    fn assert_all_are_told_of_the_first_lie(liars: u16) {
+        let (mut dissents, mut rng) = (Dissents::default(), ChaCha8Rng::seed_from_u64(0));
+        let (neighbours, mut told) = ((200..248).map(MemberId).collect(), MemberSet::new());
+        for tick in 0..15_000 {
+            let now = Duration::from_millis(40 * tick);
+            for liar in (0..liars).map(MemberId).filter(|_| tick % 375 == 0) {
+                let (height, signature) = (Height { epoch: 0, round: tick }, SumSignature([0; 48]));
+                let parts = vec![(Hash::ZERO, [liar].into_iter().collect())];
+                let purpose = Purpose::Attestation;
+                dissents.add(now, liar, Sum { purpose, height, parts, signature });
+            }
+            if let Some((peers, sum)) = dissents.next(now, &neighbours, |_| true, &mut rng)
+                && sum.height.round == 0
+                && sum.signers().contains(MemberId(0))
+            {
+                told.extend(peers);
+            }
+        }
+        assert_eq!(told.len(), 48, "not every neighbour is told");
+    }
+
+    #[test]
+    fn every_neighbour_is_told_of_a_lie_though_a_few_liars_go_on_attesting_falsely() {
+        assert_all_are_told_of_the_first_lie(4);
+    }
+
+    #[test]
+    #[should_panic(expected = "not every neighbour is told")] // Open: a33
+    fn so_it_is_though_a_hundred_do() {
+        assert_all_are_told_of_the_first_lie(100);
     }
 }

@@ -80,12 +80,21 @@ const TURNS_LINKED: u32 = 20;
 /// Member 0 pushes one branch to 1 and a quicker one to 3, and never falls quiet. The sides are
 /// linked after so many turns.
 fn write_to_both_sides(turns_apart: u32) -> Network {
-    let mut network = Network::ring(5, &[]);
-    network.link(vec![(1, 2), (3, 4)]);
+    write_to_both_sides_of(Network::ring(5, &[]), turns_apart)
+}
+
+/// Any further members are linked to 1, and write in every turn.
+fn write_to_both_sides_of(mut network: Network, turns_apart: u32) -> Network {
+    let busy = 5..network.nodes.len();
+    let apart = || busy.clone().map(|other| (1, other)).chain([(1, 2), (3, 4)]);
+    network.link(apart().collect());
     let mut sides = [1, 3].map(|side| (side, 0, Contribution::default()));
     for turn in 0..turns_apart + TURNS_LINKED {
         if turn == turns_apart {
-            network.link(vec![(1, 2), (2, 3), (3, 4)]);
+            network.link(apart().chain([(2, 3)]).collect());
+        }
+        for author in busy.clone() {
+            network.try_write(author, &[add("fleet/other", 1)]).unwrap();
         }
         for (side, after, base) in &mut sides {
             for _ in 0..*side {
@@ -105,6 +114,16 @@ fn a_stream_is_proven_forked_while_its_author_goes_on_writing_to_both_sides() {
     let network = write_to_both_sides(2);
     let proof = network.nodes.iter().find_map(|node| node.proofs.first()).expect("a proof");
     assert_convicts(&network, proof);
+}
+
+#[test]
+#[should_panic(expected = "no proof")] // Open: votes-21
+fn so_it_is_though_a_hundred_others_are_writing_too() {
+    for seed in 0..8 {
+        let network = Network::new(105, Crypto::simulated(Hash::ZERO), seed);
+        let network = write_to_both_sides_of(network, 20);
+        assert!(network.nodes.iter().any(|node| !node.proofs.is_empty()), "no proof");
+    }
 }
 
 /// Runs of the longer are on offer at first, and do not fit the shorter.

@@ -430,12 +430,27 @@ fn false_halves_out_of_reach_convict_nobody_and_hide_no_true_one() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "the forker still has weight 1")] // Open: votes-11
 fn two_events_of_a_round_far_ahead_meet_though_each_was_shown_to_one_node() {
+    show_each_half_to_one_node_after(0);
+}
+
+#[test]
+#[should_panic(expected = "the forker still has weight 1")] // Open: votes-11
+fn so_do_they_after_twenty_decoys() {
+    show_each_half_to_one_node_after(20);
+}
+
+fn show_each_half_to_one_node_after(decoys: u64) {
     let (mut fleet, mut crews) = fleet(7, 1..2).unwrap();
     let height = Height { round: 100_000, ..lately(&fleet, 0) };
-    for (host, sum) in [0, 2].into_iter().zip(fork(&fleet, FORKER, height)) {
-        let bundle = Bundle { height, sums: vec![sum], drafts: Vec::new() };
+    let decoy = |at| {
+        let height = Height { round: 200_000 + at, ..height };
+        sign(&fleet, FORKER, Purpose::Event, height, 1).into_inner()
+    };
+    let decoys = (0..decoys).flat_map(|at| [(0, decoy(at)), (2, decoy(at))]);
+    let halves = [0, 2].into_iter().zip(fork(&fleet, FORKER, height));
+    for (host, sum) in Vec::from_iter(decoys.chain(halves)) {
+        let bundle = Bundle { height: sum.height, sums: vec![sum], drafts: Vec::new() };
         let input =
             Input::Received { peer: FORKER, bytes: codec::encode(&Message::Events(bundle)) };
         let clock = fleet.hosts[host].clock(fleet.now());
