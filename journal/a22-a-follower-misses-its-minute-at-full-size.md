@@ -10,6 +10,7 @@
 |---|---|---|---|
 | 16 | 64 | 5 s, 15 s | 14 s, 14 s |
 | 16 | 40 | 10 s, once | 18 s, 21 s |
+| 28 | 128 | 3 s, 45 times | 7 s |
 | 40 | 64 | 10 s | 19 s |
 | 40 | 128 | 10 s | 61 s |
 

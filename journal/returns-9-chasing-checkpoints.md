@@ -1,4 +1,4 @@
-# returns-9: nodes behind deep queues chased checkpoints (partly mended)
+# returns-9: nodes behind deep queues chased checkpoints
 
 **How it showed.** The review of d77cf73 found it, simulated: of eight nodes that returned on faded links with 3 s of queue, six or seven were not live in two minutes, and were 12 to 43 s behind.
 
@@ -13,9 +13,12 @@ on the fleet, it does not give up and follow.
 | Before | 14 |
 | With this fix | 63 |
 | After the other fixes of that day, and [returns-16](returns-16-old-rounds-held-up-a-jump.md), which this one caused | 60. On seed 1 the slowest takes 118 s. |
+| With the wider window, below | 64. The slowest takes 96 s. |
 
-**Still open.** Four returns miss, and there is no slack, so any change of traffic can tip seed 1 too: others' transfers leave these nodes about 150 kbit/s, and each exchange takes several seconds.
+**The window.** Others' transfers leave these nodes about 150 kbit/s, and a round trip takes over five seconds. By the time that its ledger had come, a node was 40 to 60 rounds behind. It took events only
+32 rounds ahead, so it threw away all that was pushed to it, and later fetched the same again. While it is behind, it now takes them 96 rounds ahead.
 
-**Tests.** `nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minutes`. `so_are_they_in_the_worst_of_eight_draws_of_that_weather` is expected to fail.
+**Tests.** `nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minutes` and `so_are_they_in_the_worst_of_eight_draws_of_that_weather`. They are a weak guard of the window: without it, any change
+of traffic moved their slowest return between 88 s and over 120. A liar that gives rounds slowly might have held a node in pursuit. It does not: `liars_that_dribble_rounds_do_not_hold_a_node_in_pursuit`.
 
-**Cost.** Each node holds about 60 more rounds in memory. A node whose neighbours can't serve the rounds waits 20 s before it jumps again.
+**Cost.** Each node holds about 60 more rounds in memory. A node whose neighbours can't serve the rounds waits 20 s before it jumps again. While a node is behind, liars can have it hold three times as many rounds of their drafts.

@@ -31,7 +31,7 @@ use self::estimator::{Delays, Estimator, NOMINAL};
 use self::peer::Peer;
 use self::report::{Credit, Inbound, Report};
 use self::trace::Trace;
-use crate::{ByClass, Capacity, Class, Lane};
+use crate::{ByClass, Capacity, Class, Lane, RELAY_BITS_S};
 
 /// The headers of IP, UDP and QUIC, the authentication tag, and an acknowledgement.
 pub const PACKET_OVERHEAD_BYTES: usize = 60;
@@ -102,6 +102,14 @@ impl Reading {
         let Direction { usable_bits_s, used_bits_s, .. } = self.down;
         let unasked = used_bits_s.saturating_sub(self.streamed_bits_s);
         usable_bits_s.saturating_sub(unasked).max((usable_bits_s as f64 * PACED_SHARE_MIN) as u64)
+    }
+
+    /// The same, for what is in no hurry. That gives way while a wide link is nearly full, since
+    /// the shares of all that a returning node fetches add up to more than it should take.
+    pub fn unhurried_down_bits_s(&self) -> u64 {
+        let Direction { capacity_bits_s, used_bits_s, .. } = self.down;
+        let is_full = capacity_bits_s >= RELAY_BITS_S && used_bits_s > capacity_bits_s / 3 * 2;
+        self.spare_down_bits_s() / if is_full { 8 } else { 1 }
     }
 
     /// What it may ask for when its order lags. Rounds that it can't read yet may be filling the link.

@@ -50,7 +50,7 @@ use self::feeds::Feeds;
 use self::forgers::Forgers;
 use self::forks::Forks;
 use self::inbox::{Inbox, Source};
-use self::needs::{WINDOW_ROUNDS, is_tear};
+use self::needs::{BEHIND_WINDOW_ROUNDS, WINDOW_ROUNDS, is_tear};
 use self::orphans::Orphans;
 use self::relay::Relay;
 use self::repair::Repair;
@@ -105,6 +105,7 @@ pub(crate) struct Gossip {
     took: Duration,
     /// Rounds are so far apart that even their latecomers come in good time.
     is_idle: bool,
+    is_behind: bool,
     /// When signing last waited for forks to be compared, which is no stall.
     compared_at: Duration,
     review_at: Duration,
@@ -136,6 +137,7 @@ impl Gossip {
             reached: Default::default(),
             took: Duration::ZERO,
             is_idle: false,
+            is_behind: false,
             compared_at: Duration::ZERO,
             review_at: Duration::ZERO,
         }
@@ -462,11 +464,12 @@ impl Gossip {
     }
 
     pub fn is_in_reach(&self, height: Height, dag: &Dag<Payload>) -> bool {
-        (dag.at(dag.floor())..dag.at(dag.frontier() + WINDOW_ROUNDS)).contains(&height)
+        let window = if self.is_behind { BEHIND_WINDOW_ROUNDS } else { WINDOW_ROUNDS };
+        (dag.at(dag.floor())..dag.at(dag.frontier() + window)).contains(&height)
             || start_of_next_epoch(dag).contains(&height)
-            || self.goal.is_some_and(|it| {
-                (it..Height { round: it.round + WINDOW_ROUNDS, ..it }).contains(&height)
-            })
+            || self
+                .goal
+                .is_some_and(|it| (it..Height { round: it.round + window, ..it }).contains(&height))
             || self.rounds.contains_key(&height)
     }
 

@@ -18,6 +18,9 @@ use crate::wire::Wanted;
 
 /// How far above its frontier a node takes events: from a certificate to the fleet, with room.
 pub(super) const WINDOW_ROUNDS: Round = 32;
+/// While it is behind. On a slow link the fleet is further than that beyond a ledger by the time that
+/// it has come. What is pushed meanwhile crosses the link anyway, and should not have to be fetched too.
+pub(super) const BEHIND_WINDOW_ROUNDS: Round = 96;
 /// A head is normally three rounds under the frontier. Further down, an election is dragging on.
 const ELECTION_ROUNDS: Round = 4;
 /// Of a round, on one neighbour's word at a time. A few bytes of hint can name thousands.

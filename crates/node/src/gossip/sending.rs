@@ -280,6 +280,7 @@ impl Gossip {
         post: &mut Post,
     ) -> MemberSet {
         let (now, dag) = (post.now.uptime, &agreement.dag);
+        self.is_behind = around.is_behind;
         self.is_idle = around.period > around.timing.answer() * 2;
         // A tick later, and so in a packet of its own.
         for (_, peers, bundle) in self.echoes.extract_if(.., |(at, ..)| now >= *at + TICK / 2) {

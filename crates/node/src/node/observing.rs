@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use tidewatch_fleet::{MemberId, MemberSet, Now, codec};
+use tidewatch_mesh::RELAY_BITS_S;
 use tidewatch_observed::{Config, Report, Routes};
 
 use super::Node;
@@ -59,12 +60,15 @@ impl Node {
         let (mesh, neighbours) = (&self.mesh, self.neighbours.members());
         let authors = (0..self.latest_roster().members.len() as u16).map(MemberId);
         let down_bits_s = |peer| Some((peer, mesh.capacity(peer)?.down_bits_s));
+        let is_wide =
+            |&peer: &_| mesh.capacity(peer).is_some_and(|it| it.up_bits_s >= RELAY_BITS_S);
         Routes {
             is_live: self.state(now) == State::Live,
             neighbours: neighbours.clone(),
             ready: mesh.responsive().intersection(&self.may_hear_updates()),
             feeds: authors.map(|author| mesh.feed(author)).collect(),
             down_bits_s: neighbours.iter().filter_map(down_bits_s).collect(),
+            wide_uplinks: neighbours.iter().filter(is_wide).collect(),
             round_trip: self.neighbours.typical().round_trip,
             link: self.budget.reading().clone(),
         }

@@ -21,7 +21,7 @@ impl Node {
             neighbours: self.neighbours.responsive(&self.mesh).map(neighbour).collect(),
             round_trip: self.neighbours.typical().round_trip,
             catch_up_bits_s: self.budget.reading().catch_up_bits_s(),
-            down_bits_s: self.budget.reading().spare_down_bits_s(),
+            down_bits_s: self.budget.reading().unhurried_down_bits_s(),
             is_following: self.following.is_on(),
         };
         let post = &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out };

@@ -31,7 +31,7 @@ const FRESH_PER_AUTHOR_USUAL: usize = 7;
 /// A flooder that has the rate to itself is within its share, and is stopped by this.
 const FRESH_PER_AUTHOR_MAX: usize = 128;
 /// Backlog has a rate of its own, so that it can't use up its author's share.
-const BACKLOG_RATE: Bucket = Bucket { gap: Duration::from_millis(200), burst: 64 };
+const BACKLOG_RATE: Bucket = Bucket { gap: Duration::from_millis(80), burst: 64 };
 /// An honest member says 14 in a word's life at most, and may have restarted. It is a rate and not
 /// a count, or the old words that a node is handed as it starts would keep out all new ones.
 const WORD_RATE: Bucket = Bucket { gap: Duration::from_millis(1500), burst: 20 };
@@ -150,6 +150,12 @@ impl Pool {
 
     pub fn backlog(&self) -> &BTreeSet<Origin> {
         &self.backlog
+    }
+
+    pub fn authors_with_more_backlog_than(&self, count: usize) -> MemberSet {
+        let authors = Vec::from_iter(self.backlog.iter().map(|origin| origin.author));
+        let laden = authors.chunk_by(PartialEq::eq).filter(|same| same.len() > count);
+        laden.map(|same| same[0]).collect()
     }
 
     fn fresh_of(&self, author: MemberId) -> usize {

@@ -47,6 +47,8 @@ const USUAL_ROUND: Duration = Duration::from_millis(1250);
 const SLOWNESS_MAX: f32 = 6.0;
 /// A carrier's event must not be late, so it should still fit a datagram.
 const BACKLOG_OTHERS_MAX: usize = 4;
+/// An author with more than this here can't carry it all soon, since its events must stay light.
+const BACKLOG_LONG: usize = 48;
 
 #[derive(Default)]
 pub(crate) struct Voter {
@@ -107,6 +109,12 @@ impl Voter {
             let is_fresh = !pool.backlog().contains(&proposal.origin()) && !hogs.contains(me);
             may_bid && proposal.author() == me && proposal.decision().is_crew_work() && is_fresh
         };
+        // Nothing that is pending beside a lockout has to be ordered before it.
+        let laden = pool.authors_with_more_backlog_than(BACKLOG_LONG);
+        let is_anyones = |proposal: &Proposal| {
+            laden.contains(proposal.author())
+                && matches!(proposal.decision(), Decision::Lockout { .. })
+        };
         let is_ours_to_carry = |&(proposal, since): &(&Arc<Proposal>, Duration)| {
             let origin = proposal.origin();
             match origin.author == me {
@@ -115,7 +123,7 @@ impl Voter {
                     let is_neglected = now.uptime >= since + NEGLECTED;
                     is_carrier || is_left_to_us || is_neglected || is_worth_a_bid(proposal)
                 }
-                false if pool.backlog().contains(&origin) => is_carrier,
+                false if pool.backlog().contains(&origin) => is_carrier || is_anyones(proposal),
                 false => {
                     is_carrier && !hogs.contains(origin.author) && pool.is_welcome(origin.author)
                 }
@@ -189,7 +197,10 @@ impl Voter {
         let undecided: BTreeSet<_> = undecided.map(|it| it.claimed_origin()).collect();
         backlog.retain(|proposal| !self.is_congested && !undecided.contains(&proposal.origin()));
         let fresh = in_turns(fresh, Proposal::made).take_while(is_in_time);
-        let backlog = backlog_to_carry((me, round), dag, backlog, pool);
+        let anyones = backlog.iter().copied().filter(|it| it.author() != me && is_anyones(it));
+        let help = help_to_carry((me, round), dag, anyones.collect());
+        backlog.retain(|it| (is_carrier || it.author() == me) && !help.contains(it));
+        let backlog = backlog_to_carry((me, round), dag, backlog, pool).chain(help);
         // An event that is too heavy to push is seldom cited, and so orders nothing.
         let pushed_bytes_max = self.whole_bytes_max.min(payload::LIGHT_BYTES_MAX - RESERVED_BYTES);
         let chosen = fresh.chain(within(pushed_bytes_max, backlog));
@@ -310,6 +321,19 @@ fn backlog_to_carry(
     let luck: BTreeMap<_, _> = authors.iter().map(luck).collect();
     let others = in_turns(others, move |proposal| luck[&proposal.author()]);
     in_turns(own, Proposal::made).take(share).chain(others.take(BACKLOG_OTHERS_MAX))
+}
+
+/// All members together add as much of the long backlogs as one author may carry. Each draws its own.
+fn help_to_carry(
+    (me, round): (MemberId, Round),
+    dag: &Dag<Payload>,
+    mut waiting: Vec<&Arc<Proposal>>,
+) -> Vec<Arc<Proposal>> {
+    let places = backlog_places(dag, round) / BACKLOG_AUTHORS_MIN;
+    let share = backlog_share(places, dag.roster().members.len(), round as usize + me.index());
+    waiting.retain(|_| share > 0);
+    waiting.sort_by_cached_key(|it| Hash::of("help", &(me, round, it.origin())));
+    waiting.into_iter().take(share).cloned().collect()
 }
 
 /// By the quicker of the last two rounds, so that one stall is not followed by a heavy round.

@@ -24,6 +24,9 @@ use crate::state::snapshot::{Manifest, Mark};
 
 /// Of one author at a time, so that a large state holds up no other.
 const SPANS_WANTED: usize = 8;
+/// So many times more is asked at once of a holder with a wide uplink. While an author writes, no
+/// two others hold the same of it, and on a lossy double hop an answer takes seconds.
+const WIDE_TIMES: usize = 3;
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Want {
@@ -84,8 +87,14 @@ impl Fetching {
 struct Holders<'a> {
     claims: &'a Claims,
     assemblies: &'a BTreeMap<MemberId, Assembly>,
-    ready: &'a MemberSet,
+    routes: &'a Routes,
     cadence: &'a Cadence,
+}
+
+/// How many times the usual may be asked at once.
+fn breadth(assemblies: &BTreeMap<MemberId, Assembly>, routes: &Routes) -> usize {
+    let are_wide = assemblies.values().all(|it| routes.wide_uplinks.contains(it.peer));
+    if are_wide && !assemblies.is_empty() { WIDE_TIMES } else { 1 }
 }
 
 impl Sources<Want> for Holders<'_> {
@@ -99,7 +108,7 @@ impl Sources<Want> for Holders<'_> {
 
     /// An author is often the only holder of its own state.
     fn peer_bytes_max(&self) -> usize {
-        REPLY_BYTES_MAX
+        REPLY_BYTES_MAX * breadth(self.assemblies, self.routes)
     }
 
     fn holders(&self, want: &Want) -> MemberSet {
@@ -116,7 +125,7 @@ impl Sources<Want> for Holders<'_> {
                 same.map(|(&peer, _)| peer).chain([assembly.peer]).collect()
             }
         };
-        holders.intersection(self.ready)
+        holders.intersection(&self.routes.ready)
     }
 }
 
@@ -130,7 +139,8 @@ impl Replica {
             true => Want::Manifest(author),
             false => Want::Deltas(author),
         };
-        let spans = || assemblies.values().flat_map(|it| it.spans.iter().take(SPANS_WANTED));
+        let wanted = SPANS_WANTED * breadth(assemblies, outbox.routes);
+        let spans = || assemblies.values().flat_map(|it| it.spans.iter().take(wanted));
         fetcher.retain(|want| match want {
             Want::Deltas(author) | Want::Manifest(author) => {
                 due.contains(*author) && *want == snapshot(*author)
@@ -144,8 +154,8 @@ impl Replica {
         if outbox.room(Class::Observed) == 0 {
             return;
         }
-        let (claims, ready, cadence) = (&self.claims, &outbox.routes.ready, &self.cadence);
-        let holders = Holders { claims, assemblies, ready, cadence };
+        let (claims, routes, cadence) = (&self.claims, outbox.routes, &self.cadence);
+        let holders = Holders { claims, assemblies, routes, cadence };
         for fetch::Request { peer, want, .. } in fetcher.ask(now, &holders, peers, &mut self.rng) {
             let request = match want {
                 Want::Deltas(author) | Want::Manifest(author) => {
@@ -173,8 +183,8 @@ impl Replica {
     /// Lets go of what every holder has failed to give. A probe brings back a claim that is true.
     fn give_up(&mut self, routes: &Routes) {
         let Fetching { fetcher, assemblies, .. } = &self.fetching;
-        let (claims, ready, cadence) = (&self.claims, &routes.ready, &self.cadence);
-        let holders = Holders { claims, assemblies, ready, cadence };
+        let (claims, cadence) = (&self.claims, &self.cadence);
+        let holders = Holders { claims, assemblies, routes, cadence };
         let hopeless = fetcher.exhausted().filter(|&want| match want {
             Want::Deltas(_) | Want::Manifest(_) => true,
             // Its holders may only be busy, so we stay unless somebody has another snapshot.

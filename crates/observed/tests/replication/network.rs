@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{
     Crypto, Evidence, Hash, MemberId, MemberSet, Now, Roster, SecretKey, StartId, Timestamp, trial,
 };
-use tidewatch_mesh::{ByClass, Capacity, Class, Reading};
+use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
@@ -345,10 +345,12 @@ impl Network {
         }
         let down_bits_s =
             node.paths.neighbours.iter().map(|it| (it, self.capacity(it.index()).down_bits_s));
+        let is_wide = |it: &MemberId| self.capacity(it.index()).up_bits_s >= RELAY_BITS_S;
         Routes {
             is_live: !node.is_isolated,
             link,
             down_bits_s: down_bits_s.collect(),
+            wide_uplinks: node.paths.neighbours.iter().filter(is_wide).collect(),
             ..node.paths.clone()
         }
     }

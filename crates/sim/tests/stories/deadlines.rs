@@ -4,16 +4,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rand::SeedableRng;
 use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use tidewatch_ledger::{Act, Decision, Proposal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::{Capacity, State, Status};
-use tidewatch_observed::{Action, Update};
+use tidewatch_observed::{Action, Update, Value};
 use tidewatch_sim::{
-    Crews, Fleet, Layout, PROMISED, Plants, Profile, Stewards, Trial, Violation, Weather,
+    Backup, Crews, Fleet, Layout, PROMISED, Plants, Profile, Stewards, Trial, Violation, Weather,
 };
 
 type Outcome = Result<(), Violation>;
@@ -246,7 +246,6 @@ fn control_nodes_that_return_on_faded_links_of_their_own_are_live_within_two_min
 
 /// A node takes up to 1,024 in a cut, each with a reason of up to 512 bytes.
 #[test]
-#[should_panic(expected = "it took")] // Open: returns-11
 fn a_full_backlog_on_double_hops_is_final_within_two_minutes() {
     full_backlog_on_double_hops().unwrap();
 }
@@ -256,7 +255,81 @@ fn full_backlog_on_double_hops() -> Outcome {
     save_backlog(&mut fleet, 2, 1000, 500)?;
     let (round, took) = (status(&fleet, 0).round, fleet.settle(seconds(1200))?);
     let rounds = status(&fleet, 0).round - round;
+    println!("it took {took:.0?} and {rounds} rounds");
     assert!(took <= PROMISED, "it took {took:.0?} and {rounds} rounds");
+    Ok(())
+}
+
+/// Every author must send each proposal to every other member, on a vessel's uplink.
+#[test]
+#[should_panic(expected = "are still pending")] // Open: returns-18
+fn full_backlogs_at_most_members_of_a_fleet_of_narrow_uplinks_are_final_within_two_minutes() {
+    let mut fleet =
+        settled(7, Profile { platform: Profile::GEO.vessel, ..Profile::GEO }, 1).unwrap();
+    for host in 0..5 {
+        fleet.cut(&BTreeSet::from([host]));
+    }
+    for (number, host) in (0..5000).zip((0..5).cycle()) {
+        let (turbine, reason) = (format!("B{number}"), Some("?".repeat(500)));
+        let request = Request { reason, ..Request::by("crew", Decision::Lockout { turbine }) };
+        fleet.propose(host, request).unwrap().unwrap();
+    }
+    fleet.run(seconds(40)).unwrap();
+    fleet.heal();
+    fleet.run(PROMISED).unwrap();
+    let pending = 5000 - fleet.audit().position();
+    assert!(pending == 0, "{pending} are still pending");
+}
+
+/// Its author has written some 1.4 MB, and goes on. Seed 7400001138 with liars was this.
+#[test]
+fn an_empty_disk_on_a_lossy_double_hop_has_a_busy_authors_state_within_two_minutes() -> Outcome {
+    let mut fleet = settled(4, Profile { loss: 0.02, ..Profile::GEO2 }, 1)?;
+    fleet.hosts[1].corrupt(Character::UpdateFlood);
+    fleet.run(seconds(240))?;
+    let cells = |fleet: &Fleet, host: usize| fleet.hosts[host].replica().unwrap().view().cells();
+    let due = cells(&fleet, 2);
+    fleet.replace_disk(0, Backup::default());
+    fleet.start(0);
+    fleet.run(PROMISED)?;
+    assert!(cells(&fleet, 0) >= due, "it has {} of {due}", cells(&fleet, 0));
+    Ok(())
+}
+
+/// The fleet has 10 MB of observed state and 4 MB of order, and takes 5,000 updates a second.
+#[test]
+fn a_node_with_much_of_everything_to_fetch_stays_within_its_budget_of_traffic() -> Outcome {
+    let (mut fleet, mut rng) = (settled(7, Profile::GEO, 1)?, ChaCha8Rng::seed_from_u64(0));
+    let mut noise = |bytes| String::from_iter((0..bytes).map(|_| rng.random_range('#'..'~')));
+    for step in 0..40 {
+        for host in 1..7 {
+            let name = fleet.genesis.members[host].name.clone();
+            let set = |key| Update {
+                key: format!("{name}/{step}/{key}"),
+                action: Action::Set(Value::Text(noise(200))),
+            };
+            assert!(fleet.write_uncounted(host, &Vec::from_iter((0..200).map(set))));
+            for number in 0..25 {
+                let decision = Decision::Lockout { turbine: format!("B{step}x{host}x{number}") };
+                let request = Request { reason: Some(noise(500)), ..Request::by("crew", decision) };
+                fleet.propose(host, request).unwrap().unwrap();
+            }
+        }
+        fleet.run(seconds(4))?;
+    }
+    fleet.settle(PROMISED * 2)?;
+    fleet.replace_disk(0, Backup::default());
+    fleet.start(0);
+    let (mut crews, mut plants) = (Crews::new(200, 960, 1), Plants::new(7, 1));
+    plants.updates_per_second = 5000.0;
+    let mut taken = Vec::new();
+    for _ in 0..60 {
+        work(&mut fleet, &mut crews, &mut plants)?;
+        taken.push(fleet.hosts[0].traffic().1.bytes);
+    }
+    let busiest = taken.windows(31).map(|it| (it[30] - it[0]) * 8 / 30_000).max().unwrap();
+    println!("its busiest half minute took {busiest} kbit/s");
+    assert!(busiest <= 1700, "its busiest half minute took {busiest} kbit/s");
     Ok(())
 }
 
