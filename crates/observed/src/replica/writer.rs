@@ -211,7 +211,7 @@ impl Writer {
         let next = self.tip.fold(Owner::Checked, self.start, &packed)?;
         self.check_room(&next, updates, only_frees, roster.members.len())?;
         if let Some(client) = client {
-            self.charge(client.name, &next, updates)?;
+            self.charge(client.name, &next, updates, only_frees)?;
         }
         let written = (updates, keyed.map(|it| it.1));
         let place = Place { start: self.start, sequence: next.vector.reached(self.start) };
@@ -325,11 +325,11 @@ impl Writer {
         client: &str,
         next: &Contribution,
         updates: &[Update],
+        only_frees: bool,
     ) -> Result<(), WriteError> {
         let keys: BTreeSet<_> = updates.iter().map(|update| update.key.as_str()).collect();
         let [before, after] = [&self.tip, next].map(|it| it.usage_of(keys.iter().copied()));
         let change = Change { before, after };
-        let only_frees = updates.iter().all(|update| update.action.takes_away());
         // The exact figures take a walk over every key, so they wait until the quick one says no.
         let mut used = next.footprint();
         if !only_frees && !self.shares.allow(client, change, used) {

@@ -441,7 +441,7 @@ impl Network {
         }
     }
 
-    fn carry_out(&mut self, index: usize, outputs: Vec<Output>) {
+    pub fn carry_out(&mut self, index: usize, outputs: Vec<Output>) {
         for output in outputs {
             let node = &mut self.nodes[index];
             match output {

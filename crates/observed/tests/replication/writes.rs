@@ -144,3 +144,23 @@ fn pages_of_a_scan_give_every_key_once_and_in_order() {
     assert!(keys.len() == 904 && keys.is_sorted_by(|a, b| a < b));
     assert_eq!(view.scan("p002/WROT/s29", "", 99).len(), 11);
 }
+
+#[test]
+fn removals_from_sets_that_do_not_exist_take_no_more_than_a_clients_share() {
+    let mut network = Network::ring(1, &[]);
+    let mut write = |name, updates: &[Update]| {
+        let (client, now) = (tidewatch_observed::Client { name, key: None }, network.now());
+        let mut out = Vec::new();
+        let receipt = network.nodes[0].replica.write_for(Some(client), now, updates, &mut out);
+        network.carry_out(0, out);
+        network.run(1.0);
+        receipt.map(drop)
+    };
+    let refusal = (0..).find_map(|batch| {
+        let keys = (0..10_000).map(|it| format!("p001/{batch}/{it}"));
+        write("greedy", &Vec::from_iter(keys.map(|key| remove(&key, "A")))).err()
+    });
+    assert_eq!(refusal, Some(WriteError::OverShare));
+    assert_eq!(write("plant", &[set("p001/fire", 1)]), Ok(()));
+    assert_eq!(write("greedy", &[remove("p001/0/0", "A"), delete("p001/0/1")]), Ok(()));
+}
