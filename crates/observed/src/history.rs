@@ -102,6 +102,11 @@ impl Bookmark {
         self.given.len().max(self.ahead.len()) <= BOOKMARK_STREAMS_MAX
     }
 
+    /// Whether it says all that has been given, and so holds on any disk.
+    pub fn is_whole(&self) -> bool {
+        !self.has_overflowed
+    }
+
     /// Where `scan` has come to, which began here and has offered so many `items`.
     fn after(self, scan: &Scan, items: u32) -> Bookmark {
         let given = Vec::from_iter(scan.given().take(BOOKMARK_STREAMS_MAX + 1));
@@ -195,6 +200,10 @@ fn page_within(
     let mut shelf = Shelf::new((query, keys), segments, read);
     let mut here = bookmark.unwrap_or(Bookmark { first: true, ..Bookmark::default() });
     let mut at = segments.partition_point(|&name| name < here.segment);
+    if at == segments.len() {
+        // The node has been put back since, and what is left to give may be in any segment.
+        at = 0;
+    }
     let mut pager = Pager { room_bytes: bytes_max, ..Pager::default() };
     for turn in 0.. {
         let Some(&segment) = segments.get(at) else { break };
@@ -284,7 +293,7 @@ impl Pager {
 }
 
 impl Query {
-    fn wants(&self, author: MemberId) -> bool {
+    pub(crate) fn wants(&self, author: MemberId) -> bool {
         self.author.is_none_or(|only| only == author)
     }
 

@@ -6,6 +6,7 @@ use std::fs;
 use std::process::Command;
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use support::{Fleet, Process, TIDEWATCH, decide, eventually, lockout, output_of, until};
@@ -331,16 +332,48 @@ fn history_that_a_node_missed_comes_from_its_author_or_is_called_a_gap() {
     let whole = &all(&fleet.client(3), "/v1/observed/trend?key=p001/r&bucket_s=3600", "buckets")[0];
     assert_eq!(json!([whole["count"], whole["max"], whole["gap"]]), json!([20, 19.0, false]));
 
+    // The time after an absent author's last write is a gap too, so this span ends before that.
+    let to = jiff::Timestamp::now();
+    thread::sleep(Duration::from_millis(10));
+    write(&fleet.client(0), json!([{"key": "p001/noise", "set": 0}]));
+    await_one_digest(&fleet, 0..4);
     fleet.kill(0);
-    assert_eq!(all(&fleet.client(3), path, "gaps")[0]["author"], "p001");
+    assert_eq!(all(&fleet.client(3), &format!("{path}&to={to}"), "gaps")[0]["author"], "p001");
     let trend = |node| {
         all(
             &fleet.client(node),
-            "/v1/observed/trend?key=p001/r&bucket_s=3600&stale=true",
+            &format!("/v1/observed/trend?key=p001/r&bucket_s=3600&stale=true&to={to}&late_s=0"),
             "buckets",
         )
     };
     assert_eq!(trend(3)[0]["gap"], true);
+}
+
+#[test]
+fn what_an_author_saves_out_of_reach_is_a_gap_until_it_has_come() {
+    let mut fleet = Fleet::live(4);
+    write(&fleet.client(0), json!([{"key": "p001/r", "set": 1}]));
+    await_one_digest(&fleet, 0..4);
+    let look = |fleet: &Fleet| {
+        let (node, path) = (fleet.client(1), "/v1/observed/history?key=p001/r");
+        let past: Value = node.get(path).unwrap();
+        let bucket = &all(&node, "/v1/observed/trend?key=p001/r&bucket_s=3600", "buckets")[0];
+        let count = past["updates"].as_array().unwrap().len();
+        json!([count, past["gaps"][0]["author"], bucket["gap"]])
+    };
+    assert_eq!(look(&fleet), json!([1, null, false]));
+    (1..4).for_each(|node| fleet.kill(node));
+    write(&fleet.client(0), json!([{"key": "p001/r", "set": 900}]));
+    fleet.kill(0);
+    (1..4).for_each(|node| fleet.start(node));
+    fleet.await_state(1, "live");
+    let (node, path) = (fleet.client(1), "/v1/observed/history?key=p001/r");
+    assert!(!all(&node, path, "gaps").is_empty(), "nothing is said to be missing");
+    assert_eq!(look(&fleet)[2], true);
+
+    fleet.start(0);
+    let seen = eventually("no gap is left", || Some(look(&fleet)).filter(|it| it[1].is_null()));
+    assert_eq!(json!([seen[0], seen[2]]), json!([2, false]));
 }
 
 #[test]

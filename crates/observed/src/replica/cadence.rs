@@ -48,6 +48,11 @@ impl Cadence {
         cadence
     }
 
+    /// By then a feed has had its time, and each claimant has been asked.
+    pub fn patience(&self) -> Duration {
+        self.quiet + 8 * self.round_trip
+    }
+
     pub fn time_for(&self, bytes: usize) -> Duration {
         Duration::from_secs_f64(bytes as f64 / self.down_bytes_s.max(1) as f64)
     }

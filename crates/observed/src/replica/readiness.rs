@@ -194,8 +194,7 @@ impl Readiness {
         if !is_live || met.contains(self.me) || !met.is_empty() && !self.are_content {
             self.moved_at = now;
         }
-        // By then a feed has had its time, and each claimant has been asked.
-        let (still, patience) = (now - self.moved_at, cadence.quiet + 8 * cadence.round_trip);
+        let (still, patience) = (now - self.moved_at, cadence.patience());
         let first_are_met = self.witnesses.iter().take(WITNESSES).all(|it| it.owed.is_empty());
         let (met, unmet): (Vec<_>, Vec<_>) =
             self.witnesses.iter().partition(|it| it.owed.is_empty());

@@ -44,7 +44,7 @@ struct Kept {
 #[derive(Debug, Clone, Copy)]
 struct Withholding {
     shown: Place,
-    /// From the first turn at which it is seen.
+    /// From the first turn at which it is seen, or the last at which its join could not have come.
     since: Option<Duration>,
 }
 
@@ -193,6 +193,12 @@ impl Store {
         withholding.is_some_and(|Withholding { shown, .. }| {
             branch.key() == shown.key() && !branch.vector().covers(shown) && holding.covers(shown)
         })
+    }
+
+    /// Begins the wait afresh for each author that `is_cut_off` from here. False if none is waited for.
+    pub fn put_off_joins(&mut self, is_cut_off: impl Fn(MemberId) -> bool) -> bool {
+        let waits = (0..).map(MemberId).zip(&mut self.authors).filter(|it| is_cut_off(it.0));
+        waits.filter_map(|(_, it)| it.withholding.as_mut()).map(|it| it.since = None).count() > 0
     }
 
     /// Shows what has been withheld for as long as `patience`.

@@ -646,6 +646,32 @@ fn a_segment_that_expires_under_a_bookmark_of_too_many_streams_leaves_a_gap_and_
 }
 
 #[test]
+fn history_goes_on_after_its_node_is_put_back_to_before_the_bookmarks_segment() {
+    let mut network = Network::ring(2, &[1]);
+    network.write(1, &[set("p002/r", 0)]);
+    let backup = network.nodes[1].disk.clone();
+    network.uptime += record::SEGMENT_AGE_MAX * 2;
+    network.write(1, &[set("p002/r", 1)]);
+    for first in (1..8000).step_by(500) {
+        network.write(0, &Vec::from_iter((first..first + 500).map(|it| add("p001/n", it))));
+        network.run(1.0);
+    }
+    let (query, before) = (all_of("p001/n"), network.nodes[1].disk.clone());
+    network.restart_on(1, backup);
+    network.run(10.0);
+    let found = items(|bookmark| match bookmark {
+        None => before.page(&query, None),
+        _ => network.nodes[1].disk.page(&query, bookmark),
+    });
+    let found = found.into_iter().flat_map(|item| match item {
+        Item::Gap(gap) => local(&network, 0, &gap),
+        update => vec![update],
+    });
+    let found = Vec::from_iter(found.map(|it| value(&it)));
+    assert!(found.iter().copied().eq(1..=8000), "{} of 8000", found.len());
+}
+
+#[test]
 fn a_span_is_found_without_reading_the_segments_far_from_it() {
     let (network, times) = days_with_a_wrong_clock(&[0; 64]);
     let Disk { history, log, .. } = &network.nodes[0].disk;

@@ -552,6 +552,51 @@ fn a_reader_that_catches_up_before_the_join_has_come_opens_no_read_until_it_does
     assert!(network.nodes[1].replica.progress().has_caught_up);
 }
 
+/// Member 3 has both branches, and hears nobody for a minute in which the others get their join.
+fn assert_a_cut_off_reader_waits_for_the_join(has_just_started: bool) {
+    let mut network = healed(true);
+    network.nodes[0].disk_is_stuck = true;
+    network.run(6.0);
+    if has_just_started {
+        network.restart(3);
+        network.run(6.0);
+    }
+    let links = network.links();
+    network.cut_off(|index| index == 3);
+    (network.nodes[0].disk_is_stuck, network.nodes[3].is_isolated) = (false, true);
+    let shown = |it: &Network| ["p001/done", "p001/alarms"].map(|key| it.read(3, key));
+    for tick in 0..2000 {
+        if tick == 1500 {
+            network.link(links.clone());
+            network.nodes[3].is_isolated = false;
+        }
+        network.tick();
+        if network.nodes[3].replica.progress().has_caught_up {
+            assert_ne!(shown(&network), [register(1), elements(&["A"])], "at tick {tick}");
+        }
+    }
+    assert!(network.nodes[3].replica.progress().has_caught_up);
+    assert_eq!(shown(&network), [register(1), elements(&[])]);
+}
+
+#[test]
+fn a_reader_that_is_cut_off_before_the_join_goes_on_waiting_for_it() {
+    assert_a_cut_off_reader_waits_for_the_join(false);
+}
+
+#[test]
+fn a_reader_that_is_cut_off_between_its_start_and_the_join_opens_no_read() {
+    assert_a_cut_off_reader_waits_for_the_join(true);
+}
+
+#[test]
+fn a_reader_with_no_quorum_that_reaches_the_author_shows_its_second_branch_in_the_end() {
+    let mut network = healed(false);
+    (network.nodes[0].disk_is_stuck, network.nodes[1].is_isolated) = (true, true);
+    network.run(40.0);
+    assert_eq!(network.read(1, "p001/done"), register(1));
+}
+
 #[test]
 fn a_reader_that_starts_with_both_branches_on_its_disk_waits_for_the_join_too() {
     let mut network = healed(true);

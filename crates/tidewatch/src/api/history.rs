@@ -1,8 +1,8 @@
 //! A key's past updates: from this node's disk, from their author where that has a gap, and from
 //! the copies that the author left here where it has one too.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use axum::extract::State;
@@ -32,6 +32,11 @@ const STEPS_MAX: usize = 6;
 const COPIES_MAX: Duration = Duration::from_secs(5);
 /// Between answers to other nodes, so that their questions can't keep a core busy.
 const REST_SHARE: u32 = 4;
+/// For what an author saved while it was away, once it is in reach again.
+const RETURN_WAIT: Duration = Duration::from_secs(3);
+
+/// Names this start. Between two, the disk may have been lost or put back.
+static START: LazyLock<u64> = LazyLock::new(rand::random);
 
 /// What the readers of history and its expiry have in common.
 #[derive(Default)]
@@ -66,8 +71,10 @@ pub struct Span {
 }
 
 /// How far a client has read: on our disk, and within the gap that comes before that.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Position {
+    /// The start that gave the last page.
+    start: Option<u64>,
     here: Option<Bookmark>,
     gap: Filling,
 }
@@ -129,8 +136,9 @@ impl Filling {
 
 /// A key's past updates, each author's in the order that it made them.
 ///
-/// What this node lacks is fetched from its author. What can't be had is listed in `gaps`. A page
-/// may be empty and still have a `next`.
+/// What this node lacks is fetched from its author. What can't be had is listed in `gaps`, and so
+/// is the time since the last known write of an author that is out of reach. A page may be empty and
+/// still have a `next`.
 #[utoipa::path(
     get, path = "/v1/observed/history", tag = "observed", params(Span, Staleness),
     responses((status = OK, body = History)),
@@ -146,11 +154,17 @@ pub async fn history(
     let mut position = match &span.after {
         Some(next) => (hex::decode(next).ok().and_then(|bytes| codec::decode(&bytes).ok()))
             .ok_or_else(|| Problem::invalid("`after` must be the `next` of an earlier page"))?,
-        None => {
-            await_flush(&api).await.map(|()| Position { here: None, gap: Filling::default() })?
-        }
+        None => Position::default(),
     };
     let mut answer = History { updates: Vec::new(), gaps: Vec::new(), next: None };
+    if position.start.replace(*START) != Some(*START) {
+        if position.here.as_ref().is_some_and(|it| !it.is_whole()) {
+            return Err(Problem::invalid("this node has restarted: begin again without `after`"));
+        }
+        let absences = await_disk(&api, staleness, &query).await?;
+        absences.into_iter().for_each(|gap| answer.add(gap, &span.key, &roster));
+    }
+    let absent = answer.gaps.len();
     for _ in 0..STEPS_MAX {
         let items = match position.gap.is_done() {
             false => position.gap.step(&api, None).await?,
@@ -169,7 +183,7 @@ pub async fn history(
             return Ok(Json(answer));
         }
         // An author that gave no answer may have kept the client waiting already.
-        if !answer.gaps.is_empty() {
+        if answer.gaps.len() > absent {
             break;
         }
     }
@@ -222,8 +236,30 @@ impl History {
     }
 }
 
+/// Returns once the disk has all that `query` may want, but for the gaps of authors that are away.
+pub(super) async fn await_disk(
+    api: &Api,
+    staleness: Staleness,
+    query: &history::Query,
+) -> Result<Vec<Item>, Problem> {
+    let began = Instant::now();
+    loop {
+        let (in_reach, query) =
+            (api.node.with(|it, now, _| it.in_reach(now)).await?, query.clone());
+        let look = api.node.telemetry().with(move |replica, _, _| {
+            let gaps = replica.absences(&query, &in_reach);
+            (gaps.iter().filter_map(|it| it.author).any(|it| replica.has_route_to(it)), gaps)
+        });
+        let (is_returning, gaps) = look.await?;
+        if !is_returning || staleness.stale || began.elapsed() >= RETURN_WAIT {
+            return await_flush(api).await.map(|()| gaps.into_iter().map(Item::Gap).collect());
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
 /// History is read from the disk, which is up to a second behind the values that a client has seen.
-pub(super) async fn await_flush(api: &Api) -> Result<(), Problem> {
+async fn await_flush(api: &Api) -> Result<(), Problem> {
     let look = || {
         api.node
             .telemetry()

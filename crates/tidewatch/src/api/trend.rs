@@ -102,9 +102,10 @@ pub async fn trend(
     let written = (from, Timestamp(from.0 + width_ms * count - 1).after(late));
     let (query, _) =
         history::query(&api, staleness, &asked.key, asked.author.as_deref(), written).await?;
-    history::await_flush(&api).await?;
+    let absences = history::await_disk(&api, staleness, &query).await?;
 
     let mut found = trend::Trend::new(from, width_ms, count as usize).with_lateness(late);
+    absences.into_iter().for_each(|gap| found.take(gap));
     let (mut gaps, mut bookmark) = (Vec::new(), None);
     loop {
         let Page { mut items, next } =
