@@ -126,7 +126,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 
 - [a3: a passkey signs blind](a3-a-passkey-signs-blind.md)
 - [a5: a liar with a retired key can replace what that key had saved (open)](a5-a-thief-of-a-retired-key.md)
-- [a7: an honest witness's claim is given up after about 15 s (open)](a7-a-claim-that-is-never-made-good.md)
+- [a7: an honest witness's claim is given up after about 15 s (partly mended)](a7-a-claim-that-is-never-made-good.md)
 - [a8: one token pushed out another's idempotency keys](a8-one-token-pushed-out-anothers-keys.md)
 - [a15: a proposal older than a thousand starts (open)](a15-a-proposal-older-than-a-thousand-starts.md)
 - [a20: a greedy token stopped an honest one](a20-a-greedy-token-stopped-an-honest-one.md)
@@ -138,6 +138,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [a35: a retired key convicts a forker and a thief's victim, or neither](a35-a-retired-key-convicts-both-or-neither.md)
 - [a39: the OPC UA bridge's RSA leaked timing](a39-rsa-that-leaks-timing.md)
 - [a43: two planted bugs that no test caught](a43-two-planted-bugs-that-no-test-caught.md)
+- [audit-1: a bare value of a shared key brought back the unit of a value that had lost](audit-1-the-unit-of-a-value-that-lost.md)
+- [audit-2: after a new key, history lost a reading's unit, and a trend mixed two under one name](audit-2-history-lost-a-unit.md)
+- [audit-6: a unit that a new key took away stayed, if the old key's last write was lost](audit-6-a-unit-outlived-its-removal.md)
 - [clients-1: the MQTT bridge dropped NOT isolated for a turbine that it did not know](clients-1-a-retraction-of-a-turbine-that-the-bridge-did-not-know.md)
 - [clients-2: a platform with a full disk turned away NOT isolated](clients-2-a-retraction-on-a-full-disk.md)
 - [clients-3: the bridges wrote a backup's readings over newer ones](clients-3-a-backups-readings-written-back.md)
@@ -151,6 +154,10 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [clients-11: a bookmark stopped retractions](clients-11-a-bookmark-stopped-retractions.md)
 - [clients-12: a null left its value good](clients-12-a-null-left-its-value-good.md)
 - [clients-13: a Sparkplug birth lost its live value](clients-13-a-birth-lost-its-live-value.md)
+- [connectors-1: what a backup saved was hidden for good by a key that it never had](connectors-1-a-backup-that-lacks-the-new-key.md)
+- [connectors-7: a deleted key's unit came back from a backup, at a node that had had a new key](connectors-7-a-deleted-keys-unit-after-a-new-key.md)
+- [connectors-8: after two new keys, a reading got its first key's age limit back](connectors-8-an-age-limit-of-the-first-key.md)
+- [connectors-11: a repeat that was undone left its unit on the next reading](connectors-11-a-repeat-left-its-unit.md)
 - [console-1: a liar kept a dead vessel heard](console-1-a-liar-kept-a-dead-vessel-heard.md)
 - [console-2: a permit of a replaced roster](console-2-a-permit-of-a-replaced-roster.md)
 - [console-3: *More* went on saying "Lock on"](console-3-more-went-on-saying-lock-on.md)
@@ -164,9 +171,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [core-2: after a new key and a restart, a reading got back its retired key's unit](core-2-a-former-keys-unit-came-back.md)
 - [core-3: entries that were agreed before they were made](core-3-agreed-before-it-was-made.md)
 - [core-4: a saved lockout vanished after 32 starts of its author](core-4-a-lockout-lost-to-thirty-two-starts.md)
-- [core-5: an old volume that came back replaced newer saved writes](core-5-an-old-volume-comes-back.md)
+- [core-5: an old volume that came back replaced newer saved writes (in part)](core-5-an-old-volume-comes-back.md)
 - [core-6 (operator-3): after a backup was copied over a node's folder, history gave updates twice](core-6-a-log-put-back-beside-later-segments.md)
-- [core-7: a unit or an age limit that had been taken away came back from a backup](core-7-a-unit-comes-back-from-a-backup.md)
+- [core-7: a unit or an age limit that had been taken away came back from a backup (in part)](core-7-a-unit-comes-back-from-a-backup.md)
 - [core-8: an admitted member on an empty disk took no lockout](core-8-an-admitted-member-took-no-lockout.md)
 - [core-9: the API took one reading away from a retraction](core-9-a-retraction-lost-a-reading.md)
 - [core-10: a retraction by the id of a lockout that had ended was refused](core-10-a-retraction-by-an-ended-id.md)
@@ -209,11 +216,16 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [edges-18: a retraction that the bridge passed over](edges-18-a-retraction-that-the-bridge-passed-over.md)
 - [edges-19: an old word counts for a lockout that a refounding makes again](edges-19-an-old-word-for-a-lockout-that-is-made-again.md)
 - [edges-20: a silent plant stayed isolated](edges-20-a-silent-plant-stayed-isolated.md)
+- [edges-21: a bridge went deaf behind other platforms' words](edges-21-deaf-behind-other-platforms-words.md)
+- [edges-22: a name that fits no topic stopped the bridge](edges-22-a-name-that-fits-no-topic.md)
+- [edges-23: a mark was never written, and a dead sensor ended as good](edges-23-a-mark-that-was-never-written.md)
+- [edges-24: a command said refused, though its first try was final](edges-24-refused-though-its-first-try-was-final.md)
+- [edges-25: the example edge node's death was ignored](edges-25-the-examples-death-was-ignored.md)
 - [known-3: two lockouts for a hyphen](known-3-two-lockouts-for-a-hyphen.md)
 - [known-5: three tests of full disks failed on a starved machine](known-5-a-race-in-the-tests-of-full-disks.md)
-- [late-1: a final lockout was deferred, and lost its turbine (open)](late-1-a-final-lockout-was-deferred.md)
+- [late-1: a final lockout was deferred, and lost its turbine](late-1-a-final-lockout-was-deferred.md)
 - [late-2: with no register, a dark survivor's pending retraction was dropped](late-2-a-dark-survivors-pending-retraction.md)
-- [late-3: a bad reading was taken for a mark, and lost its value (open)](late-3-a-bad-reading-was-taken-for-a-mark.md)
+- [late-3: a bad reading was taken for a mark, and lost its value](late-3-a-bad-reading-was-taken-for-a-mark.md)
 - [locks-1 (outside-1): a retraction lost to a clock](locks-1-a-retraction-lost-to-a-clock.md)
 - [locks-2, edges-6: a clear of another crew](locks-2-a-clear-of-another-crew.md)
 - [locks-3: a spoilt copy withdrawn, and the real one played](locks-3-a-spoilt-copy-withdrawn.md)
@@ -267,7 +279,10 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [observed-25: after a start of the whole fleet, reads of observed state waited up to 50 s past `live`](observed-25-slow-reads-after-a-start-of-the-whole-fleet.md)
 - [observed-26: a node on a fast link gave up on an honest witness in seconds](observed-26-a-fast-link-cut-the-wait-short.md)
 - [observed-27: three liars made a node on an empty disk answer with nothing](observed-27-three-liars-vouched-for-an-empty-disk.md)
-- [observed-28: after a new key, history can be out of its author's order (open)](observed-28-history-out-of-order.md)
+- [observed-28: after a new key, history can be out of its author's order (in part)](observed-28-history-out-of-order.md)
+- [observed-29: after a second new key, a part of the old key's last batches showed before the rest](observed-29-an-old-keys-last-values-came-early.md)
+- [observed-30: a node that had just started showed a removal beside what it removed](observed-30-reads-opened-before-a-join.md)
+- [observed-33: a faded node's saved updates stayed on its own disk for a minute](observed-33-a-minute-on-one-disk.md)
 - [operator-1: a retraction that a refounding left out, on a turbine with no lockout in its checkpoint](operator-1-a-retraction-left-out-with-its-lockout.md)
 - [operator-2: a node that was put back to before its new key deleted what it had saved](operator-2-put-back-to-before-a-new-key.md)
 - [operator-4: a survivor whose key was replaced while it was down could not adopt a refounding](operator-4-a-survivor-between-two-keys.md)
@@ -296,7 +311,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [outside-21: a repeat that a new disk takes early can replace a later reading (in part)](outside-21-a-repeat-replaces-a-later-reading.md)
 - [outside-22: a removal under a new key showed beside the element, until the old key's last updates came](outside-22-a-removal-across-a-new-key.md)
 - [outside-23: just after a lost disk, an old repeat was refused, or is granted again](outside-23-an-old-repeat-on-a-new-disk.md)
-- [outside-24: faults of the outside check itself (open)](outside-24-faults-of-the-check.md)
+- [outside-24: faults of the outside check itself](outside-24-faults-of-the-check.md)
+- [outside-25: the outside check excused more than it had at d77cf73](outside-25-excuses-that-had-grown.md)
+- [outside-26: a reader that missed its author's join showed what a new disk had deleted (open)](outside-26-a-reader-that-misses-the-join.md)
 - [plant-1: a full disk kept the MQTT bridge from starting](plant-1-a-full-disk-stopped-the-bridge.md)
 - [plant-2: a `false` was lost with broker and bridge](plant-2-a-false-lost-with-broker-and-bridge.md)
 - [plant-3: a crashed broker's old queue was still saved as news](plant-3-an-old-queue-saved-as-news.md)
@@ -308,9 +325,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [plant-9: a stale mark hid a reading that came back late](plant-9-a-mark-hid-a-lost-reading.md)
 - [plant-10: a bridge went deaf while it waited for a read](plant-10-a-bridge-went-deaf-behind-a-read.md)
 - [plant-11: a turbine that an old register lacked stopped a bridge](plant-11-a-named-turbine-stopped-the-bridge.md)
-- [readings-1: what a backup saved under a retired key was hidden by the new key's older writes (in part)](readings-1-a-backups-writes-under-a-later-key.md)
+- [readings-1: what a backup saved under a retired key was hidden by the new key's older writes](readings-1-a-backups-writes-under-a-later-key.md)
 - [readings-2: after damage and a restore, history passed over updates in silence](readings-2-damage-before-a-restore.md)
-- [readings-3: after a second new key, a retired key's unit still came back (in part)](readings-3-a-unit-came-back-after-a-second-new-key.md)
+- [readings-3: after a second new key, a retired key's unit still came back](readings-3-a-unit-came-back-after-a-second-new-key.md)
 - [readings-4: three ways in which a keyed add still counted twice (in part)](readings-4-a-keyed-add-counted-twice.md)
 - [readings-5: one restart after a volume came back ranked all its starts alike](readings-5-a-restart-after-a-volume-came-back.md)
 - [readings-6: a backup brought back the unit of a deleted key that a join had dropped](readings-6-a-unit-of-a-key-that-a-join-dropped.md)
@@ -329,6 +346,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [returns-14: a liar's words were fetched far beyond its share](returns-14-words-fetched-beyond-their-share.md)
 - [returns-15: a return after 72 hours went just over its budget of traffic (open)](returns-15-a-return-just-over-its-budget.md)
 - [returns-16: old rounds held up a jump](returns-16-old-rounds-held-up-a-jump.md)
+- [returns-17: a node shunned a neighbour for a seal that it could not check yet](returns-17-shunned-for-a-newcomers-seal.md)
 - [rosters-1, rosters-2: a refounding forged with retired keys, or approved by former stewards](rosters-1-a-refounding-forged-with-retired-keys.md)
 - [rosters-2: former stewards could refound a node](rosters-2-former-stewards-could-refound.md)
 - [rosters-3: a zone that no hash covered](rosters-3-a-zone-that-no-hash-covered.md)
@@ -360,6 +378,13 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [streams-11: after damage, a slow clock had a node delete history that nobody held](streams-11-a-slow-clock-after-damage.md)
 - [streams-12: history stands as the present](streams-12-history-stands-as-the-present.md)
 - [streams-13: an insert into a full set was acknowledged and dropped](streams-13-an-insert-into-a-full-set.md)
+- [tools-1: a lock gave up on its lockout, a moment before that came](tools-1-a-lock-gave-up-on-its-lockout.md)
+- [tools-2: three more retractions that a refounding dropped](tools-2-more-retractions-that-a-refounding-dropped.md)
+- [tools-3: a refounding dropped a restored survivor's pending lock, and said nothing](tools-3-a-restored-survivors-pending-lock.md)
+- [tools-4: two kinds of restore brought back an old unit](tools-4-two-restores-that-brought-back-a-unit.md)
+- [tools-7: after a refounding, a revocation overtook its person's lock](tools-7-a-revocation-overtook-a-lock.md)
+- [tools-8: a backup and a second refounding that stopped with an error](tools-8-a-backup-and-a-refounding-that-stuck.md)
+- [tools-9: a refounding brought back a former lockout, and a person's lock was refused](tools-9-a-former-lockout-came-back.md)
 - [verdicts-1: a retraction was refused as `taken_back`](verdicts-1-a-retraction-was-refused-as-taken-back.md)
 - [verdicts-2: a turbine was both safe to board and in alarm](verdicts-2-safe-to-board-and-in-alarm.md)
 - [verdicts-3: a lost member's pending lockout beat the one with people on it](verdicts-3-a-lost-members-pending-lockout-won.md)

@@ -158,20 +158,26 @@ fn a_node_whose_wire_format_is_no_longer_spoken_is_told_what_to_do() {
 
 #[test]
 fn a_folder_in_disk_format_3_is_refused_untouched() {
-    is_refused_untouched(3);
+    is_refused_untouched(3, 1);
 }
 
 #[test]
 fn a_folder_in_disk_format_4_is_refused_untouched() {
-    is_refused_untouched(4);
+    is_refused_untouched(4, 1);
+}
+
+#[test]
+fn a_folder_in_disk_format_5_is_refused_untouched() {
+    is_refused_untouched(5, 2);
 }
 
 /// Its data under a new fleet's node, and then the whole folder, with its data and without.
-fn is_refused_untouched(format: u8) {
+fn is_refused_untouched(format: u8, rules: u8) {
     let mut office = Office::found(&["a"]);
     office.kill("a");
     let old = format!("{}/tests/fixtures/disk-{format}", env!("CARGO_MANIFEST_DIR"));
-    let (too_old, old_rules) = (format!("disk format {format}, which is too old"), "under rules 1");
+    let too_old = format!("disk format {format}, which is too old");
+    let old_rules = &format!("under rules {rules}");
     for (harm, refusal) in [
         (format!("rm -r a/data; cp -r '{old}/data' a").as_str(), too_old.as_str()),
         ("rm a/data/format", &too_old),
