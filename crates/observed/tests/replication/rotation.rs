@@ -500,7 +500,7 @@ fn assert_a_batch_shows_whole_after_a_second_new_key(is_late: bool) {
     let links = network.links();
     network.write(0, &[insert("p001/alarms", "GAS")]);
     rest(&mut network);
-    let first = network.nodes[1].replica.view().snapshots()[0].seal.content;
+    let first = network.nodes[1].replica.view().snapshots()[0].seal.content.half();
     network.vouched = Arc::new([(id(0), first)].into());
     switch_key(&mut network);
     network.cut_off(|node| node == 0);
