@@ -140,7 +140,12 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [a43: two planted bugs that no test caught](a43-two-planted-bugs-that-no-test-caught.md)
 - [audit-1: a bare value of a shared key brought back the unit of a value that had lost](audit-1-the-unit-of-a-value-that-lost.md)
 - [audit-2: after a new key, history lost a reading's unit, and a trend mixed two under one name](audit-2-history-lost-a-unit.md)
+- [audit-3: a repeat got 422 once the register had dropped a name in it](audit-3-a-repeat-after-a-name-was-dropped.md)
+- [audit-4: while an author was out of reach, history and trends said that nothing was missing](audit-4-an-absent-author-left-no-gap.md)
+- [audit-5: one token took all of a node's room for keys by `remove`](audit-5-removals-took-all-the-room.md)
 - [audit-6: a unit that a new key took away stayed, if the old key's last write was lost](audit-6-a-unit-outlived-its-removal.md)
+- [audit-8: after a second new key, half of a batch showed (in part)](audit-8-half-of-a-batch-after-a-second-new-key.md)
+- [audit-9: a backup's unit came back if its node got a new key before it had caught up](audit-9-a-backups-unit-across-a-new-key.md)
 - [clients-1: the MQTT bridge dropped NOT isolated for a turbine that it did not know](clients-1-a-retraction-of-a-turbine-that-the-bridge-did-not-know.md)
 - [clients-2: a platform with a full disk turned away NOT isolated](clients-2-a-retraction-on-a-full-disk.md)
 - [clients-3: the bridges wrote a backup's readings over newer ones](clients-3-a-backups-readings-written-back.md)
@@ -177,7 +182,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [core-8: an admitted member on an empty disk took no lockout](core-8-an-admitted-member-took-no-lockout.md)
 - [core-9: the API took one reading away from a retraction](core-9-a-retraction-lost-a-reading.md)
 - [core-10: a retraction by the id of a lockout that had ended was refused](core-10-a-retraction-by-an-ended-id.md)
-- [core-11: a request that was too large to withdraw (partly open)](core-11-too-large-to-withdraw.md)
+- [core-11: a request that was too large to withdraw](core-11-too-large-to-withdraw.md)
 - [core-12: history gave updates twice if its oldest segment expired between two pages](core-12-a-segment-expired-between-two-pages.md)
 - [disks-1: two power cuts at the end of an epoch stopped the fleet for ever](disks-1-two-power-cuts-at-the-end-of-an-epoch.md)
 - [disks-3 (outside-5): a node that was killed amid its change of key never started again](disks-3-killed-amid-a-change-of-key.md)
@@ -310,10 +315,12 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [outside-20: an idempotency key refused or swallowed a retraction](outside-20-a-key-swallowed-a-retraction.md)
 - [outside-21: a repeat that a new disk takes early can replace a later reading (in part)](outside-21-a-repeat-replaces-a-later-reading.md)
 - [outside-22: a removal under a new key showed beside the element, until the old key's last updates came](outside-22-a-removal-across-a-new-key.md)
-- [outside-23: just after a lost disk, an old repeat was refused, or is granted again](outside-23-an-old-repeat-on-a-new-disk.md)
+- [outside-23: just after a lost disk, an old repeat was refused, or granted again](outside-23-an-old-repeat-on-a-new-disk.md)
 - [outside-24: faults of the outside check itself](outside-24-faults-of-the-check.md)
 - [outside-25: the outside check excused more than it had at d77cf73](outside-25-excuses-that-had-grown.md)
-- [outside-26: a reader that missed its author's join showed what a new disk had deleted (open)](outside-26-a-reader-that-misses-the-join.md)
+- [outside-26: a reader that missed its author's join showed what a new disk had deleted](outside-26-a-reader-that-misses-the-join.md)
+- [outside-27: a kill took what a new disk had fetched](outside-27-fetched-history-was-not-flushed.md)
+- [outside-28: a readmitted platform turned a retraction away](outside-28-a-retraction-just-after-a-readmission.md)
 - [plant-1: a full disk kept the MQTT bridge from starting](plant-1-a-full-disk-stopped-the-bridge.md)
 - [plant-2: a `false` was lost with broker and bridge](plant-2-a-false-lost-with-broker-and-bridge.md)
 - [plant-3: a crashed broker's old queue was still saved as news](plant-3-an-old-queue-saved-as-news.md)
@@ -338,15 +345,17 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [returns-6: a liar that signed early silenced its relays](returns-6-early-events.md)
 - [returns-7: a liar's wants took 280 MB, for good](returns-7-wants-that-stayed.md)
 - [returns-8: padded words of a roll call filled every link](returns-8-padded-words.md)
-- [returns-9: nodes behind deep queues chased checkpoints (partly mended)](returns-9-chasing-checkpoints.md)
+- [returns-9: nodes behind deep queues chased checkpoints](returns-9-chasing-checkpoints.md)
 - [returns-10: a change of roster threw away a follower's replay](returns-10-a-change-of-roster-threw-away-a-replay.md)
-- [returns-11: a full backlog takes three minutes on double hops (open)](returns-11-a-full-backlog-on-double-hops.md)
+- [returns-11: a full backlog took three minutes on double hops](returns-11-a-full-backlog-on-double-hops.md)
 - [returns-12: slow rounds were called isolation](returns-12-slow-rounds-were-called-isolation.md)
 - [returns-13: a node that lagged never fetched a hole under its last two rounds](returns-13-a-hole-under-the-rounds-fetched.md)
 - [returns-14: a liar's words were fetched far beyond its share](returns-14-words-fetched-beyond-their-share.md)
-- [returns-15: a return after 72 hours went just over its budget of traffic (open)](returns-15-a-return-just-over-its-budget.md)
+- [returns-15: a return after 72 hours went just over its budget of traffic](returns-15-a-return-just-over-its-budget.md)
 - [returns-16: old rounds held up a jump](returns-16-old-rounds-held-up-a-jump.md)
 - [returns-17: a node shunned a neighbour for a seal that it could not check yet](returns-17-shunned-for-a-newcomers-seal.md)
+- [returns-18: many backlogs in a fleet of narrow uplinks take over two minutes (open)](returns-18-backlogs-on-narrow-uplinks.md)
+- [returns-19: a busy author's state came at 25 kB a second](returns-19-a-busy-authors-state-came-slowly.md)
 - [rosters-1, rosters-2: a refounding forged with retired keys, or approved by former stewards](rosters-1-a-refounding-forged-with-retired-keys.md)
 - [rosters-2: former stewards could refound a node](rosters-2-former-stewards-could-refound.md)
 - [rosters-3: a zone that no hash covered](rosters-3-a-zone-that-no-hash-covered.md)
@@ -382,6 +391,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [tools-2: three more retractions that a refounding dropped](tools-2-more-retractions-that-a-refounding-dropped.md)
 - [tools-3: a refounding dropped a restored survivor's pending lock, and said nothing](tools-3-a-restored-survivors-pending-lock.md)
 - [tools-4: two kinds of restore brought back an old unit](tools-4-two-restores-that-brought-back-a-unit.md)
+- [tools-5: history ended early, with no gap, if its node was restored between two pages](tools-5-history-ended-early-after-a-restore.md)
 - [tools-7: after a refounding, a revocation overtook its person's lock](tools-7-a-revocation-overtook-a-lock.md)
 - [tools-8: a backup and a second refounding that stopped with an error](tools-8-a-backup-and-a-refounding-that-stuck.md)
 - [tools-9: a refounding brought back a former lockout, and a person's lock was refused](tools-9-a-former-lockout-came-back.md)
