@@ -11,4 +11,4 @@ That lasts until there has been a route to it for long enough to hear what neigh
 
 **Cost.** The gap is listed though the author may have written nothing. For a `fleet/` key with no `author` there is one for every absent member, so its trend is marked from `late_s` before the earliest of their last writes.
 
-**What is left.** No reader can know of a cut in its first seconds, or that an absent author's clock has since been set back to before its last known write.
+**What is left.** No reader can know of a cut in its first seconds, or that an absent author's clock has since been set back to before its last known write. `so_it_is_though_its_clock_was_set_back_while_it_was_away` is expected to fail.

@@ -13,4 +13,4 @@
 
 **Cost.** While such a node waits, its port is open and does not answer, and only its log says why.
 
-**Not mended.** The tester saw once that `new key` on a full disk leaves an empty `next.key`, which must be deleted by hand, and that `doctor` does not notice a damaged `successions.json`.
+Two more that the tester saw are [operator-14](operator-14-an-empty-key-and-a-silent-doctor.md).

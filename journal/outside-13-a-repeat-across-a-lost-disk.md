@@ -21,7 +21,7 @@ and the files `repeats.rs` among the tests of the ledger and of replication.
 **Cost.** The formats of a proposal, the ledger and the observed log change. A key adds 16 bytes to a proposal and about 14 to a batch. The ledger grows by up to 170 kB at 480, and an author's state by up to 320 cells.
 A repeat is 503 `history_missing` while the first is being fetched.
 
-**What is left.** Memory is bounded. A decision can still be granted twice if the ledger has forgotten its key and the new disk has yet to fetch its entry. A batch can, if its fingerprint has been
+**What is left.** Memory is bounded. For decisions [that is mended](outside-23-an-old-repeat-on-a-new-disk.md). A batch can still apply twice, if its fingerprint has been
 replaced, or if the disk that took the repeat is lost too before the first comes back. [A new key meanwhile](a-new-key-signs-for-the-old.md) no longer matters.
 To know every key that a disk remembers, each node would keep 16,384 fingerprints of each author, 160 MB at 480. To take a repeat off on a third disk, each fingerprint would need its batch's adds beside it.
 `a_repeat_counts_once_on_a_new_disk_though_it_is_over_256_batches_old` and `a_repeat_counts_once_though_the_disk_that_took_it_is_lost_too` are expected to fail. See also [readings-4](readings-4-a-keyed-add-counted-twice.md) and [outside-21](outside-21-a-repeat-replaces-a-later-reading.md).

@@ -92,10 +92,12 @@ impl Rules {
                 require((0..2).all(signed), "two controllers override")?;
             }
             // By the id of a lockout that has ended. With no register, its node has recalled the turbine.
-            Decision::Retraction(Retracted::Lockout(_))
+            Decision::Retraction(Retracted::Lockout(id))
                 if entry.scope.turbine.is_none() && !self.has_register =>
             {
-                require(!entry.scope.retracted.is_empty(), "a word is about a turbine")?;
+                let has_ended = self.lockouts.iter().all(|(live, _)| live != id);
+                let is_about_one = has_ended && !entry.scope.retracted.is_empty();
+                require(is_about_one, "a word is about a turbine")?;
                 for turbine in entry.scope.retracted.iter().cloned() {
                     self.retracted.insert(turbine.clone());
                     let step = Step::Retraction { turbine, position: entry.position };

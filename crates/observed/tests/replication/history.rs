@@ -382,6 +382,32 @@ fn a_gap_takes_in_every_update_that_it_hides_though_the_clock_went_back_meanwhil
     }
 }
 
+/// Member 0 is cut off, and writes with its clock set back by so much.
+fn assert_an_absent_authors_write_is_in_a_gap(behind: Duration) {
+    let mut network = Network::ring(2, &[1]);
+    network.write(0, &[set("p001/r", 0)]);
+    network.settle(all, 5);
+    network.link(Vec::new());
+    network.run(30.0);
+    network.nodes[0].clock_behind = behind;
+    network.write(0, &[set("p001/r", 1)]);
+    let time = network.nodes[0].replica.view().get("p001/r").unwrap().time;
+    let query = Query { author: Some(id(0)), from: time, to: time, ..all_of("p001/r") };
+    let gaps = network.nodes[1].replica.absences(&query, &Default::default());
+    assert!(!gaps.is_empty(), "nothing is said to be missing");
+}
+
+#[test]
+fn what_an_absent_author_writes_is_in_a_gap() {
+    assert_an_absent_authors_write_is_in_a_gap(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "nothing is said to be missing")] // Open: audit-4
+fn so_it_is_though_its_clock_was_set_back_while_it_was_away() {
+    assert_an_absent_authors_write_is_in_a_gap(Duration::from_secs(3600));
+}
+
 /// Member 1 is cut off while 0 writes a shared key, deletes it, and then does `forget`.
 fn assert_a_deleted_shared_key_leaves_a_gap(forget: fn(&mut Network)) {
     let mut network = Network::ring(3, &[1]);

@@ -80,6 +80,16 @@ fn a_new_key_adds_to_what_the_old_one_wrote_and_can_take_it_away() {
 
 #[test]
 fn a_retired_key_neither_erases_nor_silences_its_successor() {
+    // They have too many streams for their author to join them.
+    outlast_a_retired_keys_branches_of(STARTS_MAX);
+}
+
+#[test]
+fn nor_does_it_with_branches_that_its_successor_can_join() {
+    outlast_a_retired_keys_branches_of(2);
+}
+
+fn outlast_a_retired_keys_branches_of(streams: usize) {
     let mut network = rotated();
     let (successor, updates) = (network.nodes[0].stream(), [set("p001/r", -1), set("p001/s", -1)]);
     let mut claims = vec![
@@ -87,8 +97,7 @@ fn a_retired_key_neither_erases_nor_silences_its_successor() {
         retired_streams(0, STARTS_MAX - 1).chain([successor]).collect(),
         retired_streams(0, STARTS_MAX).collect(),
     ];
-    // They have too many streams for their author to join them.
-    let branches = (1..=BRANCHES_MAX as u64).map(|it| retired_streams(it << 20, STARTS_MAX));
+    let branches = (1..=BRANCHES_MAX as u64).map(|it| retired_streams(it << 20, streams));
     claims.extend(branches.map(Vec::from_iter));
     let snapshots =
         claims.into_iter().filter_map(|streams| late_snapshot(&network, streams, &updates));
@@ -96,7 +105,7 @@ fn a_retired_key_neither_erases_nor_silences_its_successor() {
     let (of_successor, own): (Vec<_>, _) =
         snapshots.partition(|it| it.seal.place.start == successor);
     bring_in(&mut network, own);
-    assert!(network.nodes[2].replica.view().roots().count() > BRANCHES_MAX);
+    assert!(streams < STARTS_MAX || network.nodes[2].replica.view().roots().count() > BRANCHES_MAX);
     bring_in(&mut network, of_successor);
 
     for value in [3, 4] {

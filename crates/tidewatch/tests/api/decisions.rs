@@ -322,6 +322,27 @@ fn lose_the_disk(fleet: &mut Fleet) {
     fleet.await_state(0, "live");
 }
 
+#[test]
+fn a_withdrawal_that_was_refused_as_repeated_keeps_its_key_on_its_disk_and_the_next() {
+    let mut fleet = Fleet::live(4);
+    let plain = Caller::operator(&fleet, 0);
+    let [node, again] = ["order", "withdrawal"].map(|key| plain.with("Idempotency-Key", key));
+    node.grant(lockout("T1"));
+    (0..4).for_each(|node| fleet.stop(node));
+    fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+    fleet.start(0);
+    let twin = node.propose(&lockout("T1")).expect(202);
+    let withdrawal = json!({"kind": "withdraw", "decision": twin["id"]});
+    let first = again.propose(&withdrawal).expect(202);
+    (1..4).for_each(|node| fleet.start(node));
+    fleet.await_state(0, "live");
+    assert_eq!(plain.outcome(&first)["code"], "repeated");
+    let repeat = || Some(again.propose(&withdrawal)).filter(|it| it.status != 503);
+    assert_eq!(eventually("an answer", repeat).expect(202)["id"], first["id"]);
+    lose_the_disk(&mut fleet);
+    assert_eq!(eventually("an answer", repeat).expect(202)["id"], first["id"]);
+}
+
 /// What it withdrew has no entry of its own, and is lost with the disk.
 #[test]
 fn a_repeat_of_a_withdrawal_that_was_refused_as_repeated_gives_the_same_decision() {
