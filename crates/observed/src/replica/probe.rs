@@ -4,14 +4,15 @@
 //! But an author whose runs are being pushed shows its own gaps, at its next run. So a probe
 //! compares exact snapshots only for the *quiet* authors, among whom are the dead and the withheld.
 //! For the others it compares just which streams they have, which finds a branch left by a lost
-//! disk. Each probe has a fresh salt, so a collision of its short fingerprints does not recur.
+//! disk. A retired key's branch has no next run, so it is compared exactly, however busy its successor
+//! is. Each probe has a fresh salt, so a collision of its short fingerprints does not recur.
 //!
 //! A forker could push a branch to each of two neighbours, and never fall quiet. So with each probe
 //! goes the seal of one author that is not quiet.
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{MemberId, MemberSet, Now};
+use tidewatch_fleet::{MemberId, MemberSet, Now, Roster};
 use tidewatch_mesh::Class;
 
 use super::Replica;
@@ -20,6 +21,7 @@ use super::outbox::{Outbox, PACKET_BYTES};
 use super::readiness::Haste;
 use super::store::Store;
 use crate::state::snapshot::Mark;
+use crate::state::vector::KeyId;
 
 /// Authors to a fingerprint. One that differs costs the marks of all of them.
 const GROUP: usize = 8;
@@ -58,8 +60,10 @@ impl Replica {
         let authors = (0..members as u16).map(MemberId);
         let quiet: MemberSet = authors.filter(|&author| self.is_quiet(now, author)).collect();
         let lined_up = line_up(&quiet, members);
-        let fingerprints =
-            lined_up.chunks(GROUP).map(|it| fingerprint(salt, &quiet, it, &self.store)).collect();
+        let fingerprints = lined_up
+            .chunks(GROUP)
+            .map(|it| fingerprint(salt, &quiet, it, (&self.roster, &self.store)))
+            .collect();
         let busy = lined_up[quiet.len()..].iter().flat_map(|&author| {
             self.store.holding(author).branches().iter().map(move |it| (author, it.seal))
         });
@@ -112,18 +116,24 @@ impl Replica {
         let is_further = |theirs: &Mark| {
             held.iter().any(|ours| {
                 ours == theirs
-                    || ours.place.start == theirs.place.start && ours.place < theirs.place
+                    || ours.place.start == theirs.place.start
+                        && ours.place < theirs.place
+                        && !is_retired(&self.roster, *author, theirs)
             })
         };
         marks.iter().all(is_further) && !self.is_quiet(now, *author)
     }
 }
 
-pub fn differences(probe: &Probe, asker: MemberId, members: usize, store: &Store) -> Vec<Claimed> {
-    let lined_up = line_up(&probe.quiet, members);
+pub fn differences(
+    probe: &Probe,
+    asker: MemberId,
+    held @ (roster, store): (&Roster, &Store),
+) -> Vec<Claimed> {
+    let lined_up = line_up(&probe.quiet, roster.members.len());
     let groups = lined_up.chunks(GROUP).zip(&probe.fingerprints);
     let mut authors: MemberSet = groups
-        .filter(|(group, theirs)| fingerprint(probe.salt, &probe.quiet, group, store) != **theirs)
+        .filter(|(group, theirs)| fingerprint(probe.salt, &probe.quiet, group, held) != **theirs)
         .flat_map(|(group, _)| group.iter().copied())
         .collect();
     authors.insert(asker);
@@ -138,14 +148,24 @@ fn line_up(quiet: &MemberSet, members: usize) -> Vec<MemberId> {
     authors
 }
 
-fn fingerprint(salt: u64, quiet: &MemberSet, group: &[MemberId], store: &Store) -> [u8; 4] {
+fn is_retired(roster: &Roster, author: MemberId, mark: &Mark) -> bool {
+    let former = roster.get(author).into_iter().flat_map(|it| &it.former_keys);
+    former.map(KeyId::of).any(|it| it == mark.place.key())
+}
+
+fn fingerprint(
+    salt: u64,
+    quiet: &MemberSet,
+    group: &[MemberId],
+    (roster, store): (&Roster, &Store),
+) -> [u8; 4] {
     let mut bytes = Vec::with_capacity(8 + GROUP * 17);
     bytes.extend(salt.to_le_bytes());
     for &author in group {
         let marks = store.claimed(author);
         bytes.push(marks.len() as u8);
         for mark in marks {
-            if quiet.contains(author) {
+            if quiet.contains(author) || is_retired(roster, author, mark) {
                 bytes.extend(mark.tag);
             } else {
                 bytes.extend(mark.place.start.0.to_le_bytes());

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{MEMBERS_MAX, MemberId, MemberSet};
+use tidewatch_fleet::{MEMBERS_MAX, MemberId, MemberSet, Roster};
 use tidewatch_mesh::Class;
 use tidewatch_mesh::fetch::{self, Requests};
 
@@ -67,7 +67,13 @@ impl Server {
         self.requests.unlink(peer);
     }
 
-    pub fn serve(&mut self, now: Duration, store: &Store, cadence: &Cadence, outbox: &mut Outbox) {
+    pub fn serve(
+        &mut self,
+        now: Duration,
+        held @ (_, store): (&Roster, &Store),
+        cadence: &Cadence,
+        outbox: &mut Outbox,
+    ) {
         self.offers.retain(|_, offers| {
             offers.retain(|(_, used_at)| now < *used_at + OFFER_LASTS);
             !offers.is_empty()
@@ -91,7 +97,7 @@ impl Server {
             let next = first.or_else(|| self.requests.pop(|peer, _| may_answer(peer)));
             let Some(fetch::Request { peer, want, .. }) = next else { return };
             let wants_seals = matches!(&want, Request::Probe(probe) if probe.wants_seals);
-            let reply = self.reply(now, peer, want, store, outbox);
+            let reply = self.reply(now, peer, want, held, outbox);
             let seals = wants_seals.then(|| awaited::seals(&reply, store)).flatten();
             let send = |reply| outbox.send(peer, CLASS, &Message::Reply(reply));
             let bytes: usize = [reply].into_iter().chain(seals).map(send).sum();
@@ -118,14 +124,14 @@ impl Server {
         now: Duration,
         peer: MemberId,
         request: Request,
-        store: &Store,
+        held @ (_, store): (&Roster, &Store),
         outbox: &mut Outbox,
     ) -> Reply {
         match request {
             Request::Probe(probe) => {
                 let members = outbox.routes.feeds.len();
                 outbox.charge_reading(CLASS, members * AUTHOR_BYTES / 16);
-                Reply::Differences(probe::differences(&probe, peer, members, store), self.standing)
+                Reply::Differences(probe::differences(&probe, peer, held), self.standing)
             }
             Request::Snapshot { author, place, held, mut footings, deltas_bytes_max } => {
                 let holding = store.holding(author);

@@ -11,10 +11,12 @@ use tidewatch_observed::state::holding::BRANCHES_MAX;
 use tidewatch_observed::state::pack::Unpack;
 use tidewatch_observed::state::snapshot::{Seal, Snapshot};
 use tidewatch_observed::state::tag::{Dot, Tag};
-use tidewatch_observed::state::vector::{self, Place, SEQUENCE_MAX, STARTS_MAX, VersionVector};
+use tidewatch_observed::state::vector::{
+    self, KeyId, Place, SEQUENCE_MAX, STARTS_MAX, VersionVector,
+};
 use tidewatch_observed::{Source, compose, record};
 
-use super::network::{Disk, Network, id};
+use super::network::{Disk, Network, Node, id};
 use super::*;
 
 /// To member 0, from its next start.
@@ -559,4 +561,48 @@ fn a_backups_unit_stays_away_though_its_node_gets_a_new_key_before_it_has_caught
     rest(&mut network);
     let unit = network.nodes[2].replica.view().get("p001/power").unwrap().source.unit;
     assert_eq!(unit.as_deref(), Some("MW"));
+}
+
+/// The old key's last batches are pushed once, before their vouch, and so many ticks pass between
+/// two of the new key's.
+#[test]
+fn a_retired_keys_last_updates_spread_while_its_successor_goes_on_writing() {
+    for (ticks, starts) in [3, 12, 50].into_iter().flat_map(|it| [(it, 0), (it, 3)]) {
+        let mut network = Network::ring(4, &[1]);
+        let (links, mut added) = (network.links(), 0);
+        let mut write_for = |network: &mut Network, seconds: u64| {
+            let until = network.uptime.as_secs() + seconds;
+            while network.uptime.as_secs() < until {
+                network.write(0, &[add("p001/n", 1), set("p001/r", added)]);
+                (0..ticks).for_each(|_| network.tick());
+                added += 1;
+            }
+        };
+        network.write(0, &noise(0, 3000, 40, 1));
+        write_for(&mut network, 5);
+        network.run(3.0);
+        network.cut_off(|node| node == 0);
+        write_for(&mut network, if starts == 0 { 10 } else { 0 });
+        // A few runs of several streams lead to the vouched snapshot only through others.
+        for start in 0..starts {
+            network.restart(0);
+            network.write(0, &[set(&format!("p001/start {start}"), 1)]);
+        }
+        give_a_new_key(&mut network);
+        (0..4).for_each(|node| network.restart(node));
+        network.link(links);
+        write_for(&mut network, 20);
+        network.vouches_at_once = true;
+        write_for(&mut network, 20);
+        let old = KeyId::of(&trial::member_key(0).public());
+        let held = |node: &Node| {
+            let view = node.replica.view();
+            view.snapshots().iter().map(|it| it.seal.place).find(|it| it.key() == old)
+        };
+        let held = Vec::from_iter(network.nodes.iter().map(held));
+        assert_eq!(
+            held, [held[0]; 4],
+            "they are still on one disk, with {ticks} ticks and {starts} starts"
+        );
+    }
 }
