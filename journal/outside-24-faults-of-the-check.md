@@ -18,3 +18,13 @@ Four other reports were traced, and the check goes on objecting to them:
 **Tests.** Both records, judged again, show only those. `clients_ran` has its forgery, and `a_first_is_refused_as_repeated` and `a_word_is_superseded_by_nothing` are among the near misses of [outside-25](outside-25-excuses-that-had-grown.md).
 
 **Cost.** None.
+
+## Three more, on bae897f4
+
+| Seed | What it reported | Why that was none | Now |
+|---|---|---|---|
+| 666868002 | A repeated lockout had two entries, the second `withdrawn`. | A new disk that had yet to fetch the first took it, as D7 allows, and its client withdrew it while it [waited](outside-23-an-old-repeat-on-a-new-disk.md). | Excused for a lockout or a lock, at a node that is still fetching. |
+| 666868002 | The MQTT bridge stopped short of the last decision. | The story killed it 30 ms after that, having asked a node that did not have it yet. | It asks both nodes that propose. |
+| 205624243, with a register | After a lost disk, a repeated retraction got another id. | [Another had stood for it](outside-16-a-merged-retraction-forgets-its-key.md), so its key was in no entry. D7 allows that. | Excused for such a retraction, across a lost disk only. |
+
+Their near misses are `the_twin_of_a_release_is_withdrawn`, `a_twin_is_taken_after_catching_up_and_withdrawn` and `a_merged_retraction_is_taken_anew_on_the_same_disk`.

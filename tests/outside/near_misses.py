@@ -153,6 +153,28 @@ def a_twin_is_taken_after_catching_up(story):
     story.decide(story.ask(**first | {"id": "twin"}), "repeated")
 
 
+@near_miss(order.once_across_disks)
+def the_twin_of_a_release_is_withdrawn(story):
+    first = story.decide(ask_release(story))
+    story.lose_disk()
+    story.decide(story.ask(**first | {"id": "twin"}), "withdrawn")
+
+
+@near_miss(order.once_across_disks)
+def a_twin_is_taken_after_catching_up_and_withdrawn(story):
+    first = story.lock_out()
+    story.lose_disk()
+    story.status()
+    story.decide(story.ask(**first | {"id": "twin"}), "withdrawn")
+
+
+@near_miss(order.once)
+def a_merged_retraction_is_taken_anew_on_the_same_disk(story):
+    held = story.decide(story.ask(kind="isolation", turbine="forged", isolated=False))
+    merged = story.ask(**held | {"reason": "merged"})
+    story.decide(story.ask(**merged | {"id": "anew"}))
+
+
 @near_miss(order.held_proposals_survive)
 def lost_by_a_full_disk_that_went_on_saving(story):
     story.note("fill")

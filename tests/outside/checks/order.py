@@ -92,6 +92,19 @@ def is_twin(history, saved, call, repeated, ordered):
     return is_unknown and history.happened("forget", call.node, saved.sent, call.at)
 
 
+def may_be_a_twin(entry):
+    """D7: what a new disk took before it had caught up is refused by the order: as repeated, unless it protects and
+    its client withdrew it first. A retraction can't be refused, and stands."""
+    is_withdrawn = entry["code"] == "withdrawn" and entry["kind"] in ("lockout", "lock_on")
+    return entry["code"] == "repeated" or is_withdrawn or entry.get("isolated") is False
+
+
+def outlasts_its_disk(history, saved):
+    """What was never ordered goes with its disk. So does the key of a retraction that another one stood for."""
+    entry = history.by_id.get(saved.answer["id"])
+    return entry and (entry["reason"] == saved.body["reason"] or entry.get("isolated") is not False)
+
+
 def without_unsaved(history, calls, ordered):
     """D8: what could not be saved is not remembered. A retraction is sent all the same, and so may have one more
     entry, whose id no client was given, for each try that was told so or that its node died in."""
@@ -116,18 +129,15 @@ def wrong_repeats(history, across_disks):
             entries[entry["reason"]].append(entry)
     for key, calls in requests.items():
         node, ordered, saved = calls[0].node, without_unsaved(history, calls, entries[key]), None
-        # D7: what a new disk took before it had caught up is refused by the order. A retraction can't be, and stands.
         has_forgotten = history.happened("forget", node, calls[0].sent, calls[-1].at)
-        twins = (one for one in ordered[1:] if one["code"] == "repeated" or one.get("isolated") is False)
-        repeated = {one["id"] for one in twins if has_forgotten}
+        repeated = {one["id"] for one in ordered[1:] if has_forgotten and may_be_a_twin(one)}
         ordered = [one for one in ordered if one["id"] not in repeated]
         if history.happened("forget", node, calls[0].sent, calls[-1].at) == across_disks and len(ordered) > 1:
             yield f"'{key}' is ordered {len(ordered)} times: {[(one['position'], one['status']) for one in ordered]}"
         for call in (call for call in calls if call.status in (202, 409)):
             if saved and history.happened("forget", node, saved.sent, call.at) == across_disks:
                 history.examined += 1
-                # What was lost with the disk, and never ordered, may be proposed anew.
-                is_owed = not across_disks or saved.answer["id"] in history.by_id
+                is_owed = not across_disks or outlasts_its_disk(history, saved)
                 ids = {call.answer.get("id"), saved.answer["id"]}
                 if is_owed and len(ids) > 1 and not is_twin(history, saved, call, repeated, ordered):
                     yield f"{where(call)} answers a repeat of '{key}' ({saved.at:.1f} s) with {call.answer}"

@@ -176,7 +176,8 @@ def mqtt(trial):
             pass
         plant.await_state()
 
-    entries, sent = order(office), len(trial.record.of("reported"))
+    # Either may have made the last decision, and the other not have it yet.
+    entries, sent = order(office) + order(rival), len(trial.record.of("reported"))
     last = max(position for position, _, code, _ in entries if not code)
     until(lambda: plant.states[DECISIONS]["position"] >= last, SPREAD_WITHIN_S)
     until(lambda: len(value(office, f"{node.name}/{SET}").get("value", [])) >= sent, SPREAD_WITHIN_S)
