@@ -11,5 +11,9 @@ The new fleet had the former lockout, refused the later one and the lock, and th
 
 **Cost.** The entry of such a lock names a lockout that it does not hang on.
 
-**Open.** The later lockout and its dispatch are still refused, and `adopt` lists them. To repeat the release would free the turbine until the later lockout came, which another survivor may have to bring.
-`a_crew_outlives_a_refounding_that_brings_back_its_turbines_former_lockout` is marked as expected to fail.
+**The crew.** The later lockout is still refused. Its crew is now [restored](keeper-4-grants-expired-during-a-refounding.md), and goes to the lockout that has the turbine, as a lock does. That needs a register, since only a person's signature names the turbine.
+The test is the case `a_crew_outlives_a_refounding_that_brings_back_its_turbines_former_lockout`.
+
+**Open.** A left-out clear is never repeated either. So a crew is still refused if the new fleet has it on its former turbine, or has the former crew on this one. `adopt` lists it.
+To let it take the former's place was weighed: nothing proves that it was granted, so one liar could then take a true crew off a turbine. To repeat the clear or the release would free a turbine until what followed came, which another survivor may have to bring.
+`a_crew_outlives_a_refounding_that_leaves_out_its_return_from_another_turbine` is marked as expected to fail.

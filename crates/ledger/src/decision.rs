@@ -113,7 +113,7 @@ pub struct Override {
 pub struct Aboard {
     pub crew: Option<String>,
     pub people: Vec<String>,
-    /// Of their grants, so that someone who came off and went back up is a change.
+    /// Of their grants and the count of all so far, so that a change which is undone is still one.
     pub digest: Hash,
 }
 
@@ -190,6 +190,12 @@ impl Decision {
     pub fn is_guard(&self) -> bool {
         use Decision::*;
         matches!(self, Lockout { .. } | LockOn { .. } | Retraction(_) | Revoke { .. })
+    }
+
+    /// Of its rows or people's keys, on which the verdicts before and after it may rest.
+    pub fn changes_the_register(&self) -> bool {
+        use Decision::*;
+        matches!(self, OfferKey { .. } | Enrol { .. } | Revoke { .. } | Register(_))
     }
 
     /// Whether it could put someone at risk by coming late, and so must never be dated ahead.

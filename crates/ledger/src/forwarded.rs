@@ -11,7 +11,8 @@
 //! Nobody takes a former member's proposals from a neighbour, so their holder forwards those too.
 //! They are under its present key, and are judged just as if an event had carried them. Those of a
 //! member that a refounding gave up were signed for the fleet before, and that will do. So it will for a
-//! survivor's guard, which the refounding left out: its author may be long in coming.
+//! survivor's guard, which the refounding left out: its author may be long in coming. And so it will
+//! for what is restored (see `grace`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +32,8 @@ pub struct Forward {
     pub proposal: Enclosed,
     /// Which of its author's keys signed it.
     pub key: PublicKey,
+    /// Its holder saw it granted in a former fleet.
+    pub restores: bool,
 }
 
 impl Forward {
@@ -39,12 +42,12 @@ impl Forward {
         match proposal.decision() {
             Decision::Forward(forward) => Some(Forward::clone(forward)),
             it if it.is_unasked() => None,
-            _ => Some(Forward { proposal: Enclosed::of(proposal), key }),
+            _ => Some(Forward { proposal: Enclosed::of(proposal), key, restores: false }),
         }
     }
 
     /// What it encloses, if that is signed by a key of its author which can propose no more, or is
-    /// a guard that was signed for a former fleet.
+    /// a guard that was signed for a former fleet. What it restores must have been signed for one.
     pub fn open(
         &self,
         crypto: &Crypto,
@@ -61,9 +64,12 @@ impl Forward {
         };
         let is_forged = is_later(&proposal)
             || matches!(proposal.decision(), Decision::Withdraw(it) if it.open().is_some_and(|it| is_later(&it)));
-        let is_guard = author.key == self.key && proposal.decision().is_guard();
-        let former = former_fleets.iter().filter(|_| is_retired || is_guard);
-        let present = is_retired.then(|| crypto.clone());
+        if self.restores && !proposal.can_be_restored() {
+            return None;
+        }
+        let is_owed = author.key == self.key && (self.restores || proposal.decision().is_guard());
+        let former = former_fleets.iter().filter(|_| is_retired || is_owed);
+        let present = (is_retired && !self.restores).then(|| crypto.clone());
         let mut fleets = present.into_iter().chain(former.map(|&fleet| Crypto::new(fleet)));
         (!is_forged && fleets.any(|it| proposal.is_by(&it, self.key))).then_some(proposal)
     }

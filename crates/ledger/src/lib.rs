@@ -11,6 +11,7 @@ mod consent;
 mod decision;
 mod entry;
 mod forwarded;
+mod grace;
 mod ledger;
 mod lockouts;
 mod membership;

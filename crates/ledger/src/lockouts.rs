@@ -69,6 +69,8 @@ pub struct Lockout {
     pub due: Option<Timestamp>,
     pub dispatch: Option<Dispatch>,
     pub locks: Vec<Lock>,
+    /// How many dispatches and locks it has had.
+    pub arrivals: u64,
     /// The register asks for its platform's word, or a retraction may stand that it does not show.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
@@ -115,7 +117,7 @@ impl Lockout {
         Aboard {
             crew: dispatch.map(|dispatch| dispatch.crew.clone()),
             people: self.locks.iter().map(|lock| lock.person.clone()).collect(),
-            digest: Hash::of("aboard", &self.grants().collect::<Vec<_>>()),
+            digest: Hash::of("aboard", &(self.grants().collect::<Vec<_>>(), self.arrivals)),
         }
     }
 
@@ -156,6 +158,13 @@ impl Lockout {
         let mut next = self.clone();
         edit(&mut next);
         Ok(Change::Put(Box::new(next)))
+    }
+
+    fn with_arrival(&self, edit: impl FnOnce(&mut Lockout)) -> Verdict {
+        self.with(|it| {
+            it.arrivals += 1;
+            edit(it);
+        })
     }
 }
 
@@ -199,6 +208,15 @@ pub(crate) enum Change {
     Put(Box<Lockout>),
     Free { turbine: String },
     Word { turbines: Vec<String>, word: Isolation },
+}
+
+impl Change {
+    pub fn needing_a_word(mut self) -> Change {
+        if let Change::Put(lockout) = &mut self {
+            lockout.needs_isolation = true;
+        }
+        self
+    }
 }
 
 type Verdict = Result<Change, Refusal>;
@@ -305,7 +323,7 @@ impl Lockouts {
     fn send(&self, lockout: &Lockout, dispatch: Dispatch) -> Verdict {
         match self.crews.get(&dispatch.crew) {
             Some(&elsewhere) => Err(Refusal::CrewBusy { dispatch: elsewhere }),
-            None => lockout.with(|it| it.dispatch = Some(dispatch)),
+            None => lockout.with_arrival(|it| it.dispatch = Some(dispatch)),
         }
     }
 
@@ -330,7 +348,7 @@ impl Lockouts {
         match lockout.locks.iter().find(|on| on.person == lock.person) {
             Some(on) => Err(Refusal::LockOn { person: lock.person, lock: on.id }),
             None if lockout.locks.len() >= LOCKS_MAX => Err(Refusal::TooManyLocks),
-            None => lockout.with(|it| it.locks.push(lock)),
+            None => lockout.with_arrival(|it| it.locks.push(lock)),
         }
     }
 
@@ -472,6 +490,7 @@ mod tests {
             due: None,
             dispatch: None,
             locks: Vec::new(),
+            arrivals: 0,
             needs_isolation: false,
             isolation: None,
             retraction: None,

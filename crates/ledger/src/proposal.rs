@@ -93,6 +93,11 @@ impl Request {
         Hash::of("consent", &(fleet, via, decision, reason, expires_in, due_in, consent))
     }
 
+    /// The idempotency key of a draft that was given none.
+    pub fn draft_key(&self, fleet: Hash, via: MemberId) -> String {
+        format!("draft {}", self.challenge(fleet, via))
+    }
+
     /// When it was wanted. Where people signed, no node can make that later.
     pub(crate) fn intended(&self, made: Timestamp) -> Timestamp {
         self.consent.as_ref().map_or(made, |consent| consent.at)
@@ -307,6 +312,13 @@ impl Proposal {
 
     pub fn has_expired(&self, time: Timestamp) -> bool {
         self.expires_at().is_some_and(|last| time > last)
+    }
+
+    /// It expires, and people would be less safe if a refounding lost it.
+    pub fn can_be_restored(&self) -> bool {
+        let it = self.decision();
+        self.expires_at().is_some()
+            && (it.is_guard() || it.crew().is_some() || it.changes_the_register())
     }
 
     /// Whether it is well formed and signed by an active member, and so worth passing on.

@@ -6,6 +6,8 @@
 //!
 //! The author's word will do, and counts only for its own proposals. A liar could as well have left
 //! the key out, or have named the turbine.
+//!
+//! The author may go dark. So a lockout or a lock that another member forwards waits no longer.
 
 use std::collections::BTreeMap;
 

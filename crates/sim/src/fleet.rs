@@ -204,7 +204,17 @@ impl Fleet {
 
     /// `None` if the host is not running.
     pub fn propose(&mut self, host: usize, request: Request) -> Option<Result<Hash, ProposeError>> {
-        let answer = self.hosts[host].propose(self.now, request, &self.world);
+        self.propose_under(host, request, None)
+    }
+
+    /// With an idempotency key.
+    pub fn propose_under(
+        &mut self,
+        host: usize,
+        request: Request,
+        key: Option<String>,
+    ) -> Option<Result<Hash, ProposeError>> {
+        let answer = self.hosts[host].propose(self.now, (request, key), &self.world);
         if let Some(Ok(id)) = answer {
             self.audit.proposed(self.now, host, id);
         }
@@ -213,7 +223,7 @@ impl Fleet {
 
     /// At a liar, which owes its client nothing.
     pub(crate) fn propose_unpromised(&mut self, host: usize, request: Request) -> Option<()> {
-        self.hosts[host].propose(self.now, request, &self.world)?.ok().map(drop)
+        self.hosts[host].propose(self.now, (request, None), &self.world)?.ok().map(drop)
     }
 
     /// Has these people sign, on their phones, for this host to propose.

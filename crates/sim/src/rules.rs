@@ -57,6 +57,15 @@ impl Rules {
             );
             require(is_not_its_to_say || request.consent.is_some(), "a retraction always stands")?;
         }
+        if let (Decision::Withdraw(_), Some(refusal)) = (proposal.decision(), &entry.refusal) {
+            use Refusal::*;
+            // The last three are for what a captured node has spoilt, or a second withdrawal.
+            let has_cause = matches!(
+                refusal,
+                TooLate { .. } | NotAMember | NotWithdrawable | NotOwner | SignatureUsed
+            );
+            require(has_cause || !was_signed, "a withdrawal that comes first stands")?;
+        }
         if entry.refusal.is_some() {
             return require(entry.scope.boarding.is_none(), "a refusal is no permit");
         }

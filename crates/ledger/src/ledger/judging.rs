@@ -46,7 +46,7 @@ impl Ledger {
         let dates = proposals.iter().filter(|it| !self.is_spent(it)).flat_map(|it| dates(it));
         let time = dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max);
         let (before, mut entries) = (self.begin_head(time), Vec::new());
-        proposals.iter().for_each(|it| self.judge_one(crypto, &before, it, &mut entries));
+        proposals.iter().for_each(|it| self.judge_one(crypto, &before, it, false, &mut entries));
         self.end_head(&before);
         entries
     }
@@ -56,15 +56,36 @@ impl Ledger {
         // What was withdrawn gets its entry from its withdrawal.
         let ordered = entries.iter().filter(|entry| entry.refusal != Some(Refusal::Withdrawn));
         let before = self.begin_head(time);
-        for entry in ordered {
+        for entry @ Entry { proposal, refusal, .. } in ordered {
+            // An entry does not show that it was forwarded, but for its verdict.
+            if *refusal == Some(Refusal::KeyReplaced) {
+                let case = self.case(crypto, &before, proposal);
+                self.watermarks.mark(proposal.origin(), proposal.made());
+                self.record(&case, proposal, Err(Refusal::KeyReplaced), Some(Bars::Nothing));
+                continue;
+            }
             self.infer_recall(entry);
-            self.judge_one(crypto, &before, &entry.proposal, &mut Vec::new());
+            let is_restored = refusal.is_none() && self.may_restore(proposal);
+            self.judge_one(crypto, &before, proposal, is_restored, &mut Vec::new());
         }
         self.end_head(&before);
     }
 
+    /// Grants what a former fleet had granted, if this one would. Otherwise nothing changes.
+    pub fn suppose(&mut self, crypto: &Crypto, proposal: &Proposal) -> Option<Entry> {
+        let (mut next, mut entries) = (self.clone(), Vec::new());
+        next.judge_one(crypto, self.roster(), proposal, self.may_restore(proposal), &mut entries);
+        entries.pop().filter(|it| it.refusal.is_none()).inspect(|_| *self = next)
+    }
+
+    pub(super) fn may_restore(&self, proposal: &Proposal) -> bool {
+        proposal.can_be_restored()
+            && self.work.grace.is_some_and(|it| !proposal.has_expired(it.since))
+    }
+
     /// Gives the roster that the head is judged by.
     fn begin_head(&mut self, time: Timestamp) -> Arc<Roster> {
+        self.work.grace = self.work.grace.and_then(|it| it.after(time.since(self.agreed_time)));
         self.agreed_time = self.agreed_time.max(time);
         self.roster().clone()
     }
@@ -74,6 +95,7 @@ impl Ledger {
         crypto: &Crypto,
         before: &Roster,
         proposal: &Proposal,
+        is_restored: bool,
         entries: &mut Vec<Entry>,
     ) {
         if self.watermarks.cover(&proposal.origin(), proposal.made())
@@ -91,21 +113,23 @@ impl Ledger {
         }
         match proposal.decision() {
             Decision::Forward(forward) => {
-                let Some(forwarded) = forward.open(crypto, before, self.former_fleets()) else {
+                let opened = forward.open(crypto, before, self.former_fleets());
+                let Some(forwarded) = opened.or_else(|| self.open_unrecalled(crypto, forward))
+                else {
                     return;
                 };
                 let via = (proposal.author(), forward.key);
                 if before.members[forwarded.author().index()].key == forward.key {
                     if !self.is_spent(&forwarded) && !self.is_stray_motion(&forwarded) {
                         self.watermarks.mark(forwarded.origin(), forwarded.made());
-                        self.decide(crypto, before, &forwarded, None, entries);
+                        self.decide(crypto, before, &forwarded, None, forward.restores, entries);
                     }
                 } else if self.takes_forward(crypto, &forwarded, via) {
                     self.work.forwarded.insert(&forwarded, via);
-                    self.decide(crypto, before, &forwarded, Some(via), entries);
+                    self.decide(crypto, before, &forwarded, Some(via), forward.restores, entries);
                 }
             }
-            _ => self.decide(crypto, before, proposal, None, entries),
+            _ => self.decide(crypto, before, proposal, None, is_restored, entries),
         }
     }
 
@@ -127,14 +151,25 @@ impl Ledger {
         before: &Roster,
         proposal: &Proposal,
         forwarded_by: Option<(MemberId, PublicKey)>,
+        is_restored: bool,
         entries: &mut Vec<Entry>,
     ) {
         let enclosed = enclosed(before, proposal.request());
-        let case = Case { enclosed: enclosed.as_ref(), ..self.case(crypto, before, proposal) };
+        let case = Case {
+            enclosed: enclosed.as_ref(),
+            is_restored,
+            ..self.case(crypto, before, proposal)
+        };
         let mut verdict = self.judge(&case, proposal);
-        // Nobody is left to recall its key. But what a former fleet's key signed may have been in force.
-        let may_repeat = |key| self.must_wait(proposal) && proposal.is_by(crypto, key);
-        if forwarded_by.is_some_and(|(_, key)| !proposal.decision().protects() || may_repeat(key)) {
+        // Nobody is left to recall its key. But a guard is safe to grant twice, and what a former
+        // fleet's key signed may have been in force.
+        let may_repeat = |key| {
+            !proposal.decision().is_guard()
+                && self.must_wait(proposal)
+                && proposal.is_by(crypto, key)
+        };
+        let protects = is_restored || proposal.decision().protects();
+        if forwarded_by.is_some_and(|(_, key)| !protects || may_repeat(key)) {
             verdict = verdict.and(Err(Refusal::KeyReplaced));
         }
         let is_granted = verdict.is_ok();
@@ -186,7 +221,7 @@ impl Ledger {
     ) -> Case<'a> {
         let (id, author, made) = (proposal.id(), proposal.author(), proposal.made());
         let (time, request) = (self.agreed_time, proposal.request());
-        Case { crypto, roster, time, id, author, made, request, enclosed: None }
+        Case { crypto, roster, time, id, author, made, request, enclosed: None, is_restored: false }
     }
 
     /// No honest member proposes one, and an entry for it would pass for the motion's verdict.
@@ -201,10 +236,14 @@ impl Ledger {
             Decision::Motion(it) => self.membership.use_up(case.crypto, it, proposal, case.time),
             _ => Ok(()),
         };
-        self.ensure_member(case.author, proposal.decision())?;
+        if !(case.is_restored && self.work.lost.contains(case.author)) {
+            self.ensure_member(case.author, proposal.decision())?;
+        }
         self.ensure_first(proposal)?;
         approvals?;
-        if proposal.has_expired(case.time) {
+        if case.is_restored {
+            self.may_restore(proposal).then_some(()).ok_or(Refusal::Expired)?;
+        } else if proposal.has_expired(case.time) {
             return Err(Refusal::Expired);
         }
         if Some(case.time) < proposal.earliest() {

@@ -13,6 +13,7 @@ use tidewatch_fleet::{
     Evidence, Genesis, Hash, Height, Inheritance, MemberId, MemberSet, PublicKey, Roster, Timestamp,
 };
 
+use crate::grace::Grace;
 use crate::membership::{Expulsion, Membership};
 use crate::merkle::Peaks;
 use crate::watermarks::Watermarks;
@@ -74,6 +75,7 @@ impl Ledger {
         let mut work = self.work.clone();
         work.former_fleets.push(self.fleet);
         work.lost = work.lost.union(lost);
+        work.grace = Some(Grace::begin(work.grace, self.agreed_time));
         // A platform that had said nothing may have said "not isolated" since.
         let turbines = self.register().into_iter().flat_map(|it| it.turbines());
         turbines

@@ -34,7 +34,7 @@ impl Ledger {
         pending: impl Iterator<Item = &'a Proposal>,
     ) -> Result<Vec<Signer>, Refusal> {
         let (time, decision) = (now.max(self.agreed_time), &request.decision);
-        let mut rivals = pending.filter(|rival| !rival.has_expired(time));
+        let mut rivals = pending.filter(|it| !it.has_expired(time) || self.may_restore(it));
         let signers = match (self.would_grant(author, request, now), decision.cites()) {
             (Err(Refusal::NoSuchLockout), Some(lockout)) if rivals.any(|it| it.id() == lockout) => {
                 return Err(Refusal::LockoutNotFinal { lockout });
@@ -154,7 +154,8 @@ impl Ledger {
         let time = made.max(self.agreed_time);
         let enclosed = enclosed(roster, request);
         let enclosed = enclosed.as_ref();
-        let case = Case { crypto, roster, time, id: Hash::ZERO, author, made, request, enclosed };
+        let (id, is_restored) = (Hash::ZERO, false);
+        let case = Case { crypto, roster, time, id, author, made, request, enclosed, is_restored };
         let signers = self.work.still_to_sign(&case)?;
         self.effect(&case).map(|_| signers)
     }
@@ -185,7 +186,7 @@ impl Ledger {
             return Some(Refusal::Releasing { release: rival.id() });
         }
         let (time, id) = (made.max(self.agreed_time), Hash::ZERO);
-        let case = Case { crypto, roster, time, id, author, made, request, enclosed: None };
+        let case = Case { time, id, author, made, request, ..self.case(crypto, roster, rival) };
         let verdict = work.still_to_sign(&case).and_then(|_| work.rule(&case));
         verdict.is_err().then(|| Refusal::AlreadyPending { proposal: rival.id() })
     }

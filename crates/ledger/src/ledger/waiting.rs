@@ -1,10 +1,10 @@
 //! Which proposals wait for a recall, and what it then says of them (see `recalls`).
 
-use tidewatch_fleet::MemberId;
+use tidewatch_fleet::{Crypto, MemberId};
 
 use super::Ledger;
 use crate::repeats::Bars;
-use crate::{Decision, Entry, Proposal, Question, Recall, Refusal, Retracted};
+use crate::{Decision, Entry, Forward, Proposal, Question, Recall, Refusal, Retracted};
 
 impl Ledger {
     /// The position of the last of a member's idempotency keys that only the order still has.
@@ -32,7 +32,24 @@ impl Ledger {
     }
 
     pub fn has_recalled(&self, author: MemberId, question: Question) -> bool {
-        self.work.recalls.get(author, question).is_some()
+        // One that came after its proposal's verdict is left over, and that key may be forgotten since.
+        self.work.recalls.get(author, question).is_some_and(|it| {
+            !matches!(*it, Recall::Key { searched, first: None, .. } if searched < self.keys_forgotten(author))
+        })
+    }
+
+    /// For a guard that waits. To grant that twice is safe, and to have it wait for ever is not.
+    pub fn forward_unrecalled(&self, proposal: &Proposal) -> Option<Forward> {
+        let waits =
+            proposal.decision().is_guard() && proposal.key().is_some() && self.must_wait(proposal);
+        let author = self.roster().active(proposal.author()).filter(|_| waits)?;
+        Forward::of(proposal, author.key)
+    }
+
+    pub(super) fn open_unrecalled(&self, crypto: &Crypto, forward: &Forward) -> Option<Proposal> {
+        let proposal = forward.proposal.open()?;
+        let is_due = self.forward_unrecalled(&proposal).as_ref() == Some(forward);
+        (is_due && proposal.is_by(crypto, forward.key)).then_some(proposal)
     }
 
     /// Whether ordering this proposal would do nothing yet.

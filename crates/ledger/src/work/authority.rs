@@ -147,10 +147,12 @@ impl Work {
         }
         let about = case.enclosed.map_or(case.request, Proposal::request);
         let turbine = self.scope(about).turbine;
-        // The grant that named the turbine may have ended while a withdrawal was on its way.
-        let has_ended = case.enclosed.is_some() && turbine.is_none();
+        // The grant that names the turbine may have been unknown where a withdrawal was drafted, or
+        // have ended while that was on its way.
+        let is_unplaced =
+            case.enclosed.is_some() && (consent.turbine.is_none() || turbine.is_none());
         let is_of_its_crew = consent.crew.as_ref() == self.crew(&case.request.decision);
-        if consent.turbine != turbine && !has_ended || !is_of_its_crew {
+        if consent.turbine != turbine && !is_unplaced || !is_of_its_crew {
             return Err(Refusal::NotAsSigned);
         }
         let mut people = counted.iter().map(|it| Asker::Person(it.person.name.clone()));

@@ -15,6 +15,7 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 
 use self::retakes::Retakes;
 use crate::forwarded::Forwarded;
+use crate::grace::Grace;
 use crate::lockouts::{self, Lockouts};
 use crate::recalls::Recalls;
 use crate::repeats::Repeats;
@@ -53,6 +54,7 @@ pub(crate) struct Work {
     pub former_fleets: Vec<Hash>,
     /// The members that those refoundings gave up, until they are readmitted.
     pub lost: MemberSet,
+    pub grace: Option<Grace>,
 }
 
 /// A key that waits to be enrolled. It can do nothing yet.
@@ -76,13 +78,23 @@ pub(crate) struct Case<'a> {
     pub request: &'a Request,
     /// What a withdrawal encloses, if that can be withdrawn.
     pub enclosed: Option<&'a Proposal>,
+    /// A survivor of a refounding says that it had been granted.
+    pub is_restored: bool,
 }
 
 impl<'a> Case<'a> {
     /// For another proposal, at the same place in the order.
     pub fn of(&self, other: &'a Proposal) -> Case<'a> {
         let (id, author, made) = (other.id(), other.author(), other.made());
-        Case { id, author, made, request: other.request(), enclosed: None, ..*self }
+        Case {
+            id,
+            author,
+            made,
+            request: other.request(),
+            enclosed: None,
+            is_restored: false,
+            ..*self
+        }
     }
 }
 
@@ -107,9 +119,10 @@ impl Work {
             recalls,
             former_fleets,
             lost,
+            grace,
         } = self;
         let judged = (spent, withdrawn, retakes, forwarded, repeats, recalls);
-        (lockouts, offers, judged, former_fleets, lost)
+        (lockouts, offers, judged, former_fleets, lost, grace)
     }
 
     /// A small copy, on which to try what concerns one lockout.
@@ -207,6 +220,11 @@ impl Work {
         let word = |isolated| Isolation { isolated, by: author, said: time };
         let change = match &request.decision {
             Decision::Lockout { turbine } => lockouts.lock_out(self.lockout(turbine, case)?),
+            // The crew may have come off unheard of, and its turbine be running.
+            Decision::Dispatch { lockout, crew } if case.is_restored => {
+                let lockout = self.stand_in(request).map_or(*lockout, |it| it.id);
+                lockouts.dispatch(lockout, sent(crew)?).map(lockouts::Change::needing_a_word)
+            }
             Decision::Dispatch { lockout, crew } => lockouts.dispatch(*lockout, sent(crew)?),
             Decision::Relieve { dispatch, crew } => lockouts.relieve(*dispatch, sent(crew)?),
             Decision::Clear { dispatch } => lockouts.clear(*dispatch),
@@ -274,6 +292,7 @@ impl Work {
             due: case.request.due_in.map(|span| case.time.after(span)),
             dispatch: None,
             locks: Vec::new(),
+            arrivals: 0,
             needs_isolation: is_retracted
                 || is_in_doubt
                 || listed.is_some_and(|it| it.needs_isolation),
@@ -283,10 +302,14 @@ impl Work {
         })
     }
 
-    /// A refounding can leave a lockout out and give its turbine to another. A lock then hangs on
-    /// that one, since its owner may be aboard.
+    /// A refounding can leave a lockout out and give its turbine to another. A lock or a crew then
+    /// goes to that one, since people may be aboard.
     fn stand_in(&self, request: &Request) -> Option<&Lockout> {
-        let Decision::LockOn { lockout, .. } = request.decision else { return None };
+        let (Decision::LockOn { lockout, .. } | Decision::Dispatch { lockout, .. }) =
+            request.decision
+        else {
+            return None;
+        };
         let is_left_out = self.step() > 0 && self.lockouts.lockout(lockout).is_err();
         self.lockouts.on(request.consent.as_ref()?.turbine.as_ref()?).filter(|_| is_left_out)
     }

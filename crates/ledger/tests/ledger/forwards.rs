@@ -17,7 +17,7 @@ fn replace_key(fleet: &mut Fleet) {
 
 fn forward(fleet: &mut Fleet, via: u16, proposal: &Proposal) -> Vec<Result<Hash, Refusal>> {
     let key = trial::member_key(proposal.author().index()).public();
-    let forward = Forward { proposal: Enclosed::of(proposal), key };
+    let forward = Forward { proposal: Enclosed::of(proposal), key, restores: false };
     let forward = fleet.sign(via, Decision::Forward(forward.into()));
     fleet.order(&[&forward])
 }
@@ -40,6 +40,19 @@ fn what_protects_is_granted_and_the_rest_refused_and_each_once() {
         assert_eq!(fleet.order(&[&fleet.sign_again(proposal)]), []);
     }
     assert_eq!(fleet.ledger.lockouts().count(), 2);
+}
+
+/// A survivor of a refounding works out from its entries what is in force.
+#[test]
+fn a_release_that_was_refused_for_its_key_frees_nothing_when_its_entry_is_replayed() {
+    let mut fleet = Fleet::of(4);
+    let held = fleet.decide(AUTHOR, lockout("T0")).unwrap();
+    let frees = fleet.sign(AUTHOR, Decision::Release { lockout: held });
+    replace_key(&mut fleet);
+    let mut replayed = fleet.ledger.clone();
+    assert_eq!(forward(&mut fleet, HOLDER, &frees), [Err(Refusal::KeyReplaced)]);
+    replayed.replay(&fleet.crypto, fleet.time, &fleet.entries[2..]);
+    assert_eq!((replayed.lockouts().count(), replayed.order()), (1, fleet.ledger.order()));
 }
 
 #[test]

@@ -43,7 +43,7 @@ fn what_a_retired_key_signed_bars_only_what_it_was_granted() {
     fleet.enact(Act::Rotate { member: "p002".into(), keys: keys(9), stolen: true }).unwrap();
     for proposal in &old {
         let key = trial::member_key(1).public();
-        let forward = Forward { proposal: Enclosed::of(proposal), key };
+        let forward = Forward { proposal: Enclosed::of(proposal), key, restores: false };
         let _ = fleet.decide(2, Decision::Forward(forward.into()));
     }
     // Its node must not take them for new, and refuse a repeat for the lockout that it made itself.
@@ -106,6 +106,35 @@ fn a_new_key_waits_until_its_own_author_has_searched_all_that_is_forgotten() {
 }
 
 #[test]
+fn a_recall_that_came_after_its_proposals_verdict_answers_no_later_repeat() {
+    let (mut fleet, first) = long_after_a_lockout();
+    let (new, searched) = (fleet.sign_once(0, "N", lockout("T1")), fleet.ledger.position());
+    let withdrawal = fleet.sign(0, Decision::Withdraw(Enclosed::of(&new)));
+    assert_eq!(fleet.order(&[&withdrawal]), [Ok(withdrawal.id()), Err(Refusal::Withdrawn)]);
+    recall(&mut fleet, 0, "N", searched, None);
+    let once = |it: u32| Once { key: KeyHash::of(&format!("later {it}")), searched: u64::MAX };
+    let release = Decision::Release { lockout: first.id() };
+    let later = Vec::from_iter((0..4200).map(|it| fleet.sign_under(0, once(it), release.clone())));
+    assert_eq!(fleet.order(&Vec::from_iter(&later)).len(), 4200);
+    let repeat = fleet.sign_once(0, "N", lockout("T1"));
+    assert_eq!(fleet.order(&[&repeat]), [], "what was withdrawn is granted");
+}
+
+#[test]
+fn of_what_waits_only_a_guard_that_its_author_signed_can_be_forwarded() {
+    let (mut fleet, _) = long_after_a_lockout();
+    let held = fleet.decide(0, lockout("T2")).unwrap();
+    let [locks, frees] = [lockout("T3"), Decision::Release { lockout: held }]
+        .map(|it| fleet.sign_once(0, it.kind(), it));
+    let forged = locks.clone().signed_with(&fleet.crypto, &trial::member_key(2));
+    for (proposal, verdicts) in [(&forged, 0), (&frees, 0), (&locks, 1), (&locks, 0)] {
+        let forward = Forward::of(proposal, trial::member_key(0).public()).unwrap();
+        let forward = fleet.sign(2, Decision::Forward(forward.into()));
+        assert_eq!(fleet.order(&[&forward]), vec![Ok(locks.id()); verdicts]);
+    }
+}
+
+#[test]
 fn a_withdrawal_waits_only_with_its_nodes_own_try_at_what_does_not_protect() {
     let (mut fleet, _) = long_after_a_lockout();
     let held = fleet.decide(0, lockout("T2")).unwrap();
@@ -119,12 +148,17 @@ fn a_withdrawal_waits_only_with_its_nodes_own_try_at_what_does_not_protect() {
 }
 
 #[test]
-fn a_repeat_that_waits_is_not_granted_by_way_of_a_forward() {
-    let (mut fleet, _) = long_after_a_lockout();
-    let repeat = fleet.sign_once(0, "K", lockout("T1"));
+fn of_what_waits_under_a_retired_key_only_a_guard_is_granted_by_way_of_a_forward() {
+    let (mut fleet, first) = long_after_a_lockout();
+    let locks = fleet.sign_once(0, "N", lockout("T1"));
+    let frees = fleet.sign_once(0, "R", Decision::Release { lockout: first.id() });
+    let withdraws = fleet.sign(0, Decision::Withdraw(Enclosed::of(&frees)));
     fleet.enact(Act::Rotate { member: "p001".into(), keys: keys(9), stolen: true }).unwrap();
-    let forward = Forward::of(&repeat, trial::member_key(0).public()).unwrap();
-    assert_eq!(fleet.decide(2, Decision::Forward(forward.into())), Err(Refusal::KeyReplaced));
+    let refused = || Err(Refusal::KeyReplaced);
+    for (proposal, verdict) in [(&withdraws, refused()), (&locks, Ok(locks.id()))] {
+        let forward = Forward::of(proposal, trial::member_key(0).public()).unwrap();
+        assert_eq!(fleet.decide(2, Decision::Forward(forward.into())), verdict);
+    }
 }
 
 #[test]

@@ -69,6 +69,35 @@ fn one_made_at_another_node_stands_through_a_new_key_and_a_refounding() {
     }
 }
 
+/// It has heard of the lock-off, and not yet of the lock.
+#[test]
+fn one_that_is_drafted_at_a_node_that_lags_stands() {
+    let (mut fleet, id, _) = Fleet::at_work();
+    let lagging = fleet.ledger.clone();
+    let off = LockOff { lock: fleet.lock_on(id, "ada") };
+    let off = fleet.signed(HERE, &["ada"], off);
+    let off = fleet.sign_request(HERE, off);
+    let current = std::mem::replace(&mut fleet.ledger, lagging);
+    let request = fleet.signed(THERE, &["ada"], withdraw(&off));
+    let pending = [&off].into_iter();
+    assert_eq!(fleet.ledger.screen(MemberId(THERE), &request, fleet.time, pending), Ok(()));
+    fleet.ledger = current;
+    let withdrawal = fleet.sign_request(THERE, request);
+    assert_eq!(fleet.order(&[&off, &withdrawal]), [Ok(withdrawal.id()), Err(Refusal::Withdrawn)]);
+}
+
+#[test]
+fn one_that_is_signed_for_another_turbine_is_refused() {
+    let (mut fleet, request) = leaving();
+    let off = fleet.sign_request(HERE, request);
+    let (mut request, _) = fleet.draft(THERE, withdraw(&off));
+    request.consent.as_mut().unwrap().turbine = Some("T001".into());
+    let challenge = request.challenge(fleet.ledger.fleet(), MemberId(THERE));
+    let signature = PersonalSignature::sign(&fleet.crypto, &key("ada"), challenge);
+    request.consent.as_mut().unwrap().signatures.push(("ada".into(), signature));
+    assert_eq!(fleet.submit(THERE, request), Err(Refusal::NotAsSigned));
+}
+
 #[test]
 fn a_forgery_within_one_spends_no_origin_even_under_a_key_that_its_member_once_had() {
     let (fleet, signed) = leaving();

@@ -22,6 +22,8 @@ pub(crate) struct Agreement {
     pub crypto: Crypto,
     pub dag: Dag<Payload>,
     pub ledger: Ledger,
+    /// The ledger that a refounded fleet began with, until a later one is certified.
+    pub inherited: Option<Arc<Ledger>>,
     pub checkpoints: Checkpoints,
     winners: Winners,
     /// The winners that have been judged since the last head.
@@ -46,6 +48,7 @@ impl Agreement {
         Agreement {
             crypto,
             dag: Dag::new(founders.clone(), 0),
+            inherited: (!ledger.former_fleets().is_empty()).then(|| Arc::new(ledger.clone())),
             ledger,
             checkpoints: Checkpoints::default(),
             winners: Winners::after(0),
@@ -172,7 +175,7 @@ impl Agreement {
             self.dag.prune(floor_below(round));
         }
         self.checkpoints.forget_through(checkpoint.height);
-        self.certified = Some(certified);
+        (self.certified, self.inherited) = (Some(certified), None);
     }
 }
 

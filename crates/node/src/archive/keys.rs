@@ -19,7 +19,9 @@ impl Archive {
     pub(super) fn note_key(&mut self, Entry { position, proposal, scope, .. }: &Entry) {
         let is_own = self.owner == Some(proposal.author());
         let Some(key) = proposal.asked_under().filter(|_| is_own) else { return };
-        if self.tables.get::<Keyed>(Key::Idempotency(key)).is_none() {
+        // Another survivor may have brought what this one left out.
+        let is_back = |it: Keyed| it.is_left_out && it.id == proposal.id();
+        if self.tables.get(Key::Idempotency(key)).is_none_or(is_back) {
             self.tables.put(Key::Idempotency(key), &Keyed::of(proposal));
         }
         let Some(earlier) = scope.earlier_keyed else { return };

@@ -29,7 +29,9 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, MemberId, Roster};
 use tidewatch_ledger::merkle::{Peaks, Subtree};
-use tidewatch_ledger::{Certificate, Entry, KeyHash, Proposal, Refusal, Request, Succession};
+use tidewatch_ledger::{
+    Certificate, Decision, Entry, KeyHash, Proposal, Refusal, Request, Succession,
+};
 
 use self::backfill::Backfill;
 use self::census::Census;
@@ -88,6 +90,8 @@ impl Keyed {
     /// All that the client chose. A repeat is drafted anew, and need not be signed again.
     fn asked(request: &Request) -> Hash {
         let Request { decision, operator, reason, expires_in, due_in, .. } = request;
+        // One retraction may answer for several, whatever reasons they gave.
+        let reason = reason.as_ref().filter(|_| !matches!(decision, Decision::Retraction(_)));
         Hash::of("asked", &(decision, operator, reason, expires_in, due_in))
     }
 }

@@ -5,6 +5,9 @@
 //! it came before its lockout. Any other lockout could take the place of one that has people on it,
 //! of which only another survivor may know. That goes for one that is asked for as the fleet opens.
 //! A revocation could void the signature on any of them.
+//!
+//! What had been granted keeps the order that it had, wherever that could change a verdict: around a
+//! change of the register, and around a relief. Each survivor saw a beginning of that one order.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,7 +17,7 @@ use tidewatch_fleet::{Hash, Now};
 use tidewatch_ledger::{Decision, Ledger, Lockout, Proposal, is_same_name};
 
 use super::Node;
-use crate::{Effect, Record};
+use crate::{Awaits, Effect, Record};
 
 /// A lockout's author may know that it has been replaced since, so others bring it this much later.
 const AUTHORS_LEAD: Duration = Duration::from_secs(3);
@@ -27,8 +30,10 @@ const TO_START: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct Deferring {
-    /// Proposals that are neither sent nor forwarded yet, each with the grant that is to go first.
-    pub deferred: BTreeMap<Hash, Option<Hash>>,
+    /// Proposals that are neither sent nor forwarded yet.
+    pub deferred: BTreeMap<Hash, Awaits>,
+    /// Those that the former fleet had granted and that are still to count, each with its rank there.
+    pub granted: BTreeMap<Hash, usize>,
     /// From the adoption of a refounding until the survivors in reach have had time to bring theirs.
     pub is_opening: bool,
     first_live: Option<Duration>,
@@ -51,30 +56,52 @@ impl Deferring {
 pub(super) fn to_defer(
     own: &[Proposal],
     held: &[Arc<Proposal>],
-    base: &Ledger,
-    last: &Ledger,
-) -> BTreeMap<Hash, Option<Hash>> {
-    let inherited = grants(base);
+    granted: &BTreeMap<Hash, usize>,
+    (base, last): (&Ledger, &Ledger),
+) -> BTreeMap<Hash, Awaits> {
+    let (inherited, all) = (grants(base), || own.iter().chain(held.iter().map(Arc::as_ref)));
+    let ranked = in_rank(granted, all());
     let (mut deferred, mut sent) = (BTreeMap::new(), BTreeSet::new());
-    for (index, proposal) in own.iter().chain(held.iter().map(Arc::as_ref)).enumerate() {
+    for (index, proposal) in all().enumerate() {
         let (id, start) = (proposal.id(), proposal.origin().start);
-        let first = match proposal.decision() {
-            Decision::Lockout { turbine } => {
-                Some(last.lockout_on(turbine).map(|it| it.id)).filter(|&live| live != Some(id))
-            }
-            decision if unkeyed(decision).is_some() => Some(None),
+        let awaits = match proposal.decision() {
+            Decision::Lockout { turbine } => match last.lockout_on(turbine) {
+                Some(live) => (live.id != id).then_some(Awaits::Grant(live.id)),
+                None => Some(Awaits::Survivors),
+            },
+            it if unkeyed(it).is_some() && !granted.contains_key(&id) => Some(Awaits::Survivors),
             // One start's proposals are carried together, and in their order.
             decision => decision
                 .cites()
                 .filter(|&grant| !inherited.contains(&grant) && !sent.contains(&(grant, start)))
-                .map(Some),
+                .map(Awaits::Grant),
         };
-        match first {
-            Some(first) => _ = deferred.insert(id, first),
+        match awaits.or(must_follow(proposal, &ranked).then_some(Awaits::Nothing)) {
+            Some(awaits) => _ = deferred.insert(id, awaits),
             None => sent.extend((index < own.len()).then_some((id, start))),
         }
     }
     deferred
+}
+
+/// Those of them that had been granted, in the order of that.
+pub(super) fn in_rank<'a>(
+    granted: &BTreeMap<Hash, usize>,
+    proposals: impl Iterator<Item = &'a Proposal>,
+) -> Vec<&'a Proposal> {
+    let ranked: BTreeMap<_, _> =
+        proposals.filter_map(|it| Some((granted.get(&it.id())?, it))).collect();
+    ranked.into_values().collect()
+}
+
+/// Whether one of `ranked` came before it, and could change its verdict or have its own changed.
+fn must_follow(proposal: &Proposal, ranked: &[&Proposal]) -> bool {
+    let bears_on = |one: &Proposal, other: &Proposal| match one.decision() {
+        Decision::Relieve { .. } => other.decision().crew().is_some(),
+        it => it.changes_the_register(),
+    };
+    let mut earlier = ranked.iter().take_while(|it| it.origin() != proposal.origin());
+    earlier.any(|it| bears_on(it, proposal) || bears_on(proposal, it))
 }
 
 /// The person whose signatures it voids, so that any of theirs that is still to come would be refused.
@@ -101,7 +128,7 @@ impl Node {
         let could_overtake =
             self.is_new_lockout(proposal) || unkeyed(proposal.decision()).is_some();
         if self.deferring.is_opening && could_overtake {
-            self.deferring.deferred.insert(proposal.id(), None);
+            self.deferring.deferred.insert(proposal.id(), Awaits::Survivors);
         }
         self.deferring.deferred.contains_key(&proposal.id())
     }
@@ -113,7 +140,9 @@ impl Node {
 
     /// One goes once its grant is live, or else once the survivors have brought all that they have.
     pub(super) fn release_deferred(&mut self, now: Now, out: &mut Vec<Effect>) {
-        if self.has_been_live() {
+        // A follower is never live, but a certificate shows as well that the fleet has got going.
+        let follows = self.following.is_on() && self.agreement.certified().is_some();
+        if self.has_been_live() || follows {
             self.deferring.first_live.get_or_insert(now.uptime);
         }
         if self.deferring.is_opening && self.deferring.has_been_live_for(TO_BRING, now) {
@@ -124,44 +153,57 @@ impl Node {
             return;
         }
         let (is_current, in_reach) = (self.freshness.is_current(now.uptime), self.mesh.reachable());
-        let is_complete =
-            is_current && self.ledger().roster().all_active().all(|(id, _)| in_reach.contains(id));
+        let is_complete = (is_current || follows)
+            && self.ledger().roster().all_active().all(|(id, _)| in_reach.contains(id));
         let complete_since = &mut self.deferring.complete_since;
         *complete_since = complete_since.or(Some(now.uptime)).filter(|_| is_complete);
         let has_had = |span| complete_since.is_some_and(|since| now.uptime >= since + span);
         let (has_all, has_deferred) = (has_had(TO_BRING), has_had(TO_BRING_DEFERRED));
         let is_overdue = self.deferring.has_been_live_for(TO_START, now);
 
-        let live = grants(self.ledger());
-        let pending: BTreeMap<_, _> = self.pending().map(|it| (it.id(), it.decision())).collect();
-        let turbine = |id: &Hash| match pending.get(id)? {
+        let (live, granted) = (grants(self.ledger()), &self.deferring.granted);
+        let pending: BTreeMap<_, _> = self.pending().map(|it| (it.id(), it)).collect();
+        let ranked = in_rank(granted, pending.values().copied());
+        let turbine = |id: &Hash| match pending.get(id)?.decision() {
             Decision::Lockout { turbine } => Some(turbine),
             _ => None,
         };
         let mut deferred = self.deferring.deferred.clone();
-        let contested: BTreeSet<_> =
-            pending.keys().filter(|id| !deferred.contains_key(id)).filter_map(turbine).collect();
+        let in_force: BTreeSet<_> = granted.keys().filter_map(turbine).collect();
+        let sent = pending.keys().filter(|id| !deferred.contains_key(id)).filter_map(turbine);
+        let contested: BTreeSet<_> = sent.chain(in_force.iter().copied()).collect();
         // Locks whose turbine is locked out, if only by another lockout than theirs.
         let locks = self.pending().filter(|it| matches!(it.decision(), Decision::LockOn { .. }));
         let displaced = locks.filter(|it| self.ledger().scope(it.request()).turbine.is_some());
         let displaced: BTreeSet<_> = displaced.map(Proposal::id).collect();
-        let may_go = |id: &Hash, first: Option<Hash>| {
-            if self.proposals.saved_as(id).is_some_and(|it| self.is_new_lockout(it)) {
-                return !self.deferring.is_opening;
+        let may_go = |id: &Hash, proposal: &Proposal, awaits: Awaits| {
+            if !is_overdue && must_follow(proposal, &ranked) {
+                return false;
             }
-            if let Some(person) = pending.get(id).and_then(|it| unkeyed(it)) {
-                let guards = self.pending().filter(|it| it.decision().is_guard() && it.id() != *id);
-                let mut signatures = guards.flat_map(|it| it.request().signatures());
-                let has_more = signatures.any(|(signer, _)| is_same_name(signer, person));
-                return is_overdue || !self.deferring.is_opening && !has_more;
+            if self.proposals.saved_as(id).is_some_and(|it| self.is_new_lockout(it)) {
+                let is_taken = turbine(id).is_some_and(|it| in_force.contains(it));
+                return is_overdue || !self.deferring.is_opening && !is_taken;
             }
             let is_next = has_all && turbine(id).is_none_or(|it| !contested.contains(it));
-            let gives_up = is_next && has_deferred || displaced.contains(id);
-            first.map_or(is_next || is_overdue, |first| {
-                live.contains(&first) || gives_up && !pending.contains_key(&first)
-            })
+            match (awaits, unkeyed(proposal.decision())) {
+                (Awaits::Nothing, _) => true,
+                (Awaits::Grant(first), _) => {
+                    let gives_up = is_next && has_deferred
+                        || displaced.contains(id)
+                        || granted.contains_key(id) && granted.contains_key(&first);
+                    live.contains(&first) || gives_up && !pending.contains_key(&first)
+                }
+                (Awaits::Survivors, None) => is_next || is_overdue,
+                (Awaits::Survivors, Some(person)) => {
+                    let guards =
+                        self.pending().filter(|it| it.decision().is_guard() && it.id() != *id);
+                    let mut signatures = guards.flat_map(|it| it.request().signatures());
+                    let has_more = signatures.any(|(signer, _)| is_same_name(signer, person));
+                    is_overdue || !self.deferring.is_opening && !has_more
+                }
+            }
         };
-        deferred.retain(|id, first| pending.contains_key(id) && !may_go(id, *first));
+        deferred.retain(|id, awaits| pending.get(id).is_some_and(|it| !may_go(id, it, *awaits)));
         let released = self.own_deferred().filter(|it| !deferred.contains_key(&it.id()));
         let mut released = Vec::from_iter(released.cloned());
         released.sort_by_key(|it| it.origin());

@@ -4,12 +4,15 @@
 //! it signs them again, and then they need nothing more. One whose disk is lost can't, so this node
 //! forwards them (see the ledger's `forwarded`). It may be one holder of hundreds, so it waits its
 //! turn, and stays quiet while another's forward is pending.
+//!
+//! So it does with a lockout or a lock that waits too long for its author's recall, since that bars
+//! its turbine to everyone else.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Crypto, Hash, Now, PublicKey, Roster, Standing};
+use tidewatch_fleet::{Crypto, Hash, MemberId, Now, PublicKey, Roster, Standing};
 use tidewatch_ledger::{Decision, Forward, Ledger, Proposal};
 
 use super::Node;
@@ -19,6 +22,8 @@ use crate::witness::{PATIENCE, wait_for_turn};
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A forward gets most kinds refused, so their author first has as long as any node may take to return.
 const AUTHORS_TURN: Duration = Duration::from_secs(120);
+/// For an author to recall a key. With [`PATIENCE`], it still leaves a guard final within two minutes.
+const RECALLS_TURN: Duration = Duration::from_secs(60);
 /// At a time. They share this node's way to the order with its own clients.
 const FORWARDS_PENDING_MAX: usize = 64;
 
@@ -26,6 +31,8 @@ const FORWARDS_PENDING_MAX: usize = 64;
 pub(super) struct Forwarding {
     stranded: BTreeMap<Hash, Stranded>,
     look_at: Duration,
+    /// Since when this node has been current. A recall can't come through a cut.
+    current_since: Option<Duration>,
 }
 
 struct Stranded {
@@ -36,11 +43,16 @@ struct Stranded {
 }
 
 impl Stranded {
-    /// Whether it is a lockout whose author has survived a refounding, and so goes first.
-    fn is_authors_first(&self, roster: &Roster) -> bool {
-        let author = roster.active(self.proposal.author());
-        matches!(self.proposal.decision(), Decision::Lockout { .. })
-            && author.is_some_and(|author| author.key == self.forward.key)
+    /// Whether it is a lockout or a crew that may have been replaced, so that survivors' own go first.
+    fn is_authors_first(&self, me: MemberId, roster: &Roster) -> bool {
+        let author = self.proposal.author();
+        match self.proposal.decision() {
+            _ if self.forward.restores && author == me => false,
+            Decision::Lockout { .. } => {
+                roster.active(author).is_some_and(|author| author.key == self.forward.key)
+            }
+            decision => self.forward.restores && decision.crew().is_some(),
+        }
     }
 }
 
@@ -53,12 +65,14 @@ impl Forwarding {
 /// What to forward of a proposal that is held, if its key can propose no more, or a refounding left it out.
 pub(super) fn forward_of(
     held: &Proposal,
+    was_granted: bool,
     crypto: &Crypto,
     ledger: &Ledger,
 ) -> Option<(Arc<Proposal>, Forward)> {
     let author = ledger.roster().get(held.author())?;
     let open = |&key: &PublicKey| {
-        let forward = Forward::of(held, key)?;
+        let mut forward = Forward::of(held, key)?;
+        forward.restores |= was_granted && held.can_be_restored();
         Some((Arc::new(forward.open(crypto, ledger.roster(), ledger.former_fleets())?), forward))
     };
     author.former_keys.iter().chain([&author.key]).rev().find_map(open)
@@ -87,24 +101,55 @@ impl Node {
             if !is_stranded(held) && author.standing == Standing::Active {
                 continue;
             }
-            if let Some((proposal, forward)) = forward_of(held, crypto, self.ledger()) {
-                let is_urgent =
-                    proposal.decision().protects() && author.standing != Standing::Expelled;
-                let wait = if is_urgent { Duration::ZERO } else { AUTHORS_TURN };
-                let stranded = Stranded { proposal, forward, turn: Some(turn + wait) };
+            let was_granted = self.deferring.granted.contains_key(&held.id());
+            if let Some((proposal, forward)) = forward_of(held, was_granted, crypto, self.ledger())
+            {
+                let protects = forward.restores || proposal.decision().protects();
+                // Its author can recall its key, once it runs under its own new one.
+                let waits =
+                    forward.key != author.key && !was_granted && self.ledger().must_wait(&proposal);
+                let turn = match protects && author.standing != Standing::Expelled {
+                    true if was_granted && held.author() == self.me => now.uptime,
+                    true if waits => turn + RECALLS_TURN,
+                    true => turn,
+                    false => turn + AUTHORS_TURN,
+                };
+                let stranded = Stranded { proposal, forward, turn: Some(turn) };
                 self.forwarding.stranded.entry(stranded.proposal.id()).or_insert(stranded);
             }
         }
         self.pool.remove_proposals(is_stranded);
     }
 
+    fn strand_unrecalled(&mut self, now: Now) {
+        let (ledger, Forwarding { stranded, current_since, .. }) =
+            (&self.agreement.ledger, &mut self.forwarding);
+        let is_current = self.freshness.is_current(now.uptime);
+        *current_since = current_since.or(Some(now.uptime)).filter(|_| is_current);
+        let Some(current_since) = *current_since else { return };
+        for (held, since) in self.pool.proposals() {
+            if now.uptime >= since.max(current_since) + RECALLS_TURN
+                && let Some(forward) = ledger.forward_unrecalled(held)
+            {
+                stranded.entry(held.id()).or_insert_with(|| {
+                    let wait = wait_for_turn(ledger.roster().members.len(), &mut self.rng);
+                    Stranded { proposal: held.clone(), forward, turn: Some(now.uptime + wait) }
+                });
+            }
+        }
+    }
+
     pub(super) fn forward(&mut self, now: Now, out: &mut Vec<Effect>) {
-        let ledger = &self.agreement.ledger;
-        self.forwarding.stranded.retain(|_, it| !ledger.is_spent(&it.proposal));
-        if self.forwarding.stranded.is_empty() || now.uptime < self.forwarding.look_at {
+        self.forwarding.stranded.retain(|_, it| !self.agreement.ledger.is_spent(&it.proposal));
+        if now.uptime < self.forwarding.look_at {
             return;
         }
         self.forwarding.look_at = now.uptime + LOOK_EVERY;
+        self.strand_unrecalled(now);
+        if self.forwarding.stranded.is_empty() {
+            return;
+        }
+        let ledger = &self.agreement.ledger;
         let forwarded = |proposal: &Proposal| match proposal.decision() {
             Decision::Forward(it) if !ledger.is_spent(proposal) => it.proposal.id(),
             _ => None,
@@ -136,7 +181,7 @@ impl Node {
         let stranded = self.forwarding.stranded.iter_mut().filter(|(id, it)| {
             ledger.may_forward(self.me, it.forward.key)
                 && !self.deferring.deferred.contains_key(id)
-                && (authors_have_led || !it.is_authors_first(ledger.roster()))
+                && (authors_have_led || !it.is_authors_first(self.me, ledger.roster()))
                 && it.proposal.decision().cites().is_none_or(|grant| !waiting.contains(&grant))
         });
         let mut due: Vec<_> =

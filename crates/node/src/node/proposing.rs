@@ -338,7 +338,15 @@ impl Node {
         out: &mut Vec<Effect>,
     ) -> Hash {
         let (origin, made) = self.next_origin(now, &request.decision);
-        let once = |it: &Idempotency| Once { key: KeyHash::of(&it.key), searched: it.searched };
+        // Only these very signatures can have had such a key, and they serve once.
+        let is_drafts = |key: &str| {
+            request.consent.is_some()
+                && key == request.draft_key(self.ledger().first_fleet(), self.me)
+        };
+        let once = |it: &Idempotency| {
+            let searched = if is_drafts(&it.key) { u64::MAX } else { it.searched };
+            Once { key: KeyHash::of(&it.key), searched }
+        };
         let (crypto, key) = (&self.agreement.crypto, idempotency.as_ref().map(once));
         let idempotency_key = idempotency.map(|it| it.key);
         let proposal = Arc::new(Proposal::sign_once(crypto, &self.key, origin, made, request, key));

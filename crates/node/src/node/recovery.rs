@@ -151,6 +151,7 @@ impl Node {
                     (self.deferring.deferred, self.deferring.is_opening) = (deferred, true)
                 }
                 Record::Opened => self.deferring.is_opening = false,
+                Record::Granted(granted) => self.deferring.granted = granted,
                 Record::Proposed { proposal, idempotency_key } => {
                     if let Some(key) = idempotency_key {
                         done.extend(Task::remember(key, &proposal).map(Effect::Archive));
@@ -212,7 +213,8 @@ impl Node {
         records.extend(self.proposals.records());
         let pending = self.forwarding.proposals().chain(self.pool.proposals().map(|(it, _)| it));
         records.extend(pending.filter(|it| self.must_hold(it)).cloned().map(Record::Held));
-        let Deferring { deferred, is_opening, .. } = &self.deferring;
+        let Deferring { deferred, granted, is_opening, .. } = &self.deferring;
+        records.extend((!granted.is_empty()).then(|| Record::Granted(granted.clone())));
         if *is_opening || !deferred.is_empty() {
             records.push(Record::Deferred(deferred.clone()));
             records.extend((!is_opening).then_some(Record::Opened));

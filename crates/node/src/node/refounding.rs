@@ -3,18 +3,18 @@
 //! A refounding is checked from genesis, by stewards who have nothing else. Retired keys and former
 //! stewards can pass that check, so each survivor also holds it against all that it knows itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Height, MemberSet, Standing, codec};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, MemberSet, Standing, codec};
 use tidewatch_ledger::{
     Approval, Certificate, Decision, Entry, Ledger, Lockout, Memory, Origin, Owner, Proposal,
     Refounding, Request,
 };
 
 use super::Node;
-use super::deferring::to_defer;
+use super::deferring::{in_rank, to_defer};
 use super::forwarding::forward_of;
 use crate::agreement::Certified;
 use crate::archive::{Archive, Missing};
@@ -70,14 +70,14 @@ impl Node {
         }))
     }
 
-    /// Of a refounded fleet that has yet to order anything. Anyone can work it out from genesis, so
+    /// Of a refounded fleet that has yet to certify anything. Anyone can work it out from genesis, so
     /// it needs no more attesters.
     fn as_refounded(&self) -> Option<Certified> {
-        let (ledger, head) = (self.ledger(), self.agreement.head());
-        (head == Height::default() && !ledger.former_fleets().is_empty()).then(|| {
+        self.agreement.inherited.clone().map(|ledger| {
             let (crypto, attester) = (&self.agreement.crypto, (self.me, self.key.clone()));
-            let certificate = Certificate::by(crypto, ledger.checkpoint(head), [attester]);
-            Certified { certificate, ledger: Arc::new(Ledger::clone(ledger)) }
+            let certificate =
+                Certificate::by(crypto, ledger.checkpoint(Height::default()), [attester]);
+            Certified { certificate, ledger }
         })
     }
 
@@ -140,8 +140,15 @@ impl Node {
     }
 
     pub fn left_out(&self, archive: &Archive, base: &Ledger) -> LeftOut {
-        let (entries, gaps) = archive.all_after(base.position());
-        let last = self.last_ledger(base, &entries);
+        self.look_back(archive, base).0
+    }
+
+    /// With the ledger that it leads to. What an earlier fleet granted, and this one has yet to, counts too.
+    fn look_back(&self, archive: &Archive, base: &Ledger) -> (LeftOut, Ledger) {
+        let (mut entries, gaps) = archive.all_after(base.position());
+        let mut last = self.last_ledger(base, &entries);
+        let earlier = in_rank(&self.deferring.granted, self.pending()).into_iter();
+        entries.extend(earlier.filter_map(|it| last.suppose(&self.agreement.crypto, it)));
         let is_left_out = |it: &&Lockout| base.lockout_on(&it.turbine) != Some(it);
         let lockouts = last.lockouts().filter(is_left_out).cloned().collect();
         let mut seen: BTreeSet<_> = entries.iter().map(|it| it.proposal.id()).collect();
@@ -153,7 +160,7 @@ impl Node {
         let heard = self.pending().filter(|it| it.author() == self.me && self.must_hold(it));
         let heard = heard.filter(|it| !last.is_spent(it) && !it.decision().is_guard());
         pending.extend(heard.filter(|it| seen.insert(it.id())).cloned());
-        LeftOut { entries, gaps, lockouts, pending }
+        (LeftOut { entries, gaps, lockouts, pending }, last)
     }
 
     /// Some may come twice, and some may have been ordered.
@@ -201,15 +208,20 @@ impl Node {
         heir.anchor(base.order());
         heir.inherit(archive);
 
-        let LeftOut { entries, lockouts, .. } = self.left_out(archive, base);
-        let last = self.last_ledger(base, &entries);
+        let (LeftOut { entries, gaps, lockouts, .. }, last) = self.look_back(archive, base);
+        let granted = still_to_count(&entries, &gaps, &last);
+        let held = self.stranded_by(genesis, &entries, &granted, &last);
+        // Those of its own that it restores are held, and not proposed again.
+        let restored = held.iter().filter(|it| it.author() == self.me).map(|it| it.id());
+        let mut ids: BTreeSet<_> = restored.filter(|id| granted.contains_key(id)).collect();
         let ordered = entries.iter().map(|it| (it.proposal.clone(), Some(it.refusal.is_none())));
         let others = Vec::from_iter(self.own_proposals(archive).map(|it| (it, None)));
-        let (mut again, mut ids, mut dropped) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut again, mut dropped) = (Vec::new(), BTreeSet::new());
         let is_own = |it: &Proposal| it.author() == self.me && !base.is_spent(it);
         for (proposal, is_granted) in ordered.chain(others).filter(|(it, _)| is_own(it)) {
             let id = proposal.id();
             let is_due = match is_granted {
+                _ if granted.contains_key(&id) => true,
                 None if !last.is_spent(&proposal) => !may_have_lost(&proposal, base, &last),
                 // Its verdict may lie in a gap.
                 _ => is_granted != Some(false) && bears_repeating(&proposal, &last),
@@ -235,8 +247,8 @@ impl Node {
         let is_lost = |it: &&Lockout| {
             !ids.contains(&it.id) && base.lockout_on(&it.turbine).is_none_or(|old| old.id != it.id)
         };
-        let held = self.stranded_by(genesis, &entries, &last);
-        let deferred = codec::encode(&Record::Deferred(to_defer(&again, &held, base, &last)));
+        let deferred = Record::Deferred(to_defer(&again, &held, &granted, (base, &last)));
+        let notes = [deferred, Record::Granted(granted)].map(|it| codec::encode(&it));
         let start = Memory::Lasting.start(self.proposals.drawn());
         let afresh = lockouts.iter().filter(is_lost).filter_map(|it| self.lock_out_afresh(it));
         for (sequence, request) in (0..).zip(afresh) {
@@ -249,15 +261,21 @@ impl Node {
         };
         let opening = first_record(genesis, &self.key.public());
         let held = held.into_iter().map(|it| codec::encode(&Record::Held(it)));
-        [opening, deferred].into_iter().chain(again.into_iter().map(record)).chain(held).collect()
+        [opening]
+            .into_iter()
+            .chain(notes)
+            .chain(again.into_iter().map(record))
+            .chain(held)
+            .collect()
     }
 
     /// What is pending here, or protects someone and is left out, under a key that the new fleet lacks.
-    /// Of survivors', only lockouts, locks, retractions and revocations.
+    /// Of survivors', only lockouts, locks, retractions, revocations, and what is to be restored.
     fn stranded_by(
         &self,
         genesis: &Genesis,
         left_out: &[Entry],
+        to_count: &BTreeMap<Hash, usize>,
         last: &Ledger,
     ) -> Vec<Arc<Proposal>> {
         let (crypto, heir) = (Crypto::new(genesis.fleet()), Ledger::found(genesis));
@@ -267,11 +285,14 @@ impl Node {
             decision => decision.protects(),
         };
         let granted = left_out.iter().filter(|it| it.refusal.is_none()).map(|it| &it.proposal);
-        let granted = granted.filter(|it| it.author() != self.me);
+        let (to_restore, granted): (Vec<_>, Vec<_>) =
+            granted.partition(|it| it.can_be_restored() && to_count.contains_key(&it.id()));
+        let granted = granted.into_iter().filter(|it| it.author() != self.me);
         let pending = self.pending().filter(|it| !last.is_spent(it));
         let all = granted.filter(still_protects).chain(pending);
-        let stranded = all.filter_map(|it| Some(forward_of(it, &crypto, &heir)?.0));
-        stranded.filter(|it| self.must_hold(it)).collect()
+        let hold = |it, was_granted| Some(forward_of(it, was_granted, &crypto, &heir)?.0);
+        let stranded = all.filter_map(|it| hold(it, false)).filter(|it| self.must_hold(it));
+        stranded.chain(to_restore.into_iter().filter_map(|it| hold(it, true))).collect()
     }
 
     /// For a lockout of one of this node's tokens, whose proposal lies in a gap.
@@ -281,6 +302,32 @@ impl Node {
         let request = Request::by(name.as_deref().unwrap_or("tidewatch"), decision);
         (*holder == self.me).then(|| Request { reason: lockout.reason.clone(), ..request })
     }
+}
+
+/// The live lockouts, locks and crews, the crews that those relieved, the retractions and the changes
+/// of the register, each with its rank. A change after a gap is not ranked, since it could void what lies there.
+fn still_to_count(
+    left_out: &[Entry],
+    gaps: &[RangeInclusive<u64>],
+    last: &Ledger,
+) -> BTreeMap<Hash, usize> {
+    let mut needed: BTreeSet<_> = last.lockouts().flat_map(Lockout::grants).collect();
+    let granted = left_out.iter().enumerate().filter(|(_, it)| it.refusal.is_none());
+    let mut ranks = BTreeMap::new();
+    for (rank, Entry { position, proposal, .. }) in granted.rev() {
+        let (id, decision) = (proposal.id(), proposal.decision());
+        let is_before_gaps = gaps.iter().all(|gap| position < gap.start());
+        let is_retraction = matches!(decision, Decision::Retraction(_));
+        if needed.contains(&id)
+            || is_retraction
+            || decision.changes_the_register() && is_before_gaps
+        {
+            ranks.insert(id, rank);
+            needed
+                .extend(decision.cites().filter(|_| matches!(decision, Decision::Relieve { .. })));
+        }
+    }
+    ranks
 }
 
 /// Evidence is of one fleet's signatures, and would discredit whoever brought it to the next. A

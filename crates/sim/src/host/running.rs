@@ -23,12 +23,13 @@ impl Host {
     pub(crate) fn propose(
         &mut self,
         now: Duration,
-        request: Request,
+        (request, key): (Request, Option<String>),
         world: &World,
     ) -> Option<Result<Hash, ProposeError>> {
         let (clock, mut effects) = (self.clock(now), Vec::new());
+        let idempotency = key.and_then(|key| Some(self.archive()?.recall(key)));
         let process = self.process.as_mut().filter(|process| !process.paused)?;
-        let answer = process.node.propose(clock, request, None, &mut effects);
+        let answer = process.node.propose(clock, request, idempotency, &mut effects);
         self.carry_out(now, effects, world);
         Some(answer)
     }

@@ -217,3 +217,59 @@ fn what_a_vessel_with_no_vote_holds_of_an_expelled_member_is_refused() -> Result
     assert_eq!(fleet.audit().entry_of(&id).unwrap().refusal, Some(Refusal::NotAMember));
     Ok(())
 }
+
+/// The ledger has forgotten the author's keys, which begin with A0, and so has its new disk. That
+/// takes a lockout under its turbine's name, and goes down once one neighbour has heard of it.
+fn await_a_recall(turbine: &str) -> Result<(Fleet, Hash), Violation> {
+    let mut fleet = Fleet::started(Layout::new(5, Profile::LAN), 1);
+    fleet.settle(PROMISED)?;
+    let lock_out = |fleet: &mut Fleet, host, turbine: String| {
+        let request = Request::by("crew", Decision::Lockout { turbine: turbine.clone() });
+        fleet.propose_under(host, request, Some(turbine)).unwrap().unwrap()
+    };
+    (0..20).for_each(|it| _ = lock_out(&mut fleet, AUTHOR, format!("A{it}")));
+    for batch in 0..6 {
+        fleet.run(Duration::from_secs(1))?;
+        fleet.settle(PROMISED)?;
+        (0..700).for_each(|it| _ = lock_out(&mut fleet, 1 + it % 4, format!("B{batch}x{it}")));
+    }
+    fleet.run(Duration::from_secs(1))?;
+    fleet.settle(PROMISED)?;
+    fleet.cut(&BTreeSet::from([AUTHOR, 4]));
+    fleet.replace_disk(AUTHOR, Backup::default());
+    fleet.start(AUTHOR);
+    let id = lock_out(&mut fleet, AUTHOR, turbine.into());
+    while fleet.hosts[4].node().unwrap().undecided(&id).is_none() {
+        fleet.step()?;
+    }
+    fleet.run(Duration::from_secs(1))?;
+    fleet.hosts[AUTHOR].crash();
+    fleet.heal();
+    Ok((fleet, id))
+}
+
+#[test]
+fn a_lockout_that_waits_for_its_authors_recall_is_granted_though_that_goes_dark()
+-> Result<(), Violation> {
+    let (mut fleet, id) = await_a_recall("T1")?;
+    fleet.run(WHILE)?;
+    assert!(fleet.audit().entry_of(&id).is_none(), "it did not wait");
+    fleet.run(PROMISED - WHILE)?;
+    assert_eq!(fleet.audit().entry_of(&id).map(|it| &it.refusal), Some(&None));
+    Ok(())
+}
+
+#[test]
+fn an_author_that_is_given_a_new_key_meanwhile_still_recalls_it() -> Result<(), Violation> {
+    for (turbine, refusal) in [("T1", None), ("A0", Some("repeated"))] {
+        let ((mut fleet, id), mut stewards) = (await_a_recall(turbine)?, Stewards::default());
+        let act = stewards.rotation(AUTHOR, SecretKey::from_seed([7; 32]));
+        assert!(stewards.propose(&mut fleet, 1, act));
+        fleet.run(WHILE)?;
+        assert_eq!(stewards.welcome(&mut fleet, &BTreeSet::from([AUTHOR])), None);
+        fleet.run(WHILE)?;
+        let entry = fleet.audit().entry_of(&id).expect("it is ordered");
+        assert_eq!(entry.refusal.as_ref().map(Refusal::code), refusal);
+    }
+    Ok(())
+}

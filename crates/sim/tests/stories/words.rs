@@ -123,11 +123,22 @@ impl Diary {
     }
 }
 
-fn drawn_day(seed: u64) -> Outcome {
+fn drawn_day(seed: u64, changes_keys: bool) -> Outcome {
     let (mut site, rng) = (Site::at_work(seed)?, &mut ChaCha8Rng::seed_from_u64(seed));
     let mut diary = Diary { sightings: vec![(None, 0)], ..Diary::default() };
     let mut backups = vec![Backup::default()];
+    let mut stewards = Stewards::default();
     for step in 1..=40 {
+        if changes_keys {
+            if rng.random_ratio(1, 12) {
+                let act = stewards.rotation(PLATFORM, SecretKey::from_seed(rng.random()));
+                stewards.propose(&mut site.fleet, 1, act);
+            }
+            // Until it hears of it, the platform goes on under the old key.
+            if rng.random_ratio(1, 3) {
+                stewards.welcome(&mut site.fleet, &BTreeSet::from([PLATFORM]));
+            }
+        }
         match rng.random_range(0..16) {
             0..3 => {
                 for _ in 0..*[1, 1, 1, 7].choose(rng).unwrap() {
@@ -165,6 +176,10 @@ fn drawn_day(seed: u64) -> Outcome {
         assert!(is_answered || !site.is_safe_at(PLATFORM), "seed {seed}, step {step}");
     }
     site.fleet.heal();
+    if changes_keys {
+        site.fleet.run(seconds(30))?;
+        assert_eq!(stewards.welcome(&mut site.fleet, &BTreeSet::from([PLATFORM])), None);
+    }
     site.settle()?;
     let is_answered = diary.is_answered(|id, _| site.fleet.audit().entry_of(&id).is_some());
     assert!(is_answered || !site.is_safe_at(1), "seed {seed}");
@@ -184,7 +199,14 @@ fn drawn_day(seed: u64) -> Outcome {
 #[test]
 fn no_turbine_is_safe_to_board_after_a_retraction_that_no_later_word_has_named() {
     (0..12).into_par_iter().for_each(|seed| {
-        drawn_day(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        drawn_day(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
+#[test]
+fn nor_is_one_while_its_platforms_key_is_replaced_too() {
+    (12..24).into_par_iter().for_each(|seed| {
+        drawn_day(seed, true).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
 }
 

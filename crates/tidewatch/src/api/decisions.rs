@@ -241,7 +241,7 @@ pub async fn decision(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ByKey {
-    /// An `Idempotency-Key`. A draft that was given none has `draft ` and its id.
+    /// An `Idempotency-Key`. A draft that people sign and that was given none has `draft ` and its id.
     key: String,
 }
 

@@ -42,6 +42,8 @@ struct Held {
     /// By uptime, since requests are not all dated by one clock.
     made: Duration,
     idempotency_key: String,
+    /// Its client gave that key.
+    may_repeat: bool,
     /// Locked while a signature is checked, so that two who sign at once are both counted.
     draft: Mutex<Draft>,
     /// It was handed to the node, which could not say whether it was saved.
@@ -75,6 +77,9 @@ pub struct Draft {
     /// The decision that it became, once all had signed.
     #[schema(value_type = Option<String>)]
     pub decision: Option<Hash>,
+    /// For a repeat of `isolated: false`: the decision that says it again. That is the one to follow.
+    #[schema(value_type = Option<String>)]
+    pub renewal: Option<Hash>,
     /// It can't be signed after this.
     pub expires_at: Time,
     /// With the next two, this lets a client work out the challenge and the words for itself.
@@ -199,6 +204,7 @@ async fn begin(
         needs: Vec::new(),
         signed_by: Vec::new(),
         decision: None,
+        renewal: None,
         expires_at: request.expires_at(at).map_or(end, |last| last.min(end)).into(),
         request: request.clone(),
         fleet,
@@ -209,12 +215,14 @@ async fn begin(
     if let Some((_, oldest)) = own.iter().min().filter(|_| own.len() >= DRAFTS_MAX) {
         all.remove(oldest);
     }
-    let idempotency_key = key.unwrap_or_else(|| format!("draft {id}"));
+    let may_repeat = key.is_some();
+    let idempotency_key = key.unwrap_or_else(|| request.draft_key(fleet, via));
     let held = Arc::new(Held {
         operator,
         at,
         made: now,
         idempotency_key,
+        may_repeat,
         draft: Mutex::new(draft),
         is_in_doubt: AtomicBool::new(false),
     });
@@ -259,12 +267,14 @@ async fn advance(
     };
     if needs.is_empty() {
         let consent = request.consent.clone().filter(|it| !it.signatures.is_empty());
-        let whole = Request { consent, ..request.clone() };
-        let saved = save(api, whole, Some(held.idempotency_key.clone())).await;
+        // One that nobody signs is proposed before its client knows its id.
+        let key = (held.may_repeat || consent.is_some()).then(|| held.idempotency_key.clone());
+        let saved = save(api, Request { consent, ..request.clone() }, key).await;
         if let Err(WriteError::Disk(_) | WriteError::Stopped) = saved {
             held.is_in_doubt.store(true, Ordering::Relaxed);
         }
-        draft.decision = Some(saved?.0);
+        let (decision, renewal) = saved?;
+        (draft.decision, draft.renewal) = (Some(decision), renewal);
     }
     draft.needs = needs.iter().map(ToString::to_string).collect();
     draft.signed_by = request.signatures().iter().map(|(person, _)| person.clone()).collect();
@@ -296,7 +306,8 @@ pub async fn sign(
         let (signed, mut request) = ((person, signing.signature(draft.id)?), draft.request.clone());
         if draft.decision.is_none() && !request.signatures().contains(&signed) {
             request.consent.iter_mut().for_each(|consent| consent.signatures.push(signed.clone()));
-            advance(&api, &held, &mut draft, request).await?;
+            let advancing = advance(&api, &held, &mut draft, request);
+            unless_forgotten(&api, held.may_repeat, advancing).await?;
         }
         held.shown(&draft).map(Json)
     })

@@ -4,6 +4,7 @@ use std::{fs, thread};
 use jiff::SignedDuration;
 use serde_json::{Value, json};
 use tidewatch::disk::{DATABASE, SPARE_DATABASE};
+use tidewatch_fleet::{Hash, SecretKey};
 
 use crate::commands::run;
 use crate::http::{Caller, time};
@@ -187,14 +188,17 @@ fn a_repeat_that_an_old_disk_takes_in_a_cut_is_refused_by_the_order() {
 
 /// More than the ledger keeps keys of.
 fn lock_out_thousands(plain: &Caller, has_keys: bool) {
+    ask_thousands(plain, has_keys, |number| lockout(&format!("T{number}")));
+}
+
+fn ask_thousands(plain: &Caller, has_keys: bool, decision: fn(usize) -> Value) {
     thread::scope(|scope| {
         for thread in 0..20 {
             scope.spawn(move || {
-                let turbines = (1..=210).map(|it| format!("T{}", 210 * thread + it));
-                let saved = turbines.map(|turbine| {
-                    let keyed = plain.with("Idempotency-Key", &turbine);
+                let saved = (1..=210).map(|it| 210 * thread + it).map(|number| {
+                    let keyed = plain.with("Idempotency-Key", &format!("T{number}"));
                     let node = if has_keys { &keyed } else { plain };
-                    let ask = || Some(node.propose(&lockout(&turbine)));
+                    let ask = || Some(node.propose(&decision(number)));
                     eventually("room", || ask().filter(|it| it.status != 503)).expect(202)
                 });
                 plain.outcome(Vec::from_iter(saved).last().unwrap());
@@ -223,11 +227,15 @@ fn a_new_disk_that_takes_an_old_repeat_has_it_refused_and_a_new_request_granted(
     assert_eq!(old.propose(&lockout("T0")).expect(202)["id"], first["id"]);
 }
 
+fn delete_the_archive(fleet: &Fleet, node: usize) {
+    let lose = format!("rm data/{DATABASE}* data/{SPARE_DATABASE}*");
+    output_of(Command::new("sh").args(["-ec", &lose]).current_dir(fleet.folder(node)));
+}
+
 /// Alone in its fleet, it has nobody to fill the holes.
 fn lose_the_archive(fleet: &mut Fleet) {
-    let lose = format!("rm data/{DATABASE}* data/{SPARE_DATABASE}*");
     fleet.stop(0);
-    output_of(Command::new("sh").args(["-ec", &lose]).current_dir(fleet.folder(0)));
+    delete_the_archive(fleet, 0);
     fleet.start(0);
     fleet.await_state(0, "live");
 }
@@ -253,6 +261,29 @@ fn a_repeat_that_is_older_than_the_ledgers_keys_is_not_refused_while_its_entry_i
 }
 
 #[test]
+fn nor_is_the_signature_on_a_draft_that_may_be_one_and_a_draft_with_no_key_does_not_wait() {
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
+    fleet.await_state(0, "live");
+    let plain = Caller::operator(&fleet, 0);
+    ask_thousands(&plain, true, |number| {
+        let key = SecretKey::from_seed(Hash::of("phone", &number).0).public();
+        json!({"kind": "offer_key", "person": "bo", "key": key.to_string()})
+    });
+    (0..4).for_each(|node| fleet.stop(node));
+    (0..4).for_each(|node| delete_the_archive(&fleet, node));
+    fleet.start_all();
+    fleet.await_state(0, "live");
+    let (node, asked) = (plain.with("Idempotency-Key", "work order 17"), lockout("T042"));
+    let [keyed, keyless] = [&node, &plain].map(|node| {
+        let draft = node.send("POST", "/v1/drafts", &asked.to_string()).expect(201);
+        format!("sign {} --yes --key people/sam.key", draft["id"].as_str().unwrap())
+    });
+    run(&fleet, &keyless).exits(0);
+    assert!(run(&fleet, &keyed).exits(1).contains("may repeat a decision"));
+}
+
+#[test]
 fn a_node_that_has_used_no_keys_refuses_plainly_whatever_it_lacks_of_the_order() {
     let mut fleet = Fleet::live(1);
     let plain = Caller::operator(&fleet, 0);
@@ -270,6 +301,38 @@ fn a_repeat_of_a_retraction_with_its_key_gives_the_same_decision() {
     let word = json!({"kind": "isolation", "isolated": false, "turbine": "T1"});
     let [first, repeat] = [(); 2].map(|()| node.grant(word.clone())["id"].clone());
     assert_eq!(first, repeat, "the repeat is another decision");
+}
+
+#[test]
+fn so_does_the_repeat_of_one_that_was_answered_with_another_of_another_reason() {
+    let mut fleet = Fleet::live(4);
+    let plain = Caller::operator(&fleet, 0);
+    plain.grant(lockout("T1"));
+    (1..4).for_each(|node| fleet.kill(node));
+    let say = |number: usize| {
+        let reason = format!("report {number}");
+        let word =
+            json!({"kind": "isolation", "isolated": false, "turbine": "T1", "reason": reason});
+        plain.with("Idempotency-Key", &reason).propose(&word).expect(202)
+    };
+    let first = Vec::from_iter((0..7).map(say));
+    assert_eq!(first[5]["id"], first[6]["id"], "none was held");
+    (1..4).for_each(|node| fleet.start(node));
+    assert_eq!(plain.outcome(&first[6])["status"], "final");
+    assert_eq!(say(6)["id"], first[6]["id"], "the repeat is another decision");
+}
+
+#[test]
+fn a_draft_that_repeats_a_retraction_names_its_renewal() {
+    let fleet = Fleet::live(1);
+    let plain = Caller::operator(&fleet, 0);
+    plain.grant(lockout("T1"));
+    let node = plain.with("Idempotency-Key", "word 17");
+    let word = json!({"kind": "isolation", "isolated": false, "turbine": "T1"}).to_string();
+    let [first, repeat] = [(); 2].map(|()| node.send("POST", "/v1/drafts", &word).expect(201));
+    assert_eq!((&repeat["decision"], &first["renewal"]), (&first["decision"], &Value::Null));
+    assert!(repeat["renewal"].is_string() && repeat["renewal"] != first["decision"]);
+    assert_eq!(plain.outcome(&json!({"id": repeat["renewal"]}))["status"], "final");
 }
 
 #[test]

@@ -135,7 +135,7 @@ async function send(self, request, key, isInDoubt = false) {
     if (!isInDoubt) return self.tell("warning", "Not taken", briefly(error.message));
     return self.tell("warning", "Unknown", "The node did not confirm it, but may have saved it. Sending again is safe.");
   }
-  if (draft.decision) follow(self, draft.decision);
+  if (draft.decision) follow(self, draft.renewal ?? draft.decision);
   else if (self.isShowing()) gather(self, draft, key);
 }
 

@@ -1,0 +1,124 @@
+//! What a survivor of a refounding can have granted again, though it has expired, and what it can't.
+
+use std::time::Duration;
+
+use tidewatch_fleet::{Hash, MemberId, trial};
+use tidewatch_ledger::{Decision, Enclosed, Forward, Proposal, Refusal};
+
+use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout};
+use crate::refounding::draft;
+use crate::site::founding;
+
+const SURVIVOR: u16 = 1;
+const LOST: u16 = 3;
+
+/// With Sam's lockout of T002, which has no platform.
+fn locked_out() -> (Fleet, Hash) {
+    let mut rows = founding();
+    rows.turbines[1].platform = None;
+    let mut fleet = Fleet::with(&rows);
+    let id = fleet.ask(0, &["sam"], lockout("T002")).unwrap();
+    (fleet, id)
+}
+
+fn signed(fleet: &mut Fleet, via: u16, person: &str, decision: Decision) -> Proposal {
+    let request = fleet.signed(via, &[person], decision);
+    fleet.sign_request(via, request)
+}
+
+fn a_day_later(old: Fleet) -> Fleet {
+    let refounding = draft(&old, &["p003", "p004"]);
+    let mut new = old.followed_by(refounding);
+    new.wait(DAY);
+    new
+}
+
+fn restore(fleet: &mut Fleet, proposal: &Proposal) -> Vec<Result<Hash, Refusal>> {
+    let key = trial::member_key(proposal.author().index()).public();
+    let forward = Forward { proposal: Enclosed::of(proposal), key, restores: true };
+    let forward = fleet.sign(0, Decision::Forward(forward.into()));
+    fleet.order(&[&forward])
+}
+
+#[test]
+fn a_crew_is_restored_once_whoever_sent_it_and_is_no_permit() {
+    for author in [SURVIVOR, LOST] {
+        let (mut old, id) = locked_out();
+        let sent = signed(&mut old, author, "sam", dispatch(id, "C1"));
+        let mut new = a_day_later(old);
+        let mut replayed = new.ledger.clone();
+        assert_eq!(restore(&mut new, &sent), [Ok(sent.id())]);
+        assert_eq!(restore(&mut new, &sent), []);
+        assert!(!new.live().is_safe_to_board());
+        replayed.replay(&new.crypto, new.time, &new.entries[1..]);
+        assert_eq!(replayed.order(), new.ledger.order());
+        let release = new.ask(0, &["sam"], Decision::Release { lockout: id });
+        assert_eq!(release, Err(Refusal::CrewAboard { dispatch: sent.id() }));
+    }
+}
+
+#[test]
+fn so_is_a_revocation() {
+    let (mut old, lockout) = locked_out();
+    let revoke = signed(&mut old, SURVIVOR, "cat", Decision::Revoke { person: "sam".into() });
+    let mut new = a_day_later(old);
+    assert_eq!(restore(&mut new, &revoke), [Ok(revoke.id())]);
+    let release = new.ask(0, &["sam"], Decision::Release { lockout });
+    assert_eq!(release, Err(Refusal::BadSignature { person: "sam".into() }));
+}
+
+#[test]
+fn a_node_that_is_about_to_restore_a_crew_takes_no_release() {
+    let (mut old, lockout) = locked_out();
+    let sent = signed(&mut old, SURVIVOR, "sam", dispatch(lockout, "C1"));
+    let mut new = a_day_later(old);
+    let release = new.signed(0, &["sam"], Decision::Release { lockout });
+    let verdict = new.ledger.screen(MemberId(0), &release, new.time, [&sent].into_iter());
+    assert_eq!(verdict, Err(Refusal::CrewAboard { dispatch: sent.id() }));
+}
+
+#[test]
+fn only_a_restored_crew_goes_to_another_lockout_than_it_names() {
+    let (mut old, former) = locked_out();
+    let base = old.ledger.clone();
+    old.ask(0, &["sam"], Decision::Release { lockout: former }).unwrap();
+    let later = old.ask(0, &["sue"], lockout("T002")).unwrap();
+    let [sent, other] =
+        ["C1", "C2"].map(|it| signed(&mut old, SURVIVOR, "sue", dispatch(later, it)));
+    old.ledger = base;
+    let refounding = draft(&old, &["p003", "p004"]);
+    let mut new = old.followed_by(refounding);
+    assert_eq!(new.order(&[&new.sign_again(&other)]), [Err(Refusal::NoSuchLockout)]);
+    assert_eq!(restore(&mut new, &sent), [Ok(sent.id())]);
+    assert_eq!((new.live().id, new.live().aboard().crew), (former, Some("C1".into())));
+}
+
+#[test]
+fn nothing_is_restored_that_frees_a_turbine_or_had_expired_or_is_of_this_fleet() {
+    let (mut old, id) = locked_out();
+    let stale = signed(&mut old, SURVIVOR, "sam", dispatch(id, "C1"));
+    assert_eq!(restore(&mut old, &stale), [], "there has been no refounding");
+    old.wait(MINUTE * 11);
+    old.order(&[]);
+    let release = signed(&mut old, SURVIVOR, "sam", Decision::Release { lockout: id });
+    let mut new = a_day_later(old);
+    assert_eq!(restore(&mut new, &release), []);
+    assert_eq!(restore(&mut new, &stale), [Err(Refusal::Expired)]);
+    let pending = signed(&mut new, SURVIVOR, "sam", dispatch(id, "C1"));
+    assert_eq!(restore(&mut new, &pending), []);
+}
+
+#[test]
+fn nor_is_anything_once_the_new_fleet_has_run_for_ten_minutes() {
+    for (minutes, is_granted) in [(9, true), (11, false)] {
+        let (mut old, id) = locked_out();
+        let sent = signed(&mut old, SURVIVOR, "sam", dispatch(id, "C1"));
+        let mut new = a_day_later(old);
+        for _ in 0..minutes * 6 {
+            new.order(&[]);
+            new.wait(Duration::from_secs(10));
+        }
+        let verdict = if is_granted { Ok(sent.id()) } else { Err(Refusal::Expired) };
+        assert_eq!(restore(&mut new, &sent), [verdict]);
+    }
+}
