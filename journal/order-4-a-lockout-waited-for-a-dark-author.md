@@ -13,3 +13,5 @@ A draft's own key can repeat nothing, so it does not wait at all.
 
 **Cost.** A change of the rules. The turbine is barred for up to two minutes. If that lockout repeats one whose key the ledger has forgotten, and its new disk has not found so by then, it is judged anew, as D7 allows on a lost disk.
 A liar can forward it sooner. Other members' archives could answer in the author's place, but none keeps an index of others' keys.
+
+**What is left.** That second grant. `a_repeat_that_waits_is_not_granted_by_way_of_a_forward` is expected to fail.

@@ -162,6 +162,16 @@ fn of_what_waits_under_a_retired_key_only_a_guard_is_granted_by_way_of_a_forward
 }
 
 #[test]
+#[should_panic(expected = "it is granted twice")] // Open: order-4
+fn a_repeat_that_waits_is_not_granted_by_way_of_a_forward() {
+    let (mut fleet, _) = long_after_a_lockout();
+    let repeat = fleet.sign_once(0, "K", lockout("T1"));
+    let forward = Forward::of(&repeat, trial::member_key(0).public()).unwrap();
+    let forward = fleet.sign(2, Decision::Forward(forward.into()));
+    assert_ne!(fleet.order(&[&forward]), [Ok(repeat.id())], "it is granted twice");
+}
+
+#[test]
 fn a_flood_of_keys_takes_bounded_room_and_leaves_others_their_latest() {
     let mut fleet = Fleet::of(4);
     let first = fleet.sign_once(0, "K", lockout("T1"));
