@@ -19,5 +19,8 @@ What is loaded is now held to its height.
 
 **Cost.** Twice the signatures for each absent member, in memory and on disk.
 
-**Limits.** An island that goes on reading rounds for more than eight after the fork, while nothing that it sends gets out, does not recall that round. That takes a branch which the fleet never cited.
-`two_late_branches_meet_though_one_was_shown_to_an_island_that_went_on_hearing` shows it, and is expected to fail.
+**An island that goes on hearing.** It offered a branch that nobody cited while nothing that it sent got out, and by its return that round was not among those that it recalls. Now an offer is made again if most
+of its links go within 30 s, and a node that jumps recalls up to 64 sums of such *orphans* beside its last rounds. `two_late_branches_meet_though_one_was_shown_to_an_island_that_went_on_hearing` fails without either.
+The recall has the same room as before, and a node that returns repeats up to 30 s of offers, as history.
+
+**Limits.** Both are bounded, so liars that sign over 64 newer orphans can crowd one out, and a node on a narrow link recalls none. That is [votes-11](votes-11-forks-that-go-unproven.md) again: neither branch was ever counted.

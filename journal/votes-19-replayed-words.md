@@ -19,4 +19,7 @@ words that are over 45 s from the hearer's clock have a share and a rate of thei
 
 **Many starts.** Calls hoarded from over 16 starts of one member could take all its places. A recent call now takes the place of one that is not: `a_call_is_answered_between_replays_from_forty_earlier_starts`.
 
-**Limits.** A member whose clock is further out than 45 s shares with the replays, as all did before, since nothing else tells its new call from its old ones. `so_it_is_though_its_members_clock_is_ten_minutes_out` is expected to fail.
+**A wrong clock.** Nothing tells the new call of a member whose clock is over 45 s out from its old ones, and places went to whichever came first, which a replayer can arrange. A caller's tags now take their turns
+in their own order, going round from the last that was answered. `so_it_is_though_its_members_clock_is_ten_minutes_out` shows it, for a tag that is first, last or in the middle.
+
+**Limits.** Such a member waits a word, or 4 s, for each of its starts that is replayed. Where its words miss their two hops and must be fetched, they still share with the replays.

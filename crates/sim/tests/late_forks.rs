@@ -162,22 +162,25 @@ fn two_late_branches_that_nobody_cites_meet_though_each_was_shown_to_one_node() 
     Ok(())
 }
 
-/// The island hears the fleet for eight seconds more, and is not heard.
+/// The island hears the fleet for some seconds more, and is not heard. After the shortest absence it
+/// needs no jump.
 #[test]
-#[should_panic(expected = "the branches have not met")] // Open: a32
-fn two_late_branches_meet_though_one_was_shown_to_an_island_that_went_on_hearing() {
-    let (mut story, island) = (Story::begin().unwrap(), MEMBERS - 1);
-    story.fleet.cut(&[island].into());
-    story.fleet.hosts[island].deaf_to.clear();
-    let round = story.frontier() - 6;
-    for (branch, host) in [(0, HALVES[0].start), (1, island)] {
-        story.show(&story.sign(HIDER, round, None, branch), [host]);
-    }
-    story.work(Duration::from_secs(8)).unwrap();
-    story.fleet.cut(&[island].into());
-    story.work(WHILE * 2).unwrap();
-    story.fleet.heal();
-    assert_eq!(story.expelled_in_the_end().unwrap(), [HIDER], "the branches have not met");
+fn two_late_branches_meet_though_one_was_shown_to_an_island_that_went_on_hearing() -> Outcome {
+    [(8, 60), (12, 0), (40, 0)].into_par_iter().try_for_each(|(mute_s, cut_s)| {
+        let (mut story, island) = (Story::begin()?, MEMBERS - 1);
+        story.fleet.cut(&[island].into());
+        story.fleet.hosts[island].deaf_to.clear();
+        let round = story.frontier() - 6;
+        for (branch, host) in [(0, HALVES[0].start), (1, island)] {
+            story.show(&story.sign(HIDER, round, None, branch), [host]);
+        }
+        story.work(Duration::from_secs(mute_s))?;
+        story.fleet.cut(&[island].into());
+        story.work(Duration::from_secs(cut_s))?;
+        story.fleet.heal();
+        assert_eq!(story.expelled_in_the_end()?, [HIDER], "unheard for {mute_s} s");
+        Ok(())
+    })
 }
 
 /// Each node is led to think that all the others have its branch too.

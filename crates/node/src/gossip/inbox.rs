@@ -51,6 +51,8 @@ pub(super) struct Inbox {
     pub reported: [MemberSet; 2],
     /// Those that have been offered as orphans, or found to be none.
     pub offered: MemberSet,
+    /// Those that were offered.
+    pub orphans: MemberSet,
     /// It peaks at a third of the weight, which neither liars nor a node's own lines amount to.
     pub burst: Burst,
     /// It peaks at a quorum.

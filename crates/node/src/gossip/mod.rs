@@ -153,6 +153,11 @@ impl Gossip {
         rounds.map(|(height, inbox)| (height.round, &inbox.signatures))
     }
 
+    /// The sums of events that nothing honest is known to cite, newest first.
+    pub fn orphans_below(&self, height: Height) -> impl Iterator<Item = Sum> {
+        self.rounds.range(..height).rev().flat_map(|(_, inbox)| orphans::untold(inbox))
+    }
+
     /// Those whose events seem to be here. Nothing but timing may depend on it.
     pub fn claimed(&self, height: Height) -> MemberSet {
         self.rounds.get(&height).map(|inbox| inbox.claimed.clone()).unwrap_or_default()

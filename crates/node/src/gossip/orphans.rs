@@ -8,6 +8,7 @@
 //! A node can't tell those from the others: liars can bring one by any number of paths, or cite it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -26,6 +27,8 @@ use crate::{Lane, Payload};
 pub(crate) const FAN_OUT: usize = 6;
 /// By then whatever will cite a round has come.
 const SETTLED_ROUNDS: Round = 4;
+/// A link that brings nothing out is given up well within this, and what was sent on it is lost.
+const IN_DOUBT_FOR: Duration = Duration::from_secs(30);
 
 /// About the orphans of one round.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,9 +43,24 @@ pub(super) struct Orphans {
     wanted: BTreeMap<(Height, MemberId), MemberSet>,
     /// What each neighbour has offered that is not here, and has yet to be asked for.
     offered: BTreeMap<(Height, MemberId), MemberSet>,
+    /// This node's latest offer of each round, until it must have arrived.
+    in_doubt: BTreeMap<Height, Told>,
+}
+
+struct Told {
+    at: Duration,
+    peers: MemberSet,
+    /// Of those, the ones whose links have gone since.
+    lost: MemberSet,
 }
 
 impl Orphans {
+    pub fn unlink(&mut self, peer: MemberId) {
+        for told in self.in_doubt.values_mut().filter(|it| it.peers.contains(peer)) {
+            told.lost.insert(peer);
+        }
+    }
+
     pub fn receive(
         &mut self,
         (peer, height, rumour): (MemberId, Height, Rumour),
@@ -82,6 +100,7 @@ impl Orphans {
 
     /// To be called once in each round.
     pub fn offer(
+        &mut self,
         me: MemberId,
         agreement: &Agreement,
         rounds: &mut BTreeMap<Height, Inbox>,
@@ -89,6 +108,14 @@ impl Orphans {
         rng: &mut impl Rng,
         post: &mut Post,
     ) {
+        let now = post.now.uptime;
+        self.in_doubt.retain(|height, told| {
+            let is_lost = told.lost.len() * 2 > told.peers.len() || told.peers.is_empty();
+            if let Some(inbox) = rounds.get_mut(height).filter(|_| is_lost) {
+                inbox.offered = inbox.offered.difference(&inbox.orphans);
+            }
+            !is_lost && now < told.at + IN_DOUBT_FOR
+        });
         let settled = agreement.at(agreement.dag.frontier().saturating_sub(SETTLED_ROUNDS));
         for (&height, inbox) in rounds.range_mut(..settled) {
             let mut orphans = inbox.signatures.authors().difference(&inbox.offered);
@@ -105,6 +132,9 @@ impl Orphans {
                 let offer = Rumour::Offer(parts.filter(|(_, it)| !it.is_empty()).collect());
                 let peers = around.listeners().iter().choose_multiple(rng, FAN_OUT);
                 post.send_to_all(&peers, Lane::Bulk, &Message::Orphans(height, offer));
+                inbox.orphans.extend(orphans.iter());
+                let (peers, lost) = (peers.into_iter().collect(), MemberSet::new());
+                self.in_doubt.insert(height, Told { at: now, peers, lost });
             }
             inbox.offered.clone_from(inbox.signatures.authors());
         }
@@ -112,20 +142,28 @@ impl Orphans {
 
     pub fn answer(&mut self, rounds: &BTreeMap<Height, Inbox>, post: &mut Post) {
         self.wanted.retain(|&(height, peer), authors| {
-            let Some(sums) = rounds.get(&height).map(|it| it.signatures.sums()) else {
-                return false;
-            };
+            let Some(inbox) = rounds.get(&height) else { return false };
             if !post.may_answer(peer, Class::History) {
                 return true;
             }
-            let offers: Vec<_> = sums.iter().map(|sum| (sum.signers(), sum.parts.len())).collect();
-            for at in checking::cover(authors.clone(), &offers) {
-                let bundle = Bundle { height, sums: vec![Sum::clone(&sums[at])], drafts: vec![] };
+            for sum in sums_of(authors.clone(), inbox) {
+                let bundle = Bundle { height, sums: vec![sum], drafts: vec![] };
                 post.answer(peer, Lane::Bulk, &Message::Events(bundle));
             }
             false
         });
     }
+}
+
+/// What may be on this node alone, if its offers have gone unheard or it has had no turn to make them.
+pub(super) fn untold(inbox: &Inbox) -> impl Iterator<Item = Sum> {
+    sums_of(inbox.signatures.authors().difference(&inbox.offered).union(&inbox.orphans), inbox)
+}
+
+fn sums_of(authors: MemberSet, inbox: &Inbox) -> impl Iterator<Item = Sum> {
+    let sums = inbox.signatures.sums();
+    let offers: Vec<_> = sums.iter().map(|sum| (sum.signers(), sum.parts.len())).collect();
+    checking::cover(authors, &offers).into_iter().map(|at| Sum::clone(&sums[at]))
 }
 
 /// Those of `authors` whose events in `round` may have been cited by liars alone.

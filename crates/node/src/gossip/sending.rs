@@ -10,7 +10,6 @@ use tidewatch_mesh::{Class, Mesh};
 use tidewatch_order::{Dag, Hint, Reading};
 
 use super::needs::Holdings;
-use super::orphans::Orphans;
 use super::relay::{Haste, Summed};
 use super::slow_path::Stall;
 use super::{Bundle, Draft, Gossip, News, Surroundings, Timing, is_report, response};
@@ -59,6 +58,7 @@ impl Gossip {
     pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
         self.set_subscribed(peer, [false; 2]);
         self.catch_up.unlink(peer, peers);
+        self.orphans.unlink(peer);
         self.server.unlink(peer);
         self.slow_path.unlink(peer);
     }
@@ -298,7 +298,7 @@ impl Gossip {
             if let Some(round) = frontier.round.checked_sub(2).filter(|_| !around.is_behind) {
                 let signers = dag.authors(round).difference(dag.forkers());
                 self.feeds.judge(now, (dag.at(round), &signers), grid);
-                Orphans::offer(self.me, agreement, &mut self.rounds, around, rng, post);
+                self.orphans.offer(self.me, agreement, &mut self.rounds, around, rng, post);
             }
         }
         let is_comparing = self.is_comparing(now, frontier.round);

@@ -149,6 +149,12 @@ struct Owed {
     heard_at: Duration,
 }
 
+impl Owed {
+    fn turn(&self, answered: Option<&Tag>) -> (bool, Tag) {
+        (Some(&self.tag) <= answered, self.tag)
+    }
+}
+
 pub(crate) struct RollCall {
     pub shares: WordShares,
     me: MemberId,
@@ -162,6 +168,8 @@ pub(crate) struct RollCall {
     tags: BTreeMap<MemberId, Tag>,
     /// Nothing tells a replayed call from a new one, so each tag of a caller gets its turn.
     owed: BTreeMap<MemberId, Vec<Owed>>,
+    /// The tag of each caller that was last answered. Turns go up from it, and round.
+    answered: BTreeMap<MemberId, Tag>,
     /// By author, the crowd that we are in, until its hash is seen to cover our tag.
     unread: BTreeMap<MemberId, (Height, Crowd)>,
     reread_at: Duration,
@@ -184,6 +192,7 @@ impl RollCall {
             spent_until: Duration::ZERO,
             tags: BTreeMap::from([(me, tag)]),
             owed: BTreeMap::new(),
+            answered: BTreeMap::new(),
             unread: BTreeMap::new(),
             reread_at: Duration::ZERO,
             answers: BTreeMap::new(),
@@ -203,10 +212,12 @@ impl RollCall {
                 let new = Owed { tag, is_repeat, is_recent, heard_at: now };
                 if let Some(same) = owed.iter_mut().find(|it| it.tag == call.tag) {
                     (same.is_repeat, same.heard_at) = (same.is_repeat || call.is_repeat, now);
-                } else if owed.len() < TAGS_OWED_MAX {
+                } else {
+                    // In the order of their coming, a replayer could always be first.
+                    let answered = self.answered.get(&word.author);
                     owed.push(new);
-                } else if let Some(old) = owed.iter_mut().find(|it| is_recent && !it.is_recent) {
-                    *old = new;
+                    owed.sort_by_key(|it| (!it.is_recent, it.turn(answered)));
+                    owed.truncate(TAGS_OWED_MAX);
                 }
             }
         }
@@ -238,7 +249,9 @@ impl RollCall {
     fn answer(&mut self, dag: &Dag<Payload>) -> (Vec<Answer>, Vec<Crowd>) {
         let (mut alike, mut tags) = (BTreeMap::<(Round, bool), MemberSet>::new(), BTreeMap::new());
         for (&caller, owed) in &mut self.owed {
+            owed.sort_by_key(|it| it.turn(self.answered.get(&caller)));
             let Owed { tag, is_repeat, .. } = owed.remove(0);
+            self.answered.insert(caller, tag);
             tags.insert(caller, tag);
             let last =
                 (dag.floor()..=dag.frontier()).rfind(|&round| dag.authors(round).contains(caller));
@@ -431,8 +444,10 @@ mod tests {
     /// Forty of them come before it in every second, and are an hour old.
     fn is_answered_among_hoarded_calls(serial: u32) -> bool {
         let hoarded = |tag| Word { serial: 0u32.wrapping_sub(72_000), ..call(1, [tag; 4]) };
-        let own = Word { serial, ..call(1, [7; 4]) };
-        is_answered(4, [7; 4], |_| (100..140).map(hoarded).chain([own.clone()]).collect())
+        [7, 120, 200].into_iter().all(|tag| {
+            let (own, others) = (Word { serial, ..call(1, [tag; 4]) }, (100..120).chain(121..141));
+            is_answered(4, [tag; 4], |_| others.clone().map(hoarded).chain([own.clone()]).collect())
+        })
     }
 
     #[test]
@@ -441,7 +456,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it is never answered")] // Open: votes-19
     fn so_it_is_though_its_members_clock_is_ten_minutes_out() {
         assert!(is_answered_among_hoarded_calls(12_000), "it is never answered");
     }

@@ -29,6 +29,8 @@ use crate::{Effect, Lane, MESSAGE_BYTES_MAX, Payload};
 /// A stalled node's last rounds. It may have gone on hearing for some after it was last heard, so
 /// the other side keeps as many, from one below the last event that it saw.
 const ROUNDS_RECALLED: Round = 8;
+/// Sums. A neighbour looks up each in its archive, and does only so much of that.
+const ORPHANS_RECALLED: usize = 64;
 /// Some will be liars, and some will have been in the same cut.
 const NEIGHBOURS_TOLD: usize = 10;
 const TELL_EVERY: Duration = Duration::from_secs(1);
@@ -179,8 +181,12 @@ impl LastRounds {
         let mut room = MESSAGE_BYTES_MAX / 4;
         let fits =
             |sum: &Sum| room.checked_sub(codec::encoded_len(sum)).map(|left| room = left).is_some();
-        let sums: Vec<_> =
-            last.flat_map(|round| sums(gossip, dag.at(round))).filter(fits).collect();
+        // Of the rounds before, the fleet has all that was cited.
+        let lowest = dag.at(dag.frontier().saturating_sub(ROUNDS_RECALLED - 1));
+        let orphans =
+            gossip.orphans_below(lowest).take(if is_narrow { 0 } else { ORPHANS_RECALLED });
+        let last = last.flat_map(|round| sums(gossip, dag.at(round)));
+        let sums: Vec<_> = last.chain(orphans).filter(fits).collect();
         let (told, until) = (MemberSet::new(), now + RECALL_FOR);
         (!sums.is_empty()).then_some(LastRounds { sums, told, tell_at: now, until })
     }
