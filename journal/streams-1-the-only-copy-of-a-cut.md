@@ -30,9 +30,6 @@ To reach 161 keepers of 480 was not built. By estimate that nearly doubles each 
 `a_segment_of_over_64_mb_is_shared_and_read_back_whole`. For large fleets, `sixteen_liars_can_not_make_a_segment_count_as_shared_in_a_larger_fleet`,
 `neighbours_that_weigh_too_little_get_sixteen_copies_that_stay_in_doubt`, `a_doubted_segment_goes_only_when_an_honest_keepers_copy_would_have` and `a_segment_whose_keepers_may_all_be_liars_is_kept_and_is_not_sent_again_in_its_turn`.
 
-`a_thin_uplink_sends_each_keeper_its_copy_about_once` had 50 members and has 47, so that it still needs sixteen keepers. At 50 it needs seventeen, and sends 1.52 times their copies where the test allows 1.5.
-With 36 neighbours or more on its 64 kbit/s it does not finish in the test's time, but no node on such a link keeps so many.
-
 **Cost.** Two new messages, and an empty file beside a skipped or doubted segment. A node sends its own history to sixteen neighbours, or to a third of the weight where it is linked to that, in the lowest class, each segment with
 the node's own state at its head. It keeps up to `own_mb` of others' copies. A short disk now takes telemetry no faster
 than its history is copied, which was 1.3 MB a second between four real processes on a busy machine. A node of a large fleet whose link is under about 256 kbit/s

@@ -160,6 +160,8 @@ impl Label {
 struct Transfer {
     sent: u64,
     answered: u64,
+    /// What had been sent when it was last seen to keep up with our link.
+    awaited: u64,
     moved_at: Duration,
     attempts: u32,
     /// It is sent one packet an attempt until it answers. A keeper whose disk is short never does.
@@ -289,9 +291,10 @@ impl Copies {
                 let bytes = parcel.bytes[offset as usize..transfer.sent as usize].to_vec();
                 outbox.send(peer, Class::History, &Message::Copy(Part { label, offset, bytes }));
             }
-            // Our own link's slowness is not the keeper's silence.
-            if transfer.sent == transfer.answered && outbox.room(Class::History) == 0 {
-                transfer.moved_at = now;
+            // Our own link's slowness is not the keeper's silence, though a part is always on its way.
+            let has_kept_up = transfer.answered >= transfer.awaited.min(transfer.sent);
+            if has_kept_up && outbox.room(Class::History) == 0 {
+                (transfer.moved_at, transfer.awaited) = (now, transfer.sent);
             }
         }
         if outbox.room(Class::History) > 0 {

@@ -10,6 +10,8 @@
 //! A forker could push a branch to each of two neighbours, and never fall quiet. So with each probe
 //! goes the seal of one author that is not quiet.
 
+use std::time::Duration;
+
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{MemberId, MemberSet, Now, Roster};
@@ -32,6 +34,11 @@ const ANSWERS_ONE_IN: u32 = 16;
 const FEW_NEIGHBOURS: usize = 8;
 /// While pushes are queued, probes are so many times further apart at most.
 const FULL_WAITS: u32 = 4;
+/// A node whose few neighbours all have narrow uplinks asks each no more often than this. Dozens
+/// may hang on one such neighbour, whose answers would leave it no room for anything else.
+const NARROW_EVERY: Duration = Duration::from_secs(3);
+/// Except just after a start, when reads wait for those answers.
+const STARTING: Duration = Duration::from_secs(30);
 
 impl Replica {
     /// A probe is never sent again. The next goes to another neighbour anyway.
@@ -50,6 +57,9 @@ impl Replica {
         // Pushes that fill the uplink may be of updates that are on no other disk.
         let is_full = outbox.routes.link.queued_bytes[Class::Observed as usize] > PACKET_BYTES / 2;
         let wait = if is_full && self.readiness.has_caught_up() { wait * FULL_WAITS } else { wait };
+        let is_sparing = outbox.routes.wide_uplinks.is_empty() && now.uptime > STARTING;
+        let spared = NARROW_EVERY.checked_div(outbox.routes.neighbours.len() as u32);
+        let wait = wait.max(spared.filter(|_| is_sparing).unwrap_or_default());
         if now.uptime < self.probed_at + wait {
             return;
         }

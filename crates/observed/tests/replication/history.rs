@@ -229,7 +229,7 @@ fn keepers_that_take_nothing_are_sent_next_to_nothing_until_they_do() {
 
 #[test]
 fn a_thin_uplink_sends_each_keeper_its_copy_about_once() {
-    for (members, needed) in [(10, 4), (16, 6), (47, 16)] {
+    for (members, needed) in [(10, 4), (16, 6), (50, 16)] {
         let mut network = Network::ring(members, &[]);
         network.link((1..members.min(2 * needed + 1)).map(|other| (0, other)).collect());
         let label = share_a_large_parcel(&mut network);
