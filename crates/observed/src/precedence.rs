@@ -261,6 +261,7 @@ impl Since<'_> {
             lost.without(|dot| taken.contains(&dot))
         });
         let mut ours = ours;
+        let marked = ours.0.as_ref().and_then(Cell::marked);
         if let (Some(own), Some(lost)) = (&mut ours.0, &lost)
             && self.wrote(own)
             && !ours.1.covers(lost.dot.place)
@@ -281,6 +282,10 @@ impl Since<'_> {
         };
         let is_seen = lost.as_ref().is_some_and(|it| ours.1.covers(it.dot.place));
         let described = later.source().and_then(|own| {
+            // A mark has the unit of the value that it copies.
+            if later.marked().is_some_and(|it| it.author != me || Some(it) != marked) {
+                return Some(own.clone());
+            }
             let earlier = lost.as_ref().and_then(Cell::source).cloned().unwrap_or_default();
             // The lost branch may have taken away what our reading kept from an older one.
             let is_outdated = is_level && self.has_met_its_sources(me, key, later, lost.as_ref());

@@ -44,12 +44,16 @@ pub fn over(
             let tags = words.into_iter().chain([Tag::of_former_keys(me, None)]);
             let live = || later.iter().filter(|it| it.body != Body::Deleted);
             let hidden = live().map(|it| it.time).chain(tags.filter_map(last)).max()?;
-            if hidden >= former.time || live().any(|it| now.wrote(it)) {
+            let is_lost = |it: Tag| it.author != me || !then.has_stream(it.dot.place.start);
+            let is_void = live().next().is_none() && former.marked().is_some_and(is_lost);
+            if hidden >= former.time || is_void || live().any(|it| now.wrote(it)) {
                 return None;
             }
             // It says only what it was given. Readers find the rest, under whichever key.
             let kept = own.as_ref().and_then(Cell::source).cloned().unwrap_or_default();
-            let source = then.describe(key, &then.given(key, source), &kept);
+            let mut source = then.describe(key, &then.given(key, source), &kept);
+            // What it marks is carried with it.
+            source.marks = source.marks.filter(|it| is_lost(it.tag));
             let mut tombstones =
                 BTreeMap::from_iter(own.iter().flat_map(|it| it.tombstones.clone()));
             let given = then.words(key).filter(|it| {

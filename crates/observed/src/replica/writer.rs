@@ -574,7 +574,11 @@ impl Writer {
                 own.move_mark((author, &lost), |it| Some(had_seen(it)));
             }
             // Readers know that a later key's value hides an earlier key's, and keeps its unit.
-            if (!is_former || key.starts_with(SHARED))
+            // They also move a mark of what is under another key.
+            let is_mark = own.as_ref().is_some_and(|own| {
+                own.marked().is_some_and(|it| !it.is_under_the_key_of(author, own))
+            });
+            if (!is_former || key.starts_with(SHARED) && !is_mark)
                 && let Some(own) = own.as_mut().filter(|it| taken.is_empty() && since.wrote(it))
                 && let Some(earlier) = lost.source()
             {

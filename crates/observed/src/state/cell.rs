@@ -374,7 +374,12 @@ impl Cell {
             }
             _ => true,
         };
-        if is_replaced && is_emptied {
+        let is_known = |it: Tag| {
+            it.author == author && theirs.covers(it.dot.place)
+                || other.is_some_and(|other| other.tombstones.contains_key(&it))
+        };
+        let is_void = other.and_then(Cell::source).is_none() && self.marked().is_some_and(is_known);
+        if is_replaced && is_emptied || is_void {
             left.body = Body::Deleted;
         }
         (!is_replaced, left)

@@ -2,7 +2,10 @@
 //!
 //! It is that value, written again, by a node that may not have had the last one: it may be cut off, or
 //! on an old disk. So it says which write it copies. Whoever meets a later one that the mark had not
-//! seen moves the mark to that.
+//! seen moves the mark to that, and whoever meets its deletion takes the mark for deleted too.
+//!
+//! A member deletes its own write without a trace. So a mark buries none that is under another key than its
+//! own, which would then look just the same.
 
 use tidewatch_fleet::{MemberId, Timestamp};
 
@@ -30,11 +33,23 @@ impl Origin {
     }
 }
 
+impl Tag {
+    /// Whether it is a write of this `author`'s, under the same signing key as its `cell`.
+    pub(crate) fn is_under_the_key_of(&self, author: MemberId, cell: &Cell) -> bool {
+        self.author == author && self.dot.place.key() == cell.dot.place.key()
+    }
+}
+
 impl Cell {
     /// Of a register.
     pub fn origin(&self, author: MemberId) -> Option<Origin> {
         let own = Origin { tag: Tag { author, dot: self.dot }, time: self.time };
         Some(self.source()?.marks.unwrap_or(own))
+    }
+
+    /// The write that it copies, if it is a mark.
+    pub(crate) fn marked(&self) -> Option<Tag> {
+        Some(self.source()?.marks?.tag)
     }
 
     /// If this is a mark, and `other` has a later value than it marks, it takes that. `follows` tells
@@ -48,11 +63,30 @@ impl Cell {
             (&mut self.body, &other.body)
             && let Some((marked, origin)) = source.marks.zip(other.origin(author))
             && origin.tag != marked.tag
-            && follows(marked.tag)
+            && let is_known = follows(marked.tag)
+            && is_known
                 .unwrap_or(other.overrides.contains(&marked.tag) || origin.time > marked.time)
         {
             let moved = Source { quality: source.quality, marks: Some(origin), ..measured.clone() };
-            (*value, *source) = (later.clone(), moved.after(source.clone()));
+            // It keeps the earlier unit only if it was written on a disk that may never have had that.
+            let keeps = is_known.is_none() && marked.tag.is_under_the_key_of(author, other);
+            let kept = if keeps { source.clone() } else { Source::default() };
+            (*value, *source) = (later.clone(), moved.after(kept));
         }
     }
+}
+
+/// Whether the `live` registers of a key are all marks of values that have been deleted.
+pub(crate) fn are_void<'a>(
+    live: impl Iterator<Item = (MemberId, &'a Cell)> + Clone,
+    is_buried_by_another: impl Fn(&Tag) -> bool,
+    is_held: impl Fn(&Tag) -> bool,
+) -> bool {
+    let registers = live.filter(|it| it.1.source().is_some());
+    let is_dropped = |tag: &Tag| {
+        !registers.clone().any(|(author, cell)| tag.is_under_the_key_of(author, cell))
+            && is_held(tag)
+    };
+    let is_gone = |tag: Tag| is_buried_by_another(&tag) || is_dropped(&tag);
+    registers.clone().all(|(_, cell)| cell.marked().is_some_and(is_gone))
 }

@@ -19,6 +19,7 @@ use super::{Action, Former};
 use crate::state::batch::{Garbage, Op};
 use crate::state::cell::{Body, Cell, Kind};
 use crate::state::dictionary::SHARED;
+use crate::state::mark;
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag, Word};
@@ -39,6 +40,7 @@ pub struct Context<'a> {
     /// By author, and what they say about the key.
     others: Vec<&'a Snapshot>,
     index: &'a Index,
+    are_marks_void: bool,
     /// The rest follows our cell through the batch.
     is_written: bool,
     is_deleted: bool,
@@ -55,24 +57,51 @@ impl<'a> Context<'a> {
         others: Vec<&'a Snapshot>,
         index: &'a Index,
     ) -> Self {
-        let is_buried = |dot| index.is_buried(&Tag { author: me, dot });
-        let live = own.as_ref().filter(|it| it.is_live(is_buried));
-        let total = live.map_or(0, |cell| cell.total(is_buried));
-        let described = live.and_then(Cell::source).cloned().unwrap_or_default();
-        let buried = BTreeSet::new();
-        Context {
+        let mut context = Context {
             me,
             key,
             own,
             others,
             index,
+            are_marks_void: false,
             is_written: false,
             is_deleted: false,
             is_replaced: false,
-            buried,
-            total,
-            described,
+            buried: BTreeSet::new(),
+            total: 0,
+            described: Source::default(),
+        };
+        context.are_marks_void = context.find_marks_void();
+        let is_buried = |dot| context.is_own_buried(dot);
+        let live = context.own.as_ref().filter(|it| it.is_live(is_buried));
+        let total = live.map_or(0, |cell| cell.total(is_buried));
+        let described = live.and_then(Cell::source).cloned().unwrap_or_default();
+        Context { total, described, ..context }
+    }
+
+    /// As readers find them.
+    fn find_marks_void(&self) -> bool {
+        let cells = || self.index.cells().chain(self.own.iter().map(|it| (self.me, it)));
+        if !self.key.starts_with(SHARED) || cells().all(|it| it.1.marked().is_none()) {
+            return false;
         }
+        let live = cells().filter(|&(author, it)| !self.is_buried(&Tag { author, dot: it.dot }));
+        mark::are_void(
+            Vec::from_iter(live).into_iter(),
+            |tag| {
+                self.index.is_buried_by_another(tag)
+                    || tag.author != self.me && self.has_buried(tag)
+            },
+            |tag| {
+                self.own.as_ref().is_some_and(|own| tag.is_under_the_key_of(self.me, own))
+                    || self.branches(tag.author).any(|(it, _)| it.vector().covers(tag.dot.place))
+            },
+        )
+    }
+
+    fn is_own_buried(&self, dot: Dot) -> bool {
+        self.index.is_buried(&Tag { author: self.me, dot })
+            || self.are_marks_void && self.own.as_ref().is_some_and(|it| it.marked().is_some())
     }
 
     /// The ops that say `action`. None if it would take our adds past 64 bits.
@@ -112,7 +141,7 @@ impl<'a> Context<'a> {
     /// An op changes its cell's last write, so only a cell that shows nothing can be pruned with no
     /// write beside it.
     pub fn sweep(&self, now: Timestamp) -> Option<Op> {
-        let is_buried = |dot| self.index.is_buried(&Tag { author: self.me, dot });
+        let is_buried = |dot| self.is_own_buried(dot);
         let own = self.own.as_ref().filter(|own| !own.is_live(is_buried))?;
         let mut garbage = self.garbage(now).unwrap_or_default();
         garbage.tombstones.extend(positions(own.tombstones.keys(), |it| it.dot.is_of_words()));
@@ -137,9 +166,10 @@ impl<'a> Context<'a> {
     /// The unit and the age limit of the value that readers show. One that it never had is that of the
     /// next in rank, which its writer had not seen.
     fn kept(&self, former: Former) -> Source {
-        let is_buried = |dot| self.index.is_buried(&Tag { author: self.me, dot });
+        let is_buried = |dot| self.is_own_buried(dot);
         let own = self.own.as_ref().filter(|it| it.is_live(is_buried));
-        let others = self.registers(former).filter(|(tag, _)| !self.is_buried(tag));
+        let others =
+            self.registers(former).filter(|(tag, _)| !self.are_marks_void && !self.is_buried(tag));
         // Our other branches are the earlier, whatever their clocks said, and go by their keys.
         let rank = |tag: Tag| match tag.author == self.me && own.is_some() {
             true => former.keys.iter().take_while(|&&it| it != tag.dot.place.key()).count(),
@@ -148,6 +178,18 @@ impl<'a> Context<'a> {
         let others = others.map(|(tag, it)| ((rank(tag), it.time, tag.author), it));
         let own = own.map(|it| ((usize::MAX, it.time, self.me), it));
         let mut ranked = Vec::from_iter(others.chain(own));
+        // A mark that readers move says nothing of its own.
+        let all = ranked.clone();
+        ranked.retain(|(_, cell)| {
+            let Some(marked) = cell.marked() else { return true };
+            let mut mark = (*cell).clone();
+            for &((.., author), other) in &all {
+                let is_rewritten =
+                    other.marked().is_none() && marked.is_under_the_key_of(author, other);
+                mark.move_mark((author, other), |_| is_rewritten.then_some(true));
+            }
+            mark.marked() == Some(marked)
+        });
         ranked.sort_by_key(|it| it.0);
         ranked.into_iter().fold(Source::default(), |earlier, ((.., author), cell)| {
             cell.source().cloned().unwrap_or_default().after(cell.spares(author, earlier))
@@ -156,8 +198,8 @@ impl<'a> Context<'a> {
 
     fn garbage(&self, now: Timestamp) -> Option<Garbage> {
         let own = self.own.as_ref()?;
-        let (mut writes, author) = (BTreeMap::new(), self.me);
-        let is_buried = |dot| self.index.is_buried(&Tag { author, dot });
+        let mut writes = BTreeMap::new();
+        let is_buried = |dot| self.is_own_buried(dot);
         let garbage = Garbage {
             is_deleted: own.body != Body::Deleted && !own.is_live(is_buried),
             parts: positions(own.parts(), is_buried),
@@ -191,6 +233,11 @@ impl<'a> Context<'a> {
     fn bury(&mut self, action: &Action, former: Former) -> Vec<Tag> {
         let mut tags: Vec<_> = match action {
             Action::Remove(element) => self.index.insertions_of(element).collect(),
+            Action::Measure(_, Source { marks: Some(_), .. }) => self
+                .registers(former)
+                .map(|(tag, _)| tag)
+                .filter(|it| it.author == self.me && !self.is_former(it, former))
+                .collect(),
             Action::Set(_) | Action::Measure(..) if !mem::replace(&mut self.is_replaced, true) => {
                 self.registers(former).map(|(tag, _)| tag).collect()
             }
@@ -200,6 +247,13 @@ impl<'a> Context<'a> {
                 .collect(),
             _ => Vec::new(),
         };
+        // Its author may be marking that value again.
+        let marks = self.index.cells().filter_map(|(author, cell)| {
+            let marked = cell.marked().filter(|it| it.author == author && author != self.me)?;
+            tags.contains(&Tag { author, dot: cell.dot }).then_some(marked)
+        });
+        let marked = Vec::from_iter(marks);
+        tags.extend(marked);
         // The write that we name may yet be lost with a disk, and an earlier one stand in its place.
         let meets_former = tags.iter().any(|it| self.is_former(it, former));
         let held = self.buried.len() + self.own.as_ref().map_or(0, |it| it.tombstones.len());
@@ -289,8 +343,11 @@ impl<'a> Context<'a> {
         own.map(|(at, &snapshot)| (snapshot, self.index.cell(at)))
     }
 
+    /// With those of its own that it has marked.
     fn writes(&self, author: MemberId) -> BTreeSet<Dot> {
-        self.branches(author).flat_map(|(_, cell)| cell).flat_map(Cell::dots).collect()
+        let cells = || self.branches(author).flat_map(|(_, cell)| cell);
+        let marked = cells().filter_map(Cell::marked).filter(|it| it.author == author);
+        cells().flat_map(Cell::dots).chain(marked.map(|it| it.dot)).collect()
     }
 }
 

@@ -175,3 +175,132 @@ fn a_full_node_still_marks_a_reading() {
     network.run(1.0);
     assert_all_show(&network, "p001/r", 1);
 }
+
+fn in_bar(key: &str) -> Update {
+    measure(
+        key,
+        1,
+        Source { unit: Some("bar".into()), stale_after_s: Some(9), ..Source::default() },
+    )
+}
+
+/// What may have been done to a value that is then marked, and the unit of what this leaves, if anything.
+fn changes(key: &str) -> [(Vec<Update>, Option<Option<&'static str>>); 5] {
+    let with =
+        |unit: &str| measure(key, 2, Source { unit: Some(unit.into()), ..Source::default() });
+    [
+        (vec![set(key, 2)], Some(Some("bar"))),
+        (vec![with("psi")], Some(Some("psi"))),
+        (vec![with("")], Some(None)),
+        (vec![delete(key), set(key, 2)], Some(None)),
+        (vec![delete(key)], None),
+    ]
+}
+
+fn assert_left(network: &mut Network, key: &str, unit: Option<Option<&str>>, story: &str) {
+    for node in &network.nodes {
+        let shown = node.replica.view().get(key);
+        let shown = shown.map(|it| (Some(it.content), it.source.quality, it.source.unit));
+        let wanted = unit.map(|it| (register(2), Some(Quality::Bad), it.map(String::from)));
+        assert_eq!(shown, wanted, "{story}");
+    }
+    network.write(0, &[set(key, 3)]);
+    rest(network);
+    for node in &network.nodes {
+        let next = node.replica.view().get(key).unwrap();
+        let shown = (Some(next.content), next.source.unit);
+        assert_eq!(shown, (register(3), unit.flatten().map(String::from)), "after {story}");
+    }
+}
+
+#[test]
+fn a_mark_on_an_old_disk_undoes_no_deletion_and_no_change_of_unit() {
+    for key in KEYS {
+        for (updates, unit) in changes(key) {
+            let mut network = Network::ring(3, &[1]);
+            network.write(0, &[in_bar(key)]);
+            rest(&mut network);
+            let (backup, links) = (network.nodes[0].disk.clone(), network.links());
+            network.link(vec![(0, 1)]);
+            network.write(0, &updates);
+            network.run(10.0);
+            network.link(vec![(0, 2)]);
+            network.restart_on(0, backup);
+            network.run(10.0);
+            (0..2).for_each(|_| network.write(0, &[mark(key)]));
+            network.run(10.0);
+            network.link(links);
+            rest(&mut network);
+            assert_left(&mut network, key, unit, &format!("{updates:?}"));
+        }
+    }
+}
+
+#[test]
+fn a_mark_in_a_cut_undoes_no_deletion_and_no_change_of_unit() {
+    let key = "fleet/r";
+    for (author, was_marked) in [(0, false), (1, false), (2, false), (0, true), (2, true)] {
+        for (updates, unit) in changes(key) {
+            let mut network = Network::ring(3, &[1]);
+            let links = network.links();
+            network.write(author, &[in_bar(key)]);
+            was_marked.then(|| network.write(author, &[mark(key)]));
+            rest(&mut network);
+            network.cut_off(|node| node == 0);
+            network.write(1, &updates);
+            network.run(40.0);
+            (0..2).for_each(|_| network.write(0, &[mark(key)]));
+            network.link(links);
+            (0..3).for_each(|_| rest(&mut network));
+            assert_left(&mut network, key, unit, &format!("{author} wrote, and {updates:?}"));
+        }
+    }
+}
+
+#[test]
+fn marks_of_one_value_by_every_member_leave_it_there_until_it_is_deleted() {
+    let mut network = Network::ring(3, &[1]);
+    network.write(1, &[set("fleet/r", 2)]);
+    for marker in [0, 1, 2, 1, 0] {
+        rest(&mut network);
+        network.write(marker, &[mark("fleet/r")]);
+        rest(&mut network);
+        assert_all_show(&network, "fleet/r", 2);
+    }
+    network.write(2, &[delete("fleet/r")]);
+    rest(&mut network);
+    assert_left(&mut network, "fleet/r", None, "a deletion");
+}
+
+#[test]
+fn nor_does_one_on_a_disk_from_before_new_keys() {
+    for (key, (before, after)) in
+        KEYS.into_iter().flat_map(|key| [(1, 0), (0, 1), (1, 1)].map(|it| (key, it)))
+    {
+        for (updates, unit) in changes(key) {
+            let mut network = Network::ring(3, &[1]);
+            network.vouches_at_once = true;
+            network.write(0, &[in_bar(key)]);
+            rest(&mut network);
+            let (backup, links) = (network.nodes[0].disk.clone(), network.links());
+            (0..before).for_each(|_| switch_key(&mut network));
+            rest(&mut network);
+            network.write(0, &updates);
+            rest(&mut network);
+            (0..after).for_each(|_| switch_key(&mut network));
+            rest(&mut network);
+            network.cut_off(|node| node == 0);
+            network.restart_on(0, backup);
+            network.run(2.0);
+            network.write(0, &[mark(key)]);
+            network.link(links);
+            rest(&mut network);
+            assert_left(
+                &mut network,
+                key,
+                unit,
+                &format!("{before} keys, {updates:?}, {after} keys"),
+            );
+        }
+    }
+}
