@@ -49,5 +49,16 @@ signs it. One that has signed no tag of the last 16 s is dark. Of other members,
 
 **Cost.** A new message. By its size, a follower takes about 0.2 kbit/s for each such vessel. A liar on the way can make one seem dark there.
 
-**What is left.** At a node that has just started, one liar can put off the alarm by up to 20 s, and
-by as much again as the vessel's clock was fast (`the_very_last_signs_of_life_put_off_no_alarm_at_a_node_that_has_just_started`, which is expected to fail).
+## The last signs, at a node that has just started
+
+**How it showed.** One liar could still play it a dead vessel's last 20 s, and as much again as the vessel's clock was fast.
+
+**Fix.** For its first 140 s a node takes a first sign only from the vessel's own link. For any other it hails the vessel, by way of whoever passed the sign on, and the answer has the date to measure from.
+
+**Tests.** `the_very_last_signs_of_life_put_off_no_alarm_at_a_node_that_has_just_started` and `a_node_that_has_just_started_hears_a_distant_vessel_within_two_of_its_signs`.
+
+**Cost.** A date in an answer, and about two hails of each distant vessel at each start. If a whole fleet starts at once, a vessel on a thin link may seem dark for those 140 s.
+
+**What is left.** Liars that alone pass a vessel's signs to a node can use the eighth that is allowed, and in three minutes fall 20 s behind, or more by a fast clock's error. The alarm is then that late
+(`nor_do_those_that_it_lets_fall_behind_little_by_little`, which is expected to fail). A smaller allowance only takes them longer. Only hails that never stop would end it, and by their size
+480 nodes hailing twice a minute would take 13 kbit/s of a thin vessel's 32, so that was not tried.

@@ -3,6 +3,8 @@
 //! Its few neighbours may all lie, so it does not take their word for that. It sends the vessel a
 //! random tag, by way of the routes, and the vessel signs it. The answer comes back the way that the
 //! tag went. A liar on the way can make a vessel seem dark, and can't make one seem to be there.
+//!
+//! Any node that has just started hails a vessel whose [sign of life](super::signs_of_life) it can't tell to be recent.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -10,7 +12,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Purpose, Signature, Statement};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Purpose, Signature, Statement, Timestamp};
 use tidewatch_ledger::{Ledger, Lockout};
 
 use super::Node;
@@ -20,6 +22,8 @@ use crate::{Effect, Lane};
 const INTERVAL: Duration = Duration::from_secs(4);
 /// From when the tag was drawn. A thin link is slow, and the next hail may go by a liar.
 const COUNTS_FOR: Duration = Duration::from_secs(16);
+/// For a first sign of life, which counts from when its tag was drawn.
+const TAG_AGE_MAX: Duration = Duration::from_secs(1);
 /// No route is longer.
 const HOPS_MAX: usize = 4;
 /// A neighbour has one hail taken in this time, and may be so far ahead of that.
@@ -32,7 +36,8 @@ pub struct Hail {
     pub tag: u64,
     /// Whom its answer has yet to pass after the receiver, the follower first.
     pub way_back: Vec<MemberId>,
-    pub answer: Option<Signature>,
+    /// With the date that a sign of life would have had.
+    pub answer: Option<(Timestamp, Signature)>,
 }
 
 #[derive(Default)]
@@ -54,8 +59,8 @@ pub fn vessels_of(ledger: &Ledger, lockout: &Lockout) -> BTreeSet<MemberId> {
     crews.filter_map(|crew| ledger.vessel_of(crew)).chain(sender.filter(is_vessel)).collect()
 }
 
-fn digest(vessel: MemberId, tag: u64) -> Hash {
-    Hash::of("hail", &(vessel, tag))
+fn digest(vessel: MemberId, tag: u64, date: Timestamp) -> Hash {
+    Hash::of("hail", &(vessel, tag, date))
 }
 
 impl Node {
@@ -81,6 +86,23 @@ impl Node {
         }
     }
 
+    /// By way of a `peer` that has passed on one of its signs, and so is linked to it.
+    pub(super) fn hail(
+        &mut self,
+        now: Now,
+        peer: MemberId,
+        vessel: MemberId,
+        out: &mut Vec<Effect>,
+    ) {
+        let tags = &mut self.hailing.tags;
+        let recent = tags.back().filter(|it| now.uptime < it.1 + TAG_AGE_MAX).map(|it| it.0);
+        let tag = recent.unwrap_or_else(|| self.rng.random());
+        tags.extend(recent.is_none().then_some((tag, now.uptime)));
+        let hail = Message::Hail(Hail { vessel, tag, way_back: Vec::new(), answer: None });
+        let (budget, informed) = (&mut self.budget, self.mesh.informed());
+        Post { now, budget, informed, out }.send(peer, Lane::Control, &hail);
+    }
+
     pub(super) fn receive_hail(
         &mut self,
         now: Now,
@@ -93,18 +115,21 @@ impl Node {
             return;
         }
         *spent_until = now.uptime.max(*spent_until) + PER_HAIL;
-        let digest = digest(hail.vessel, hail.tag);
         let next = match hail.answer {
             None if hail.vessel == self.me => {
-                hail.answer = Some(self.agreement.crypto.sign(&self.key, Purpose::Word, digest));
+                let date = self.signs_of_life.next_date(now.uptime, self.fleet_time(now));
+                let digest = digest(hail.vessel, hail.tag, date);
+                let signature = self.agreement.crypto.sign(&self.key, Purpose::Word, digest);
+                hail.answer = Some((date, signature));
                 Some(from)
             }
             None => {
                 hail.way_back.push(from);
-                self.mesh.feed(hail.vessel)
+                let is_linked = self.mesh.responsive().contains(hail.vessel);
+                is_linked.then_some(hail.vessel).or(self.mesh.feed(hail.vessel))
             }
             Some(_) if !hail.way_back.is_empty() => hail.way_back.pop(),
-            Some(signature) => return self.take_answer(hail.vessel, hail.tag, signature),
+            Some(answer) => return self.take_answer(hail.vessel, hail.tag, answer),
         };
         if let Some(next) = next.filter(|&it| self.mesh.responsive().contains(it)) {
             let (budget, informed) = (&mut self.budget, self.mesh.informed());
@@ -112,14 +137,20 @@ impl Node {
         }
     }
 
-    fn take_answer(&mut self, vessel: MemberId, tag: u64, signature: Signature) {
-        let (purpose, digest) = (Purpose::Word, digest(vessel, tag));
+    fn take_answer(
+        &mut self,
+        vessel: MemberId,
+        tag: u64,
+        (date, signature): (Timestamp, Signature),
+    ) {
+        let (purpose, digest) = (Purpose::Word, digest(vessel, tag, date));
         if let Some(&(_, drawn_at)) = self.hailing.tags.iter().find(|it| it.0 == tag)
             && let Some(key) = self.latest_roster().active(vessel).map(|member| member.key)
             && self.agreement.crypto.verify(&Statement { key, purpose, digest, signature })
         {
             let answered = self.hailing.answered.entry(vessel).or_default();
             *answered = drawn_at.max(*answered);
+            self.signs_of_life.hear_answer(drawn_at, vessel, date);
         }
     }
 

@@ -2,11 +2,13 @@
 //!
 //! An alarm goes up when a crew's vessel is dark, and any liar can claim a route to it. A voter is
 //! seen to sign rounds. A member of weight 0 signs the time every few seconds instead, and that takes
-//! the two hops of the grid. Each sign counts once, and only while it is recent.
+//! the two hops of the grid. Each sign counts once, and only while it is recent. A vessel with people on
+//! a turbine signs too, while it can't use its vote.
 //!
 //! Clocks may differ by minutes, so a date alone can't say how recent. But a sign was made no longer
 //! after the one before it than their dates are apart, so a liar gains nothing by doling out old ones.
-//! And no author dates a sign before the time that it has seen agreed, which bounds the age of the first.
+//! And no author dates a sign before the time that it has seen agreed. That is a loose bound, so a node
+//! that has just started takes a first sign only from its author's own link, or as the answer to a hail.
 //!
 //! A follower has no room for rounds or signs. Its neighbours tell it whom they hear, and it
 //! [hails](super::hailing) those that an alarm turns on.
@@ -18,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Purpose, Signature, Statement, Timestamp};
 use tidewatch_ledger::CLOCK_ERROR_MAX;
 
-use super::Node;
+use super::{Node, vessels_of};
 use crate::wire::{Message, Post};
 use crate::{Effect, Lane};
 
@@ -31,6 +33,8 @@ const GAP_MIN: Duration = Duration::from_secs(2);
 const DATE_ERROR_MAX: Duration = CLOCK_ERROR_MAX.saturating_mul(2);
 /// Behind the agreed time. An author whose clock is slow goes by that, and may see it late.
 const LAG_MAX: Duration = Duration::from_secs(20);
+/// By then no sign from before the start counts. To hail later could have a whole fleet call at once on a thin link.
+const JUST_STARTED: Duration = LAG_MAX.saturating_add(DATE_ERROR_MAX);
 /// Alarms look no more often.
 const TELL_EVERY: Duration = Duration::from_secs(5);
 /// After its speaker was last a neighbour. By then a successor has spoken.
@@ -47,6 +51,7 @@ pub struct SignOfLife {
 
 #[derive(Default)]
 pub(super) struct SignsOfLife {
+    started_at: Option<Duration>,
     due_at: Duration,
     /// The date of this node's latest, and when it was made.
     given: Option<(Timestamp, Duration)>,
@@ -67,7 +72,7 @@ impl SignsOfLife {
     }
 
     /// When the clock is set back, dates only slow down until it has caught up with them.
-    fn next_date(&mut self, now: Duration, time: Timestamp) -> Timestamp {
+    pub fn next_date(&mut self, now: Duration, time: Timestamp) -> Timestamp {
         let run_on = self.given.map(|(date, at)| date.after((now - at) * 15 / 16));
         let date = run_on.unwrap_or(time).clamp(time, time.after(CLOCK_ERROR_MAX));
         self.given = Some((date, now));
@@ -80,6 +85,18 @@ impl SignsOfLife {
             self.checked_at.insert((from, author), now);
         }
         is_due
+    }
+
+    /// Whether its latest will have ceased to count by the time of the next.
+    fn is_slow(&self, now: Duration, author: MemberId) -> bool {
+        self.heard.get(&author).is_none_or(|&(_, made_by)| made_by + COUNTS_FOR < now + INTERVAL)
+    }
+
+    /// It was made after a tag was drawn. One that a liar has held back is bettered by the next.
+    pub fn hear_answer(&mut self, drawn_at: Duration, author: MemberId, date: Timestamp) {
+        if self.heard.get(&author).is_none_or(|&(_, made_by)| made_by < drawn_at) {
+            self.heard.insert(author, (date, drawn_at));
+        }
     }
 
     /// An eighth is allowed for dates that run slow.
@@ -96,11 +113,15 @@ fn digest(author: MemberId, date: Timestamp, is_remote: bool) -> Hash {
 
 impl Node {
     pub(super) fn give_sign_of_life(&mut self, now: Now) {
+        self.signs_of_life.started_at.get_or_insert(now.uptime);
         let roster = self.agreement.roster();
-        if now.uptime < self.signs_of_life.due_at || roster.weight(self.me) > 0 {
+        if now.uptime < self.signs_of_life.due_at {
             return;
         }
         self.signs_of_life.due_at = now.uptime + INTERVAL;
+        if roster.weight(self.me) > 0 && (self.is_voting() || !self.has_people_out(self.me)) {
+            return;
+        }
         let is_linked = |id| id == self.me || self.mesh.responsive().contains(id);
         if !roster.all_active().all(|(id, _)| is_linked(id)) {
             let (author, time) = (self.me, self.fleet_time(now));
@@ -113,10 +134,16 @@ impl Node {
         }
     }
 
-    pub(super) fn receive_sign_of_life(&mut self, now: Now, from: MemberId, sign: SignOfLife) {
+    pub(super) fn receive_sign_of_life(
+        &mut self,
+        now: Now,
+        from: MemberId,
+        sign: SignOfLife,
+        out: &mut Vec<Effect>,
+    ) {
         let (SignOfLife { author, date, is_remote, signature }, time) =
             (sign, self.fleet_time(now));
-        let member = self.agreement.roster().active(author).filter(|member| member.weight == 0);
+        let member = self.agreement.roster().active(author);
         let is_new = self.signs_of_life.heard.get(&author).is_none_or(|&(last, _)| date > last);
         let statement = |key| Statement {
             key,
@@ -130,10 +157,18 @@ impl Node {
             && time.since(date).max(date.since(time)) <= DATE_ERROR_MAX
             && let Some(member) = member
             && self.signs_of_life.may_check(now.uptime, from, author)
+            && (member.weight == 0 || self.has_people_out(author))
             && self.agreement.crypto.verify(&statement(member.key))
         {
-            if is_new {
-                self.signs_of_life.hear(now.uptime, author, date);
+            let signs = &mut self.signs_of_life;
+            let has_just_started = signs.started_at.is_none_or(|at| now.uptime < at + JUST_STARTED);
+            if is_new && (from == author || !has_just_started || signs.heard.contains_key(&author))
+            {
+                signs.hear(now.uptime, author, date);
+            }
+            // It may have none to go by, or only an answer that was slow to come.
+            if has_just_started && !self.following.is_on() && signs.is_slow(now.uptime, author) {
+                self.hail(now, from, author, out);
             }
             self.gossip.spread_sign(from, sign, &self.mesh);
         }
@@ -173,17 +208,23 @@ impl Node {
         self.latest_roster().all_active().map(|(id, _)| id).filter(is_heard).collect()
     }
 
+    /// Those whose latest signs still count.
+    pub(super) fn heard_by_signs(&self, now: Now) -> MemberSet {
+        let recent = self.signs_of_life.heard.iter().filter(|&(_, &(date, made_by))| {
+            self.time_reached(now).since(date) <= LAG_MAX && now.uptime < made_by + COUNTS_FOR
+        });
+        recent.map(|(&id, _)| id).collect()
+    }
+
     /// The members of weight 0 of whom there is nothing but hearsay. A follower is sent no signs.
     pub(super) fn unheard_non_voters(&self, now: Now) -> MemberSet {
-        let is_heard = |id| {
-            let last = self.signs_of_life.heard.get(&id);
-            let last = last.filter(|(date, _)| self.time_reached(now).since(*date) <= LAG_MAX);
-            id == self.me
-                || self.following.is_on()
-                || self.mesh.responsive().contains(id)
-                || last.is_some_and(|&(_, made_by)| now.uptime < made_by + COUNTS_FOR)
-        };
+        let heard = self.heard_by_signs(now).union(self.mesh.responsive());
+        let is_heard = |id| id == self.me || self.following.is_on() || heard.contains(id);
         let members = self.agreement.roster().all_active();
         members.filter(|&(id, member)| member.weight == 0 && !is_heard(id)).map(|it| it.0).collect()
+    }
+
+    fn has_people_out(&self, vessel: MemberId) -> bool {
+        self.ledger().lockouts().any(|it| vessels_of(self.ledger(), it).contains(&vessel))
     }
 }

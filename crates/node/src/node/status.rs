@@ -148,10 +148,13 @@ impl Node {
             return in_reach.intersection(&linked.union(&told));
         } else if self.state(now) == State::CatchingUp {
             return in_reach.intersection(&linked);
-        } else if self.progress.has_moved_within(now, MOVING) {
-            return in_reach;
         }
-        in_reach.difference(&self.agreement.roster().voters().difference(&linked))
+        // A voter that follows signs no rounds.
+        let seen = linked.union(&self.heard_by_signs(now).intersection(&self.mesh.reachable()));
+        match self.progress.has_moved_within(now, MOVING) {
+            true => in_reach.union(&seen),
+            false => in_reach.difference(&self.agreement.roster().voters()).union(&seen),
+        }
     }
 
     /// Routes are hearsay, and a round may be slow. Both failing at once is a cut.

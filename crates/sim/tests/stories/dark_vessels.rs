@@ -43,6 +43,11 @@ fn sign_in(input: &Input) -> Option<(MemberId, SignOfLife)> {
     Some((*peer, sign))
 }
 
+fn is_hail(input: &Input) -> bool {
+    let Input::Received { bytes, .. } = input else { return false };
+    matches!(codec::decode(bytes), Ok(Message::Hail(_)))
+}
+
 fn received(peer: MemberId, message: &Message) -> Input {
     Input::Received { peer, bytes: codec::encode(message) }
 }
@@ -88,6 +93,16 @@ fn a_fleet_that_starts_with_no_liar_settles_within_half_a_minute() -> Outcome {
 
 #[test]
 fn signs_of_life_that_a_liar_doles_out_keep_no_dead_vessel_heard() -> Outcome {
+    signs_are_doled_out(seconds(6), seconds(60))
+}
+
+#[test]
+#[should_panic(expected = "it is still heard")] // Open: console-9
+fn nor_do_those_that_it_lets_fall_behind_little_by_little() {
+    signs_are_doled_out(Duration::from_millis(3300), seconds(130)).unwrap();
+}
+
+fn signs_are_doled_out(every: Duration, span: Duration) -> Outcome {
     let mut fleet = fleet_with_a_liar()?;
     for host in &mut fleet.hosts[1..VESSEL] {
         let (mut hoard, mut due_at) = (VecDeque::<(MemberId, SignOfLife)>::new(), Duration::ZERO);
@@ -98,21 +113,22 @@ fn signs_of_life_that_a_liar_doles_out_keep_no_dead_vessel_heard() -> Outcome {
                         hoard.push_back((peer, sign));
                     }
                 }
+                _ if is_hail(&input) => {}
                 _ => node.step(now, input, out),
             }
             if now.uptime >= due_at
                 && let Some((peer, sign)) = hoard.pop_front()
             {
-                due_at = now.uptime + seconds(6);
+                due_at = now.uptime + every;
                 node.step(now, received(peer, &Message::SignOfLife(sign)), out);
             }
         }));
     }
-    fleet.run(seconds(60))?;
+    fleet.run(span)?;
     fleet.hosts[VESSEL].crash();
     fleet.run(seconds(10))?;
     for _ in 0..30 {
-        assert_eq!(hearing(&fleet), 0);
+        assert_eq!(hearing(&fleet), 0, "it is still heard");
         fleet.run(seconds(2))?;
     }
     Ok(())
@@ -161,6 +177,32 @@ fn in_a_cut_a_liars_route_keeps_no_dead_voter_heard() -> Outcome {
     fleet.hosts[vessel].crash();
     fleet.run(seconds(15))?;
     assert!(!hears(&fleet, honest, vessel));
+    Ok(())
+}
+
+#[test]
+fn a_voting_vessel_that_follows_is_heard_everywhere_while_it_has_a_crew_out() -> Outcome {
+    let (mut fleet, mut crews) =
+        (Fleet::found(Layout::new(VESSEL + 1, Profile::GEO), 1), Crews::new(200, 40, 1));
+    (0..=VESSEL).for_each(|host| fleet.start(host));
+    fleet.settle(seconds(60))?;
+    let lockout = lock_out(&mut fleet, VESSEL, "V").unwrap();
+    fleet.run(seconds(10))?;
+    let dispatch = Decision::Dispatch { lockout, crew: "V".into() };
+    fleet.propose(VESSEL, Request::by("ada", dispatch)).unwrap().unwrap();
+    fleet.run(seconds(10))?;
+    fleet.hosts[VESSEL].crash();
+    fleet.hosts[VESSEL].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    fleet.start(VESSEL);
+    crews.work(&mut fleet, seconds(60))?;
+    for _ in 0..3 {
+        crews.work(&mut fleet, seconds(5))?;
+        assert!(status(&fleet, VESSEL).following);
+        assert_eq!(hearing(&fleet), VESSEL - 1);
+    }
+    fleet.hosts[VESSEL].crash();
+    crews.work(&mut fleet, seconds(15))?;
+    assert_eq!(hearing(&fleet), 0);
     Ok(())
 }
 
@@ -241,7 +283,6 @@ fn old_signs_of_life_keep_no_dead_vessel_heard_at_a_node_that_has_just_started()
 }
 
 #[test]
-#[should_panic(expected = "it is still heard")] // Open: console-9
 fn the_very_last_signs_of_life_put_off_no_alarm_at_a_node_that_has_just_started() {
     last_signs_are_played_to_a_node_that_starts(seconds(14)).unwrap();
 }
@@ -274,6 +315,19 @@ fn last_signs_are_played_to_a_node_that_starts(kept_for: Duration) -> Outcome {
     for _ in 0..40 {
         assert!(!hears(&fleet, host, VESSEL), "it is still heard");
         fleet.run(seconds(2))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_has_just_started_hears_a_distant_vessel_within_two_of_its_signs() -> Outcome {
+    let mut fleet = fleet_with_a_liar()?;
+    for host in 1..5 {
+        fleet.hosts[host].crash();
+        fleet.start(host);
+        fleet.settle(seconds(60))?;
+        fleet.run(seconds(7))?;
+        assert_eq!(hearing(&fleet), VESSEL - 1);
     }
     Ok(())
 }
