@@ -18,7 +18,7 @@ and `broker_dies_while_the_bridge_is_away`.
 
 A bridge that was itself dead, hung or without a valid token took nothing back. Only its node can. Each bridge now says every second which turbines it listens for (`POST /v1/listening`), and after ten
 missed turns the node retracts once for each that is safe, or could become so with no further word. It keeps the list in `listeners.json`, since a power cut takes both. A backup may be older than the bridge, so
-a bridge's `true` also names it in its reason, and a node that starts expects to hear from each bridge whose word stands. If the file is damaged, all the platform's turbines are retracted.
+a bridge's `true` also names it in its reason, and a node that starts expects to hear from each bridge whose word stands. If the file is damaged, all the platform's turbines are retracted. [edges-26](edges-26-a-stuck-bridge-said-that-it-listened.md) and [edges-27](edges-27-safe-to-board-with-a-dead-bridge.md) mend what that missed.
 
 **Tests.** The cases `bridge_dies`, `bridge_hangs`, `opcua_bridge_dies`, `bridge_stays_dead_and_the_disk_is_lost`, `bridge_stays_dead_and_the_list_of_bridges_is_damaged`,
 `bridge_stays_dead_and_the_backup_is_from_before_it` and `control_node_is_paused_beside_its_bridge`.

@@ -29,6 +29,8 @@ Doubt ends with the first message that is unlike a saved one, or when the broker
 **Still open, and no fix is possible:** a set has no quality to say that it is in doubt, so the bridge errs towards the alarm. An old `insert` can raise one again
 (`old_alarm_that_queued_while_the_bridge_was_away`, which is expected to fail), and in the second history above the alarm stays.
 The proof holds for it with `insert` and `remove` exchanged: to skip that `insert` would lose a live alarm in the twin history. A [milestone](plant-3-an-old-queue-saved-as-news.md) does not help.
-It tells how far the broker went back, which is the same in both, and not what was queued after the bridge had left. A plant can avoid it by giving an alarm as a reading with a time.
+It tells how far the broker went back, which is the same in both, and not what was queued after the bridge had left. Nor does what MQTT 5 adds, by argument. A subscription's identifier is the one that the broker had when it wrote its queue down, in both. A second session, or a later acknowledgement, changes
+nothing that was written while the bridge was away. The broker's count of what it has been sent since its start is made equal by one message on another topic. And only a publisher can give a message an expiry, whose remainder would date it.
+A plant can avoid it by giving an alarm as a reading with a time.
 
 **Cost.** Up to 8 MB in the bridge and 16 MB on its disk, and a flush for each batch of messages. A reading in doubt is two updates, and is `uncertain` until the plant next speaks.

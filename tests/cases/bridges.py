@@ -5,6 +5,7 @@
 """
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -277,6 +278,100 @@ def opcua_overwrites_another_writer(site):
 @case
 def control_opcua_source_of_another_name(site):
     return neighbour_story(site, "T043")
+
+
+# What an OPC UA server says beside a value
+
+POWER = """
+import asyncio, sys
+from datetime import datetime, timezone
+sys.path.insert(0, sys.argv[1])
+from asyncua import Server, ua
+from certificate import key_and_certificate
+async def main(host, *flags):
+    server = Server()
+    await server.init()
+    server.set_endpoint(f"opc.tcp://{host}:4841/")
+    await server.set_application_uri("urn:example:turbine")
+    key, certificate = await key_and_certificate(".", "turbine", host)
+    await server.load_certificate(certificate)
+    await server.load_private_key(key)
+    server.set_security_policy([ua.SecurityPolicyType.Basic256Sha256_SignAndEncrypt])
+    space = await server.register_namespace("urn:example:wind")
+    named = ua.NodeId("Power", space), ua.QualifiedName("Power", space)
+    power = await server.nodes.objects.add_variable_with_id(*named, ua.Variant(0.0, ua.VariantType.Double))
+    unit = lambda it: ua.EUInformation(DisplayName=ua.LocalizedText(it))
+    units = None if "no_unit" in flags else await power.add_property(0, "EngineeringUnits", unit("kW"))
+    async def give(value, status=0):
+        time = datetime(1601, 1, 1, tzinfo=timezone.utc) if "no_clock" in flags else datetime.now(timezone.utc)
+        kind = ua.VariantType.Null if value is None else ua.VariantType.Double
+        await server.write_attribute_value(power.nodeid, ua.DataValue(ua.Variant(value, kind), ua.StatusCode(status), SourceTimestamp=time))
+    await (give(None, ua.StatusCodes.BadSensorFailure) if "bad" in flags else give(0.8 if "no_unit" in flags else 5000.0))
+    async with server:
+        print("listening", flush=True)
+        await asyncio.to_thread(sys.stdin.readline)
+        await units.write_value(unit("MW"))
+        await give(5.0, 0x4000)  # SemanticsChanged
+        await asyncio.sleep(200)
+asyncio.run(main(*sys.argv[2:]))
+"""
+POWER_KEY = "p001/T042/Power"
+
+
+def start_power(site, *flags):
+    (site.dir / "turbine.log").unlink(missing_ok=True)
+    site.spawn("turbine", [sys.executable, "-c", POWER, PLANT, f"{site.block}.202", *flags])
+    until("the turbine", lambda: "listening" in site.log("turbine"))
+
+
+def follow_power(site, *flags, settings=""):
+    site.found(1)
+    start_power(site, *flags)
+    start_opcua(site, f"{settings}\n[[source]]\nname = 'T042'\nurl = 'opc.tcp://{site.block}.202:4841/'\nnodes = ['nsu=urn:example:wind;s=Power']")
+    trust_the_refused(site)
+    until("a reading", lambda: site.value(POWER_KEY) == 5000)
+
+
+@case
+def opcua_source_with_no_clock(site):
+    follow_power(site, "no_clock", settings="stale_after_s = 5")
+    site.end("opcua")
+    is_stale = bool(within(25, lambda: reading(site, POWER_KEY)["stale"]))
+    return is_stale, f"the bridge is dead, and the node shows {reading(site, POWER_KEY)}"
+
+
+@case
+def opcua_source_with_no_clock_and_the_usual_age(site):
+    follow_power(site, "no_clock")
+    return "stale_at" in reading(site, POWER_KEY), f"the node shows {reading(site, POWER_KEY)}"
+
+
+@case
+def opcua_unit_changes_in_a_session(site):
+    follow_power(site)
+    tell(site, "turbine", "MW")
+    until("5", lambda: site.value(POWER_KEY) == 5)
+    return reading(site, POWER_KEY)["unit"] == "MW", f"the source says 5 MW, and the node {reading(site, POWER_KEY)}"
+
+
+def next_session_story(site, flag, wanted):
+    follow_power(site)
+    site.end("turbine")
+    start_power(site, flag)
+    until("a session", lambda: site.log("opcua").count("subscribed") > 1)
+    time.sleep(20)
+    now = tuple(map(reading(site, POWER_KEY).get, ("value", "unit", "quality")))
+    return now == wanted, f"the source came back with {flag}, and the node shows {now}"
+
+
+@case
+def opcua_unit_is_gone_in_the_next_session(site):
+    return next_session_story(site, "no_unit", (0.8, None, "good"))
+
+
+@case
+def opcua_bad_at_the_start_of_a_session(site):
+    return next_session_story(site, "bad", (5000, "kW", "bad"))
 
 
 # Two variables of one browse name
@@ -616,6 +711,211 @@ def bridge_stays_dead_and_the_list_of_bridges_is_damaged(site):
 @case
 def bridge_stays_dead_and_the_backup_is_from_before_it(site):
     return dead_bridge_story(site, lambda: restore(site))
+
+
+def turns_unsafe(site, turbine, after, seconds=40):
+    is_unsafe = bool(within(seconds, lambda: not site.is_safe(turbine, "p002")))
+    return is_unsafe, f"{after}, {turbine} is {'not' if is_unsafe else 'still'} safe to board"
+
+
+def give_the_word(site, turbine):
+    retraction = site.get(f"/v1/lockouts/{turbine}")["lockout"]["retraction"]
+    site.must("isolated", turbine, *(("--after", retraction) if retraction else ()), node="p001")
+    until("the operator's word", lambda: site.is_safe(turbine, "p002"))
+
+
+def listened_to(site, turbine, is_backed_up=False):
+    """A crew is sent to a turbine whose bridge has been there for a while."""
+    site.found(4, register=True)
+    if is_backed_up:
+        back_up(site)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    until("p001 to catch up", lambda: site.get("/v1/status")["observed_caught_up"])
+    lockout = site.crew_sent(turbine, "C3")
+    time.sleep(5)
+    return lockout
+
+
+@case
+def bridge_is_stuck_on_its_log(site):
+    site.found(4, register=True)
+    site.start_broker()
+    command = [edges.BIN / "tidewatch", "mqtt", "--broker", "%s:%d" % site.broker_at, "--isolation", "isolated/", "--turbine", "T042"]
+    bridge = subprocess.Popen(command, env=site.bridge_env(), stderr=subprocess.PIPE)
+    site.started.append(bridge)
+    while b"subscribed" not in bridge.stderr.readline():
+        pass
+    lockout = site.crew_sent("T042", "C3")
+    site.say("T042", lockout, True)
+    until("the plant's word", lambda: site.is_safe("T042", "p002"))
+    # Each is logged, and nobody reads that any more.
+    site.mosquitto("mosquitto_pub", "isolated/" + "x" * 250, "-l", "-q", "1", payload=b"{}\n" * 600)
+    time.sleep(3)
+    site.say("T042", lockout, False)
+    return turns_unsafe(site, "T042", "the bridge is stuck, and its plant has said NOT isolated. Then")
+
+
+@case
+def bridge_dies_again_and_again(site):
+    edges.isolated_over_mqtt(site)
+    until("the word at p002", lambda: site.is_safe("T042", "p002"))
+    site.end("bridge")
+    for _ in range(15):
+        site.start_bridge(*WORDS)
+        time.sleep(0.2)
+        site.end("bridge")
+        time.sleep(1)
+    return turns_unsafe(site, "T042", "after 15 starts of its bridge, each cut short", 2)
+
+
+@case
+def next_lockout_with_the_bridge_still_dead(site):
+    listened_to(site, "T043")
+    site.end("bridge")
+    until("the retraction", lambda: not site.is_safe("T043", "p002"))
+    give_the_word(site, "T043")
+    site.must("clear", "C3", *SAM, node="p001")
+    site.must("release", "T043", *SAM, node="p001")
+    site.crew_sent("T043", "C3")
+    return turns_unsafe(site, "T043", "with no word under this lockout, and a dead bridge", 20)
+
+
+@case
+def turbine_is_registered_while_the_bridge_is_dead(site):
+    listened_to(site, "T042")
+    site.end("bridge")
+    add_turbines(site, "T050,54.3,6.5,p001,false")
+    until("p001 to have it", lambda: "T050" in json.dumps(site.get("/v1/register")))
+    site.crew_sent("T050", "C4")
+    site.say("T050", None, False)
+    return turns_unsafe(site, "T050", "its plant has said NOT isolated to a dead bridge. Then")
+
+
+@case
+def retraction_for_a_dead_bridge_is_lost_with_the_disk(site):
+    listened_to(site, "T042")
+    give_the_word(site, "T042")
+    cut(site)
+    site.end("bridge")
+    until("the retraction", lambda: any(it.get("turbine") == "T042" for it in site.get("/v1/pending?stale=true")["pending"]))
+    time.sleep(3)
+    site.end("p001")
+    shutil.rmtree(site.dir / "fleet/p001/data")
+    heal()
+    site.start("p001")
+    site.await_live("p001")
+    return turns_unsafe(site, "T042", "its bridge is dead, and the node has lost its retraction. Then")
+
+
+def early_backup_story(site, turbine):
+    listened_to(site, turbine, is_backed_up=True)
+    if turbine == "T042":
+        give_the_word(site, turbine)
+    site.end("p001")
+    site.end("bridge")
+    restore(site)
+    site.start("p001")
+    site.await_live("p001")
+    return turns_unsafe(site, turbine, "its bridge is dead, and the backup is from before that. Then")
+
+
+@case
+def operators_word_and_a_backup_from_before_the_dead_bridge(site):
+    return early_backup_story(site, "T042")
+
+
+@case
+def no_word_needed_and_a_backup_from_before_the_dead_bridge(site):
+    return early_backup_story(site, "T043")
+
+
+@case
+def second_opcua_bridge_hides_the_death_of_the_first(site):
+    edges.isolated_over_opcua(site)
+    until("the word at p002", lambda: site.is_safe("T042", "p002"))
+    # It has the turbine's former address.
+    (site.dir / "second.toml").write_text(f"pki = 'second'\n[[source]]\nname = 'T042'\nurl = 'opc.tcp://{site.block}.209:4840/'\n"
+                                          "isolated = 'nsu=urn:example:wind;s=Isolated'")
+    site.spawn("second", [edges.BIN / "tidewatch-opcua", "second.toml"], site.bridge_env())
+    until("its retraction", lambda: not site.is_safe("T042"))
+    time.sleep(5)
+    give_the_word(site, "T042")
+    site.end("opcua")
+    return turns_unsafe(site, "T042", "the only bridge that heard its plant is dead. Then")
+
+
+class Meddler(edges.Between):
+    """Between a bridge and p001. It holds back the requests that `holds` picks."""
+
+    def __init__(self, site, holds):
+        self.site, self.holds = site, holds
+        super().__init__(self, lambda _, answer: answer)
+
+    block = property(lambda self: self.site.block)
+
+    def call(self, method, path, body, headers):
+        while self.holds(path):
+            time.sleep(0.1)
+        return self.site.call(method, path, body, token=self.site.bridge_env()["TIDEWATCH_TOKEN"], headers=headers)
+
+
+@case
+def word_before_the_node_has_heard_of_its_bridge(site):
+    site.found(4, register=True)
+    site.start_broker()
+    env = site.bridge_env()
+    env["TIDEWATCH_URL"] = Meddler(site, lambda path: path == "/v1/listening").url
+    site.spawn("bridge", [edges.BIN / "tidewatch", "mqtt", "--broker", "%s:%d" % site.broker_at, *WORDS], env)
+    until("the bridge", lambda: "subscribed" in site.log("bridge"))
+    site.say("T042", site.crew_sent("T042", "C3"), True)
+    within(10, lambda: site.is_safe("T042", "p002"))
+    site.end("bridge")
+    return turns_unsafe(site, "T042", "its bridge has died, and had never said that it listens. Then", 30)
+
+
+@case
+def opcua_retraction_while_the_archive_is_slow(site):
+    site.found(4, register=True)
+    settings = start_turbine(site) + "isolated = 'nsu=urn:example:wind;s=Isolated'"
+    site.bridge_env()
+    asked = []
+    start_opcua(site, settings, {"TIDEWATCH_URL": Meddler(site, lambda path: path.startswith("/v1/order") and not asked.append(path)).url})
+    trust_the_refused(site)
+    until("its first false", lambda: site.plants_retractions("T042"))
+    site.crew_sent("T042", "C3")
+    tell(site, "turbine", "Isolated true")
+    until("the plant's word", lambda: site.is_safe("T042", "p002"))
+    site.must("isolated", "T042", "--no-longer", node="p001")
+    until("the bridge to ask whose that was", lambda: asked)
+    before = len(site.plants_retractions("T042"))
+    tell(site, "turbine", "Isolated false")
+    is_heard = bool(within(10, lambda: len(site.plants_retractions("T042")) > before))
+    return is_heard, f"while the order could not be read, the plant's NOT isolated was {'' if is_heard else 'not '}heard in 10 s"
+
+
+@case
+def bridges_that_have_gone_leave_no_room(site):
+    site.found(1, register=True)
+    listen = lambda bridge, names: site.call("POST", "/v1/listening", {"bridge": bridge, "turbines": [{"turbine": it, "connection": 1} for it in names]})[0]
+    for at in range(4):
+        assert listen(f"trial{at}", [f"X{n}" for n in range(1, 1001)]) == 200
+    has_room = bool(within(40, lambda: listen("real", ["T042"]) == 200))
+    return has_room, f"after 4,000 listeners that said no more, a real one is {'taken' if has_room else 'turned away'}"
+
+
+@case
+def control_a_retired_bridge_is_taken_off_the_list(site):
+    listened_to(site, "T043")
+    site.end("bridge")
+    until("the retraction", lambda: not site.is_safe("T043", "p002"))
+    site.call("POST", "/v1/observed", {"updates": [{"key": "p001/bridges", "delete": True}]})
+    give_the_word(site, "T043")
+    site.must("clear", "C3", *SAM, node="p001")
+    site.must("release", "T043", *SAM, node="p001")
+    site.crew_sent("T043", "C3")
+    stands = not within(15, lambda: not site.is_safe("T043", "p002"))
+    return stands, f"under its next lockout, T043 needs {'no' if stands else 'a'} word"
 
 
 @case
@@ -1012,6 +1312,152 @@ def null_while_the_node_catches_up_and_the_bridge_restarts(site):
     return waiting_null_story(site, True)
 
 
+def unread(site, key):
+    """What p001 shows, though it has not caught up."""
+    return [(it["value"], it.get("quality")) for it in site.get(f"/v1/observed?stale=true&key={key}")["values"]]
+
+
+def restart_in_a_cut(site):
+    cut(site)
+    site.end("p001")
+    site.start("p001")
+    until("p001", lambda: site.get("/v1/status"))
+
+
+def await_the_bridge(site):
+    """The second is saved only once all that came before the first is dealt with."""
+    for number in range(2):
+        scada(site, "mark", number)
+        until("a mark", lambda: unread(site, "p001/mark") == [(number, None)])
+
+
+def later_reading_story(site, key, writer):
+    site.found(4)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    until("p001 to catch up", lambda: site.get("/v1/status")["observed_caught_up"])
+    scada(site, key.replace("fleet/", "shared/").removeprefix("p001/"), NULL)
+    await_the_bridge(site)
+    site.call("POST", "/v1/observed", {"updates": [{"key": key, "set": 7, "quality": "good"}]}, node=writer)
+    within(25, lambda: shown(site, key) == (7, "bad"))
+    return shown(site, key) == (7, "good"), f"7 was written as good after the null, and the node shows {shown(site, key)}"
+
+
+@case
+def waiting_null_marks_another_nodes_later_reading(site):
+    return later_reading_story(site, "fleet/limit", "p002")
+
+
+@case
+def waiting_null_marks_another_clients_later_reading(site):
+    return later_reading_story(site, "p001/gas", "p001")
+
+
+@case
+def refused_reading_cancels_a_waiting_null(site):
+    site.found(4)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    restart_in_a_cut(site)
+    scada(site, "gas", timed(0), NULL, timed(1) | {"unit": "x" * 40}, {"insert": "A20"})
+    await_the_bridge(site)
+    heal()
+    is_marked = within(60, lambda: shown(site, "p001/gas", "p002") == (0, "bad"))
+    return bool(is_marked), f"the sensor is down, and what it said since was refused. p002 shows {shown(site, 'p001/gas', 'p002')}"
+
+
+@case
+def death_writes_back_a_deleted_key(site):
+    site.found(4)
+    site.start_broker()
+    site.start_bridge("--sparkplug", "wind")
+    until("p001 to catch up", lambda: site.get("/v1/status")["observed_caught_up"])
+    time.sleep(3)
+    for edge in "gw", "other":
+        birth(site, f"NBIRTH/{edge}", 0, b"rpm", 7)
+        until("the reading", lambda: unread(site, f"p001/wind/{edge}/rpm"))
+    site.call("POST", "/v1/observed", {"updates": [{"key": "p001/wind/gw/rpm", "delete": True}]})
+    restart_in_a_cut(site)
+    for edge in "gw", "other":
+        site.publish(f"spBv1.0/wind/NDEATH/{edge}", field(3, 1))
+    until("the deaths", lambda: unread(site, "p001/wind/other/rpm") == [(7, "stale")])
+    return not unread(site, "p001/wind/gw/rpm"), f"the key was deleted, and p001 shows {unread(site, 'p001/wind/gw/rpm')}"
+
+
+def lost_write_story(site, key, writer, updates, wanted):
+    """The sensor goes down at a node that does not know of `updates`: it is cut off, or has lost its own."""
+    site.found(7)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    topic = key.replace("fleet/", "shared/").removeprefix("p001/")
+    now = lambda: {tuple(map(reading(site, key, it).get, ("value", "unit", "quality"))) for it in site.nodes}
+    scada(site, topic, {"value": 5, "unit": "bar"})
+    until("5", lambda: now() == {(5, "bar", None)})
+    back_up(site)
+    for name in list(site.nodes)[2:] if writer == "p001" else ["p001"]:
+        cut(site, name)
+    site.call("POST", "/v1/observed", {"updates": [{"key": key, **it} for it in updates]}, node=writer)
+    until("p002 to have that", lambda: shown(site, key, "p002")[0] != 5)
+    if writer == "p001":
+        time.sleep(5)
+        site.end("p001")
+        site.end("p002", signal.SIGTERM)
+        restore(site)
+        heal()
+        site.start("p001")
+        until("p001 to catch up", lambda: site.get("/v1/status")["observed_caught_up"], 120)
+    scada(site, topic, NULL)
+    until("the mark", lambda: unread(site, key) == [(5, "bad")])
+    site.start("p002") if writer == "p001" else heal()
+    site.await_live("p002")
+    return bool(within(60, lambda: now() == {wanted})), f"after {updates} and a null, the nodes show {now()}"
+
+
+DELETED, UNITLESS = (None, None, None), [{"delete": True}, {"set": 9}]
+
+
+@case
+def mark_brings_back_a_key_that_a_lost_disk_deleted(site):
+    return lost_write_story(site, "p001/oil", "p001", [{"delete": True}], DELETED)
+
+
+@case
+def mark_brings_back_a_key_that_was_deleted_across_a_cut(site):
+    return lost_write_story(site, "fleet/oil", "p002", [{"delete": True}], DELETED)
+
+
+@case
+def mark_gives_its_unit_to_a_lost_disks_reading(site):
+    return lost_write_story(site, "p001/oil", "p001", UNITLESS, (9, None, "bad"))
+
+
+@case
+def mark_gives_its_unit_to_a_reading_from_across_a_cut(site):
+    return lost_write_story(site, "fleet/oil", "p002", UNITLESS, (9, None, "bad"))
+
+
+@case
+def broker_that_retains_nothing(site):
+    site.found(1)
+    site.start_broker(settings="retain_available false\n")
+    site.start_bridge(*MAP)
+    for number in range(12):
+        scada(site, "rpm", number)
+        time.sleep(1)
+    within(10, lambda: shown(site, "p001/rpm") == (11, None))
+    connections = site.log("broker").count("-in (")
+    return connections <= 2 and shown(site, "p001/rpm") == (11, None), f"the bridge connected {connections} times, and the node shows {shown(site, 'p001/rpm')}"
+
+
+@case
+def broker_that_retains_nothing_in_mqtt_3(site):
+    os.environ["TIDEWATCH_MQTT_VERSION"] = "3.1.1"
+    try:
+        return broker_that_retains_nothing(site)
+    finally:
+        del os.environ["TIDEWATCH_MQTT_VERSION"]
+
+
 def shared_null_story(site, node_knows_of_the_cut):
     site.found(4)
     site.start_broker()
@@ -1181,9 +1627,9 @@ def name_story(site, name):
         if not within(3, lambda: bridge.poll() is not None):
             break
     site.say("T042", lockout, False)
-    is_heard = bool(within(20, lambda: not site.is_safe("T042", "p002")))
+    is_heard = bool(within(20, lambda: not site.is_safe("T042", "p002") and site.plants_retractions("T042")))
     permit = site.call("GET", "/v1/lockouts/T042/permit", node="p002")[0]
-    return is_heard, f"T042's NOT isolated was {'' if is_heard else 'not '}ordered; permit {permit}. The bridge's exit code: {bridge.poll()}. {site.log('bridge').splitlines()[-1][-120:]}"
+    return is_heard and bridge.poll() is None, f"T042's NOT isolated was {'' if is_heard else 'not '}ordered; permit {permit}. The bridge's exit code: {bridge.poll()}. {site.log('bridge').splitlines()[-1][-120:]}"
 
 
 @case

@@ -125,7 +125,7 @@ impl<'a> Follower<'a> {
             // A node on an old disk shows old retractions.
             view.filter(|it| it.is_current())?;
             let is_own = answered.is_followed_by(last)
-                && self.word.are_own(self.node, answered.position, last % REFOUNDING_STEP).ok()?;
+                && self.word.are_own(self.node, answered.position, last % REFOUNDING_STEP)?;
             let next = Answered { position: last % REFOUNDING_STEP, retraction: Some(last) };
             self.answered = is_own.then_some(next);
         }

@@ -18,8 +18,10 @@ use std::thread;
 use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use tidewatch::bridge::{self, Watch, Writer, for_ever};
+use tidewatch::cli::print;
 use tidewatch::client::Connection;
 use tidewatch::logging;
+use tidewatch_fleet::Hash;
 
 use self::config::Config;
 use self::identity::Identity;
@@ -56,7 +58,9 @@ fn main() -> Result<()> {
             tracing::warn!("{error:#}. Check the name: the node may refuse its word");
         }
     }
-    let watch = &Watch::start(node, "opcua");
+    // Its folder tells it from another on the same node, and outlasts its certificate.
+    let folder = Hash::of("bridge", &pki.canonicalize()?.to_string_lossy());
+    let watch = &Watch::start(node, &format!("opcua.{}", print::short(folder)));
     let dropped_key = format!("{name}/opcua/dropped");
     let writer = &Writer::new(node, dropped_key, *stale_after_s);
 

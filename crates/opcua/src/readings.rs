@@ -19,7 +19,7 @@ use tidewatch::api::{Quality, Scalar, Time, Update};
 use tidewatch::bridge::{Change, Writer};
 use tidewatch::files;
 use tidewatch_fleet::Timestamp;
-use tidewatch_observed::Value;
+use tidewatch_observed::{STALE_AFTER, Value};
 
 use crate::browse::{self, Variable};
 use crate::config::Source;
@@ -120,7 +120,7 @@ async fn watch_over(
         browse::read(session, &VariableId::Server_ServerStatus_State.into(), AttributeId::Value)
             .await?;
         if let Ok(status) = ending.try_recv() {
-            bail!("it ended the subscription: {status}");
+            bail!("it ended the subscription, or changed what a variable means: {status}");
         }
     }
 }
@@ -151,7 +151,8 @@ impl Saver {
     fn new(variables: &[Variable], keys: &str, writer: Writer, ended: Sender<StatusCode>) -> Saver {
         let blank = |Variable { path, unit, .. }: &Variable| Update {
             key: format!("{keys}{path}"),
-            unit: unit.clone(),
+            // The key may have had one in an earlier session.
+            unit: Some(unit.clone().unwrap_or_default()),
             ..Update::default()
         };
         Saver { writer, last: (1..).zip(variables.iter().map(blank)).collect(), ended }
@@ -169,6 +170,14 @@ impl OnSubscriptionNotificationCore for Saver {
             let data = part.inner_as::<DataChangeNotification>();
             for item in data.iter().flat_map(|it| it.monitored_items.iter().flatten()) {
                 match self.last.get_mut(&item.client_handle) {
+                    // Its unit may be another now, and only a new session reads that.
+                    Some(last)
+                        if last.quality.is_some() && item.value.status().semantics_changed() =>
+                    {
+                        changes.push(Change::dropped(&last.key, "its meaning has changed"));
+                        self.last.remove(&item.client_handle);
+                        let _ = self.ended.send(StatusCode::BadInvalidState);
+                    }
                     Some(last) => take(last, &item.value, &mut changes),
                     None => {
                         changes.push(Change::dropped("a source", "a value that nobody asked for"))
@@ -202,7 +211,13 @@ fn take(last: &mut Update, data: &DataValue, changes: &mut Vec<Change>) {
     // A source with no clock gives the year 1601.
     let millis = data.source_timestamp.map(|time| time.as_chrono().timestamp_millis());
     last.source_time = millis.and_then(|ms| ms.try_into().ok()).map(|ms| Time::from(Timestamp(ms)));
-    changes.extend(last.set.is_some().then(|| Change::Update(last.clone())));
+    // The node's default is only for a reading that has a time.
+    last.stale_after_s = last.source_time.is_none().then_some(STALE_AFTER.as_secs() as u32);
+    if last.set.is_none() {
+        return changes.push(Change::Down(last.key.clone()));
+    }
+    changes.push(Change::Update(last.clone()));
+    last.unit.take_if(|unit| unit.is_empty());
 }
 
 /// `None` if the source has no value just now.

@@ -305,6 +305,15 @@ pub async fn sign(
         let mut draft = held.draft.lock().await;
         let (signed, mut request) = ((person, signing.signature(draft.id)?), draft.request.clone());
         if draft.decision.is_none() && !request.signatures().contains(&signed) {
+            let (decision, expires_at) = (request.decision.clone(), draft.expires_at);
+            let now =
+                api.node.with(move |node, now, _| (now.uptime, node.date_for(now, &decision)));
+            let (uptime, time) = now.await?;
+            if uptime > held.made + LIFE || Time::from(time) > expires_at {
+                // One that may have been proposed must not be called refused.
+                held.shown(&draft)?;
+                return Err(explain(Refusal::Expired, None));
+            }
             request.consent.iter_mut().for_each(|consent| consent.signatures.push(signed.clone()));
             let advancing = advance(&api, &held, &mut draft, request);
             unless_forgotten(&api, held.may_repeat, advancing).await?;

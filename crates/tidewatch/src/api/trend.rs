@@ -169,11 +169,13 @@ fn bucket((start, trend::Bucket { summary, bad, has_gap }): (Timestamp, trend::B
 impl Trend {
     /// It holds no member's text, so nothing needs quoting and no spreadsheet can run any of it.
     pub fn to_csv(&self) -> String {
-        let mut csv = String::from("time,count,min,mean,max,bad,gap\n");
+        let mut csv = String::from("time,count,min,mean,max,bad,gap,mixed_units\n");
+        let is_mixed = self.units.len() > 1;
         for Bucket { time, count, min, mean, max, bad, gap } in &self.buckets {
             let [min, mean, max] =
                 [min, mean, max].map(|it| it.map(|it| format!("{it:?}")).unwrap_or_default());
-            let _ = writeln!(csv, "{:.3},{count},{min},{mean},{max},{bad},{gap}", time.0);
+            let _ =
+                writeln!(csv, "{:.3},{count},{min},{mean},{max},{bad},{gap},{is_mixed}", time.0);
         }
         csv
     }

@@ -5,7 +5,7 @@
 //! neighbour that is away holds. So a value that is stale already is marked once more, for that mark to
 //! move, and keys that turn up later are looked for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use super::writer::marked;
@@ -15,8 +15,8 @@ use crate::api::{Kind, Quality, Reading, Update};
 #[derive(Default)]
 pub struct Gone {
     prefixes: BTreeSet<String>,
-    /// The last value of each key that was written, and has not gone since.
-    written: BTreeMap<String, Update>,
+    /// The keys that were written, and have not gone since.
+    written: BTreeSet<String>,
     /// The keys that this process has marked, and not written since.
     marked: BTreeSet<String>,
     next_try: Option<Instant>,
@@ -33,8 +33,8 @@ impl Gone {
 
     /// Gives the marks that need not wait.
     pub fn add(&mut self, prefix: String) -> Vec<Update> {
-        let under = self.written.extract_if(.., |key, _| key.starts_with(&prefix));
-        let marks = under.map(|(_, it)| Update { quality: Some(Quality::Stale), ..it }).collect();
+        let under = self.written.extract_if(.., |key| key.starts_with(&prefix));
+        let marks = under.map(|key| marked(key, Quality::Stale)).collect();
         if self.is_empty() {
             self.next_try = None;
         }
@@ -48,7 +48,7 @@ impl Gone {
     pub fn note(&mut self, update: &Update) {
         if check_texts(update).is_ok() {
             self.marked.remove(&update.key);
-            self.written.insert(update.key.clone(), update.clone());
+            self.written.insert(update.key.clone());
         }
     }
 
@@ -75,7 +75,7 @@ impl Gone {
             BTreeSet::from_iter(read.into_iter().flatten().filter(is_due).map(|it| it.key));
         self.prefixes.clear();
         let is_own = |key: &String| self.own.as_ref().is_none_or(|own| own.contains(key));
-        keys.retain(|key| is_own(key) && !self.written.contains_key(key));
+        keys.retain(|key| is_own(key) && !self.written.contains(key));
         self.marked.extend(keys.iter().cloned());
         keys.into_iter().map(|key| marked(key, Quality::Stale)).collect()
     }

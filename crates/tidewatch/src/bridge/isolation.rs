@@ -36,6 +36,7 @@ const REFUSED_WAIT: Duration = Duration::from_secs(2);
 const IN_DOUBT: &str = "the plant may have said NOT isolated unheard";
 
 type Answer = Result<Record, ClientError>;
+type Retractions = Result<Vec<Record>, ClientError>;
 
 /// What a plant has said of a turbine.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,6 +73,8 @@ pub struct IsolationWord {
     awaited: Vec<Record>,
     /// The node's answers to come on those, for which it may have to read that disk.
     looks: Option<Receiver<Vec<(Hash, Answer)>>>,
+    /// Its answer to come on the retractions between two positions.
+    retractions: Option<((u64, u64), Receiver<Retractions>)>,
     /// The latest that it has proposed.
     own: VecDeque<Hash>,
     backoff: Backoff<'static>,
@@ -95,6 +98,7 @@ impl IsolationWord {
             is_in_doubt: false,
             awaited: Vec::new(),
             looks: None,
+            retractions: None,
             own: VecDeque::new(),
             backoff: Backoff::of("proposing the plant's word"),
         }
@@ -143,22 +147,18 @@ impl IsolationWord {
     }
 
     /// Whether every retraction after one position is its own, the `last` among them. One that is
-    /// no word of isolation at all, such as a platform's removal, is not.
-    pub fn are_own(&self, node: &Client, after: u64, last: u64) -> Result<bool> {
-        let (turbine, mut next, mut has_last) = (segment(&self.turbine), Some(after), false);
-        while let Some(after) = next {
-            let page: OrderPage =
-                node.get(&format!("/v1/order?stale=true&turbine={turbine}&after={after}"))?;
-            let granted = page.entries.iter().filter(|it| it.status == Outcome::Final);
-            for retraction in granted.filter(|it| it.subject.isolated == Some(false)) {
-                if !self.own.contains(&retraction.id) {
-                    return Ok(false);
-                }
-                has_last |= retraction.position == Some(last);
-            }
-            next = page.next;
-        }
-        Ok(has_last)
+    /// no word of isolation at all, such as a platform's removal, is not. It never waits for the node,
+    /// which must read its disk, so ask again until it can tell.
+    pub fn are_own(&mut self, node: &Client, after: u64, last: u64) -> Option<bool> {
+        let (asked, answer) = self.retractions.get_or_insert_with(|| {
+            let (node, turbine) = (node.clone(), segment(&self.turbine));
+            ((after, last), ask(move || retractions(&node, &turbine, after)))
+        });
+        let (is_it, answer) = (*asked == (after, last), answer.try_recv().ok()?);
+        self.retractions = None;
+        let all = answer.ok().filter(|_| is_it)?;
+        let has_last = all.iter().any(|it| it.position == Some(last));
+        Some(has_last && all.iter().all(|it| self.own.contains(&it.id)))
     }
 
     /// Proposes what is due, and with no view only a retraction. Call it again and again. It never
@@ -226,6 +226,7 @@ impl IsolationWord {
                     && live.retraction.is_none_or(|last| after == Some(last))
                     && !live.isolation.as_ref().is_some_and(|word| word.isolated)
                     && view.is_current()
+                    && self.watch.is_heeded(&self.turbine, self.connection)
                     && !self.owes_retraction =>
             {
                 let reason = format!("{HEARD_BY}{}", self.watch.bridge);
@@ -312,6 +313,19 @@ impl IsolationWord {
         self.awaited.retain(|it| it.status == Outcome::Pending || is_unseen(it));
         Ok(())
     }
+}
+
+/// Those that were granted.
+fn retractions(node: &Client, turbine: &str, after: u64) -> Retractions {
+    let (mut all, mut next) = (Vec::new(), Some(after));
+    while let Some(after) = next {
+        let page: OrderPage =
+            node.get(&format!("/v1/order?stale=true&turbine={turbine}&after={after}"))?;
+        let granted = page.entries.into_iter().filter(|it| it.status == Outcome::Final);
+        all.extend(granted.filter(|it| it.subject.isolated == Some(false)));
+        next = page.next;
+    }
+    Ok(all)
 }
 
 fn ask<T: Send + 'static>(question: impl FnOnce() -> T + Send + 'static) -> Receiver<T> {

@@ -22,6 +22,12 @@ use crate::client::{Client, ClientError};
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A few looks may be slow without a false alarm.
 const AGE_MAX: Duration = LOOK_EVERY.saturating_mul(6);
+/// The node is no longer told of a turbine whose listener has not come round for this long.
+const ROUND_MAX: Duration = LISTENING_EVERY.saturating_mul(2);
+/// The same for one that has no connection, and may wait several times for each that it tries.
+const ATTEMPT_MAX: Duration = Duration::from_secs(15);
+/// Half the time in which a node gives up on a bridge.
+const HEEDED_FOR: Duration = LISTENING_EVERY.saturating_mul(5);
 
 /// The turbines that a bridge speaks for: those named, or else those of its platform.
 pub fn turbines(node: &Client, platform: &str, named: &[String]) -> Result<Vec<String>> {
@@ -126,12 +132,25 @@ struct Known {
     view: Option<Arc<View>>,
     /// The turbines with a retraction that the view may lack, and when the node saved it, if it has.
     retracted: BTreeMap<String, Option<Instant>>,
-    /// For each turbine whose plant is listened to, the connection, if there is one.
-    connections: BTreeMap<String, Option<u32>>,
+    /// For each turbine whose plant is listened to, the connection, if there is one, and when that
+    /// was last said.
+    connections: BTreeMap<String, (Option<u32>, Instant)>,
+    /// Those that the node has in no doubt, and when it was asked.
+    heeded: BTreeMap<String, (Option<u32>, Instant)>,
+}
+
+impl Known {
+    /// Without those whose threads are stuck.
+    fn listening(&self) -> Vec<Listened> {
+        let lively = self.connections.iter().filter(|(_, (connection, at))| {
+            at.elapsed() < connection.map_or(ATTEMPT_MAX, |_| ROUND_MAX)
+        });
+        lively.map(|(it, &(connection, _))| Listened { turbine: it.clone(), connection }).collect()
+    }
 }
 
 impl Watch {
-    /// It also tells the node that this `bridge` lives, for as long as it does.
+    /// It also tells the node that this `bridge` lives, for as long as it listens.
     pub fn start(node: &Client, bridge: &str) -> Watch {
         let watch = Watch { bridge: bridge.into(), ..Watch::default() };
         let (to, reader) = (node.clone(), watch.clone());
@@ -155,14 +174,14 @@ impl Watch {
 
     fn report(&self, node: &Client) -> Result<Infallible> {
         loop {
-            let told = self.known().connections.clone();
-            let listened = |(turbine, connection)| Listened { turbine, connection };
-            let turbines = Vec::from_iter(told.clone().into_iter().map(listened));
-            if !turbines.is_empty() {
-                let listening = Listening { bridge: self.bridge.to_string(), turbines };
-                node.post::<Listening>("/v1/listening", &listening)?;
+            let (asked, turbines) = (Instant::now(), self.known().listening());
+            let told = Listening { bridge: self.bridge.to_string(), turbines };
+            if !told.turbines.is_empty() {
+                let heeded = node.post::<Listening>("/v1/listening", &told)?.turbines.into_iter();
+                self.known().heeded =
+                    heeded.map(|it| (it.turbine, (it.connection, asked))).collect();
             }
-            let is_told = |known: &mut Known| known.connections == told;
+            let is_told = |known: &mut Known| known.listening() == told.turbines;
             drop(self.has_news.wait_timeout_while(self.known(), LISTENING_EVERY, is_told));
         }
     }
@@ -175,10 +194,18 @@ impl Watch {
         self.known().view.clone()
     }
 
-    pub(super) fn listens(&self, turbine: &str, connection: Option<u32>) {
-        if self.known().connections.insert(turbine.into(), connection) != Some(connection) {
+    /// Call it in every round of listening.
+    pub(crate) fn listens(&self, turbine: &str, connection: Option<u32>) {
+        let last = self.known().connections.insert(turbine.into(), (connection, Instant::now()));
+        if last.is_none_or(|(last, _)| last != connection) {
             self.has_news.notify_one();
         }
+    }
+
+    /// Whether the node would take back a word that was given now, if this connection then ended.
+    pub(super) fn is_heeded(&self, turbine: &str, connection: u32) -> bool {
+        let is_it = |&(it, at): &(_, Instant)| it == Some(connection) && at.elapsed() < HEEDED_FOR;
+        self.known().heeded.get(turbine).is_some_and(is_it)
     }
 
     pub(super) fn owe_retraction(&self, turbine: &str) {

@@ -6,6 +6,7 @@ use std::thread;
 
 use anyhow::ensure;
 use serde_json::json;
+use tidewatch_fleet::Timestamp;
 use tidewatch_observed::state::Flaw;
 use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
 use tidewatch_observed::{Value, WriteError};
@@ -96,7 +97,7 @@ pub struct Writer {
     when_full: WhenFull,
     gone: Arc<Mutex<Gone>>,
     down: Arc<Mutex<Down>>,
-    /// For readings that have a source time, in place of the node's default.
+    /// In place of the node's default.
     stale_after_s: Option<u32>,
 }
 
@@ -206,12 +207,12 @@ impl Writer {
         for change in changes {
             match change {
                 Change::Update(update) => {
-                    let stale_after_s = update.source_time.and(self.stale_after_s);
+                    let stale_after_s =
+                        update.set.as_ref().and(self.stale_after_s.or(update.stale_after_s));
                     let update = Update { stale_after_s, ..update };
                     if matches!(self.when_full, WhenFull::SetAside(_)) {
                         self.gone().note(&update);
                     }
-                    self.down().remove(&update.key);
                     dropped += self.add(&mut batch, update);
                 }
                 Change::Gone(prefix) => {
@@ -221,16 +222,16 @@ impl Writer {
                     written.retain(|it| !self.is_aside(it));
                     dropped += unsaved.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
                     dropped += self.mark(&mut batch);
-                    // Otherwise the node's own values serve, since a key may have been deleted.
+                    // Otherwise they have been marked with the rest.
                     written.retain(|_| self.owes_marks());
                     dropped += written.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
                 }
                 Change::Down(key) => {
-                    dropped += match self.down().add(&key) {
-                        true => 0,
-                        false => log_drop(&key, "too many nulls wait for the node to catch up"),
-                    };
-                    dropped += self.mark_bad(&mut batch);
+                    dropped += self.save(&std::mem::take(&mut batch).updates);
+                    if matches!(self.when_full, WhenFull::SetAside(_)) {
+                        self.gone().note(&marked(key.clone(), Quality::Bad));
+                    }
+                    dropped += self.take_null(key, &mut batch);
                 }
                 Change::Dropped { source, why } => dropped += log_drop(&source, &why),
             }
@@ -258,23 +259,46 @@ impl Writer {
         dropped + marks.into_iter().map(|it| self.add(batch, it)).sum::<i64>()
     }
 
-    /// As [`Writer::mark`], for nulls.
-    fn mark_bad(&self, batch: &mut Batch) -> i64 {
-        let mut down = self.down();
-        if !down.has_due() || !persist(|| self.node.get::<Status>("/v1/status")).observed_caught_up
-        {
-            return 0;
+    /// Marks its value, or has it wait. Returns how many updates were dropped.
+    fn take_null(&self, key: String, batch: &mut Batch) -> i64 {
+        let (now, has_caught_up) = self.read_status();
+        match self.last_written(&key) {
+            Some(_) if has_caught_up => self.add(batch, marked(key, Quality::Bad)),
+            // A clock may have been put back since that was written.
+            written if self.down().add(&key, written.unwrap_or(now).max(now)) => 0,
+            _ => log_drop(&key, "too many nulls wait for the node to catch up"),
         }
+    }
+
+    /// As [`Writer::mark`], for the nulls that have waited.
+    fn mark_bad(&self, batch: &mut Batch) -> i64 {
         let mut dropped = self.save(&std::mem::take(batch).updates);
-        for key in down.take_due() {
-            let last = persist(|| self.pages(&[("key", &key), ("stale", "true")]));
-            dropped += match last.is_empty() {
-                false => self.add(batch, marked(key, Quality::Bad)),
-                true if down.await_value(&key) => 0,
-                true => log_drop(&key, "too many nulls are of keys that have no value"),
+        if !self.down().has_due() {
+            return dropped;
+        }
+        let (_, true) = self.read_status() else { return dropped };
+        let due = self.down().take_due();
+        for (key, said) in due {
+            dropped += match self.last_written(&key) {
+                // A time that has yet to come proves nothing.
+                Some(written) if written > said && written <= self.read_status().0 => 0,
+                Some(_) => self.add(batch, marked(key, Quality::Bad)),
+                None if self.down().await_value(&key, said) => 0,
+                None => log_drop(&key, "too many nulls are of keys that have no value"),
             };
         }
         dropped
+    }
+
+    /// The node's time, and whether it has caught up.
+    fn read_status(&self) -> (Timestamp, bool) {
+        let Status { time, observed_caught_up, .. } = persist(|| self.node.get("/v1/status"));
+        self.down().follow_clock(time.into());
+        (time.into(), observed_caught_up)
+    }
+
+    fn last_written(&self, key: &str) -> Option<Timestamp> {
+        persist(|| self.pages(&[("key", key), ("stale", "true")])).pop().map(|it| it.time.into())
     }
 
     /// Logs what was dropped, for a caller that must not wait for the node's disk. It is left to
@@ -367,7 +391,10 @@ impl Writer {
             }
         }
         match (self.post(batch), batch) {
-            (Ok(()), _) => 0,
+            (Ok(()), _) => {
+                batch.iter().for_each(|saved| self.down().remove(&saved.key));
+                0
+            }
             (Err(Unsaved::NoRoom(why)), [update]) if let Some(mut aside) = self.aside() => {
                 if aside.is_empty() {
                     tracing::warn!(key = ?update.key, why, "readings are set aside until there is room");

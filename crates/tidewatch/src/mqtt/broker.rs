@@ -1,6 +1,7 @@
 //! One connection to the broker, in MQTT 5 or 3.1.1. It is never resumed: after any failure its
 //! user opens another, so that an acknowledgement can't stray from one connection into the next.
 
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -131,7 +132,7 @@ impl Broker {
                 }
             }
         });
-        let session = Session { requests, packets, _in_use: in_use };
+        let session = Session { requests, packets, answers: Cell::new(0), _in_use: in_use };
         ensure!(matches!(session.next()?, Packet::Welcome), "the broker sent no welcome");
         Ok(session)
     }
@@ -191,6 +192,7 @@ pub trait Requests {
 pub struct Session {
     pub requests: Box<dyn Requests>,
     packets: Receiver<Result<Packet>>,
+    answers: Cell<usize>,
     _in_use: Arc<()>,
 }
 
@@ -225,13 +227,19 @@ impl Session {
                     ensure!(at_least_once, "the broker does not grant every subscription at QoS 1");
                     tracing::info!("subscribed");
                 }
-                Ok(_) => {}
+                Ok(Packet::Published { .. }) => self.answers.update(|it| it + 1),
+                Ok(Packet::Welcome) => {}
                 Err(error) if messages.is_empty() => return Err(error),
                 // Those sent at QoS 0 won't come again. The next call finds the connection gone.
                 Err(_) => {}
             }
         }
         Ok(messages)
+    }
+
+    /// How many of its own messages the broker has answered, as far as [`Session::messages`] has read.
+    pub fn answers(&self) -> usize {
+        self.answers.get()
     }
 
     pub fn acknowledge(&self, messages: &[Message]) -> Result<()> {

@@ -39,10 +39,12 @@ pub fn save_messages(
     }
     saved.reconnect();
     let mut is_probed = false;
-    laps.is_published = false;
+    laps.reconnect();
     let (mut doubts, mut last_batch) = (Doubts::default(), None::<Instant>);
     loop {
-        let messages = session.messages(QUIET)?;
+        let messages = session.messages(QUIET);
+        laps.hear_answers(&session);
+        let messages = messages?;
         if messages.is_empty() && last_batch.is_none_or(|at| at.elapsed() >= QUIET) {
             saved.end_queue();
         }

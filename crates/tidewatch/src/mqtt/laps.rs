@@ -3,6 +3,8 @@
 //! Its old queue may then begin with the very number that is next, and with words that the plant may as
 //! well have said again. So several times a lap the bridge has it retain a new *milestone*, behind the
 //! acknowledgements. A broker that has the last one has no queue from a lap ago.
+//!
+//! One that can't retain may hang up on a milestone. So if it has accepted none of a connection's, the next has none.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -20,8 +22,11 @@ pub struct Laps {
     path: PathBuf,
     milestone: Option<String>,
     last_id: u16,
-    /// On this connection.
-    pub is_published: bool,
+    /// The rest is of this connection.
+    is_published: bool,
+    is_barred: bool,
+    /// Once one has been published, whether the broker has answered.
+    is_answered: Option<bool>,
 }
 
 impl Laps {
@@ -31,7 +36,21 @@ impl Laps {
             milestone: files::read(path).ok(),
             last_id: 0,
             is_published: false,
+            is_barred: false,
+            is_answered: None,
         }
+    }
+
+    pub fn reconnect(&mut self) {
+        (self.is_published, self.is_barred) = (false, self.is_answered.take() == Some(false));
+        if self.is_barred {
+            tracing::warn!("the broker hung up on a retained message, so more may be in doubt");
+        }
+    }
+
+    /// The broker's first answer is to the probe.
+    pub fn hear_answers(&mut self, session: &Session) {
+        self.is_answered = self.is_answered.map(|_| session.answers() > 1);
     }
 
     /// With the numbers of the messages that are news, before they are acknowledged.
@@ -52,8 +71,9 @@ impl Laps {
 
     /// Once those are acknowledged.
     pub fn publish(&mut self, broker: &Broker, session: &Session) -> Result<()> {
-        let is_due = !std::mem::replace(&mut self.is_published, true);
+        let is_due = !std::mem::replace(&mut self.is_published, true) && !self.is_barred;
         self.milestone.clone().filter(|_| is_due).map_or(Ok(()), |it| {
+            self.is_answered.get_or_insert(false);
             session.requests.publish(&topic(broker), it.into(), Delivery::Retained(RETAINED_S))
         })
     }

@@ -50,7 +50,7 @@ pub struct Args {
     #[arg(long, group = "work", value_name = "GROUP", value_parser = level)]
     #[arg(env = "TIDEWATCH_MQTT_SPARKPLUG", value_delimiter = ',')]
     sparkplug: Vec<String>,
-    /// How old a reading with a source time may get before it is stale, and 0 for any age.
+    /// How old a reading may get before it is stale, and 0 for any age.
     #[arg(long, env = "TIDEWATCH_MQTT_STALE_AFTER", value_name = "SECONDS")]
     stale_after: Option<u32>,
     /// Publish final decisions to this topic, in order.

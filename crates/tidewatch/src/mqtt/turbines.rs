@@ -12,7 +12,7 @@ use tidewatch_fleet::Hash;
 use tidewatch_ledger::{canonical, is_same_name};
 
 use super::broker::{Broker, Delivery, KEEP_ALIVE, Message, OnDisconnect};
-use crate::api::Time;
+use crate::api::{ANY_TURBINE, Time};
 use crate::bridge::{IsolationWord, LOOK_EVERY, TurbineState, View, Watch, Word, Writer};
 
 /// A broker that crashes sends no wills, and may come back with what it had retained. So a state
@@ -151,11 +151,19 @@ impl<'a> Isolations<'a> {
         writer.note_dropped(&dropped);
     }
 
+    /// The register may give the platform a turbine while the bridge is away.
+    fn listen_for_any(&self, connection: Option<u32>) {
+        if self.ours.named.is_empty() {
+            self.watch.listens(ANY_TURBINE, connection);
+        }
+    }
+
     /// A broker that is lost may have taken a retraction with it.
     pub fn follow(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
         let failure = self.listen(writer, broker, prefix);
         self.ours.names().iter().for_each(|turbine| self.word_on(turbine).1.lose_plant());
         let view = self.watch.view();
+        self.listen_for_any(None);
         self.give(writer, |_| view.as_deref());
         failure
     }
@@ -166,8 +174,9 @@ impl<'a> Isolations<'a> {
         let session = broker.connect("isolation", OnDisconnect::Queue)?;
         self.words.values_mut().for_each(IsolationWord::forget);
         let (connected, mut subscribed) = (Instant::now(), None);
-        let mut unacknowledged = Vec::new();
+        let (mut unacknowledged, connection) = (Vec::new(), rand::random());
         loop {
+            self.listen_for_any(Some(connection));
             let messages = session.messages(LOOK_EVERY)?;
             let (mut changed, mut dropped) = (BTreeSet::new(), Vec::new());
             for message in &messages {
