@@ -1034,7 +1034,11 @@ def retraction_after_a_start_on_a_full_disk(site, harm):
         site.start("p001")
         site.say("T042", lockout, False)
         is_heard = bool(within(45, lambda: not site.is_safe("T042", "p002")))
-        return is_heard, f"the plant's NOT isolated was {'' if is_heard else 'not '}ordered. {site.log('p001')[-300:]}"
+        if not is_heard:
+            return False, f"the plant's NOT isolated was not ordered. {site.log('p001')[-300:]}"
+        (data / "filler").unlink()
+        saves = lambda: site.call("POST", "/v1/observed", {"updates": [{"key": "p001/r", "set": 1}]})[0] == 200
+        return bool(within(60, saves)), f"the retraction was ordered, and then room was made. {site.log('p001')[-300:]}"
     finally:
         subprocess.run(["umount", "-l", data])
 

@@ -49,6 +49,12 @@ impl Succession {
         self.certificate.checkpoint.height.epoch
     }
 
+    /// Each member that is new or changed, and whether it is now active.
+    pub fn changed(&self) -> impl Iterator<Item = (MemberId, bool)> {
+        let others = self.members.iter().map(|(id, it)| (*id, it.standing == Standing::Active));
+        self.expelled.iter().map(|id| (id, false)).chain(others)
+    }
+
     /// The roster after `old`, if `old` vouches for it.
     pub fn follow(&self, crypto: &Crypto, old: &Roster) -> Result<Roster, CertificateError> {
         self.certificate.verify(crypto, old)?;

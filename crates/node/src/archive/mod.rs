@@ -21,13 +21,13 @@ mod tasks;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, MemberId, Roster};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, MemberId, Roster, Timestamp};
 use tidewatch_ledger::merkle::{Peaks, Subtree};
 use tidewatch_ledger::{
     Certificate, Decision, Entry, KeyHash, Proposal, Refusal, Request, Succession,
@@ -100,6 +100,7 @@ pub struct Archive {
     tables: Tables,
     crypto: Crypto,
     founders: Roster,
+    founded: Timestamp,
     /// From genesis, with no gap.
     successions: Vec<Succession>,
     /// The ledger's, and so the root of all trust here.
@@ -137,6 +138,7 @@ impl Archive {
             tables,
             crypto,
             founders: genesis.roster(),
+            founded: genesis.founded,
             order: Peaks::default(),
             wanted: RangeSet::new(),
             wanted_ids: VecDeque::new(),
@@ -196,6 +198,23 @@ impl Archive {
     /// The one that closes `epoch`.
     pub fn succession(&self, epoch: Epoch) -> Option<&Succession> {
         self.successions.get(epoch as usize)
+    }
+
+    /// When each member that is out of the fleet left it, as far as the successions go.
+    pub fn departures(&self) -> BTreeMap<MemberId, Timestamp> {
+        let lost = self.founders.iter().filter(|&(id, _)| self.founders.active(id).is_none());
+        let mut left: BTreeMap<_, _> = lost.map(|(id, _)| (id, self.founded)).collect();
+        for succession in &self.successions {
+            for (id, is_active) in succession.changed() {
+                match is_active {
+                    true => _ = left.remove(&id),
+                    false => {
+                        _ = left.entry(id).or_insert(succession.certificate.checkpoint.agreed_time)
+                    }
+                }
+            }
+        }
+        left
     }
 
     /// What to propose with under this key. The node must be given it before any later report.

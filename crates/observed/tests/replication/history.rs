@@ -393,7 +393,7 @@ fn assert_an_absent_authors_write_is_in_a_gap(behind: Duration) {
     network.write(0, &[set("p001/r", 1)]);
     let time = network.nodes[0].replica.view().get("p001/r").unwrap().time;
     let query = Query { author: Some(id(0)), from: time, to: time, ..all_of("p001/r") };
-    let gaps = network.nodes[1].replica.absences(&query, &Default::default());
+    let gaps = network.nodes[1].replica.absences(&query, &Default::default(), &Default::default());
     assert!(!gaps.is_empty(), "nothing is said to be missing");
 }
 

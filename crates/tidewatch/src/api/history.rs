@@ -244,10 +244,11 @@ pub(super) async fn await_disk(
 ) -> Result<Vec<Item>, Problem> {
     let began = Instant::now();
     loop {
+        let departures = api.node.archive(|it| it.departures()).await?;
         let (in_reach, query) =
             (api.node.with(|it, now, _| it.in_reach(now)).await?, query.clone());
         let look = api.node.telemetry().with(move |replica, _, _| {
-            let gaps = replica.absences(&query, &in_reach);
+            let gaps = replica.absences(&query, &in_reach, &departures);
             (gaps.iter().filter_map(|it| it.author).any(|it| replica.has_route_to(it)), gaps)
         });
         let (is_returning, gaps) = look.await?;

@@ -219,6 +219,10 @@ impl Database {
         }
     }
 
+    pub fn is_only_read(&self) -> bool {
+        self.0.is_full
+    }
+
     /// Returns once every earlier put is durable.
     pub fn flush(&self) -> Result<(), DiskError> {
         if self.0.is_full {

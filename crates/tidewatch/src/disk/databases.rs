@@ -44,6 +44,11 @@ impl Databases {
         self.main.flush().and_then(|()| self.spare.flush())
     }
 
+    /// The last flush. Stores that were opened to be read have promised to keep nothing.
+    pub fn finish(&self) -> Result<(), DiskError> {
+        if self.main.is_only_read() { Ok(()) } else { self.flush() }
+    }
+
     /// Gives each what only the other still holds. It reads them all, and may take seconds.
     pub fn mend(&self) {
         for (from, to) in [(&self.spare, &self.main), (&self.main, &self.spare)] {
