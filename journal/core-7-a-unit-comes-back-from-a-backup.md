@@ -1,4 +1,4 @@
-# core-7: a unit or an age limit that had been taken away came back from a backup (in part)
+# core-7: a unit or an age limit that had been taken away came back from a backup
 
 **How it showed.** A node took one key's unit away and deleted another. It was put back to a copy from before, and set both keys before it had caught up. Both got their old unit back,
 and one its old age limit. A tester of the core found it.
@@ -13,7 +13,11 @@ For a `fleet/` key that holds too, unless the reading copied from a write that t
 
 **Cost.** A note of 8 bytes for each shared key whose unit the node has copied from another member.
 
-**What is left.** A `fleet/` key that is written with no unit on a backup, before the node has caught up, can still get a wrong one: if the backup is from before a change of key, or was itself taken before
-the node had caught up. Its cell must bury a former key's value, or a member that deleted only the later one would bring that back, and so it must copy what the backup knew. Masking the copy by
-what later keys were given took the drawn stories that go wrong from one in fifteen to under one in a hundred. To let a join put back a word that the cell has already seen would undo another member's deletion.
-`a_backup_under_a_new_key_brings_back_no_unit_of_a_shared_key_that_the_old_key_deleted` and `so_are_those_of_a_shared_key_through_backups_too` are expected to fail.
+**The rest.** A `fleet/` key could still get a wrong unit on a backup from before a change of key, or on one that was taken before its node had caught up: in about one drawn story of a hundred. There were three causes.
+
+- A reading had copied from a former key's cell that a lost branch then changed. It now follows that cell, if it has been given nothing since and has met no other member's write (`replica/words.rs`).
+- A join would put back no word that the cell had seen, lest that undo another member's deletion. The disk now notes where it has met another member's write, and holds back only there.
+- A write did not see that a key between had deleted the key or taken its unit away, and ranked two former keys by the clock (`update/context.rs`).
+
+None of 2,400 stories now goes wrong. `a_backup_under_a_new_key_brings_back_no_unit_of_a_shared_key_that_the_old_key_deleted` and `so_are_those_of_a_shared_key_through_backups_too` show it.
+It costs 8 more bytes for each shared key in which the node meets another member's write.

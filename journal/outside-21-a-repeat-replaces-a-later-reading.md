@@ -5,18 +5,24 @@ Likewise for an insertion, a removal or a deletion, and for an add whose counter
 
 **Cause.** A node takes writes before it can know its lost ones, and what it writes on its present disk counts as the later.
 
-**Fix.** From the first keyed batch that touches a cell in a start, the node keeps the cell as it was and every op since. When a lost branch has some of those batches, the node folds
-the others again and joins that, without the repeats' removals and deletions (`replica/refold.rs`). So a real write before or after the repeat stands.
-Until the node has caught up it logs all that, and each segment opens with it. So it outlasts a restart.
+**Fix.** When a lost branch comes back, the node looks for its fingerprints in what this disk has written since the two parted, in its own log and history. It folds the cells that those batches touched again
+without them, and joins that, less the repeats' removals and deletions (`replica/refold.rs`). So a real write before or after the repeat stands. The second fold is used only if the first comes to the cell
+as it now is, so nothing is taken out twice. That holds whichever keys signed the two, since [a new key signs for the old](a-new-key-signs-for-the-old.md).
 
-That was done only if both batches were under the present key. Now a repeat is taken out whichever keys signed the two, since [a new key signs for the old](a-new-key-signs-for-the-old.md).
+At first the node kept each such cell's ops in memory, and logged them until it had caught up. That reached only a start's first 30,000 keyed readings, and is gone.
 
-**Tests.** `a_repeat_that_was_taken_in_a_cut_replaces_no_later_reading`, `a_repeat_that_was_taken_in_a_cut_undoes_nothing_and_hides_no_write_beside_it`,
-`a_repeat_replaces_no_later_reading_though_its_node_restarts_before_it_has_caught_up`, `…_though_its_node_gets_a_new_key_before_it_has_caught_up` and
-`a_repeat_undoes_nothing_whichever_key_signed_it_and_the_first`.
+Drawn stories of repeats, restarts, new keys and backups then went wrong 28 times in 1,500, as the old design had them. A tombstone of the node's own later key was taken for another member's, a repeat's tombstones
+outlived it, and two corrections of one total could cancel each other. Two of 6,000 are now wrong.
 
-**Cost.** Up to 8 MB of memory on a node whose clients use keys, and what earlier starts have left if none of them caught up. The log has a new record, which takes as much until the node has caught up.
+**Tests.** `drawn_batches_apply_once_whatever_repeats_a_new_disk_takes_among_them`, `a_repeat_replaces_no_later_reading_after_any_number_of_other_keyed_readings_in_the_same_cut`,
+`a_repeat_is_taken_out_of_thinned_history_after_a_join_and_a_restart`, the rest of `replication/repeats.rs`, and the case `repeat_among_a_million_keyed_readings`.
 
-**What is left.** All this is for a start's first 30,000 or so keyed readings. The repeat also takes effect as before if another member has meanwhile removed from the cell,
-if the node caught up without the lost branch and then restarted, or if several starts have logged over 8 MB. The reason is that of [readings-4](readings-4-a-keyed-add-counted-twice.md).
-`a_repeat_replaces_no_later_reading_after_any_number_of_other_keyed_readings_in_the_same_cut` is expected to fail.
+**Cost.** The search runs on the thread of observed state, so writes wait for it, once for each lost branch. It reads every segment since the disks parted, which for a branch that was dark for days can be all
+of the node's history. A node whose clients use keys logs 8 bytes for each removal, deletion, unit and age limit, in a new record. It keeps 8 MB less in memory.
+
+**What is left.** A repeat stays in a cell that another member has deleted since, or in a register or set that another lost branch has changed since, and wherever [the history is gone](readings-4-a-keyed-add-counted-twice.md).
+A thinned segment does not show a repeated deletion that found nothing.
+
+An insertion that a repeat had replaced is put back under a new tag. If a backup from before that is restored under a new key, it does so again, and a removal of the first does not take the second.
+To keep the old tag would lose the insertion wherever a backup has seen it replaced, and an alarm that stays is the lesser harm.
+`a_backup_that_takes_a_repeat_out_again_under_a_new_key_brings_back_no_element` is expected to fail.

@@ -13,6 +13,9 @@ Those are never dropped, so it leaves none once it has used half its room, or 1,
 
 **Cost.** About 15 bytes for each element removed in that time, and a key for each deletion, for as long as the new key is in use.
 
-**What is left.** A node that is cut off for longer may get the new key's removal before the old key's last snapshot, and show the element until it has both. The author can't name what it no longer
-holds, unless every removal under a new key leaves a tombstone for ever. `a_removal_under_a_new_key_takes_what_the_old_key_had_removed_at_a_node_that_was_away_for_minutes` is expected to fail.
+A node that was cut off for longer could still get the new key's removal first. So a removal or deletion now leaves that tombstone for good wherever a former key has a cell:
+`a_removal_under_a_new_key_takes_what_the_old_key_had_removed_at_a_node_that_was_away_for_minutes`. Such a set can grow by up to 19 kB.
+
+**What is left.** The same, past 1,280 tombstones in a set or half the node's room, or for a key that the old one had deleted and compacted away. The author can't name what it no longer holds, and a reader may be away for any time.
+Without that bound every set would grow with age. `so_it_does_after_any_number_of_other_removals_from_that_set` is expected to fail.
 What the case `mix` still showed was [observed-29](observed-29-an-old-keys-last-values-came-early.md) and [observed-30](observed-30-reads-opened-before-a-join.md).

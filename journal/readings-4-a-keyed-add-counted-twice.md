@@ -23,8 +23,10 @@
 
 **Cost.** A corrected counter's cell has a new tag, and two more bytes for each total. Until a node has caught up, each segment of its log may open with 8 MB of notes, and not 1 MB.
 
-**What is left.** A repeat still counts twice if it follows 4 MB of keyed adds in one start (some 100,000), or 256 kB once the node has caught up without the lost branch, or if 8 MB of later notes push its own out.
-`a_repeat_counts_once_after_any_number_of_other_adds_in_the_same_cut` is expected to fail. Any of those adds may be the repeat, so a node that is cut off must note them without bound or refuse them.
-It can't refuse them, since any start in a cut may be on an old disk, and writes must be taken in every state. The way out is to read them back from its history, which has not been built.
-Either the join waits for that search, and readers meanwhile show the two branches unjoined, after any lost disk. Or the node must record which adds the notes, the traces and each search
-have already taken off, through restarts and backups, and a mistake there loses a saved add. By reading, a repeat also comes back with a later part of its own stream, if a restored disk took it off without that part.
+Past those notes, a repeat is now found in the node's own history, as in [outside-21](outside-21-a-repeat-replaces-a-later-reading.md): `a_repeat_counts_once_after_any_number_of_other_adds_in_the_same_cut`.
+The notes are no longer used for a branch of another key. A backup could take a repeat off by them a second time, which lost a saved add.
+
+**What is left.** A repeat counts twice if it has no note, and the history from it on is damaged or has been let go. A node lets its own go only once others have it, so never in the cut that took the repeat.
+It has no note after 4 MB of keyed adds in one start, after 256 kB once the node has caught up without the lost branch, or across a new key. The first may come back after any time, so with a disk of any size
+some repeat must be forgotten. `so_it_does_though_the_history_that_has_it_is_gone` is expected to fail. By reading, a repeat also comes back with a later part of its own stream, if a restored disk took it off without that part,
+and one with no note stays if another lost branch has already had a repeat taken off the same total.

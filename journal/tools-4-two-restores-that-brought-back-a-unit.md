@@ -5,7 +5,7 @@
 **Cause.** A join can change a reading's unit and keeps its dot, so the next join took that cell for one that it had seen. And a value that was carried over from a former key took its copied unit along.
 
 **Fix.** If the lost branch knew all that this disk began with, its words stand, seen or not. A value that is carried over [says only what it was given](what-a-cell-says-of-a-unit.md).
-For a `fleet/` key, see what is left of [core-7](core-7-a-unit-comes-back-from-a-backup.md).
+For a `fleet/` key, see [core-7](core-7-a-unit-comes-back-from-a-backup.md).
 
 **Test.** `a_unit_and_an_age_limit_are_as_last_said_through_new_keys_and_lost_disks`.
 

@@ -10,6 +10,6 @@ before the node had caught up could stand over a later word. Ten bugs came of th
 - **In a join**, a reading keeps only what it was given if the lost branch had met all that it could have copied from.
 
 `a_unit_and_an_age_limit_are_as_last_said_through_new_keys_and_lost_disks` draws stories of new keys, lost disks, backups and writes before catching up, and holds them to what was last said.
-Of 900, none goes wrong for a private key. For a shared key under one in a hundred still does, each with a backup: see [core-7](core-7-a-unit-comes-back-from-a-backup.md).
+Of 2,400, none goes wrong: see [core-7](core-7-a-unit-comes-back-from-a-backup.md).
 
 **Cost.** About 15 bytes for each such tombstone.

@@ -23,7 +23,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 TOOLS_PYTHON = HERE.parents[1] / "target/tools/python/bin/python"
 # The scripts with the longest stories come first, so that a run does not end with one of them alone.
-SCRIPTS = ("outside", "bridges", "disks", "streams", "console", "rosters", "edges", "locks")
+SCRIPTS = ("outside", "bridges", "disks", "streams", "console", "rosters", "restores", "edges", "locks")
 # A case mostly waits, and takes about a third of a core. Past 32, the longest case decides how long a run is.
 JOBS = min(32, 2 * len(os.sched_getaffinity(0)))
 CASE_SECONDS_MAX = 900

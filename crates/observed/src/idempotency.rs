@@ -110,6 +110,16 @@ impl Remembered {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Those in which this disk took them. A backup keeps these, though it forgets which it had noted.
+    pub fn streams(&self) -> impl Iterator<Item = StartId> {
+        let returned = IdempotencyKey::behind(0).client;
+        self.entries.values().filter(move |it| it.key.client != returned).map(|it| it.place.start)
+    }
+
     pub fn entries(&self) -> Vec<Entry> {
         self.oldest_first.values().flatten().map(|key| self.entries[key]).collect()
     }

@@ -8,7 +8,7 @@
 //! - [`record`] is that log's form, [`history`] reads past updates out of it, and [`trend`] sums
 //!   those up.
 //!
-//! Nothing here does I/O or reads a clock.
+//! Nothing here does I/O or reads a clock. Whatever reads the log is handed in.
 
 mod changes;
 pub mod history;
@@ -29,6 +29,7 @@ pub use port::{Briefing, Envelope, Port, Report, Routes, Vouched};
 pub use replica::copies::{Label, Parcel, Part};
 pub use replica::enquiry::{Enquiry, Question};
 pub use replica::message::{Message, Reply, Request, Span};
+pub use replica::refold::Past;
 pub use replica::{Chore, Client, Config, Output, Progress, Receipt, Replica};
 pub use shares::Shares;
 pub use state::cell::Kind;

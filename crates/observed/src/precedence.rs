@@ -20,8 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
 
+use crate::state::batch::Op;
 use crate::state::cell::{Body, Cell, Side};
-use crate::state::dictionary::SHARED;
 use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag, Word};
 use crate::state::vector::{KeyId, Place, STARTS_MAX, VersionVector};
@@ -41,12 +41,30 @@ enum Intent<'a> {
     AgeLimit(&'a str),
     /// A reading kept the unit or the age limit of another member's.
     Inherit(&'a str),
+    /// A write found that another member had replaced or deleted the last.
+    Meet(&'a str),
 }
 
 pub type Digest = [u8; 8];
 
-pub fn intents(update: &Update) -> impl Iterator<Item = Digest> {
+fn intents(update: &Update) -> impl Iterator<Item = Digest> {
     Intent::of(update).into_iter().flatten().map(|it| it.digest())
+}
+
+/// The intent behind an op that takes something away.
+pub fn taking(key: &str, op: &Op) -> Option<Digest> {
+    match op {
+        Op::Delete => Some(Intent::Delete(key).digest()),
+        Op::Remove(element) => Some(Intent::Remove(key, element).digest()),
+        _ => None,
+    }
+}
+
+pub fn giving(key: &str, word: Word) -> Digest {
+    match word {
+        Word::Unit => Intent::Unit(key).digest(),
+        Word::AgeLimit => Intent::AgeLimit(key).digest(),
+    }
 }
 
 impl Intent<'_> {
@@ -75,6 +93,22 @@ pub struct Note {
     intents: Vec<Digest>,
 }
 
+/// All the intents of one batch, of which a [`Note`] has only those that are news.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Intended {
+    pub(crate) place: Place,
+    /// Those that its stream had made before.
+    again: Vec<Digest>,
+    anew: Vec<(Digest, Option<StartId>)>,
+}
+
+impl Intended {
+    /// Each with the stream in which it had last been made before.
+    pub(crate) fn intents(&self) -> impl Iterator<Item = (Digest, Option<StartId>)> {
+        self.again.iter().map(|&it| (it, Some(self.place.start))).chain(self.anew.iter().copied())
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Precedence {
     /// The first batch that was noted of each stream, the oldest first.
@@ -88,15 +122,18 @@ pub struct Precedence {
 }
 
 impl Precedence {
-    /// Takes in a batch, with the keys in which it `inherits`, and gives what must be logged of it.
+    /// Takes in a batch, with the keys in which it has `met` another member's write and whether it
+    /// inherits from that, and gives what must be logged of it.
     pub fn note(
         &mut self,
         place: Place,
         time: Timestamp,
-        (updates, inherits): (&[Update], &[&str]),
+        (updates, met): (&[Update], &[(&str, bool)]),
     ) -> Option<Note> {
-        let inherits = inherits.iter().map(|key| Intent::Inherit(key).digest());
-        let intents = updates.iter().flat_map(intents).chain(inherits);
+        let met = met.iter().flat_map(|&(key, inherits)| {
+            [Intent::Meet(key)].into_iter().chain(inherits.then_some(Intent::Inherit(key)))
+        });
+        let intents = updates.iter().flat_map(intents).chain(met.map(|it| it.digest()));
         let is_news = |it: &Digest| self.intents.get(it).is_none_or(|it| it.1 != place.start);
         let note = Note { place, time, intents: intents.filter(is_news).collect() };
         if note.intents.is_empty() && self.last_stream() == Some(place.start) {
@@ -124,9 +161,17 @@ impl Precedence {
         self.keep_only(INTENTS_MAX);
     }
 
-    /// The last stream in which an intent was made.
-    pub fn made_in(&self, intent: Digest) -> Option<StartId> {
-        self.intents.get(&intent).map(|it| it.1)
+    /// For a batch that is yet to be noted. None if it has no intents.
+    pub fn intended(&self, place: Place, updates: &[Update]) -> Option<Intended> {
+        let made_in = |it| (it, self.intents.get(&it).map(|it| it.1));
+        let (again, anew): (Vec<_>, Vec<_>) =
+            updates.iter().flat_map(intents).map(made_in).partition(|it| it.1 == Some(place.start));
+        let again = Vec::from_iter(again.into_iter().map(|it| it.0));
+        (!again.is_empty() || !anew.is_empty()).then_some(Intended { place, again, anew })
+    }
+
+    pub fn streams(&self) -> impl Iterator<Item = StartId> {
+        self.streams.iter().map(|it| it.start)
     }
 
     /// For an intent that only a repeat has made under `key` since it was made in the stream `before`, if
@@ -205,6 +250,20 @@ impl Since<'_> {
         self.has_stream(start) && self.times.get(&start) > Some(&time)
     }
 
+    /// Those of its streams that began after a `time`.
+    pub fn after(&self, time: Timestamp) -> Since<'_> {
+        let streams = self.streams.iter().copied().filter(|&it| self.began_after(it, time));
+        Since { streams: streams.collect(), ..*self }
+    }
+
+    pub fn gave(&self, key: &str, word: Word) -> bool {
+        self.words(key).any(|it| it == word)
+    }
+
+    pub fn met_another(&self, key: &str) -> bool {
+        self.has(Intent::Meet(key))
+    }
+
     pub fn has_intents(&self) -> bool {
         !self.is_empty() && !self.intents.is_empty()
     }
@@ -241,8 +300,7 @@ impl Since<'_> {
         if self.takes(key, lost).is_empty() {
             return BTreeSet::new();
         }
-        let streams = self.streams.iter().copied().filter(|&it| self.began_after(it, lost.time));
-        Since { streams: streams.collect(), ..*self }.takes(key, lost)
+        self.after(lost.time).takes(key, lost)
     }
 
     /// As `takes`, by their elements, where none is the whole cell.
@@ -291,7 +349,7 @@ impl Since<'_> {
             let is_outdated = is_level && self.has_met_its_sources(me, key, later, lost.as_ref());
             let kept = match &lost {
                 // Another member may have deleted what we have seen, so that brings nothing back.
-                _ if is_outdated && is_seen && key.starts_with(SHARED) => Source {
+                _ if is_outdated && is_seen && self.has(Intent::Meet(key)) => Source {
                     unit: own.unit.as_ref().and(earlier.unit),
                     stale_after_s: own.stale_after_s.and(earlier.stale_after_s),
                     ..earlier

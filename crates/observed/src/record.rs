@@ -12,8 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Timestamp, codec};
 
 use crate::idempotency::{Added, Entry};
-use crate::precedence::Note;
-use crate::replica::refold::Traced;
+use crate::precedence::{Intended, Note};
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
 use crate::state::holding::Holding;
@@ -58,8 +57,8 @@ pub enum Record {
     Restored,
     /// Adds of our own that may repeat those of a lost branch.
     Added(Vec<Added>),
-    /// What cells of our own would be without batches that may repeat those of a lost branch.
-    Traced(Traced),
+    /// What a batch of our own does not show, and a search for repeats must know.
+    Intended(Intended),
     /// In the place of all that was noted before.
     Renoted(Vec<Note>),
 }
@@ -129,8 +128,8 @@ pub(crate) fn added(added: Vec<Added>) -> Vec<u8> {
     frame(None, &Record::Added(added))
 }
 
-pub(crate) fn traced(traced: Traced) -> Vec<u8> {
-    frame(None, &Record::Traced(traced))
+pub(crate) fn intended(intended: Intended) -> Vec<u8> {
+    frame(None, &Record::Intended(intended))
 }
 
 pub(crate) fn restored() -> Vec<u8> {
@@ -171,7 +170,7 @@ impl Record {
         let snapshot = match self {
             Record::Opening(..) | Record::Discard(_) | Record::Keyed(_) => return None,
             Record::Noted(_) | Record::Renoted(_) | Record::Restored => return None,
-            Record::Added(_) | Record::Traced(_) => return None,
+            Record::Added(_) | Record::Intended(_) => return None,
             Record::Run(run, expected) => {
                 let snapshot = run.fold(owner, holding.base_of(run)?, effort).ok();
                 snapshot.filter(|snapshot| check(snapshot) == *expected)?

@@ -160,6 +160,8 @@ pub(crate) struct Former<'a> {
     pub may_be_missing: bool,
     /// Other nodes may yet hold what one of them has taken away.
     pub may_lag: bool,
+    /// For tombstones that may turn out to be needless, and that stay.
+    pub has_room: bool,
 }
 
 /// As [`compose`], for an author that keeps its `indexes` from one batch to the next.

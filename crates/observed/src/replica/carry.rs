@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_fleet::MemberId;
+use tidewatch_fleet::{MemberId, StartId};
 
 use crate::precedence::Since;
 use crate::state::batch::Op;
@@ -15,11 +15,13 @@ use crate::state::dictionary::SHARED;
 use crate::state::tag::{Dot, Tag, Word};
 
 /// Our `own` cell, with what it and the keys `between` hide of a `former` key's. None if that is nothing.
-/// The two `Since` are what this disk wrote under that key and under later ones.
+/// The two `Since` are what this disk wrote under that key and under later ones. An insertion that a repeat
+/// had replaced is back in the stream that `sealed` the former cell.
 pub fn over(
     (me, key, dot): (MemberId, &str, Dot),
     (own, between, former): (Option<Cell>, &[Cell], &Cell),
     (then, now): (&Since, &Since),
+    sealed: StartId,
 ) -> Option<Cell> {
     if !then.wrote(former) || now.deleted(key) {
         return None;
@@ -33,7 +35,9 @@ pub fn over(
         let since =
             last(Tag::of_former_keys(me, element)).map(|it| last(carried).unwrap_or(it).max(it));
         let hides = since.is_some_and(|time| {
-            time < former.time && (start == former.dot.place.start || then.began_after(start, time))
+            time < former.time
+                && ([former.dot.place.start, sealed].contains(&start)
+                    || then.began_after(start, time))
         });
         passed.extend(hides.then_some((carried, former.time)));
         hides

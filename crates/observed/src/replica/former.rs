@@ -18,12 +18,17 @@ use crate::state::vector::KeyId;
 impl Replica {
     /// Shows each new branch of this member's to what this disk wrote under its former keys.
     pub(super) fn rejoin_former_keys(&mut self, now: Duration) {
-        let Some((_, former @ [_, ..])) = self.writer.keys().split_last() else { return };
+        let Some((&present, former @ [_, ..])) = self.writer.keys().split_last() else { return };
         let (former, branches) = (former.to_vec(), self.store.holding(self.me).branches().to_vec());
         let held = branches.iter().map(|it| it.seal.content).collect();
         let met = std::mem::replace(&mut self.met, held);
         for branch in branches.iter().filter(|it| !met.contains(&it.seal.content)) {
-            for &key in &former {
+            // An intent is noted under the last key that made it, so later keys give theirs back first.
+            if former.contains(&branch.key()) {
+                let saved = self.written_here(present, branch);
+                self.writer.forget_repeated_intents(branch, saved, &mut self.store);
+            }
+            for &key in former.iter().rev() {
                 if let Some(ours) = self.written_here(key, branch) {
                     self.rejoin(now, &ours, branch);
                 }
@@ -60,7 +65,14 @@ impl Replica {
         let ours = Ours { tip: counted.as_ref().unwrap_or(ours.tip), ..ours };
         let next = match lost.key() == own.key() {
             true => ours.join(lost, undone, store),
-            false => ours.beside(lost, undone, store),
+            false => {
+                let beside = ours.beside(lost, undone, store);
+                let seniority = |key| self.writer.keys().iter().position(|&it| it == key);
+                let is_earlier =
+                    seniority(lost.key()).zip(seniority(own.key())).is_some_and(|it| it.0 < it.1);
+                let ours = Ours { tip: beside.as_ref().unwrap_or(ours.tip), ..ours };
+                is_earlier.then(|| ours.over(lost, store)).flatten().or(beside)
+            }
         };
         // A join may have no room, and the two then stay apart.
         for tip in next.iter().chain(&counted) {

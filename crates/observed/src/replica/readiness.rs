@@ -58,7 +58,7 @@ pub struct Readiness {
     standing: Standing,
     /// The same, with the count of flushes by which all that was held then is on disk.
     to_tell: (Standing, u64),
-    has_been_live: bool,
+    pub has_been_live: bool,
     /// In the order heard.
     witnesses: Vec<Witness>,
     /// Whether enough of them had caught up themselves, and whether enough such have their claims met.

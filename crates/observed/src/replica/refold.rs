@@ -1,55 +1,38 @@
 //! What a cell would be, had a repeated batch not been taken for a new one.
 //!
-//! A cell does not keep what a write replaced. So from the first batch with an idempotency key that
-//! touches it after a start, the cell as it was is kept here, with every op since. When a lost branch
-//! turns out to have some of those batches, the others are folded again, and that is what is joined.
+//! A cell does not keep what a write replaced, but the log does, and a node keeps its own part of that
+//! until others have it. So when a lost branch comes back, what this disk has written since is searched
+//! for that branch's fingerprints. The cells that those batches touched are folded again from there, with
+//! and without them.
 //!
-//! Until the node has caught up all this is logged too, so that it outlasts a restart.
+//! The second fold is used only if the first comes to the cell as it now is. So a log with a piece missing
+//! changes nothing, and no repeat is taken out twice.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::fmt::Debug;
 
-use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, StartId, Timestamp, codec};
+use tidewatch_fleet::{MemberId, StartId, Timestamp};
 
-use crate::precedence::{self, Digest, Precedence};
+use crate::precedence::{self, Digest, Intended};
+use crate::record::{self, Record};
 use crate::state::batch::{Batch, Op, Step};
-use crate::state::cell::{Body, Cell};
+use crate::state::cell::{Body, Cell, Total};
 use crate::state::contribution::Contribution;
-use crate::state::fingerprints::Fingerprint;
+use crate::state::dictionary::SHARED;
+use crate::state::fingerprints::{self, Fingerprint};
+use crate::state::holding::Holding;
 use crate::state::pack::Unpack;
-use crate::state::source::Source;
-use crate::state::tag::{Dot, Tag};
-use crate::state::vector::{KeyId, Place, VersionVector};
-use crate::update::{Action, Update};
+use crate::state::run::Run;
+use crate::state::tag::{Dot, Tag, Word};
+use crate::state::vector::Place;
 
-/// About 30,000 readings. A client repeats a write soon after its node is back.
-const BYTES_MAX: usize = 8 << 20;
-/// Roughly what a cell or an op takes in memory, beside its contents.
-const ENTRY_BYTES: usize = 160;
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-struct Write {
-    batch: Option<Fingerprint>,
-    /// Packed as a batch of its own.
-    op: Vec<u8>,
-    /// The place and the nonce of its batch, and its position in that.
-    at: (Place, u32, u32),
-    time: Timestamp,
-}
-
-/// All that is kept of a cell, or what one batch adds to that.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-struct Trace {
-    /// The first batch that was followed.
-    since: Place,
-    /// Which of the batches since then it has, counting from zero.
-    batches: Range<u32>,
-    /// Packed, with the streams that it names.
-    before: Option<(Vec<u8>, VersionVector)>,
-    writes: Vec<Write>,
-    /// Each with the stream in which it had last been made before, and the batches that have made it.
-    intents: BTreeMap<Digest, (Option<StartId>, Vec<Option<Fingerprint>>)>,
+/// The log as the disk has it. What can't be read is empty.
+pub trait Past: Debug + Send {
+    /// The records of the open segment. If that is closed meanwhile, it must be among the `closed` too.
+    fn open(&self) -> Vec<Vec<u8>>;
+    /// Their names, the oldest first.
+    fn closed(&self) -> Vec<Timestamp>;
+    fn read(&self, name: Timestamp) -> Vec<Vec<u8>>;
 }
 
 /// The cells that repeats wrote, as they would be without them, and the intents that only they made.
@@ -59,260 +42,331 @@ pub struct Undone {
     pub intents: Vec<(Digest, Option<StartId>)>,
 }
 
-/// Each signing key has a cell of its own for a key.
-type Name = (KeyId, String);
-
-/// A change to the traces, in which none stands for one that is given up.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Traced {
-    /// It counts after a crash only if this batch is there too.
-    pub(crate) place: Option<Place>,
-    by_key: BTreeMap<Name, Option<Trace>>,
+/// A look through the log for the batches of `tip` that a lost branch has too.
+pub struct Search<'a> {
+    pub me: MemberId,
+    pub tip: &'a Contribution,
+    pub fingerprints: BTreeSet<Fingerprint>,
+    /// This disk's streams, each with how much of it the lost branch has.
+    pub streams: BTreeMap<StartId, u64>,
 }
 
-#[derive(Debug, Default)]
-pub struct Traces {
-    by_key: BTreeMap<Name, Trace>,
-    /// Of what this start has added.
-    bytes: usize,
-    has_caught_up: bool,
-    unlogged: Vec<Traced>,
+/// What the batches since the first repeat have done.
+#[derive(Default)]
+struct Traces {
+    by_key: BTreeMap<String, Trace>,
+    /// The repeats', each with the stream in which it had last been made before. None if another batch
+    /// has made it since.
+    intents: BTreeMap<Digest, Option<Option<StartId>>>,
+    /// A segment may be read twice.
+    followed: BTreeMap<StartId, u64>,
+}
+
+struct Trace {
+    /// The first repeat that touched the cell.
+    since: Place,
+    /// The cell with every batch, and without the repeats. None if it can't be followed.
+    folds: Option<[Option<Cell>; 2]>,
+    has_other_writes: bool,
+    /// The tombstones for former keys that other batches, and that repeats, may have left.
+    for_former_keys: [BTreeSet<Tag>; 2],
+    /// Those that the repeats' ops may stand for.
+    intents: BTreeSet<Digest>,
+}
+
+impl Search<'_> {
+    /// The `latest` records may be yet to reach the disk. A cell that anything else has changed, or that
+    /// `is_met`, is left as it is.
+    pub fn undo(
+        &self,
+        (past, latest): (Option<&dyn Past>, impl Iterator<Item = Vec<u8>>),
+        is_met: impl Fn(&str, &Cell) -> bool,
+    ) -> Undone {
+        if self.fingerprints.is_empty() || self.streams.is_empty() {
+            return Undone::default();
+        }
+        let mut open = past.map(Past::open).unwrap_or_default();
+        open.extend(latest);
+        let closed = past.map(Past::closed).unwrap_or_default();
+        let read = |at: usize| match past.zip(closed.get(at)) {
+            Some((past, &name)) => past.read(name),
+            None => open.clone(),
+        };
+        let mut first = None;
+        for at in (0..=closed.len()).rev() {
+            let segment = read(at);
+            first = self.has_repeat(&segment).then_some(at).or(first);
+            if self.opens_before_the_fork(&segment) {
+                break;
+            }
+        }
+        let mut traces = Traces::default();
+        for at in first.into_iter().flat_map(|first| first..=closed.len()) {
+            self.follow(&read(at), &mut traces);
+        }
+        traces.undone(self.tip, is_met)
+    }
+
+    fn own<'r>(&self, segment: &'r [Vec<u8>]) -> impl Iterator<Item = Record> + use<'r> {
+        let me = Some(self.me);
+        let own = segment.iter().filter(move |it| record::author(it) == me);
+        own.filter_map(|it| Some(record::decode(it)?.0))
+    }
+
+    fn is_unheard(&self, place: Place) -> bool {
+        self.streams.get(&place.start).is_some_and(|&heard| place.sequence > heard)
+    }
+
+    fn is_repeat(&self, (place, batch): &(Place, Batch)) -> bool {
+        self.is_unheard(*place)
+            && self.tip.vector.covers(*place)
+            && batch.fingerprint().is_some_and(|it| self.fingerprints.contains(&it))
+    }
+
+    fn has_repeat(&self, segment: &[Vec<u8>]) -> bool {
+        self.own(segment)
+            .any(|it| it.as_run().is_some_and(|run| batches(run).any(|it| self.is_repeat(&it))))
+    }
+
+    fn opens_before_the_fork(&self, segment: &[Vec<u8>]) -> bool {
+        let is_after = |record| match record {
+            Record::Snapshot(it) => it.vector.places().iter().any(|&it| self.is_unheard(it)),
+            _ => false,
+        };
+        let opening = segment.get(..=record::opening_snapshots(segment));
+        record::opening_of(segment).and(opening).is_some_and(|it| !self.own(it).any(is_after))
+    }
+
+    fn follow(&self, segment: &[Vec<u8>], traces: &mut Traces) {
+        let (mut holding, mut intended) = (Holding::default(), BTreeMap::new());
+        for bytes in segment.iter().filter(|it| record::author(it).is_none_or(|it| it == self.me)) {
+            let Some((record, pages)) = record::decode(bytes) else { continue };
+            if let Record::Intended(it) = record {
+                intended.insert(it.place, it);
+            } else if let Some(snapshot) = record.replay(pages, &holding) {
+                if let Some(run) = record.as_run().filter(|it| self.tip.vector.covers(it.end()))
+                    && let Some(base) = holding.base_of(run)
+                {
+                    self.follow_run(run, [base, &snapshot.contribution], &intended, traces);
+                }
+                holding.admit(&snapshot, None);
+            }
+        }
+    }
+
+    fn follow_run(
+        &self,
+        run: &Run,
+        [base, next]: [&Contribution; 2],
+        intended: &BTreeMap<Place, Intended>,
+        traces: &mut Traces,
+    ) {
+        let followed = traces.followed.entry(run.start).or_default();
+        if *followed >= run.end().sequence {
+            return;
+        }
+        *followed = run.end().sequence;
+        let batches = Vec::from_iter(batches(run).filter(|it| !base.vector.covers(it.0)));
+        let mut touched = BTreeSet::new();
+        for batch in &batches {
+            let is_repeat = self.is_repeat(batch);
+            for (_, key, _) in ops(&batch.1, next) {
+                if is_repeat && !traces.by_key.contains_key(key) {
+                    traces.by_key.insert(key.into(), Trace::new(batch.0, base.cell(key)));
+                }
+                touched.insert(key);
+            }
+        }
+        // The tip may have joined another disk's runs, which say nothing of this one's cells.
+        touched.retain(|&key| {
+            let trace = traces.by_key.get_mut(key).filter(|it| next.vector.covers(it.since));
+            trace.map(|it| it.meet(&base.cell(key))).is_some()
+        });
+        let mut time = base.time;
+        for it @ (place, batch) in &batches {
+            let (is_repeat, intended) = (self.is_repeat(it), intended.get(place));
+            time = batch.time(time);
+            // Once a segment is thinned, its ops are all that is known.
+            let shown = ops(batch, next).filter_map(|(_, key, op)| precedence::taking(key, op));
+            let intents = intended.map_or_else(
+                || BTreeMap::from_iter(shown.map(|it| (it, None))),
+                |it| it.intents().collect(),
+            );
+            for (position, key, op) in ops(batch, next).filter(|it| touched.contains(it.1)) {
+                let nonce = if key.starts_with(SHARED) { batch.nonce } else { 0 };
+                let at = (Dot { place: *place, nonce }, position);
+                let is_given = |word| intents.contains_key(&precedence::giving(key, word));
+                let trace = traces.by_key.get_mut(key).expect("only those are left");
+                trace.note((self.me, key), op, is_repeat);
+                trace.folds = (trace.folds.take())
+                    .and_then(|it| fold(it, (op.clone(), at, time), is_repeat, is_given));
+            }
+            for (intent, before) in intents {
+                if is_repeat {
+                    traces.intents.entry(intent).or_insert(Some(before));
+                } else if let Some(made) = traces.intents.get_mut(&intent) {
+                    *made = None;
+                }
+            }
+        }
+    }
 }
 
 impl Traces {
-    /// Each start may add as much again, so too much from earlier ones is given up.
-    pub fn replay(log: Vec<Traced>) -> Traces {
-        let mut traces = Traces::default();
-        log.into_iter().for_each(|it| traces.insert(it));
-        if codec::encoded_len(&traces.by_key) > BYTES_MAX {
-            traces.give_up(Vec::from_iter(traces.by_key.keys().cloned()));
-            traces.by_key.clear();
-        }
-        traces
-    }
-
-    /// What is yet to be logged.
-    pub fn news(&mut self) -> Vec<Traced> {
-        std::mem::take(&mut self.unlogged)
-    }
-
-    /// What a segment opens with.
-    pub fn all(&self) -> Option<Traced> {
-        let by_key = self.by_key.iter().map(|(key, it)| (key.clone(), Some(it.clone())));
-        (!self.has_caught_up && !self.by_key.is_empty())
-            .then(|| Traced { place: None, by_key: by_key.collect() })
-    }
-
-    /// From now on they are kept in memory alone, for a branch that only a dark node holds.
-    pub fn caught_up(&mut self) {
-        self.give_up(Vec::from_iter(self.by_key.keys().cloned()));
-        self.has_caught_up = true;
-    }
-
-    /// As far as the log goes.
-    fn give_up(&mut self, keys: Vec<Name>) {
-        self.log(&Traced { place: None, by_key: keys.into_iter().map(|it| (it, None)).collect() });
-    }
-
-    fn log(&mut self, traced: &Traced) {
-        if !self.has_caught_up && !traced.by_key.is_empty() {
-            self.unlogged.push(traced.clone());
-        }
-    }
-
-    /// A trace of which damage to the log has taken a part is given up.
-    fn insert(&mut self, traced: Traced) {
-        for (key, more) in traced.by_key {
-            let trace = match (self.by_key.remove(&key), more) {
-                (_, Some(more)) if more.batches.start == 0 => more,
-                (Some(mut trace), Some(more))
-                    if (trace.since, trace.batches.end) == (more.since, more.batches.start) =>
-                {
-                    trace.batches.end = more.batches.end;
-                    trace.writes.extend(more.writes);
-                    for (it, (before, batches)) in more.intents {
-                        trace.intents.entry(it).or_insert((before, Vec::new())).1.extend(batches);
-                    }
-                    trace
-                }
-                _ => continue,
-            };
-            self.by_key.insert(key, trace);
-        }
-    }
-
-    /// For a client's batch at `place` that leads from `tip` to `next`, before `precedence` has noted it.
-    pub fn follow(
-        &mut self,
-        (updates, fingerprint): (&[Update], Option<Fingerprint>),
-        (batch, place): (Batch, Place),
-        (tip, next): (&Contribution, &Contribution),
-        precedence: &Precedence,
-    ) {
-        let mut by_key = BTreeMap::<String, Option<Trace>>::new();
-        for update @ Update { key, .. } in updates {
-            let known = self.by_key.get(&(place.key(), key.clone()));
-            if self.bytes > BYTES_MAX {
-                if known.is_some() || by_key.contains_key(key) {
-                    by_key.insert(key.clone(), None);
-                }
-            } else if !by_key.contains_key(key) && (known.is_some() || fingerprint.is_some()) {
-                let (since, count) = known.map_or((place, 0), |it| (it.since, it.batches.end));
-                let before = known.is_none().then(|| tip.cell(key)).flatten();
-                let before = before.map(|it| packed(&it, &tip.vector));
-                if known.is_none() {
-                    self.bytes += 2 * (ENTRY_BYTES + before.as_ref().map_or(0, |it| it.0.len()));
-                }
-                let (batches, (writes, intents)) = (count..count + 1, Default::default());
-                by_key.insert(key.clone(), Some(Trace { since, batches, before, writes, intents }));
-            }
-            let Some(Some(trace)) = by_key.get_mut(key) else { continue };
-            self.bytes += codec::encoded_len(update) + ENTRY_BYTES;
-            for it in precedence::intents(update) {
-                let made = trace.intents.entry(it).or_insert((precedence.made_in(it), Vec::new()));
-                made.1.push(fingerprint);
-            }
-        }
-        if by_key.is_empty() {
-            return;
-        }
-        let (mut cells, mut given) = (BTreeMap::new(), BTreeMap::<&str, Source>::new());
-        for Update { key, action } in updates {
-            match action {
-                Action::Measure(_, source) => {
-                    let given = given.entry(key).or_default();
-                    given.unit = source.unit.clone().or(given.unit.take());
-                    given.stale_after_s = source.stale_after_s.or(given.stale_after_s);
-                }
-                Action::Delete => _ = given.remove(key.as_str()),
-                _ => {}
-            }
-        }
-        for (step, position) in batch.steps.into_iter().zip(0..) {
-            let Step::Apply(slot, mut op) = step else { continue };
-            let key = next.keys.key(slot);
-            let Some(Some(trace)) = by_key.get_mut(key) else { continue };
-            let last = || next.cell(key).map(|it| (it.dot, it.time));
-            let Some((dot, time)) = *cells.entry(slot).or_insert_with(last) else { continue };
-            match &mut op {
-                // It says only what had changed, perhaps since a repeat.
-                Op::Set(_, said) => {
-                    let given = given.get(key).cloned().unwrap_or_default();
-                    said.unit = given.unit.or(said.unit.take());
-                    said.stale_after_s = given.stale_after_s.or(said.stale_after_s);
-                }
-                Op::Bury(_) => continue,
-                _ => {}
-            }
-            let op = Batch { steps: vec![Step::Apply(0, op)], ..Batch::default() }.pack();
-            let at = (dot.place, dot.nonce, position);
-            trace.writes.push(Write { batch: fingerprint, op, at, time });
-        }
-        let by_key = by_key.into_iter().map(|(key, it)| ((place.key(), key), it)).collect();
-        let traced = Traced { place: Some(place), by_key };
-        self.log(&traced);
-        self.insert(traced);
-    }
-
-    /// A cell of the `tip` that anything else has changed, or that `is_met`, is left as it is.
-    pub fn without(
-        &mut self,
-        repeats: &BTreeSet<Fingerprint>,
-        (me, tip): (MemberId, &Contribution),
-        is_met: impl Fn(&str, &Cell) -> bool,
-    ) -> Undone {
-        let is_repeat = |it: &Option<Fingerprint>| it.is_some_and(|it| repeats.contains(&it));
-        let touched = self.by_key.extract_if(.., |_, trace| {
-            tip.vector.covers(trace.since)
-                && (trace.writes.iter().any(|it| is_repeat(&it.batch))
-                    || trace.intents.values().any(|it| it.1.iter().any(is_repeat)))
-        });
-        let touched = BTreeMap::from_iter(touched);
-        self.give_up(Vec::from_iter(touched.keys().cloned()));
-        let (mut cells, mut intents) = (BTreeMap::new(), Vec::new());
-        for ((_, key), trace) in touched {
+    fn undone(mut self, tip: &Contribution, is_met: impl Fn(&str, &Cell) -> bool) -> Undone {
+        let mut cells = BTreeMap::new();
+        for (key, mut trace) in self.by_key {
             let now = tip.cell(&key);
-            let said = |it: &Option<Cell>| {
-                it.clone().filter(|it| it.body.kind().is_some()).map(|it| (it.dot, it.body))
-            };
-            let (Some(all), Some(mut rest)) = (trace.fold(|_| false), trace.fold(is_repeat)) else {
+            trace.meet(&now);
+            let is_met = now.as_ref().is_some_and(|it| is_met(&key, it));
+            let Some([_, mut rest]) = trace.folds.filter(|_| !is_met) else {
+                trace.intents.iter().for_each(|it| _ = self.intents.remove(it));
                 continue;
             };
-            if said(&all) != said(&now) || now.as_ref().is_some_and(|it| is_met(&key, it)) {
-                continue;
+            if let Some((rest, now)) = rest.as_mut().zip(now) {
+                rest.correct(&now);
+                // Another batch leaves no tombstone where a repeat has left one.
+                if trace.has_other_writes {
+                    let [needed, mut needless] = trace.for_former_keys;
+                    needless.retain(|it| !needed.contains(it) && !rest.tombstones.contains_key(it));
+                    rest.tombstones = now.tombstones;
+                    rest.tombstones.retain(|it, _| !needless.contains(it));
+                }
             }
-            if let Some((rest, now)) = rest.as_mut().zip(now.as_ref()) {
-                rest.correct(now);
-            }
-            // Another batch leaves no tombstone where a repeat has left one.
-            if let Some((rest, now)) = rest.as_mut().zip(now)
-                && trace.writes.iter().any(|it| !is_repeat(&it.batch))
-            {
-                let mut needless = trace.for_former_keys(me, is_repeat);
-                let needed = trace.for_former_keys(me, |it| !is_repeat(it));
-                needless.retain(|it| !needed.contains(it) && !rest.tombstones.contains_key(it));
-                rest.tombstones = now.tombstones;
-                rest.tombstones.retain(|it, _| !needless.contains(it));
-            }
-            let repeated = trace.intents.into_iter().filter(|it| it.1.1.iter().all(is_repeat));
-            intents.extend(repeated.map(|(digest, (before, _))| (digest, before)));
             cells.insert(key, rest);
         }
-        Undone { cells, intents }
-    }
-}
-
-impl Write {
-    fn op(&self) -> Option<Op> {
-        match Batch::unpack(&mut Unpack(&self.op)).ok()?.0.steps.pop()? {
-            Step::Apply(_, op) => Some(op),
-            Step::Define(_) => None,
-        }
+        let intents = self.intents.into_iter().filter_map(|(it, before)| Some((it, before?)));
+        Undone { cells, intents: intents.collect() }
     }
 }
 
 impl Trace {
-    /// The tombstones for former keys that the chosen batches may have left.
-    fn for_former_keys(
-        &self,
-        me: MemberId,
-        is_chosen: impl Fn(&Option<Fingerprint>) -> bool,
-    ) -> BTreeSet<Tag> {
-        let tag = |it: &Write| match it.op()? {
-            Op::Delete => Some(Tag::of_former_keys(me, None)),
-            Op::Remove(element) => Some(Tag::of_former_keys(me, Some(&element))),
-            _ => None,
-        };
-        self.writes.iter().filter(|it| is_chosen(&it.batch)).filter_map(tag).collect()
+    fn new(since: Place, before: Option<Cell>) -> Trace {
+        let before = before.map(spelt_out);
+        let (folds, (for_former_keys, intents)) =
+            (Some([before.clone(), before]), Default::default());
+        Trace { since, folds, has_other_writes: false, for_former_keys, intents }
     }
 
-    /// None if the ops do not fit. Pruning names the parts of a cell by where they were.
-    fn fold(&self, is_left_out: impl Fn(&Option<Fingerprint>) -> bool) -> Option<Option<Cell>> {
-        let mut writes = self.writes.iter().filter(|it| !is_left_out(&it.batch));
-        let before = self.before.as_ref().map(|(cell, vector)| Cell::unpack(cell, vector));
-        writes.try_fold(before.transpose().ok()?.map(spelt_out), |cell, it| {
-            let (place, nonce, position) = it.at;
-            match it.op()? {
-                Op::Prune(garbage) if garbage.is_deleted || !garbage.parts.is_empty() => None,
-                Op::Prune(_) => Some(cell),
-                op => {
-                    Cell::after(cell, op, (Dot { place, nonce }, position), it.time).ok().map(Some)
-                }
-            }
-        })
+    fn note(&mut self, (me, key): (MemberId, &str), op: &Op, is_repeat: bool) {
+        self.has_other_writes |= !is_repeat && !matches!(op, Op::Bury(_));
+        self.for_former_keys[usize::from(is_repeat)].extend(match op {
+            Op::Delete => vec![Tag::of_former_keys(me, None)],
+            Op::Remove(element) => vec![Tag::of_former_keys(me, Some(element))],
+            Op::Bury(tags) => Vec::from_iter(
+                tags.iter().copied().filter(|it| it.author == me && !it.dot.is_of_words()),
+            ),
+            _ => Vec::new(),
+        });
+        if is_repeat {
+            let words = [Word::Unit, Word::AgeLimit].map(|it| precedence::giving(key, it));
+            self.intents.extend(words.into_iter().chain(precedence::taking(key, op)));
+        }
+    }
+
+    /// Holds the first fold to what the cell really was. Only a counter is followed through a join.
+    fn meet(&mut self, real: &Option<Cell>) {
+        fn said(cell: &Option<Cell>) -> Option<(Dot, &Body)> {
+            cell.as_ref().filter(|it| it.body.kind().is_some()).map(|it| (it.dot, &it.body))
+        }
+        if let Some(folds) = self.folds.take_if(|[all, _]| said(all) != said(real)) {
+            self.folds = real.as_ref().and_then(|it| through_a_join(&folds, it));
+        }
     }
 }
 
-/// With only those streams of its `vector` that it names.
-fn packed(cell: &Cell, vector: &VersionVector) -> (Vec<u8>, VersionVector) {
-    let mut named = BTreeSet::from_iter(cell.dots().map(|it| it.place.start));
-    if let Body::Counter(totals) = &cell.body {
-        named.extend(totals.keys().map(|it| it.start));
+/// The folds of a `joined` counter, if that still has the totals in which they differ.
+fn through_a_join([all, rest]: &[Option<Cell>; 2], joined: &Cell) -> Option<[Option<Cell>; 2]> {
+    let totals = |cell: &Option<Cell>| match cell.as_ref().map(|it| &it.body) {
+        Some(Body::Counter(totals)) => Some(totals.clone()),
+        None | Some(Body::Deleted) => Some(BTreeMap::<Place, Total>::new()),
+        _ => None,
+    };
+    let rest = totals(rest)?.into_iter().map(|(place, total)| (place.start, total.amount));
+    let (mut rest, mut without) = (BTreeMap::from_iter(rest), joined.clone());
+    let Body::Counter(real) = &mut without.body else { return None };
+    for (place, total) in Some(totals(all)?).filter(|it| !it.is_empty())? {
+        let amount = rest.remove(&place.start).unwrap_or(0);
+        if amount != total.amount {
+            real.get_mut(&place).filter(|it| it.amount == total.amount)?.amount = amount;
+        }
     }
-    let places = named.into_iter().map(|start| Place { start, sequence: vector.reached(start) });
-    let (mut packed, vector) = (Vec::new(), Vec::from_iter(places).into());
-    spelt_out(cell.clone()).pack(&vector, &mut packed);
-    (packed, vector)
+    rest.is_empty().then(|| [Some(joined.clone()), Some(without)])
+}
+
+/// None if the op does not fit.
+fn fold(
+    [all, mut rest]: [Option<Cell>; 2],
+    (mut op, at, time): (Op, (Dot, u32), Timestamp),
+    is_repeat: bool,
+    is_given: impl Fn(Word) -> bool,
+) -> Option<[Option<Cell>; 2]> {
+    match &mut op {
+        Op::Bury(_) => return Some([all, rest]),
+        Op::Prune(garbage) => {
+            garbage.tombstones.clear();
+            let after = Cell::after(all.clone(), op, at, time).ok()?;
+            let rest = rest.map(|it| pruned(it, all.as_ref(), &after));
+            return Some([Some(after), rest]);
+        }
+        _ => {}
+    }
+    let all = Cell::after(all, op.clone(), at, time).ok()?;
+    // It says only what had changed, perhaps since a repeat.
+    if let (Op::Set(_, said), Some(source)) = (&mut op, all.source()) {
+        if is_given(Word::Unit) {
+            said.unit = Some(source.unit.clone().unwrap_or_default());
+        }
+        if is_given(Word::AgeLimit) {
+            said.stale_after_s = source.stale_after_s;
+        }
+    }
+    if !is_repeat {
+        return Some([Some(all), Some(Cell::after(rest, op, at, time).ok()?)]);
+    }
+    // A backup from after this add knows the total by this place.
+    if let (Op::Add(_), Some(rest)) = (op, &mut rest) {
+        rest.pass_over(at.0.place);
+    }
+    Some([Some(all), rest])
+}
+
+/// The `rest`, less what another member has taken from the whole cell, which that left as it is `after`.
+fn pruned(mut rest: Cell, before: Option<&Cell>, after: &Cell) -> Cell {
+    match (&mut rest.body, before.map(|it| &it.body), &after.body) {
+        (_, None | Some(Body::Deleted), _) => {}
+        (body, _, Body::Deleted) => *body = Body::Deleted,
+        (Body::Counter(totals), Some(Body::Counter(before)), Body::Counter(after)) => {
+            let gone = before.keys().filter(|it| !after.contains_key(it));
+            gone.for_each(|gone| totals.retain(|it, _| it.start != gone.start));
+        }
+        (Body::Set(set), Some(Body::Set(before)), Body::Set(after)) => {
+            let mut gone = BTreeSet::from_iter(before.iter().map(|it| it.0));
+            after.iter().for_each(|it| _ = gone.remove(it.0));
+            *set = set.iter().filter(|it| !gone.contains(it.0)).collect();
+        }
+        _ => {}
+    }
+    rest
+}
+
+fn batches(run: &Run) -> impl Iterator<Item = (Place, Batch)> {
+    let mut rest = Unpack(&run.batches);
+    (run.after.saturating_add(1)..=run.end().sequence).map_while(move |sequence| {
+        Some((Place { start: run.start, sequence }, Batch::unpack(&mut rest).ok()?.0))
+    })
+}
+
+/// Those on clients' keys, each after its position and its key. The batch led to `next`.
+fn ops<'a>(
+    batch: &'a Batch,
+    next: &'a Contribution,
+) -> impl Iterator<Item = (u32, &'a str, &'a Op)> {
+    let ops = batch.steps.iter().zip(0..).filter_map(|(step, position)| match step {
+        Step::Apply(slot, op) => Some((position, next.keys.key(*slot), op)),
+        Step::Define(_) => None,
+    });
+    ops.filter(|it| !fingerprints::is_register(it.1))
 }
 
 /// A set's bytes name streams by the vector that they came with, and this can be packed by any.

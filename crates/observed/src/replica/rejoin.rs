@@ -4,7 +4,6 @@
 //! key it is then joined, as the earlier of the two.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 
 use tidewatch_fleet::{MemberId, StartId};
 
@@ -18,7 +17,7 @@ use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED};
 use crate::state::fingerprints::Fingerprint;
 use crate::state::snapshot::Snapshot;
-use crate::state::tag::Tag;
+use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
 use crate::state::vector::{KeyId, Place};
 
@@ -38,17 +37,23 @@ impl Ours<'_> {
     }
 
     /// What the tip would be without its batches that a `lost` branch has too.
-    pub fn undo_repeats(self, lost: &Snapshot, store: &mut Store) -> Undone {
-        let (repeats, mut traces) = (self.unheard(lost), mem::take(&mut store.traces));
-        let is_met = |key: &str, it: &Cell| is_buried(store, key, self.me, it);
-        let undone = traces.without(&repeats, (self.me, self.tip), is_met);
-        store.traces = traces;
-        store.log_traces();
-        undone
+    pub fn undo_repeats(self, lost: &Snapshot, store: &Store) -> Undone {
+        // What a later key of ours has taken away, it takes from the join too.
+        let is_met = |key: &str, it: &Cell| {
+            let others = store.snapshots(None).filter(|it| it.author != self.me);
+            let tag = Tag { author: self.me, dot: it.dot };
+            others
+                .filter_map(|it| it.contribution.cell(key))
+                .any(|it| it.tombstones.contains_key(&tag))
+        };
+        store.without_repeats((self.tip, &lost.contribution), is_met)
     }
 
     /// Takes off what was added by batches that a `lost` branch has too, if there are any. What a
     /// deletion under any of the member's `keys` has met is left, since that may have taken one of the two.
+    ///
+    /// This goes by notes, for where the log can't be followed. Only a join shows a backup which of its notes
+    /// have been used since, so they are not for a branch of another key.
     pub fn count_once(
         self,
         lost: &Snapshot,
@@ -58,6 +63,7 @@ impl Ours<'_> {
         let unheard = self.unheard(lost);
         let is_repeat = |it: &&Added| {
             unheard.contains(&it.fingerprint)
+                && it.place.key() == lost.key()
                 && self.tip.vector.covers(it.place)
                 && !lost.vector().covers(it.place)
         };
@@ -114,6 +120,29 @@ impl Ours<'_> {
             Some((key.as_str(), cell.clone().unwrap_or(void)))
         }));
         (!cells.is_empty()).then(|| ours.with_cells(&cells).ok())?
+    }
+
+    /// With a tombstone for what this key has removed or deleted of an earlier one's `lost` branch, so that
+    /// those show with the rest of their batches. None if it has them all.
+    pub fn over(self, lost: &Snapshot, store: &Store) -> Option<Contribution> {
+        let since = store.precedence.since(lost.vector(), &[self.next_place().key()]);
+        let (base, place) = since.has_intents().then(|| self.next_step().ok())??;
+        let (author, time, mut cells) = (self.me, self.tip.time, BTreeMap::new());
+        for (key, packed) in lost.contribution.entries() {
+            let lost = Cell::unpack(packed, lost.vector()).ok();
+            let Some(lost) = lost.filter(|it| it.body != Body::Deleted) else { continue };
+            let (dot, (body, overrides, tombstones)) =
+                (Dot { place, nonce: 0 }, Default::default());
+            let mut own =
+                self.tip.cell(key).unwrap_or(Cell { dot, time, body, overrides, tombstones });
+            let taken = since.elements_taken(key, &lost).into_iter();
+            let before = own.tombstones.len();
+            for tag in taken.map(|it| Tag::of_former_keys(author, it)) {
+                own.tombstones.entry(tag).or_insert(time);
+            }
+            cells.extend((own.tombstones.len() > before).then_some((key, own)));
+        }
+        (!cells.is_empty()).then(|| base.with_cells(&cells).ok())?
     }
 
     /// Forgets the repeats' intents, and gives the cells that are `undone` with a tip that they fit.

@@ -13,12 +13,14 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Timestamp};
 
-use super::refold::Traces;
+use super::refold::{Past, Search, Undone};
 use super::{Chore, Output};
 use crate::changes::Changes;
 use crate::idempotency::{Added, Doubtful, Entry, IdempotencyKey, Remembered};
 use crate::precedence::{Digest, Precedence};
 use crate::record::{self, Opening, Record};
+use crate::state::cell::Cell;
+use crate::state::contribution::Contribution;
 use crate::state::fingerprints::Fingerprint;
 use crate::state::holding::Holding;
 use crate::state::run::Run;
@@ -85,12 +87,15 @@ struct Segment {
 
 #[derive(Debug)]
 pub struct Store {
+    me: MemberId,
     authors: Vec<Kept>,
     nobody: Kept,
     pub changes: Changes,
     remembered: Remembered,
     pub doubtful: Doubtful,
-    pub traces: Traces,
+    pub past: Option<Box<dyn Past>>,
+    /// Our own branches as the log opened with them, whose repeats an earlier start has looked for.
+    searched: Vec<VersionVector>,
     pub precedence: Precedence,
     pub has_been_away: bool,
     segment: Segment,
@@ -101,6 +106,8 @@ pub struct Store {
     unsaved_authors: MemberSet,
     /// What may be claimed once the flush under way is done.
     saving: Option<Vec<(MemberId, Vec<Mark>)>>,
+    /// Those of its records that are ours, or nobody's.
+    saving_own: Vec<Vec<u8>>,
     saved_at: Duration,
     pub flushes: u64,
 }
@@ -109,12 +116,14 @@ impl Store {
     /// A record that does not fit, because damage took an earlier one, is left for peers to mend.
     pub fn recover(me: MemberId, start: StartId, records: Vec<Vec<u8>>) -> Store {
         let mut store = Store {
+            me,
             authors: Vec::new(),
             nobody: Kept::default(),
             changes: Changes::new(start),
             remembered: Remembered::default(),
             doubtful: Doubtful::default(),
-            traces: Traces::default(),
+            past: None,
+            searched: Vec::new(),
             precedence: Precedence::default(),
             has_been_away: false,
             segment: Segment::default(),
@@ -123,6 +132,7 @@ impl Store {
             unsaved_bytes: 0,
             unsaved_authors: MemberSet::new(),
             saving: None,
+            saving_own: Vec::new(),
             saved_at: Duration::ZERO,
             flushes: 0,
         };
@@ -130,7 +140,12 @@ impl Store {
         let later = records.iter().skip(1 + record::opening_snapshots(&records));
         store.segment.bytes = later.map(Vec::len).sum();
         let (mut keyed, mut noted, mut added) = (Vec::new(), Vec::new(), Vec::new());
-        let mut traced = Vec::new();
+        let opening = records.iter().skip(1).take(record::opening_snapshots(&records));
+        for bytes in opening.filter(|it| record::author(it) == Some(me)) {
+            if let Some((Record::Snapshot(manifest), _)) = record::decode(bytes) {
+                store.searched.push(manifest.vector);
+            }
+        }
         for bytes in records {
             let Some((record, pages)) = record::decode(&bytes) else { continue };
             if let Record::Keyed(entries) = record {
@@ -141,8 +156,6 @@ impl Store {
                 noted = notes;
             } else if let Record::Added(more) = record {
                 added.extend(more);
-            } else if let Record::Traced(more) = record {
-                traced.push(more);
             } else if let Record::Restored = record {
                 noted.clear();
             } else if let Some(author) =
@@ -160,8 +173,6 @@ impl Store {
         keyed.into_iter().for_each(|entry| store.remembered.insert(entry));
         added.retain(|it| store.holding(me).covers(it.place));
         added.into_iter().for_each(|it| store.doubtful.insert(it));
-        traced.retain(|it| it.place.is_none_or(|place| store.holding(me).covers(place)));
-        store.traces = Traces::replay(traced);
         noted.retain(|note| store.holding(me).covers(note.place));
         noted.iter().for_each(|note| store.precedence.insert(note));
         // Either of our own may hold what a client was told is saved.
@@ -313,13 +324,39 @@ impl Store {
         self.doubtful.insert(added);
     }
 
-    /// Before any batch that follows a change to them.
-    pub fn log_traces(&mut self) {
-        self.traces.news().into_iter().for_each(|it| self.log(record::traced(it)));
+    /// What `tip` would be without those of this disk's batches that a `lost` branch has too. All of the
+    /// tip must have been logged.
+    pub fn without_repeats(
+        &self,
+        (tip, lost): (&Contribution, &Contribution),
+        is_met: impl Fn(&str, &Cell) -> bool,
+    ) -> Undone {
+        let is_known = |place| self.searched.iter().chain([&tip.vector]).any(|it| it.covers(place));
+        let (known, unheard): (Vec<_>, Vec<_>) = lost.fingerprints().partition(|it| is_known(it.1));
+        let fingerprints = BTreeSet::from_iter(unheard.iter().map(|it| it.0));
+        // The lost branch may have taken out a repeat that this disk, a backup, still has.
+        let heard = |start| {
+            let repeats =
+                known.iter().filter(|it| it.1.start == start && fingerprints.contains(&it.0));
+            repeats
+                .map(|it| it.1.sequence.saturating_sub(1))
+                .fold(lost.vector.reached(start), u64::min)
+        };
+        let streams = self.precedence.streams().chain(self.remembered.streams());
+        let streams = BTreeSet::from_iter(streams).into_iter().map(|it| (it, heard(it)));
+        let streams = streams.filter(|&(it, heard)| tip.vector.reached(it) > heard).collect();
+        let latest = self.saving_own.iter().chain(&self.unsaved).cloned();
+        let search = Search { me: self.me, tip, fingerprints, streams };
+        search.undo((self.past.as_deref(), latest), is_met)
     }
 
-    /// For a client's batch that is yet to be logged.
-    pub fn note(&mut self, place: Place, time: Timestamp, batch: (&[Update], &[&str])) {
+    /// For a client's batch that is yet to be logged, and whose key has been remembered.
+    pub fn note(&mut self, place: Place, time: Timestamp, batch: (&[Update], &[(&str, bool)])) {
+        if !self.remembered.is_empty()
+            && let Some(intended) = self.precedence.intended(place, batch.0)
+        {
+            self.log(record::intended(intended));
+        }
         if let Some(note) = self.precedence.note(place, time, batch) {
             self.log(record::noted(vec![note]));
         }
@@ -374,6 +411,8 @@ impl Store {
         self.saving = Some(authors.iter().map(|id| (id, self.holding(id).marks())).collect());
         self.saved_at = now.uptime;
         self.segment.bytes += mem::take(&mut self.unsaved_bytes);
+        let is_own = |it: &&Vec<u8>| record::author(it).is_none_or(|it| it == self.me);
+        self.saving_own = self.unsaved.iter().filter(is_own).cloned().collect();
         out.push(Output::Disk(Chore::Save(mem::take(&mut self.unsaved))));
 
         // A log that has no opening, being new or damaged, is given one by starting it afresh.
@@ -401,7 +440,6 @@ impl Store {
             opening.extend(keyed.map(record::keyed));
             let added = Vec::from_iter(self.doubtful.iter().cloned());
             opening.extend((!added.is_empty()).then(|| record::added(added)));
-            opening.extend(self.traces.all().map(record::traced));
             let noted = Some(self.precedence.notes()).filter(|notes| !notes.is_empty());
             opening.extend(noted.map(record::noted));
             out.push(Output::Disk(Chore::Roll { closed, opening }));
@@ -410,6 +448,7 @@ impl Store {
 
     pub fn flushed(&mut self) {
         self.flushes += 1;
+        self.saving_own.clear();
         for (author, marks) in self.saving.take().unwrap_or_default() {
             self.kept_mut(author).claimed = marks;
         }

@@ -18,6 +18,7 @@ use tidewatch_fleet::{
 use super::refold::Undone;
 use super::rejoin::{Ours, is_buried};
 use super::store::Store;
+use super::words::Words;
 use super::{Client, carry, marks};
 use crate::idempotency::{Added, Entry};
 use crate::record;
@@ -61,6 +62,8 @@ pub struct Writer {
     apart: BTreeSet<Hash>,
     /// Those, and the branches of former keys, once the tip has buried what it takes from them.
     outranked: BTreeSet<Hash>,
+    /// The branches of former keys, as the tip's readings know them.
+    pub formers: Vec<Arc<Snapshot>>,
     /// This start's last batch for a client.
     written: Option<Place>,
     /// The registers for fingerprints, the next to be used first.
@@ -104,6 +107,7 @@ impl Writer {
             tip,
             apart,
             outranked: BTreeSet::new(),
+            formers: Vec::new(),
             written: None,
             turns: BTreeMap::new(),
             has_swept: false,
@@ -184,10 +188,11 @@ impl Writer {
             self.tip.footprint().keys < QUOTA.keys / 2
                 && self.tip.footprint().bytes < QUOTA.bytes / 2
         };
-        let may_be_missing = !self.has_caught_up && !keys.iter().all(is_held) && has_room();
-        let may_lag = self.former_may_lag && keys.iter().any(is_held) && has_room();
+        let has_room = !keys.is_empty() && has_room();
+        let may_be_missing = !self.has_caught_up && !keys.iter().all(is_held) && has_room;
+        let may_lag = self.former_may_lag && keys.iter().any(is_held) && has_room;
         let own = Own {
-            former: Former { keys, may_be_missing, may_lag },
+            former: Former { keys, may_be_missing, may_lag, has_room },
             indexes: &mut self.indexes,
             tip: &self.tip,
             has_other_branches: apart().next().is_some(),
@@ -213,15 +218,9 @@ impl Writer {
         if let Some(client) = client {
             self.charge(client.name, &next, updates, only_frees)?;
         }
-        let written = (updates, keyed.map(|it| it.1));
         let place = Place { start: self.start, sequence: next.vector.reached(self.start) };
-        let inherits = Vec::from_iter(inheriting(me, &batch));
-        store.traces.follow(written, (batch, place), (&self.tip, &next), &store.precedence);
-        store.log_traces();
         self.append(me, packed, next);
         self.written = Some(place);
-        let inherits = Vec::from_iter(inherits.into_iter().map(|slot| self.tip.keys.key(slot)));
-        store.note(place, time, (updates, &inherits));
         if let Some((key, fingerprint)) = keyed {
             self.turns.entry(ring).and_modify(|turns| turns.rotate_left(1));
             store.remember(Entry::new(key, updates, place));
@@ -231,6 +230,8 @@ impl Writer {
                 store.doubt(added);
             }
         }
+        let met = meeting_others(me, &batch).map(|(slot, it)| (self.tip.keys.key(slot), it));
+        store.note(place, time, (updates, &Vec::from_iter(met)));
         if updates.iter().any(|update| update.action.takes_away()) {
             self.apart.clear();
         }
@@ -440,6 +441,7 @@ impl Writer {
                     store.rank_beside(self.start, &branch, &self.tip.vector);
                 }
                 store.remember_all(&Vec::from_iter(branch.contribution.fingerprints()));
+                self.commit(store);
                 undone = self.ours(me).undo_repeats(&branch, store);
                 if let Some(next) = self.ours(me).count_once(&branch, &self.keys, store) {
                     self.leap(me, next, store);
@@ -455,6 +457,7 @@ impl Writer {
                 && self.join(&branch, undone, store)
             {
                 self.take_again(&branch, store);
+                self.reword(me, store, |words, store| words.given_since(&branch, store));
                 self.turns.clear();
                 has_news = true;
                 continue;
@@ -467,7 +470,46 @@ impl Writer {
             }
         }
         if has_news && self.keys.len() > 1 {
+            let before = mem::take(&mut self.formers);
+            self.formers = self.formers_in(me, store);
+            if !before.iter().map(|it| it.seal).eq(self.formers.iter().map(|it| it.seal)) {
+                self.reword(me, store, |words, store| words.copied_from(&before, store));
+            }
             self.carry_over(me, store);
+        }
+    }
+
+    /// Those of the present key's that only repeats of a former key's `lost` batches have made. Until there
+    /// is a tip, the `saved` branch stands for it.
+    pub fn forget_repeated_intents(
+        &mut self,
+        lost: &Snapshot,
+        saved: Option<Arc<Snapshot>>,
+        store: &mut Store,
+    ) {
+        self.commit(store);
+        let saved = saved.as_ref().filter(|_| self.tip.vector.places().is_empty());
+        let tip = saved.map_or(&self.tip, |it| &it.contribution);
+        let undone = Ours { tip, ..self.ours(lost.author) }.undo_repeats(lost, store);
+        store.take_back(KeyId::of_stream(self.start), undone.intents);
+    }
+
+    pub fn formers_in(&self, me: MemberId, store: &Store) -> Vec<Arc<Snapshot>> {
+        let (key, branches) = (KeyId::of(&self.key.public()), store.holding(me).branches());
+        branches.iter().filter(|it| it.key() != key).cloned().collect()
+    }
+
+    fn reword(
+        &mut self,
+        me: MemberId,
+        store: &mut Store,
+        cells: impl for<'a> FnOnce(Words<'a>, &Store) -> BTreeMap<&'a str, Cell>,
+    ) {
+        let cells = cells(Words { me, tip: &self.tip, keys: &self.keys }, store);
+        if !cells.is_empty()
+            && let Ok(next) = self.tip.with_cells(&cells)
+        {
+            self.leap(me, next, store);
         }
     }
 
@@ -492,8 +534,12 @@ impl Writer {
                     && !fingerprints::is_register(key)
                     && let own = cells.get(key).cloned().or_else(|| self.tip.cell(key))
                     && let between = self.cells_between(store, (me, key), at)
-                    && let Some(cell) =
-                        carry::over((me, key, dot), (own, &between, &old), (&then, &now))
+                    && let Some(cell) = carry::over(
+                        (me, key, dot),
+                        (own, &between, &old),
+                        (&then, &now),
+                        branch.seal.place.start,
+                    )
                     && !is_buried(store, key, me, &old)
                 {
                     cells.insert(key, cell);
@@ -603,8 +649,13 @@ impl Writer {
             if is_former && !taken.is_empty() {
                 let (ours, between) =
                     (present.takes(key, &lost), self.cells_between(store, (author, key), at));
+                let has = |tag| between.iter().any(|it| it.tombstones.contains_key(&tag));
+                let removed =
+                    lost.insertions().filter(|it| has(Tag::of_former_keys(author, Some(it.0))));
+                let removed = BTreeSet::from_iter(removed.map(|it| it.1));
+                let is_deleted = has(Tag::of_former_keys(author, None));
                 let is_buried =
-                    |dot| between.iter().any(|it| it.tombstones.contains_key(&Tag { author, dot }));
+                    |dot| is_deleted || removed.contains(&dot) || has(Tag { author, dot });
                 taken.retain(|&dot| ours.contains(&dot) || !is_buried(dot));
             }
             let (body, overrides, tombstones) = Default::default();
@@ -664,13 +715,15 @@ fn only_frees(updates: &[Update], batch: &Batch) -> bool {
             <= count(|it| matches!(it, Step::Apply(_, Op::Bury(_))))
 }
 
-/// The keys in which a reading replaces another member's, and says a unit or an age limit.
-fn inheriting(me: MemberId, batch: &Batch) -> impl Iterator<Item = Slot> {
+/// The keys in which a write finds that another member has replaced or deleted what was there, each with
+/// whether it is a reading that then says a unit or an age limit.
+fn meeting_others(me: MemberId, batch: &Batch) -> impl Iterator<Item = (Slot, bool)> {
     batch.steps.windows(2).filter_map(move |steps| match steps {
         [Step::Apply(slot, Op::Set(_, source)), Step::Apply(_, Op::Bury(tags))] => {
             let is_described = source.unit.is_some() || source.stale_after_s.is_some();
-            (is_described && tags.iter().any(|it| it.author != me)).then_some(*slot)
+            tags.iter().any(|it| it.author != me).then_some((*slot, is_described))
         }
+        [Step::Apply(slot, Op::Prune(garbage)), _] => garbage.is_deleted.then_some((*slot, false)),
         _ => None,
     })
 }

@@ -212,6 +212,16 @@ impl Cell {
         }
     }
 
+    /// Leaves out an add that was made at `place`, after all of its stream's that this has.
+    pub fn pass_over(&mut self, place: Place) {
+        if let Body::Counter(totals) = &mut self.body
+            && let Some((_, total)) =
+                totals.extract_if(Place { sequence: 0, ..place }..=place, |_, _| true).last()
+        {
+            totals.insert(place, Total { corrections: 1, ..total });
+        }
+    }
+
     /// For a cell that is `whole` folded again without some adds. Its totals stand in for that one's.
     pub fn correct(&mut self, whole: &Cell) {
         let (Body::Counter(totals), Body::Counter(whole)) = (&mut self.body, &whole.body) else {
@@ -323,7 +333,9 @@ impl Cell {
                 let is_known = |it: Tag| it.author == author && knows.covers(it.dot.place);
                 joined.move_mark((author, &other), |it| is_known(it).then_some(true));
             }
-            joined.tombstones.extend(other.tombstones);
+            for (tag, time) in other.tombstones {
+                joined.tombstones.entry(tag).and_modify(|it| *it = time.max(*it)).or_insert(time);
+            }
             match (&mut joined.body, other.body) {
                 (Body::Counter(totals), Body::Counter(more)) => {
                     for (place, total) in more {

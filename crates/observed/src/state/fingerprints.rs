@@ -95,6 +95,14 @@ impl Contribution {
 }
 
 impl Batch {
+    /// If it has left one. One that has not may give the last number that it sets.
+    pub(crate) fn fingerprint(&self) -> Option<Fingerprint> {
+        match self.steps.last()? {
+            Step::Apply(_, Op::Set(Value::Int(it), _)) => Some(*it),
+            _ => None,
+        }
+    }
+
     /// For a batch that is to follow `own`.
     pub(crate) fn leave(&mut self, fingerprint: Fingerprint, key: &str, own: &Contribution) {
         let slot = own.keys.slot(key).unwrap_or_else(|| {

@@ -7,6 +7,7 @@ use tidewatch_fleet::Timestamp;
 use super::Flaw;
 use super::mark::Origin;
 use super::pack::{Pack, Unpack};
+use super::tag::Word;
 
 /// OPC UA's three severities, and Sparkplug's word for the last value of a source that has gone.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +56,13 @@ impl Source {
     pub(crate) fn after(self, earlier: Source) -> Source {
         let unit = self.unit.or(earlier.unit).filter(|unit| !unit.is_empty());
         Source { unit, stale_after_s: self.stale_after_s.or(earlier.stale_after_s), ..self }
+    }
+
+    pub(crate) fn agrees(&self, on: Word, other: &Source) -> bool {
+        match on {
+            Word::Unit => self.unit == other.unit,
+            Word::AgeLimit => self.stale_after_s == other.stale_after_s,
+        }
     }
 
     /// This, without what `after` would take from `earlier` anyway.

@@ -24,7 +24,7 @@ pub struct Tag {
 }
 
 /// What a register keeps from one reading to the next.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Word {
     Unit,
     AgeLimit,

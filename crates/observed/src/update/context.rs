@@ -171,11 +171,24 @@ impl<'a> Context<'a> {
         let others =
             self.registers(former).filter(|(tag, _)| !self.are_marks_void && !self.is_buried(tag));
         // Our other branches are the earlier, whatever their clocks said, and go by their keys.
-        let rank = |tag: Tag| match tag.author == self.me && own.is_some() {
-            true => former.keys.iter().take_while(|&&it| it != tag.dot.place.key()).count(),
-            false => usize::MAX,
+        let seniority = |tag: Tag| {
+            let earlier = former.keys.iter().take_while(|&&it| it != tag.dot.place.key());
+            (tag.author == self.me).then(|| earlier.count())
         };
-        let others = others.map(|(tag, it)| ((rank(tag), it.time, tag.author), it));
+        let cells = self.index.cells().chain(self.own.iter().map(|it| (self.me, it)));
+        let deletions = cells.filter(|(author, it)| {
+            *author == self.me && it.tombstones.contains_key(&Tag::of_former_keys(self.me, None))
+        });
+        let deleted =
+            deletions.filter_map(|(author, it)| seniority(Tag { author, dot: it.dot })).max();
+        let others = Vec::from_iter(
+            others.filter(|it| seniority(it.0).is_none_or(|it| Some(it) >= deleted)),
+        );
+        let latest = others.iter().filter_map(|it| seniority(it.0)).max();
+        let rank = |tag| {
+            seniority(tag).filter(|&it| own.is_some() || Some(it) < latest).unwrap_or(usize::MAX)
+        };
+        let others = others.into_iter().map(|(tag, it)| ((rank(tag), it.time, tag.author), it));
         let own = own.map(|it| ((usize::MAX, it.time, self.me), it));
         let mut ranked = Vec::from_iter(others.chain(own));
         // A mark that readers move says nothing of its own.
@@ -257,7 +270,15 @@ impl<'a> Context<'a> {
         // The write that we name may yet be lost with a disk, and an earlier one stand in its place.
         let meets_former = tags.iter().any(|it| self.is_former(it, former));
         let held = self.buried.len() + self.own.as_ref().map_or(0, |it| it.tombstones.len());
-        let meets_former = meets_former || former.may_lag && held < LAGGING_TOMBSTONES_MAX;
+        // A node that has been away may hold any earlier snapshot of a former key's.
+        let may_meet = || {
+            let mut formers = self.branches(self.me).filter(|it| former.keys.contains(&it.0.key()));
+            former.may_lag
+                || former.may_be_missing
+                || former.has_room && formers.any(|(_, cell)| cell.is_some())
+        };
+        let meets_former =
+            meets_former || action.takes_away() && held < LAGGING_TOMBSTONES_MAX && may_meet();
         let for_former_keys = match action {
             Action::Remove(it) if meets_former => Some(Tag::of_former_keys(self.me, Some(it))),
             Action::Delete if meets_former || former.may_be_missing => {

@@ -126,8 +126,12 @@ impl Index {
                             let key = snapshot.key();
                             let earlier = || former.iter().take_while(|&&it| it != key);
                             let has_say = |over| over == key || earlier().any(|&it| it == over);
-                            cell.tombstones
-                                .retain(|it, _| it.author != me || has_say(it.dot.place.key()));
+                            let is_for_earlier = |it: &Tag| {
+                                it.dot.is_of_words() || *it == Tag::of_former_keys(me, None)
+                            };
+                            cell.tombstones.retain(|it, _| {
+                                it.author != me || has_say(it.dot.place.key()) || is_for_earlier(it)
+                            });
                         }
                         let (packed, vector) = (packed.into(), snapshot.vector().clone());
                         let part = Part { stream, snapshot: content, packed, vector, cell };

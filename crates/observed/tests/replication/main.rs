@@ -13,6 +13,7 @@ mod rotation;
 mod saved;
 mod shared;
 mod starts;
+mod units;
 mod volumes;
 mod writes;
 

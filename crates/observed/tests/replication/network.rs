@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rand::{Rng, SeedableRng};
@@ -16,8 +16,8 @@ use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
-    Chore, Config, Content, Envelope, IdempotencyKey, Message, Output, Port, Receipt, Replica,
-    Reply, Report, Routes, Update, Vouched, WriteError,
+    Chore, Config, Content, Envelope, IdempotencyKey, Message, Output, Past, Port, Receipt,
+    Replica, Reply, Report, Routes, Update, Vouched, WriteError,
 };
 
 /// As in a node.
@@ -34,7 +34,7 @@ const SWAMPED_SHARE: f64 = 0.05;
 /// What is left of a vessel's 512 kbit/s once decisions have had their part.
 pub const VESSEL: Capacity = Capacity { up_bits_s: 400_000, ..LINK };
 
-#[derive(Clone, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Disk {
     pub log: Vec<Vec<u8>>,
     pub history: BTreeMap<Timestamp, Vec<Vec<u8>>>,
@@ -42,10 +42,29 @@ pub struct Disk {
     pub flushes: usize,
 }
 
+/// A node's disk, for as long as its replica is at work.
+#[derive(Debug, Clone, Default)]
+struct Lent(Arc<Mutex<Disk>>);
+
+impl Past for Lent {
+    fn open(&self) -> Vec<Vec<u8>> {
+        self.0.lock().unwrap().log.clone()
+    }
+
+    fn closed(&self) -> Vec<Timestamp> {
+        self.0.lock().unwrap().history.keys().copied().collect()
+    }
+
+    fn read(&self, name: Timestamp) -> Vec<Vec<u8>> {
+        self.0.lock().unwrap().history[&name].clone()
+    }
+}
+
 pub struct Node {
     id: MemberId,
     pub replica: Replica,
     pub disk: Disk,
+    lent: Lent,
     pub saved: Option<Receipt>,
     pub proofs: Vec<Evidence>,
     /// Bytes that arrived in each second.
@@ -225,7 +244,8 @@ impl Network {
         let wall = Timestamp(now.wall.after(clock_ahead).0 - clock_behind.as_millis() as u64);
         let now = Now { wall, ..now };
         let client = key.map(|key| tidewatch_observed::Client { name: "plant", key: Some(key) });
-        let receipt = self.nodes[index].replica.write_for(client, now, updates, &mut out);
+        let receipt =
+            self.nodes[index].with_disk(|it| it.write_for(client, now, updates, &mut out));
         self.carry_out(index, out);
         receipt
     }
@@ -305,7 +325,7 @@ impl Network {
                     ((self.roster.clone(), self.vouched.clone()), self.routes(index));
                 let (node, began) = (&mut self.nodes[index], Instant::now());
                 let briefing = node.port.brief(now.uptime, fleet, routes);
-                node.report = Some(node.replica.turn(now, briefing, &mut out));
+                node.report = Some(node.with_disk(|it| it.turn(now, briefing, &mut out)));
                 node.longest_tick = node.longest_tick.max(began.elapsed());
                 node.busy += began.elapsed();
             }
@@ -412,10 +432,13 @@ impl Network {
             key: self.keys.get(&index).cloned().unwrap_or_else(|| trial::member_key(member)),
             seed: self.rng.random(),
         };
+        let (mut replica, lent) = (Replica::start(config, disk.log.clone()), Lent::default());
+        replica.read_from(Box::new(lent.clone()));
         Node {
             id: id(index),
-            replica: Replica::start(config, disk.log.clone()),
+            replica,
             disk,
+            lent,
             saved: None,
             proofs: Vec::new(),
             arrived: BTreeMap::new(),
@@ -486,6 +509,13 @@ impl Node {
 
     pub fn queued_bytes(&self) -> usize {
         self.lanes.values().map(Lane::bytes).sum()
+    }
+
+    fn with_disk<T>(&mut self, call: impl FnOnce(&mut Replica) -> T) -> T {
+        std::mem::swap(&mut self.disk, &mut self.lent.0.lock().unwrap());
+        let outcome = call(&mut self.replica);
+        std::mem::swap(&mut self.disk, &mut self.lent.0.lock().unwrap());
+        outcome
     }
 
     fn unlink(&mut self, peer: usize) {

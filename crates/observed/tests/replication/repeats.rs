@@ -1,8 +1,10 @@
 //! A batch that is sent again with its key, after its node has lost the disk that took it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tidewatch_observed::{IdempotencyKey, Source, record};
 
-use super::network::{Disk, Network};
+use super::network::{Disk, Network, id};
 use super::rotation::give_a_new_key;
 use super::*;
 
@@ -115,7 +117,7 @@ fn in_a_cut(network: &mut Network, disk: Disk, meanwhile: impl FnOnce(&mut Netwo
 }
 
 /// The first batch is repeated after so many others, which each add to 100 keys of 200 bytes.
-fn assert_a_repeat_counts_once_after(batches: usize) {
+fn assert_a_repeat_counts_once_after(batches: usize, keeps_history: bool) {
     let [_, (mut network, disk)] = lost_disks();
     let large = Vec::from_iter((0..100).map(|it| add(&format!("p001/{it:0195}"), 1)));
     in_a_cut(&mut network, disk, |network| {
@@ -124,6 +126,7 @@ fn assert_a_repeat_counts_once_after(batches: usize) {
         network.uptime += record::SEGMENT_AGE_MAX * 2;
         network.write(0, &[set("p001/other", 1)]);
         network.run(1.0);
+        network.nodes[0].disk.history.retain(|_, _| keeps_history);
         network.restart(0);
     });
     network.run(10.0);
@@ -133,13 +136,71 @@ fn assert_a_repeat_counts_once_after(batches: usize) {
 
 #[test]
 fn a_repeat_counts_once_after_megabytes_of_other_adds_in_the_same_cut() {
-    assert_a_repeat_counts_once_after(150);
+    assert_a_repeat_counts_once_after(150, true);
+    assert_a_repeat_counts_once_after(150, false);
+}
+
+#[test]
+fn a_repeat_counts_once_after_any_number_of_other_adds_in_the_same_cut() {
+    assert_a_repeat_counts_once_after(450, true);
 }
 
 #[test]
 #[should_panic(expected = "the repeat has counted twice")] // Open: readings-4
-fn a_repeat_counts_once_after_any_number_of_other_adds_in_the_same_cut() {
-    assert_a_repeat_counts_once_after(450);
+fn so_it_does_though_the_history_that_has_it_is_gone() {
+    assert_a_repeat_counts_once_after(450, false);
+}
+
+/// The first batches are on a dark node, and the rest of the lost disk comes back before them.
+#[test]
+fn a_repeat_is_taken_out_of_thinned_history_after_a_join_and_a_restart() {
+    let mut network = Network::ring(4, &[1, 2]);
+    let links = network.links();
+    network.write(0, &adds());
+    all_count(&mut network, 5);
+    network.cut_off(|index| index == 0 || index == 3);
+    let first = [add("p001/n", 10), set("p001/r", 1), remove("p001/s", "A")];
+    send(&mut network, "first", &first);
+    network.write(0, &[set("p001/r", 2), insert("p001/s", "A")]);
+    network.run(10.0);
+    network.link(links.clone());
+    network.cut_off(|index| index == 3);
+    let large = Vec::from_iter((0..100).map(|it| add(&format!("p001/{it:0195}"), 1)));
+    in_a_cut(&mut network, Disk::default(), |network| {
+        (0..20).for_each(|it| send(network, &format!("large {it}"), &large));
+        send(network, "first", &first);
+        network.write(0, &[add("p001/n", 100)]);
+    });
+    network.run(120.0);
+    restart_in_a_new_segment(&mut network);
+    for segment in network.nodes[0].disk.history.values_mut() {
+        *segment = record::thin(std::mem::take(segment), id(0));
+    }
+    network.link(links);
+    network.run(20.0);
+    network.settle(all, 60);
+    let shown = ["p001/n", "p001/r", "p001/s"].map(|key| network.read(1, key));
+    assert_eq!(shown, [counter(115), register(2), elements(&["A"])]);
+}
+
+#[test]
+fn a_repeat_is_taken_out_though_another_member_has_removed_from_its_set() {
+    let (mut network, first) = (Network::ring(3, &[]), [insert("fleet/s", "A")]);
+    network.link(vec![(0, 2)]);
+    send(&mut network, "first", &first);
+    network.write(0, &[remove("fleet/s", "A")]);
+    network.run(5.0);
+    network.link(vec![(0, 1)]);
+    network.restart_on(0, Disk::default());
+    network.write(0, &[insert("fleet/s", "B")]);
+    send(&mut network, "first", &first);
+    network.run(5.0);
+    network.write(1, &[remove("fleet/s", "B")]);
+    network.run(5.0);
+    network.write(0, &[insert("fleet/s", "C")]);
+    network.link(vec![(0, 1), (0, 2)]);
+    network.run(20.0);
+    assert_eq!(network.read(1, "fleet/s"), elements(&["C"]));
 }
 
 #[test]
@@ -289,7 +350,6 @@ fn a_deletion_after_a_restart_stands_though_a_repeat_had_made_it_before() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat has replaced a later reading")] // Open: outside-21
 fn a_repeat_replaces_no_later_reading_after_any_number_of_other_keyed_readings_in_the_same_cut() {
     let [_, (mut network, disk)] = lost_disks();
     in_a_cut(&mut network, disk, |network| {
@@ -482,6 +542,177 @@ fn an_insertion_that_a_repeat_had_replaced_outlasts_a_backup_that_has_the_repeat
     }
 }
 
+#[test]
+fn a_repeat_on_a_backup_from_before_a_new_key_undoes_nothing_that_the_key_wrote() {
+    assert_no_repeat_is_carried_over(true, false);
+    assert_no_repeat_is_carried_over(false, true);
+}
+
+#[test]
+#[should_panic(expected = "the repeat stands")] // Open: feeds-7
+fn nor_does_it_if_the_old_keys_branch_has_yet_to_be_vouched_for() {
+    assert_no_repeat_is_carried_over(false, false);
+}
+
+/// Either key's branch may be listed first. The node may hear of the vouch late, and be live only then.
+fn assert_no_repeat_is_carried_over(is_vouched: bool, is_live_late: bool) {
+    for (key, earlier_keys) in
+        ["p001/k", "fleet/k"].into_iter().flat_map(|it| [0, 1, 2].map(|n| (it, n)))
+    {
+        for (first, later, _, [expected, _]) in stories(key) {
+            let (mut network, first) = (Network::ring(3, &[1]), [first]);
+            (0..earlier_keys).for_each(|_| switch_key(&mut network));
+            let old_keys = network.keys.clone();
+            send(&mut network, "first", &first);
+            network.run(5.0);
+            switch_key(&mut network);
+            network.write(0, std::slice::from_ref(&later));
+            network.run(5.0);
+            let vouched = network.vouched.clone();
+            let new_keys = std::mem::replace(&mut network.keys, old_keys);
+            in_a_cut(&mut network, Disk::default(), |network| {
+                send(network, "first", &first);
+                network.keys = new_keys;
+                if !is_vouched {
+                    (network.vouches_at_once, network.vouched) = Default::default();
+                }
+                network.restart(0);
+                network.nodes[0].is_isolated = is_live_late;
+            });
+            network.run(15.0);
+            (network.vouches_at_once, network.vouched) = (true, vouched);
+            network.nodes[0].is_isolated = false;
+            network.run(15.0);
+            network.settle(all, 60);
+            assert_eq!(network.read(1, key), expected, "the repeat stands: {first:?}, {later:?}");
+        }
+    }
+}
+
+/// One node's batches, and what they add up to if each applies once.
+struct Drawn {
+    rng: ChaCha8Rng,
+    batches: Vec<Vec<Update>>,
+    values: BTreeMap<String, Content>,
+    told: Vec<String>,
+}
+
+impl Drawn {
+    const KEYS: [&str; 6] = ["p001/r", "p001/n", "p001/s", "fleet/r", "fleet/n", "fleet/s"];
+
+    fn write(&mut self, network: &mut Network) {
+        let (number, mut batch) = (self.batches.len(), Vec::new());
+        for _ in 0..self.rng.random_range(1..4) {
+            let at = self.rng.random_range(0..6);
+            let (key, element) = (Drawn::KEYS[at], ["A", "B"][self.rng.random_range(0..2)]);
+            let mut set_of = match self.values.get(key) {
+                Some(Content::Set(it)) => BTreeSet::from_iter(it.iter().map(String::as_str)),
+                _ => BTreeSet::new(),
+            };
+            let (update, value) = match (at % 3, self.rng.random_range(0..7)) {
+                (_, 0) => (delete(key), None),
+                (0, _) => (set(key, number as i64), register(number as i64)),
+                (1, _) => {
+                    let sum =
+                        if let Some(Content::Counter(it)) = self.values.get(key) { *it } else { 0 };
+                    (add(key, 1 << number), counter(sum + (1 << number)))
+                }
+                (_, 1..4) => {
+                    set_of.insert(element);
+                    (insert(key, element), elements(&Vec::from_iter(set_of)))
+                }
+                _ => {
+                    set_of.remove(element);
+                    (remove(key, element), elements(&Vec::from_iter(set_of)))
+                }
+            };
+            self.values.remove(key);
+            self.values.extend(value.map(|it| (key.into(), it)));
+            batch.push(update);
+        }
+        self.told.push(format!("{number}: {batch:?}"));
+        send(network, &number.to_string(), &batch);
+        self.batches.push(batch);
+    }
+
+    fn judge(&self, network: &mut Network) -> Result<(), String> {
+        network.run(15.0);
+        network.settle(all, 60);
+        let held = |it: Option<Content>| it.filter(|it| Some(it) != elements(&[]).as_ref());
+        for key in Drawn::KEYS {
+            let (read, right) = (held(network.read(1, key)), held(self.values.get(key).cloned()));
+            if read != right {
+                return Err(format!("{key} is {read:?}, not {right:?}:\n{}", self.told.join("\n")));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// An old or empty disk takes repeats among new batches, in a cut. A backup from then is put back later.
+fn applies_each_batch_once(seed: u64) -> Result<(), String> {
+    let (rng, (batches, values, told)) = (ChaCha8Rng::seed_from_u64(seed), Default::default());
+    let (mut drawn, mut network) = (Drawn { rng, batches, values, told }, Network::ring(3, &[1]));
+    let (mut disk, mut backup) = (Disk::default(), None);
+    for _ in 0..6 {
+        drawn.write(&mut network);
+        if drawn.rng.random_bool(0.15) {
+            drawn.told.push("the disk that comes back".into());
+            disk = network.nodes[0].disk.clone();
+        }
+    }
+    network.run(5.0);
+    in_a_cut(&mut network, disk, |network| {
+        for _ in 0..10 {
+            let (event, repeated) = (drawn.rng.random_range(0..14), drawn.rng.random_range(0..6));
+            let (word, ()) = match event {
+                0..4 => (format!("{repeated} again"), {
+                    send(network, &repeated.to_string(), &drawn.batches[repeated])
+                }),
+                4 => ("restart".into(), network.restart(0)),
+                5 => ("new segment".into(), network.uptime += record::SEGMENT_AGE_MAX * 2),
+                6 if network.keys.is_empty() => ("new key".into(), switch_key(network)),
+                7 | 8 => ("backup".into(), backup = Some(network.nodes[0].disk.clone())),
+                _ => (String::new(), drawn.write(network)),
+            };
+            drawn.told.extend((!word.is_empty()).then_some(word));
+        }
+    });
+    drawn.judge(&mut network)?;
+    network.restart(0);
+    drawn.told.push("healed, and restarted".into());
+    drawn.write(&mut network);
+    drawn.judge(&mut network)?;
+    if let Some(backup) = backup {
+        drawn.told.push("put back".into());
+        network.restart_on(0, backup);
+        network.nodes[0].replica.restored();
+        if drawn.rng.random_bool(0.5) {
+            drawn.told.push("caught up".into());
+            network.run(15.0);
+        }
+        network.write(0, &[set("p001/other", 1)]);
+    }
+    drawn.judge(&mut network)
+}
+
+/// In these a backup puts back an insertion that a repeat had replaced, though the node has since removed it.
+const STILL_WRONG: [u64; 2] = [850, 1002];
+
+#[test]
+#[should_panic(expected = "p001/s is Some(Set(")] // Open: outside-21
+fn a_backup_that_takes_a_repeat_out_again_under_a_new_key_brings_back_no_element() {
+    STILL_WRONG.into_iter().for_each(|seed| applies_each_batch_once(seed).unwrap());
+}
+
+#[test]
+fn drawn_batches_apply_once_whatever_repeats_a_new_disk_takes_among_them() {
+    let seeds = (0..1500).filter(|it| !STILL_WRONG.contains(it));
+    let wrong = seeds.filter_map(|seed| Some((seed, applies_each_batch_once(seed).err()?)));
+    let wrong = wrong.inspect(|(seed, story)| println!("seed {seed}: {story}\n"));
+    assert_eq!(Vec::from_iter(wrong.map(|it| it.0)), [0u64; 0]);
+}
+
 /// A new disk has removed, deleted and repeated, in a cut, what the rest hold of the lost one.
 fn healed(is_old: bool) -> Network {
     let mut network = Network::ring(6, &[1]);
@@ -633,9 +864,18 @@ fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_unseen() {
 }
 
 #[test]
-#[should_panic(expected = "a removal shows beside what it removed")] // Open: outside-22
 fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_at_a_node_that_was_away_for_minutes()
  {
+    assert_a_removal_shows_at_a_node_that_was_away(0);
+}
+
+#[test]
+#[should_panic(expected = "a removal shows beside what it removed")] // Open: outside-22
+fn so_it_does_after_any_number_of_other_removals_from_that_set() {
+    assert_a_removal_shows_at_a_node_that_was_away(2000);
+}
+
+fn assert_a_removal_shows_at_a_node_that_was_away(other_removals: usize) {
     let mut network = Network::ring(3, &[1]);
     network.write(0, &[insert("p001/alarms", "A")]);
     network.run(5.0);
@@ -644,7 +884,9 @@ fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_at_a_node_that_w
     network.write(0, &[remove("p001/alarms", "A")]);
     switch_key(&mut network);
     network.run(100.0);
-    network.write(0, &[remove("p001/alarms", "A"), set("p001/done", 1)]);
+    let others = (0..other_removals).map(|it| remove("p001/alarms", &it.to_string()));
+    network
+        .write(0, &Vec::from_iter(others.chain([remove("p001/alarms", "A"), set("p001/done", 1)])));
     // It has yet to hear of the vouch.
     (network.vouches_at_once, network.vouched) = Default::default();
     network.link(links);

@@ -534,9 +534,36 @@ fn a_batch_shows_whole_after_a_second_new_key() {
 }
 
 #[test]
-#[should_panic(expected = "half of a batch shows")] // Open: audit-8
 fn so_does_one_that_a_new_disk_took_before_it_had_the_first_keys_writes() {
     assert_a_batch_shows_whole_after_a_second_new_key(true);
+}
+
+/// The batch has no room for another tombstone that may be needless.
+#[test]
+fn so_does_one_that_removes_thousands_of_elements() {
+    let mut network = Network::ring(3, &[1]);
+    let links = network.links();
+    network.write(0, &[insert("p001/alarms", "GAS")]);
+    rest(&mut network);
+    let first = network.nodes[1].replica.view().snapshots()[0].seal.content;
+    network.vouched = Arc::new([(id(0), first.half())].into());
+    switch_key(&mut network);
+    network.cut_off(|node| node == 0);
+    network.restart_on(0, Disk::default());
+    let others = (0..2000).map(|it| remove("p001/alarms", &it.to_string()));
+    let last = [remove("p001/alarms", "GAS"), insert("p001/alarms", "GAS_HIGH")];
+    network.write(0, &Vec::from_iter(others.chain(last)));
+    switch_key(&mut network);
+    network.link(links);
+    network.write(0, &[set("p001/other", 1)]);
+    for _ in 0..750 {
+        network.tick();
+        let is_whole = |it| network.read(2, "p001/alarms") == elements(&[it]);
+        assert!(is_whole("GAS") || is_whole("GAS_HIGH"), "half of a batch shows");
+    }
+    network.vouches_at_once = true;
+    rest(&mut network);
+    assert_eq!(network.read(2, "p001/alarms"), elements(&["GAS_HIGH"]));
 }
 
 #[test]

@@ -618,13 +618,12 @@ fn a_unit_and_an_age_limit_are_as_last_said_through_new_keys_and_lost_disks() {
 }
 
 #[test]
-#[should_panic(expected = "fleet/power, seed")] // Open: core-7
 fn so_are_those_of_a_shared_key_through_backups_too() {
-    (0..900).for_each(|seed| is_described_as_last_said("fleet/power", seed, true).unwrap());
+    let seeds = (0..900).chain([1437, 1500]);
+    seeds.for_each(|seed| is_described_as_last_said("fleet/power", seed, true).unwrap());
 }
 
 #[test]
-#[should_panic(expected = "the deleted key's unit is back")] // Open: core-7
 fn a_backup_under_a_new_key_brings_back_no_unit_of_a_shared_key_that_the_old_key_deleted() {
     let (mut network, key) = (Network::ring(3, &[1]), "fleet/power");
     network.vouches_at_once = true;

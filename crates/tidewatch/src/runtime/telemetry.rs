@@ -166,6 +166,7 @@ impl Thread {
                 replica.came_back();
             }
             *replica.shares() = shares.last().clone();
+            replica.read_from(Box::new(segments.clone()));
             segments.newest().inspect(|&newest| replica.follow_segment(newest));
             let worker = Worker {
                 replica,

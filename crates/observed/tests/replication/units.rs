@@ -1,0 +1,132 @@
+//! A unit and an age limit, where a reading was written by a node that did not have the last.
+
+use tidewatch_observed::Source;
+
+use super::network::{Disk, Network};
+use super::rotation::give_a_new_key;
+use super::*;
+
+fn measure(key: &str, unit: &str, stale_after_s: u32) -> Update {
+    let source =
+        Source { unit: Some(unit.into()), stale_after_s: Some(stale_after_s), ..Source::default() };
+    Update { key: key.into(), action: Action::Measure(Value::Int(1), source) }
+}
+
+fn fleet(members: usize) -> Network {
+    let mut network = Network::ring(members, &[1]);
+    network.vouches_at_once = true;
+    network
+}
+
+fn rest(network: &mut Network) {
+    network.run(15.0);
+    network.settle(all, 60);
+}
+
+fn switch_key(network: &mut Network) {
+    give_a_new_key(network);
+    (0..network.nodes.len()).for_each(|node| network.restart(node));
+}
+
+/// Member 0 makes these writes on a backup from before its new key, in a cut, and then has that key again.
+fn put_back(network: &mut Network, backup: &Disk, updates: &[Update]) {
+    let new_key = network.keys.remove(&0).unwrap();
+    network.cut_off(|node| node == 0);
+    network.restart_on(0, backup.clone());
+    network.write(0, updates);
+    network.keys.insert(0, new_key);
+    network.restart(0);
+}
+
+/// It must stay so after another bare reading.
+#[track_caller]
+fn assert_shown(network: &mut Network, key: &str, words: (Option<&str>, Option<u32>)) {
+    for _ in 0..2 {
+        rest(network);
+        let source = network.nodes[2].replica.view().get(key).unwrap().source;
+        assert_eq!((source.unit.as_deref(), source.stale_after_s), words, "{key}");
+        network.write(0, &[set(key, 7)]);
+    }
+}
+
+#[test]
+fn a_bare_reading_keeps_another_members_unit_that_it_had_not_seen() {
+    for (last, unit) in
+        [(set("fleet/power", 6), Some("MW")), (measure("fleet/power", "", 600), None)]
+    {
+        let mut network = fleet(3);
+        let links = network.links();
+        network.cut_off(|node| node == 0);
+        network.write(1, &[measure("fleet/power", "MW", 600)]);
+        network.run(1.0);
+        network.write(0, &[last]);
+        network.link(links);
+        assert_shown(&mut network, "fleet/power", (unit, Some(600)));
+    }
+}
+
+#[test]
+fn a_unit_that_is_given_on_a_backup_from_before_a_new_key_outlasts_that_keys_bare_readings() {
+    for key in ["p001/power", "fleet/power"] {
+        for (given, words) in [
+            (vec![measure(key, "MW", 600)], (Some("MW"), Some(600))),
+            (vec![measure(key, "", 600)], (None, Some(600))),
+            (vec![delete(key)], (None, None)),
+            (vec![set(key, 5)], (Some("kW"), Some(0))),
+        ] {
+            let mut network = fleet(3);
+            network.write(0, &[measure(key, "W", 1)]);
+            let (backup, links) = (network.nodes[0].disk.clone(), network.links());
+            switch_key(&mut network);
+            network.write(0, &[measure(key, "kW", 0)]);
+            rest(&mut network);
+            put_back(&mut network, &backup, &given);
+            network.write(0, &[set(key, 6)]);
+            network.link(links);
+            assert_shown(&mut network, key, words);
+        }
+    }
+}
+
+#[test]
+fn a_unit_outlasts_bare_readings_through_a_lost_disk_and_a_new_key_in_one_cut() {
+    for key in ["p001/power", "fleet/power"] {
+        let mut network = fleet(3);
+        network.write(0, &[measure(key, "MW", 600)]);
+        rest(&mut network);
+        let links = network.links();
+        network.cut_off(|node| node == 0);
+        network.restart_on(0, Disk::default());
+        network.write(0, &[set(key, 6)]);
+        switch_key(&mut network);
+        network.write(0, &[set(key, 6)]);
+        network.link(links);
+        assert_shown(&mut network, key, (Some("MW"), Some(600)));
+    }
+}
+
+#[test]
+fn what_has_been_carried_over_to_a_new_key_stands_as_it_is_when_a_dark_holder_returns() {
+    let mut network = Network::ring(5, &[1, 2]);
+    network.vouches_at_once = true;
+    network.write(0, &[add("p001/n", 7)]);
+    let (backup, links) = (network.nodes[0].disk.clone(), network.links());
+    switch_key(&mut network);
+    network.write(0, &[delete("p001/n"), set("p001/power", 1)]);
+    rest(&mut network);
+    put_back(&mut network, &backup, &[add("p001/n", 1)]);
+    network.link(links.clone());
+    rest(&mut network);
+    network.link(vec![(0, 4)]);
+    network.write(0, &[measure("p001/power", "kW", 0)]);
+    network.run(10.0);
+    put_back(&mut network, &backup, &[add("p001/n", 100), measure("p001/power", "MW", 600)]);
+    network.link(links.clone());
+    network.cut_off(|node| node == 4);
+    network.run(60.0);
+    network.write(0, &[add("p001/n", 10_000)]);
+    network.link(links);
+    rest(&mut network);
+    assert_eq!(network.read(2, "p001/n"), counter(10_101));
+    assert_shown(&mut network, "p001/power", (Some("MW"), Some(600)));
+}
