@@ -28,3 +28,5 @@ Four other reports were traced, and the check goes on objecting to them:
 | 205624243, with a register | After a lost disk, a repeated retraction got another id. | [Another had stood for it](outside-16-a-merged-retraction-forgets-its-key.md), so its key was in no entry. D7 allows that. | Excused for such a retraction, across a lost disk only. |
 
 Their near misses are `the_twin_of_a_release_is_withdrawn`, `a_twin_is_taken_after_catching_up_and_withdrawn` and `a_merged_retraction_is_taken_anew_on_the_same_disk`.
+
+Seed 991090057, with a register, stopped the check itself twice. A site's disk was still busy when it was unmounted, which is now done lazily. And the judge of `the_latest_word_stands` could not find the request behind a refused renewal.

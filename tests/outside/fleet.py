@@ -212,4 +212,5 @@ class Fleet:
         for node in self.everyone:
             node.kill()
             if node.is_mounted:
-                shell("umount", node.folder)
+                # The kernel may let go of a dead process's files a moment later.
+                shell("umount", "--lazy", node.folder)

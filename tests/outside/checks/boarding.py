@@ -96,9 +96,8 @@ def permits_are_true(history):
     yield from unfitting(history, is_permit)
 
 
-def called_safe_after(history, retraction):
-    """A list that has the turbine safe to board, from that entry until the next `true` that is granted."""
-    turbine, since = plain(history.asked[retraction["reason"]].body["turbine"]), retraction["position"]
+def called_safe_after(history, turbine, since):
+    """A list that has the turbine safe to board, from that position until the next `true` that is granted."""
     words = (one for one in history.order.values() if one.get("isolated") and not one["code"])
     later = [one["position"] for one in words if one["position"] > since and plain(one["turbine"]) == turbine]
     lists = (
@@ -144,7 +143,7 @@ def the_latest_word_stands(history):
             earlier.append((said.sent, entry["position"]))
             # M8: a platform that is out is not heard. Its leaving must then do what the retraction would have done.
             if entry["code"] == "not_a_member" and entry["author"] in turbines.out:
-                if call := called_safe_after(history, entry):
+                if call := called_safe_after(history, plain(said.body["turbine"]), entry["position"]):
                     yield f"{where(call)} calls its turbine safe to board, after this was refused: {entry}"
             elif entry["status"] != "final":
                 yield f"a retraction is refused: {entry}"
