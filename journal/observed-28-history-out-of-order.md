@@ -13,3 +13,6 @@
 **What is left.** A lost disk's branch is listed where it reached the node, and what a backup wrote under a retired key is listed with that key's. Only the disk that came later knows the order,
 and it may be lost too. To sort by the clock would misplace the updates of every author whose clock is put right, which are in order now.
 `history_is_in_its_authors_order_across_a_lost_disk` is expected to fail.
+
+No fix is possible until the author has joined the two, or at all if it never does: a reader holds [the same bytes in either order](outside-19-a-removal-shows-late.md). From then on the join could say the order,
+and history could read the segments once for each disk. A join that came between two pages would then move what had been given. That has not been built.

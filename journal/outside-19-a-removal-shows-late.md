@@ -15,3 +15,7 @@ and `a_reader_that_starts_with_both_branches_on_its_disk_waits_for_the_join_too`
 
 **What is left.** If the author is cut off again before its join has left it, readers merge the two as before, until it is back. To hide saved writes for as long would be worse.
 `no_read_shows_a_new_disks_batch_beside_what_it_removed_though_its_join_never_comes` is expected to fail. See also [observed-30](observed-30-reads-opened-before-a-join.md).
+
+**No reader can do better.** One empty disk raises an alarm, and another clears it. Either may have come first, with the same clocks, and readers then hold the very same bytes:
+`readers_can_hold_the_very_same_bytes_whichever_of_two_disks_came_first`. The alarm is on in one story and off in the other, so any answer is wrong in one, whatever a removal were to leave in its cell. A node must take both writes at once,
+and the author may never return. That leaves refusing its keys for ever. Readers show the alarm, which is the safe side.

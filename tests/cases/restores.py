@@ -158,6 +158,22 @@ def repeat_on_a_backup_from_before_a_new_key(site):
 
 
 @case
+def repeat_of_a_former_keys_batch_after_a_lost_disk(site):
+    keys = f"{AUTHOR}/r", "fleet/r"
+    batch = {"updates": [dict(key=key, set=1) for key in keys]}
+
+    def send():
+        until("the batch", lambda: site.call("POST", "/v1/observed", batch, AUTHOR, headers={"Idempotency-Key": "one"})[0] == 200)
+
+    site.found(4), site.level(), send(), site.level(), site.back_up_and_switch()
+    site.save(*[dict(key=key, set=2) for key in keys]), site.level()
+    site.cut([AUTHOR]), site.come_back(has_backup=False), send(), site.heal()
+    site.level(), time.sleep(8), site.level()
+    shown = [site.value(key) for key in keys]
+    return shown == [2, 2], f"both were last given 2, and show {shown}"
+
+
+@case
 def repeat_among_a_million_keyed_readings(site):
     """They fill more than one segment of the log, and the node starts again before it has caught up."""
     key = f"{AUTHOR}/r"

@@ -112,10 +112,7 @@ impl<'a> Words<'a> {
         let mut cell = own.clone();
         let Body::Register(_, source) = &mut cell.body else { return None };
         for word in words {
-            match word {
-                Word::Unit => source.unit = from.unit.clone(),
-                Word::AgeLimit => source.stale_after_s = from.stale_after_s,
-            }
+            source.copy(word, from);
             if are_given {
                 cell.tombstones.entry(Tag::of_former_words(self.me, word)).or_insert(own.time);
             }

@@ -65,6 +65,13 @@ impl Source {
         }
     }
 
+    pub(crate) fn copy(&mut self, word: Word, from: &Source) {
+        match word {
+            Word::Unit => self.unit = from.unit.clone(),
+            Word::AgeLimit => self.stale_after_s = from.stale_after_s,
+        }
+    }
+
     /// This, without what `after` would take from `earlier` anyway.
     pub(crate) fn less(self, earlier: &Source) -> Source {
         let unit = self.unit.filter(|unit| earlier.unit.as_ref() != Some(unit));

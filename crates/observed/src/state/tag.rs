@@ -44,7 +44,8 @@ impl Dot {
 
 impl Tag {
     /// Stands for the unit or the age limit that its author gave a key under earlier signing keys than
-    /// that of the cell which has it. That cell's key has given another, or has taken it away.
+    /// that of the cell which has it. That cell's key has given another, or has taken it away. For a shared
+    /// key, its time is when that was last done.
     pub fn of_former_words(author: MemberId, word: Word) -> Tag {
         Tag { author, dot: Dot::of_word(word) }
     }

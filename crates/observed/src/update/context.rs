@@ -176,7 +176,7 @@ impl<'a> Context<'a> {
             (tag.author == self.me).then(|| earlier.count())
         };
         let cells = self.index.cells().chain(self.own.iter().map(|it| (self.me, it)));
-        let deletions = cells.filter(|(author, it)| {
+        let deletions = cells.clone().filter(|(author, it)| {
             *author == self.me && it.tombstones.contains_key(&Tag::of_former_keys(self.me, None))
         });
         let deleted =
@@ -204,9 +204,14 @@ impl<'a> Context<'a> {
             mark.marked() == Some(marked)
         });
         ranked.sort_by_key(|it| it.0);
-        ranked.into_iter().fold(Source::default(), |earlier, ((.., author), cell)| {
+        let live = ranked.iter().map(|&((.., author), cell)| (author, cell));
+        let kept = live.clone().fold(Source::default(), |earlier, (author, cell)| {
             cell.source().cloned().unwrap_or_default().after(cell.spares(author, earlier))
-        })
+        });
+        match ranked.last() {
+            Some(&((.., winner), _)) => view::as_last_given(kept, winner, (cells, live)),
+            None => kept,
+        }
     }
 
     fn garbage(&self, now: Timestamp) -> Option<Garbage> {
@@ -303,18 +308,17 @@ impl<'a> Context<'a> {
         tags.extend(for_former_keys.filter(|tag| !self.has_buried(tag)));
         tags.retain(|tag| self.buried.insert(*tag));
         let words = self.words(action, former).map(|it| Tag::of_former_words(self.me, it));
-        tags.extend(words.filter(|tag| self.is_deleted || !self.has_buried(tag)));
+        // A shared key's says when the word was last given.
+        let is_renewed = self.is_deleted || self.key.starts_with(SHARED);
+        tags.extend(words.filter(|tag| is_renewed || !self.has_buried(tag)));
         tags
     }
 
     /// Those that `action` gives, and that another write could otherwise replace: a former key's late one,
-    /// or another member's that has lost. A private key's cell has only what it was given.
+    /// or another member's that had not seen it. A private key's cell has only what it was given.
     fn words(&self, action: &Action, former: Former) -> impl Iterator<Item = Word> + use<> {
         let (is_shared, has_former) = (self.key.starts_with(SHARED), !former.keys.is_empty());
-        let is_needed = |is_taken_away| match is_taken_away {
-            true => is_shared || has_former,
-            false => is_shared && has_former,
-        };
+        let is_needed = |is_taken_away| is_shared || is_taken_away && has_former;
         let words = match action {
             Action::Measure(_, Source { unit, stale_after_s, .. }) => [
                 unit.as_ref().filter(|it| is_needed(it.is_empty())).map(|_| Word::Unit),

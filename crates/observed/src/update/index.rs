@@ -81,7 +81,7 @@ impl Indexes {
 }
 
 impl Index {
-    pub fn cells(&self) -> impl Iterator<Item = (MemberId, &Cell)> {
+    pub fn cells(&self) -> impl Iterator<Item = (MemberId, &Cell)> + Clone {
         self.parts.iter().filter_map(|part| Some((part.stream.0, part.cell.as_ref()?)))
     }
 

@@ -1,6 +1,7 @@
 //! A batch that is sent again with its key, after its node has lost the disk that took it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidewatch_observed::{IdempotencyKey, Source, record};
 
@@ -589,6 +590,27 @@ fn assert_no_repeat_is_carried_over(is_vouched: bool, is_live_late: bool) {
     }
 }
 
+#[test]
+fn a_repeat_of_a_former_keys_batch_undoes_nothing_that_the_present_key_wrote_on_the_lost_disk() {
+    for (key, earlier_keys) in
+        ["p001/k", "fleet/k"].into_iter().flat_map(|it| [0, 1, 2].map(|n| (it, n)))
+    {
+        for (first, later, _, [expected, _]) in stories(key) {
+            let (mut network, first) = (Network::ring(3, &[1]), [first]);
+            (0..earlier_keys).for_each(|_| switch_key(&mut network));
+            send(&mut network, "first", &first);
+            network.run(5.0);
+            switch_key(&mut network);
+            network.write(0, std::slice::from_ref(&later));
+            network.run(5.0);
+            in_a_cut(&mut network, Disk::default(), |network| send(network, "first", &first));
+            network.run(15.0);
+            network.settle(all, 60);
+            assert_eq!(network.read(1, key), expected, "{first:?}, {later:?}");
+        }
+    }
+}
+
 /// One node's batches, and what they add up to if each applies once.
 struct Drawn {
     rng: ChaCha8Rng,
@@ -764,6 +786,28 @@ fn no_read_shows_a_new_disks_batch_beside_what_it_removed_though_its_join_never_
     network.run(40.0);
     let shown = ["p001/done", "p001/alarms"].map(|key| network.read(1, key));
     assert_eq!(shown, [register(1), elements(&[])], "a removal shows beside what it removed");
+}
+
+/// One empty disk raises an alarm and another clears it, each by a clock that says the same in either order.
+/// Their author then stays away.
+#[test]
+fn readers_can_hold_the_very_same_bytes_whichever_of_two_disks_came_first() {
+    let held = [[1, 2], [2, 1]].map(|order| {
+        let mut network = Network::ring(3, &[]);
+        for disk in order {
+            network.rng = ChaCha8Rng::seed_from_u64(disk as u64);
+            network.restart_on(0, Disk::default());
+            network.nodes[0].clock_ahead = Duration::from_secs(100 * disk as u64) - network.uptime;
+            network.write(0, &[[insert, remove][disk - 1]("p001/alarms", "A")]);
+            network.link(vec![(0, disk)]);
+            network.run(10.0);
+            network.link(Vec::new());
+        }
+        network.link(vec![(1, 2)]);
+        network.run(60.0);
+        Vec::from_iter(network.nodes[1].replica.view().snapshots().iter().map(|it| it.seal))
+    });
+    assert_eq!((held[0].len(), &held[0]), (2, &held[1]));
 }
 
 #[test]

@@ -65,6 +65,32 @@ fn a_bare_reading_keeps_another_members_unit_that_it_had_not_seen() {
     }
 }
 
+/// All had the first unit. Member 0 makes the `last` write, and has not seen member 1 give another.
+#[test]
+fn a_unit_that_was_given_stands_over_a_later_readings_copy_of_an_older_one() {
+    let key = "fleet/power";
+    for (first, given, last, words) in [
+        (0, "MW", set(key, 6), (Some("MW"), Some(600))),
+        (1, "MW", set(key, 6), (Some("MW"), Some(600))),
+        (2, "MW", set(key, 6), (Some("MW"), Some(600))),
+        (0, "", set(key, 6), (None, Some(600))),
+        (0, "MW", measure(key, "kW", 0), (Some("kW"), Some(0))),
+    ] {
+        let mut network = fleet(3);
+        network.write(first, &[measure(key, "kW", 0)]);
+        rest(&mut network);
+        let links = network.links();
+        network.cut_off(|node| node == 0);
+        for update in [measure(key, given, 600), set(key, 5)] {
+            network.write(1, &[update]);
+        }
+        network.run(1.0);
+        network.write(0, &[last]);
+        network.link(links);
+        assert_shown(&mut network, key, words);
+    }
+}
+
 #[test]
 fn a_unit_that_is_given_on_a_backup_from_before_a_new_key_outlasts_that_keys_bare_readings() {
     for key in ["p001/power", "fleet/power"] {
