@@ -111,7 +111,7 @@ pub enum Refusal {
     Superseded,
     #[error("it was withdrawn before it was ordered")]
     Withdrawn,
-    #[error("the same was withdrawn at this node, and this may be an earlier try at it; ask again")]
+    #[error("it may be an earlier try at something that was withdrawn at this node; ask again")]
     TakenBack,
     #[error("decision {decision} was ordered first, and its verdict stands")]
     TooLate { decision: Hash },

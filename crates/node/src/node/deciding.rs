@@ -1,5 +1,6 @@
 //! From events that have arrived to final entries and certificates.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewatch_fleet::{Height, Now, Roster, Round};
@@ -57,9 +58,14 @@ impl Node {
 
     fn strand_proposals_of_retired_keys(&mut self, now: Now, before: &Roster) {
         let (me, after) = (self.me, self.agreement.roster().clone());
+        // What is in its own log it signs again. What a former disk had saved, it only holds.
+        let own = self.pool.proposals().map(|(it, _)| it).filter(|it| it.author() == me);
+        let own = own.filter(|it| self.must_hold(it) && !it.verify(&self.agreement.crypto, &after));
+        let of_a_former_disk: BTreeSet<_> = own.map(|it| it.origin()).collect();
         let key = |roster: &Roster, author| roster.get(author).map(|member| member.key);
         self.strand(now, |it| {
-            it.author() != me && key(before, it.author()) != key(&after, it.author())
+            (it.author() != me || of_a_former_disk.contains(&it.origin()))
+                && key(before, it.author()) != key(&after, it.author())
         });
     }
 

@@ -70,6 +70,8 @@ pub(super) struct Proposals {
     pub held: BTreeSet<Hash>,
     /// The last retraction of each turbine that was sent and not saved.
     pub unsaved: Vec<Arc<Proposal>>,
+    /// The turbine of each lockout that has ended, and that a pending retraction names by its id.
+    pub ended: BTreeMap<Hash, String>,
     /// Another key waits in the node's folder, under which its member may be taken back.
     pub has_next_key: bool,
     /// Further keys for those that are held, until they are flushed.
@@ -93,6 +95,7 @@ impl Proposals {
             keys: BTreeMap::new(),
             held: BTreeSet::new(),
             unsaved: Vec::new(),
+            ended: BTreeMap::new(),
             has_next_key: false,
             repeats: Vec::new(),
             look_at: Duration::ZERO,
@@ -284,6 +287,11 @@ impl Node {
     /// Until then its disk may be old or empty.
     pub fn has_been_live(&self) -> bool {
         self.freshness.proven().is_some()
+    }
+
+    /// Whether its disk shows that, and it has yet to be live.
+    pub fn is_on_a_suspect_disk(&self) -> bool {
+        !self.has_been_live() && self.clearance.fence().suspect
     }
 
     /// A refusal is taken for an answer, so it is not given on the disk's word alone.

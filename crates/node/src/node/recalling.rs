@@ -1,30 +1,49 @@
 //! Looking up in the archive what this member's proposals wait for (see the ledger's `recalls`).
 //!
-//! That goes for those of a lost disk too, which only neighbours held.
+//! That goes for those of a lost disk too, which only neighbours held. A node also looks up the turbine
+//! of any member's retraction that waits, so as not to call that safe to board meanwhile.
 
 use std::collections::BTreeSet;
 
 use tidewatch_fleet::{Hash, Now};
-use tidewatch_ledger::{Decision, Proposal, Question, RECALLED_MAX, Recall};
+use tidewatch_ledger::{Decision, Proposal, Question, RECALLED_MAX, Recall, Request};
 
 use super::Node;
 use crate::Effect;
 use crate::archive::Task;
 
 impl Node {
-    pub(super) fn ask_questions(&self, out: &mut Vec<Effect>) {
-        let (questions, forgotten) = (self.questions(), self.ledger().keys_forgotten(self.me));
+    pub(super) fn ask_questions(&mut self, out: &mut Vec<Effect>) {
+        let (mut questions, forgotten) = (self.questions(), self.ledger().keys_forgotten(self.me));
+        let retractions = self.pool.proposals().map(|(it, _)| it);
+        let retractions = retractions.filter(|it| matches!(it.decision(), Decision::Retraction(_)));
+        let ended = retractions.filter(|it| self.ledger().question(it).is_some());
+        let ended: BTreeSet<_> = ended.filter_map(|it| it.decision().cites()).collect();
+        self.proposals.ended.retain(|id, _| ended.contains(id));
+        let unknown = ended.into_iter().filter(|id| !self.proposals.ended.contains_key(id));
+        questions.extend(unknown.take(RECALLED_MAX).map(Question::Lockout));
         if !questions.is_empty() {
             out.push(Effect::Archive(Task::Recall { questions, forgotten }));
         }
     }
 
     pub(super) fn propose_recalls(&mut self, now: Now, found: Vec<Recall>, out: &mut Vec<Effect>) {
+        for recall in &found {
+            if let Recall::Lockout { id, turbine: Some(turbine) } = recall {
+                self.proposals.ended.insert(*id, turbine.clone());
+            }
+        }
         let due = self.questions();
         for recall in found.into_iter().filter(|it| due.contains(&it.question())) {
-            if !matches!(recall, Recall::Lockout { id, turbine: None } if self.may_have_missed(id))
-            {
-                self.propose_unasked(now, Decision::Recall(recall), out);
+            if matches!(recall, Recall::Lockout { id, turbine: None } if self.may_have_missed(id)) {
+                continue;
+            }
+            let decision = Decision::Recall(recall);
+            if self.log.failure.is_none() {
+                self.propose_unasked(now, decision, out);
+            } else {
+                let unsaved = self.sign_unsaved(now, Request::by("tidewatch", decision));
+                self.send_own(now, unsaved);
             }
         }
     }
@@ -38,9 +57,6 @@ impl Node {
 
     /// No more at a time than the ledger keeps, or the later would push out the earlier.
     fn questions(&self) -> BTreeSet<Question> {
-        if self.log.failure.is_some() {
-            return BTreeSet::new();
-        }
         let ledger = self.ledger();
         let asked = self.own_pending().filter_map(|it| Some((it, ledger.question(it)?)));
         let asked =
@@ -51,7 +67,7 @@ impl Node {
                 Decision::Recall(recall) => recall.question() == question && !ledger.is_spent(it),
                 _ => false,
             };
-            self.proposals.open().any(answers)
+            self.own_pending().any(answers)
         };
         let questions = oldest.map(|(_, question)| question);
         questions.filter(|&it| !ledger.has_recalled(self.me, it) && !is_on_its_way(it)).collect()

@@ -93,10 +93,14 @@ impl Node {
         };
         let last = self.proposals.unsaved.iter().find(|it| it.decision() == decision);
         if last.map_or(self.has_room_to_retract(decision), |it| !is_answered(it)) {
-            let (origin, made) = self.next_origin(now, decision);
-            let proposal = Proposal::sign(&self.agreement.crypto, &self.key, origin, made, request);
-            self.send_unsaved(now, proposal.into());
+            let proposal = self.sign_unsaved(now, request);
+            self.send_unsaved(now, proposal);
         }
+    }
+
+    pub(super) fn sign_unsaved(&mut self, now: Now, request: Request) -> Arc<Proposal> {
+        let (origin, made) = self.next_origin(now, &request.decision);
+        Proposal::sign(&self.agreement.crypto, &self.key, origin, made, request).into()
     }
 
     /// For when the flush that they were waiting for has failed. Those that were held are sent too.
@@ -133,7 +137,8 @@ impl Node {
     /// The lockouts for which a retraction is pending here.
     pub fn being_retracted(&self) -> BTreeSet<Hash> {
         let retracted = self.rivals().flat_map(|it| self.ledger().would_retract(it));
-        retracted.map(|lockout| lockout.id).collect()
+        let by_id = self.proposals.ended.values().filter_map(|it| self.ledger().lockout_on(it));
+        retracted.chain(by_id).map(|lockout| lockout.id).collect()
     }
 
     /// The lockouts that a pending word of this node's own may yet call isolated.

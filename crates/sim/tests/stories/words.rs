@@ -315,6 +315,39 @@ fn with_no_register_it_stands_for_that_turbine_alone() -> Outcome {
     Ok(())
 }
 
+/// Its node's disk is new and full, or that node goes dark once a neighbour has heard of it.
+#[test]
+fn nor_is_that_turbine_safe_to_board_if_its_node_can_save_nothing_or_goes_dark() -> Outcome {
+    for goes_dark in [false, true] {
+        let mut site =
+            Site { fleet: Fleet::started(Layout::new(7, Profile::GEO), 1), lockout: Hash::ZERO };
+        let ask = |site: &mut Site, decision| {
+            let id = site.fleet.propose(1, Request::by("crew", decision)).unwrap().unwrap();
+            site.settle().map(|()| id)
+        };
+        site.settle()?;
+        let ended = ask(&mut site, Decision::Lockout { turbine: TURBINE.into() })?;
+        ask(&mut site, Decision::Release { lockout: ended })?;
+        let lockout = ask(&mut site, Decision::Lockout { turbine: TURBINE.into() })?;
+        ask(&mut site, Decision::Dispatch { lockout, crew: "C0".into() })?;
+        assert!(site.is_safe_at(1));
+        site.fleet.hosts[PLATFORM].crash();
+        site.fleet.cut(&BTreeSet::from([PLATFORM, 2]));
+        site.restart(Some(Backup::default()));
+        site.fleet.hosts[PLATFORM].disk_is_full = !goes_dark;
+        let _ = site.say(Decision::Retraction(Retracted::Lockout(ended)));
+        while site.fleet.hosts[2].node().unwrap().pending().next().is_none() {
+            site.fleet.step()?;
+        }
+        goes_dark.then(|| site.fleet.hosts[PLATFORM].crash());
+        site.fleet.heal();
+        site.fleet.run(seconds(60))?;
+        assert!(!site.is_safe_at(1), "it is safe to board, and its node is dark: {goes_dark}");
+        assert!(goes_dark || site.retraction_at(1).is_some(), "it is never ordered");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_retraction_is_ordered_while_its_flush_hangs() -> Outcome {
     let mut site = Site::at_work(1)?;

@@ -143,10 +143,15 @@ pub(super) async fn unless_forgotten<T>(
     Err(Problem::unavailable("history_missing", format!("{detail}, {}. Ask again", problem.detail)))
 }
 
-/// Whether the ledger has dropped a key of this node's that the archive has yet to fetch.
+/// Whether the ledger is that of an old disk, or has dropped a key of this node's that the archive
+/// has yet to fetch.
 async fn may_lack_keys(api: &Api) -> Result<bool, Problem> {
-    let forgotten = api.node.with(|node, _, _| node.ledger().keys_forgotten(node.me())).await?;
-    Ok(forgotten > 0 && api.node.archive(|archive| archive.keys_searched()).await? < forgotten)
+    let known = api
+        .node
+        .with(|node, _, _| (node.is_on_a_suspect_disk(), node.ledger().keys_forgotten(node.me())));
+    let (is_suspect, forgotten) = known.await?;
+    Ok(is_suspect
+        || forgotten > 0 && api.node.archive(|archive| archive.keys_searched()).await? < forgotten)
 }
 
 pub(super) fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {

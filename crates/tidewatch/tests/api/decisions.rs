@@ -284,6 +284,21 @@ fn nor_is_the_signature_on_a_draft_that_may_be_one_and_a_draft_with_no_key_does_
 }
 
 #[test]
+fn a_new_disk_does_not_refuse_a_repeat_for_another_that_it_has_just_taken() {
+    let mut fleet = Fleet::live(4);
+    let plain = Caller::operator(&fleet, 0);
+    let [monday, tuesday] = ["monday", "tuesday"].map(|key| plain.with("Idempotency-Key", key));
+    plain.grant(json!({"kind": "release", "lockout": monday.grant(lockout("T1"))["id"]}));
+    tuesday.grant(lockout("T1"));
+    (0..4).for_each(|node| fleet.stop(node));
+    fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+    fleet.start(0);
+    monday.propose(&lockout("T1")).expect(202);
+    tuesday.propose(&lockout("T1")).problem(503, "history_missing");
+    plain.propose(&lockout("T1")).problem(409, "turbine_locked");
+}
+
+#[test]
 fn a_node_that_has_used_no_keys_refuses_plainly_whatever_it_lacks_of_the_order() {
     let mut fleet = Fleet::live(1);
     let plain = Caller::operator(&fleet, 0);
