@@ -9,7 +9,7 @@ use tidewatch_ledger::{
     Aboard, Approved, Decision, Enclosed, Entry, Override, PersonalKey, REASON_BYTES_MAX, Refusal,
     Request, Retracted, has_same_readings, is_same_name,
 };
-use tidewatch_node::{Known, Node};
+use tidewatch_node::{Known, Node, State};
 use utoipa::ToSchema;
 
 use super::decisions::{idempotency_key, known};
@@ -138,7 +138,7 @@ impl Asked {
     /// With whole ids, and names as the register spells them. A repeat is read as it was the first
     /// time, since the decision that it repeats may have ended the grant that it names.
     pub async fn resolve(
-        self,
+        mut self,
         api: &Api,
         operator: &str,
         idempotency_key: Option<String>,
@@ -164,6 +164,16 @@ impl Asked {
         let out_of_reach = first_id.filter(|_| first.is_none() && !self.retracts()).map(ask_again);
         let has_been_live = api.node.with(|node, _, _| node.has_been_live()).await?;
         let repeated = first.clone().filter(|it| self.kind.repeats(it));
+        if let Kind::Isolation { isolated: false, turbine: None, lockout: Some(id), .. } =
+            &mut self.kind
+            && let Err(problem) = id.any(api).await
+        {
+            // Only a current node with the whole order knows that these digits name nothing.
+            let is_live = api.node.with(|node, now, _| node.state(now) == State::Live).await?;
+            if problem.status == 503 || !is_live {
+                *id = id.padded();
+            }
+        }
         let cited = match &self.kind {
             Kind::Withdraw { decision: id }
             | Kind::Isolation { isolated: false, turbine: None, lockout: Some(id), .. }

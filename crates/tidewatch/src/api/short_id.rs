@@ -54,6 +54,11 @@ impl ShortId {
         self.only(|| found)
     }
 
+    /// As a whole id, with zeros for the digits that were not given.
+    pub fn padded(&self) -> ShortId {
+        ShortId(*self.0.start()..=*self.0.start())
+    }
+
     pub fn range(&self) -> RangeInclusive<Hash> {
         self.0.clone()
     }

@@ -472,6 +472,28 @@ fn a_retraction_is_taken_whatever_its_key_was_used_for() {
 }
 
 #[test]
+fn an_empty_disk_takes_a_retraction_by_the_first_digits_of_an_id() {
+    let mut registered = Fleet::with_register(4);
+    registered.start_all();
+    for (mut fleet, signer) in [(Fleet::live(4), ""), (registered, " --key people/sam.key")] {
+        fleet.await_state(0, "live");
+        run(&fleet, &format!("lockout T042{signer}")).exits(0);
+        let node = Caller::operator(&fleet, 0);
+        let live = || node.get("/v1/lockouts/T042").expect(200)["lockout"].clone();
+        let digits = live()["id"].as_str().unwrap()[..8].to_string();
+        (0..4).for_each(|node| fleet.stop(node));
+        fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+        fleet.start(0);
+        let word = json!({"kind": "isolation", "isolated": false, "lockout": digits});
+        let saved = node.propose(&word).expect(202);
+        (1..4).for_each(|node| fleet.start(node));
+        fleet.await_state(0, "live");
+        assert_eq!(node.outcome(&saved)["status"], "final");
+        assert_eq!(live()["isolation"]["isolated"], false);
+    }
+}
+
+#[test]
 fn whatever_is_not_a_sound_word_of_isolation_takes_it_back() {
     let fleet = Fleet::live(1);
     let node = fleet.client(0);
