@@ -25,3 +25,9 @@ A repeat is 503 `history_missing` while the first is being fetched.
 replaced, or if the disk that took the repeat is lost too before the first comes back. [A new key meanwhile](a-new-key-signs-for-the-old.md) no longer matters.
 To know every key that a disk remembers, each node would keep 16,384 fingerprints of each author, 160 MB at 480. To take a repeat off on a third disk, each fingerprint would need its batch's adds beside it.
 `a_repeat_counts_once_on_a_new_disk_though_it_is_over_256_batches_old` and `a_repeat_counts_once_though_the_disk_that_took_it_is_lost_too` are expected to fail. See also [readings-4](readings-4-a-keyed-add-counted-twice.md) and [outside-21](outside-21-a-repeat-replaces-a-later-reading.md).
+
+**Tried.** With 16,384 fingerprints of batches that add, the first of those tests passes. In the replicas' test network an author's state then takes 387 kB more. If all 480 sent such batches, an empty disk would fetch 186 MB,
+which is over twelve minutes at 2 Mbit/s, where its reads must open in five. So that was undone.
+
+The [search of its own history](outside-21-a-repeat-replaces-a-later-reading.md) does not help a third disk, which has only the two branches' totals. A disk that has not caught up could keep each keyed add as a total of its own,
+which any later disk could drop. That changes what a counter's cell is, and has not been built.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, StartId, codec};
 
 use crate::state::fingerprints::Fingerprint;
-use crate::state::vector::Place;
+use crate::state::vector::{KeyId, Place};
 use crate::update::{Action, Update};
 
 /// Half an hour of ten writes a second. Each segment of the log opens with them all, in 0.6 MB.
@@ -47,10 +47,6 @@ impl IdempotencyKey {
         IdempotencyKey { client: prefix(Hash::of("observed client", &client)), key }
     }
 
-    pub(crate) fn fingerprint(self, updates: &[Update]) -> Fingerprint {
-        Fingerprint::from_le_bytes(prefix(Hash::of("observed fingerprint", &(self, updates))))
-    }
-
     /// Stands for a key of which only the fingerprint is known.
     fn behind(fingerprint: Fingerprint) -> IdempotencyKey {
         IdempotencyKey::new("", &fingerprint.to_string())
@@ -67,6 +63,13 @@ pub struct Entry {
 impl Entry {
     pub(crate) fn new(key: IdempotencyKey, updates: &[Update], place: Place) -> Entry {
         Entry { key, digest: prefix(Hash::of("observed updates", &updates)), place }
+    }
+
+    /// It differs for each signing key, or a retired one's thief could copy its successor's, and so have
+    /// those batches taken for repeats.
+    pub(crate) fn fingerprint(&self, under: KeyId) -> Fingerprint {
+        let hash = Hash::of("observed fingerprint", &(self.key, self.digest, under));
+        Fingerprint::from_le_bytes(prefix(hash))
     }
 
     pub(crate) fn is_of(&self, updates: &[Update]) -> bool {

@@ -13,6 +13,7 @@ use std::fmt::Debug;
 
 use tidewatch_fleet::{MemberId, StartId, Timestamp};
 
+use crate::idempotency::{Entry, Remembered};
 use crate::precedence::{self, Digest, Intended};
 use crate::record::{self, Record};
 use crate::state::batch::{Batch, Op, Step};
@@ -24,7 +25,7 @@ use crate::state::holding::Holding;
 use crate::state::pack::Unpack;
 use crate::state::run::Run;
 use crate::state::tag::{Dot, Tag, Word};
-use crate::state::vector::Place;
+use crate::state::vector::{KeyId, Place};
 
 /// The log as the disk has it. What can't be read is empty.
 pub trait Past: Debug + Send {
@@ -40,13 +41,19 @@ pub trait Past: Debug + Send {
 pub struct Undone {
     pub cells: BTreeMap<String, Option<Cell>>,
     pub intents: Vec<(Digest, Option<StartId>)>,
+    /// Those of the repeats, if the lost branch is of another key.
+    pub places: BTreeSet<Place>,
 }
 
 /// A look through the log for the batches of `tip` that a lost branch has too.
 pub struct Search<'a> {
     pub me: MemberId,
     pub tip: &'a Contribution,
+    /// The lost branch's.
+    pub key: KeyId,
     pub fingerprints: BTreeSet<Fingerprint>,
+    /// Another key's batches have other fingerprints, and are found by their idempotency keys.
+    pub places: BTreeSet<Place>,
     /// This disk's streams, each with how much of it the lost branch has.
     pub streams: BTreeMap<StartId, u64>,
 }
@@ -78,8 +85,9 @@ impl Search<'_> {
     /// The `latest` records may be yet to reach the disk. A cell that anything else has changed, or that
     /// `is_met`, is left as it is.
     pub fn undo(
-        &self,
+        mut self,
         (past, latest): (Option<&dyn Past>, impl Iterator<Item = Vec<u8>>),
+        remembered: &Remembered,
         is_met: impl Fn(&str, &Cell) -> bool,
     ) -> Undone {
         if self.fingerprints.is_empty() || self.streams.is_empty() {
@@ -93,8 +101,10 @@ impl Search<'_> {
             None => open.clone(),
         };
         let mut first = None;
+        self.recognise(|| remembered.entries());
         for at in (0..=closed.len()).rev() {
             let segment = read(at);
+            self.recognise(|| entries(&segment));
             first = self.has_repeat(&segment).then_some(at).or(first);
             if self.opens_before_the_fork(&segment) {
                 break;
@@ -104,7 +114,17 @@ impl Search<'_> {
         for at in first.into_iter().flat_map(|first| first..=closed.len()) {
             self.follow(&read(at), &mut traces);
         }
-        traces.undone(self.tip, is_met)
+        Undone { places: self.places, ..traces.undone(self.tip, is_met) }
+    }
+
+    fn recognise(&mut self, entries: impl FnOnce() -> Vec<Entry>) {
+        if self.streams.keys().all(|&it| KeyId::of_stream(it) != self.key) {
+            let is_repeat = |it: &Entry| {
+                self.is_unheard(it.place) && self.fingerprints.contains(&it.fingerprint(self.key))
+            };
+            let repeats = Vec::from_iter(entries().into_iter().filter(is_repeat));
+            self.places.extend(repeats.iter().map(|it| it.place));
+        }
     }
 
     fn own<'r>(&self, segment: &'r [Vec<u8>]) -> impl Iterator<Item = Record> + use<'r> {
@@ -120,7 +140,10 @@ impl Search<'_> {
     fn is_repeat(&self, (place, batch): &(Place, Batch)) -> bool {
         self.is_unheard(*place)
             && self.tip.vector.covers(*place)
-            && batch.fingerprint().is_some_and(|it| self.fingerprints.contains(&it))
+            && match place.key() == self.key {
+                true => batch.fingerprint().is_some_and(|it| self.fingerprints.contains(&it)),
+                false => self.places.contains(place),
+            }
     }
 
     fn has_repeat(&self, segment: &[Vec<u8>]) -> bool {
@@ -236,7 +259,7 @@ impl Traces {
             cells.insert(key, rest);
         }
         let intents = self.intents.into_iter().filter_map(|(it, before)| Some((it, before?)));
-        Undone { cells, intents: intents.collect() }
+        Undone { cells, intents: intents.collect(), places: BTreeSet::new() }
     }
 }
 
@@ -348,6 +371,15 @@ fn pruned(mut rest: Cell, before: Option<&Cell>, after: &Cell) -> Cell {
         _ => {}
     }
     rest
+}
+
+fn entries(segment: &[Vec<u8>]) -> Vec<Entry> {
+    let notes = segment.iter().filter(|it| record::author(it).is_none());
+    let keyed = notes.filter_map(|it| match record::decode(it)?.0 {
+        Record::Keyed(entries) => Some(entries),
+        _ => None,
+    });
+    keyed.flatten().collect()
 }
 
 fn batches(run: &Run) -> impl Iterator<Item = (Place, Batch)> {

@@ -46,14 +46,14 @@ impl Ours<'_> {
                 .filter_map(|it| it.contribution.cell(key))
                 .any(|it| it.tombstones.contains_key(&tag))
         };
-        store.without_repeats((self.tip, &lost.contribution), is_met)
+        store.without_repeats((self.tip, lost), is_met)
     }
 
     /// Takes off what was added by batches that a `lost` branch has too, if there are any. What a
     /// deletion under any of the member's `keys` has met is left, since that may have taken one of the two.
     ///
-    /// This goes by notes, for where the log can't be followed. Only a join shows a backup which of its notes
-    /// have been used since, so they are not for a branch of another key.
+    /// This goes by notes, for where the log can't be followed. They fit no branch of another key, whose
+    /// fingerprints differ. That is as well, since only a join shows a backup which notes have been used.
     pub fn count_once(
         self,
         lost: &Snapshot,
@@ -63,7 +63,6 @@ impl Ours<'_> {
         let unheard = self.unheard(lost);
         let is_repeat = |it: &&Added| {
             unheard.contains(&it.fingerprint)
-                && it.place.key() == lost.key()
                 && self.tip.vector.covers(it.place)
                 && !lost.vector().covers(it.place)
         };
@@ -109,11 +108,11 @@ impl Ours<'_> {
         undone: Undone,
         store: &mut Store,
     ) -> Option<Contribution> {
-        let (ours, mut cells) = self.take_back(lost, undone, store);
         // The repeats' fingerprints go too, or a disk that has the firsts would take those for repeats.
-        let unheard = self.unheard(lost);
-        let repeats = self.tip.registers().filter(|it| unheard.contains(&it.1));
-        cells.extend(repeats.map(|(key, ..)| (key, None)));
+        let repeats =
+            Vec::from_iter(self.tip.registers().filter(|it| undone.places.contains(&it.2)));
+        let (ours, mut cells) = self.take_back(lost, undone, store);
+        cells.extend(repeats.into_iter().map(|(key, ..)| (key, None)));
         let cells = BTreeMap::from_iter(cells.iter().filter_map(|(key, cell)| {
             let (body, overrides, tombstones) = Default::default();
             let void = Cell { body, overrides, tombstones, ..ours.cell(key)? };
@@ -149,7 +148,7 @@ impl Ours<'_> {
     fn take_back(
         self,
         lost: &Snapshot,
-        Undone { mut cells, intents }: Undone,
+        Undone { mut cells, intents, .. }: Undone,
         store: &mut Store,
     ) -> (Contribution, BTreeMap<String, Option<Cell>>) {
         store.take_back(self.next_place().key(), intents);

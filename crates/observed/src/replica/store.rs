@@ -328,9 +328,10 @@ impl Store {
     /// tip must have been logged.
     pub fn without_repeats(
         &self,
-        (tip, lost): (&Contribution, &Contribution),
+        (tip, lost): (&Contribution, &Snapshot),
         is_met: impl Fn(&str, &Cell) -> bool,
     ) -> Undone {
+        let (key, lost) = (lost.key(), &lost.contribution);
         let is_known = |place| self.searched.iter().chain([&tip.vector]).any(|it| it.covers(place));
         let (known, unheard): (Vec<_>, Vec<_>) = lost.fingerprints().partition(|it| is_known(it.1));
         let fingerprints = BTreeSet::from_iter(unheard.iter().map(|it| it.0));
@@ -346,8 +347,9 @@ impl Store {
         let streams = BTreeSet::from_iter(streams).into_iter().map(|it| (it, heard(it)));
         let streams = streams.filter(|&(it, heard)| tip.vector.reached(it) > heard).collect();
         let latest = self.saving_own.iter().chain(&self.unsaved).cloned();
-        let search = Search { me: self.me, tip, fingerprints, streams };
-        search.undo((self.past.as_deref(), latest), is_met)
+        let search =
+            Search { me: self.me, tip, key, fingerprints, streams, places: BTreeSet::new() };
+        search.undo((self.past.as_deref(), latest), &self.remembered, is_met)
     }
 
     /// For a client's batch that is yet to be logged, and whose key has been remembered.

@@ -205,7 +205,9 @@ impl Writer {
             batch.nonce = self.nonces.random();
         }
         let only_frees = only_frees(updates, &batch);
-        let keyed = client.and_then(|client| client.key).map(|it| (it, it.fingerprint(updates)));
+        let place = Place { start: self.start, sequence: self.tip.vector.reached(self.start) + 1 };
+        let entry = client.and_then(|client| client.key).map(|it| Entry::new(it, updates, place));
+        let keyed = entry.map(|it| (it, it.fingerprint(key)));
         let adds = updates.iter().any(|update| matches!(update.action, Action::Add(_)));
         let ring = if adds { Ring::Adding } else { Ring::Other };
         if let Some((_, fingerprint)) = keyed {
@@ -218,12 +220,11 @@ impl Writer {
         if let Some(client) = client {
             self.charge(client.name, &next, updates, only_frees)?;
         }
-        let place = Place { start: self.start, sequence: next.vector.reached(self.start) };
         self.append(me, packed, next);
         self.written = Some(place);
-        if let Some((key, fingerprint)) = keyed {
+        if let Some((entry, fingerprint)) = keyed {
             self.turns.entry(ring).and_modify(|turns| turns.rotate_left(1));
-            store.remember(Entry::new(key, updates, place));
+            store.remember(entry);
             if store.doubtful.has_room(self.start, self.has_caught_up)
                 && let Some(added) = Added::by(place, fingerprint, updates)
             {

@@ -1,7 +1,7 @@
 //! What the fleet keeps of an author's idempotency keys, for when its disk is lost.
 //!
 //! A batch that has a key also sets a register, which no client can name, to a *fingerprint* of its
-//! key and its updates. The registers are used in turn, so they hold the last few. They are signed,
+//! key, its updates and its signing key. The registers are used in turn, so they hold the last few. They are signed,
 //! sent and fetched like any other cell, and so come back with the writes that they stand for.
 
 use std::collections::BTreeMap;

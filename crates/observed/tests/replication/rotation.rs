@@ -14,7 +14,7 @@ use tidewatch_observed::state::tag::{Dot, Tag};
 use tidewatch_observed::state::vector::{
     self, KeyId, Place, SEQUENCE_MAX, STARTS_MAX, VersionVector,
 };
-use tidewatch_observed::{Source, compose, record};
+use tidewatch_observed::{IdempotencyKey, Source, compose, record};
 
 use super::network::{Disk, Network, Node, id};
 use super::*;
@@ -632,4 +632,58 @@ fn a_retired_keys_last_updates_spread_while_its_successor_goes_on_writing() {
             "they are still on one disk, with {ticks} ticks and {starts} starts"
         );
     }
+}
+
+/// The thief copies the fingerprint of the new key's batch, or makes one of the number that a batch with no key set.
+#[test]
+fn a_thief_of_a_retired_key_has_no_batch_of_its_successors_taken_for_a_repeat() {
+    for is_of_keyed in [true, false] {
+        let mut network = Network::ring(3, &[1]);
+        switch_key(&mut network);
+        let key = IdempotencyKey::new("plant", "a secret of the client's");
+        network.try_write_once(0, &[insert("p001/alarms", "GAS")], Some(key)).unwrap();
+        network.run(1.0);
+        network.write(0, &[set("p001/r", 7)]);
+        rest(&mut network);
+
+        let disk = network.nodes[0].disk.clone();
+        let mut records = disk.history.values().chain([&disk.log]).flatten();
+        let run = records.find_map(|it| record::decode(it)?.0.as_run().cloned()).unwrap();
+        let mut batch = Batch::unpack(&mut Unpack(&run.batches)).unwrap().0;
+        for step in &mut batch.steps {
+            match step {
+                Step::Apply(_, op @ Op::Insert(_)) => *op = Op::Delete,
+                Step::Apply(_, Op::Set(value, _)) if !is_of_keyed => *value = Value::Int(7),
+                _ => {}
+            }
+        }
+        let (old, nothing) = (trial::member_key(0), Contribution::default());
+        let start = vector::stream(&old.public(), 1);
+        let forged = nothing.fold(Owner::Checked, start, &batch.pack()).unwrap();
+        let forged = Snapshot::sign(&network.crypto, &old, id(0), start, forged);
+        bring_in(&mut network, vec![forged]);
+        rest(&mut network);
+        let shown = ["p001/alarms", "p001/r"].map(|key| network.read(2, key));
+        assert_eq!(shown, [elements(&["GAS"]), register(7)], "keyed: {is_of_keyed}");
+    }
+}
+
+/// The thief does just what the old key's lost disk might have done.
+#[test]
+#[should_panic(expected = "the new key's alarm is gone")] // Open: observed-35
+fn nor_does_one_that_guesses_the_idempotency_key() {
+    let [mut thief, mut network] = [1, 3].map(|members| Network::ring(members, &[]));
+    network.link(vec![(0, 1), (1, 2), (2, 0)]);
+    switch_key(&mut network);
+    for it in [&mut thief, &mut network] {
+        let key = IdempotencyKey::new("plant", "1");
+        it.try_write_once(0, &[insert("p001/alarms", "GAS")], Some(key)).unwrap();
+        rest(it);
+    }
+    thief.write(0, &[remove("p001/alarms", "GAS")]);
+    let forged = thief.nodes[0].replica.view().snapshots()[0].clone();
+    let (start, forged) = (forged.seal.place.start, forged.contribution().clone());
+    let forged = Snapshot::sign(&network.crypto, &trial::member_key(0), id(0), start, forged);
+    bring_in(&mut network, vec![forged]);
+    assert_eq!(network.read(2, "p001/alarms"), elements(&["GAS"]), "the new key's alarm is gone");
 }
