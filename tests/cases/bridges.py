@@ -851,6 +851,7 @@ class Meddler(edges.Between):
     def __init__(self, site, holds):
         self.site, self.holds = site, holds
         super().__init__(self, lambda _, answer: answer)
+        self.server.handle_error = lambda *_: None  # The node ends before it does.
 
     block = property(lambda self: self.site.block)
 

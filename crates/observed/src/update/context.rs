@@ -94,7 +94,7 @@ impl<'a> Context<'a> {
             },
             |tag| {
                 self.own.as_ref().is_some_and(|own| tag.is_under_the_key_of(self.me, own))
-                    || self.branches(tag.author).any(|(it, _)| it.vector().covers(tag.dot.place))
+                    || self.holds(tag)
             },
         )
     }
@@ -224,7 +224,7 @@ impl<'a> Context<'a> {
             tombstones: positions(&own.tombstones, |(tag, buried)| {
                 now.since(*buried).max(buried.since(now)) >= TOMBSTONE_AGE_MIN
                     // That we don't see a write is not enough: we may be yet to fetch it.
-                    && self.branches(tag.author).any(|(it, _)| it.vector().covers(tag.dot.place))
+                    && self.holds(tag)
                     && !writes.entry(tag.author).or_insert_with(|| self.writes(tag.author)).contains(&tag.dot)
                     // It may name a whole cell.
                     && self.branches(tag.author).flat_map(|it| it.1).all(|it| it.body == Body::Deleted || it.dot.place != tag.dot.place)
@@ -359,6 +359,10 @@ impl<'a> Context<'a> {
         let registers = self.index.cells().filter(|(_, cell)| cell.source().is_some());
         let registers = registers.map(|(author, cell)| (Tag { author, dot: cell.dot }, cell));
         registers.filter(move |it| self.key.starts_with(SHARED) || !self.is_former(&it.0, former))
+    }
+
+    fn holds(&self, tag: &Tag) -> bool {
+        self.branches(tag.author).any(|(it, _)| it.vector().covers(tag.dot.place))
     }
 
     fn branches(&self, author: MemberId) -> impl Iterator<Item = (&Snapshot, Option<&Cell>)> {

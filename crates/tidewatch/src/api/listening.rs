@@ -213,6 +213,7 @@ impl Known {
     /// Finds the gaps that no bridge tells of.
     fn count_turn(&mut self, node: &Node, is_live: bool, listed: &BTreeSet<Pair>) {
         let mut gaps = Vec::from_iter(listed.difference(&self.followed).map(|it| it.1.clone()));
+        self.followed.retain(|it| self.listeners.contains_key(it));
         self.followed.extend(listed.iter().cloned());
         if self.is_lost {
             gaps.extend(own_turbines(node).cloned());
