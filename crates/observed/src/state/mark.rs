@@ -7,6 +7,8 @@
 //! A member deletes its own write without a trace. So a mark buries none that is under another key than its
 //! own, which would then look just the same.
 
+use std::collections::BTreeSet;
+
 use tidewatch_fleet::{MemberId, Timestamp};
 
 use super::Flaw;
@@ -47,6 +49,11 @@ impl Cell {
         Some(self.source()?.marks.unwrap_or(own))
     }
 
+    /// When its value was given.
+    pub(crate) fn given_at(&self) -> Timestamp {
+        self.source().and_then(|it| it.marks).map_or(self.time, |it| it.time)
+    }
+
     /// The write that it copies, if it is a mark.
     pub(crate) fn marked(&self) -> Option<Tag> {
         Some(self.source()?.marks?.tag)
@@ -76,17 +83,40 @@ impl Cell {
     }
 }
 
-/// Whether the `live` registers of a key are all marks of values that have been deleted.
-pub(crate) fn are_void<'a>(
-    live: impl Iterator<Item = (MemberId, &'a Cell)> + Clone,
-    is_buried_by_another: impl Fn(&Tag) -> bool,
-    is_held: impl Fn(&Tag) -> bool,
-) -> bool {
-    let registers = live.filter(|it| it.1.source().is_some());
-    let is_dropped = |tag: &Tag| {
-        !registers.clone().any(|(author, cell)| tag.is_under_the_key_of(author, cell))
-            && is_held(tag)
-    };
-    let is_gone = |tag: Tag| is_buried_by_another(&tag) || is_dropped(&tag);
-    registers.clone().all(|(_, cell)| cell.marked().is_some_and(is_gone))
+/// The writes that a key's marks copy, and that have been replaced or deleted.
+#[derive(Default)]
+pub(crate) struct Gone {
+    writes: BTreeSet<Tag>,
+    /// The key has no value but those.
+    pub is_all: bool,
+}
+
+impl Gone {
+    pub fn among<'a>(
+        live: impl Iterator<Item = (MemberId, &'a Cell)> + Clone,
+        is_buried_by_another: impl Fn(&Tag) -> bool,
+        is_held: impl Fn(&Tag) -> bool,
+    ) -> Gone {
+        let mut gone = Gone { writes: BTreeSet::new(), is_all: true };
+        for (_, cell) in live.clone().filter(|it| it.1.source().is_some()) {
+            let Some(tag) = cell.marked() else {
+                gone.is_all = false;
+                continue;
+            };
+            let its_own = live.clone().filter(|&(by, it)| tag.is_under_the_key_of(by, it));
+            let now = Vec::from_iter(its_own.filter_map(|(by, it)| Some(it.origin(by)?.tag)));
+            let is_buried = is_buried_by_another(&tag);
+            gone.writes.extend((is_buried || !now.contains(&tag) && is_held(&tag)).then_some(tag));
+            gone.is_all &= is_buried || now.is_empty() && is_held(&tag);
+        }
+        gone
+    }
+
+    pub fn has(&self, write: Tag) -> bool {
+        self.writes.contains(&write)
+    }
+
+    pub fn is_copied_by(&self, cell: &Cell) -> bool {
+        cell.marked().is_some_and(|it| self.has(it))
+    }
 }

@@ -19,7 +19,7 @@ use super::{Action, Former};
 use crate::state::batch::{Garbage, Op};
 use crate::state::cell::{Body, Cell, Kind};
 use crate::state::dictionary::SHARED;
-use crate::state::mark;
+use crate::state::mark::Gone;
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag, Word};
@@ -40,7 +40,7 @@ pub struct Context<'a> {
     /// By author, and what they say about the key.
     others: Vec<&'a Snapshot>,
     index: &'a Index,
-    are_marks_void: bool,
+    gone: Gone,
     /// The rest follows our cell through the batch.
     is_written: bool,
     is_deleted: bool,
@@ -63,7 +63,7 @@ impl<'a> Context<'a> {
             own,
             others,
             index,
-            are_marks_void: false,
+            gone: Gone::default(),
             is_written: false,
             is_deleted: false,
             is_replaced: false,
@@ -71,7 +71,7 @@ impl<'a> Context<'a> {
             total: 0,
             described: Source::default(),
         };
-        context.are_marks_void = context.find_marks_void();
+        context.gone = context.find_gone();
         let is_buried = |dot| context.is_own_buried(dot);
         let live = context.own.as_ref().filter(|it| it.is_live(is_buried));
         let total = live.map_or(0, |cell| cell.total(is_buried));
@@ -80,13 +80,13 @@ impl<'a> Context<'a> {
     }
 
     /// As readers find them.
-    fn find_marks_void(&self) -> bool {
+    fn find_gone(&self) -> Gone {
         let cells = || self.index.cells().chain(self.own.iter().map(|it| (self.me, it)));
         if !self.key.starts_with(SHARED) || cells().all(|it| it.1.marked().is_none()) {
-            return false;
+            return Gone::default();
         }
         let live = cells().filter(|&(author, it)| !self.is_buried(&Tag { author, dot: it.dot }));
-        mark::are_void(
+        Gone::among(
             Vec::from_iter(live).into_iter(),
             |tag| {
                 self.index.is_buried_by_another(tag)
@@ -101,7 +101,7 @@ impl<'a> Context<'a> {
 
     fn is_own_buried(&self, dot: Dot) -> bool {
         self.index.is_buried(&Tag { author: self.me, dot })
-            || self.are_marks_void && self.own.as_ref().is_some_and(|it| it.marked().is_some())
+            || self.gone.is_all && self.own.as_ref().is_some_and(|it| it.marked().is_some())
     }
 
     /// The ops that say `action`. None if it would take our adds past 64 bits.
@@ -168,8 +168,7 @@ impl<'a> Context<'a> {
     fn kept(&self, former: Former) -> Source {
         let is_buried = |dot| self.is_own_buried(dot);
         let own = self.own.as_ref().filter(|it| it.is_live(is_buried));
-        let others =
-            self.registers(former).filter(|(tag, _)| !self.are_marks_void && !self.is_buried(tag));
+        let others = self.registers(former).filter(|(tag, _)| !self.is_buried(tag));
         // Our other branches are the earlier, whatever their clocks said, and go by their keys.
         let seniority = |tag: Tag| {
             let earlier = former.keys.iter().take_while(|&&it| it != tag.dot.place.key());
@@ -188,21 +187,11 @@ impl<'a> Context<'a> {
         let rank = |tag| {
             seniority(tag).filter(|&it| own.is_some() || Some(it) < latest).unwrap_or(usize::MAX)
         };
-        let others = others.into_iter().map(|(tag, it)| ((rank(tag), it.time, tag.author), it));
-        let own = own.map(|it| ((usize::MAX, it.time, self.me), it));
+        let others =
+            others.into_iter().map(|(tag, it)| ((rank(tag), it.given_at(), tag.author), it));
+        let own = own.map(|it| ((usize::MAX, it.given_at(), self.me), it));
         let mut ranked = Vec::from_iter(others.chain(own));
-        // A mark that readers move says nothing of its own.
-        let all = ranked.clone();
-        ranked.retain(|(_, cell)| {
-            let Some(marked) = cell.marked() else { return true };
-            let mut mark = (*cell).clone();
-            for &((.., author), other) in &all {
-                let is_rewritten =
-                    other.marked().is_none() && marked.is_under_the_key_of(author, other);
-                mark.move_mark((author, other), |_| is_rewritten.then_some(true));
-            }
-            mark.marked() == Some(marked)
-        });
+        ranked.retain(|it| !self.gone.is_copied_by(it.1));
         ranked.sort_by_key(|it| it.0);
         let live = ranked.iter().map(|&((.., author), cell)| (author, cell));
         let kept = live.clone().fold(Source::default(), |earlier, (author, cell)| {

@@ -304,3 +304,37 @@ fn nor_does_one_on_a_disk_from_before_new_keys() {
         }
     }
 }
+
+#[test]
+fn a_mark_leaves_a_value_the_unit_that_it_has_from_one_that_it_had_not_seen() {
+    for marker in 0..3 {
+        let mut network = Network::ring(3, &[1]);
+        let links = network.links();
+        network.cut_off(|node| node == 0);
+        network.write(1, &[in_bar("fleet/r")]);
+        network.run(3.0);
+        network.write(0, &[set("fleet/r", 2)]);
+        network.run(3.0);
+        network.write(marker, &[mark("fleet/r")]);
+        network.link(links);
+        rest(&mut network);
+        assert_left(&mut network, "fleet/r", Some(Some("bar")), &format!("{marker} marked"));
+    }
+}
+
+#[test]
+fn a_mark_of_a_deleted_value_moves_to_an_earlier_one_that_the_deletion_had_not_seen() {
+    let mut network = Network::ring(3, &[1]);
+    let links = network.links();
+    network.cut_off(|node| node == 2);
+    network.write(2, &[set("fleet/r", 2)]);
+    network.run(3.0);
+    network.write(1, &[in_bar("fleet/r")]);
+    network.run(10.0);
+    network.link(Vec::new());
+    network.write(1, &[delete("fleet/r")]);
+    network.write(0, &[mark("fleet/r")]);
+    network.link(links);
+    rest(&mut network);
+    assert_left(&mut network, "fleet/r", Some(None), "a deletion");
+}
