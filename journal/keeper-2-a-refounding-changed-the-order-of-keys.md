@@ -15,4 +15,4 @@ and each saw a beginning of one order, so they agree. A second `adopt` treats th
 
 **Tests.** The cases `a_lock_under_a_new_key_outlives_a_refounding`, `a_new_key_that_its_owner_revoked_stays_revoked_through_a_refounding` and the next, `a_relief_outlives_a_refounding` and `a_crew_outlives_two_refoundings`.
 
-**Cost.** A record in the log. What follows a left-out change of the register waits a round for each, and two minutes at most. A change that lies beyond a gap in a survivor's order is not ranked there.
+**Cost.** A record in the log. What follows a left-out change of the register waits a round for each. A tester [broke this again](second-1-what-overtook-a-restore.md). A change that lies beyond a gap in a survivor's order is not ranked there.

@@ -15,4 +15,4 @@ To spare them the expiry for good was weighed. A captured node could then keep a
 The two cases of [operator-9](operator-9-a-request-that-had-lost-was-made-again.md) asked that nothing be granted on the turbine. They now ask for the true crew's dispatch, and nothing else.
 
 **Cost.** A change of the rules, and a byte in a forward. Nothing proves that a thing was granted. So in those ten minutes a liar can have one granted that was truly signed for the old fleet, had not expired at the checkpoint, and was never granted.
-A survivor that lagged can bring back a crew that had come off. Its dispatcher must clear it again. What only a later survivor holds is refused as `expired`, which is [verdicts-5](verdicts-5-a-survivors-pending-lockout-won.md).
+A survivor that lagged can bring back a crew that had come off. Its dispatcher must clear it again, unless [a later one takes its place](second-1-what-overtook-a-restore.md). What only a later survivor holds is refused as `expired`, which is [verdicts-5](verdicts-5-a-survivors-pending-lockout-won.md).

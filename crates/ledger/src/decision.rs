@@ -198,6 +198,15 @@ impl Decision {
         matches!(self, OfferKey { .. } | Enrol { .. } | Revoke { .. } | Register(_))
     }
 
+    /// Whether it could change the verdict on a crew or a key that a refounding has yet to restore.
+    pub fn could_displace(&self) -> bool {
+        match self {
+            Decision::Withdraw(it) => it.open().is_some_and(|it| it.can_be_restored()),
+            Decision::Isolation { .. } | Decision::Retraction(_) | Decision::LockOn { .. } => false,
+            _ => self.cites().is_some() || self.changes_the_register(),
+        }
+    }
+
     /// Whether it could put someone at risk by coming late, and so must never be dated ahead.
     pub fn goes_stale(&self) -> bool {
         self.default_expiry().is_some()

@@ -10,6 +10,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Timestamp;
 
+use crate::{Decision, Proposal};
+
 /// As long as a dispatch may wait.
 const GRACE: Duration = Duration::from_secs(600);
 /// A longer step of agreed time is a stall, such as that between the survivors' starts.
@@ -20,12 +22,25 @@ pub(crate) struct Grace {
     /// Whatever was granted and is left out had not expired by then.
     pub since: Timestamp,
     left: Duration,
+    /// How many have been restored, by which a survivor can tell that others are still at it.
+    pub restored: u64,
+    /// This fleet has changed a key or a row itself, which an older change could undo.
+    pub has_newer_rows: bool,
 }
 
 impl Grace {
     /// `former` is that of the fleet which ends, whose survivors may have yet to restore anything.
     pub fn begin(former: Option<Grace>, checkpoint: Timestamp) -> Grace {
-        Grace { since: former.map_or(checkpoint, |it| it.since), left: GRACE }
+        let since = former.map_or(checkpoint, |it| it.since);
+        Grace { since, left: GRACE, restored: 0, has_newer_rows: false }
+    }
+
+    pub fn covers(&self, proposal: &Proposal) -> bool {
+        let could_undo =
+            matches!(proposal.decision(), Decision::Enrol { .. } | Decision::Register(_));
+        proposal.can_be_restored()
+            && !proposal.has_expired(self.since)
+            && !(could_undo && self.has_newer_rows)
     }
 
     pub fn after(self, step: Duration) -> Option<Grace> {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Roster, Timestamp};
 
 use crate::names::Index;
-use crate::{Aboard, Override, Refusal, canonical};
+use crate::{Aboard, Override, Refusal, canonical, is_same_name};
 
 /// Past this many lockouts, which is many times the turbines, each member's tokens are kept to
 /// their share. Liars can then neither grow the ledger without bound nor keep others from locking out.
@@ -87,6 +87,8 @@ pub struct Dispatch {
     pub dispatcher: Owner,
     pub since: Timestamp,
     pub due: Timestamp,
+    /// When it was asked for, if it stands on the word of a survivor of a refounding.
+    pub restored: Option<Timestamp>,
 }
 
 /// One person's own lock.
@@ -208,15 +210,7 @@ pub(crate) enum Change {
     Put(Box<Lockout>),
     Free { turbine: String },
     Word { turbines: Vec<String>, word: Isolation },
-}
-
-impl Change {
-    pub fn needing_a_word(mut self) -> Change {
-        if let Change::Put(lockout) = &mut self {
-            lockout.needs_isolation = true;
-        }
-        self
-    }
+    InTurn(Vec<Change>),
 }
 
 type Verdict = Result<Change, Refusal>;
@@ -253,6 +247,7 @@ impl Lockouts {
                 self.by_turbine.insert(turbine, Lockout { changed_at: position, ..*lockout });
             }
             Change::Free { turbine } => self.free(&turbine),
+            Change::InTurn(changes) => changes.into_iter().for_each(|it| self.make(it, position)),
             Change::Word { turbines, word } => {
                 turbines.iter().for_each(|turbine| self.note(turbine, word, position))
             }
@@ -312,6 +307,28 @@ impl Lockouts {
             Some(aboard) => Err(Refusal::LockoutHasCrew { dispatch: aboard.id }),
             None => self.send(lockout, dispatch),
         }
+    }
+
+    /// A survivor that lagged may restore a crew that has come off unheard of, from a turbine that is
+    /// running. So it needs a word, and it gives way to a later one that is restored in its place.
+    pub fn restore(&self, lockout: Hash, dispatch: Dispatch) -> Verdict {
+        let is_older = |it: &Dispatch| it.restored.is_some() && it.restored < dispatch.restored;
+        let mut next = self.lockout(lockout)?.clone();
+        next.dispatch.take_if(|it| is_older(it));
+        if let Some(aboard) = &next.dispatch {
+            return Err(Refusal::LockoutHasCrew { dispatch: aboard.id });
+        }
+        let mut changes = Vec::new();
+        for (left, elsewhere) in self.crewed().filter(|it| is_same_name(&it.1.crew, &dispatch.crew))
+        {
+            if !is_older(elsewhere) {
+                return Err(Refusal::CrewBusy { dispatch: elsewhere.id });
+            }
+            changes.push(left.with(|it| it.dispatch = None)?);
+        }
+        next.needs_isolation = true;
+        changes.push(next.with_arrival(|it| it.dispatch = Some(dispatch))?);
+        Ok(Change::InTurn(changes))
     }
 
     /// The locks of those who are relieved stay on, until each takes their own off.
@@ -504,7 +521,8 @@ mod tests {
         let holder = Owner::Token(MemberId(0), None);
         let crew = |number: usize| {
             let (crew, dispatcher) = (format!("{}{number}", "C".repeat(58)), holder.clone());
-            Dispatch { id: id(!number), crew, dispatcher, since: Timestamp(0), due: Timestamp(0) }
+            let (since, due) = Default::default();
+            Dispatch { id: id(!number), crew, dispatcher, since, due, restored: None }
         };
         let [few, thousands] = [8, 8000].map(|crews| {
             let (mut lockouts, empty) = (Lockouts::default(), lockout(0, &holder));

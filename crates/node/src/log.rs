@@ -64,6 +64,8 @@ pub enum Record {
 pub enum Awaits {
     Nothing,
     Grant(Hash),
+    /// The end of the time in which new work waits.
+    Opening,
     /// To bring what they have.
     Survivors,
 }

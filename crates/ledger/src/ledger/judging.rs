@@ -79,8 +79,7 @@ impl Ledger {
     }
 
     pub(super) fn may_restore(&self, proposal: &Proposal) -> bool {
-        proposal.can_be_restored()
-            && self.work.grace.is_some_and(|it| !proposal.has_expired(it.since))
+        self.work.grace.is_some_and(|it| it.covers(proposal))
     }
 
     /// Gives the roster that the head is judged by.
@@ -241,10 +240,10 @@ impl Ledger {
         }
         self.ensure_first(proposal)?;
         approvals?;
-        if case.is_restored {
-            self.may_restore(proposal).then_some(()).ok_or(Refusal::Expired)?;
-        } else if proposal.has_expired(case.time) {
-            return Err(Refusal::Expired);
+        if proposal.has_expired(case.time) {
+            (case.is_restored && self.may_restore(proposal))
+                .then_some(())
+                .ok_or(Refusal::Expired)?;
         }
         if Some(case.time) < proposal.earliest() {
             return Err(Refusal::DatedAhead);
@@ -292,6 +291,11 @@ impl Ledger {
             scope.retracted.extend(all.into_iter().filter(|it| Some(it) != scope.turbine.as_ref()));
             scope.retracted.dedup();
             scope.retracted.truncate(LISTED_TURBINES_MAX);
+        }
+        if let (Some(grace), Ok(effect)) = (&mut self.work.grace, &verdict) {
+            let changes_rows = matches!(effect, Effect::Work(work::Change::Register(_)));
+            grace.restored += u64::from(case.is_restored);
+            grace.has_newer_rows |= changes_rows && !case.is_restored;
         }
         match verdict {
             Ok(Effect::Work(change)) => self.work.make(change, position, case.time),

@@ -113,6 +113,11 @@ impl Ledger {
         &self.work.former_fleets
     }
 
+    /// How many decisions survivors have restored, while they still can.
+    pub fn restored(&self) -> Option<u64> {
+        self.work.grace.map(|it| it.restored)
+    }
+
     /// None in a trial fleet.
     pub fn register(&self) -> Option<&Arc<Register>> {
         self.work.register.as_ref()

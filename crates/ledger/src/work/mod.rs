@@ -215,15 +215,16 @@ impl Work {
         let sent = |crew: &String| {
             let crew = register.map_or(Ok(crew), |it| it.crew(crew).map(|crew| &crew.name))?;
             let (dispatcher, due) = (self.asker(case), time.after(request.due_in.unwrap_or(SHIFT)));
-            Ok::<_, Refusal>(Dispatch { id, crew: crew.clone(), dispatcher, since: time, due })
+            let (crew, restored) =
+                (crew.clone(), case.is_restored.then(|| request.intended(case.made)));
+            Ok::<_, Refusal>(Dispatch { id, crew, dispatcher, since: time, due, restored })
         };
         let word = |isolated| Isolation { isolated, by: author, said: time };
         let change = match &request.decision {
             Decision::Lockout { turbine } => lockouts.lock_out(self.lockout(turbine, case)?),
-            // The crew may have come off unheard of, and its turbine be running.
             Decision::Dispatch { lockout, crew } if case.is_restored => {
                 let lockout = self.stand_in(request).map_or(*lockout, |it| it.id);
-                lockouts.dispatch(lockout, sent(crew)?).map(lockouts::Change::needing_a_word)
+                lockouts.restore(lockout, sent(crew)?)
             }
             Decision::Dispatch { lockout, crew } => lockouts.dispatch(*lockout, sent(crew)?),
             Decision::Relieve { dispatch, crew } => lockouts.relieve(*dispatch, sent(crew)?),

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, trial};
-use tidewatch_ledger::{Decision, Enclosed, Forward, Proposal, Refusal};
+use tidewatch_ledger::{
+    Decision, Enclosed, Forward, PersonalSignature, Proposal, Refusal, Request,
+};
 
 use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout};
 use crate::refounding::draft;
-use crate::site::founding;
+use crate::site::{founding, key, public};
 
 const SURVIVOR: u16 = 1;
 const LOST: u16 = 3;
@@ -120,5 +122,70 @@ fn nor_is_anything_once_the_new_fleet_has_run_for_ten_minutes() {
         }
         let verdict = if is_granted { Ok(sent.id()) } else { Err(Refusal::Expired) };
         assert_eq!(restore(&mut new, &sent), [verdict]);
+    }
+}
+
+#[test]
+fn but_what_has_not_expired_needs_no_grace() {
+    let (mut old, id) = locked_out();
+    let request =
+        Request { expires_in: Some(DAY * 2), ..old.draft(SURVIVOR, dispatch(id, "C1")).0 };
+    let challenge = request.challenge(old.ledger.fleet(), MemberId(SURVIVOR));
+    let mut sent = request;
+    let signature = PersonalSignature::sign(&old.crypto, &key("sam"), challenge);
+    sent.consent.as_mut().unwrap().signatures.push(("sam".into(), signature));
+    let sent = old.sign_request(SURVIVOR, sent);
+    let mut new = a_day_later(old);
+    for _ in 0..30 {
+        new.wait(MINUTE);
+        new.order(&[]);
+    }
+    assert_eq!(restore(&mut new, &sent), [Ok(sent.id())]);
+}
+
+/// One survivor lagged, and saw only the first. The second moved that crew, or sent another in its place.
+#[test]
+fn of_two_restored_crews_that_can_not_both_be_the_later_stands_whichever_comes_first() {
+    for (turbine, crew, is_late) in [("T001", "C1"), ("T002", "C2"), ("T002", "C1")]
+        .into_iter()
+        .flat_map(|(turbine, crew)| [(turbine, crew, false), (turbine, crew, true)])
+    {
+        let (mut old, id) = locked_out();
+        old.ask(0, &["sam"], lockout("T001")).unwrap();
+        let next = old.ledger.lockout_on(turbine).unwrap().id;
+        let mut both =
+            [dispatch(id, "C1"), dispatch(next, crew)].map(|it| signed(&mut old, LOST, "sam", it));
+        let later = both[1].id();
+        is_late.then(|| both.reverse());
+        let mut new = a_day_later(old);
+        both.iter().for_each(|it| drop(restore(&mut new, it)));
+        let crews = new.ledger.lockouts().filter_map(|it| Some((it.id, it.dispatch.as_ref()?.id)));
+        assert_eq!(Vec::from_iter(crews), [(next, later)]);
+    }
+}
+
+#[test]
+fn a_restored_crew_displaces_none_that_is_inherited() {
+    let (mut old, id) = locked_out();
+    let first = old.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
+    let later = signed(&mut old, LOST, "sam", dispatch(id, "C2"));
+    let verdict = restore(&mut a_day_later(old), &later);
+    assert_eq!(verdict, [Err(Refusal::LockoutHasCrew { dispatch: first })]);
+}
+
+#[test]
+fn an_expired_enrolment_does_not_undo_a_revocation_of_the_new_fleet() {
+    for is_revoked in [false, true] {
+        let (mut old, _) = locked_out();
+        let (person, key) = (String::from("sam"), public("new"));
+        let offer = old.sign(LOST, Decision::OfferKey { person: person.clone(), key: key.clone() });
+        let enrol = Decision::Enrol { person: person.clone(), key };
+        let enrol = old.signed(SURVIVOR, &["sam:new", "cat", "cy"], enrol);
+        let enrol = old.sign_request(SURVIVOR, enrol);
+        let mut new = a_day_later(old);
+        is_revoked.then(|| new.ask(0, &["cat"], Decision::Revoke { person }).unwrap());
+        assert_eq!(restore(&mut new, &offer), [Ok(offer.id())]);
+        let verdict = if is_revoked { Err(Refusal::Expired) } else { Ok(enrol.id()) };
+        assert_eq!(restore(&mut new, &enrol), [verdict]);
     }
 }

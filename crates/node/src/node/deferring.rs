@@ -4,12 +4,13 @@
 //! that were in force go first, and the rest is *deferred*. A lock or a dispatch would be refused if
 //! it came before its lockout. Any other lockout could take the place of one that has people on it,
 //! of which only another survivor may know. That goes for one that is asked for as the fleet opens.
-//! A revocation could void the signature on any of them.
+//! A revocation could void the signature on any of them, and a release or a withdrawal a crew.
 //!
 //! What had been granted keeps the order that it had, wherever that could change a verdict: around a
 //! change of the register, and around a relief. Each survivor saw a beginning of that one order.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ const TO_BRING: Duration = Duration::from_secs(10);
 const TO_BRING_DEFERRED: Duration = Duration::from_secs(30);
 /// A lockout with no known rival waits no longer than this for survivors that stay away.
 const TO_START: Duration = Duration::from_secs(120);
+/// A longer time between two looks is a pause.
+const STEP_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Deferring {
@@ -34,20 +37,24 @@ pub(super) struct Deferring {
     pub deferred: BTreeMap<Hash, Awaits>,
     /// Those that the former fleet had granted and that are still to count, each with its rank there.
     pub granted: BTreeMap<Hash, usize>,
-    /// From the adoption of a refounding until the survivors in reach have had time to bring theirs.
+    /// From the adoption of a refounding until the survivors in reach have brought theirs.
     pub is_opening: bool,
-    first_live: Option<Duration>,
+    /// How long the fleet has run in this node's sight, since nothing is brought in a stall or a cut.
+    has_run: Duration,
+    looked_at: Duration,
+    /// How many had been restored by anyone, how many this node had left, and when that last changed.
+    progress: ((Option<u64>, usize), Duration),
     /// Since when this node has been current, with every member in reach.
     complete_since: Option<Duration>,
 }
 
 impl Deferring {
-    fn has_been_live_for(&self, span: Duration, now: Now) -> bool {
-        self.first_live.is_some_and(|since| now.uptime >= since + span)
+    pub fn authors_have_led(&self) -> bool {
+        self.has_run >= AUTHORS_LEAD
     }
 
-    pub fn authors_have_led(&self, now: Now) -> bool {
-        self.has_been_live_for(AUTHORS_LEAD, now)
+    fn has_been_still_for(&self, span: Duration) -> bool {
+        self.has_run >= self.progress.1 + span
     }
 }
 
@@ -70,6 +77,7 @@ pub(super) fn to_defer(
                 None => Some(Awaits::Survivors),
             },
             it if unkeyed(it).is_some() && !granted.contains_key(&id) => Some(Awaits::Survivors),
+            it @ Decision::Withdraw(_) if it.could_displace() => Some(Awaits::Opening),
             // One start's proposals are carried together, and in their order.
             decision => decision
                 .cites()
@@ -125,10 +133,17 @@ impl Node {
 
     /// Whether one of this node's own must wait. If so, it is sent when its time comes.
     pub(super) fn defers(&mut self, proposal: &Proposal) -> bool {
-        let could_overtake =
-            self.is_new_lockout(proposal) || unkeyed(proposal.decision()).is_some();
-        if self.deferring.is_opening && could_overtake {
-            self.deferring.deferred.insert(proposal.id(), Awaits::Survivors);
+        let awaits = match proposal.decision() {
+            _ if !self.deferring.is_opening
+                || self.deferring.granted.contains_key(&proposal.id()) =>
+            {
+                None
+            }
+            it if self.is_new_lockout(proposal) || unkeyed(it).is_some() => Some(Awaits::Survivors),
+            it => it.could_displace().then_some(Awaits::Opening),
+        };
+        if let Some(awaits) = awaits {
+            self.deferring.deferred.entry(proposal.id()).or_insert(awaits);
         }
         self.deferring.deferred.contains_key(&proposal.id())
     }
@@ -142,24 +157,31 @@ impl Node {
     pub(super) fn release_deferred(&mut self, now: Now, out: &mut Vec<Effect>) {
         // A follower is never live, but a certificate shows as well that the fleet has got going.
         let follows = self.following.is_on() && self.agreement.certified().is_some();
-        if self.has_been_live() || follows {
-            self.deferring.first_live.get_or_insert(now.uptime);
+        let is_running = follows || self.has_been_live() && self.freshness.is_current(now.uptime);
+        let step = now.uptime.saturating_sub(replace(&mut self.deferring.looked_at, now.uptime));
+        self.deferring.has_run += if is_running { step.min(STEP_MAX) } else { Duration::ZERO };
+        if !self.deferring.is_opening && self.deferring.deferred.is_empty() {
+            return;
         }
-        if self.deferring.is_opening && self.deferring.has_been_live_for(TO_BRING, now) {
+        let left = in_rank(&self.deferring.granted, self.pending()).len();
+        let progress = (self.ledger().restored(), left);
+        if progress != self.deferring.progress.0 {
+            self.deferring.progress = (progress, self.deferring.has_run);
+        }
+        let is_overdue = self.deferring.has_run >= TO_START;
+        let is_stuck = self.deferring.has_been_still_for(TO_START);
+        let is_brought = left == 0 && self.deferring.has_been_still_for(TO_BRING);
+        if self.deferring.is_opening && (is_brought || is_overdue) {
             self.deferring.is_opening = false;
             self.log.append(&Record::Opened, out);
         }
-        if self.deferring.deferred.is_empty() {
-            return;
-        }
-        let (is_current, in_reach) = (self.freshness.is_current(now.uptime), self.mesh.reachable());
-        let is_complete = (is_current || follows)
-            && self.ledger().roster().all_active().all(|(id, _)| in_reach.contains(id));
+        let in_reach = self.mesh.reachable();
+        let is_complete =
+            is_running && self.ledger().roster().all_active().all(|(id, _)| in_reach.contains(id));
         let complete_since = &mut self.deferring.complete_since;
         *complete_since = complete_since.or(Some(now.uptime)).filter(|_| is_complete);
         let has_had = |span| complete_since.is_some_and(|since| now.uptime >= since + span);
         let (has_all, has_deferred) = (has_had(TO_BRING), has_had(TO_BRING_DEFERRED));
-        let is_overdue = self.deferring.has_been_live_for(TO_START, now);
 
         let (live, granted) = (grants(self.ledger()), &self.deferring.granted);
         let pending: BTreeMap<_, _> = self.pending().map(|it| (it.id(), it)).collect();
@@ -177,16 +199,19 @@ impl Node {
         let displaced = locks.filter(|it| self.ledger().scope(it.request()).turbine.is_some());
         let displaced: BTreeSet<_> = displaced.map(Proposal::id).collect();
         let may_go = |id: &Hash, proposal: &Proposal, awaits: Awaits| {
-            if !is_overdue && must_follow(proposal, &ranked) {
+            if !is_stuck && must_follow(proposal, &ranked) {
                 return false;
             }
             if self.proposals.saved_as(id).is_some_and(|it| self.is_new_lockout(it)) {
                 let is_taken = turbine(id).is_some_and(|it| in_force.contains(it));
                 return is_overdue || !self.deferring.is_opening && !is_taken;
             }
-            let is_next = has_all && turbine(id).is_none_or(|it| !contested.contains(it));
+            let is_next = has_all
+                && !self.deferring.is_opening
+                && turbine(id).is_none_or(|it| !contested.contains(it));
             match (awaits, unkeyed(proposal.decision())) {
                 (Awaits::Nothing, _) => true,
+                (Awaits::Opening, _) => !self.deferring.is_opening,
                 (Awaits::Grant(first), _) => {
                     let gives_up = is_next && has_deferred
                         || displaced.contains(id)

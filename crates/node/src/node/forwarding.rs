@@ -177,7 +177,7 @@ impl Node {
         // A lock would be refused if it came before its lockout.
         let waiting: BTreeSet<_> =
             self.forwarding.stranded.keys().chain(&others).copied().collect();
-        let authors_have_led = self.deferring.authors_have_led(now);
+        let authors_have_led = self.deferring.authors_have_led();
         let stranded = self.forwarding.stranded.iter_mut().filter(|(id, it)| {
             ledger.may_forward(self.me, it.forward.key)
                 && !self.deferring.deferred.contains_key(id)
