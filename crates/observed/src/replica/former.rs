@@ -66,10 +66,10 @@ impl Replica {
         let next = match lost.key() == own.key() {
             true => ours.join(lost, undone, store),
             false => {
-                let beside = ours.beside(lost, undone, store);
                 let seniority = |key| self.writer.keys().iter().position(|&it| it == key);
                 let is_earlier =
                     seniority(lost.key()).zip(seniority(own.key())).is_some_and(|it| it.0 < it.1);
+                let beside = ours.beside((lost, !is_earlier), undone, store);
                 let ours = Ours { tip: beside.as_ref().unwrap_or(ours.tip), ..ours };
                 is_earlier.then(|| ours.over(lost, store)).flatten().or(beside)
             }

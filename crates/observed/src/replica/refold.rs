@@ -41,7 +41,7 @@ pub trait Past: Debug + Send {
 pub struct Undone {
     pub cells: BTreeMap<String, Option<Cell>>,
     pub intents: Vec<(Digest, Option<StartId>)>,
-    /// Those of the repeats, if the lost branch is of another key.
+    /// Those of the repeats.
     pub places: BTreeSet<Place>,
 }
 
@@ -54,6 +54,8 @@ pub struct Search<'a> {
     pub fingerprints: BTreeSet<Fingerprint>,
     /// Another key's batches have other fingerprints, and are found by their idempotency keys.
     pub places: BTreeSet<Place>,
+    /// The repeats of other lost branches, which have been taken out since this start.
+    pub earlier: &'a BTreeSet<Place>,
     /// This disk's streams, each with how much of it the lost branch has.
     pub streams: BTreeMap<StartId, u64>,
 }
@@ -65,15 +67,20 @@ struct Traces {
     /// The repeats', each with the stream in which it had last been made before. None if another batch
     /// has made it since.
     intents: BTreeMap<Digest, Option<Option<StartId>>>,
+    places: BTreeSet<Place>,
     /// A segment may be read twice.
     followed: BTreeMap<StartId, u64>,
 }
 
+/// A cell with every batch, without the earlier repeats, and without any.
+type Folds = [Option<Cell>; 3];
+
 struct Trace {
     /// The first repeat that touched the cell.
     since: Place,
-    /// The cell with every batch, and without the repeats. None if it can't be followed.
-    folds: Option<[Option<Cell>; 2]>,
+    /// None if it can't be followed.
+    folds: Option<Folds>,
+    has_new_repeats: bool,
     has_other_writes: bool,
     /// The tombstones for former keys that other batches, and that repeats, may have left.
     for_former_keys: [BTreeSet<Tag>; 2],
@@ -114,7 +121,8 @@ impl Search<'_> {
         for at in first.into_iter().flat_map(|first| first..=closed.len()) {
             self.follow(&read(at), &mut traces);
         }
-        Undone { places: self.places, ..traces.undone(self.tip, is_met) }
+        traces.places.extend(self.places);
+        traces.undone(self.tip, is_met)
     }
 
     fn recognise(&mut self, entries: impl FnOnce() -> Vec<Entry>) {
@@ -140,10 +148,11 @@ impl Search<'_> {
     fn is_repeat(&self, (place, batch): &(Place, Batch)) -> bool {
         self.is_unheard(*place)
             && self.tip.vector.covers(*place)
-            && match place.key() == self.key {
-                true => batch.fingerprint().is_some_and(|it| self.fingerprints.contains(&it)),
-                false => self.places.contains(place),
-            }
+            && (self.earlier.contains(place)
+                || match place.key() == self.key {
+                    true => batch.fingerprint().is_some_and(|it| self.fingerprints.contains(&it)),
+                    false => self.places.contains(place),
+                })
     }
 
     fn has_repeat(&self, segment: &[Vec<u8>]) -> bool {
@@ -208,6 +217,8 @@ impl Search<'_> {
         let mut time = base.time;
         for it @ (place, batch) in &batches {
             let (is_repeat, intended) = (self.is_repeat(it), intended.get(place));
+            let is_earlier = is_repeat && self.earlier.contains(place);
+            traces.places.extend(is_repeat.then_some(*place));
             time = batch.time(time);
             // Once a segment is thinned, its ops are all that is known.
             let shown = ops(batch, next).filter_map(|(_, key, op)| precedence::taking(key, op));
@@ -221,8 +232,10 @@ impl Search<'_> {
                 let is_given = |word| intents.contains_key(&precedence::giving(key, word));
                 let trace = traces.by_key.get_mut(key).expect("only those are left");
                 trace.note((self.me, key), op, is_repeat);
-                trace.folds = (trace.folds.take())
-                    .and_then(|it| fold(it, (op.clone(), at, time), is_repeat, is_given));
+                trace.has_new_repeats |= is_repeat && !is_earlier;
+                trace.folds = (trace.folds.take()).and_then(|it| {
+                    fold(it, (op.clone(), at, time), [is_earlier, is_repeat], is_given)
+                });
             }
             for (intent, before) in intents {
                 if is_repeat {
@@ -242,7 +255,8 @@ impl Traces {
             let now = tip.cell(&key);
             trace.meet(&now);
             let is_met = now.as_ref().is_some_and(|it| is_met(&key, it));
-            let Some([_, mut rest]) = trace.folds.filter(|_| !is_met) else {
+            let Some([.., mut rest]) = trace.folds.filter(|_| trace.has_new_repeats && !is_met)
+            else {
                 trace.intents.iter().for_each(|it| _ = self.intents.remove(it));
                 continue;
             };
@@ -259,7 +273,7 @@ impl Traces {
             cells.insert(key, rest);
         }
         let intents = self.intents.into_iter().filter_map(|(it, before)| Some((it, before?)));
-        Undone { cells, intents: intents.collect(), places: BTreeSet::new() }
+        Undone { cells, intents: intents.collect(), places: self.places }
     }
 }
 
@@ -267,8 +281,15 @@ impl Trace {
     fn new(since: Place, before: Option<Cell>) -> Trace {
         let before = before.map(spelt_out);
         let (folds, (for_former_keys, intents)) =
-            (Some([before.clone(), before]), Default::default());
-        Trace { since, folds, has_other_writes: false, for_former_keys, intents }
+            (Some([before.clone(), before.clone(), before]), Default::default());
+        Trace {
+            since,
+            folds,
+            has_new_repeats: false,
+            has_other_writes: false,
+            for_former_keys,
+            intents,
+        }
     }
 
     fn note(&mut self, (me, key): (MemberId, &str), op: &Op, is_repeat: bool) {
@@ -276,9 +297,9 @@ impl Trace {
         self.for_former_keys[usize::from(is_repeat)].extend(match op {
             Op::Delete => vec![Tag::of_former_keys(me, None)],
             Op::Remove(element) => vec![Tag::of_former_keys(me, Some(element))],
-            Op::Bury(tags) => Vec::from_iter(
-                tags.iter().copied().filter(|it| it.author == me && !it.dot.is_of_words()),
-            ),
+            Op::Bury(tags) => Vec::from_iter(tags.iter().copied().filter(|it| {
+                it.author == me && (key.starts_with(SHARED) || !it.dot.is_of_words())
+            })),
             _ => Vec::new(),
         });
         if is_repeat {
@@ -287,15 +308,51 @@ impl Trace {
         }
     }
 
-    /// Holds the first fold to what the cell really was. Only a counter is followed through a join.
+    /// Holds the first fold to what the cell really was. That may be without the earlier repeats by now. Only
+    /// a counter is followed through a join.
     fn meet(&mut self, real: &Option<Cell>) {
         fn said(cell: &Option<Cell>) -> Option<(Dot, &Body)> {
             cell.as_ref().filter(|it| it.body.kind().is_some()).map(|it| (it.dot, &it.body))
         }
-        if let Some(folds) = self.folds.take_if(|[all, _]| said(all) != said(real)) {
-            self.folds = real.as_ref().and_then(|it| through_a_join(&folds, it));
+        if let Some([all, corrected, rest]) = self.folds.take_if(|it| said(&it[0]) != said(real)) {
+            let real = real.clone().map(spelt_out);
+            let folds = match are_alike(&corrected, &real) {
+                true => Some([real.clone(), reworded(rest, [&corrected, &real])]),
+                false => real.and_then(|real| {
+                    [all, corrected]
+                        .into_iter()
+                        .find_map(|it| through_a_join(&[it, rest.clone()], &real))
+                }),
+            };
+            self.folds = folds.map(|[real, rest]| [real.clone(), real, rest]);
         }
     }
+}
+
+/// Whether they differ only as a correction leaves them, which renames insertions and totals, and in the
+/// words that another branch has given a reading.
+fn are_alike(a: &Option<Cell>, b: &Option<Cell>) -> bool {
+    let [a, b] = [a, b].map(|it| it.as_ref().filter(|it| it.body != Body::Deleted));
+    let Some((a, b)) = a.zip(b) else { return a.or(b).is_none() };
+    let amount = |(place, total): (&Place, &Total)| (place.start, total.amount);
+    a.dot == b.dot
+        && match (&a.body, &b.body) {
+            (Body::Counter(a), Body::Counter(b)) => a.iter().map(amount).eq(b.iter().map(amount)),
+            (Body::Set(a), Body::Set(b)) => a.iter().map(|it| it.0).eq(b.iter().map(|it| it.0)),
+            (Body::Register(a, _), Body::Register(b, _)) => a == b,
+            _ => false,
+        }
+}
+
+/// The `rest`, with the words in which a cell has changed.
+fn reworded(mut rest: Option<Cell>, change: [&Option<Cell>; 2]) -> Option<Cell> {
+    if let [Some(old), Some(new)] = change.map(|it| it.as_ref().and_then(Cell::source))
+        && let Some(Cell { body: Body::Register(_, source), .. }) = &mut rest
+    {
+        let changed = [Word::Unit, Word::AgeLimit].into_iter().filter(|&it| !old.agrees(it, new));
+        changed.for_each(|word| source.copy(word, new));
+    }
+    rest
 }
 
 /// The folds of a `joined` counter, if that still has the totals in which they differ.
@@ -319,18 +376,19 @@ fn through_a_join([all, rest]: &[Option<Cell>; 2], joined: &Cell) -> Option<[Opt
 
 /// None if the op does not fit.
 fn fold(
-    [all, mut rest]: [Option<Cell>; 2],
+    [all, corrected, rest]: Folds,
     (mut op, at, time): (Op, (Dot, u32), Timestamp),
-    is_repeat: bool,
+    [is_earlier, is_repeat]: [bool; 2],
     is_given: impl Fn(Word) -> bool,
-) -> Option<[Option<Cell>; 2]> {
+) -> Option<Folds> {
     match &mut op {
-        Op::Bury(_) => return Some([all, rest]),
+        Op::Bury(_) => return Some([all, corrected, rest]),
         Op::Prune(garbage) => {
             garbage.tombstones.clear();
             let after = Cell::after(all.clone(), op, at, time).ok()?;
-            let rest = rest.map(|it| pruned(it, all.as_ref(), &after));
-            return Some([Some(after), rest]);
+            let [corrected, rest] =
+                [corrected, rest].map(|it| it.map(|it| pruned(it, all.as_ref(), &after)));
+            return Some([Some(after), corrected, rest]);
         }
         _ => {}
     }
@@ -344,14 +402,17 @@ fn fold(
             said.stale_after_s = source.stale_after_s;
         }
     }
-    if !is_repeat {
-        return Some([Some(all), Some(Cell::after(rest, op, at, time).ok()?)]);
-    }
-    // A backup from after this add knows the total by this place.
-    if let (Op::Add(_), Some(rest)) = (op, &mut rest) {
-        rest.pass_over(at.0.place);
-    }
-    Some([Some(all), rest])
+    let after = |mut cell: Option<Cell>, is_left_out: bool| {
+        if !is_left_out {
+            return Cell::after(cell, op.clone(), at, time).ok().map(Some);
+        }
+        // A backup from after this add knows the total by this place.
+        if let (Op::Add(_), Some(cell)) = (&op, &mut cell) {
+            cell.pass_over(at.0.place);
+        }
+        Some(cell)
+    };
+    Some([Some(all), after(corrected, is_earlier)?, after(rest, is_repeat)?])
 }
 
 /// The `rest`, less what another member has taken from the whole cell, which that left as it is `after`.

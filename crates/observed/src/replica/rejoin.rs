@@ -29,6 +29,9 @@ pub struct Ours<'a> {
     pub start: StartId,
 }
 
+/// A lost branch, and whether its key is later than ours.
+type Lost<'a> = (&'a Snapshot, bool);
+
 impl Ours<'_> {
     /// The tip after an empty batch, and that batch's place, for a new cell or insertion to name.
     pub fn next_step(self) -> Result<(Contribution, Place), Flaw> {
@@ -90,7 +93,7 @@ impl Ours<'_> {
 
     /// For a `lost` branch of the same key. None if the two are too large to be one.
     pub fn join(self, lost: &Snapshot, undone: Undone, store: &mut Store) -> Option<Contribution> {
-        let (ours, cells) = self.take_back(lost, undone, store);
+        let (ours, cells) = self.take_back((lost, false), undone, store);
         let since = store.precedence.since(lost.vector(), &[lost.key()]);
         let joined = ours.join(&lost.contribution, |key, (ours, knows), (lost, knew)| {
             let ours = cells.get(key).cloned().unwrap_or(ours);
@@ -102,12 +105,7 @@ impl Ours<'_> {
     }
 
     /// For a `lost` branch of another key, which readers read beside ours. None if no cell changes.
-    pub fn beside(
-        self,
-        lost: &Snapshot,
-        undone: Undone,
-        store: &mut Store,
-    ) -> Option<Contribution> {
+    pub fn beside(self, lost: Lost, undone: Undone, store: &mut Store) -> Option<Contribution> {
         // The repeats' fingerprints go too, or a disk that has the firsts would take those for repeats.
         let repeats =
             Vec::from_iter(self.tip.registers().filter(|it| undone.places.contains(&it.2)));
@@ -147,17 +145,24 @@ impl Ours<'_> {
     /// Forgets the repeats' intents, and gives the cells that are `undone` with a tip that they fit.
     fn take_back(
         self,
-        lost: &Snapshot,
-        Undone { mut cells, intents, .. }: Undone,
+        (lost, is_later): Lost,
+        Undone { mut cells, intents, places }: Undone,
         store: &mut Store,
     ) -> (Contribution, BTreeMap<String, Option<Cell>>) {
         store.take_back(self.next_place().key(), intents);
+        store.note_undone(places);
         let Some(Ok((base, place))) = (!cells.is_empty()).then(|| self.next_step()) else {
             return (self.tip.clone(), cells);
         };
+        // What is renewed may be carried over a later key's removal, so it must have come after that.
+        let since = store.precedence.since(lost.vector(), &[place.key()]);
+        let is_after = |it: Place| match is_later {
+            true => since.began_after(it.start, lost.contribution.time),
+            false => !lost.vector().covers(it),
+        };
         for (key, cell) in cells.iter_mut().filter_map(|it| Some((it.0, it.1.as_mut()?))) {
             let held: BTreeSet<_> = self.tip.cell(key).iter().flat_map(Cell::parts).collect();
-            cell.renew(place, |it| !held.contains(&it) && !lost.vector().covers(it.place));
+            cell.renew(place, |it| !held.contains(&it) && is_after(it.place));
         }
         (base, cells)
     }

@@ -16,7 +16,7 @@ use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Time
 use super::refold::{Past, Search, Undone};
 use super::{Chore, Output};
 use crate::changes::Changes;
-use crate::idempotency::{Added, Doubtful, Entry, IdempotencyKey, Remembered};
+use crate::idempotency::{Added, Doubtful, Entry, IdempotencyKey, REMEMBERED_MAX, Remembered};
 use crate::precedence::{Digest, Precedence};
 use crate::record::{self, Opening, Record};
 use crate::state::cell::Cell;
@@ -96,6 +96,8 @@ pub struct Store {
     pub past: Option<Box<dyn Past>>,
     /// Our own branches as the log opened with them, whose repeats an earlier start has looked for.
     searched: Vec<VersionVector>,
+    /// The repeats that this start has taken out.
+    undone: BTreeSet<Place>,
     pub precedence: Precedence,
     pub has_been_away: bool,
     segment: Segment,
@@ -124,6 +126,7 @@ impl Store {
             doubtful: Doubtful::default(),
             past: None,
             searched: Vec::new(),
+            undone: BTreeSet::new(),
             precedence: Precedence::default(),
             has_been_away: false,
             segment: Segment::default(),
@@ -347,9 +350,20 @@ impl Store {
         let streams = BTreeSet::from_iter(streams).into_iter().map(|it| (it, heard(it)));
         let streams = streams.filter(|&(it, heard)| tip.vector.reached(it) > heard).collect();
         let latest = self.saving_own.iter().chain(&self.unsaved).cloned();
-        let search =
-            Search { me: self.me, tip, key, fingerprints, streams, places: BTreeSet::new() };
+        let search = Search {
+            me: self.me,
+            tip,
+            key,
+            fingerprints,
+            places: BTreeSet::new(),
+            earlier: &self.undone,
+            streams,
+        };
         search.undo((self.past.as_deref(), latest), &self.remembered, is_met)
+    }
+
+    pub fn note_undone(&mut self, repeats: BTreeSet<Place>) {
+        self.undone.extend(repeats.into_iter().take(REMEMBERED_MAX - self.undone.len()));
     }
 
     /// For a client's batch that is yet to be logged, and whose key has been remembered.

@@ -29,7 +29,7 @@ pub struct Words<'a> {
 
 impl<'a> Words<'a> {
     /// The cells whose words this disk, a backup, gave under a former key after the last write of a `lost`
-    /// branch that has just been joined.
+    /// branch that has just been met.
     pub fn given_since(&self, lost: &Snapshot, store: &Store) -> BTreeMap<&'a str, Cell> {
         let (formers, present) = self.keys.split_at(self.keys.len() - 1);
         let [then, now] = [formers, present].map(|it| store.precedence.since(lost.vector(), it));
@@ -58,19 +58,33 @@ impl<'a> Words<'a> {
         let now = store.precedence.since(&VersionVector::default(), present);
         let again = |key: &'a str| {
             let own = self.tip.cell(key).filter(|it| now.wrote(it) && !now.deleted(key))?;
-            let said = own.source().filter(|it| it.marks.is_none() && !now.met_another(key))?;
+            let said = own.source().filter(|it| it.marks.is_none())?;
             let [old, new] =
                 [before, store.holding(self.me).branches()].map(|it| self.said(it, key, store));
             let has = |tag| own.tombstones.contains_key(&tag);
             let words = WORDS.into_iter().filter(|&it| {
                 !has(Tag::of_former_keys(self.me, None))
                     && !has(Tag::of_former_words(self.me, it))
-                    && said.agrees(it, &old)
+                    && match now.met_another(key) {
+                        true => !old.agrees(it, &new) && self.gave_last(key, it, store),
+                        false => said.agrees(it, &old),
+                    }
             });
             Some((key, self.with_words(own.clone(), words, &new, false)?))
         };
         let keys = self.tip.keys.keys_from(SHARED).take_while(|it| it.starts_with(SHARED));
         keys.filter_map(again).collect()
+    }
+
+    /// Whether no other member has given a shared key that word since this one did, or has deleted it.
+    fn gave_last(&self, key: &str, word: Word, store: &Store) -> bool {
+        let cells =
+            store.snapshots(None).filter_map(|it| Some((it.author, it.contribution.cell(key)?)));
+        let said = cells.filter_map(|(author, cell)| match cell.body {
+            Body::Deleted => Some((cell.time, author)),
+            _ => Some((*cell.tombstones.get(&Tag::of_former_words(author, word))?, author)),
+        });
+        said.max().is_some_and(|it| it.1 == self.me)
     }
 
     /// What a reading would copy of these `branches`, had the present key never written.

@@ -448,7 +448,8 @@ impl Writer {
                     self.leap(me, next, store);
                 }
                 if branch.key() != key
-                    && let Some(next) = self.ours(me).beside(&branch, mem::take(&mut undone), store)
+                    && let Some(next) =
+                        self.ours(me).beside((&branch, false), mem::take(&mut undone), store)
                 {
                     self.leap(me, next, store);
                 }
@@ -467,6 +468,7 @@ impl Writer {
             self.apart.extend((branch.key() == key).then_some(content));
             if self.outranked.insert(content) {
                 self.outrank(&branch, store);
+                self.reword(me, store, |words, store| words.given_since(&branch, store));
                 has_news = true;
             }
         }

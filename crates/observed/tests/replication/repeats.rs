@@ -715,6 +715,21 @@ fn applies_each_batch_once(seed: u64) -> Result<(), String> {
         }
         network.write(0, &[set("p001/other", 1)]);
     }
+    drawn.judge(&mut network)?;
+    // The next disk may repeat the batches of either before it.
+    drawn.told.push("lost again".into());
+    in_a_cut(&mut network, Disk::default(), |network| {
+        for _ in 0..6 {
+            let repeated = drawn.rng.random_range(0..2 * drawn.batches.len());
+            match drawn.batches.get(repeated) {
+                Some(batch) => send(network, &repeated.to_string(), batch),
+                None => drawn.write(network),
+            }
+            drawn
+                .told
+                .extend((repeated < drawn.batches.len()).then(|| format!("{repeated} again")));
+        }
+    });
     drawn.judge(&mut network)
 }
 

@@ -1,6 +1,6 @@
 //! A unit and an age limit, where a reading was written by a node that did not have the last.
 
-use tidewatch_observed::Source;
+use tidewatch_observed::{IdempotencyKey, Source};
 
 use super::network::{Disk, Network};
 use super::rotation::give_a_new_key;
@@ -155,4 +155,128 @@ fn what_has_been_carried_over_to_a_new_key_stands_as_it_is_when_a_dark_holder_re
     rest(&mut network);
     assert_eq!(network.read(2, "p001/n"), counter(10_101));
     assert_shown(&mut network, "p001/power", (Some("MW"), Some(600)));
+}
+
+/// Member 0 has a lost disk's story, and then another in a cut. Each word is a batch, or an event. A batch
+/// that begins with `!` has itself for its idempotency key.
+fn after_a_story(key: &str, stories: [&str; 2], earlier_keys: usize) -> Network {
+    let mut network = fleet(3);
+    (0..earlier_keys).for_each(|_| switch_key(&mut network));
+    let (links, mut backup, mut present) = (network.links(), None, None);
+    for word in stories[0].split(' ').chain(["cut"]).chain(stories[1].split(' ')) {
+        let update = match word.trim_start_matches('!').split_once('=') {
+            Some(("set", it)) => Some(set(key, it.parse().unwrap())),
+            Some(("add", it)) => Some(add(key, it.parse().unwrap())),
+            Some(("unit" | "others", it)) => Some(measure(key, it, 600)),
+            Some(("insert", it)) => Some(insert(key, it)),
+            Some(("remove", it)) => Some(remove(key, it)),
+            _ => None,
+        };
+        match (word, update) {
+            (_, Some(update)) => {
+                let once = word.starts_with('!').then(|| IdempotencyKey::new("plant", word));
+                network.try_write_once(word.starts_with("others").into(), &[update], once).unwrap();
+            }
+            ("backup", _) => backup = Some((network.nodes[0].disk.clone(), network.keys.clone())),
+            ("rotate", _) => switch_key(&mut network),
+            ("cut", _) => {
+                network.cut_off(|node| node == 0);
+                let (disk, keys) = backup.take().unwrap_or((Disk::default(), network.keys.clone()));
+                present = Some(std::mem::replace(&mut network.keys, keys));
+                network.restart_on(0, disk);
+            }
+            ("switch", _) => {
+                network.keys = present.take().unwrap();
+                network.restart(0);
+            }
+            _ => unreachable!("{word}"),
+        }
+        network.run(5.0);
+    }
+    network.link(links);
+    rest(&mut network);
+    network
+}
+
+#[track_caller]
+fn assert_read_after(key: &str, stories: [&str; 2], right: Option<Content>) {
+    for earlier_keys in 0..2 {
+        assert_eq!(after_a_story(key, stories, earlier_keys).read(2, key), right, "{stories:?}");
+    }
+}
+
+#[test]
+fn a_repeat_is_taken_out_of_a_cell_that_a_former_key_has_since_given_a_unit() {
+    assert_read_after("fleet/r", ["unit=MW rotate !set=1 set=2", "!set=1"], register(2));
+}
+
+#[test]
+fn a_repeated_removal_on_a_backup_brings_back_no_element() {
+    let lost = "insert=GAS backup rotate !remove=GAS";
+    assert_read_after("p001/s", [lost, "insert=FIRE !remove=GAS switch"], elements(&["FIRE"]));
+    let stories =
+        ["insert=GAS backup rotate !insert=GAS remove=GAS", "insert=FIRE !insert=GAS switch"];
+    assert_read_after("p001/s", stories, elements(&["FIRE"]));
+}
+
+#[test]
+fn repeats_of_two_keys_batches_are_all_taken_out_of_one_cell() {
+    for (stories, right) in [
+        (["!add=1 rotate !add=10 rotate", "!add=1 add=100 !add=10"], counter(111)),
+        (["!add=1 rotate !add=10 rotate", "!add=1 !add=10"], counter(11)),
+        (["backup !add=1 rotate !add=10", "!add=1 !add=10 switch"], counter(11)),
+        (["backup !add=1 rotate !add=10", "!add=10 add=100 !add=1 switch"], counter(111)),
+        (["!set=1 rotate !set=2 set=3", "!set=1 !set=2"], register(3)),
+    ] {
+        assert_read_after("p001/k", stories, right);
+    }
+}
+
+#[test]
+#[should_panic(expected = "insert=B")] // Open: replay-5
+fn so_they_are_out_of_a_set_that_the_first_branch_has_joined() {
+    let stories = ["backup !insert=A rotate !insert=B remove=B", "!insert=A !insert=B switch"];
+    assert_read_after("p001/s", stories, elements(&["A"]));
+}
+
+#[track_caller]
+fn assert_in_megawatts_after(stories: [&str; 2]) {
+    let mut network = after_a_story("fleet/r", stories, 0);
+    assert_shown(&mut network, "fleet/r", (Some("MW"), Some(600)));
+}
+
+#[test]
+fn a_repeat_of_the_batch_that_gave_a_unit_does_not_take_it_away() {
+    assert_in_megawatts_after(["!unit=MW rotate", "!unit=MW set=2"]);
+}
+
+#[test]
+fn a_repeat_does_not_give_its_unit_anew_over_another_members() {
+    assert_in_megawatts_after(["!unit=kW others=MW", "!unit=kW set=6"]);
+}
+
+#[test]
+fn a_unit_that_is_given_on_a_backup_stands_over_that_of_a_key_between() {
+    assert_in_megawatts_after(["backup rotate unit=kW", "unit=MW rotate set=3"]);
+}
+
+/// Member 1 has only its own reading.
+#[test]
+fn a_reading_gives_up_another_members_unit_that_a_former_key_had_replaced() {
+    let mut network = fleet(3);
+    let (key, links) = ("fleet/r", network.links());
+    network.write(1, &[measure(key, "kW", 0)]);
+    rest(&mut network);
+    network.cut_off(|node| node == 1);
+    network.write(0, &[measure(key, "MW", 600)]);
+    network.run(5.0);
+    network.link(Vec::new());
+    network.restart_on(0, Disk::default());
+    network.write(0, &[set(key, 6)]);
+    switch_key(&mut network);
+    network.link(vec![(0, 1)]);
+    network.run(10.0);
+    network.write(0, &[set(key, 7)]);
+    network.link(links);
+    assert_shown(&mut network, key, (Some("MW"), Some(600)));
 }
