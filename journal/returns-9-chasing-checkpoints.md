@@ -19,6 +19,6 @@ on the fleet, it does not give up and follow.
 32 rounds ahead, so it threw away all that was pushed to it, and later fetched the same again. While it is behind, it now takes them 96 rounds ahead.
 
 **Tests.** `nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minutes` and `so_are_they_in_the_worst_of_eight_draws_of_that_weather`. They are a weak guard of the window: without it, any change
-of traffic moved their slowest return between 88 s and over 120. A liar that gives rounds slowly might have held a node in pursuit. It does not: `liars_that_dribble_rounds_do_not_hold_a_node_in_pursuit`.
+of traffic moved their slowest return between 88 s and over 120. With it, seed 8 took 74 to 87 s under six draws of the traffic, and four other seeds 86 to 105 s. A liar that gives rounds slowly might have held a node in pursuit. It does not: `liars_that_dribble_rounds_do_not_hold_a_node_in_pursuit`.
 
 **Cost.** Each node holds about 60 more rounds in memory. A node whose neighbours can't serve the rounds waits 20 s before it jumps again. While a node is behind, liars can have it hold three times as many rounds of their drafts.

@@ -124,7 +124,7 @@ impl Resting {
 mod tests {
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
-    use tidewatch_fleet::{Crypto, Hash, Purpose, Timestamp, trial};
+    use tidewatch_fleet::{Crypto, Hash, MemberSet, Purpose, Timestamp, trial};
     use tidewatch_order::{Body, parents_digest};
 
     use super::*;
@@ -141,13 +141,15 @@ mod tests {
         resting: Resting,
         dag: Dag<Payload>,
         rng: ChaCha8Rng,
+        /// They sign, and nobody cites them.
+        late: MemberSet,
     }
 
     impl Rig {
         fn new() -> Rig {
             let roster = trial::genesis(&[1; MEMBERS as usize]).roster();
             let (resting, dag) = (Resting::default(), Dag::new(roster.into(), 0));
-            Rig { resting, dag, rng: ChaCha8Rng::seed_from_u64(0) }
+            Rig { resting, dag, rng: ChaCha8Rng::seed_from_u64(0), late: MemberSet::new() }
         }
 
         fn now(&self) -> Duration {
@@ -162,6 +164,7 @@ mod tests {
             if !is_in_time {
                 cites.remove(ME);
             }
+            let cites = cites.difference(&self.late);
             let body = Body { cites, ..body.body().clone() };
             let parent = |author| Some((author, self.dag.slot(round - 1, author).next()?.hash()));
             let digest = parents_digest(&body.cites, body.cites.iter().filter_map(parent));
@@ -218,6 +221,20 @@ mod tests {
             let mut rig = Rig::resting(weather);
             rig.resting.until = Duration::MAX / 2;
             assert_eq!(rig.play(QUORUM, false, weather).last(), Some(&false));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it goes on resting")] // Open: returns-21
+    fn a_rest_ends_though_all_sign_if_only_a_bare_quorum_is_in_time() {
+        for weather in WEATHERS {
+            let mut rig = Rig::resting(weather);
+            rig.resting.until = Duration::MAX / 2;
+            rig.late = (QUORUM + 1..MEMBERS).map(MemberId).collect();
+            assert!(
+                rig.play(MEMBERS - 1, false, weather).last() == Some(&false),
+                "it goes on resting"
+            );
         }
     }
 

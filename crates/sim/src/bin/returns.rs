@@ -10,9 +10,12 @@ use clap::Parser;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewatch_ledger::Act;
 use tidewatch_node::{Input, State};
 use tidewatch_sim::figures::spread;
-use tidewatch_sim::{Crews, Fade, Fleet, Layout, PROMISED, Plants, Profile, Violation, Weather};
+use tidewatch_sim::{
+    Crews, Fade, Fleet, Layout, PROMISED, Plants, Profile, Stewards, Violation, Weather,
+};
 use tidewatch_weather::{Link, Modem};
 
 #[global_allocator]
@@ -48,6 +51,12 @@ struct Options {
     /// Seconds of fades, crashes, pauses and cuts that overlap, drawn from the seed.
     #[arg(long, default_value_t = 0)]
     overlap: u64,
+    /// After the calm, the roster changes this many times,
+    #[arg(long, default_value_t = 0)]
+    changes: u32,
+    /// with so many seconds to each.
+    #[arg(long, default_value_t = 20)]
+    change_seconds: u64,
     /// At the end, all nodes crash at once, and the fleet is watched for this many seconds more.
     #[arg(long, default_value_t = 0)]
     restart: u64,
@@ -115,6 +124,15 @@ fn main() -> Result<(), Violation> {
     let thin = BTreeSet::from_iter(thin);
     run.work(options.calm)?;
     run.report("calm", &thin);
+    if options.changes > 0 {
+        for change in 1..=options.changes {
+            let member = run.fleet.genesis.members[1].name.clone();
+            let act = Act::Weight { member, weight: 1 + change % 2 };
+            assert!(Stewards::default().propose(&mut run.fleet, 0, act));
+            run.work(options.change_seconds)?;
+        }
+        run.report("changing", &thin);
+    }
     if options.fade.is_asked_for() {
         let faded = options.fade.begin(&mut run.fleet, seed);
         faded.iter().take(options.trace_faded).for_each(|&host| run.trace(host));
