@@ -354,6 +354,60 @@ def opcua_unit_changes_in_a_session(site):
     return reading(site, POWER_KEY)["unit"] == "MW", f"the source says 5 MW, and the node {reading(site, POWER_KEY)}"
 
 
+MANY = POWER.split("    named =")[0] + """
+    count, per_folder = int(flags[0]), int(flags[1])
+    named = lambda it: (ua.NodeId(it, space), ua.QualifiedName(it, space))
+    top = await server.nodes.objects.add_object_with_id(*named("F"))
+    for at in range(count):
+        if at % per_folder == 0:
+            folder = await top.add_object_with_id(*named(f"G{at}"))
+        variable = await folder.add_variable_with_id(*named(f"V{at}"), ua.Variant(1.0, ua.VariantType.Double))
+        if "bad" in flags:
+            bad = ua.DataValue(ua.Variant(None, ua.VariantType.Null), ua.StatusCode(ua.StatusCodes.BadSensorFailure))
+            await server.write_attribute_value(variable.nodeid, bad)
+    clock = await top.add_variable_with_id(*named("Clock"), ua.Variant(0.0, ua.VariantType.Double))
+    async with server:
+        print("listening", flush=True)
+        while True:
+            await clock.write_value(datetime.now().timestamp())
+            await asyncio.sleep(1)
+asyncio.run(main(*sys.argv[2:]))
+"""
+CLOCK_KEY = "p001/T042/F/Clock"
+
+
+def serve_many(site, *flags):
+    (site.dir / "turbine.log").unlink(missing_ok=True)
+    site.spawn("turbine", [sys.executable, "-c", MANY, PLANT, f"{site.block}.202", *flags])
+    until("the turbine", lambda: "listening" in site.log("turbine"))
+
+
+def follows_many(site, *flags):
+    site.found(1)
+    serve_many(site, *flags)
+    start_opcua(site, f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{site.block}.202:4841/'\nnodes = ['nsu=urn:example:wind;s=F']")
+    trust_the_refused(site)
+    return bool(within(60, lambda: site.value(CLOCK_KEY)))
+
+
+@case
+def opcua_folder_of_1010(site):
+    return follows_many(site, 1010, 2000), f"the bridge's last words: {site.log('opcua').splitlines()[-1][-120:]}"
+
+
+@case
+def opcua_3000_bad_variables(site):
+    assert follows_many(site, 3000, 500)
+    site.end("turbine")
+    serve_many(site, 3000, 500, "bad")
+    time.sleep(20)
+    fresh = 0
+    for _ in range(60):
+        time.sleep(1)
+        fresh += time.time() - site.value(CLOCK_KEY) < 5
+    return fresh > 50, f"the one good variable was fresh in {fresh} of 60 looks"
+
+
 def next_session_story(site, flag, wanted):
     follow_power(site)
     site.end("turbine")
@@ -790,6 +844,45 @@ def turbine_is_registered_while_the_bridge_is_dead(site):
     site.crew_sent("T050", "C4")
     site.say("T050", None, False)
     return turns_unsafe(site, "T050", "its plant has said NOT isolated to a dead bridge. Then")
+
+
+def named_story(site, protocol):
+    site.found(4, register=True)
+    if protocol == "opcua":
+        start_opcua(site, start_turbine(site).replace("T042", "T050") + "isolated = 'nsu=urn:example:wind;s=Isolated'")
+        trust_the_refused(site)
+    else:
+        site.start_broker()
+        site.start_bridge(*WORDS, "--turbine", "T042,T050")
+    time.sleep(10)
+    site.end(protocol)
+    time.sleep(15)
+    add_turbines(site, "T050,54.3,6.5,p001,false")
+    until("p001 to have it", lambda: "T050" in json.dumps(site.get("/v1/register")))
+    site.crew_sent("T050", "C4")
+    return turns_unsafe(site, "T050", "the bridge that was set up for it is dead. Then")
+
+
+@case
+def named_turbine_is_registered_while_the_bridge_is_dead(site):
+    return named_story(site, "bridge")
+
+
+@case
+def named_turbine_is_registered_while_the_opcua_bridge_is_dead(site):
+    return named_story(site, "opcua")
+
+
+@case
+def node_dies_again_and_again(site):
+    edges.isolated_over_mqtt(site)
+    time.sleep(3)
+    site.end("bridge")
+    for _ in range(6):
+        site.end("p001")
+        site.start("p001")
+        time.sleep(8)
+    return turns_unsafe(site, "T042", "its bridge is dead, and its node has started six times since. Then", 1)
 
 
 @case

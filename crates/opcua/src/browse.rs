@@ -13,7 +13,7 @@ use opcua::types::{
 use crate::config::Address;
 
 /// Half of a token's share of keys. A server can invent nodes for ever.
-const NODES_MAX: usize = 50_000;
+pub const NODES_MAX: usize = 50_000;
 /// No key is longer.
 const PATH_BYTES_MAX: usize = 256;
 

@@ -9,6 +9,7 @@ use opcua::crypto::{CertificateStore, SecurityPolicy, X509};
 use opcua::types::{EndpointDescription, MessageSecurityMode, UAString};
 use tokio::time::timeout;
 
+use crate::browse::NODES_MAX;
 use crate::config::Source;
 use crate::identity::{APPLICATION, Identity};
 
@@ -37,6 +38,7 @@ pub async fn run(
         .request_timeout(SILENCE_MAX)
         .session_timeout(SESSION_LIFE_MS)
         .session_retry_limit(0)
+        .max_array_length(NODES_MAX)
         .client()
         .map_err(|faults| anyhow!(faults.join(", ")))?;
     let offered = timeout(SILENCE_MAX, client.get_server_endpoints_from_url(source.url.as_str()));

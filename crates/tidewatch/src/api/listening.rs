@@ -43,6 +43,10 @@ pub const HEARD_BY: &str = "heard by the bridge ";
 pub const ANY_TURBINE: &str = "*";
 /// Turns are counted, and not time, so that a node that was paused does not blame its bridge.
 const MISSED_MAX: u32 = 10;
+/// So that a node which keeps dying gives up on a dead bridge all the same.
+const MISSED_BY_A_START: u32 = 3;
+/// The register may yet give the platform a bridge's turbine. Past so many in the set, only its own are added.
+const FOREIGN_MAX: usize = 256;
 /// In turns. A bridge that lives takes the word back itself, and its plant need not be asked twice.
 const GRACE: u32 = 3;
 /// Twice as many as a bridge can speak for.
@@ -79,7 +83,8 @@ struct Listener {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Kept {
-    connections: Vec<(Pair, Option<u32>)>,
+    /// Each with the turns that it has missed, if those are more than a living bridge does.
+    connections: Vec<(Pair, Option<u32>, u32)>,
     doubts: Vec<String>,
 }
 
@@ -118,9 +123,10 @@ impl Listeners {
         });
         let mut known = Known { is_lost: read.is_err(), ..Known::default() };
         let Kept { connections, doubts } = read.unwrap_or_default();
-        for (pair, connection) in connections {
+        for (pair, connection, missed) in connections {
+            let missed = missed.saturating_add(MISSED_BY_A_START).min(MISSED_MAX);
             known.followed.insert(pair.clone());
-            known.listeners.insert(pair, Listener { connection, missed: 0 });
+            known.listeners.insert(pair, Listener { connection, missed });
         }
         doubts.iter().for_each(|turbine| known.doubt(turbine, 0));
         Listeners { known: Mutex::new(known), ..Listeners::default() }
@@ -386,8 +392,9 @@ async fn list(api: Api, key: String) {
         }
         let new = api.node.with(move |node, _, _| {
             let mut known = listeners.known();
+            let new = known.listeners.keys().filter(|it| !listed.contains(it)).zip(listed.len()..);
             let new =
-                known.listeners.keys().filter(|it| !listed.contains(it) && is_own(node, &it.1));
+                new.filter(|(it, at)| *at < FOREIGN_MAX || is_own(node, &it.1)).map(|it| it.0);
             let new = Vec::from_iter(new.take(LISTENERS_MAX - listed.len()).cloned());
             known.followed.extend(new.iter().cloned());
             new
@@ -412,7 +419,12 @@ async fn save(api: Api) {
     loop {
         let kept = {
             let known = api.listeners.known();
-            let connections = known.listeners.iter().map(|it| (it.0.clone(), it.1.connection));
+            let connections =
+                known.listeners.iter().map(|(pair, &Listener { connection, missed })| {
+                    let missed =
+                        if missed < MISSED_BY_A_START { 0 } else { missed.min(MISSED_MAX) };
+                    (pair.clone(), connection, missed)
+                });
             let doubts = known.doubts.keys().cloned().collect();
             (!known.is_lost).then(|| Kept { connections: connections.collect(), doubts })
         };

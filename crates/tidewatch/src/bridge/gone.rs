@@ -19,6 +19,8 @@ pub struct Gone {
     written: BTreeSet<String>,
     /// The keys that this process has marked, and not written since.
     marked: BTreeSet<String>,
+    /// The keys whose source is there, and has no value of them. Theirs are bad, and not stale.
+    down: BTreeSet<String>,
     next_try: Option<Instant>,
     /// The shortest prefix that has gone, which all others are under, and when it was last read.
     whole: Option<(String, Instant)>,
@@ -33,6 +35,7 @@ impl Gone {
 
     /// Gives the marks that need not wait.
     pub fn add(&mut self, prefix: String) -> Vec<Update> {
+        self.down.retain(|key| !key.starts_with(&prefix));
         let under = self.written.extract_if(.., |key| key.starts_with(&prefix));
         let marks = under.map(|key| marked(key, Quality::Stale)).collect();
         if self.is_empty() {
@@ -48,8 +51,17 @@ impl Gone {
     pub fn note(&mut self, update: &Update) {
         if check_texts(update).is_ok() {
             self.marked.remove(&update.key);
+            self.down.remove(&update.key);
             self.written.insert(update.key.clone());
         }
+    }
+
+    pub fn note_down(&mut self, key: &str) {
+        self.down.insert(key.into());
+    }
+
+    fn quality(&self, key: &str) -> Quality {
+        if self.down.contains(key) { Quality::Bad } else { Quality::Stale }
     }
 
     /// The marks that waited, if `read` can now tell what is under each prefix.
@@ -69,7 +81,7 @@ impl Gone {
         };
         let is_due = |it: &Reading| {
             it.kind == Kind::Register
-                && (it.quality != Some(Quality::Stale) || !self.marked.contains(&it.key))
+                && (it.quality != Some(self.quality(&it.key)) || !self.marked.contains(&it.key))
         };
         let mut keys =
             BTreeSet::from_iter(read.into_iter().flatten().filter(is_due).map(|it| it.key));
@@ -77,6 +89,6 @@ impl Gone {
         let is_own = |key: &String| self.own.as_ref().is_none_or(|own| own.contains(key));
         keys.retain(|key| is_own(key) && !self.written.contains(key));
         self.marked.extend(keys.iter().cloned());
-        keys.into_iter().map(|key| marked(key, Quality::Stale)).collect()
+        keys.into_iter().map(|key| marked(key.clone(), self.quality(&key))).collect()
     }
 }

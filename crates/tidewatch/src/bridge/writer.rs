@@ -226,11 +226,13 @@ impl Writer {
                     written.retain(|_| self.owes_marks());
                     dropped += written.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
                 }
+                // Such a source says it again in its next session, and may say thousands at once.
+                Change::Down(key) if matches!(self.when_full, WhenFull::SetAside(_)) => {
+                    self.gone().note_down(&key);
+                    dropped += self.add(&mut batch, marked(key, Quality::Bad));
+                }
                 Change::Down(key) => {
                     dropped += self.save(&std::mem::take(&mut batch).updates);
-                    if matches!(self.when_full, WhenFull::SetAside(_)) {
-                        self.gone().note(&marked(key.clone(), Quality::Bad));
-                    }
                     dropped += self.take_null(key, &mut batch);
                 }
                 Change::Dropped { source, why } => dropped += log_drop(&source, &why),

@@ -156,6 +156,9 @@ impl<'a> Isolations<'a> {
         if self.ours.named.is_empty() {
             self.watch.listens(ANY_TURBINE, connection);
         }
+        let known = self.ours.names();
+        let sought = self.ours.named.iter().filter(|it| !known.contains(it));
+        sought.for_each(|turbine| self.watch.listens(turbine, connection));
     }
 
     /// A broker that is lost may have taken a retraction with it.
