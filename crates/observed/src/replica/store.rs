@@ -336,14 +336,18 @@ impl Store {
     ) -> Undone {
         let (key, lost) = (lost.key(), &lost.contribution);
         let is_known = |place| self.searched.iter().chain([&tip.vector]).any(|it| it.covers(place));
-        let (known, unheard): (Vec<_>, Vec<_>) = lost.fingerprints().partition(|it| is_known(it.1));
-        let fingerprints = BTreeSet::from_iter(unheard.iter().map(|it| it.0));
-        // The lost branch may have taken out a repeat that this disk, a backup, still has.
+        let held = BTreeSet::from_iter(lost.fingerprints());
+        let fingerprints =
+            BTreeSet::from_iter(held.iter().filter(|it| !is_known(it.1)).map(|it| it.0));
+        // This disk, a backup, may still have a repeat that the lost branch has taken out. Of the two, a
+        // join keeps only the fingerprint of the batch that stands.
+        let gone =
+            tip.fingerprints().filter(|it| fingerprints.contains(&it.0) && !held.contains(it));
+        let gone = Vec::from_iter(gone.map(|it| it.1));
         let heard = |start| {
-            let repeats =
-                known.iter().filter(|it| it.1.start == start && fingerprints.contains(&it.0));
+            let repeats = gone.iter().filter(|it| it.start == start);
             repeats
-                .map(|it| it.1.sequence.saturating_sub(1))
+                .map(|it| it.sequence.saturating_sub(1))
                 .fold(lost.vector.reached(start), u64::min)
         };
         let streams = self.precedence.streams().chain(self.remembered.streams());

@@ -63,11 +63,22 @@ impl Contribution {
 
     /// For a join of two `branches`, which may have used the same registers. Those of their last
     /// fingerprints that it has dropped take the registers of older ones.
+    ///
+    /// Of a batch and its repeat, it keeps that which stands: the second branch's, if that is news to the first.
     pub(crate) fn with_fingerprints_of(self, branches: [&Contribution; 2]) -> Result<Self, Flaw> {
+        let [ours, lost] = branches;
+        let news = lost.fingerprints().filter(|it| !ours.vector.covers(it.1));
+        let standing = BTreeMap::from_iter(ours.fingerprints().chain(news));
+        let stands = |cell: &Cell| match &cell.body {
+            Body::Register(Value::Int(it), _) => {
+                standing.get(it).is_none_or(|it| *it == cell.dot.place)
+            }
+            _ => false,
+        };
         let mut moved = Vec::new();
         for ring in [Ring::Adding, Ring::Other] {
             let cells = branches.iter().flat_map(|it| ring.keys().filter_map(|key| it.cell(&key)));
-            let by_place = BTreeMap::from_iter(cells.map(|it| (it.dot.place, it)));
+            let by_place = BTreeMap::from_iter(cells.filter(stands).map(|it| (it.dot.place, it)));
             let mut cells = Vec::from_iter(by_place.into_values());
             let age = self.ages(&cells);
             cells.sort_by_key(|it| age[&it.dot.place]);
@@ -76,7 +87,13 @@ impl Contribution {
             let free = Vec::from_iter(ring.keys().filter(|key| {
                 self.cell(key).is_none_or(|it| dropped.remove(&it.dot.place).is_none())
             }));
-            moved.extend(free.into_iter().zip(dropped.into_values()));
+            let mut dropped = dropped.into_values();
+            for key in free {
+                let repeat = || self.cell(&key).filter(|it| it.source().is_some() && !stands(it));
+                let cell =
+                    dropped.next().or_else(|| Some(Cell { body: Body::Deleted, ..repeat()? }));
+                moved.extend(cell.map(|it| (key, it)));
+            }
         }
         if moved.is_empty() {
             return Ok(self);

@@ -611,6 +611,26 @@ fn a_repeat_of_a_former_keys_batch_undoes_nothing_that_the_present_key_wrote_on_
     }
 }
 
+#[test]
+fn a_backup_that_has_the_first_does_not_take_that_out_too() {
+    let first = [add("p001/n", 5), set("p001/r", 1), insert("p001/s", "GAS")];
+    for is_known_copy in [true, false] {
+        let mut network = Network::ring(3, &[1]);
+        send(&mut network, "first", &first);
+        network.run(5.0);
+        let backup = network.nodes[0].disk.clone();
+        in_a_cut(&mut network, Disk::default(), |network| send(network, "first", &first));
+        network.run(15.0);
+        in_a_cut(&mut network, backup, |network| {
+            is_known_copy.then(|| network.nodes[0].replica.restored());
+            network.write(0, &[set("p001/other", 1)]);
+        });
+        network.run(15.0);
+        let shown = ["p001/n", "p001/r", "p001/s"].map(|key| network.read(1, key));
+        assert_eq!(shown, [counter(5), register(1), elements(&["GAS"])]);
+    }
+}
+
 /// One node's batches, and what they add up to if each applies once.
 struct Drawn {
     rng: ChaCha8Rng,
@@ -684,6 +704,7 @@ fn applies_each_batch_once(seed: u64) -> Result<(), String> {
         }
     }
     network.run(5.0);
+    let with_the_firsts = network.nodes[0].disk.clone();
     in_a_cut(&mut network, disk, |network| {
         for _ in 0..10 {
             let (event, repeated) = (drawn.rng.random_range(0..14), drawn.rng.random_range(0..6));
@@ -729,6 +750,12 @@ fn applies_each_batch_once(seed: u64) -> Result<(), String> {
                 .told
                 .extend((repeated < drawn.batches.len()).then(|| format!("{repeated} again")));
         }
+    });
+    drawn.judge(&mut network)?;
+    drawn.told.push("put back to the first disk".into());
+    in_a_cut(&mut network, with_the_firsts, |network| {
+        network.nodes[0].replica.restored();
+        network.write(0, &[set("p001/other", 2)]);
     });
     drawn.judge(&mut network)
 }
