@@ -1,7 +1,7 @@
 //! A key's past updates: from this node's disk, from their author where that has a gap, and from
 //! the copies that the author left here where it has one too.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -21,11 +21,13 @@ use super::extract::{Json, Query};
 use super::freshness::Staleness;
 use super::record::name;
 use super::{Api, Gap, History, PastUpdate, Problem, Time, observed};
-use crate::disk::{Retention, Segments};
+use crate::disk::{Retention, Room, Segments};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const EXPIRE_EVERY: Duration = Duration::from_secs(60);
 const MEASURE_DISK_EVERY: Duration = Duration::from_secs(1);
+/// So that ordinary writes to a full disk are refused, and do not wait.
+const ALLOWANCE_MIN: u64 = 1 << 20;
 /// Pages of the disk's or of an author's that one answer may take.
 const STEPS_MAX: usize = 6;
 /// After the time for asking authors, how long their copies are read for. They may be a liar's.
@@ -45,12 +47,32 @@ pub struct Shared {
     queue: Arc<Mutex<()>>,
     files: Arc<Mutex<()>>,
     is_closed: AtomicBool,
+    /// Bytes of updates that may come before the disk is measured again.
+    allowance: AtomicU64,
 }
 
 impl Shared {
     /// More updates would take the room that is kept for decisions.
-    pub fn is_closed(&self) -> bool {
+    fn is_closed(&self) -> bool {
         self.is_closed.load(Ordering::Relaxed)
+    }
+
+    /// Whether there is room for these updates. A flood waits here, so that it can't fill the disk
+    /// between two measurements.
+    pub async fn admit(&self, bytes: usize) -> bool {
+        let spend = |left: u64| (left > 0).then(|| left.saturating_sub(bytes as u64));
+        while !self.is_closed()
+            && self.allowance.fetch_update(Ordering::AcqRel, Ordering::Acquire, spend).is_err()
+        {
+            sleep(LOOK_EVERY).await;
+        }
+        !self.is_closed()
+    }
+
+    /// A quarter of what is free, since an update is in the log and may be in a snapshot too.
+    fn allow(&self, room: &Room) {
+        let free = room.bytes().map_or(u64::MAX, |(free, _)| free);
+        self.allowance.store((free / 4).max(ALLOWANCE_MIN), Ordering::Release);
     }
 }
 
@@ -377,6 +399,7 @@ pub async fn answer_questions(api: Api) -> Result<(), Problem> {
 /// Applies the retention limits and keeps room on the disk, for as long as the node runs.
 pub async fn expire(api: Api, retention: Retention) -> Result<(), Problem> {
     let (room, mut due) = (api.folder.room(), Instant::now());
+    api.history.allow(&room);
     loop {
         let is_due = Instant::now() >= due;
         if is_due || room.is_short() || api.history.is_closed() {
@@ -399,6 +422,7 @@ pub async fn expire(api: Api, retention: Retention) -> Result<(), Problem> {
         if is_due {
             due = Instant::now() + EXPIRE_EVERY;
         }
+        api.history.allow(&room);
         sleep(MEASURE_DISK_EVERY).await;
     }
 }

@@ -73,7 +73,7 @@ pub async fn write(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<Saved>, Problem> {
-    if api.history.is_closed() {
+    if !api.history.admit(body.len()).await {
         let detail = "the disk is nearly full of history that no other node holds yet. What is \
                       left of it is kept for decisions";
         return Err(Problem::unavailable("disk_low", detail));
