@@ -9,7 +9,7 @@
 | 9* | A pending revocation or rival overtook a lockout that waited behind restored rows. | The opening lasts until a node has brought all its own, and nobody has restored anything for 10 s. |
 | 2 | A stall of two minutes ended every wait at once. | Waits count only time in which the node is current. A rank is given up only after two minutes with no progress. |
 | 6* | A lagging survivor restored a crew's former dispatch, and its true one was refused. | Of two restored dispatches that conflict, the later by date stands. None displaces one that was not restored. |
-| 8* | An expired enrolment was restored over a revocation of the new fleet. | Once the new fleet has changed a key or a row, no expired enrolment or row is restored. |
+| 8* | An expired enrolment was restored over a revocation of the new fleet. | No enrolment or row is restored for a name that the new fleet has changed: see [third-1](third-1-one-change-voided-every-restore.md). |
 | 4* | After the ten minutes, a lock that had not expired was refused as expired. | What has not expired needs no grace. |
 
 **Cause.** Each survivor brings its part as proposals, which race with each other and with new work.

@@ -79,12 +79,13 @@ impl Ledger {
     }
 
     pub(super) fn may_restore(&self, proposal: &Proposal) -> bool {
-        self.work.grace.is_some_and(|it| it.covers(proposal))
+        self.work.grace.as_ref().is_some_and(|it| it.covers(proposal))
     }
 
     /// Gives the roster that the head is judged by.
     fn begin_head(&mut self, time: Timestamp) -> Arc<Roster> {
-        self.work.grace = self.work.grace.and_then(|it| it.after(time.since(self.agreed_time)));
+        self.work.grace =
+            self.work.grace.take().and_then(|it| it.after(time.since(self.agreed_time)));
         self.agreed_time = self.agreed_time.max(time);
         self.roster().clone()
     }
@@ -245,6 +246,10 @@ impl Ledger {
                 .then_some(())
                 .ok_or(Refusal::Expired)?;
         }
+        let grace = self.work.grace.as_ref().filter(|_| case.is_restored);
+        if grace.is_some_and(|it| it.would_undo(proposal.decision())) {
+            return Err(Refusal::NotAsSigned);
+        }
         if Some(case.time) < proposal.earliest() {
             return Err(Refusal::DatedAhead);
         }
@@ -292,10 +297,11 @@ impl Ledger {
             scope.retracted.dedup();
             scope.retracted.truncate(LISTED_TURBINES_MAX);
         }
-        if let (Some(grace), Ok(effect)) = (&mut self.work.grace, &verdict) {
-            let changes_rows = matches!(effect, Effect::Work(work::Change::Register(_)));
-            grace.restored += u64::from(case.is_restored);
-            grace.has_newer_rows |= changes_rows && !case.is_restored;
+        if let (Some(grace), Ok(_)) = (&mut self.work.grace, &verdict) {
+            match case.is_restored {
+                true => grace.restored += 1,
+                false => grace.note(proposal.decision()),
+            }
         }
         match verdict {
             Ok(Effect::Work(change)) => self.work.make(change, position, case.time),

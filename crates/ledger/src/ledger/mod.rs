@@ -75,7 +75,7 @@ impl Ledger {
         let mut work = self.work.clone();
         work.former_fleets.push(self.fleet);
         work.lost = work.lost.union(lost);
-        work.grace = Some(Grace::begin(work.grace, self.agreed_time));
+        work.grace = Some(Grace::begin(work.grace.take(), self.agreed_time));
         // A platform that had said nothing may have said "not isolated" since.
         let turbines = self.register().into_iter().flat_map(|it| it.turbines());
         turbines
@@ -115,7 +115,7 @@ impl Ledger {
 
     /// How many decisions survivors have restored, while they still can.
     pub fn restored(&self) -> Option<u64> {
-        self.work.grace.map(|it| it.restored)
+        self.work.grace.as_ref().map(|it| it.restored)
     }
 
     /// None in a trial fleet.

@@ -1,0 +1,16 @@
+# third-1 to third-5: one change of the register voided every restore (partly open)
+
+**How it showed.** A tester of the fixes of [second-6 and second-8](second-1-what-overtook-a-restore.md) found these, on real processes. A motion on one row, or the revocation of one person, had every other restored row and enrolment refused,
+and the lockouts and locks on them (third-1, third-2). And an enrolment that had not expired still undid a revocation (third-4).
+
+**Cause.** One flag stood for the whole register, and only what had expired was held against it.
+
+**Fix.** For its first ten minutes the new fleet keeps the names that it has changed. A restored enrolment or row of one of those is refused, as `expired` or else `not_as_signed`.
+
+**Tests.** The cases `a_motion_on_other_rows_does_not_void_what_is_being_restored`, `a_revocation_of_one_person_does_not_void_the_lock_of_another` and `an_enrolment_that_has_not_expired_does_not_undo_a_revocation_of_the_new_fleet`.
+
+**Cost.** A change of the rules. After the ten minutes, an enrolment that was given a longer expiry is not held against those names.
+
+**Open.** Of two restored dispatches, the one that was asked for later stands, and that may be the one that was granted earlier and cleared (third-3). That is new with the fix of second-6, which is kept, since that bug needed only a survivor that lagged,
+and this needs a dispatch that waited in a cut as well. A restored relief displaces nothing (third-5). A forward that carried its position in the old order should mend both. It has not been tried.
+`a_dispatch_that_was_cleared_does_not_displace_one_that_was_asked_for_before_it` and `a_relief_is_not_refused_for_a_former_dispatch_that_a_lagging_survivor_restores` are marked as expected to fail.
