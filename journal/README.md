@@ -144,8 +144,10 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [audit-4: while an author was out of reach, history and trends said that nothing was missing](audit-4-an-absent-author-left-no-gap.md)
 - [audit-5: one token took all of a node's room for keys by `remove`](audit-5-removals-took-all-the-room.md)
 - [audit-6: a unit that a new key took away stayed, if the old key's last write was lost](audit-6-a-unit-outlived-its-removal.md)
-- [audit-8: after a second new key, half of a batch showed (in part)](audit-8-half-of-a-batch-after-a-second-new-key.md)
+- [audit-8: after a second new key, half of a batch showed](audit-8-half-of-a-batch-after-a-second-new-key.md)
 - [audit-9: a backup's unit came back if its node got a new key before it had caught up](audit-9-a-backups-unit-across-a-new-key.md)
+- [check-1: a replaced machine held its old key's proposals for ever](check-1-a-replaced-machine-held-its-own-for-ever.md)
+- [check-4: a flood of telemetry filled the disk, and lockouts stopped with it](check-4-a-flood-outran-the-measuring.md)
 - [clients-1: the MQTT bridge dropped NOT isolated for a turbine that it did not know](clients-1-a-retraction-of-a-turbine-that-the-bridge-did-not-know.md)
 - [clients-2: a platform with a full disk turned away NOT isolated](clients-2-a-retraction-on-a-full-disk.md)
 - [clients-3: the bridges wrote a backup's readings over newer ones](clients-3-a-backups-readings-written-back.md)
@@ -172,13 +174,14 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [console-7: `overdue` fell silent in a cut](console-7-overdue-fell-silent-in-a-cut.md)
 - [console-8: a vessel taken from the register](console-8-a-vessel-taken-from-the-register.md)
 - [console-9: a liar could still put off `vessel_dark`, or raise it](console-9-signs-of-life-doled-out.md)
+- [console-10: a double tap on a busy phone cleared a crew](console-10-a-double-tap-on-a-busy-phone.md)
 - [core-1: the history of a deleted `fleet/` key was empty, with no gap](core-1-a-deleted-shared-key-left-no-gap.md)
 - [core-2: after a new key and a restart, a reading got back its retired key's unit](core-2-a-former-keys-unit-came-back.md)
 - [core-3: entries that were agreed before they were made](core-3-agreed-before-it-was-made.md)
 - [core-4: a saved lockout vanished after 32 starts of its author](core-4-a-lockout-lost-to-thirty-two-starts.md)
 - [core-5: an old volume that came back replaced newer saved writes (in part)](core-5-an-old-volume-comes-back.md)
 - [core-6 (operator-3): after a backup was copied over a node's folder, history gave updates twice](core-6-a-log-put-back-beside-later-segments.md)
-- [core-7: a unit or an age limit that had been taken away came back from a backup (in part)](core-7-a-unit-comes-back-from-a-backup.md)
+- [core-7: a unit or an age limit that had been taken away came back from a backup](core-7-a-unit-comes-back-from-a-backup.md)
 - [core-8: an admitted member on an empty disk took no lockout](core-8-an-admitted-member-took-no-lockout.md)
 - [core-9: the API took one reading away from a retraction](core-9-a-retraction-lost-a-reading.md)
 - [core-10: a retraction by the id of a lockout that had ended was refused](core-10-a-retraction-by-an-ended-id.md)
@@ -226,11 +229,37 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [edges-23: a mark was never written, and a dead sensor ended as good](edges-23-a-mark-that-was-never-written.md)
 - [edges-24: a command said refused, though its first try was final](edges-24-refused-though-its-first-try-was-final.md)
 - [edges-25: the example edge node's death was ignored](edges-25-the-examples-death-was-ignored.md)
+- [edges-26: a bridge that was stuck said that it listened](edges-26-a-stuck-bridge-said-that-it-listened.md)
+- [edges-27: a turbine stayed safe to board though its bridge was dead](edges-27-safe-to-board-with-a-dead-bridge.md)
+- [edges-28: a waiting null marked a later reading, and a refused one cancelled it](edges-28-a-waiting-null-and-a-later-reading.md)
+- [edges-29: a mark brought back a deleted key](edges-29-a-mark-brought-back-a-deleted-key.md)
+- [edges-30: a mark that moved kept the old value's unit](edges-30-a-moved-mark-kept-its-unit.md)
+- [edges-31: the bridge reconnected for ever to a broker that retains nothing](edges-31-a-broker-that-retains-nothing.md)
+- [edges-32: the case of edges-22 could not fail](edges-32-a-case-that-could-not-fail.md)
+- [edges-33: a draft was signed after its `expires_at`](edges-33-a-draft-signed-after-its-expiry.md)
+- [edges-34: a trend's CSV did not say that units were mixed](edges-34-mixed-units-in-a-csv.md)
+- [feeds-1: a retired key's last writes did not spread while their node went on writing](feeds-1-a-retired-keys-last-writes-stayed-on-one-disk.md)
+- [feeds-2: a mark on an old disk undid a deletion, or buried a later value](feeds-2-a-mark-on-a-disk-from-before-new-keys.md)
+- [feeds-3: three more ways in which a reading got a wrong unit, or lost its age limit](feeds-3-three-more-lost-units.md)
+- [feeds-4: what had been carried over to a new key counted twice when a dark holder returned](feeds-4-carried-over-twice.md)
+- [feeds-5: the OPC UA bridge kept old units, and values with no time never turned stale](feeds-5-what-an-opc-ua-server-says-beside-a-value.md)
+- [feeds-6: history listed no gap behind a backlog, or once a dark author was removed](feeds-6-no-gap-behind-a-backlog.md)
+- [feeds-7: a repeat on a backup from before a new key was carried over (in part)](feeds-7-a-repeat-was-carried-over.md)
+- [feeds-8: after a lost disk, a repeat of a former key's batch replaced a later reading](feeds-8-a-former-keys-batch-was-repeated.md)
+- [keeper-1: after a refounding, a follower never sent a lockout](keeper-1-a-follower-after-a-refounding.md)
+- [keeper-2 and keeper-3: a refounding changed the order of what had been granted](keeper-2-a-refounding-changed-the-order-of-keys.md)
+- [keeper-4: what had been granted expired during a refounding](keeper-4-grants-expired-during-a-refounding.md)
+- [keeper-5: a vessel that follows was called dark by every node](keeper-5-a-vessel-that-follows-was-dark.md)
+- [keeper-6: a refounded fleet that had run for seconds could not be refounded](keeper-6-a-fleet-that-ran-for-seconds.md)
 - [known-3: two lockouts for a hyphen](known-3-two-lockouts-for-a-hyphen.md)
 - [known-5: three tests of full disks failed on a starved machine](known-5-a-race-in-the-tests-of-full-disks.md)
 - [late-1: a final lockout was deferred, and lost its turbine](late-1-a-final-lockout-was-deferred.md)
 - [late-2: with no register, a dark survivor's pending retraction was dropped](late-2-a-dark-survivors-pending-retraction.md)
 - [late-3: a bad reading was taken for a mark, and lost its value](late-3-a-bad-reading-was-taken-for-a-mark.md)
+- [ledger-1: a withdrawal from a node that lagged was refused, and the lock came off](ledger-1-a-withdrawal-from-a-node-that-lagged.md)
+- [ledger-2: an override missed someone who came and went](ledger-2-an-override-missed-who-came-and-went.md)
+- [ledger-3: a refused release was replayed as granted](ledger-3-a-refused-release-was-replayed-as-granted.md)
+- [ledger-4: a retraction by a short id was turned away on an empty disk](ledger-4-a-retraction-by-a-short-id.md)
 - [locks-1 (outside-1): a retraction lost to a clock](locks-1-a-retraction-lost-to-a-clock.md)
 - [locks-2, edges-6: a clear of another crew](locks-2-a-clear-of-another-crew.md)
 - [locks-3: a spoilt copy withdrawn, and the real one played](locks-3-a-spoilt-copy-withdrawn.md)
@@ -287,7 +316,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [observed-28: after a new key, history can be out of its author's order (in part)](observed-28-history-out-of-order.md)
 - [observed-29: after a second new key, a part of the old key's last batches showed before the rest](observed-29-an-old-keys-last-values-came-early.md)
 - [observed-30: a node that had just started showed a removal beside what it removed](observed-30-reads-opened-before-a-join.md)
-- [observed-33: a faded node's saved updates stayed on its own disk for a minute](observed-33-a-minute-on-one-disk.md)
+- [observed-33: a faded node's saved updates stayed on its own disk for a minute (open in part)](observed-33-a-minute-on-one-disk.md)
+- [observed-34: a unit that was only copied stood over one that had been given](observed-34-a-copied-unit-stood-over-a-given-one.md)
+- [observed-35: a retired key's thief could have its successor's batches undone](observed-35-a-thief-copied-fingerprints.md)
 - [operator-1: a retraction that a refounding left out, on a turbine with no lockout in its checkpoint](operator-1-a-retraction-left-out-with-its-lockout.md)
 - [operator-2: a node that was put back to before its new key deleted what it had saved](operator-2-put-back-to-before-a-new-key.md)
 - [operator-4: a survivor whose key was replaced while it was down could not adopt a refounding](operator-4-a-survivor-between-two-keys.md)
@@ -301,6 +332,13 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [operator-12: a motion that was too large was drafted and signed](operator-12-a-motion-too-large-to-propose.md)
 - [operator-13: `adopt` stopped halfway if `data/` was a mount point](operator-13-data-on-a-volume-of-its-own.md)
 - [operator-14: an empty `next.key`, and a doctor that missed a damaged chain](operator-14-an-empty-key-and-a-silent-doctor.md)
+- [order-1 and order-2: two repeats of a retraction that were answered wrongly](order-1-a-held-retraction-and-its-repeats.md)
+- [order-3: a recall outlived its proposal, and a withdrawn lockout was granted](order-3-a-recall-outlived-its-proposal.md)
+- [order-4 and order-7: a lockout waited for a dark author, or was refused for its new key](order-4-a-lockout-waited-for-a-dark-author.md)
+- [order-5: an old repeat on a new disk got 409 at its signature](order-5-a-false-409-at-the-signature.md)
+- [order-6: a node that had started on a full disk exited when room was made](order-6-no-start-after-a-read-only-start.md)
+- [order-8: permits were given while a retraction by id waited](order-8-a-retraction-by-id-that-waited.md)
+- [order-9 and order-10: two refusals that said what was not so](order-9-one-repeat-refused-another.md)
 - [outside-4: a false 409 from an old disk](outside-4-a-false-409-from-an-old-disk.md)
 - [outside-6: an old view given as current](outside-6-an-old-view-given-as-current.md)
 - [outside-8: a saved removal or deletion did nothing after a lost disk](outside-8-a-removal-on-a-lost-disk.md)
@@ -338,6 +376,13 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [readings-4: three ways in which a keyed add still counted twice (in part)](readings-4-a-keyed-add-counted-twice.md)
 - [readings-5: one restart after a volume came back ranked all its starts alike](readings-5-a-restart-after-a-volume-came-back.md)
 - [readings-6: a backup brought back the unit of a deleted key that a join had dropped](readings-6-a-unit-of-a-key-that-a-join-dropped.md)
+- [relay-1: a named turbine was registered after its bridge had died](relay-1-a-named-turbine-registered-after-its-bridge-died.md)
+- [relay-2: an OPC UA source with thousands of bad variables was not followed](relay-2-thousands-of-bad-variables.md)
+- [relay-3: a node that kept restarting never gave up on a dead bridge](relay-3-a-node-that-keeps-restarting.md)
+- [replay-1, -2 and -6: three faults of the search for repeats](replay-1-a-unit-hid-a-repeat.md)
+- [replay-3, -4 and -7: four more ways in which a `fleet/` reading got a wrong unit](replay-3-four-more-wrong-units.md)
+- [replay-5: of two repeats from both sides of a new key, one stayed](replay-5-repeats-from-both-sides-of-a-new-key.md)
+- [replay-8: a backup took out the first batch, after another disk had taken out its repeat](replay-8-a-backup-took-out-the-first.md)
 - [returns-1: relays multiplied padded hints](returns-1-padded-hints.md)
 - [returns-2: old certificates kept a node away](returns-2-old-certificates-kept-a-node-away.md)
 - [returns-3: a backlog that filled its own uplink](returns-3-a-backlog-that-filled-its-own-uplink.md)
@@ -356,6 +401,8 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [returns-17: a node shunned a neighbour for a seal that it could not check yet](returns-17-shunned-for-a-newcomers-seal.md)
 - [returns-18: many backlogs in a fleet of narrow uplinks take over two minutes (open)](returns-18-backlogs-on-narrow-uplinks.md)
 - [returns-19: a busy author's state came at 25 kB a second](returns-19-a-busy-authors-state-came-slowly.md)
+- [returns-20: answers to probes filled a thin uplink](returns-20-probes-filled-a-thin-uplink.md)
+- [returns-21: members rested while every round waited for them (open)](returns-21-latecomers-counted-as-votes-to-spare.md)
 - [rosters-1, rosters-2: a refounding forged with retired keys, or approved by former stewards](rosters-1-a-refounding-forged-with-retired-keys.md)
 - [rosters-2: former stewards could refound a node](rosters-2-former-stewards-could-refound.md)
 - [rosters-3: a zone that no hash covered](rosters-3-a-zone-that-no-hash-covered.md)
@@ -374,6 +421,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [scada-4: a long skip in a broker's numbers made the bridge forget](scada-4-a-long-skip-made-the-bridge-forget.md)
 - [scada-5: an old null made a live reading bad](scada-5-an-old-null-made-a-reading-bad.md)
 - [scada-6: a retraction early in a cut was still refused](scada-6-a-retraction-early-in-a-cut.md)
+- [second-1 to second-9: what overtook or undid a restore](second-1-what-overtook-a-restore.md)
 - [streams-1: when a cut ended, a node deleted the only copy of what it had recorded in it](streams-1-the-only-copy-of-a-cut.md)
 - [streams-2: new rules came in on a fleet that was rolled back](streams-2-new-rules-on-a-fleet-that-was-rolled-back.md)
 - [streams-3: old readings after a broker's crash](streams-3-old-readings-after-a-brokers-crash.md)
@@ -387,6 +435,8 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [streams-11: after damage, a slow clock had a node delete history that nobody held](streams-11-a-slow-clock-after-damage.md)
 - [streams-12: history stands as the present](streams-12-history-stands-as-the-present.md)
 - [streams-13: an insert into a full set was acknowledged and dropped](streams-13-an-insert-into-a-full-set.md)
+- [Rules of boarding that no seed was held to](tests-1-rules-that-no-seed-was-held-to.md)
+- [third-1 to third-5: one change of the register voided every restore (partly open)](third-1-one-change-voided-every-restore.md)
 - [tools-1: a lock gave up on its lockout, a moment before that came](tools-1-a-lock-gave-up-on-its-lockout.md)
 - [tools-2: three more retractions that a refounding dropped](tools-2-more-retractions-that-a-refounding-dropped.md)
 - [tools-3: a refounding dropped a restored survivor's pending lock, and said nothing](tools-3-a-restored-survivors-pending-lock.md)
