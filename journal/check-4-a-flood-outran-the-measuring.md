@@ -8,4 +8,6 @@
 
 **Test.** The case `a_flood_of_telemetry_leaves_room_for_lockouts`, which broke in six runs of six without the fix.
 
+A tester then got past it with marks: see [third-9](third-9-a-flood-of-marks.md).
+
 **Cost.** A flood on a small disk waits.

@@ -16,6 +16,7 @@ use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
 use tidewatch_fleet::StartId;
+use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
 use tidewatch_observed::{Cursor, IdempotencyKey, Lagged, View, WriteError};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
@@ -73,7 +74,7 @@ pub async fn write(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<Saved>, Problem> {
-    if !api.history.admit(body.len()).await {
+    if !api.history.admit(bytes_written_max(&body)).await {
         let detail = "the disk is nearly full of history that no other node holds yet. What is \
                       left of it is kept for decisions";
         return Err(Problem::unavailable("disk_low", detail));
@@ -84,6 +85,15 @@ pub async fn write(
         updates.into_iter().map(TryInto::try_into).collect::<Result<_, Problem>>()
     });
     Ok(Json(Saved { saved: saved.await? }))
+}
+
+/// A mark is short to ask for, and writes its key's whole value again. The body is parsed only when
+/// its turn comes, so whatever could spell a mark counts as one.
+fn bytes_written_max(body: &[u8]) -> usize {
+    let marks = body
+        .windows(5)
+        .filter(|it| matches!(it, [b'm', b'a', b'r', b'k', b'"'] | [b'\\', b'u', b'0', b'0', _]));
+    body.len() + marks.count() * TEXT_BYTES_MAX
 }
 
 #[derive(Deserialize, IntoParams)]
