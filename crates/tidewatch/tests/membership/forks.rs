@@ -3,6 +3,9 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use tidewatch::api::Record;
+use tidewatch_fleet::{Crypto, Evidence, Hash, Height, MemberId, Purpose, StartId, trial};
+use tidewatch_ledger::{Decision, Ledger, Origin, Proposal, Request};
 
 use crate::office::Office;
 use crate::support::{lockout, until};
@@ -85,4 +88,27 @@ fn a_later_member_is_proven(character: &str, having_signed: &str, sides: [&str; 
         fs::write(office.path("fork.json"), tampered.to_string()).unwrap();
         office.fails(verify, 1, "does NOT hold");
     }
+}
+
+/// Two accusers race, and the second has both proofs.
+#[test]
+#[should_panic(expected = "it names one that it did not expel")] // Open: check-5
+fn an_expulsion_names_only_those_that_it_expels() {
+    let genesis = trial::genesis(&[1; 7]);
+    let (crypto, mut ledger) = (Crypto::new(genesis.fleet()), Ledger::found(&genesis));
+    let fork = |member: u16| {
+        let (key, height) = (trial::member_key(member.into()), Height { epoch: 0, round: 1 });
+        let sign =
+            |it| crypto.sign_sum(&key, MemberId(member), Purpose::Event, height, Hash([it; 32]));
+        Evidence::of_sums(&crypto, &[&sign(1), &sign(2)]).unwrap()
+    };
+    let named = [vec![fork(5)], vec![fork(5), fork(6)]].map(|evidence| {
+        let origin = Origin { author: MemberId(0), start: StartId(1), sequence: ledger.position() };
+        let (key, request) =
+            (trial::member_key(0), Request::by("tidewatch", Decision::Expel(evidence)));
+        let proposal = Proposal::sign(&crypto, &key, origin, genesis.founded, request);
+        let entries = ledger.apply(&crypto, genesis.founded, [&proposal]);
+        Record::ordered(&entries[0], ledger.roster()).subject.member.unwrap()
+    });
+    assert_eq!(named, ["p006", "p007"], "it names one that it did not expel");
 }
