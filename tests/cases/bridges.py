@@ -395,6 +395,26 @@ def opcua_folder_of_1010(site):
     return follows_many(site, 1010, 2000), f"the bridge's last words: {site.log('opcua').splitlines()[-1][-120:]}"
 
 
+def follows_long_names(site, per_folder):
+    site.found(1)
+    server = MANY.replace('f"V{at}"', 'f"WindFarm.Turbine042.Nacelle.Gearbox.Bearing.Temperature{at}"')
+    site.spawn("turbine", [sys.executable, "-c", server, PLANT, f"{site.block}.202", 2500, per_folder])
+    until("the turbine", lambda: "listening" in site.log("turbine"), 200)
+    start_opcua(site, f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{site.block}.202:4841/'\nnodes = ['nsu=urn:example:wind;s=F']")
+    trust_the_refused(site)
+    return bool(within(90, lambda: site.value(CLOCK_KEY))), f"the bridge's last words: {site.log('opcua').splitlines()[-1][-120:]}"
+
+
+@case
+def opcua_folder_of_2500_long_names(site):
+    return follows_long_names(site, 5000)
+
+
+@case
+def control_opcua_five_folders_of_500_long_names(site):
+    return follows_long_names(site, 500)
+
+
 @case
 def opcua_3000_bad_variables(site):
     assert follows_many(site, 3000, 500)

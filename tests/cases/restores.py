@@ -105,6 +105,27 @@ def unit_that_another_member_gave_in_a_cut(site):
     return is_in_megawatts(site, "fleet/power")
 
 
+def mark_beside_a_lost_disk(site, is_marked):
+    key = "fleet/power"
+    site.found(4), site.level(), site.cut([AUTHOR])
+    site.write(dict(key=key, set=5, unit="MW", stale_after_s=600), node="p002")
+    time.sleep(1), site.save(dict(key=key, set=6)), site.heal(), site.level()
+    site.cut([AUTHOR]), site.come_back(has_backup=False)
+    is_marked and site.write(dict(key=key, mark="bad"), node="p002")
+    time.sleep(1), site.save(dict(key=key, set=7)), site.heal()
+    return is_in_megawatts(site, key)
+
+
+@case
+def mark_by_the_member_that_gave_the_unit(site):
+    return mark_beside_a_lost_disk(site, is_marked=True)
+
+
+@case
+def control_no_mark_by_the_member_that_gave_the_unit(site):
+    return mark_beside_a_lost_disk(site, is_marked=False)
+
+
 @case
 def unit_given_on_a_backup_from_before_a_new_key(site):
     key = f"{AUTHOR}/power"
@@ -155,6 +176,32 @@ def repeat_on_a_backup_from_before_a_new_key(site):
     site.level(), time.sleep(8), site.level()
     shown = [site.value(key) for key in keys]
     return shown == [2, None, []], f"it should show [2, None, []], and shows {shown}"
+
+
+def backup_alone_has_the_first(site, is_repeated):
+    keys = register, counter, alarms = [f"{AUTHOR}/{it}" for it in "rcs"]
+    batch = {"updates": [dict(key=register, set=1), dict(key=counter, add=5), dict(key=alarms, insert="GAS")]}
+
+    def send():
+        until("the batch", lambda: site.call("POST", "/v1/observed", batch, AUTHOR, headers={"Idempotency-Key": "one"})[0] == 200)
+
+    site.found(4), site.level(), site.cut([AUTHOR]), send()
+    site.save(dict(key=register, set=2), dict(key=counter, add=100), dict(key=alarms, remove="GAS")), site.back_up()
+    site.come_back(has_backup=False), site.heal(), site.level()
+    is_repeated and send()
+    site.level(), site.come_back(), site.level(), time.sleep(8), site.level()
+    shown = [site.value(key) for key in keys]
+    return shown == [2, 105, []], f"it should show [2, 105, []], and shows {shown}"
+
+
+@case
+def backup_brings_the_first_after_the_fleet_has_the_repeat(site):
+    return backup_alone_has_the_first(site, is_repeated=True)
+
+
+@case
+def control_backup_brings_a_batch_that_was_not_repeated(site):
+    return backup_alone_has_the_first(site, is_repeated=False)
 
 
 @case
