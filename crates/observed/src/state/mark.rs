@@ -7,6 +7,7 @@
 //! A member deletes its own write without a trace. So a mark buries none that is under another key than its
 //! own, which would then look just the same.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use tidewatch_fleet::{MemberId, Timestamp};
@@ -15,7 +16,7 @@ use super::Flaw;
 use super::cell::{Body, Cell};
 use super::pack::{Pack, Unpack};
 use super::source::Source;
-use super::tag::Tag;
+use super::tag::{Tag, Word};
 
 /// The write that gave a register its value, and when by its author's clock.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -118,5 +119,35 @@ impl Gone {
 
     pub fn is_copied_by(&self, cell: &Cell) -> bool {
         cell.marked().is_some_and(|it| self.has(it))
+    }
+
+    /// A live `cell`, as far as it counts for the unit and the age limit.
+    ///
+    /// A mark of a write that has gone still stands for its author's own value, which it replaced, and so
+    /// has the words that its author gave. It has none if another of `all` the cells may have buried that.
+    pub fn words_of<'a, 'b>(
+        &self,
+        (author, cell): (MemberId, &'a Cell),
+        mut all: impl Iterator<Item = (MemberId, &'b Cell)>,
+    ) -> Option<Cow<'a, Cell>> {
+        let Some(marked) = cell.marked().filter(|&it| self.has(it)) else {
+            return Some(Cow::Borrowed(cell));
+        };
+        let is_given = |word| cell.tombstones.contains_key(&Tag::of_former_words(author, word));
+        let words = [Word::Unit, Word::AgeLimit];
+        if self.is_all
+            || marked.author == author
+            || !words.into_iter().any(is_given)
+            || all
+                .any(|(by, it)| by != author && it.tombstones.keys().any(|it| it.author == author))
+        {
+            return None;
+        }
+        let mut own = cell.clone();
+        if let Body::Register(_, source) = &mut own.body {
+            let copied = words.into_iter().filter(|&it| !is_given(it));
+            copied.for_each(|word| source.copy(word, &Source::default()));
+        }
+        Some(Cow::Owned(own))
     }
 }

@@ -190,10 +190,13 @@ impl<'a> Context<'a> {
         let others =
             others.into_iter().map(|(tag, it)| ((rank(tag), it.given_at(), tag.author), it));
         let own = own.map(|it| ((usize::MAX, it.given_at(), self.me), it));
-        let mut ranked = Vec::from_iter(others.chain(own));
-        ranked.retain(|it| !self.gone.is_copied_by(it.1));
+        let mut ranked =
+            Vec::from_iter(others.chain(own).filter_map(|((rank, time, by), cell)| {
+                let rank = (!self.gone.is_copied_by(cell), rank, time, by);
+                Some((rank, self.gone.words_of((by, cell), cells.clone())?))
+            }));
         ranked.sort_by_key(|it| it.0);
-        let live = ranked.iter().map(|&((.., author), cell)| (author, cell));
+        let live = ranked.iter().map(|((.., author), cell)| (*author, &**cell));
         let kept = live.clone().fold(Source::default(), |earlier, (author, cell)| {
             cell.source().cloned().unwrap_or_default().after(cell.spares(author, earlier))
         });

@@ -338,3 +338,52 @@ fn a_mark_of_a_deleted_value_moves_to_an_earlier_one_that_the_deletion_had_not_s
     rest(&mut network);
     assert_left(&mut network, "fleet/r", Some(None), "a deletion");
 }
+
+/// Member 1 gives a unit, and member 0 a later value without having seen that. Member 0 is then cut
+/// off, and does what it does `meanwhile`, while member 1 marks that value.
+fn marked_by_the_giver(meanwhile: impl Fn(&mut Network)) -> Network {
+    let mut network = Network::ring(3, &[1]);
+    let links = network.links();
+    network.cut_off(|node| node == 0);
+    network.write(1, &[in_bar("fleet/r")]);
+    network.run(3.0);
+    network.write(0, &[set("fleet/r", 6)]);
+    network.link(links.clone());
+    rest(&mut network);
+    network.cut_off(|node| node == 0);
+    meanwhile(&mut network);
+    network.run(3.0);
+    network.write(1, &[mark("fleet/r")]);
+    network.link(links);
+    rest(&mut network);
+    network
+}
+
+#[test]
+fn a_mark_keeps_the_unit_that_its_own_author_gave() {
+    let mut network = marked_by_the_giver(|network| {
+        network.restart_on(0, Disk::default());
+        network.run(3.0);
+        network.write(0, &[set("fleet/r", 2)]);
+    });
+    assert_left(&mut network, "fleet/r", Some(Some("bar")), "a lost disk");
+}
+
+#[test]
+fn but_not_one_that_was_deleted_meanwhile() {
+    let mut network = marked_by_the_giver(|network| {
+        network.write(0, &[delete("fleet/r"), set("fleet/r", 2)]);
+    });
+    assert_left(&mut network, "fleet/r", Some(None), "a deletion");
+}
+
+#[test]
+#[should_panic(expected = "a value that the deletion had not seen")]
+fn a_mark_keeps_its_own_authors_value_from_a_deletion_that_had_not_seen_that() {
+    let network = marked_by_the_giver(|network| {
+        network.restart_on(0, Disk::default());
+        network.run(3.0);
+        network.write(0, &[set("fleet/r", 2), delete("fleet/r")]);
+    });
+    assert_eq!(network.read(2, "fleet/r"), register(1), "a value that the deletion had not seen");
+}
