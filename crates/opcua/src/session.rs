@@ -24,6 +24,10 @@ pub const POLICIES: [SecurityPolicy; 3] = [
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// A controller has few sessions to give, so one that was abandoned should end soon.
 const SESSION_LIFE_MS: u32 = 30_000;
+/// One answer may list all of a source's nodes, each by its id and two names.
+const MESSAGE_BYTES_MAX: usize = 16 << 20;
+/// The standard lets a source send chunks as small as this.
+const CHUNK_BYTES_MIN: usize = 8192;
 
 /// Opens a session, and does `job` on it until either fails.
 pub async fn run(
@@ -39,6 +43,8 @@ pub async fn run(
         .session_timeout(SESSION_LIFE_MS)
         .session_retry_limit(0)
         .max_array_length(NODES_MAX)
+        .max_message_size(MESSAGE_BYTES_MAX)
+        .max_chunk_count(MESSAGE_BYTES_MAX / CHUNK_BYTES_MIN)
         .client()
         .map_err(|faults| anyhow!(faults.join(", ")))?;
     let offered = timeout(SILENCE_MAX, client.get_server_endpoints_from_url(source.url.as_str()));
