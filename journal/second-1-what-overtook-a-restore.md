@@ -8,7 +8,7 @@
 | 3 | So did a withdrawal that had been too late. | That waits too. |
 | 9* | A pending revocation or rival overtook a lockout that waited behind restored rows. | The opening lasts until a node has brought all its own, and nobody has restored anything for 10 s. |
 | 2 | A stall of two minutes ended every wait at once. | Waits count only time in which the node is current. A rank is given up only after two minutes with no progress. |
-| 6* | A lagging survivor restored a crew's former dispatch, and its true one was refused. | Of two restored dispatches that conflict, the later by date stands. None displaces one that was not restored. |
+| 6* | A lagging survivor restored a crew's former dispatch, and its true one was refused. | Of two restored dispatches that conflict, the later by date stands. None displaces one that was not restored. Since [third-3](third-3-a-stale-dispatch-took-a-crew-off.md), that holds only on one turbine. |
 | 8* | An expired enrolment was restored over a revocation of the new fleet. | No enrolment or row is restored for a name that the new fleet has changed: see [third-1](third-1-one-change-voided-every-restore.md). |
 | 4* | After the ten minutes, a lock that had not expired was refused as expired. | What has not expired needs no grace. |
 

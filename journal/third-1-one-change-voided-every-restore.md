@@ -11,6 +11,4 @@ and the lockouts and locks on them (third-1, third-2). And an enrolment that had
 
 **Cost.** A change of the rules. After the ten minutes, an enrolment that was given a longer expiry is not held against those names.
 
-**Open.** Of two restored dispatches, the one that was asked for later stands, and that may be the one that was granted earlier and cleared (third-3). That is new with the fix of second-6, which is kept, since that bug needed only a survivor that lagged,
-and this needs a dispatch that waited in a cut as well. A restored relief displaces nothing (third-5). A forward that carried its position in the old order should mend both. It has not been tried.
-`a_dispatch_that_was_cleared_does_not_displace_one_that_was_asked_for_before_it` and `a_relief_is_not_refused_for_a_former_dispatch_that_a_lagging_survivor_restores` are marked as expected to fail.
+**Open.** A part of third-3. It and third-5 have [their own entry](third-3-a-stale-dispatch-took-a-crew-off.md).

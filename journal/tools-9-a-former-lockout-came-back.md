@@ -14,6 +14,6 @@ The new fleet had the former lockout, refused the later one and the lock, and th
 **The crew.** The later lockout is still refused. Its crew is now [restored](keeper-4-grants-expired-during-a-refounding.md), and goes to the lockout that has the turbine, as a lock does. That needs a register, since only a person's signature names the turbine.
 The test is the case `a_crew_outlives_a_refounding_that_brings_back_its_turbines_former_lockout`.
 
-**Open.** A left-out clear is never repeated either. So a crew is still refused if the new fleet has it on its former turbine, or has the former crew on this one. `adopt` lists it.
+**Open.** A left-out clear is never repeated either. So a crew is still refused if the new fleet has the former crew on its turbine. `adopt` lists it. One that the new fleet has on its former turbine [now shows on both](third-3-a-stale-dispatch-took-a-crew-off.md).
 To let it take the former's place was weighed: nothing proves that it was granted, so one liar could then take a true crew off a turbine. To repeat the clear or the release would free a turbine until what followed came, which another survivor may have to bring.
-`a_crew_outlives_a_refounding_that_leaves_out_its_return_from_another_turbine` is marked as expected to fail.
+`a_crew_outlives_a_refounding_that_leaves_out_the_return_of_the_crew_before_it` is marked as expected to fail.

@@ -4,7 +4,7 @@
 //! The first two hold by the shape of the data. No rule here reads the time or the roster, so a
 //! grant can't lapse with either. Each rule is a check that yields a [`Change`], and only a change
 //! alters the state, so screening a request and judging a proposal can't drift apart. Who may ask
-//! for what is for `authority` to say.
+//! for what is for `authority` to say. The third alone gives way, to a crew that a refounding restores.
 //!
 //! Words on isolation may be ordered the wrong way round, and no clock can say which came last. So
 //! a retraction always stands, and "isolated" counts only if it names the last one by its position.
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Roster, Timestamp};
 
 use crate::names::Index;
-use crate::{Aboard, Override, Refusal, canonical, is_same_name};
+use crate::{Aboard, Override, Refusal, canonical};
 
 /// Past this many lockouts, which is many times the turbines, each member's tokens are kept to
 /// their share. Liars can then neither grow the ledger without bound nor keep others from locking out.
@@ -186,9 +186,9 @@ pub(crate) struct Lockouts {
     /// this the name in `retracted`,
     #[serde(skip)]
     retracted_as: Index<String>,
-    /// and this the dispatch of each crew.
+    /// and this the dispatches of each crew. Only a refounding can leave it with more than one.
     #[serde(skip)]
-    crews: Index<Hash>,
+    crews: Index<BTreeSet<Hash>>,
 }
 
 #[derive(Deserialize)]
@@ -210,7 +210,6 @@ pub(crate) enum Change {
     Put(Box<Lockout>),
     Free { turbine: String },
     Word { turbines: Vec<String>, word: Isolation },
-    InTurn(Vec<Change>),
 }
 
 type Verdict = Result<Change, Refusal>;
@@ -247,7 +246,6 @@ impl Lockouts {
                 self.by_turbine.insert(turbine, Lockout { changed_at: position, ..*lockout });
             }
             Change::Free { turbine } => self.free(&turbine),
-            Change::InTurn(changes) => changes.into_iter().for_each(|it| self.make(it, position)),
             Change::Word { turbines, word } => {
                 turbines.iter().for_each(|turbine| self.note(turbine, word, position))
             }
@@ -257,7 +255,11 @@ impl Lockouts {
     fn index(&mut self, Lockout { turbine, holder, dispatch, .. }: &Lockout) {
         *self.held.entry(holder.member()).or_default() += 1;
         self.turbines.insert(turbine, canonical(turbine));
-        dispatch.iter().for_each(|dispatch| _ = self.crews.insert(&dispatch.crew, dispatch.id));
+        if let Some(Dispatch { id, crew, .. }) = dispatch {
+            let mut all = self.crews.remove(crew).unwrap_or_default();
+            all.insert(*id);
+            self.crews.insert(crew, all);
+        }
     }
 
     fn free(&mut self, turbine: &str) {
@@ -265,7 +267,13 @@ impl Lockouts {
         self.held.entry(lockout.holder.member()).and_modify(|held| *held -= 1);
         self.held.retain(|_, held| *held > 0);
         self.turbines.remove(&lockout.turbine);
-        lockout.dispatch.iter().for_each(|dispatch| _ = self.crews.remove(&dispatch.crew));
+        if let Some(Dispatch { id, crew, .. }) = &lockout.dispatch {
+            let mut others = self.crews.remove(crew).unwrap_or_default();
+            others.remove(id);
+            if !others.is_empty() {
+                self.crews.insert(crew, others);
+            }
+        }
     }
 
     fn note(&mut self, turbine: &str, word: Isolation, position: u64) {
@@ -314,21 +322,11 @@ impl Lockouts {
     pub fn restore(&self, lockout: Hash, dispatch: Dispatch) -> Verdict {
         let is_older = |it: &Dispatch| it.restored.is_some() && it.restored < dispatch.restored;
         let mut next = self.lockout(lockout)?.clone();
-        next.dispatch.take_if(|it| is_older(it));
-        if let Some(aboard) = &next.dispatch {
+        if let Some(aboard) = next.dispatch.as_ref().filter(|it| !is_older(it)) {
             return Err(Refusal::LockoutHasCrew { dispatch: aboard.id });
         }
-        let mut changes = Vec::new();
-        for (left, elsewhere) in self.crewed().filter(|it| is_same_name(&it.1.crew, &dispatch.crew))
-        {
-            if !is_older(elsewhere) {
-                return Err(Refusal::CrewBusy { dispatch: elsewhere.id });
-            }
-            changes.push(left.with(|it| it.dispatch = None)?);
-        }
         next.needs_isolation = true;
-        changes.push(next.with_arrival(|it| it.dispatch = Some(dispatch))?);
-        Ok(Change::InTurn(changes))
+        self.send(&next, dispatch)
     }
 
     /// The locks of those who are relieved stay on, until each takes their own off.
@@ -337,8 +335,11 @@ impl Lockouts {
         self.send(lockout, Dispatch { dispatcher: dispatcher.clone(), ..relief })
     }
 
+    /// A crew that is restored may show elsewhere too, since a refounding leaves out its clear. Nothing
+    /// proves which was granted last, so it holds both turbines until a person clears it from one.
     fn send(&self, lockout: &Lockout, dispatch: Dispatch) -> Verdict {
-        match self.crews.get(&dispatch.crew) {
+        let elsewhere = self.crews.get(&dispatch.crew).and_then(BTreeSet::first);
+        match elsewhere.filter(|_| dispatch.restored.is_none()) {
             Some(&elsewhere) => Err(Refusal::CrewBusy { dispatch: elsewhere }),
             None => lockout.with_arrival(|it| it.dispatch = Some(dispatch)),
         }

@@ -143,24 +143,63 @@ fn but_what_has_not_expired_needs_no_grace() {
     assert_eq!(restore(&mut new, &sent), [Ok(sent.id())]);
 }
 
-/// One survivor lagged, and saw only the first. The second moved that crew, or sent another in its place.
+/// One survivor lagged, and saw only the first. The second sent that crew again, or another in its place.
 #[test]
-fn of_two_restored_crews_that_can_not_both_be_the_later_stands_whichever_comes_first() {
-    for (turbine, crew, is_late) in [("T001", "C1"), ("T002", "C2"), ("T002", "C1")]
-        .into_iter()
-        .flat_map(|(turbine, crew)| [(turbine, crew, false), (turbine, crew, true)])
-    {
+fn of_two_restored_crews_on_one_turbine_the_later_stands_whichever_comes_first() {
+    for (crew, is_late) in [("C1", false), ("C1", true), ("C2", false), ("C2", true)] {
         let (mut old, id) = locked_out();
-        old.ask(0, &["sam"], lockout("T001")).unwrap();
-        let next = old.ledger.lockout_on(turbine).unwrap().id;
-        let mut both =
-            [dispatch(id, "C1"), dispatch(next, crew)].map(|it| signed(&mut old, LOST, "sam", it));
+        let mut both = ["C1", crew].map(|it| signed(&mut old, LOST, "sam", dispatch(id, it)));
         let later = both[1].id();
         is_late.then(|| both.reverse());
         let mut new = a_day_later(old);
         both.iter().for_each(|it| drop(restore(&mut new, it)));
         let crews = new.ledger.lockouts().filter_map(|it| Some((it.id, it.dispatch.as_ref()?.id)));
-        assert_eq!(Vec::from_iter(crews), [(next, later)]);
+        assert_eq!(Vec::from_iter(crews), [(id, later)]);
+    }
+}
+
+/// Either may have been granted last, whichever was asked for last.
+#[test]
+fn a_crew_that_is_restored_to_two_turbines_holds_each_and_is_busy_until_both_are_cleared() {
+    for (is_late, first) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let (mut old, id) = locked_out();
+        let ids = [id, old.ask(0, &["sam"], lockout("T001")).unwrap()];
+        let both = ids.map(|it| signed(&mut old, LOST, "sam", dispatch(it, "C1")));
+        let mut new = a_day_later(old);
+        let (mut replayed, known) = (new.ledger.clone(), new.entries.len());
+        for sent in if is_late { [&both[1], &both[0]] } else { [&both[0], &both[1]] } {
+            assert_eq!(restore(&mut new, sent), [Ok(sent.id())]);
+        }
+        for entry in new.entries[known..].chunks(1) {
+            replayed.replay(&new.crypto, entry[0].agreed_time, entry);
+        }
+        assert!(replayed.lockouts().eq(new.ledger.lockouts()));
+        assert!(new.ledger.lockouts().all(|it| !it.is_safe_to_board()));
+        for (lockout, sent) in ids.into_iter().zip(&both) {
+            let release = new.ask(0, &["sam"], Decision::Release { lockout });
+            assert_eq!(release, Err(Refusal::CrewAboard { dispatch: sent.id() }));
+        }
+        let (cleared, left) = (both[first].id(), both[1 - first].id());
+        new.ask(0, &["sam"], Decision::Clear { dispatch: cleared }).unwrap();
+        let again = new.ask(0, &["sam"], dispatch(ids[first], "C1"));
+        assert_eq!(again, Err(Refusal::CrewBusy { dispatch: left }));
+        new.ask(0, &["sam"], Decision::Clear { dispatch: left }).unwrap();
+        new.ask(0, &["sam"], dispatch(ids[first], "C1")).unwrap();
+    }
+}
+
+#[test]
+fn a_relief_is_restored_beside_its_crews_former_dispatch_whichever_comes_first() {
+    for is_late in [false, true] {
+        let (mut old, id) = locked_out();
+        let other = old.ask(0, &["sam"], lockout("T001")).unwrap();
+        let relieved = old.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
+        let relief = Decision::Relieve { dispatch: relieved, crew: "C2".into() };
+        let mut both = [dispatch(other, "C2"), relief].map(|it| signed(&mut old, LOST, "sam", it));
+        is_late.then(|| both.reverse());
+        let mut new = a_day_later(old);
+        both.iter().for_each(|it| assert_eq!(restore(&mut new, it), [Ok(it.id())]));
+        assert!(new.ledger.lockouts().all(|it| it.aboard().crew.as_deref() == Some("C2")));
     }
 }
 
