@@ -5,7 +5,7 @@ and the lockouts and locks on them (third-1, third-2). And an enrolment that had
 
 **Cause.** One flag stood for the whole register, and only what had expired was held against it.
 
-**Fix.** For its first ten minutes the new fleet keeps the names that it has changed. A restored enrolment or row of one of those is refused, as `expired` or else `not_as_signed`.
+**Fix.** For its first ten minutes the new fleet keeps the names that it has changed. A restored enrolment or row of one of those is refused, as `expired` or else `not_as_signed`. [third-10](third-10-a-changed-row-voided-a-key.md) narrows that.
 
 **Tests.** The cases `a_motion_on_other_rows_does_not_void_what_is_being_restored`, `a_revocation_of_one_person_does_not_void_the_lock_of_another` and `an_enrolment_that_has_not_expired_does_not_undo_a_revocation_of_the_new_fleet`.
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Timestamp;
 
-use crate::{Act, Decision, Proposal, canonical};
+use crate::{Act, Amendment, Decision, Proposal, canonical};
 
 /// As long as a dispatch may wait.
 const GRACE: Duration = Duration::from_secs(600);
@@ -25,8 +25,17 @@ pub(crate) struct Grace {
     left: Duration,
     /// How many have been restored, by which a survivor can tell that others are still at it.
     pub restored: u64,
-    /// The names whose key or row this fleet has changed itself.
-    changed: BTreeSet<String>,
+    /// What this fleet has changed itself.
+    changed: BTreeSet<(Part, String)>,
+}
+
+/// What a name stands for in the register. A person's key changes apart from their row.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Part {
+    Turbine,
+    Crew,
+    Person,
+    Key,
 }
 
 impl Grace {
@@ -44,11 +53,42 @@ impl Grace {
 
     /// For a decision that was granted, and not restored.
     pub fn note(&mut self, decision: &Decision) {
-        self.changed.extend(rows(decision));
+        let parts = match decision {
+            Decision::Enrol { person, .. } | Decision::Revoke { person } => {
+                vec![(Part::Key, person)]
+            }
+            Decision::Register(it) => put(it).chain(removed(it)).collect(),
+            Decision::Motion(approved) if let Act::Register(it) = &approved.motion.act => {
+                put(it).chain(removed(it)).collect()
+            }
+            _ => return,
+        };
+        self.changed.extend(parts.into_iter().map(|(part, name)| (part, canonical(name))));
     }
 
+    /// An amendment would if it removes what has changed, or if nothing of it is left to restore.
     pub fn would_undo(&self, decision: &Decision) -> bool {
-        !decision.protects() && rows(decision).iter().any(|it| self.changed.contains(it))
+        match decision {
+            Decision::Enrol { person, .. } => self.has_changed((Part::Key, person)),
+            Decision::Register(it) => {
+                removed(it).any(|it| self.has_changed(it))
+                    || put(it).next().is_some() && self.rest_of(it) == Amendment::default()
+            }
+            _ => false,
+        }
+    }
+
+    /// Without the rows that this fleet has changed since, which would have replaced them anyway.
+    pub fn rest_of(&self, amendment: &Amendment) -> Amendment {
+        let mut rest = amendment.clone();
+        rest.turbines.retain(|it| !self.has_changed((Part::Turbine, &it.name)));
+        rest.crews.retain(|it| !self.has_changed((Part::Crew, &it.name)));
+        rest.people.retain(|it| !self.has_changed((Part::Person, &it.name)));
+        rest
+    }
+
+    fn has_changed(&self, (part, name): (Part, &String)) -> bool {
+        self.changed.contains(&(part, canonical(name)))
     }
 
     pub fn after(self, step: Duration) -> Option<Grace> {
@@ -56,17 +96,17 @@ impl Grace {
     }
 }
 
-/// The turbines, crews and people that it changes in the register.
-fn rows(decision: &Decision) -> Vec<String> {
-    let it = match decision {
-        Decision::Enrol { person, .. } | Decision::Revoke { person } => {
-            return vec![canonical(person)];
-        }
-        Decision::Register(it) => it,
-        Decision::Motion(approved) if let Act::Register(it) = &approved.motion.act => it,
-        _ => return Vec::new(),
-    };
-    let put = it.turbines.iter().map(|it| &it.name).chain(it.crews.iter().map(|it| &it.name));
-    let removed = it.remove_turbines.iter().chain(&it.remove_crews).chain(&it.remove_people);
-    put.chain(it.people.iter().map(|it| &it.name)).chain(removed).map(|it| canonical(it)).collect()
+fn put(it: &Amendment) -> impl Iterator<Item = (Part, &String)> {
+    let turbines = it.turbines.iter().map(|it| (Part::Turbine, &it.name));
+    let crews = it.crews.iter().map(|it| (Part::Crew, &it.name));
+    let people = it.people.iter().map(|it| (Part::Person, &it.name));
+    let keys = it.people.iter().filter(|it| it.key.is_some()).map(|it| (Part::Key, &it.name));
+    turbines.chain(crews).chain(people).chain(keys)
+}
+
+fn removed(it: &Amendment) -> impl Iterator<Item = (Part, &String)> {
+    let turbines = it.remove_turbines.iter().map(|it| (Part::Turbine, it));
+    let crews = it.remove_crews.iter().map(|it| (Part::Crew, it));
+    let people = it.remove_people.iter().flat_map(|it| [(Part::Person, it), (Part::Key, it)]);
+    turbines.chain(crews).chain(people)
 }

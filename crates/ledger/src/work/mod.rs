@@ -255,7 +255,11 @@ impl Work {
                 return self.register()?.rekeyed(person, None).map(Change::Register);
             }
             Decision::Register(it) if it.is_for_stewards() => Err(Refusal::StewardsOnly),
-            Decision::Register(amendment) => return self.amend(amendment, case.roster),
+            Decision::Register(amendment) => {
+                let grace = self.grace.as_ref().filter(|_| case.is_restored);
+                let rest = grace.map(|it| it.rest_of(amendment));
+                return self.amend(rest.as_ref().unwrap_or(amendment), case.roster);
+            }
             Decision::Withdraw(_)
             | Decision::Expel(_)
             | Decision::Motion(_)

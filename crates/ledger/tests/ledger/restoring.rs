@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, trial};
 use tidewatch_ledger::{
-    Decision, Enclosed, Forward, PersonalSignature, Proposal, Refusal, Request,
+    Amendment, Decision, Enclosed, Forward, PersonalSignature, Proposal, Refusal, Request,
 };
 
 use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout};
@@ -226,5 +226,28 @@ fn an_expired_enrolment_does_not_undo_a_revocation_of_the_new_fleet() {
         assert_eq!(restore(&mut new, &offer), [Ok(offer.id())]);
         let verdict = if is_revoked { Err(Refusal::Expired) } else { Ok(enrol.id()) };
         assert_eq!(restore(&mut new, &enrol), [verdict]);
+    }
+}
+
+#[test]
+fn an_amendment_is_restored_without_the_rows_that_the_new_fleet_has_changed() {
+    let moved = |rows: &[usize], position| {
+        let mut turbines = Vec::from_iter(rows.iter().map(|&it| founding().turbines.remove(it)));
+        turbines.iter_mut().for_each(|it| it.position = position);
+        Amendment { turbines, ..Amendment::default() }
+    };
+    let names = [0, 1].map(|it| founding().turbines.remove(it).name);
+    let removal = Amendment { remove_turbines: vec![names[0].clone()], ..moved(&[1], (1, 1)) };
+    for (older, is_restored) in
+        [(moved(&[0, 1], (1, 1)), true), (moved(&[0], (1, 1)), false), (removal, false)]
+    {
+        let mut old = Fleet::with(&founding());
+        let older = old.signed(SURVIVOR, &["cat", "cy"], Decision::Register(older.into()));
+        let older = old.sign_request(SURVIVOR, older);
+        let mut new = a_day_later(old);
+        new.ask(0, &["cat", "cy"], Decision::Register(moved(&[0], (2, 2)).into())).unwrap();
+        assert_eq!(restore(&mut new, &older)[0].is_ok(), is_restored);
+        let position = |name| new.ledger.register().unwrap().turbine(name).unwrap().position;
+        assert_eq!((position(&names[0]), position(&names[1]) == (1, 1)), ((2, 2), is_restored));
     }
 }
