@@ -148,6 +148,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [audit-9: a backup's unit came back if its node got a new key before it had caught up](audit-9-a-backups-unit-across-a-new-key.md)
 - [check-1: a replaced machine held its old key's proposals for ever](check-1-a-replaced-machine-held-its-own-for-ever.md)
 - [check-4: a flood of telemetry filled the disk, and lockouts stopped with it](check-4-a-flood-outran-the-measuring.md)
+- [check-5: an expulsion names members that it did not expel (open)](check-5-an-expulsion-names-too-many.md)
 - [clients-1: the MQTT bridge dropped NOT isolated for a turbine that it did not know](clients-1-a-retraction-of-a-turbine-that-the-bridge-did-not-know.md)
 - [clients-2: a platform with a full disk turned away NOT isolated](clients-2-a-retraction-on-a-full-disk.md)
 - [clients-3: the bridges wrote a backup's readings over newer ones](clients-3-a-backups-readings-written-back.md)
@@ -437,6 +438,12 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [streams-13: an insert into a full set was acknowledged and dropped](streams-13-an-insert-into-a-full-set.md)
 - [Rules of boarding that no seed was held to](tests-1-rules-that-no-seed-was-held-to.md)
 - [third-1 to third-5: one change of the register voided every restore (partly open)](third-1-one-change-voided-every-restore.md)
+- [third-3 and third-5: a stale dispatch took a crew off its turbine (partly open)](third-3-a-stale-dispatch-took-a-crew-off.md)
+- [third-6: a mark took away the unit that its own author had given (partly open)](third-6-a-mark-took-its-authors-unit.md)
+- [third-7: the fleet had the repeat, and a backup alone had the first (open)](third-7-a-backup-alone-had-the-first.md)
+- [third-8: an OPC UA folder of 2,500 long names was never followed](third-8-a-folder-of-long-names.md)
+- [third-9: a flood of marks filled the disk](third-9-a-flood-of-marks.md)
+- [third-10: a changed row voided a restored key, or a whole amendment (partly open)](third-10-a-changed-row-voided-a-key.md)
 - [tools-1: a lock gave up on its lockout, a moment before that came](tools-1-a-lock-gave-up-on-its-lockout.md)
 - [tools-2: three more retractions that a refounding dropped](tools-2-more-retractions-that-a-refounding-dropped.md)
 - [tools-3: a refounding dropped a restored survivor's pending lock, and said nothing](tools-3-a-restored-survivors-pending-lock.md)
