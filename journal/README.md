@@ -254,6 +254,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [keeper-6: a refounded fleet that had run for seconds could not be refounded](keeper-6-a-fleet-that-ran-for-seconds.md)
 - [known-3: two lockouts for a hyphen](known-3-two-lockouts-for-a-hyphen.md)
 - [known-5: three tests of full disks failed on a starved machine](known-5-a-race-in-the-tests-of-full-disks.md)
+- [last-1: a restored former relief hides a turbine's true crew (open)](last-1-a-former-relief-is-restored.md)
+- [last-2: a removed person's key is restored for a namesake (open)](last-2-a-removed-key-for-a-namesake.md)
+- [last-3: one huge batch of marks fills the disk (open)](last-3-one-huge-batch-of-marks.md)
 - [late-1: a final lockout was deferred, and lost its turbine](late-1-a-final-lockout-was-deferred.md)
 - [late-2: with no register, a dark survivor's pending retraction was dropped](late-2-a-dark-survivors-pending-retraction.md)
 - [late-3: a bad reading was taken for a mark, and lost its value](late-3-a-bad-reading-was-taken-for-a-mark.md)
