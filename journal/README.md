@@ -149,6 +149,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [check-1: a replaced machine held its old key's proposals for ever](check-1-a-replaced-machine-held-its-own-for-ever.md)
 - [check-4: a flood of telemetry filled the disk, and lockouts stopped with it](check-4-a-flood-outran-the-measuring.md)
 - [check-5: an expulsion names members that it did not expel (open)](check-5-an-expulsion-names-too-many.md)
+- [check-6: a repeated retraction went unanswered at a change of key (open)](check-6-a-retraction-went-unanswered.md)
 - [clients-1: the MQTT bridge dropped NOT isolated for a turbine that it did not know](clients-1-a-retraction-of-a-turbine-that-the-bridge-did-not-know.md)
 - [clients-2: a platform with a full disk turned away NOT isolated](clients-2-a-retraction-on-a-full-disk.md)
 - [clients-3: the bridges wrote a backup's readings over newer ones](clients-3-a-backups-readings-written-back.md)
