@@ -1,7 +1,7 @@
 //! One place in the order.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, Timestamp};
+use tidewatch_fleet::{Hash, MemberSet, Timestamp};
 
 use crate::{Proposal, Refusal};
 
@@ -32,6 +32,8 @@ pub struct Scope {
     pub boarding: Option<Boarding>,
     /// The turbines for which a member's leaving counted as a retraction, or a retraction's further ones.
     pub retracted: Vec<String>,
+    /// Those whom its evidence cost the vote. It may accuse others too.
+    pub expelled: MemberSet,
     /// If it is the first under an idempotency key, the position of its author's last such, or 0.
     pub earlier_keyed: Option<u64>,
 }

@@ -306,6 +306,8 @@ impl Ledger {
         match verdict {
             Ok(Effect::Work(change)) => self.work.make(change, position, case.time),
             Ok(Effect::Membership(next)) => {
+                let expulsions = next.expulsions.iter().skip(self.expulsions().len());
+                scope.expelled = expulsions.flat_map(|it| it.members.iter()).collect();
                 let before = std::mem::replace(&mut self.membership, next).roster;
                 scope.retracted =
                     self.work.heed_departures(&before, &self.membership.roster, position);

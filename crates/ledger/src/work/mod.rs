@@ -470,10 +470,7 @@ impl Work {
             turbine: turbine.cloned(),
             crew: crew.cloned(),
             people: people.into_iter().cloned().collect(),
-            signed_by: Vec::new(),
-            boarding: None,
-            retracted: Vec::new(),
-            earlier_keyed: None,
+            ..Scope::default()
         }
     }
 

@@ -60,15 +60,13 @@ pub fn name(roster: &Roster, id: MemberId) -> String {
     roster.get(id).map_or_else(|| id.to_string(), |member| member.name.clone())
 }
 
-/// Their names, with commas between.
-fn accused(roster: &Roster, evidence: &[Evidence]) -> String {
-    let accused = evidence.iter().fold(MemberSet::new(), |all, it| all.union(&it.accused()));
-    accused.iter().map(|id| name(roster, id)).collect::<Vec<_>>().join(",")
+fn accused(evidence: &[Evidence]) -> MemberSet {
+    evidence.iter().fold(MemberSet::new(), |all, it| all.union(&it.accused()))
 }
 
 fn subject(
     decision: &Decision,
-    Scope { turbine, crew, people, retracted, .. }: Scope,
+    Scope { turbine, crew, people, retracted, expelled, .. }: Scope,
     roster: &Roster,
 ) -> Subject {
     let none = Subject { turbine, crew, people, retracted, ..Subject::default() };
@@ -103,7 +101,12 @@ fn subject(
         }
         Decision::Revoke { person } => Subject { person: Some(person), ..none },
         Decision::Register(amendment) => amending(&amendment, none),
-        Decision::Expel(evidence) => Subject { member: Some(accused(roster, &evidence)), ..none },
+        Decision::Expel(evidence) => {
+            // While it is pending, it has expelled nobody.
+            let members = if expelled.is_empty() { accused(&evidence) } else { expelled };
+            let names: Vec<_> = members.iter().map(|id| name(roster, id)).collect();
+            Subject { member: Some(names.join(",")), ..none }
+        }
         Decision::Announce(_) | Decision::Recall(_) => none,
         Decision::Forward(forward) => Subject { decision: forward.proposal.id(), ..none },
         Decision::Vouch(vouch) => Subject { member: Some(name(roster, vouch.member)), ..none },

@@ -92,7 +92,6 @@ fn a_later_member_is_proven(character: &str, having_signed: &str, sides: [&str; 
 
 /// Two accusers race, and the second has both proofs.
 #[test]
-#[should_panic(expected = "it names one that it did not expel")] // Open: check-5
 fn an_expulsion_names_only_those_that_it_expels() {
     let genesis = trial::genesis(&[1; 7]);
     let (crypto, mut ledger) = (Crypto::new(genesis.fleet()), Ledger::found(&genesis));
