@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use axum::Router;
 use axum::extract::Request;
 use axum::http::{HeaderValue, header};
+use axum::response::IntoResponse;
 use futures_util::TryFutureExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -29,8 +30,10 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
+use super::Problem;
 use super::connections::{Connection, Connections};
 use crate::folder::{Config, Folder, Tls};
+use crate::runtime::Stopped;
 
 /// Far more than a control room, its waits and its streams need.
 const CONNECTIONS_MAX: u64 = 4096;
@@ -51,7 +54,10 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// At the end, how long a connection with no call under way has to bring one that is on its way.
 const LAST_CALLS: Duration = Duration::from_millis(250);
-/// How long all calls then have to be answered. One that waits for news looks up every second.
+/// A call that is still waiting then is told that the node is stopping. One that waits for news
+/// looks up every second.
+const LAST_ANSWERS: Duration = Duration::from_secs(2);
+/// How long the answers have to leave.
 const PARTING_MAX: Duration = Duration::from_secs(3);
 
 /// Opened before the node starts, so that a bad setting or a busy port changes nothing.
@@ -143,12 +149,21 @@ async fn answer(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     connection: &Arc<Connection>,
     router: Router,
-    mut is_parting: watch::Receiver<bool>,
+    is_parting: watch::Receiver<bool>,
 ) {
     let is_last = is_parting.clone();
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
-        router.clone().oneshot(request).map_ok(|mut response| {
+        let answer = router.clone().oneshot(request);
+        let too_late = parted(is_last.clone(), LAST_ANSWERS);
+        let answer = async {
+            tokio::select! {
+                biased;
+                answer = answer => answer,
+                () = too_late => Ok(Problem::from(Stopped).into_response()),
+            }
+        };
+        answer.map_ok(|mut response| {
             if *is_last.borrow() {
                 response
                     .headers_mut()
@@ -164,16 +179,17 @@ async fn answer(
             .max_buf_size(BUFFER_BYTES_MAX)
             .serve_connection(TokioIo::new(stream), service)
     );
-    let last_calls = async {
-        let _ = is_parting.wait_for(|&it| it).await;
-        sleep(LAST_CALLS).await;
-    };
     tokio::select! {
         biased;
         _ = &mut answering => return,
-        () = last_calls => answering.as_mut().graceful_shutdown(),
+        () = parted(is_parting, LAST_CALLS) => answering.as_mut().graceful_shutdown(),
     }
     let _ = answering.await;
+}
+
+async fn parted(mut is_parting: watch::Receiver<bool>, since: Duration) {
+    let _ = is_parting.wait_for(|&it| it).await;
+    sleep(since).await;
 }
 
 /// The socket that the start before this one listened on, if the API's address is still the same.

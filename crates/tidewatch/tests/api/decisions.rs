@@ -1,7 +1,9 @@
 use std::process::Command;
+use std::time::Duration;
 use std::{fs, thread};
 
 use jiff::SignedDuration;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewatch::disk::{DATABASE, SPARE_DATABASE};
 use tidewatch_fleet::{Hash, SecretKey};
@@ -348,6 +350,28 @@ fn a_draft_that_repeats_a_retraction_names_its_renewal() {
     assert_eq!((&repeat["decision"], &first["renewal"]), (&first["decision"], &Value::Null));
     assert!(repeat["renewal"].is_string() && repeat["renewal"] != first["decision"]);
     assert_eq!(plain.outcome(&json!({"id": repeat["renewal"]}))["status"], "final");
+}
+
+#[test]
+fn a_repeat_that_waits_for_its_renewal_is_answered_though_its_node_stops() {
+    let mut fleet = Fleet::live(4);
+    let plain = Caller::operator(&fleet, 0);
+    plain.grant(lockout("T1"));
+    let node = plain.with("Idempotency-Key", "word 17");
+    let word = json!({"kind": "isolation", "isolated": false, "turbine": "T1"});
+    node.grant(word.clone());
+    (1..4).for_each(|other| fleet.process(other).signal(Signal::STOP));
+    thread::scope(|scope| {
+        let repeat = scope.spawn(|| node.propose(&word));
+        eventually("the renewal", || {
+            plain.get("/v1/pending?stale=true").expect(200)["pending"].get(0).map(drop)
+        });
+        // By then it is flushed, and the wait has begun.
+        thread::sleep(Duration::from_millis(500));
+        fleet.stop(0);
+        let status = repeat.join().expect("the repeat got no answer").status;
+        assert!([202, 503].contains(&status), "{status}");
+    });
 }
 
 #[test]
