@@ -203,6 +203,11 @@ fn reach(metrics: &Metrics, config: &Config) -> Result<Finding> {
         config.peer
     );
     ensure!(
+        metrics.get("following") == 0.,
+        "its link is too thin to vote, so it follows by certificates and will not be live. It can \
+         propose, and be read with --stale. Check the link"
+    );
+    ensure!(
         reachable >= needed,
         "no supermajority in reach ({weight}). See `tidewatch members --stale`"
     );
@@ -269,5 +274,18 @@ impl Metrics {
     fn choice(&self, name: &str) -> Option<&str> {
         let mut chosen = self.0.iter().filter(|&(_, &value)| value == 1.);
         chosen.find_map(|(sample, _)| sample.strip_prefix(name)?.split('"').nth(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_follower_is_not_told_to_wait_until_it_has_caught_up() {
+        let config = toml::from_str("api = '127.0.0.1:1'\npeer = '127.0.0.1:2'").unwrap();
+        let samples = ["member", "peers", "following"].map(|name| (name.into(), 1.));
+        let said = reach(&Metrics(samples.into()), &config).err().unwrap().to_string();
+        assert!(said.contains("its link is too thin"), "{said}");
     }
 }
