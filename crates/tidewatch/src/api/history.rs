@@ -49,6 +49,8 @@ pub struct Shared {
     is_closed: AtomicBool,
     /// Bytes of updates that may come before the disk is measured again.
     allowance: AtomicU64,
+    /// What that was at the last measurement, if there has been one.
+    whole_allowance: AtomicU64,
 }
 
 impl Shared {
@@ -61,18 +63,26 @@ impl Shared {
     /// between two measurements.
     pub async fn admit(&self, bytes: usize) -> bool {
         let spend = |left: u64| (left > 0).then(|| left.saturating_sub(bytes as u64));
-        while !self.is_closed()
-            && self.allowance.fetch_update(Ordering::AcqRel, Ordering::Acquire, spend).is_err()
-        {
+        loop {
+            let whole = self.whole_allowance.load(Ordering::Acquire);
+            if self.is_closed() || (1..bytes as u64).contains(&whole) {
+                return false;
+            }
+            if whole > 0
+                && self.allowance.fetch_update(Ordering::AcqRel, Ordering::Acquire, spend).is_ok()
+            {
+                return true;
+            }
             sleep(LOOK_EVERY).await;
         }
-        !self.is_closed()
     }
 
     /// A quarter of what is free, since an update is in the log and may be in a snapshot too.
     fn allow(&self, room: &Room) {
         let free = room.bytes().map_or(u64::MAX, |(free, _)| free);
-        self.allowance.store((free / 4).max(ALLOWANCE_MIN), Ordering::Release);
+        let whole = (free / 4).max(ALLOWANCE_MIN);
+        self.whole_allowance.store(whole, Ordering::Release);
+        self.allowance.store(whole, Ordering::Release);
     }
 }
 

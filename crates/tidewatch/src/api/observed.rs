@@ -75,8 +75,8 @@ pub async fn write(
     body: Bytes,
 ) -> Result<Json<Saved>, Problem> {
     if !api.history.admit(bytes_written_max(&body)).await {
-        let detail = "the disk is nearly full of history that no other node holds yet. What is \
-                      left of it is kept for decisions";
+        let detail = "the disk has too little room for this batch. What is left of it is kept for \
+                      decisions";
         return Err(Problem::unavailable("disk_low", detail));
     }
     let key = idempotency_key(&headers)?.map(|key| IdempotencyKey::new(&client, &key));
