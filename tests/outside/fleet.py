@@ -108,15 +108,20 @@ class Node(Client):
 
     def fail_flushes(self):
         """Every flush fails until the process ends. Writes still succeed, as on a dying disk."""
+        self.tamper_with_flushes("error=EIO")
+
+    def tamper_with_flushes(self, how, *only):
+        """Until the process ends, or the tracer that this gives."""
         calls, pid = "fsync,fdatasync", self.process.pid
-        tracer = ["strace", "-qqf", "-o", os.devnull, "-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO"]
-        tracing = subprocess.Popen([*tracer, "-p", str(pid)])
+        tracer = ["strace", "-qqf", "-o", os.devnull, "-e", f"trace={calls}", "-e", f"inject={calls}:{how}"]
+        tracing = subprocess.Popen([*tracer, *(f"--trace-path={path}" for path in only), "-p", str(pid)])
 
         def is_traced():
             return all(f"TracerPid:\t{tracing.pid}\n" in status for status in self.threads())
 
         if not until(is_traced, 30):
             raise OSError("strace could not attach to a node")
+        return tracing
 
     def free_disk(self):
         shell("mount", "-o", "remount,size=1g", self.folder)

@@ -61,6 +61,9 @@ OF_SITES = {
         "brief link": "C10",
     },
     "liars": {"liars": "M4", "forgers": "D19", "misled": "C12", "forkers": "M2", "relays": "O22"},
+    "captured": {"one fleet": "S5", "surrounded": "C13", "flooded": "M15", "old keys": "M3"},
+    "narrows": {"follower": "C9", "stuck telemetry": "O15", "absence": "O16", "epochs": "C11"},
+    "demo": {"demo": "T9"},
 }
 
 

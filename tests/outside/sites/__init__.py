@@ -11,7 +11,7 @@ from load import Load
 from record import Record
 from trial import Trial
 
-from . import liars, mqtt, office, opcua, persons, refounding, retention, upgrade
+from . import captured, demo, liars, mqtt, narrows, office, opcua, persons, refounding, retention, upgrade
 
 CLONE_NEWNET = 0x40000000
 QUIET_NODES = 6
@@ -31,6 +31,9 @@ SITES = {
     "persons": site(persons.persons, register=True),
     "office": site(office.office, register=False),
     "liars": site(liars.liars, nodes=10, is_loaded=True, register=False),
+    "captured": site(captured.captured, nodes=10, register=False),
+    "narrows": site(narrows.narrows, register=False),
+    "demo": site(demo.demo, register=False),
 }
 
 
