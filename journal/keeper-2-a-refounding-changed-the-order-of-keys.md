@@ -1,5 +1,7 @@
 # keeper-2 and keeper-3: a refounding changed the order of what had been granted
 
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of all this, and mended what is called open here.
+
 **How it showed.** A tester found these, on real processes. All that follows was left out, and held by survivors.
 
 - A person enrolled a key and locked on with it. The lock came first, and was refused.

@@ -1,5 +1,7 @@
 # keeper-4: what had been granted expired during a refounding
 
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of all this, and mended what is called open here.
+
 **How it showed.** It was found by reading, and by a tester on real processes. A dispatch or a revocation may wait ten minutes, and a real refounding takes longer. So no left-out crew would have come back, and a revoked key
 worked again. A lockout with an expiry came back refused, and its turbine was free with a person aboard. Nobody brought a lost member's dispatch, or the row of a turbine that it had added.
 

@@ -1,4 +1,6 @@
-# last-2: a removed person's key is restored for a namesake (open)
+# last-2: a removed person's key is restored for a namesake
+
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of all this, and mended what is called open here.
 
 **How it showed.** A tester of the fix of third-10 added a person, enrolled their key and removed them, all left out of a refounding. The new fleet added another of that name, and then a late survivor started.
 The enrolment was restored, the removal was not, and the removed key locked a turbine out (L11, M13).

@@ -1,5 +1,7 @@
 # late-1: a final lockout was deferred, and lost its turbine
 
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of all this, and mended what is called open here.
+
 **How it showed.** A tester of the fixes of verdicts-3 to -5 found it, on real processes. A lockout was final, and its node was cut off before it heard so. A person locked on at another node, and a refounding left both out.
 One survivor stayed dark. All who knew of the lockout were live for 15 s, the turbine showed as free, and another person was granted it. Before [that fix](verdicts-3-a-lost-members-pending-lockout-won.md), the second lockout was refused.
 

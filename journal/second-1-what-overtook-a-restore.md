@@ -1,5 +1,7 @@
 # second-1 to second-9: what overtook or undid a restore
 
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of all this, and mended what is called open here.
+
 **How it showed.** A tester set about the fixes of [keeper-2](keeper-2-a-refounding-changed-the-order-of-keys.md) and [keeper-4](keeper-4-grants-expired-during-a-refounding.md), on real processes. Those marked * were new with them.
 
 | | What happened | Fix |

@@ -1,4 +1,6 @@
-# third-1 to third-5: one change of the register voided every restore (partly open)
+# third-1 to third-5: one change of the register voided every restore
+
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of all this, and mended what is called open here.
 
 **How it showed.** A tester of the fixes of [second-6 and second-8](second-1-what-overtook-a-restore.md) found these, on real processes. A motion on one row, or the revocation of one person, had every other restored row and enrolment refused,
 and the lockouts and locks on them (third-1, third-2). And an enrolment that had not expired still undid a revocation (third-4).

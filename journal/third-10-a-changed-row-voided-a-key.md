@@ -1,4 +1,6 @@
-# third-10: a changed row voided a restored key, or a whole amendment (partly open)
+# third-10: a changed row voided a restored key, or a whole amendment
+
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of all this, and mended what is called open here.
 
 **How it showed.** A tester of the fix of [third-1](third-1-one-change-voided-every-restore.md) found it, on real processes. It was new with that fix. Before a late survivor started, the new fleet moved Ann to another crew,
 and her restored key and her lock were refused. Or it added one turbine again, and the amendment that had added two was refused, with the lockout of the other.

@@ -1,4 +1,6 @@
-# third-3 and third-5: a stale dispatch took a crew off its turbine (partly open)
+# third-3 and third-5: a stale dispatch took a crew off its turbine
+
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of all this, and mended what is called open here.
 
 **How it showed.** A tester of the fix of [second-6](second-1-what-overtook-a-restore.md) found both, on real processes. After a refounding, a survivor that had lagged restored a dispatch that had been cleared.
 It took the crew off its true turbine, which was then released (third-3, new with that fix). Or it had a relief by that crew refused (third-5).

@@ -1,5 +1,7 @@
 # tools-9: a refounding brought back a former lockout, and a person's lock was refused
 
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of all this, and mended what is called open here.
+
 **How it showed.** A tester of the operator's tools saw it once in random work, on real processes. A turbine was released and locked out again, and a person locked on, all after the checkpoint.
 The new fleet had the former lockout, refused the later one and the lock, and the turbine could be released with her aboard.
 

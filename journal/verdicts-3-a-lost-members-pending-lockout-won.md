@@ -1,5 +1,7 @@
 # verdicts-3: a lost member's pending lockout beat the one with people on it
 
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of all this, and mended what is called open here.
+
 **How it showed.** A tester of the ledger's fixes found it, on real processes. A lockout, its crew and a lock were final and left out of a refounding. A lost member's rival lockout, which could only have been refused,
 was forwarded and granted first. The crew and the lock were refused, and the rival's holder could release the turbine.
 

@@ -1,4 +1,6 @@
-# verdicts-5: a survivor's pending lockout beat one that it had never heard of (partly open)
+# verdicts-5: a survivor's pending lockout beat one that it had never heard of
+
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of all this, and mended what is called open here.
 
 **How it showed.** A tester of the ledger's fixes found it, on real processes. A survivor was cut off, and saved a lockout. Elsewhere that turbine was locked out and boarded, which a refounding left out.
 The first survivor started first, and its lockout was granted. The crew and the lock were refused.

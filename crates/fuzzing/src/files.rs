@@ -98,6 +98,7 @@ static REFOUNDING: LazyLock<Refounding> = LazyLock::new(|| {
     Refounding {
         lost: vec!["p003".into(), "p004".into()],
         approvals: Vec::new(),
+        tail: Vec::new(),
         certificate: Certificate::by(&crypto, checkpoint, [0, 1].map(attester)),
         ledger,
         successions: Vec::new(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Evidence, Hash, Rules, codec};
 
-use crate::{Amendment, Approved, Forward, PersonalKey, Proposal, Recall, Vouch};
+use crate::{Amendment, Approved, Forward, PersonalKey, Proposal, Recall, Restore, Vouch};
 
 /// Whoever asked to free a turbine is still at the screen for about this long.
 const FREEING_EXPIRY: Duration = Duration::from_secs(120);
@@ -81,6 +81,8 @@ pub enum Decision {
     Forward(Box<Forward>),
     /// What its author has found in the order, of what the ledger has forgotten.
     Recall(Recall),
+    /// A grant that was live at its author, and that a refounding left out.
+    Restore(Box<Restore>),
 }
 
 /// Which turbine a retraction is about.
@@ -151,6 +153,7 @@ impl Decision {
             Decision::Announce(_) => "announce",
             Decision::Forward(_) => "forward",
             Decision::Recall(_) => "recall",
+            Decision::Restore(_) => "restore",
             Decision::LockOn { .. } => "lock_on",
             Decision::LockOff { .. } => "lock_off",
             Decision::Relieve { .. } => "relieve",
@@ -173,7 +176,7 @@ impl Decision {
     /// A node proposes it with no client asking, and it may leave no entry.
     pub fn is_unasked(&self) -> bool {
         use Decision::*;
-        matches!(self, Expel(_) | Vouch(_) | Announce(_) | Forward(_) | Recall(_))
+        matches!(self, Expel(_) | Vouch(_) | Announce(_) | Forward(_) | Recall(_) | Restore(_))
     }
 
     /// Granting it can put nobody in danger, whoever asked.
@@ -190,21 +193,6 @@ impl Decision {
     pub fn is_guard(&self) -> bool {
         use Decision::*;
         matches!(self, Lockout { .. } | LockOn { .. } | Retraction(_) | Revoke { .. })
-    }
-
-    /// Of its rows or people's keys, on which the verdicts before and after it may rest.
-    pub fn changes_the_register(&self) -> bool {
-        use Decision::*;
-        matches!(self, OfferKey { .. } | Enrol { .. } | Revoke { .. } | Register(_))
-    }
-
-    /// Whether it could change the verdict on a crew or a key that a refounding has yet to restore.
-    pub fn could_displace(&self) -> bool {
-        match self {
-            Decision::Withdraw(it) => it.open().is_some_and(|it| it.can_be_restored()),
-            Decision::Isolation { .. } | Decision::Retraction(_) | Decision::LockOn { .. } => false,
-            _ => self.cites().is_some() || self.changes_the_register(),
-        }
     }
 
     /// Whether it could put someone at risk by coming late, and so must never be dated ahead.
@@ -230,7 +218,8 @@ impl Decision {
             | Vouch(_)
             | Announce(_)
             | Forward(_)
-            | Recall(_) => None,
+            | Recall(_)
+            | Restore(_) => None,
         }
     }
 

@@ -12,7 +12,7 @@
 //! They are under its present key, and are judged just as if an event had carried them. Those of a
 //! member that a refounding gave up were signed for the fleet before, and that will do. So it will for a
 //! survivor's guard, which the refounding left out: its author may be long in coming. And so it will
-//! for what is restored (see `grace`).
+//! for a dispatch that is restored (see `restoring`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,8 +32,6 @@ pub struct Forward {
     pub proposal: Enclosed,
     /// Which of its author's keys signed it.
     pub key: PublicKey,
-    /// Its holder saw it granted in a former fleet.
-    pub restores: bool,
 }
 
 impl Forward {
@@ -42,17 +40,35 @@ impl Forward {
         match proposal.decision() {
             Decision::Forward(forward) => Some(Forward::clone(forward)),
             it if it.is_unasked() => None,
-            _ => Some(Forward { proposal: Enclosed::of(proposal), key, restores: false }),
+            _ => Some(Forward { proposal: Enclosed::of(proposal), key }),
         }
     }
 
     /// What it encloses, if that is signed by a key of its author which can propose no more, or is
-    /// a guard that was signed for a former fleet. What it restores must have been signed for one.
+    /// a guard that was signed for a former fleet.
     pub fn open(
         &self,
         crypto: &Crypto,
         roster: &Roster,
         former_fleets: &[Hash],
+    ) -> Option<Proposal> {
+        self.open_in(Some(crypto), roster, former_fleets, Decision::is_guard)
+    }
+
+    /// What it encloses, if that makes a grant and ends none, and was signed for a former fleet.
+    pub fn open_restored(&self, roster: &Roster, former_fleets: &[Hash]) -> Option<Proposal> {
+        use Decision::{Dispatch, LockOn, Lockout};
+        let only_adds =
+            |it: &Decision| matches!(it, Lockout { .. } | Dispatch { .. } | LockOn { .. });
+        self.open_in(None, roster, former_fleets, only_adds).filter(|it| only_adds(it.decision()))
+    }
+
+    fn open_in(
+        &self,
+        present: Option<&Crypto>,
+        roster: &Roster,
+        former_fleets: &[Hash],
+        is_owed: fn(&Decision) -> bool,
     ) -> Option<Proposal> {
         let proposal = self.proposal.open().filter(|it| !it.decision().is_unasked())?;
         let author = roster.get(proposal.author())?;
@@ -64,12 +80,9 @@ impl Forward {
         };
         let is_forged = is_later(&proposal)
             || matches!(proposal.decision(), Decision::Withdraw(it) if it.open().is_some_and(|it| is_later(&it)));
-        if self.restores && !proposal.can_be_restored() {
-            return None;
-        }
-        let is_owed = author.key == self.key && (self.restores || proposal.decision().is_guard());
+        let is_owed = author.key == self.key && is_owed(proposal.decision());
         let former = former_fleets.iter().filter(|_| is_retired || is_owed);
-        let present = (is_retired && !self.restores).then(|| crypto.clone());
+        let present = present.filter(|_| is_retired).cloned();
         let mut fleets = present.into_iter().chain(former.map(|&fleet| Crypto::new(fleet)));
         (!is_forged && fleets.any(|it| proposal.is_by(&it, self.key))).then_some(proposal)
     }

@@ -4,7 +4,7 @@
 //! The first two hold by the shape of the data. No rule here reads the time or the roster, so a
 //! grant can't lapse with either. Each rule is a check that yields a [`Change`], and only a change
 //! alters the state, so screening a request and judging a proposal can't drift apart. Who may ask
-//! for what is for `authority` to say. The third alone gives way, to a crew that a refounding restores.
+//! for what is for `authority` to say.
 //!
 //! Words on isolation may be ordered the wrong way round, and no clock can say which came last. So
 //! a retraction always stands, and "isolated" counts only if it names the last one by its position.
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Roster, Timestamp};
 
 use crate::names::Index;
-use crate::{Aboard, Override, Refusal, canonical};
+use crate::{Aboard, Decision, Held, Hold, Override, Refusal, canonical};
 
 /// Past this many lockouts, which is many times the turbines, each member's tokens are kept to
 /// their share. Liars can then neither grow the ledger without bound nor keep others from locking out.
@@ -69,6 +69,8 @@ pub struct Lockout {
     pub due: Option<Timestamp>,
     pub dispatch: Option<Dispatch>,
     pub locks: Vec<Lock>,
+    /// What a former fleet had on its turbine besides (see `restoring`).
+    pub holds: Vec<Hold>,
     /// How many dispatches and locks it has had.
     pub arrivals: u64,
     /// The register asks for its platform's word, or a retraction may stand that it does not show.
@@ -87,8 +89,6 @@ pub struct Dispatch {
     pub dispatcher: Owner,
     pub since: Timestamp,
     pub due: Timestamp,
-    /// When it was asked for, if it stands on the word of a survivor of a refounding.
-    pub restored: Option<Timestamp>,
 }
 
 /// One person's own lock.
@@ -111,7 +111,9 @@ pub struct Isolation {
 impl Lockout {
     /// A crew is sent, and the platform has said what the register asks for and nothing against it.
     pub fn is_safe_to_board(&self) -> bool {
-        self.dispatch.is_some() && self.isolation.map_or(!self.needs_isolation, |it| it.isolated)
+        self.dispatch.is_some()
+            && self.holds.is_empty()
+            && self.isolation.map_or(!self.needs_isolation, |it| it.isolated)
     }
 
     pub fn aboard(&self) -> Aboard {
@@ -123,17 +125,36 @@ impl Lockout {
         }
     }
 
-    /// The ids of itself, its dispatch and its locks.
+    /// The ids of itself, its dispatch, its locks and its holds.
     pub fn grants(&self) -> impl Iterator<Item = Hash> {
         let dispatch = self.dispatch.iter().map(|dispatch| dispatch.id);
-        [self.id].into_iter().chain(dispatch).chain(self.locks.iter().map(|lock| lock.id))
+        let (locks, holds) = (self.locks.iter().map(|it| it.id), self.holds.iter().map(|it| it.id));
+        [self.id].into_iter().chain(dispatch).chain(locks).chain(holds)
     }
 
-    /// Everyone who holds one of those.
+    /// Each of those, as a survivor would bring it to another fleet.
+    pub fn as_holds(&self) -> impl Iterator<Item = Hold> {
+        let own = Hold { id: self.id, of: Held::Lockout, owner: self.holder.clone() };
+        let dispatch = self.dispatch.iter().cloned();
+        let crew =
+            dispatch.map(|it| Hold { id: it.id, of: Held::Crew(it.crew), owner: it.dispatcher });
+        let locks = self.locks.iter().cloned();
+        let locks =
+            locks.map(|it| Hold { id: it.id, of: Held::Lock, owner: Owner::Person(it.person) });
+        [own].into_iter().chain(crew).chain(locks).chain(self.holds.iter().cloned())
+    }
+
+    /// Its holder, its dispatcher and those with a lock on.
     pub fn people(&self) -> impl Iterator<Item = &String> {
         let dispatcher = self.dispatch.iter().filter_map(|it| it.dispatcher.person());
         let locks = self.locks.iter().map(|lock| &lock.person);
         self.holder.person().into_iter().chain(dispatcher).chain(locks)
+    }
+
+    /// Those who are on it or may be, each by its dispatch or its hold.
+    fn crews(&self) -> impl Iterator<Item = (Hash, &String)> {
+        let held = self.holds.iter().filter_map(|it| Some((it.id, it.crew()?)));
+        self.dispatch.iter().map(|it| (it.id, &it.crew)).chain(held)
     }
 
     fn heeds_a_word(&self) -> bool {
@@ -154,6 +175,23 @@ impl Lockout {
         self.locks.first().map_or(Ok(()), |Lock { id, person, .. }| {
             Err(Refusal::LockOn { person: person.clone(), lock: *id })
         })
+    }
+
+    fn ensure_no_hold(&self, counts: impl Fn(&Hold) -> bool) -> Result<(), Refusal> {
+        self.holds
+            .iter()
+            .find(|it| counts(it))
+            .map_or(Ok(()), |it| Err(Refusal::Held { hold: it.id }))
+    }
+
+    pub(crate) fn held_by(&self, hold: Hold) -> Change {
+        let mut next = self.clone();
+        next.holds.push(hold);
+        Change::Put(Box::new(next))
+    }
+
+    pub(crate) fn without_hold(&self, id: Hash) -> Verdict {
+        self.with(|it| it.holds.retain(|hold| hold.id != id))
     }
 
     fn with(&self, edit: impl FnOnce(&mut Lockout)) -> Verdict {
@@ -186,7 +224,7 @@ pub(crate) struct Lockouts {
     /// this the name in `retracted`,
     #[serde(skip)]
     retracted_as: Index<String>,
-    /// and this the dispatches of each crew. Only a refounding can leave it with more than one.
+    /// and this the dispatch of each crew, and its holds.
     #[serde(skip)]
     crews: Index<BTreeSet<Hash>>,
 }
@@ -252,12 +290,12 @@ impl Lockouts {
         }
     }
 
-    fn index(&mut self, Lockout { turbine, holder, dispatch, .. }: &Lockout) {
+    fn index(&mut self, lockout @ Lockout { turbine, holder, .. }: &Lockout) {
         *self.held.entry(holder.member()).or_default() += 1;
         self.turbines.insert(turbine, canonical(turbine));
-        if let Some(Dispatch { id, crew, .. }) = dispatch {
+        for (id, crew) in lockout.crews() {
             let mut all = self.crews.remove(crew).unwrap_or_default();
-            all.insert(*id);
+            all.insert(id);
             self.crews.insert(crew, all);
         }
     }
@@ -267,9 +305,9 @@ impl Lockouts {
         self.held.entry(lockout.holder.member()).and_modify(|held| *held -= 1);
         self.held.retain(|_, held| *held > 0);
         self.turbines.remove(&lockout.turbine);
-        if let Some(Dispatch { id, crew, .. }) = &lockout.dispatch {
+        for (id, crew) in lockout.crews() {
             let mut others = self.crews.remove(crew).unwrap_or_default();
-            others.remove(id);
+            others.remove(&id);
             if !others.is_empty() {
                 self.crews.insert(crew, others);
             }
@@ -317,16 +355,10 @@ impl Lockouts {
         }
     }
 
-    /// A survivor that lagged may restore a crew that has come off unheard of, from a turbine that is
-    /// running. So it needs a word, and it gives way to a later one that is restored in its place.
+    /// Its crew may have come off unheard of, from a turbine that is running. So it needs a word.
     pub fn restore(&self, lockout: Hash, dispatch: Dispatch) -> Verdict {
-        let is_older = |it: &Dispatch| it.restored.is_some() && it.restored < dispatch.restored;
-        let mut next = self.lockout(lockout)?.clone();
-        if let Some(aboard) = next.dispatch.as_ref().filter(|it| !is_older(it)) {
-            return Err(Refusal::LockoutHasCrew { dispatch: aboard.id });
-        }
-        next.needs_isolation = true;
-        self.send(&next, dispatch)
+        self.dispatch(lockout, dispatch.clone())?;
+        self.send(&Lockout { needs_isolation: true, ..self.lockout(lockout)?.clone() }, dispatch)
     }
 
     /// The locks of those who are relieved stay on, until each takes their own off.
@@ -335,11 +367,9 @@ impl Lockouts {
         self.send(lockout, Dispatch { dispatcher: dispatcher.clone(), ..relief })
     }
 
-    /// A crew that is restored may show elsewhere too, since a refounding leaves out its clear. Nothing
-    /// proves which was granted last, so it holds both turbines until a person clears it from one.
     fn send(&self, lockout: &Lockout, dispatch: Dispatch) -> Verdict {
-        let elsewhere = self.crews.get(&dispatch.crew).and_then(BTreeSet::first);
-        match elsewhere.filter(|_| dispatch.restored.is_none()) {
+        lockout.ensure_no_hold(|_| true)?;
+        match self.crews.get(&dispatch.crew).and_then(BTreeSet::first) {
             Some(&elsewhere) => Err(Refusal::CrewBusy { dispatch: elsewhere }),
             None => lockout.with_arrival(|it| it.dispatch = Some(dispatch)),
         }
@@ -348,12 +378,14 @@ impl Lockouts {
     pub fn clear(&self, dispatch: Hash) -> Verdict {
         let (lockout, _) = self.live_dispatch(dispatch)?;
         lockout.ensure_no_locks()?;
+        lockout.ensure_no_hold(|it| it.of == Held::Lock)?;
         lockout.with(|it| it.dispatch = None)
     }
 
     pub fn release(&self, lockout: Hash) -> Verdict {
         let lockout = self.lockout(lockout)?;
         lockout.ensure_no_locks()?;
+        lockout.ensure_no_hold(|_| true)?;
         match &lockout.dispatch {
             Some(aboard) => Err(Refusal::CrewAboard { dispatch: aboard.id }),
             None => Ok(Change::Free { turbine: lockout.turbine.clone() }),
@@ -446,8 +478,17 @@ impl Lockouts {
         if self.live_dispatch(grant).is_ok() { self.clear(grant) } else { self.release(grant) }
     }
 
-    /// The one way that a lock comes off without its owner.
+    /// The one way that a lock comes off without its owner. To release a hold ends that alone.
     pub fn overrule(&self, order: &Override, to: Option<Owner>) -> Verdict {
+        if let Some((lockout, hold)) = self.hold(order.lockout) {
+            let is_as_seen =
+                lockout.aboard() == order.seen && order.release && order.remove.is_empty();
+            return if is_as_seen {
+                lockout.without_hold(hold.id)
+            } else {
+                Err(Refusal::NotAsSigned)
+            };
+        }
         let mut next = self.lockout(order.lockout)?.clone();
         let Override { seen, remove, .. } = order;
         if next.aboard() != *seen {
@@ -459,6 +500,7 @@ impl Lockouts {
         next.locks.retain(|lock| !remove.contains(&lock.person));
         if order.release {
             next.ensure_no_locks()?;
+            next.ensure_no_hold(|_| true)?;
             return Ok(Change::Free { turbine: next.turbine });
         }
         if let Some(to) = to {
@@ -466,6 +508,21 @@ impl Lockouts {
             next.holder = to;
         }
         Ok(Change::Put(Box::new(next)))
+    }
+
+    pub fn hold(&self, id: Hash) -> Option<(&Lockout, &Hold)> {
+        self.iter().find_map(|it| Some((it, it.holds.iter().find(|hold| hold.id == id)?)))
+    }
+
+    /// The hold that a decision ends, as it would have ended the grant.
+    pub fn hold_ended_by(&self, decision: &Decision) -> Option<(&Lockout, &Hold)> {
+        let (id, fits): (_, fn(&Held) -> bool) = match *decision {
+            Decision::Release { lockout } => (lockout, |it| *it == Held::Lockout),
+            Decision::Clear { dispatch } => (dispatch, |it| matches!(it, Held::Crew(_))),
+            Decision::LockOff { lock } => (lock, |it| *it == Held::Lock),
+            _ => return None,
+        };
+        self.hold(id).filter(|(_, hold)| fits(&hold.of))
     }
 
     pub fn lockout(&self, id: Hash) -> Result<&Lockout, Refusal> {
@@ -508,6 +565,7 @@ mod tests {
             due: None,
             dispatch: None,
             locks: Vec::new(),
+            holds: Vec::new(),
             arrivals: 0,
             needs_isolation: false,
             isolation: None,
@@ -523,7 +581,7 @@ mod tests {
         let crew = |number: usize| {
             let (crew, dispatcher) = (format!("{}{number}", "C".repeat(58)), holder.clone());
             let (since, due) = Default::default();
-            Dispatch { id: id(!number), crew, dispatcher, since, due, restored: None }
+            Dispatch { id: id(!number), crew, dispatcher, since, due }
         };
         let [few, thousands] = [8, 8000].map(|crews| {
             let (mut lockouts, empty) = (Lockouts::default(), lockout(0, &holder));

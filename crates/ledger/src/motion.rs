@@ -84,6 +84,10 @@ pub struct Grant {
 impl Grant {
     pub fn of(lockout: &Lockout, id: Hash) -> Grant {
         let (aboard, turbine) = (lockout.aboard(), lockout.turbine.clone());
+        if let Some(hold) = lockout.holds.iter().find(|hold| hold.id == id) {
+            let (crew, people) = (hold.crew().cloned(), Vec::from_iter(hold.person().cloned()));
+            return Grant { id, is_dispatch: crew.is_some(), turbine, crew, people };
+        }
         Grant {
             id,
             is_dispatch: id != lockout.id,

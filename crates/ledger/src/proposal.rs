@@ -12,7 +12,7 @@ use crate::consent::SIGNATURES_MAX;
 use crate::lockouts::LOCKS_MAX;
 use crate::names::{self, NAME_BYTES_MAX};
 use crate::{
-    CLOCK_ERROR_MAX, Consent, Decision, KeyHash, Once, PersonalSignature, Recall, Retracted,
+    CLOCK_ERROR_MAX, Consent, Decision, KeyHash, Once, Owner, PersonalSignature, Recall, Retracted,
     VOUCHED_SNAPSHOTS_MAX,
 };
 
@@ -137,6 +137,17 @@ impl Request {
                 }
             }
             Decision::Motion(approved) => approved.motion.validate()?,
+            Decision::Restore(restore) => {
+                check_name("turbine", &restore.turbine)?;
+                restore.grant.crew().iter().try_for_each(|crew| check_name("crew", crew))?;
+                match &restore.grant.owner {
+                    Owner::Person(name) => check_name("person", name)?,
+                    Owner::Token(_, Some(name)) if name.len() > NAME_BYTES_MAX => {
+                        return Err(Invalid::Operator);
+                    }
+                    Owner::Token(..) => {}
+                }
+            }
             Decision::Vouch(vouch) if vouch.snapshots.len() > VOUCHED_SNAPSHOTS_MAX => {
                 return Err(Invalid::TooLarge);
             }
@@ -312,13 +323,6 @@ impl Proposal {
 
     pub fn has_expired(&self, time: Timestamp) -> bool {
         self.expires_at().is_some_and(|last| time > last)
-    }
-
-    /// It expires, and people would be less safe if a refounding lost it.
-    pub fn can_be_restored(&self) -> bool {
-        let it = self.decision();
-        self.expires_at().is_some()
-            && (it.is_guard() || it.crew().is_some() || it.changes_the_register())
     }
 
     /// Whether it is well formed and signed by an active member, and so worth passing on.

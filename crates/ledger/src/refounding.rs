@@ -2,14 +2,18 @@
 //!
 //! No rule inside the fleet can be safe here, since the lost members can't be told from cut-off
 //! ones. So the stewards found another fleet, whose genesis starts from a certified ledger of this
-//! one. That genesis is computed from the certified ledger and the list of the lost, so whoever
-//! drafts a refounding can't slip in a member or drop a lockout.
+//! one, and from the *tail* of entries that became final after it. That genesis is computed from those
+//! and the list of the lost, so whoever drafts a refounding can't slip in a member or drop a lockout.
+//!
+//! No certificate covers the tail. Each of its entries must be signed, and be just what the rules give
+//! in that order. That it is the order which the fleet had rests on the stewards, who are shown it,
+//! and on each survivor, which holds it against its own.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Genesis, GenesisError, Hash, Height, Standing};
+use tidewatch_fleet::{Crypto, Genesis, GenesisError, Hash, Height, MemberId, MemberSet, Standing};
 
 use crate::membership::retire;
-use crate::{Approval, Certificate, CertificateError, Ledger, Refusal, Succession};
+use crate::{Approval, Certificate, CertificateError, Entry, Ledger, Refusal, Succession};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,6 +25,8 @@ pub struct Refounding {
     pub ledger: Ledger,
     /// From the old genesis to the certificate's epoch.
     pub successions: Vec<Succession>,
+    /// What follows the certified ledger.
+    pub tail: Vec<Entry>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +35,10 @@ pub enum RefoundingError {
     Certificate(#[from] CertificateError),
     #[error("the ledger is not the one that was certified")]
     WrongLedger,
+    #[error(
+        "its entries from position {0} on are not signed, or not as the rules would judge them"
+    )]
+    WrongTail(u64),
     #[error("{0} is not an active member")]
     NoSuchMember(String),
     #[error("the remaining members are a supermajority, and can remove the lost ones by motion")]
@@ -40,6 +50,31 @@ pub enum RefoundingError {
 }
 
 impl Refounding {
+    /// The position at which the old order ends.
+    pub fn position(&self) -> u64 {
+        self.ledger.position() + self.tail.len() as u64
+    }
+
+    /// The ledger that the tail leads to, which the new fleet inherits.
+    pub fn base(&self) -> Result<Ledger, RefoundingError> {
+        let (crypto, mut ledger) = (Crypto::new(self.ledger.fleet()), self.ledger.clone());
+        for head in self.tail.chunk_by(|one, other| one.agreed_time == other.agreed_time) {
+            let first = ledger.position() + 1;
+            if !ledger.bears_out(&crypto, head) {
+                return Err(RefoundingError::WrongTail(first));
+            }
+        }
+        Ok(ledger)
+    }
+
+    /// With as much of its tail as the rules bear out, which ends at any gap.
+    pub fn trimmed(mut self) -> Refounding {
+        if let Err(RefoundingError::WrongTail(first)) = self.base() {
+            self.tail.truncate((first - 1 - self.ledger.position()) as usize);
+        }
+        self
+    }
+
     /// The genesis that the stewards are asked to approve. Members keep their ids and keys.
     pub fn draft(&self, old: &Genesis) -> Result<Genesis, RefoundingError> {
         let (crypto, checkpoint) = (Crypto::new(old.fleet()), &self.certificate.checkpoint);
@@ -51,27 +86,33 @@ impl Refounding {
         if !checkpoint.matches(&self.ledger) {
             return Err(RefoundingError::WrongLedger);
         }
-        let before = self.ledger.roster();
-        let mut roster = before.as_ref().clone();
+        let (certified, base) = (self.ledger.roster(), self.base()?);
+        let (mut roster, mut lost) = (base.roster().as_ref().clone(), MemberSet::new());
         for name in &self.lost {
-            let id = before.by_name(name).filter(|&id| before.active(id).is_some());
+            let is_active =
+                |&id: &MemberId| base.roster().active(id).or(certified.active(id)).is_some();
+            let id = roster.by_name(name).filter(is_active);
             let id = id.ok_or_else(|| RefoundingError::NoSuchMember(name.clone()))?;
-            retire(&mut roster.members[id.index()], Standing::Removed);
+            if roster.active(id).is_some() {
+                retire(&mut roster.members[id.index()], Standing::Removed);
+                lost.insert(id);
+            }
         }
-        if roster.total_weight() >= before.quorum() {
+        // A change of roster in the tail may have left too few to certify it.
+        let remaining = roster.all_active().map(|(id, _)| id).collect();
+        if [certified, base.roster()].iter().all(|it| it.weight_of(&remaining) >= it.quorum()) {
             return Err(RefoundingError::NotNeeded);
         }
         // The new fleet counts its epochs from 0 again.
         roster.members.iter_mut().for_each(|member| member.former_sum_keys.clear());
         roster.validate()?;
-        let lost = self.lost.iter().filter_map(|name| before.by_name(name)).collect();
         Ok(Genesis {
             name: old.name.clone(),
-            founded: checkpoint.agreed_time,
+            founded: base.agreed_time(),
             members: roster.members,
             stewards: roster.stewards,
             rules: roster.rules,
-            inheritance: Some(self.ledger.inheritance(&lost)),
+            inheritance: Some(base.inheritance(&lost)),
         })
     }
 
@@ -80,11 +121,14 @@ impl Refounding {
         Hash::of("refounding", &new.fleet())
     }
 
-    /// The new genesis, once enough of the stewards of the certified ledger have approved it.
+    /// The new genesis, once enough of the stewards of the certified ledger have approved it, and
+    /// enough of any that the tail appoints.
     pub fn approved(&self, old: &Genesis) -> Result<Genesis, RefoundingError> {
         let new = self.draft(old)?;
         let crypto = Crypto::new(old.fleet());
-        Approval::suffice(&self.approvals, &crypto, &new.stewards, Refounding::digest(&new))?;
+        for stewards in [&self.ledger.roster().stewards, &new.stewards] {
+            Approval::suffice(&self.approvals, &crypto, stewards, Refounding::digest(&new))?;
+        }
         Ok(new)
     }
 }

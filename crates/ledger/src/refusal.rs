@@ -137,6 +137,11 @@ pub enum Refusal {
          verdict stands: it may have been GRANTED. Repeat the request to get its record"
     )]
     Repeated { position: u64 },
+    #[error(
+        "the fleet before a refounding had a lockout or people on this turbine. Find out who is \
+         there, and end hold {hold} first"
+    )]
+    Held { hold: Hash },
 }
 
 impl Refusal {
@@ -198,6 +203,7 @@ impl Refusal {
             Refusal::SameNode => "same_node",
             Refusal::ProposerBarred => "proposer_barred",
             Refusal::Repeated { .. } => "repeated",
+            Refusal::Held { .. } => "held",
         }
     }
 
@@ -211,6 +217,7 @@ impl Refusal {
             | Refusal::CrewAboard { dispatch: id }
             | Refusal::Releasing { release: id }
             | Refusal::LockOn { lock: id, .. }
+            | Refusal::Held { hold: id }
             | Refusal::TooLate { decision: id }
             | Refusal::ApprovalUsed { decision: id }
             | Refusal::AlreadyPending { proposal: id } => Some(id),

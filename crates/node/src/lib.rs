@@ -31,7 +31,7 @@ pub use io::{
     DATAGRAM_BYTES_MAX, EXPENDABLE, Effect, IRREPLACEABLE, Input, MESSAGE_BYTES_MAX, Store, TICK,
     Ticket,
 };
-pub use log::{Awaits, Record, Recovered, StartError, first_record};
+pub use log::{Record, Recovered, StartError, first_record};
 pub use node::{
     Config, Contradiction, Known, LeftOut, Node, ProposeError, State, Status, vessels_of,
 };

@@ -51,23 +51,6 @@ pub enum Record {
     Diverged(u64),
     /// Another member's, which was pending here. Its author may be lost, and this be the only copy.
     Held(Arc<Proposal>),
-    /// Those that came from a former fleet and must wait.
-    Deferred(BTreeMap<Hash, Awaits>),
-    /// From the record above until this one, new lockouts wait too.
-    Opened,
-    /// Those that a former fleet had granted and that are still to count, each with its rank there.
-    Granted(BTreeMap<Hash, usize>),
-}
-
-/// What a deferred proposal waits for, beside its turn among those that were granted.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Awaits {
-    Nothing,
-    Grant(Hash),
-    /// The end of the time in which new work waits.
-    Opening,
-    /// To bring what they have.
-    Survivors,
 }
 
 #[derive(Debug, Clone, Default)]

@@ -22,6 +22,7 @@ fn a_decision_of_the_old_fleet_gets_no_second_verdict_in_the_new() {
     let refounding = Refounding {
         lost: ["p005", "p006", "p007"].map(String::from).into(),
         approvals: Vec::new(),
+        tail: Vec::new(),
         certificate: Certificate::by(&crypto, checkpoint, attesters),
         ledger,
         successions: Vec::new(),

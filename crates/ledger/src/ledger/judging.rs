@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, MemberId, PublicKey, Roster, Rules, Timestamp};
+use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster, Rules, Timestamp};
 
 use super::{LEAD_MAX, Ledger};
 use crate::membership::Membership;
 use crate::repeats::Bars;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
 use crate::{
-    Act, Decision, Entry, Owner, Proposal, Question, Recall, Refusal, Request, Retracted,
-    UnverifiedProposal, Vouch,
+    Act, Decision, Entry, Forward, Owner, Proposal, Question, Recall, Refusal, Request, Restore,
+    Retracted, UnverifiedProposal, Vouch,
 };
 
 /// What granting a decision would do.
@@ -20,6 +20,8 @@ pub(super) enum Effect {
     Vouch(Vouch),
     Announce(Rules),
     Recall(Recall),
+    /// With the id of its hold. What it encloses is judged in the next entry.
+    Restore(Hash),
     /// The proposal that it encloses is refused, in the next entry.
     Withdrawal,
 }
@@ -41,12 +43,12 @@ impl Ledger {
         // So should a retraction, or the word that it takes back would be a permit.
         proposals.sort_by_key(|it| {
             use Decision::*;
-            !matches!(it.decision(), Withdraw(_) | Retraction(_) | Forward(_))
+            !matches!(it.decision(), Withdraw(_) | Retraction(_) | Forward(_) | Restore(_))
         });
         let dates = proposals.iter().filter(|it| !self.is_spent(it)).flat_map(|it| dates(it));
         let time = dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max);
         let (before, mut entries) = (self.begin_head(time), Vec::new());
-        proposals.iter().for_each(|it| self.judge_one(crypto, &before, it, false, &mut entries));
+        proposals.iter().for_each(|it| self.judge_one(crypto, &before, it, &mut entries));
         self.end_head(&before);
         entries
     }
@@ -57,6 +59,10 @@ impl Ledger {
         let ordered = entries.iter().filter(|entry| entry.refusal != Some(Refusal::Withdrawn));
         let before = self.begin_head(time);
         for entry @ Entry { proposal, refusal, .. } in ordered {
+            // What was restored has had its entry from its restore.
+            if entry.position <= self.position() && self.is_spent(proposal) {
+                continue;
+            }
             // An entry does not show that it was forwarded, but for its verdict.
             if *refusal == Some(Refusal::KeyReplaced) {
                 let case = self.case(crypto, &before, proposal);
@@ -65,27 +71,41 @@ impl Ledger {
                 continue;
             }
             self.infer_recall(entry);
-            let is_restored = refusal.is_none() && self.may_restore(proposal);
-            self.judge_one(crypto, &before, proposal, is_restored, &mut Vec::new());
+            self.judge_one(crypto, &before, proposal, &mut Vec::new());
         }
         self.end_head(&before);
     }
 
-    /// Grants what a former fleet had granted, if this one would. Otherwise nothing changes.
-    pub fn suppose(&mut self, crypto: &Crypto, proposal: &Proposal) -> Option<Entry> {
-        let (mut next, mut entries) = (self.clone(), Vec::new());
-        next.judge_one(crypto, self.roster(), proposal, self.may_restore(proposal), &mut entries);
-        entries.pop().filter(|it| it.refusal.is_none()).inspect(|_| *self = next)
+    /// As `replay`, for entries that nothing vouches for. It says whether their authors signed them,
+    /// and the rules give exactly those. If not, this ledger is spoilt.
+    pub(crate) fn bears_out(&mut self, crypto: &Crypto, head: &[Entry]) -> bool {
+        let mut order = self.order.clone();
+        head.iter().for_each(|entry| drop(order.push(entry.hash())));
+        // What another encloses gets its entry from that one.
+        let signed: Vec<_> =
+            head.iter().filter(|it| self.could_order(crypto, it)).cloned().collect();
+        self.replay(crypto, head[0].agreed_time, &signed);
+        self.order == order
     }
 
-    pub(super) fn may_restore(&self, proposal: &Proposal) -> bool {
-        self.work.grace.as_ref().is_some_and(|it| it.covers(proposal))
+    /// Whether its proposal could have come to be judged, by itself or in a forward.
+    fn could_order(&self, crypto: &Crypto, Entry { proposal, refusal, .. }: &Entry) -> bool {
+        let Some(author) = self.roster().get(proposal.author()) else { return false };
+        let opens = |&key: &PublicKey| {
+            Forward::of(proposal, key)
+                .and_then(|it| it.open(crypto, self.roster(), self.former_fleets()))
+                .is_some_and(|it| it == *proposal)
+        };
+        let is_under_a_former_key = || author.former_keys.iter().any(opens);
+        match refusal {
+            Some(Refusal::KeyReplaced) => is_under_a_former_key(),
+            _ if proposal.is_by(crypto, author.key) || opens(&author.key) => true,
+            _ => (refusal.is_some() || proposal.decision().protects()) && is_under_a_former_key(),
+        }
     }
 
     /// Gives the roster that the head is judged by.
     fn begin_head(&mut self, time: Timestamp) -> Arc<Roster> {
-        self.work.grace =
-            self.work.grace.take().and_then(|it| it.after(time.since(self.agreed_time)));
         self.agreed_time = self.agreed_time.max(time);
         self.roster().clone()
     }
@@ -95,7 +115,6 @@ impl Ledger {
         crypto: &Crypto,
         before: &Roster,
         proposal: &Proposal,
-        is_restored: bool,
         entries: &mut Vec<Entry>,
     ) {
         if self.watermarks.cover(&proposal.origin(), proposal.made())
@@ -114,22 +133,62 @@ impl Ledger {
         match proposal.decision() {
             Decision::Forward(forward) => {
                 let opened = forward.open(crypto, before, self.former_fleets());
-                let Some(forwarded) = opened.or_else(|| self.open_unrecalled(crypto, forward))
-                else {
-                    return;
-                };
-                let via = (proposal.author(), forward.key);
-                if before.members[forwarded.author().index()].key == forward.key {
-                    if !self.is_spent(&forwarded) && !self.is_stray_motion(&forwarded) {
-                        self.watermarks.mark(forwarded.origin(), forwarded.made());
-                        self.decide(crypto, before, &forwarded, None, forward.restores, entries);
-                    }
-                } else if self.takes_forward(crypto, &forwarded, via) {
-                    self.work.forwarded.insert(&forwarded, via);
-                    self.decide(crypto, before, &forwarded, Some(via), forward.restores, entries);
+                if let Some(it) = opened.or_else(|| self.open_unrecalled(crypto, forward)) {
+                    let via = (proposal.author(), forward.key);
+                    self.judge_forwarded(crypto, before, &it, via, false, entries);
                 }
             }
-            _ => self.decide(crypto, before, proposal, None, is_restored, entries),
+            Decision::Restore(restore) => self.restore(crypto, before, proposal, restore, entries),
+            _ => self.decide(crypto, before, proposal, None, false, entries),
+        }
+    }
+
+    fn judge_forwarded(
+        &mut self,
+        crypto: &Crypto,
+        before: &Roster,
+        forwarded: &Proposal,
+        via @ (_, key): (MemberId, PublicKey),
+        is_restored: bool,
+        entries: &mut Vec<Entry>,
+    ) {
+        if before.members[forwarded.author().index()].key == key {
+            if !self.is_spent(forwarded) && !self.is_stray_motion(forwarded) {
+                self.watermarks.mark(forwarded.origin(), forwarded.made());
+                self.decide(crypto, before, forwarded, None, is_restored, entries);
+            }
+        } else if self.takes_forward(crypto, forwarded, via) {
+            self.work.forwarded.insert(forwarded, via);
+            self.decide(crypto, before, forwarded, Some(via), is_restored, entries);
+        }
+    }
+
+    /// Of many survivors that bring the same, only the first gets an entry.
+    fn restore(
+        &mut self,
+        crypto: &Crypto,
+        before: &Roster,
+        proposal: &Proposal,
+        restore: &Restore,
+        entries: &mut Vec<Entry>,
+    ) {
+        let open = |it: &Forward| Some((it.open_restored(before, self.former_fleets())?, it.key));
+        let enclosed = restore.forward.as_ref().and_then(open);
+        let enclosed = enclosed.filter(|(it, _)| it.id() == restore.grant.id && !self.is_spent(it));
+        let is_known = enclosed.is_none() && self.work.restored.contains(restore.hold().id);
+        if is_known || self.former_fleets().is_empty() {
+            return;
+        }
+        let case = self.case(crypto, before, proposal);
+        let verdict = self.judge(&case, proposal);
+        let is_granted = verdict.is_ok();
+        entries.extend(self.record(&case, proposal, verdict, None));
+        if is_granted {
+            if let Some((enclosed, key)) = enclosed {
+                self.judge_forwarded(crypto, before, &enclosed, (case.author, key), true, entries);
+            }
+            let position = self.position();
+            self.work.uphold(restore, &case, position);
         }
     }
 
@@ -168,7 +227,7 @@ impl Ledger {
                 && self.must_wait(proposal)
                 && proposal.is_by(crypto, key)
         };
-        let protects = is_restored || proposal.decision().protects();
+        let protects = proposal.decision().protects();
         if forwarded_by.is_some_and(|(_, key)| !protects || may_repeat(key)) {
             verdict = verdict.and(Err(Refusal::KeyReplaced));
         }
@@ -241,20 +300,23 @@ impl Ledger {
         }
         self.ensure_first(proposal)?;
         approvals?;
-        if proposal.has_expired(case.time) {
-            (case.is_restored && self.may_restore(proposal))
-                .then_some(())
-                .ok_or(Refusal::Expired)?;
-        }
-        let grace = self.work.grace.as_ref().filter(|_| case.is_restored);
-        if grace.is_some_and(|it| it.would_undo(proposal.decision())) {
-            return Err(Refusal::NotAsSigned);
+        if proposal.has_expired(case.time) && !self.is_a_former_fleets_revocation(proposal) {
+            return Err(Refusal::Expired);
         }
         if Some(case.time) < proposal.earliest() {
             return Err(Refusal::DatedAhead);
         }
         self.ensure_signed(case)?;
         self.effect(case)
+    }
+
+    /// It may have been final there, and its key must not sign again because a refounding took long.
+    fn is_a_former_fleets_revocation(&self, proposal: &Proposal) -> bool {
+        let author = self.roster().get(proposal.author());
+        let keys = || author.into_iter().flat_map(|it| it.former_keys.iter().chain([&it.key]));
+        let is_for = |&fleet| keys().any(|&key| proposal.is_by(&Crypto::new(fleet), key));
+        matches!(proposal.decision(), Decision::Revoke { .. })
+            && self.former_fleets().iter().any(is_for)
     }
 
     fn ensure_first(&self, proposal: &Proposal) -> Result<(), Refusal> {
@@ -297,12 +359,6 @@ impl Ledger {
             scope.retracted.dedup();
             scope.retracted.truncate(LISTED_TURBINES_MAX);
         }
-        if let (Some(grace), Ok(_)) = (&mut self.work.grace, &verdict) {
-            match case.is_restored {
-                true => grace.restored += 1,
-                false => grace.note(proposal.decision()),
-            }
-        }
         match verdict {
             Ok(Effect::Work(change)) => self.work.make(change, position, case.time),
             Ok(Effect::Membership(next)) => {
@@ -319,6 +375,7 @@ impl Ledger {
                 self.membership.hear_announcement(case.author, rules, case.time)
             }
             Ok(Effect::Recall(recall)) => self.hear_recall(case.author, recall),
+            Ok(Effect::Restore(hold)) => self.work.restored.insert(hold, case.author),
             Err(Refusal::FalseEvidence) => _ = self.membership.discredited.insert(case.author),
             Ok(Effect::Withdrawal) | Err(_) => {}
         }
@@ -348,6 +405,10 @@ impl Ledger {
             Decision::Forward(_) => Err(Refusal::KeyReplaced),
             &Decision::Announce(rules) => Ok(Effect::Announce(rules)),
             Decision::Recall(recall) => Ok(Effect::Recall(recall.clone())),
+            Decision::Restore(restore) => match self.work.restored.has_room(case.author) {
+                true => Ok(Effect::Restore(restore.hold().id)),
+                false => Err(Refusal::TooManyLockouts),
+            },
             Decision::Vouch(vouch) => Ok(Effect::Vouch(vouch.clone())),
             Decision::Motion(approved) => self.enact(&approved.motion.act, case),
             Decision::Withdraw(_) => {
@@ -377,7 +438,7 @@ impl Ledger {
             Act::Handover { grant, to } => {
                 work.lockouts.hand_over(grant.id, Owner::Token(self.membership.active(to)?, None))
             }
-            Act::Override { grant } => work.lockouts.end(grant.id),
+            Act::Override { grant } => work.end(grant.id),
             Act::Register(amendment) => return work.amend(amendment, before).map(Effect::Work),
             act => return self.membership.amended(act, before, case.time).map(Effect::Membership),
         };
@@ -390,6 +451,7 @@ fn dates(proposal: &Proposal) -> impl Iterator<Item = Timestamp> + use<> {
     let within = |it: &Proposal| match it.decision() {
         Decision::Withdraw(enclosed) => enclosed.open(),
         Decision::Forward(forward) => forward.proposal.open(),
+        Decision::Restore(restore) => restore.forward.as_ref()?.proposal.open(),
         _ => None,
     };
     std::iter::successors(Some(proposal.clone()), within).take(3).map(|it| it.made())

@@ -13,7 +13,6 @@ use tidewatch_fleet::{
     Evidence, Genesis, Hash, Height, Inheritance, MemberId, MemberSet, PublicKey, Roster, Timestamp,
 };
 
-use crate::grace::Grace;
 use crate::membership::{Expulsion, Membership};
 use crate::merkle::Peaks;
 use crate::watermarks::Watermarks;
@@ -75,7 +74,7 @@ impl Ledger {
         let mut work = self.work.clone();
         work.former_fleets.push(self.fleet);
         work.lost = work.lost.union(lost);
-        work.grace = Some(Grace::begin(work.grace.take(), self.agreed_time));
+        work.restored.renew_shares();
         // A platform that had said nothing may have said "not isolated" since.
         let turbines = self.register().into_iter().flat_map(|it| it.turbines());
         turbines
@@ -111,11 +110,6 @@ impl Ledger {
     /// Those from which this one was refounded.
     pub fn former_fleets(&self) -> &[Hash] {
         &self.work.former_fleets
-    }
-
-    /// How many decisions survivors have restored, while they still can.
-    pub fn restored(&self) -> Option<u64> {
-        self.work.grace.as_ref().map(|it| it.restored)
     }
 
     /// None in a trial fleet.

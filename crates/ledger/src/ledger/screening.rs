@@ -34,7 +34,7 @@ impl Ledger {
         pending: impl Iterator<Item = &'a Proposal>,
     ) -> Result<Vec<Signer>, Refusal> {
         let (time, decision) = (now.max(self.agreed_time), &request.decision);
-        let mut rivals = pending.filter(|it| !it.has_expired(time) || self.may_restore(it));
+        let mut rivals = pending.filter(|it| !it.has_expired(time));
         let signers = match (self.would_grant(author, request, now), decision.cites()) {
             (Err(Refusal::NoSuchLockout), Some(lockout)) if rivals.any(|it| it.id() == lockout) => {
                 return Err(Refusal::LockoutNotFinal { lockout });

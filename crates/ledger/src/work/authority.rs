@@ -36,6 +36,9 @@ impl Work {
         let controllers = || vec![Signer::Role(Role::Controller); 2];
         let lockouts = &self.lockouts;
         Ok(match &case.request.decision {
+            it if let Some((_, hold)) = lockouts.hold_ended_by(it) => {
+                ((&hold.owner).into(), Refusal::NotOwner)
+            }
             Decision::Lockout { .. } | Decision::Dispatch { .. } if self.register.is_some() => {
                 (People(vec![Signer::Role(Role::Supervisor)]), Refusal::NotSupervisor)
             }

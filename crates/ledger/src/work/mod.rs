@@ -15,16 +15,16 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 
 use self::retakes::Retakes;
 use crate::forwarded::Forwarded;
-use crate::grace::Grace;
 use crate::lockouts::{self, Lockouts};
 use crate::recalls::Recalls;
 use crate::repeats::Repeats;
+use crate::restoring::Restored;
 use crate::spent::Spent;
 use crate::withdrawn::Withdrawn;
 use crate::{
-    Act, Amendment, Boarding, Decision, Dispatch, Flaw, Grant, Isolation, Lock, Lockout, Owner,
-    PersonalKey, Proposal, Question, REFOUNDING_STEP, Recall, Refusal, Register, Request,
-    Retracted, Role, Scope, is_same_name,
+    Act, Amendment, Boarding, Decision, Dispatch, Flaw, Grant, Held, Hold, Isolation, Lock,
+    Lockout, Owner, PersonalKey, Proposal, Question, REFOUNDING_STEP, Recall, Refusal, Register,
+    Request, Restore, Retracted, Role, Scope, is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -54,7 +54,7 @@ pub(crate) struct Work {
     pub former_fleets: Vec<Hash>,
     /// The members that those refoundings gave up, until they are readmitted.
     pub lost: MemberSet,
-    pub grace: Option<Grace>,
+    pub restored: Restored,
 }
 
 /// A key that waits to be enrolled. It can do nothing yet.
@@ -119,10 +119,10 @@ impl Work {
             recalls,
             former_fleets,
             lost,
-            grace,
+            restored,
         } = self;
         let judged = (spent, withdrawn, retakes, forwarded, repeats, recalls);
-        (lockouts, offers, judged, former_fleets, lost, grace)
+        (lockouts, offers, judged, former_fleets, lost, restored)
     }
 
     /// A small copy, on which to try what concerns one lockout.
@@ -215,16 +215,23 @@ impl Work {
         let sent = |crew: &String| {
             let crew = register.map_or(Ok(crew), |it| it.crew(crew).map(|crew| &crew.name))?;
             let (dispatcher, due) = (self.asker(case), time.after(request.due_in.unwrap_or(SHIFT)));
-            let (crew, restored) =
-                (crew.clone(), case.is_restored.then(|| request.intended(case.made)));
-            Ok::<_, Refusal>(Dispatch { id, crew, dispatcher, since: time, due, restored })
+            Ok::<_, Refusal>(Dispatch { id, crew: crew.clone(), dispatcher, since: time, due })
         };
         let word = |isolated| Isolation { isolated, by: author, said: time };
         let change = match &request.decision {
+            it if let Some((lockout, hold)) = lockouts.hold_ended_by(it) => {
+                lockout.without_hold(hold.id)
+            }
+            // It was final, and it still does what a lockout is for.
+            Decision::Lockout { turbine }
+                if case.is_restored
+                    && let Some(live) = lockouts.on(turbine) =>
+            {
+                Ok(live.held_by(Hold { id, of: Held::Lockout, owner: self.asker(case) }))
+            }
             Decision::Lockout { turbine } => lockouts.lock_out(self.lockout(turbine, case)?),
             Decision::Dispatch { lockout, crew } if case.is_restored => {
-                let lockout = self.stand_in(request).map_or(*lockout, |it| it.id);
-                lockouts.restore(lockout, sent(crew)?)
+                lockouts.restore(*lockout, sent(crew)?)
             }
             Decision::Dispatch { lockout, crew } => lockouts.dispatch(*lockout, sent(crew)?),
             Decision::Relieve { dispatch, crew } => lockouts.relieve(*dispatch, sent(crew)?),
@@ -255,18 +262,15 @@ impl Work {
                 return self.register()?.rekeyed(person, None).map(Change::Register);
             }
             Decision::Register(it) if it.is_for_stewards() => Err(Refusal::StewardsOnly),
-            Decision::Register(amendment) => {
-                let grace = self.grace.as_ref().filter(|_| case.is_restored);
-                let rest = grace.map(|it| it.rest_of(amendment));
-                return self.amend(rest.as_ref().unwrap_or(amendment), case.roster);
-            }
+            Decision::Register(amendment) => return self.amend(amendment, case.roster),
             Decision::Withdraw(_)
             | Decision::Expel(_)
             | Decision::Motion(_)
             | Decision::Vouch(_)
             | Decision::Announce(_)
             | Decision::Forward(_)
-            | Decision::Recall(_) => {
+            | Decision::Recall(_)
+            | Decision::Restore(_) => {
                 unreachable!("the ledger judges these itself")
             }
         };
@@ -297,6 +301,7 @@ impl Work {
             due: case.request.due_in.map(|span| case.time.after(span)),
             dispatch: None,
             locks: Vec::new(),
+            holds: Vec::new(),
             arrivals: 0,
             needs_isolation: is_retracted
                 || is_in_doubt
@@ -307,14 +312,41 @@ impl Work {
         })
     }
 
-    /// A refounding can leave a lockout out and give its turbine to another. A lock or a crew then
-    /// goes to that one, since people may be aboard.
-    fn stand_in(&self, request: &Request) -> Option<&Lockout> {
-        let (Decision::LockOn { lockout, .. } | Decision::Dispatch { lockout, .. }) =
-            request.decision
-        else {
-            return None;
+    /// Unless a grant that is restored stands by now, it holds its turbine. If that is free, the member
+    /// that brought it gets a lockout for the hold to hang on.
+    pub fn uphold(&mut self, restore: &Restore, case: &Case, position: u64) {
+        let (Restore { turbine, grant, .. }, hold) = (restore, restore.hold());
+        let change = match self.lockouts.on(turbine) {
+            Some(live) if live.as_holds().any(|it| it == *grant || it == hold) => return,
+            Some(live) => live.held_by(hold),
+            None => {
+                let listed = self.register().and_then(|it| it.turbine(turbine));
+                let lockout = Lockout {
+                    id: case.id,
+                    turbine: listed.map_or(turbine, |it| &it.name).clone(),
+                    holder: Owner::Token(case.author, None),
+                    reason: Some("held after a refounding".into()),
+                    since: case.time,
+                    due: None,
+                    dispatch: None,
+                    locks: Vec::new(),
+                    holds: Vec::new(),
+                    arrivals: 0,
+                    needs_isolation: true,
+                    isolation: None,
+                    retraction: Some(self.step()),
+                    changed_at: 0,
+                };
+                lockout.held_by(hold)
+            }
         };
+        self.lockouts.make(change, position);
+    }
+
+    /// A refounding can leave a lockout out and give its turbine to another. A lock then goes to that
+    /// one, since its owner may be aboard.
+    fn stand_in(&self, request: &Request) -> Option<&Lockout> {
+        let Decision::LockOn { lockout, .. } = request.decision else { return None };
         let is_left_out = self.step() > 0 && self.lockouts.lockout(lockout).is_err();
         self.lockouts.on(request.consent.as_ref()?.turbine.as_ref()?).filter(|_| is_left_out)
     }
@@ -430,9 +462,22 @@ impl Work {
         if Grant::of(lockout, grant.id) == *grant { Ok(()) } else { Err(Refusal::NotAsSigned) }
     }
 
-    /// The crew whose dispatch a decision acts on.
+    /// The crew whose dispatch or hold a decision acts on.
     pub fn crew(&self, decision: &Decision) -> Option<&String> {
-        Some(&self.lockouts.live_dispatch(decision.cites()?).ok()?.1.crew)
+        let id = decision.cites()?;
+        let sent = self.lockouts.live_dispatch(id).ok().map(|(_, it)| &it.crew);
+        sent.or_else(|| self.lockouts.hold_ended_by(decision)?.1.crew())
+    }
+
+    /// As the stewards may. They take no lock off, unless there are no controllers to.
+    pub fn end(&self, grant: Hash) -> Result<lockouts::Change, Refusal> {
+        match self.lockouts.hold(grant) {
+            Some((_, hold)) if hold.of == Held::Lock && self.register.is_some() => {
+                Err(Refusal::Held { hold: grant })
+            }
+            Some((lockout, _)) => lockout.without_hold(grant),
+            None => self.lockouts.end(grant),
+        }
     }
 
     /// What a request is about, as things stand before it.
@@ -451,10 +496,19 @@ impl Work {
             Decision::Retraction(it @ Retracted::Turbine(name)) => {
                 self.retracted(it).ok().or(Some(name))
             }
+            Decision::Restore(it) => Some(&it.turbine),
             _ => cited.map(|lockout| &lockout.turbine),
         };
         let crew = cited.and_then(|lockout| Some(&lockout.dispatch.as_ref()?.crew));
+        let hold = match decision {
+            Decision::Restore(it) => Some(&it.grant),
+            _ => {
+                cited.and_then(|it| it.holds.iter().find(|hold| Some(hold.id) == decision.cites()))
+            }
+        };
+        let crew = hold.map_or(crew, Hold::crew);
         let mut people = decision.people();
+        people.extend(hold.and_then(|it| it.owner.person()));
         // Those who lose a grant by another's act.
         if let (Decision::Override(_) | Decision::Motion(_), Some(lockout)) = (decision, cited) {
             people.extend(lockout.people());

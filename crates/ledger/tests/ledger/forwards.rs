@@ -17,7 +17,7 @@ fn replace_key(fleet: &mut Fleet) {
 
 fn forward(fleet: &mut Fleet, via: u16, proposal: &Proposal) -> Vec<Result<Hash, Refusal>> {
     let key = trial::member_key(proposal.author().index()).public();
-    let forward = Forward { proposal: Enclosed::of(proposal), key, restores: false };
+    let forward = Forward { proposal: Enclosed::of(proposal), key };
     let forward = fleet.sign(via, Decision::Forward(forward.into()));
     fleet.order(&[&forward])
 }

@@ -1,13 +1,16 @@
-use tidewatch_fleet::{MemberId, trial};
-use tidewatch_ledger::{Approval, Decision, Refounding, RefoundingError, Refusal, Request};
+use tidewatch_fleet::{MemberId, Stewards, trial};
+use tidewatch_ledger::{
+    Act, Approval, Decision, Entry, Refounding, RefoundingError, Refusal, Request,
+};
 
-use crate::fleet::{Fleet, admit, dispatch, lockout, retraction};
+use crate::fleet::{Fleet, MINUTE, admit, dispatch, lockout, retraction};
 use crate::site::{PLATFORM, founding};
 
 pub fn draft(fleet: &Fleet, lost: &[&str]) -> Refounding {
     Refounding {
         lost: lost.iter().map(|name| name.to_string()).collect(),
         approvals: Vec::new(),
+        tail: Vec::new(),
         certificate: fleet.certificate(),
         ledger: fleet.ledger.clone(),
         successions: fleet.successions.clone(),
@@ -181,4 +184,66 @@ fn after_a_refounding_a_turbine_needs_one_word_and_a_lockout_that_is_made_again_
     }
     new.order(&[&new.sign_again(&again)]);
     assert!(new.live().needs_isolation);
+}
+
+/// A draft from before `work`, with that as its tail.
+fn with_tail(fleet: &mut Fleet, work: impl FnOnce(&mut Fleet)) -> Refounding {
+    let (refounding, known) = (draft(fleet, &["p003", "p004"]), fleet.entries.len());
+    work(fleet);
+    Refounding { tail: fleet.entries[known..].to_vec(), ..refounding }
+}
+
+#[test]
+fn a_tail_keeps_its_clears_handovers_motions_and_refusals() {
+    let (mut old, id, crew) = Fleet::at_work();
+    let refounding = with_tail(&mut old, |old| {
+        old.ask(3, &["sam", "sue"], Decision::Handover { grant: crew, to: "sue".into() }).unwrap();
+        old.ask(3, &["sam"], Decision::Release { lockout: id }).unwrap_err();
+        old.ask(1, &["sue"], Decision::Clear { dispatch: crew }).unwrap();
+        old.enact(admit(4, 1)).unwrap();
+        old.ask(4, &["sam"], dispatch(id, "C2")).unwrap();
+    });
+    let new = Fleet::found(refounding.draft(&old.genesis).unwrap());
+    assert_eq!((new.ledger.order(), new.weights()), (old.ledger.order(), vec![1, 1, 0, 0, 1]));
+    assert_eq!(new.live().dispatch, old.live().dispatch);
+}
+
+#[test]
+fn a_tail_has_nothing_that_is_unsigned_or_misjudged_or_beyond_a_gap() {
+    let mut old = Fleet::of(4);
+    let id = old.decide(0, lockout("T1")).unwrap();
+    let sound = with_tail(&mut old, |old| {
+        for decision in [lockout("T2"), Decision::Release { lockout: id }, lockout("T3")] {
+            old.wait(MINUTE);
+            old.decide(0, decision).unwrap();
+        }
+    });
+    let forged = sound.tail[1].proposal.clone().signed_with(&old.crypto, &trial::member_key(1));
+    type Spoil<'a> = &'a dyn Fn(&mut Vec<Entry>);
+    let spoil: [Spoil; 5] = [
+        &|tail| tail[1].proposal = forged.clone(),
+        &|tail| tail[1].refusal = Some(Refusal::NotHolder),
+        &|tail| tail[1].refusal = Some(Refusal::KeyReplaced),
+        &|tail| tail[1].agreed_time = old.genesis.founded,
+        &|tail| drop(tail.remove(1)),
+    ];
+    for spoil in spoil {
+        let mut spoilt = sound.clone();
+        spoil(&mut spoilt.tail);
+        assert_eq!(spoilt.draft(&old.genesis), Err(RefoundingError::WrongTail(3)));
+        assert_eq!(spoilt.trimmed().tail, sound.tail[..1]);
+    }
+}
+
+#[test]
+fn stewards_whom_a_tail_appoints_approve_beside_those_before_them() {
+    let mut old = Fleet::of(4);
+    let stewards = Stewards { keys: vec![trial::steward_key(9).public()], needed: 1 };
+    let mut refounding = with_tail(&mut old, |old| _ = old.enact(Act::Stewards(stewards)).unwrap());
+    let digest = Refounding::digest(&refounding.draft(&old.genesis).unwrap());
+    let approve = |&it| Approval::sign(&old.crypto, &trial::steward_key(it), digest);
+    for (signers, suffice) in [(&[0, 1][..], false), (&[9], false), (&[0, 1, 9], true)] {
+        refounding.approvals = signers.iter().map(approve).collect();
+        assert_eq!(refounding.approved(&old.genesis).is_ok(), suffice);
+    }
 }

@@ -43,7 +43,7 @@ fn what_a_retired_key_signed_bars_only_what_it_was_granted() {
     fleet.enact(Act::Rotate { member: "p002".into(), keys: keys(9), stolen: true }).unwrap();
     for proposal in &old {
         let key = trial::member_key(1).public();
-        let forward = Forward { proposal: Enclosed::of(proposal), key, restores: false };
+        let forward = Forward { proposal: Enclosed::of(proposal), key };
         let _ = fleet.decide(2, Decision::Forward(forward.into()));
     }
     // Its node must not take them for new, and refuse a repeat for the lockout that it made itself.

@@ -1,15 +1,13 @@
-//! What a survivor of a refounding can have granted again, though it has expired, and what it can't.
+//! What a survivor that was dark brings to a refounded fleet, and what a liar can do in its place.
 
-use std::time::Duration;
-
-use tidewatch_fleet::{Hash, MemberId, trial};
+use tidewatch_fleet::{Hash, MemberId, codec, trial};
 use tidewatch_ledger::{
-    Amendment, Decision, Enclosed, Forward, PersonalSignature, Proposal, Refusal, Request,
+    Act, Decision, Forward, Held, Hold, Override, Owner, Proposal, Refusal, Restore,
 };
 
-use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout};
+use crate::fleet::{DAY, Fleet, dispatch, lockout};
 use crate::refounding::draft;
-use crate::site::{founding, key, public};
+use crate::site::founding;
 
 const SURVIVOR: u16 = 1;
 const LOST: u16 = 3;
@@ -28,18 +26,33 @@ fn signed(fleet: &mut Fleet, via: u16, person: &str, decision: Decision) -> Prop
     fleet.sign_request(via, request)
 }
 
-fn a_day_later(old: Fleet) -> Fleet {
+fn refounded(old: Fleet) -> Fleet {
     let refounding = draft(&old, &["p003", "p004"]);
-    let mut new = old.followed_by(refounding);
-    new.wait(DAY);
-    new
+    old.followed_by(refounding)
 }
 
-fn restore(fleet: &mut Fleet, proposal: &Proposal) -> Vec<Result<Hash, Refusal>> {
-    let key = trial::member_key(proposal.author().index()).public();
-    let forward = Forward { proposal: Enclosed::of(proposal), key, restores: true };
-    let forward = fleet.sign(0, Decision::Forward(forward.into()));
-    fleet.order(&[&forward])
+fn forward(proposal: &Proposal) -> Forward {
+    Forward::of(proposal, trial::member_key(proposal.author().index()).public()).unwrap()
+}
+
+fn on_t002(id: Hash, of: Held, owner: &str, forward: Option<Forward>) -> Decision {
+    let grant = Hold { id, of, owner: Owner::Person(owner.into()) };
+    Decision::Restore(Restore { turbine: "T002".into(), grant, forward }.into())
+}
+
+/// Gives the verdict on the proposal, if it gets one.
+fn restore(fleet: &mut Fleet, proposal: &Proposal) -> Option<Result<Hash, Refusal>> {
+    let of = match proposal.decision() {
+        Decision::Lockout { .. } => Held::Lockout,
+        it => it.crew().cloned().map_or(Held::Lock, Held::Crew),
+    };
+    let owner = &proposal.request().signatures()[0].0;
+    let restore = fleet.sign(0, on_t002(proposal.id(), of, owner, Some(forward(proposal))));
+    fleet.order(&[&restore]).into_iter().nth(1)
+}
+
+fn t002(fleet: &Fleet) -> &tidewatch_ledger::Lockout {
+    fleet.ledger.lockout_on("T002").unwrap()
 }
 
 #[test]
@@ -47,207 +60,138 @@ fn a_crew_is_restored_once_whoever_sent_it_and_is_no_permit() {
     for author in [SURVIVOR, LOST] {
         let (mut old, id) = locked_out();
         let sent = signed(&mut old, author, "sam", dispatch(id, "C1"));
-        let mut new = a_day_later(old);
-        let mut replayed = new.ledger.clone();
-        assert_eq!(restore(&mut new, &sent), [Ok(sent.id())]);
-        assert_eq!(restore(&mut new, &sent), []);
-        assert!(!new.live().is_safe_to_board());
-        replayed.replay(&new.crypto, new.time, &new.entries[1..]);
-        assert_eq!(replayed.order(), new.ledger.order());
+        let mut new = refounded(old);
+        assert_eq!(restore(&mut new, &sent), Some(Ok(sent.id())));
+        assert!(!new.live().is_safe_to_board() && new.live().holds.is_empty());
         let release = new.ask(0, &["sam"], Decision::Release { lockout: id });
         assert_eq!(release, Err(Refusal::CrewAboard { dispatch: sent.id() }));
+        new.ask(0, &["sam"], Decision::Clear { dispatch: sent.id() }).unwrap();
+        let position = new.ledger.position();
+        assert_eq!(restore(&mut new, &sent), None);
+        assert_eq!((new.ledger.position(), new.live().holds.len()), (position, 0));
     }
 }
 
 #[test]
-fn so_is_a_revocation() {
+fn one_that_has_expired_holds_its_turbine_and_is_busy_however_late_it_comes() {
+    let (mut old, id) = locked_out();
+    let sent = signed(&mut old, LOST, "sam", dispatch(id, "C1"));
+    let mut new = refounded(old);
+    new.wait(DAY * 30);
+    let other = new.ask(0, &["sam"], lockout("T001")).unwrap();
+    assert_eq!(restore(&mut new, &sent), Some(Err(Refusal::Expired)));
+    let hold = t002(&new).holds[0].id;
+    for decision in [Decision::Release { lockout: id }, dispatch(id, "C2")] {
+        assert_eq!(new.ask(0, &["sam"], decision), Err(Refusal::Held { hold }));
+    }
+    let elsewhere = new.ask(0, &["sam"], dispatch(other, "C1"));
+    assert_eq!(elsewhere, Err(Refusal::CrewBusy { dispatch: hold }));
+    assert_eq!(new.ask(0, &["sue"], Decision::Clear { dispatch: hold }), Err(Refusal::NotOwner));
+    new.ask(0, &["sam"], Decision::Clear { dispatch: hold }).unwrap();
+    new.ask(0, &["sam"], dispatch(other, "C1")).unwrap();
+    new.ask(0, &["sam"], Decision::Release { lockout: id }).unwrap();
+}
+
+#[test]
+fn a_restored_crew_has_one_place_and_displaces_none() {
+    for is_relief in [false, true] {
+        let (mut old, id) = locked_out();
+        let first = old.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
+        let relief = Decision::Relieve { dispatch: first, crew: "C2".into() };
+        let later =
+            signed(&mut old, LOST, "sam", if is_relief { relief } else { dispatch(id, "C2") });
+        let mut new = refounded(old);
+        assert!(new.live().is_safe_to_board());
+        restore(&mut new, &later);
+        assert_eq!(new.live().dispatch.as_ref().unwrap().id, first);
+        assert_eq!(new.live().holds[0].of, Held::Crew("C2".into()));
+        assert!(!new.live().is_safe_to_board());
+    }
+    let (mut old, id) = locked_out();
+    let other = old.ask(0, &["sam"], lockout("T001")).unwrap();
+    let first = old.ask(0, &["sam"], dispatch(other, "C1")).unwrap();
+    let later = signed(&mut old, LOST, "sam", dispatch(id, "C1"));
+    let mut new = refounded(old);
+    assert_eq!(restore(&mut new, &later), Some(Err(Refusal::CrewBusy { dispatch: first })));
+    assert_eq!((&t002(&new).dispatch, t002(&new).holds.len()), (&None, 1));
+}
+
+#[test]
+fn a_lockout_whose_turbine_is_taken_stays_final_and_holds_it() {
+    let (mut old, rival) = locked_out();
+    let later = signed(&mut old, SURVIVOR, "sue", lockout("T002"));
+    let mut new = refounded(old);
+    assert_eq!(restore(&mut new, &later), Some(Ok(later.id())));
+    let release =
+        |fleet: &mut Fleet, who, lockout| fleet.ask(0, &[who], Decision::Release { lockout });
+    assert_eq!(release(&mut new, "sam", rival), Err(Refusal::Held { hold: later.id() }));
+    assert_eq!(release(&mut new, "sam", later.id()), Err(Refusal::NotOwner));
+    release(&mut new, "sue", later.id()).unwrap();
+    release(&mut new, "sam", rival).unwrap();
+}
+
+#[test]
+fn a_lock_that_the_new_fleet_can_not_check_locks_a_free_turbine_out_until_two_controllers_end_it() {
+    let (mut old, id) = locked_out();
+    let lock =
+        signed(&mut old, LOST, "ada", Decision::LockOn { lockout: id, person: "ada".into() });
+    let mut new = refounded(old);
+    new.ask(0, &["cat"], Decision::Revoke { person: "ada".into() }).unwrap();
+    new.ask(0, &["sam"], Decision::Release { lockout: id }).unwrap();
+    assert!(restore(&mut new, &lock).unwrap().is_err());
+    let (stand_in, hold) = (new.live().id, new.live().holds[0].id);
+    assert_eq!(new.decide(0, Decision::Release { lockout: stand_in }), Err(Refusal::Held { hold }));
+    assert_eq!(new.enact(Act::Override { grant: new.grant(hold) }), Err(Refusal::Held { hold }));
+    let whole = new.overriding(&[], None, true);
+    assert_eq!(new.ask(0, &["cat", "cy"], whole), Err(Refusal::Held { hold }));
+    let seen = new.live().aboard();
+    let order = Override { lockout: hold, seen, remove: Vec::new(), to: None, release: true };
+    new.ask(0, &["cat", "cy"], Decision::Override(order.into())).unwrap();
+    new.decide(0, Decision::Release { lockout: stand_in }).unwrap();
+}
+
+#[test]
+fn a_revocation_counts_however_late_it_comes() {
     let (mut old, lockout) = locked_out();
     let revoke = signed(&mut old, SURVIVOR, "cat", Decision::Revoke { person: "sam".into() });
-    let mut new = a_day_later(old);
-    assert_eq!(restore(&mut new, &revoke), [Ok(revoke.id())]);
+    let mut new = refounded(old);
+    new.wait(DAY);
+    assert_eq!(new.decide(0, Decision::Forward(forward(&revoke).into())), Ok(revoke.id()));
     let release = new.ask(0, &["sam"], Decision::Release { lockout });
     assert_eq!(release, Err(Refusal::BadSignature { person: "sam".into() }));
 }
 
 #[test]
-fn a_node_that_is_about_to_restore_a_crew_takes_no_release() {
-    let (mut old, lockout) = locked_out();
-    let sent = signed(&mut old, SURVIVOR, "sam", dispatch(lockout, "C1"));
-    let mut new = a_day_later(old);
-    let release = new.signed(0, &["sam"], Decision::Release { lockout });
-    let verdict = new.ledger.screen(MemberId(0), &release, new.time, [&sent].into_iter());
-    assert_eq!(verdict, Err(Refusal::CrewAboard { dispatch: sent.id() }));
-}
-
-#[test]
-fn only_a_restored_crew_goes_to_another_lockout_than_it_names() {
-    let (mut old, former) = locked_out();
-    let base = old.ledger.clone();
-    old.ask(0, &["sam"], Decision::Release { lockout: former }).unwrap();
-    let later = old.ask(0, &["sue"], lockout("T002")).unwrap();
-    let [sent, other] =
-        ["C1", "C2"].map(|it| signed(&mut old, SURVIVOR, "sue", dispatch(later, it)));
-    old.ledger = base;
-    let refounding = draft(&old, &["p003", "p004"]);
-    let mut new = old.followed_by(refounding);
-    assert_eq!(new.order(&[&new.sign_again(&other)]), [Err(Refusal::NoSuchLockout)]);
-    assert_eq!(restore(&mut new, &sent), [Ok(sent.id())]);
-    assert_eq!((new.live().id, new.live().aboard().crew), (former, Some("C1".into())));
-}
-
-#[test]
-fn nothing_is_restored_that_frees_a_turbine_or_had_expired_or_is_of_this_fleet() {
+fn nothing_is_restored_that_frees_a_turbine_or_is_of_this_fleet() {
     let (mut old, id) = locked_out();
-    let stale = signed(&mut old, SURVIVOR, "sam", dispatch(id, "C1"));
-    assert_eq!(restore(&mut old, &stale), [], "there has been no refounding");
-    old.wait(MINUTE * 11);
-    old.order(&[]);
-    let release = signed(&mut old, SURVIVOR, "sam", Decision::Release { lockout: id });
-    let mut new = a_day_later(old);
-    assert_eq!(restore(&mut new, &release), []);
-    assert_eq!(restore(&mut new, &stale), [Err(Refusal::Expired)]);
+    let sent = signed(&mut old, SURVIVOR, "sam", dispatch(id, "C1"));
+    assert_eq!(restore(&mut old, &sent), None, "there has been no refounding");
+    assert_eq!((old.ledger.position(), old.live().holds.len()), (1, 0));
+    let release = signed(&mut old, LOST, "sam", Decision::Release { lockout: id });
+    let mut new = refounded(old);
+    assert_eq!(restore(&mut new, &release), None);
     let pending = signed(&mut new, SURVIVOR, "sam", dispatch(id, "C1"));
-    assert_eq!(restore(&mut new, &pending), []);
+    assert_eq!(restore(&mut new, &pending), None);
+    assert_eq!((new.live().id, &new.live().dispatch), (id, &None));
 }
 
 #[test]
-fn nor_is_anything_once_the_new_fleet_has_run_for_ten_minutes() {
-    for (minutes, is_granted) in [(9, true), (11, false)] {
-        let (mut old, id) = locked_out();
-        let sent = signed(&mut old, SURVIVOR, "sam", dispatch(id, "C1"));
-        let mut new = a_day_later(old);
-        for _ in 0..minutes * 6 {
-            new.order(&[]);
-            new.wait(Duration::from_secs(10));
-        }
-        let verdict = if is_granted { Ok(sent.id()) } else { Err(Refusal::Expired) };
-        assert_eq!(restore(&mut new, &sent), [verdict]);
-    }
-}
+fn a_liar_gives_no_hold_anothers_id_and_crowds_out_no_other_survivor() {
+    let (old, id) = locked_out();
+    let mut new = refounded(old);
+    new.decide(1, on_t002(id, Held::Lockout, "sue", None)).unwrap();
+    let hold = new.live().holds[0].id;
+    assert_ne!(hold, id);
+    new.enact(Act::Override { grant: new.grant(hold) }).unwrap();
 
-#[test]
-fn but_what_has_not_expired_needs_no_grace() {
-    let (mut old, id) = locked_out();
-    let request =
-        Request { expires_in: Some(DAY * 2), ..old.draft(SURVIVOR, dispatch(id, "C1")).0 };
-    let challenge = request.challenge(old.ledger.fleet(), MemberId(SURVIVOR));
-    let mut sent = request;
-    let signature = PersonalSignature::sign(&old.crypto, &key("sam"), challenge);
-    sent.consent.as_mut().unwrap().signatures.push(("sam".into(), signature));
-    let sent = old.sign_request(SURVIVOR, sent);
-    let mut new = a_day_later(old);
-    for _ in 0..30 {
-        new.wait(MINUTE);
-        new.order(&[]);
-    }
-    assert_eq!(restore(&mut new, &sent), [Ok(sent.id())]);
-}
-
-/// One survivor lagged, and saw only the first. The second sent that crew again, or another in its place.
-#[test]
-fn of_two_restored_crews_on_one_turbine_the_later_stands_whichever_comes_first() {
-    for (crew, is_late) in [("C1", false), ("C1", true), ("C2", false), ("C2", true)] {
-        let (mut old, id) = locked_out();
-        let mut both = ["C1", crew].map(|it| signed(&mut old, LOST, "sam", dispatch(id, it)));
-        let later = both[1].id();
-        is_late.then(|| both.reverse());
-        let mut new = a_day_later(old);
-        both.iter().for_each(|it| drop(restore(&mut new, it)));
-        let crews = new.ledger.lockouts().filter_map(|it| Some((it.id, it.dispatch.as_ref()?.id)));
-        assert_eq!(Vec::from_iter(crews), [(id, later)]);
-    }
-}
-
-/// Either may have been granted last, whichever was asked for last.
-#[test]
-fn a_crew_that_is_restored_to_two_turbines_holds_each_and_is_busy_until_both_are_cleared() {
-    for (is_late, first) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
-        let (mut old, id) = locked_out();
-        let ids = [id, old.ask(0, &["sam"], lockout("T001")).unwrap()];
-        let both = ids.map(|it| signed(&mut old, LOST, "sam", dispatch(it, "C1")));
-        let mut new = a_day_later(old);
-        let (mut replayed, known) = (new.ledger.clone(), new.entries.len());
-        for sent in if is_late { [&both[1], &both[0]] } else { [&both[0], &both[1]] } {
-            assert_eq!(restore(&mut new, sent), [Ok(sent.id())]);
-        }
-        for entry in new.entries[known..].chunks(1) {
-            replayed.replay(&new.crypto, entry[0].agreed_time, entry);
-        }
-        assert!(replayed.lockouts().eq(new.ledger.lockouts()));
-        assert!(new.ledger.lockouts().all(|it| !it.is_safe_to_board()));
-        for (lockout, sent) in ids.into_iter().zip(&both) {
-            let release = new.ask(0, &["sam"], Decision::Release { lockout });
-            assert_eq!(release, Err(Refusal::CrewAboard { dispatch: sent.id() }));
-        }
-        let (cleared, left) = (both[first].id(), both[1 - first].id());
-        new.ask(0, &["sam"], Decision::Clear { dispatch: cleared }).unwrap();
-        let again = new.ask(0, &["sam"], dispatch(ids[first], "C1"));
-        assert_eq!(again, Err(Refusal::CrewBusy { dispatch: left }));
-        new.ask(0, &["sam"], Decision::Clear { dispatch: left }).unwrap();
-        new.ask(0, &["sam"], dispatch(ids[first], "C1")).unwrap();
-    }
-}
-
-#[test]
-fn a_relief_is_restored_beside_its_crews_former_dispatch_whichever_comes_first() {
-    for is_late in [false, true] {
-        let (mut old, id) = locked_out();
-        let other = old.ask(0, &["sam"], lockout("T001")).unwrap();
-        let relieved = old.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
-        let relief = Decision::Relieve { dispatch: relieved, crew: "C2".into() };
-        let mut both = [dispatch(other, "C2"), relief].map(|it| signed(&mut old, LOST, "sam", it));
-        is_late.then(|| both.reverse());
-        let mut new = a_day_later(old);
-        both.iter().for_each(|it| assert_eq!(restore(&mut new, it), [Ok(it.id())]));
-        assert!(new.ledger.lockouts().all(|it| it.aboard().crew.as_deref() == Some("C2")));
-    }
-}
-
-#[test]
-fn a_restored_crew_displaces_none_that_is_inherited() {
-    let (mut old, id) = locked_out();
-    let first = old.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
-    let later = signed(&mut old, LOST, "sam", dispatch(id, "C2"));
-    let verdict = restore(&mut a_day_later(old), &later);
-    assert_eq!(verdict, [Err(Refusal::LockoutHasCrew { dispatch: first })]);
-}
-
-#[test]
-fn an_expired_enrolment_does_not_undo_a_revocation_of_the_new_fleet() {
-    for is_revoked in [false, true] {
-        let (mut old, _) = locked_out();
-        let (person, key) = (String::from("sam"), public("new"));
-        let offer = old.sign(LOST, Decision::OfferKey { person: person.clone(), key: key.clone() });
-        let enrol = Decision::Enrol { person: person.clone(), key };
-        let enrol = old.signed(SURVIVOR, &["sam:new", "cat", "cy"], enrol);
-        let enrol = old.sign_request(SURVIVOR, enrol);
-        let mut new = a_day_later(old);
-        is_revoked.then(|| new.ask(0, &["cat"], Decision::Revoke { person }).unwrap());
-        assert_eq!(restore(&mut new, &offer), [Ok(offer.id())]);
-        let verdict = if is_revoked { Err(Refusal::Expired) } else { Ok(enrol.id()) };
-        assert_eq!(restore(&mut new, &enrol), [verdict]);
-    }
-}
-
-#[test]
-fn an_amendment_is_restored_without_the_rows_that_the_new_fleet_has_changed() {
-    let moved = |rows: &[usize], position| {
-        let mut turbines = Vec::from_iter(rows.iter().map(|&it| founding().turbines.remove(it)));
-        turbines.iter_mut().for_each(|it| it.position = position);
-        Amendment { turbines, ..Amendment::default() }
+    let flood = |fleet: &mut Fleet, author: u16, count: usize| {
+        let grant = Hold { id, of: Held::Lockout, owner: Owner::Token(MemberId(author), None) };
+        let one = |it| Restore { turbine: format!("X{it}"), grant: grant.clone(), forward: None };
+        let all = (0..count).map(|it| fleet.sign(author, Decision::Restore(one(it).into())));
+        let all = Vec::from_iter(all);
+        fleet.order(&Vec::from_iter(&all)).into_iter().flatten().count()
     };
-    let names = [0, 1].map(|it| founding().turbines.remove(it).name);
-    let removal = Amendment { remove_turbines: vec![names[0].clone()], ..moved(&[1], (1, 1)) };
-    for (older, is_restored) in
-        [(moved(&[0, 1], (1, 1)), true), (moved(&[0], (1, 1)), false), (removal, false)]
-    {
-        let mut old = Fleet::with(&founding());
-        let older = old.signed(SURVIVOR, &["cat", "cy"], Decision::Register(older.into()));
-        let older = old.sign_request(SURVIVOR, older);
-        let mut new = a_day_later(old);
-        new.ask(0, &["cat", "cy"], Decision::Register(moved(&[0], (2, 2)).into())).unwrap();
-        assert_eq!(restore(&mut new, &older)[0].is_ok(), is_restored);
-        let position = |name| new.ledger.register().unwrap().turbine(name).unwrap().position;
-        assert_eq!((position(&names[0]), position(&names[1]) == (1, 1)), ((2, 2), is_restored));
-    }
+    assert_eq!(flood(&mut new, 1, 4200), 4095);
+    assert!(codec::encoded_len(&new.ledger) < 1 << 20);
+    assert_eq!(flood(&mut new, 0, 40), 32);
 }

@@ -179,6 +179,7 @@ fn a_withdrawal_that_comes_first_stands_in_a_refounded_fleet() {
         let refounding = Refounding {
             lost: vec!["p002".into(), "p004".into()],
             approvals: Vec::new(),
+            tail: Vec::new(),
             certificate: old.certificate(),
             ledger: old.ledger.clone(),
             successions: Vec::new(),

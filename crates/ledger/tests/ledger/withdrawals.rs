@@ -41,6 +41,7 @@ fn refounded(old: Fleet) -> Fleet {
     let refounding = Refounding {
         lost: vec!["p002".into(), "p004".into()],
         approvals: Vec::new(),
+        tail: Vec::new(),
         certificate: old.certificate(),
         ledger: old.ledger.clone(),
         successions: old.successions.clone(),

@@ -15,8 +15,23 @@ const BATCH_ENTRIES: u64 = 1024;
 
 impl Archive {
     /// Whether any hash that is known here shows `order` to be another than this one.
-    pub(crate) fn contradicts(&self, order: &Peaks) -> bool {
+    fn contradicts(&self, order: &Peaks) -> bool {
         order.iter().any(|(peak, hash)| self.hash_of(peak).is_some_and(|ours| ours != hash))
+    }
+
+    /// The same, of each order on the way from `order` through `tail`.
+    pub(crate) fn contradicts_any(&self, order: &Peaks, tail: &[Entry]) -> bool {
+        let mut order = order.clone();
+        self.contradicts(&order)
+            || tail.iter().any(|entry| {
+                order.push(entry.hash());
+                self.contradicts(&order)
+            })
+    }
+
+    /// The entries after `position`, as far as there is no gap.
+    pub fn tail_after(&self, position: u64) -> Vec<Entry> {
+        (position + 1..).map_while(|at| self.entry_at(at)).collect()
     }
 
     /// The entries after `position`, past any gap, and the gaps. It goes beyond the ledger, since a

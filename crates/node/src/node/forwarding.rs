@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Crypto, Hash, MemberId, Now, PublicKey, Roster, Standing};
+use tidewatch_fleet::{Crypto, Hash, Now, PublicKey, Standing};
 use tidewatch_ledger::{Decision, Forward, Ledger, Proposal};
 
 use super::Node;
@@ -33,6 +33,8 @@ pub(super) struct Forwarding {
     look_at: Duration,
     /// Since when this node has been current. A recall can't come through a cut.
     current_since: Option<Duration>,
+    /// The restores that this node started with, each with the proposal that it encloses.
+    restores: Vec<(Arc<Proposal>, Option<Proposal>)>,
 }
 
 struct Stranded {
@@ -40,20 +42,6 @@ struct Stranded {
     forward: Forward,
     /// When this node is to forward it, until it has.
     turn: Option<Duration>,
-}
-
-impl Stranded {
-    /// Whether it is a lockout or a crew that may have been replaced, so that survivors' own go first.
-    fn is_authors_first(&self, me: MemberId, roster: &Roster) -> bool {
-        let author = self.proposal.author();
-        match self.proposal.decision() {
-            _ if self.forward.restores && author == me => false,
-            Decision::Lockout { .. } => {
-                roster.active(author).is_some_and(|author| author.key == self.forward.key)
-            }
-            decision => self.forward.restores && decision.crew().is_some(),
-        }
-    }
 }
 
 impl Forwarding {
@@ -65,20 +53,38 @@ impl Forwarding {
 /// What to forward of a proposal that is held, if its key can propose no more, or a refounding left it out.
 pub(super) fn forward_of(
     held: &Proposal,
-    was_granted: bool,
     crypto: &Crypto,
     ledger: &Ledger,
 ) -> Option<(Arc<Proposal>, Forward)> {
     let author = ledger.roster().get(held.author())?;
     let open = |&key: &PublicKey| {
-        let mut forward = Forward::of(held, key)?;
-        forward.restores |= was_granted && held.can_be_restored();
+        let forward = Forward::of(held, key)?;
         Some((Arc::new(forward.open(crypto, ledger.roster(), ledger.former_fleets())?), forward))
     };
     author.former_keys.iter().chain([&author.key]).rev().find_map(open)
 }
 
 impl Node {
+    pub(super) fn note_restores(&mut self, own: &[Arc<Proposal>]) {
+        let ledger = &self.agreement.ledger;
+        let open = |it: &Forward| it.open_restored(ledger.roster(), ledger.former_fleets());
+        self.forwarding.restores.extend(own.iter().filter_map(|own| match own.decision() {
+            Decision::Restore(it) => Some((own.clone(), it.forward.as_ref().and_then(open))),
+            _ => None,
+        }));
+    }
+
+    /// This node's own that have yet to be ordered.
+    pub(super) fn restores(&self) -> impl Iterator<Item = &(Arc<Proposal>, Option<Proposal>)> {
+        self.forwarding.restores.iter().filter(|(it, _)| !self.ledger().is_spent(it))
+    }
+
+    /// What those enclose.
+    pub(super) fn being_restored(&self) -> impl Iterator<Item = &Proposal> {
+        let enclosed = self.restores().filter_map(|(_, enclosed)| enclosed.as_ref());
+        enclosed.filter(|it| !self.ledger().is_spent(it))
+    }
+
     /// Whether a client may be waiting for it, and it is another member's or a former disk's.
     pub(super) fn must_hold(&self, proposal: &Proposal) -> bool {
         let is_logged = proposal.author() == self.me && self.proposals.is_open(&proposal.id());
@@ -101,19 +107,15 @@ impl Node {
             if !is_stranded(held) && author.standing == Standing::Active {
                 continue;
             }
-            let was_granted = self.deferring.granted.contains_key(&held.id());
-            if let Some((proposal, forward)) = forward_of(held, was_granted, crypto, self.ledger())
-            {
-                let protects = forward.restores || proposal.decision().protects();
+            if let Some((proposal, forward)) = forward_of(held, crypto, self.ledger()) {
                 // Its author can recall its key, once it runs under its own new one.
-                let waits =
-                    forward.key != author.key && !was_granted && self.ledger().must_wait(&proposal);
-                let turn = match protects && author.standing != Standing::Expelled {
-                    true if was_granted && held.author() == self.me => now.uptime,
-                    true if waits => turn + RECALLS_TURN,
-                    true => turn,
-                    false => turn + AUTHORS_TURN,
-                };
+                let waits = forward.key != author.key && self.ledger().must_wait(&proposal);
+                let turn =
+                    match proposal.decision().protects() && author.standing != Standing::Expelled {
+                        true if waits => turn + RECALLS_TURN,
+                        true => turn,
+                        false => turn + AUTHORS_TURN,
+                    };
                 let stranded = Stranded { proposal, forward, turn: Some(turn) };
                 self.forwarding.stranded.entry(stranded.proposal.id()).or_insert(stranded);
             }
@@ -141,6 +143,7 @@ impl Node {
 
     pub(super) fn forward(&mut self, now: Now, out: &mut Vec<Effect>) {
         self.forwarding.stranded.retain(|_, it| !self.agreement.ledger.is_spent(&it.proposal));
+        self.forwarding.restores.retain(|(it, _)| !self.agreement.ledger.is_spent(it));
         if now.uptime < self.forwarding.look_at {
             return;
         }
@@ -175,13 +178,10 @@ impl Node {
                 && now.uptime >= if others.contains(id) { turn + PATIENCE } else { turn }
         };
         // A lock would be refused if it came before its lockout.
-        let waiting: BTreeSet<_> =
-            self.forwarding.stranded.keys().chain(&others).copied().collect();
-        let authors_have_led = self.deferring.authors_have_led();
-        let stranded = self.forwarding.stranded.iter_mut().filter(|(id, it)| {
+        let mut waiting: BTreeSet<_> = self.being_restored().map(Proposal::id).collect();
+        waiting.extend(self.forwarding.stranded.keys().chain(&others));
+        let stranded = self.forwarding.stranded.iter_mut().filter(|(_, it)| {
             ledger.may_forward(self.me, it.forward.key)
-                && !self.deferring.deferred.contains_key(id)
-                && (authors_have_led || !it.is_authors_first(self.me, ledger.roster()))
                 && it.proposal.decision().cites().is_none_or(|grant| !waiting.contains(&grant))
         });
         let mut due: Vec<_> =

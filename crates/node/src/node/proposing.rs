@@ -430,7 +430,7 @@ impl Node {
             |it: &Proposal| self.pool.proposal(it.origin()).is_some_and(|new| new.id() == it.id());
         let stranded = self.forwarding.proposals().filter(move |it| !is_signed_again(it));
         let pooled = self.pool.proposals().map(|(proposal, _)| proposal);
-        pooled.chain(stranded).chain(self.own_deferred()).map(Arc::as_ref)
+        pooled.chain(stranded).map(Arc::as_ref).chain(self.being_restored())
     }
 
     pub(super) fn release_proposals(&mut self, now: Now, flushed: Ticket, out: &mut Vec<Effect>) {
@@ -457,12 +457,12 @@ impl Node {
         released.into_iter().for_each(|proposal| self.send_own(now, proposal));
     }
 
-    /// Unless it is a retraction that has gone ahead of its flush, or it is deferred.
+    /// Unless it is a retraction that has gone ahead of its flush.
     pub(super) fn send_own(&mut self, now: Now, proposal: Arc<Proposal>) {
         let has_gone = matches!(proposal.decision(), Decision::Retraction(_))
             && (self.pool.proposal(proposal.origin()).is_some_and(|it| *it == proposal)
                 || self.ledger().is_spent(&proposal));
-        if !has_gone && !self.defers(&proposal) {
+        if !has_gone {
             self.take_note(now, Some(self.me), Verified::Proposal(proposal));
         }
     }

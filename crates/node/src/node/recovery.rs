@@ -8,7 +8,6 @@ use tidewatch_fleet::{Now, StartId};
 use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 
-use super::deferring::Deferring;
 use super::lag::Progress;
 use super::proposing::Proposals;
 use super::{Config, Node};
@@ -77,7 +76,6 @@ impl Node {
             pool: Default::default(),
             proposals: Proposals::new(start_under(StartId(rng.random()), key.public())),
             forwarding: Default::default(),
-            deferring: Default::default(),
             voter: Default::default(),
             returning: Default::default(),
             resting: Default::default(),
@@ -147,11 +145,6 @@ impl Node {
                     }
                 }
                 Record::Held(proposal) => held.push(proposal),
-                Record::Deferred(deferred) => {
-                    (self.deferring.deferred, self.deferring.is_opening) = (deferred, true)
-                }
-                Record::Opened => self.deferring.is_opening = false,
-                Record::Granted(granted) => self.deferring.granted = granted,
                 Record::Proposed { proposal, idempotency_key } => {
                     if let Some(key) = idempotency_key {
                         done.extend(Task::remember(key, &proposal).map(Effect::Archive));
@@ -186,7 +179,9 @@ impl Node {
             roster.get(it.author()).is_some_and(|by| !crypto.verify(&signed.statement(by.key)))
         });
         let mut own = Vec::from_iter(self.proposals.saved().cloned());
-        own.retain(|it| !self.ledger().is_spent(it) && !self.defers(it));
+        own.retain(|it| !self.ledger().is_spent(it));
+        own.sort_by_key(|it| it.origin());
+        self.note_restores(&own);
         for proposal in &own {
             self.pool.insert_backlog(now.uptime, proposal.clone());
             self.pool.heed_withdrawal(proposal, &self.agreement.ledger);
@@ -213,12 +208,6 @@ impl Node {
         records.extend(self.proposals.records());
         let pending = self.forwarding.proposals().chain(self.pool.proposals().map(|(it, _)| it));
         records.extend(pending.filter(|it| self.must_hold(it)).cloned().map(Record::Held));
-        let Deferring { deferred, granted, is_opening, .. } = &self.deferring;
-        records.extend((!granted.is_empty()).then(|| Record::Granted(granted.clone())));
-        if *is_opening || !deferred.is_empty() {
-            records.push(Record::Deferred(deferred.clone()));
-            records.extend((!is_opening).then_some(Record::Opened));
-        }
         records.extend(
             agreement
                 .certified()

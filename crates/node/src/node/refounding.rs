@@ -2,19 +2,21 @@
 //!
 //! A refounding is checked from genesis, by stewards who have nothing else. Retired keys and former
 //! stewards can pass that check, so each survivor also holds it against all that it knows itself.
+//!
+//! What is final at a survivor goes into the draft, where it keeps its order. Only one that comes too
+//! late for that has anything left out. It *restores* the grants among that which are still live.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, MemberSet, Standing, codec};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, Height, MemberSet, Standing, codec};
 use tidewatch_ledger::{
-    Approval, Certificate, Decision, Entry, Ledger, Lockout, Memory, Origin, Owner, Proposal,
-    Refounding, Request,
+    Approval, Certificate, Decision, Entry, Forward, Hold, Ledger, Lockout, Memory, Origin,
+    Proposal, Refounding, Request, Restore, is_same_name,
 };
 
 use super::Node;
-use super::deferring::{in_rank, to_defer};
 use super::forwarding::forward_of;
 use crate::agreement::Certified;
 use crate::archive::{Archive, Missing};
@@ -44,6 +46,8 @@ pub struct LeftOut {
     pub gaps: Vec<RangeInclusive<u64>>,
     /// Live here, and otherwise or not at all in the new fleet.
     pub lockouts: Vec<Lockout>,
+    /// The people whose key in the new fleet has been revoked, replaced or removed here.
+    pub unkeyed: Vec<String>,
     /// This node's own that have no verdict here, and will not be proposed again.
     pub pending: Vec<Proposal>,
 }
@@ -55,7 +59,7 @@ impl LeftOut {
 }
 
 impl Node {
-    /// From the last certified checkpoint, with nobody named as lost and no approvals yet.
+    /// From the last certified checkpoint, with no tail, nobody named as lost and no approvals yet.
     pub fn draft_refounding(&self) -> Option<Result<Refounding, Missing>> {
         let certified = self.agreement.certified().cloned().or_else(|| self.as_refounded())?;
         let epoch = certified.certificate.checkpoint.height.epoch as usize;
@@ -67,7 +71,32 @@ impl Node {
             certificate: certified.certificate.clone(),
             ledger: Ledger::clone(&certified.ledger),
             successions,
+            tail: Vec::new(),
         }))
+    }
+
+    /// The same refounding, with all that is final here too, and no approvals. `None` if this node
+    /// has nothing to add.
+    pub fn extend_refounding(
+        &self,
+        archive: &Archive,
+        draft: &Refounding,
+    ) -> Result<Option<Refounding>, Contradiction> {
+        if self.has_another_order(archive, draft) {
+            return Err(Contradiction::Order);
+        }
+        let height = |it: &Refounding| it.certificate.checkpoint.height;
+        let own =
+            self.draft_refounding().and_then(Result::ok).filter(|it| height(it) > height(draft));
+        let mut longer = own.unwrap_or_else(|| draft.clone());
+        longer.tail = draft.tail.clone();
+        longer.tail.retain(|it| it.position > longer.ledger.position());
+        longer.tail.extend(archive.tail_after(longer.position()));
+        let longer =
+            Refounding { lost: draft.lost.clone(), approvals: Vec::new(), ..longer }.trimmed();
+        let adds = longer.position() > draft.position()
+            || self.follows_from_trust(&longer) && !self.follows_from_trust(draft);
+        Ok(adds.then_some(longer))
     }
 
     /// Of a refounded fleet that has yet to certify anything. Anyone can work it out from genesis, so
@@ -98,9 +127,7 @@ impl Node {
         if closing.is_some_and(|it| !it.certificate.checkpoint.names(ours)) {
             return Err(Contradiction::Roster(ours.epoch));
         }
-        if archive.contradicts(refounding.ledger.order())
-            || (height <= self.agreement.head() && !self.could_follow(&refounding.ledger))
-        {
+        if self.has_another_order(archive, refounding) {
             return Err(Contradiction::Order);
         }
         if height.epoch < ours.epoch {
@@ -109,6 +136,16 @@ impl Node {
                 .map_err(|_| Contradiction::Stewards)?;
         }
         Ok(())
+    }
+
+    fn has_another_order(&self, archive: &Archive, draft: &Refounding) -> bool {
+        let (ours, height) = (self.ledger(), draft.certificate.checkpoint.height);
+        // This node has seen its own time come with no such entry.
+        let is_backdated =
+            |it: &Entry| it.position > ours.position() && it.agreed_time < ours.agreed_time();
+        archive.contradicts_any(draft.ledger.order(), &draft.tail)
+            || (height <= self.agreement.head() && !self.could_follow(&draft.ledger))
+            || draft.tail.iter().any(is_backdated)
     }
 
     /// Whether this node's ledger could have come from `earlier`. A forger can copy the order's
@@ -143,14 +180,16 @@ impl Node {
         self.look_back(archive, base).0
     }
 
-    /// With the ledger that it leads to. What an earlier fleet granted, and this one has yet to, counts too.
+    /// With the ledger that it leads to.
     fn look_back(&self, archive: &Archive, base: &Ledger) -> (LeftOut, Ledger) {
-        let (mut entries, gaps) = archive.all_after(base.position());
-        let mut last = self.last_ledger(base, &entries);
-        let earlier = in_rank(&self.deferring.granted, self.pending()).into_iter();
-        entries.extend(earlier.filter_map(|it| last.suppose(&self.agreement.crypto, it)));
+        let (entries, gaps) = archive.all_after(base.position());
+        let last = self.last_ledger(base, &entries);
         let is_left_out = |it: &&Lockout| base.lockout_on(&it.turbine) != Some(it);
         let lockouts = last.lockouts().filter(is_left_out).cloned().collect();
+        let key = |ledger: &Ledger, name: &str| ledger.register()?.person(name).ok()?.key.clone();
+        let people = base.register().into_iter().flat_map(|it| it.people());
+        let unkeyed = people.filter(|it| it.key.is_some() && it.key != key(&last, &it.name));
+        let unkeyed = unkeyed.map(|it| it.name.clone()).collect();
         let mut seen: BTreeSet<_> = entries.iter().map(|it| it.proposal.id()).collect();
         let mut pending: Vec<_> = self.own_proposals(archive).collect();
         pending.retain(|it| {
@@ -160,7 +199,7 @@ impl Node {
         let heard = self.pending().filter(|it| it.author() == self.me && self.must_hold(it));
         let heard = heard.filter(|it| !last.is_spent(it) && !it.decision().is_guard());
         pending.extend(heard.filter(|it| seen.insert(it.id())).cloned());
-        (LeftOut { entries, gaps, lockouts, pending }, last)
+        (LeftOut { entries, gaps, lockouts, unkeyed, pending }, last)
     }
 
     /// Some may come twice, and some may have been ordered.
@@ -194,146 +233,120 @@ impl Node {
         evidence.fold(known, |all, it| all.union(&self.ledger().convictable(it)))
     }
 
-    /// Fills an empty `store` with the order up to `base`, and gives the new fleet's first log.
-    /// The log proposes again what is safe of this node's, pending at `base` or granted after it.
-    /// It holds the same of others, to be forwarded.
+    /// Fills an empty `store` with the order that `refounding` keeps, and gives the new fleet's first
+    /// log. That restores what is left out and live, proposes again what is safe of the rest of this
+    /// node's, and holds the same of others, to be forwarded.
+    ///
+    /// # Panics
+    /// If `refounding` would fail [`Refounding::draft`].
     pub fn migrate(
         &self,
         archive: &mut Archive,
-        base: &Ledger,
+        refounding: &Refounding,
         genesis: &Genesis,
         store: Box<dyn Store>,
     ) -> Vec<Vec<u8>> {
-        let mut heir = Archive::open(store, genesis, Crypto::new(genesis.fleet()));
-        heir.anchor(base.order());
-        heir.inherit(archive);
-
-        let (LeftOut { entries, gaps, lockouts, .. }, last) = self.look_back(archive, base);
-        let granted = still_to_count(&entries, &gaps, &last);
-        let held = self.stranded_by(genesis, &entries, &granted, &last);
-        // Those of its own that it restores are held, and not proposed again.
-        let restored = held.iter().filter(|it| it.author() == self.me).map(|it| it.id());
-        let mut ids: BTreeSet<_> = restored.filter(|id| granted.contains_key(id)).collect();
+        let base = &refounding.base().expect("its genesis was worked out from it");
+        let (LeftOut { entries, unkeyed, .. }, last) = self.look_back(archive, base);
+        let (crypto, founded) = (Crypto::new(genesis.fleet()), Ledger::found(genesis));
         let ordered = entries.iter().map(|it| (it.proposal.clone(), Some(it.refusal.is_none())));
-        let others = Vec::from_iter(self.own_proposals(archive).map(|it| (it, None)));
-        let (mut again, mut dropped) = (Vec::new(), BTreeSet::new());
-        let is_own = |it: &Proposal| it.author() == self.me && !base.is_spent(it);
-        for (proposal, is_granted) in ordered.chain(others).filter(|(it, _)| is_own(it)) {
-            let id = proposal.id();
-            let is_due = match is_granted {
-                _ if granted.contains_key(&id) => true,
-                None if !last.is_spent(&proposal) => !may_have_lost(&proposal, base, &last),
-                // Its verdict may lie in a gap.
-                _ => is_granted != Some(false) && bears_repeating(&proposal, &last),
+        let own = self.own_proposals(archive).map(|it| (it, None));
+        let mut seen = BTreeSet::new();
+        let mut known: Vec<_> = ordered.chain(own).collect();
+        known.extend(self.pending().map(|it| (it.clone(), None)));
+        known.retain(|(it, _)| !base.is_spent(it) && seen.insert(it.id()));
+
+        let proposal = |id| known.iter().map(|(it, _)| it).find(|it| it.id() == id);
+        let left_out = last.lockouts().flat_map(|live| {
+            let kept = base.lockout_on(&live.turbine).into_iter().flat_map(Lockout::as_holds);
+            let kept = Vec::from_iter(kept);
+            live.as_holds().filter(move |it| !kept.contains(it)).map(|it| (&live.turbine, it))
+        });
+        let restores: Vec<_> = left_out
+            .map(|(turbine, grant)| restore_of(turbine, proposal(grant.id), grant, &founded))
+            .collect();
+        let enclosed = restores.iter().filter_map(|it| it.forward.as_ref()?.proposal.id());
+        let enclosed: BTreeSet<_> = enclosed.collect();
+
+        let signed_here: BTreeSet<_> = self.own_proposals(archive).map(|it| it.id()).collect();
+        let (mut again, mut held, mut dropped) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for (proposal, is_granted) in known.iter().filter(|(it, _)| !enclosed.contains(&it.id())) {
+            let (id, decision) = (proposal.id(), proposal.decision());
+            let is_pending = is_granted.is_none() && !last.is_spent(proposal);
+            // Its verdict may lie in a gap.
+            let is_due =
+                is_pending || *is_granted != Some(false) && still_protects(decision, &unkeyed);
+            // A thief of its key could have signed what it has only heard of.
+            let is_own =
+                proposal.author() == self.me && (is_granted.is_some() || signed_here.contains(&id));
+            // A lock must wait for its lockout, and a revocation outlasts its expiry only as it was signed.
+            let goes_as_signed = match decision {
+                Decision::LockOn { lockout, .. } => enclosed.contains(lockout),
+                Decision::Revoke { .. } => !is_pending,
+                _ => false,
             };
-            if !is_due || !outlives_its_fleet(proposal.decision()) {
-                dropped.extend((!ids.contains(&id)).then_some(id));
-            } else if !dropped.contains(&id) && ids.insert(id) {
-                again.push(proposal);
+            if is_own && !goes_as_signed {
+                let may_have_lost = is_pending && may_have_lost(proposal, base, &last);
+                match is_due && !may_have_lost && outlives_its_fleet(decision) {
+                    true => again.push(proposal.clone()),
+                    false => _ = dropped.insert(id),
+                }
+            } else if let Some((it, _)) = forward_of(proposal, &crypto, &founded).filter(|_| is_due)
+            {
+                held.push(Record::Held(it));
+            } else {
+                dropped.insert(id);
             }
         }
-        // One that has ended would take the place of this node's next, whose crew would be refused.
-        let is_replaced = |it: &mut Proposal| {
-            let Decision::Lockout { turbine } = it.decision() else { return false };
-            let is_next = |live: &Lockout| {
-                live.id != it.id()
-                    && (ids.contains(&live.id) || self.lock_out_afresh(live).is_some())
-            };
-            last.is_spent(it) && last.lockout_on(turbine).is_some_and(is_next)
-        };
-        dropped.extend(again.extract_if(.., is_replaced).map(|it| it.id()));
+        let start = Memory::Lasting.start(self.proposals.drawn());
+        for (sequence, restore) in (0..).zip(restores) {
+            let origin = Origin { author: self.me, start, sequence };
+            again.push(Proposal::sign(
+                &crypto,
+                &self.key,
+                origin,
+                base.agreed_time(),
+                asking(restore),
+            ));
+        }
+
+        let mut heir = Archive::open(store, genesis, crypto);
+        heir.anchor(refounding.ledger.order());
+        heir.inherit(archive);
+        refounding.tail.iter().for_each(|entry| heir.append(entry));
         heir.inherit_idempotency_keys(archive, &dropped);
 
-        let is_lost = |it: &&Lockout| {
-            !ids.contains(&it.id) && base.lockout_on(&it.turbine).is_none_or(|old| old.id != it.id)
-        };
-        let deferred = Record::Deferred(to_defer(&again, &held, &granted, (base, &last)));
-        let notes = [deferred, Record::Granted(granted)].map(|it| codec::encode(&it));
-        let start = Memory::Lasting.start(self.proposals.drawn());
-        let afresh = lockouts.iter().filter(is_lost).filter_map(|it| self.lock_out_afresh(it));
-        for (sequence, request) in (0..).zip(afresh) {
-            let origin = Origin { author: self.me, start, sequence };
-            let (crypto, made) = (&self.agreement.crypto, last.agreed_time());
-            again.push(Proposal::sign(crypto, &self.key, origin, made, request));
-        }
-        let record = |proposal| {
-            codec::encode(&Record::Proposed { proposal: Arc::new(proposal), idempotency_key: None })
-        };
-        let opening = first_record(genesis, &self.key.public());
-        let held = held.into_iter().map(|it| codec::encode(&Record::Held(it)));
-        [opening]
-            .into_iter()
-            .chain(notes)
-            .chain(again.into_iter().map(record))
-            .chain(held)
-            .collect()
-    }
-
-    /// What is pending here, or protects someone and is left out, under a key that the new fleet lacks.
-    /// Of survivors', only lockouts, locks, retractions, revocations, and what is to be restored.
-    fn stranded_by(
-        &self,
-        genesis: &Genesis,
-        left_out: &[Entry],
-        to_count: &BTreeMap<Hash, usize>,
-        last: &Ledger,
-    ) -> Vec<Arc<Proposal>> {
-        let (crypto, heir) = (Crypto::new(genesis.fleet()), Ledger::found(genesis));
-        let live: BTreeSet<_> = last.lockouts().flat_map(Lockout::grants).collect();
-        let still_protects = |it: &&Proposal| match it.decision() {
-            Decision::Lockout { .. } | Decision::LockOn { .. } => live.contains(&it.id()),
-            decision => decision.protects(),
-        };
-        let granted = left_out.iter().filter(|it| it.refusal.is_none()).map(|it| &it.proposal);
-        let (to_restore, granted): (Vec<_>, Vec<_>) =
-            granted.partition(|it| it.can_be_restored() && to_count.contains_key(&it.id()));
-        let granted = granted.into_iter().filter(|it| it.author() != self.me);
-        let pending = self.pending().filter(|it| !last.is_spent(it));
-        let all = granted.filter(still_protects).chain(pending);
-        let hold = |it, was_granted| Some(forward_of(it, was_granted, &crypto, &heir)?.0);
-        let stranded = all.filter_map(|it| hold(it, false)).filter(|it| self.must_hold(it));
-        stranded.chain(to_restore.into_iter().filter_map(|it| hold(it, true))).collect()
-    }
-
-    /// For a lockout of one of this node's tokens, whose proposal lies in a gap.
-    fn lock_out_afresh(&self, lockout: &Lockout) -> Option<Request> {
-        let Owner::Token(holder, name) = &lockout.holder else { return None };
-        let decision = Decision::Lockout { turbine: lockout.turbine.clone() };
-        let request = Request::by(name.as_deref().unwrap_or("tidewatch"), decision);
-        (*holder == self.me).then(|| Request { reason: lockout.reason.clone(), ..request })
+        let proposed = |it| Record::Proposed { proposal: Arc::new(it), idempotency_key: None };
+        let records = again.into_iter().map(proposed).chain(held).map(|it| codec::encode(&it));
+        [first_record(genesis, &self.key.public())].into_iter().chain(records).collect()
     }
 }
 
-/// The live lockouts, locks and crews, the crews that those relieved, the retractions and the changes
-/// of the register, each with its rank. A change after a gap is not ranked, since it could void what lies there.
-fn still_to_count(
-    left_out: &[Entry],
-    gaps: &[RangeInclusive<u64>],
-    last: &Ledger,
-) -> BTreeMap<Hash, usize> {
-    let mut needed: BTreeSet<_> = last.lockouts().flat_map(Lockout::grants).collect();
-    let granted = left_out.iter().enumerate().filter(|(_, it)| it.refusal.is_none());
-    let mut ranks = BTreeMap::new();
-    for (rank, Entry { position, proposal, .. }) in granted.rev() {
-        let (id, decision) = (proposal.id(), proposal.decision());
-        let is_before_gaps = gaps.iter().all(|gap| position < gap.start());
-        let is_retraction = matches!(decision, Decision::Retraction(_));
-        if needed.contains(&id)
-            || is_retraction
-            || decision.changes_the_register() && is_before_gaps
-        {
-            ranks.insert(id, rank);
-            needed
-                .extend(decision.cites().filter(|_| matches!(decision, Decision::Relieve { .. })));
-        }
-    }
-    ranks
+/// With its proposal, if the new fleet can check that and there is room for it.
+fn restore_of(
+    turbine: &str,
+    proposal: Option<&Proposal>,
+    grant: Hold,
+    founded: &Ledger,
+) -> Restore {
+    let (bare, roster) =
+        (Restore { turbine: turbine.into(), grant, forward: None }, founded.roster());
+    let author = proposal.and_then(|it| roster.get(it.author()));
+    let keys = author.into_iter().flat_map(|it| it.former_keys.iter().chain([&it.key]));
+    let mut forwards = keys.rev().filter_map(|&key| Forward::of(proposal?, key));
+    let forward = forwards.find(|it| it.open_restored(roster, founded.former_fleets()).is_some());
+    let whole = Restore { forward, ..bare.clone() };
+    if asking(whole.clone()).validate().is_ok() { whole } else { bare }
+}
+
+fn asking(restore: Restore) -> Request {
+    Request::by("tidewatch", Decision::Restore(restore.into()))
 }
 
 /// Evidence is of one fleet's signatures, and would discredit whoever brought it to the next. A
 /// node vouches and announces again by itself. A motion is refused there, but someone awaits that.
 fn outlives_its_fleet(decision: &Decision) -> bool {
-    decision.is_crew_work() || matches!(decision, Decision::Motion(_))
+    decision.is_crew_work() || matches!(decision, Decision::Motion(_) | Decision::Restore(_))
 }
 
 /// Of a proposal that is pending. The new fleet would grant it in its first seconds, before anyone
@@ -348,19 +361,11 @@ fn may_have_lost(proposal: &Proposal, base: &Ledger, last: &Ledger) -> bool {
     }
 }
 
-/// Of a proposal that was granted. A crew may have gone aboard since, by a decision that is left out
-/// for good. Nor is a crew sent again that has come off, since its turbine may be running by now.
-fn bears_repeating(proposal: &Proposal, last: &Ledger) -> bool {
-    let (id, decision) = (proposal.id(), proposal.decision());
-    let is_live = || last.lockouts().flat_map(Lockout::grants).any(|it| it == id);
-    let has_come_off = decision.crew().is_some() && last.is_spent(proposal) && !is_live();
-    !lessens_protection(decision) && !has_come_off
-}
-
-fn lessens_protection(decision: &Decision) -> bool {
-    use Decision::*;
-    matches!(
-        decision,
-        Clear { .. } | Release { .. } | LockOff { .. } | Override(_) | Isolation { .. }
-    )
+/// Of a decision that was granted, and is not restored. A lockout or a lock has then ended.
+fn still_protects(decision: &Decision, unkeyed: &[String]) -> bool {
+    match decision {
+        Decision::Lockout { .. } | Decision::LockOn { .. } => false,
+        Decision::Revoke { person } => unkeyed.iter().any(|it| is_same_name(it, person)),
+        decision => decision.protects(),
+    }
 }

@@ -176,7 +176,9 @@ impl Node {
         // A member that was removed has fresh evidence for a while yet, and will hear no more.
         let alone =
             self.neighbours.members().is_empty() && roster.weight(self.me) < roster.quorum();
-        if self.freshness.is_current(now.uptime) && !alone && self.missing_rules().is_none() {
+        // Until then it knows of people on a turbine that its ledger may call free.
+        let is_whole = self.restores().next().is_none() && self.missing_rules().is_none();
+        if self.freshness.is_current(now.uptime) && !alone && is_whole {
             State::Live
         } else if gaining || self.freshness.proven().is_none() {
             State::CatchingUp

@@ -258,7 +258,7 @@ fn a_liar_forks_after_a_refounding(also_in_the_stall: bool) -> Outcome {
         // The order is empty, so the log that `migrate` gives is all that there is to take over.
         assert_eq!(refounding.ledger.position(), 0);
         let node = old.hosts[host].node().unwrap();
-        let log = node.migrate(&mut archive, &refounding.ledger, &genesis, store());
+        let log = node.migrate(&mut archive, &refounding, &genesis, store());
         let (mut disk, at) = (old.hosts[host].back_up(), Cell::new(0));
         disk.alter(|record| {
             if let Some(bytes) = log.get(at.replace(at.get() + 1)) {

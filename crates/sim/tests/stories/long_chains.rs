@@ -123,7 +123,7 @@ fn survive(has_time_to_fetch_them: bool) -> Outcome {
     let (node, _) =
         Node::start(host.config.clone(), nothing, Box::new(BTreeMap::new()), now).unwrap();
     let old = fleet.hosts[survivor].archive().unwrap();
-    node.migrate(old, base, &genesis, Box::new(store.clone()));
+    node.migrate(old, &draft, &genesis, Box::new(store.clone()));
 
     let mut heir = Archive::open(Box::new(store), &genesis, Crypto::new(genesis.fleet()));
     heir.anchor(base.order());

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::{Genesis, Height, MemberId, SecretKey, StartId, Stewards, trial};
 use tidewatch_ledger::{
-    Act, Approval, Approved, Certificate, Decision, Ledger, Motion, Origin, Proposal, Refounding,
-    Request, Succession,
+    Act, Approval, Approved, Certificate, Decision, Entry, Ledger, Motion, Origin, Proposal,
+    Refounding, Request, Succession,
 };
 use tidewatch_node::archive::Archive;
 use tidewatch_node::{Contradiction, Node};
@@ -52,18 +52,20 @@ impl Survivor {
         Refounding { certificate, ledger, ..self.draft.clone() }
     }
 
-    fn order(&self, ledger: &mut Ledger, decision: Decision) {
+    fn order(&self, ledger: &mut Ledger, decision: Decision) -> Entry {
         let (crypto, made) = (&self.fleet.crypto, ledger.agreed_time());
         let origin = Origin { author: MemberId(2), start: StartId(1), sequence: ledger.position() };
         let request = Request::by("eve", decision);
         let proposal = Proposal::sign(crypto, &trial::member_key(2), origin, made, request);
-        assert_eq!(ledger.apply(crypto, made, [&proposal])[0].refusal, None);
+        let entry = ledger.apply(crypto, made, [&proposal]).remove(0);
+        assert_eq!(entry.refusal, None);
+        entry
     }
 
     fn ledger_with_lockouts(&self, count: usize) -> Ledger {
         let mut ledger = Ledger::found(&self.fleet.genesis);
         let lockouts = (0..count).map(|it| Decision::Lockout { turbine: format!("X{it}") });
-        lockouts.for_each(|lockout| self.order(&mut ledger, lockout));
+        lockouts.for_each(|lockout| _ = self.order(&mut ledger, lockout));
         ledger
     }
 
@@ -103,6 +105,19 @@ fn a_refounding_of_another_order_is_refused_whatever_its_length() {
     for length in 1..=4 {
         let forged = it.forged(it.ledger_with_lockouts(length));
         assert_eq!(it.check(forged, &OLD), Err(Contradiction::Order), "with {length} entries");
+    }
+}
+
+#[test]
+fn a_refounding_whose_tail_is_another_order_is_refused_whatever_its_length() {
+    let it = stolen_key_replaced();
+    let (mut ledger, mut forged) = (it.draft.ledger.clone(), it.draft.clone());
+    for length in 1..=4 {
+        let lockout = Decision::Lockout { turbine: format!("X{length}") };
+        // Later than the survivor's own, so that only its hashes tell.
+        ledger.apply(&it.fleet.crypto, it.node().ledger().agreed_time(), None::<&Proposal>);
+        forged.tail.push(it.order(&mut ledger, lockout));
+        assert_eq!(it.check(forged.clone(), &OLD), Err(Contradiction::Order), "with {length}");
     }
 }
 

@@ -255,6 +255,7 @@ fn a_decision_that_was_final_before_a_refounding_is_not_judged_again_after_it() 
     let refounding = Refounding {
         lost: vec!["p004".into(), "p003".into()],
         approvals: Vec::new(),
+        tail: Vec::new(),
         certificate: Certificate::by(&crypto, checkpoint, attesters),
         ledger,
         successions: Vec::new(),

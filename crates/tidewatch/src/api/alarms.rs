@@ -11,7 +11,7 @@ use std::time::Duration;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Roster, Timestamp};
-use tidewatch_ledger::{Ledger, Lockout};
+use tidewatch_ledger::{Hold, Ledger, Lockout};
 use tidewatch_node::{Node, vessels_of};
 use utoipa::ToSchema;
 
@@ -88,6 +88,8 @@ pub enum AlarmKind {
     NotIsolated,
     VesselDark,
     Overdue,
+    /// The fleet before a refounding had a lockout or people on it, which nobody has accounted for.
+    Held,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -155,6 +157,15 @@ fn raised(
         let detail = format!("People may be on {turbine}, and it is not known to be isolated.");
         let since = isolation.filter(|word| !word.isolated).map(|word| word.said.into());
         alarms.push(alarm(AlarmKind::NotIsolated, since, None, detail));
+    }
+    if !lockout.holds.is_empty() {
+        let detail = format!(
+            "People may be on {turbine} since before a refounding. Find out, and end each hold."
+        );
+        let mut held = alarm(AlarmKind::Held, None, None, detail);
+        held.crew = lockout.holds.iter().find_map(Hold::crew).cloned();
+        held.people = lockout.holds.iter().filter_map(Hold::person).cloned().collect();
+        alarms.push(held);
     }
     let contacts =
         vessels_of(ledger, lockout).into_iter().map(|it| hearing.contact(ledger.roster(), it));

@@ -6,8 +6,8 @@ use axum::http::HeaderMap;
 use serde::Deserialize;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{
-    Aboard, Approved, Decision, Enclosed, Entry, Override, PersonalKey, REASON_BYTES_MAX, Refusal,
-    Request, Retracted, has_same_readings, is_same_name,
+    Aboard, Approved, Decision, Enclosed, Entry, Lockout, Override, PersonalKey, REASON_BYTES_MAX,
+    Refusal, Request, Retracted, has_same_readings, is_same_name,
 };
 use tidewatch_node::{Known, Node, State};
 use utoipa::ToSchema;
@@ -351,6 +351,7 @@ fn locked_out(node: &Node, cited: Option<Known>, id: Option<Hash>) -> Option<Str
 }
 
 fn aboard(node: &Node, id: Hash) -> Result<Aboard, Problem> {
-    let lockout = node.ledger().lockouts().find(|lockout| lockout.id == id);
+    let is_it = |it: &&Lockout| it.id == id || it.holds.iter().any(|hold| hold.id == id);
+    let lockout = node.ledger().lockouts().find(is_it);
     Ok(lockout.ok_or_else(|| explain(Refusal::NoSuchLockout, None))?.aboard())
 }

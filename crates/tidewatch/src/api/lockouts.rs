@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Roster};
-use tidewatch_ledger::{self as ledger, Ledger, Owner, is_same_name};
+use tidewatch_ledger::{self as ledger, Held, Ledger, Owner, is_same_name};
 use tidewatch_node::Node;
 use utoipa::ToSchema;
 
@@ -51,6 +51,10 @@ pub struct Lockout {
     pub dispatch: Option<Dispatch>,
     /// People's own. While one is on, the turbine can't be cleared or released.
     pub locks: Vec<Lock>,
+    /// While it has one, it is not safe to board, takes no crew and can't be released. Left out if
+    /// there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<Hold>,
     /// The register asks for its platform's word, or a retraction from before it still stood.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
@@ -77,6 +81,27 @@ pub struct Lock {
     pub id: Hash,
     pub person: String,
     pub since: Time,
+}
+
+/// What the fleet before a refounding had on the turbine, and this one had no place for.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Hold {
+    #[schema(value_type = String)]
+    pub id: Hash,
+    pub kind: HoldKind,
+    pub crew: Option<String>,
+    /// The person who may end it or, in a trial fleet, the member.
+    pub owner: String,
+    pub owner_token: Option<String>,
+}
+
+/// It is ended as such a grant is: by a release, a clear or a lock-off.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldKind {
+    Lockout,
+    Dispatch,
+    Lock,
 }
 
 /// A platform's latest word.
@@ -131,6 +156,15 @@ impl Lockout {
             person: it.person.clone(),
             since: it.since.into(),
         };
+        let hold = |it: &ledger::Hold| {
+            let kind = match it.of {
+                Held::Lockout => HoldKind::Lockout,
+                Held::Crew(_) => HoldKind::Dispatch,
+                Held::Lock => HoldKind::Lock,
+            };
+            let (owner, owner_token) = owner(&it.owner);
+            Hold { id: it.id, kind, crew: it.crew().cloned(), owner, owner_token }
+        };
         let (holder, holder_token) = owner(&lockout.holder);
         Lockout {
             id: lockout.id,
@@ -142,6 +176,7 @@ impl Lockout {
             due: lockout.due.map(Into::into),
             dispatch,
             locks: lockout.locks.iter().map(lock).collect(),
+            holds: lockout.holds.iter().map(hold).collect(),
             needs_isolation: lockout.needs_isolation,
             isolation: lockout.isolation.map(|word| Isolation {
                 isolated: word.isolated,

@@ -58,7 +58,7 @@ pub use self::asked::Asked;
 pub use self::drafts::{Draft, OpenDrafts, Signing};
 pub use self::listen::{Listener, security};
 pub use self::listening::{ANY_TURBINE, HEARD_BY, LISTENING_EVERY, Listened, Listening};
-pub use self::lockouts::{Lockout, Lockouts, Situation};
+pub use self::lockouts::{Hold, HoldKind, Lockout, Lockouts, Situation};
 pub use self::permits::Permit;
 pub use self::problem::Problem;
 pub use self::proofs::{Conviction, Equivocations};

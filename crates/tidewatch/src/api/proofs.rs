@@ -120,7 +120,8 @@ pub async fn equivocations(
     Ok(Json(Equivocations { equivocations: equivocations.collect() }))
 }
 
-/// The last certified checkpoint, with its ledger and the chain of rosters that vouches for it.
+/// The last certified checkpoint, with its ledger, the chain of rosters that vouches for it, and the
+/// entries that have followed it.
 ///
 /// `tidewatch refound draft` starts from it.
 #[utoipa::path(
@@ -135,7 +136,10 @@ pub async fn checkpoint(
         let none = || Problem::unavailable("not_certified", "this node has no certificate yet");
         Ok(node.draft_refounding().ok_or_else(none)??)
     });
-    Ok(Json(draft.await?))
+    let draft = draft.await?;
+    let certified = draft.position();
+    let tail = api.node.archive(move |archive| archive.tail_after(certified)).await?;
+    Ok(Json(Refounding { tail, ..draft }))
 }
 
 impl From<Missing> for Problem {

@@ -109,6 +109,7 @@ fn subject(
         }
         Decision::Announce(_) | Decision::Recall(_) => none,
         Decision::Forward(forward) => Subject { decision: forward.proposal.id(), ..none },
+        Decision::Restore(restore) => Subject { grant: Some(restore.grant.id), ..none },
         Decision::Vouch(vouch) => Subject { member: Some(name(roster, vouch.member)), ..none },
         Decision::Motion(approved) => {
             let act = serde_json::to_value(&approved.motion.act).ok();

@@ -4,7 +4,7 @@ use tidewatch_fleet::Hash;
 
 use super::print;
 use super::read::warn_unless_current;
-use crate::api::{Alarms, Contact, Lockout, Lockouts, Situation};
+use crate::api::{Alarms, Contact, Hold, HoldKind, Lockout, Lockouts, Situation};
 
 pub fn list(Lockouts { current, as_of, lockouts, safe_to_board, .. }: Lockouts, whole_ids: bool) {
     let id = |id: Hash| if whole_ids { id.to_string() } else { print::short(id) };
@@ -12,6 +12,10 @@ pub fn list(Lockouts { current, as_of, lockouts, safe_to_board, .. }: Lockouts, 
     if current && lockouts.is_empty() {
         return print::line("No turbine is locked out.");
     }
+    let holds = lockouts
+        .iter()
+        .flat_map(|it| it.holds.iter().map(|hold| held(&it.turbine, hold, id(hold.id))));
+    let holds = Vec::from_iter(holds);
     let rows = lockouts.into_iter().map(|lockout| {
         let locks: Vec<_> = lockout.locks.iter().map(|lock| lock.person.as_str()).collect();
         let locks = if locks.is_empty() { "-".into() } else { locks.join(",") };
@@ -50,6 +54,21 @@ pub fn list(Lockouts { current, as_of, lockouts, safe_to_board, .. }: Lockouts, 
         "WHY",
     ];
     print::table(header, rows);
+    holds.iter().for_each(|line| print::line(print::plain(line)));
+}
+
+fn held(turbine: &str, hold: &Hold, id: String) -> String {
+    let (what, command) = match hold.kind {
+        HoldKind::Lockout => ("a lockout".into(), "release"),
+        HoldKind::Dispatch => {
+            (format!("crew {}", hold.crew.as_deref().unwrap_or_default()), "clear")
+        }
+        HoldKind::Lock => ("a lock".into(), "lock-off"),
+    };
+    let owner = owner(hold.owner.clone(), hold.owner_token.clone());
+    format!(
+        "{turbine} is HELD for {what} from before a refounding. {owner} can end that: {command} {id}"
+    )
 }
 
 fn owner(name: String, token: Option<String>) -> String {
@@ -71,6 +90,7 @@ pub fn one(situation: Situation) {
         dispatch
             .map(|it| format!("Crew {} is there, due off at {}.", it.crew, print::time(it.due))),
     );
+    lines.extend(lockout.holds.iter().map(|it| held(&turbine, it, print::short(it.id))));
     lines.extend(match lockout.isolation {
         Some(word) if word.isolated => Some(format!("{} says that it is isolated.", word.by)),
         Some(word) => Some(format!(

@@ -264,9 +264,12 @@ impl Cited<'_> {
     fn among(self, Lockouts { current, lockouts, .. }: Lockouts, given: &str) -> Result<Hash> {
         // An id means one thing for ever. A name in an old view may mean something long ended.
         let live = lockouts.iter().filter_map(|lockout| self.id_and_name(lockout));
-        let mut found = live.filter(|&(id, name)| {
+        let found = live.filter(|&(id, name)| {
             print::is_start_of(given, id) || (current && is_same_name(name, given))
         });
+        // Only its id ends a hold, so that nobody does so in passing.
+        let holds = lockouts.iter().flat_map(|it| &it.holds).map(|it| (it.id, ""));
+        let mut found = found.chain(holds.filter(|&(id, _)| print::is_start_of(given, id)));
         match (found.next(), found.next(), self) {
             (Some((id, _)), None, _) => Ok(id),
             (Some(_), Some(_), _) => Err(anyhow!("{given} could mean two things. Give a whole id")),

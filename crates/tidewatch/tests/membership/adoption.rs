@@ -58,6 +58,7 @@ fn refound(draft: Draft) {
         let mut forged = Refounding {
             lost: ["e", "f", "g"].map(String::from).into(),
             approvals: Vec::new(),
+            tail: Vec::new(),
             certificate: Certificate::by(&crypto, checkpoint, keys),
             ledger,
             successions: Vec::new(),

@@ -87,8 +87,10 @@ fn a_node_does_not_leave_final_decisions_behind_unless_it_is_told_to() {
     office.fails("refound adopt new.json --dir a", 1, "lockout T2");
     office.run("refound adopt new.json --dir a --abandon-later-decisions");
     office.start("a");
-    office.await_status("a", "position", 2);
-    assert_eq!(office.order("a")[1]["id"], later);
+    office.await_status("a", "state", "live");
+    let order = office.order("a");
+    assert_eq!((&order[1]["kind"], &order[2]["id"]), (&json!("restore"), &json!(later)));
+    assert_eq!(order[2]["status"], "final");
 }
 
 #[test]
@@ -177,9 +179,10 @@ fn a_lockout_in_a_gap_is_listed_and_made_again() {
     }
     assert!(office.run(&format!("{adopt} --abandon-later-decisions")).contains("lacks 1 of the 1"));
     office.start("a");
-    office.await_status("a", "position", 2);
+    office.await_status("a", "state", "live");
     let live = office.get("a", "/v1/lockouts")["lockouts"].take();
     assert_eq!((&live[0]["id"], &live[1]["turbine"]), (&json!(first), &json!("T2")));
+    assert!(live[1]["holds"].as_array().unwrap().iter().any(|it| it["crew"] == "C1"));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use tidewatch_fleet::{Crypto, Genesis, Hash, PublicKey, PublicKeys, Purpose, Rul
 use tidewatch_ledger::{Act, Approval, Approved, Decision, Grant, Motion, Request};
 
 use super::founding::{Panel, member_keys, read_card};
-use crate::api::{Lockouts, Status};
+use crate::api::{HoldKind, Lockouts, Status};
 use crate::cli::decide::Terms;
 use crate::cli::print;
 use crate::client::Connection;
@@ -212,8 +212,17 @@ fn look_up(connection: &Connection, given: &str) -> Result<Grant> {
             people: it.locks.iter().map(|lock| lock.person.clone()).collect(),
         })
     });
-    let [grant] = <[Grant; 1]>::try_from(grants.collect::<Vec<_>>())
-        .map_err(|_| anyhow!("{given} is not the id of one live lockout or dispatch"))?;
+    let holds = lockouts.iter().flat_map(|it| {
+        it.holds.iter().filter(|hold| print::is_start_of(given, hold.id)).map(|hold| Grant {
+            id: hold.id,
+            is_dispatch: hold.kind == HoldKind::Dispatch,
+            turbine: it.turbine.clone(),
+            crew: hold.crew.clone(),
+            people: Vec::from_iter((hold.kind == HoldKind::Lock).then(|| hold.owner.clone())),
+        })
+    });
+    let [grant] = <[Grant; 1]>::try_from(grants.chain(holds).collect::<Vec<_>>())
+        .map_err(|_| anyhow!("{given} is not the id of one live lockout, dispatch or hold"))?;
     Ok(grant)
 }
 

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use tidewatch_fleet::{Genesis, Member, Roster};
-use tidewatch_ledger::{Lockout, Refounding};
+use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger, Lockout, Refounding};
 use tidewatch_node::{LeftOut, Node};
 
 use super::motion::Steward;
@@ -30,7 +30,7 @@ THE RISK
  1. Lost members can't be told from cut-off ones. If they still run, and reach enough members that
     stay behind, the old fleet goes on deciding. TWO FLEETS MAY THEN GRANT ONE TURBINE TWICE.
     Make sure, by other means, that the lost members are destroyed or switched off for good.
- 2. Decisions that became final after this checkpoint are not in the new order, and only the lost
+ 2. Decisions that became final after that position are not in the new order, and only the lost
     members may know of some. A CREW MAY BE ABOARD A TURBINE THAT THE NEW FLEET SHOWS AS FREE.
     Account for every crew, by other means, before any turbine is restarted.
  3. Each platform must say again that its turbines are isolated.
@@ -38,7 +38,7 @@ THE RISK
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Write a refounding from a node's last certified checkpoint. It changes nothing.
+    /// Write a refounding from all that is final at a node. It changes nothing.
     Draft {
         /// The file to write.
         file: PathBuf,
@@ -50,6 +50,14 @@ pub enum Command {
         genesis: PathBuf,
         #[command(flatten)]
         connection: Connection,
+    },
+    /// Add to a refounding all that is final at a stopped node. Do so at each survivor that can be
+    /// reached, before the stewards approve.
+    Extend {
+        file: PathBuf,
+        /// The node's folder.
+        #[arg(long, value_name = "NODE_DIR")]
+        dir: PathBuf,
     },
     /// Add a steward's approval to a refounding. It needs no network.
     Approve {
@@ -71,9 +79,10 @@ pub enum Command {
         #[arg(long, value_name = "NODE_DIR")]
         dir: PathBuf,
         /// Go ahead although this node holds final decisions that the new order leaves out.
-        // Off, since those decisions may be lockouts. It lets this node join a refounding that was
-        // drawn up from an older ledger, so give it only when someone will make each good by hand.
-        // The gain was not measured. See journal/rosters-7-adopt-stopped-at-a-gap.md.
+        // Off, since `extend` keeps those decisions in their order, and this keeps only what they
+        // protect. It lets a node that was dark join a fleet that has been refounded without it, so
+        // give it only once another survivor has adopted. The gain was not measured. See
+        // journal/refounding-1-the-order-is-kept.md.
         #[arg(long)]
         abandon_later_decisions: bool,
     },
@@ -83,14 +92,20 @@ pub fn command(command: &Command) -> Result<ExitCode> {
     match command {
         Command::Draft { file, lost, genesis, connection } => {
             let draft: Refounding = connection.client()?.get("/v1/checkpoint?stale=true")?;
-            let refounding = Refounding { lost: lost.clone(), ..draft };
-            show(&refounding, &refounding.draft(&folder::read_genesis(genesis)?)?);
+            let refounding = Refounding { lost: lost.clone(), ..draft }.trimmed();
+            show(&refounding, &refounding.draft(&folder::read_genesis(genesis)?)?)?;
             files::create_json(file, &refounding)?;
         }
+        Command::Extend { file, dir } => extend(file, &Folder::new(dir))?,
         Command::Approve { file, steward, accept_risk } => {
             let mut refounding: Refounding = files::read_json(file, "a refounding")?;
             let new = refounding.draft(&steward.genesis()?)?;
-            show(&refounding, &new);
+            show(&refounding, &new)?;
+            // Agreed time never falls, and nothing but the drafter vouches for the tail's.
+            ensure!(
+                refounding.tail.is_empty() || new.founded <= clock::wall().after(CLOCK_ERROR_MAX),
+                "nothing was signed. Its last decision is dated ahead of this machine's clock"
+            );
             ensure!(accept_risk, "nothing was signed. To approve, add --accept-risk");
             steward.approve(Refounding::digest(&new), &mut refounding.approvals)?;
             files::write_json(file, &refounding)?;
@@ -108,7 +123,26 @@ pub fn command(command: &Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn show(Refounding { lost, ledger, .. }: &Refounding, new: &Genesis) {
+fn extend(file: &Path, folder: &Folder) -> Result<()> {
+    let draft: Refounding = files::read_json(file, "a refounding")?;
+    let (_lock, old) = (Lock::take(folder)?, folder.genesis()?);
+    draft.draft(&old).context("nothing was changed")?;
+    let (node, archive, ..) = runtime::recover(folder, clock::Clock::start().now())?;
+    let Some(longer) = node.extend_refounding(&archive, &draft).context("nothing was changed")?
+    else {
+        print::line("This node has nothing to add. Nothing was changed.");
+        return Ok(());
+    };
+    show(&longer, &longer.draft(&old).context("nothing was changed")?)?;
+    files::write_json(file, &longer)?;
+    let (from, to) = (draft.position(), longer.position());
+    print::line(format!("Extended from position {from} to {to}. It has no approvals now."));
+    Ok(())
+}
+
+/// Gives the ledger that the new fleet inherits.
+fn show(refounding @ Refounding { lost, tail, .. }: &Refounding, new: &Genesis) -> Result<Ledger> {
+    let ledger = refounding.base()?;
     let (position, time) = (ledger.position(), print::time(ledger.agreed_time().into()));
     let crews = ledger.lockouts().filter(|lockout| lockout.dispatch.is_some()).count();
     print::line(format!("A new fleet, {}, without {}.", new.fleet(), lost.join(", ")));
@@ -120,7 +154,15 @@ fn show(Refounding { lost, ledger, .. }: &Refounding, new: &Genesis) {
         "Its roster and stewards are those of epoch {}. Survivors that know a later one refuse it.",
         ledger.roster().epoch
     ));
+    if !tail.is_empty() {
+        print::line(
+            "No certificate covers these, which it keeps too. Make sure of each that frees a turbine:",
+        );
+        print::log_header();
+        tail.iter().for_each(|entry| print::log_entry(&Record::ordered(entry, ledger.roster())));
+    }
     print::line(RISK);
+    Ok(ledger)
 }
 
 fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> {
@@ -130,7 +172,7 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
         return swap.finish(&new);
     }
     let new = refounding.approved(&folder.genesis()?).context("nothing was changed")?;
-    let (roster, base) = (new.roster(), &refounding.ledger);
+    let roster = new.roster();
     // A node whose key was replaced while it was away takes up the next as it starts.
     let (key, next) = (folder.key()?.public(), folder::read_key(&folder.next_key_path()).ok());
     let is_next = |it: &Member| {
@@ -142,7 +184,7 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     );
     let (node, mut archive, ..) = runtime::recover(folder, clock::Clock::start().now())?;
     node.check_refounding(&archive, refounding, &new).context("nothing was changed")?;
-    show(refounding, &new);
+    let base = &show(refounding, &new)?;
     name_accused(&node, &roster);
 
     let left_out = node.left_out(&archive, base);
@@ -150,8 +192,9 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
         list(&left_out, node.latest_roster());
         ensure!(
             abandon,
-            "nothing was changed. Draft again at this node, if it has a later checkpoint. Otherwise \
-             see that these {later} are made good by hand, and add --abandon-later-decisions"
+            "nothing was changed. If no survivor has adopted yet, run `tidewatch refound extend` here, \
+             and have the stewards approve again. Otherwise add --abandon-later-decisions. The lockouts, \
+             crews and locks then hold their turbines. See that the rest of these {later} are made good by hand"
         );
     }
     if !left_out.pending.is_empty() {
@@ -170,7 +213,7 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
 
     let data = swap.create_data()?;
     let databases = Databases::open(data, false)?;
-    let records = node.migrate(&mut archive, base, &new, Box::new(databases.clone()));
+    let records = node.migrate(&mut archive, refounding, &new, Box::new(databases.clone()));
     databases.flush()?;
     drop((databases, archive));
     Log::create(&data.join(disk::DECISION_LOG), &records)?;
@@ -188,7 +231,7 @@ fn name_accused(node: &Node, new: &Roster) {
     }
 }
 
-fn list(LeftOut { entries, gaps, lockouts, .. }: &LeftOut, roster: &Roster) {
+fn list(LeftOut { entries, gaps, lockouts, unkeyed, .. }: &LeftOut, roster: &Roster) {
     print::line("These are final here, and are not in the new order:");
     print::log_header();
     entries.iter().for_each(|entry| print::log_entry(&Record::ordered(entry, roster)));
@@ -209,6 +252,12 @@ fn list(LeftOut { entries, gaps, lockouts, .. }: &LeftOut, roster: &Roster) {
         print::line(format!(
             "  lockout {turbine}{}",
             crew.chain(locks).chain(word).collect::<String>()
+        ));
+    }
+    if !unkeyed.is_empty() {
+        print::line(format!(
+            "The new fleet has keys that are VOID here. See that it revokes those of {}.",
+            unkeyed.join(", ")
         ));
     }
 }

@@ -16,6 +16,7 @@ const STATES = {
 
 const RISKS = {
   not_isolated: { kind: "danger", several: "People may be on turbines that are not known to be isolated." },
+  held: { kind: "danger", several: "People may be on turbines since before a refounding." },
   vessel_dark: { kind: "warning", several: "People are recorded on turbines, and their vessels are dark." },
   overdue: { kind: "warning", several: "Work is overdue." },
 };

@@ -70,14 +70,15 @@ function isLike(one, other) {
 }
 
 function row(lockout) {
-  const { turbine, holder, reason, since, dispatch, locks, current } = lockout;
-  const noCrew = current ? "No crew" : "Crew unknown";
+  const { turbine, holder, reason, since, dispatch, locks, holds = [], current } = lockout;
+  const noCrew = current && holds.length === 0 ? "No crew" : "Crew unknown";
   const when = (time) => clock(time, now());
   return element("li.lockout",
     element("strong.turbine", turbine),
     element("span.what",
       element("span", dispatch ? element("strong", `Crew ${dispatch.crew} dispatched`) : noCrew),
       locks.length > 0 && element("span", `Locks on: ${locks.map(({ person }) => person).join(", ")}`),
+      holds.length > 0 && element("strong", `Held since a refounding for ${holds.map(heldFor).join(", ")}`),
       dispatch && element("span", boarding(lockout)),
       element("small", `held by ${holder} since ${when(since)}`, reason && element("q", reason)),
       dispatch && element("small", `dispatched by ${dispatch.dispatcher}, due ${when(dispatch.due)}`)),
@@ -85,8 +86,11 @@ function row(lockout) {
     element("span.buttons", ...(lockout.isPersonal ? personalActions(lockout) : tokenActions(lockout))));
 }
 
-function boarding({ isSafe, current }) {
+const heldFor = ({ kind, crew, owner }) => (crew ? `crew ${crew}` : `the ${kind} of ${owner}`);
+
+function boarding({ isSafe, current, holds }) {
   if (isSafe) return badge("final", "Safe to board");
+  if (holds) return badge("danger", "Do NOT board: held");
   return badge("danger", current ? "Do NOT board: not isolated" : "Do NOT board on this view");
 }
 

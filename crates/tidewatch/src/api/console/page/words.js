@@ -46,6 +46,7 @@ export function describe(record) {
       const acts = [remove.length > 0 && `locks of ${remove.join(", ")} off`, to && `given to ${to}`, record.release && "released"];
       return `Override on ${turbine}: ${acts.filter(Boolean).join("; ")}`;
     }
+    case "restore": return `Restore ${crew ? `crew ${crew}` : "a grant"} on ${turbine}`;
     case "withdraw": return `Withdraw ${record.decision?.slice(0, 12) ?? "a decision"}`;
     default: {
       const subject = record.member ?? person ?? record.changes?.join(" ") ?? "";

@@ -1,0 +1,97 @@
+//! What a survivor brings to a refounded fleet whose draft it knew better than.
+//!
+//! It was dark, so the stewards have not seen what it knows, and the new fleet may have decided
+//! otherwise since. It is one member's word, and may be days old. So it can only add protection, by
+//! one rule: a grant that was live there is judged by the ordinary rules, and unless it then stands,
+//! it *holds* its turbine. A turbine that is held is locked out, is not safe to board, takes no crew
+//! and can't be released, until a person has ended each hold.
+//!
+//! Nothing that is brought takes anything off, and none of it is lost for what came before it. So it
+//! does not matter who comes first, or how late. A liar can stop work, on a bounded number of turbines.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Hash, MemberId};
+
+use crate::{Forward, Owner};
+
+/// Past this many since a refounding, which is several for each turbine, a member is kept to its share.
+const CROWDED: usize = 4096;
+const SHARE: usize = 32;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restore {
+    pub turbine: String,
+    pub grant: Hold,
+    /// The proposal that made the grant, if the survivor has it.
+    pub forward: Option<Forward>,
+}
+
+/// A grant of a former fleet, which this one has no place for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hold {
+    pub id: Hash,
+    pub of: Held,
+    /// Who may end it, as they would have ended the grant.
+    pub owner: Owner,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Held {
+    Lockout,
+    Crew(String),
+    Lock,
+}
+
+impl Hold {
+    pub fn crew(&self) -> Option<&String> {
+        match &self.of {
+            Held::Crew(crew) => Some(crew),
+            Held::Lockout | Held::Lock => None,
+        }
+    }
+
+    /// Whose lock it is.
+    pub fn person(&self) -> Option<&String> {
+        self.owner.person().filter(|_| self.of == Held::Lock)
+    }
+}
+
+impl Restore {
+    /// It has an id of its own, or a liar could give it that of any other grant.
+    pub(crate) fn hold(&self) -> Hold {
+        Hold { id: Hash::of("hold", &(&self.turbine, &self.grant)), ..self.grant.clone() }
+    }
+}
+
+/// What has been brought, lest the next survivor bring back what a person has ended since.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Restored {
+    holds: BTreeSet<Hash>,
+    /// How many each member has brought to this fleet.
+    counts: BTreeMap<MemberId, usize>,
+}
+
+impl Restored {
+    pub fn contains(&self, hold: Hash) -> bool {
+        self.holds.contains(&hold)
+    }
+
+    pub fn has_room(&self, via: MemberId) -> bool {
+        self.counts.get(&via) < Some(&SHARE) || self.counts.values().sum::<usize>() < CROWDED
+    }
+
+    pub fn insert(&mut self, hold: Hash, via: MemberId) {
+        self.holds.insert(hold);
+        *self.counts.entry(via).or_default() += 1;
+    }
+
+    /// For the next fleet.
+    pub fn renew_shares(&mut self) {
+        self.counts.clear();
+    }
+}

@@ -1,0 +1,355 @@
+//! Drawn refoundings, against a plain list of who is where.
+//!
+//! A fleet does drawn work, and its survivors have each seen a drawn part of it. Some extend the
+//! draft. The rest are dark, and bring what they have in any order, amid drawn work of the new fleet.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewatch_fleet::{
+    Crypto, Genesis, Hash, Height, MemberId, Now, RULES, SecretKey, StartId, Timestamp, codec,
+    trial,
+};
+use tidewatch_ledger::{
+    Amendment, Certificate, Crew, Decision, Entry, Forward, Held, Hold, Ledger, Origin, Owner,
+    Person, PersonalKey, PersonalSignature, Proposal, Refounding, Register, Request, Role, Turbine,
+};
+use tidewatch_node::archive::Archive;
+use tidewatch_node::{Config, Node, Record, Recovered, first_record};
+
+const SEEDS: u64 = 300;
+const MEMBERS: u16 = 7;
+const SURVIVORS: u16 = 4;
+/// The last is not in the register until someone adds it.
+const TURBINES: [&str; 4] = ["T1", "T2", "T3", "T4"];
+const CREWS: [&str; 3] = ["C1", "C2", "C3"];
+const SUPERVISORS: [&str; 3] = ["sam", "sue", "sid"];
+const CONTROLLERS: [&str; 2] = ["cat", "cy"];
+
+/// A turbine, what is on it, and whose that is.
+type Place = (String, String, String);
+/// By the id of its grant.
+type Model = BTreeMap<Hash, Place>;
+
+fn place(turbine: &str, Hold { of, owner, .. }: &Hold) -> Place {
+    let what = match of {
+        Held::Lockout => "lockout",
+        Held::Crew(crew) => crew,
+        Held::Lock => "lock",
+    };
+    (turbine.into(), what.into(), owner.person().cloned().unwrap_or_default())
+}
+
+fn shown(ledger: &Ledger) -> Model {
+    let all = ledger.lockouts().flat_map(|it| it.as_holds().map(|hold| (&it.turbine, hold)));
+    all.map(|(turbine, hold)| (hold.id, place(turbine, &hold))).collect()
+}
+
+fn key(person: &str, number: u8) -> SecretKey {
+    SecretKey::from_seed(Hash::of("person", &(person, number)).0)
+}
+
+fn public(person: &str, number: u8) -> PersonalKey {
+    PersonalKey::File(key(person, number).public())
+}
+
+fn turbine(name: &str) -> Turbine {
+    Turbine { name: name.into(), position: (0, 0), platform: None, needs_isolation: false }
+}
+
+fn founded() -> Genesis {
+    let person = |name: &str, role| {
+        let (key, full_name) = (Some(public(name, 0)), name.into());
+        Person { name: name.into(), full_name, role, crew: None, key }
+    };
+    let supervisors = SUPERVISORS.iter().map(|it| person(it, Role::Supervisor));
+    let rows = Amendment {
+        turbines: TURBINES[..3].iter().map(|it| turbine(it)).collect(),
+        crews: CREWS.map(|name| Crew { name: name.into(), vessel: None }).into(),
+        people: supervisors.chain(CONTROLLERS.map(|it| person(it, Role::Controller))).collect(),
+        ..Amendment::default()
+    };
+    let genesis = trial::genesis(&[1; MEMBERS as usize]);
+    let register = Register::default().amended(&rows, &genesis.roster()).unwrap();
+    Genesis { inheritance: Some(Ledger::endow(register)), ..genesis }
+}
+
+struct Fleet {
+    rng: ChaCha8Rng,
+    genesis: Genesis,
+    ledger: Ledger,
+    time: Timestamp,
+    entries: Vec<Entry>,
+    model: Model,
+    /// What a person has ended, or handed over.
+    ended: BTreeSet<Place>,
+    signed: u64,
+}
+
+impl Fleet {
+    fn found(genesis: Genesis, rng: ChaCha8Rng) -> Fleet {
+        let (ledger, time) = (Ledger::found(&genesis), genesis.founded);
+        let (entries, model, ended) = Default::default();
+        Fleet { rng, genesis, ledger, time, entries, model, ended, signed: 0 }
+    }
+
+    fn order(&mut self, proposal: &Proposal) -> bool {
+        let entries = self.ledger.apply(&Crypto::new(self.genesis.fleet()), self.time, [proposal]);
+        let is_granted = entries.first().is_some_and(|it| it.refusal.is_none());
+        self.entries.extend(entries);
+        is_granted
+    }
+
+    fn propose(&mut self, author: MemberId, request: Request) -> Option<Hash> {
+        let start = StartId(self.ledger.former_fleets().len() as u64);
+        let origin = Origin { author, start, sequence: self.signed };
+        let (crypto, key) = (Crypto::new(self.genesis.fleet()), trial::member_key(author.index()));
+        let proposal = Proposal::sign(&crypto, &key, origin, self.time, request);
+        self.signed += 1;
+        self.order(&proposal).then(|| proposal.id())
+    }
+
+    /// Each signs with the key that the register has for them, or with the one that is being enrolled.
+    fn ask(&mut self, signers: &[&str], decision: Decision) -> Option<Hash> {
+        let members = self.ledger.roster().all_active().count() as u16;
+        let via = MemberId(self.rng.random_range(0..members));
+        let after = self.ledger.receipt(via, &decision);
+        let reason = Some(format!("request {}", self.signed));
+        let mut request = Request { after, reason, ..Request::by("desk", decision) };
+        request.consent = Some(self.ledger.consent(&request, self.time).into());
+        let first = self.ledger.first_fleet();
+        let challenge = request.challenge(first, via);
+        for &name in signers {
+            let enrolled = match &request.decision {
+                Decision::Enrol { person, key } if person == name => Some(key.clone()),
+                _ => self.ledger.register()?.person(name).ok()?.key.clone(),
+            };
+            let number = (0..4).find(|&it| Some(public(name, it)) == enrolled)?;
+            let signature =
+                PersonalSignature::sign(&Crypto::new(first), &key(name, number), challenge);
+            request.consent.as_mut()?.signatures.push((name.into(), signature));
+        }
+        self.propose(via, request)
+    }
+
+    /// Every grant with that place counts as ended, since the model can't tell a hold from its twin.
+    fn end(&mut self, place: &Place) {
+        self.model.retain(|_, it| it != place);
+        self.ended.insert(place.clone());
+    }
+
+    fn ending(id: Hash, (_, what, _): &Place) -> Decision {
+        match &what[..] {
+            "lockout" => Decision::Release { lockout: id },
+            "lock" => Decision::LockOff { lock: id },
+            _ => Decision::Clear { dispatch: id },
+        }
+    }
+
+    /// One request, which may well be refused.
+    fn work(&mut self) -> Option<()> {
+        self.time = self.time.after(Duration::from_secs(self.rng.random_range(0..2)));
+        let pick = |rng: &mut ChaCha8Rng, names: &[&'static str]| *names.choose(rng).unwrap();
+        let (who, crew) = (pick(&mut self.rng, &SUPERVISORS), pick(&mut self.rng, &CREWS));
+        let grants = Vec::from_iter(shown(&self.ledger));
+        let (id, place) = match (self.rng.random_range(0..20), grants.choose(&mut self.rng)) {
+            (0, _) => {
+                let (person, key) = (who.to_string(), public(who, self.rng.random_range(1..4)));
+                let offer = Decision::OfferKey { person: person.clone(), key: key.clone() };
+                self.propose(MemberId(0), Request::by("desk", offer));
+                return self.ask(&[who, "cat", "cy"], Decision::Enrol { person, key }).map(drop);
+            }
+            (1, _) if self.rng.random_bool(0.3) => {
+                return self.ask(&["cat"], Decision::Revoke { person: who.into() }).map(drop);
+            }
+            (1, _) => {
+                let rows = Amendment { turbines: vec![turbine("T4")], ..Amendment::default() };
+                return self.ask(&CONTROLLERS, Decision::Register(rows.into())).map(drop);
+            }
+            (2..6, _) | (_, None) => {
+                let turbine = pick(&mut self.rng, &TURBINES).to_string();
+                let id = self.ask(&[who], Decision::Lockout { turbine: turbine.clone() })?;
+                (id, (turbine, "lockout".into(), who.into()))
+            }
+            (6..13, Some((id, place))) => {
+                self.ask(&[&place.2], Fleet::ending(*id, place))?;
+                self.end(place);
+                return Some(());
+            }
+            (13, Some((id, place @ (turbine, what, owner)))) => {
+                self.ask(&[owner, who], Decision::Handover { grant: *id, to: who.into() })?;
+                self.end(place);
+                (*id, (turbine.clone(), what.clone(), who.into()))
+            }
+            (14..16, Some((lockout, (turbine, ..)))) => {
+                let id =
+                    self.ask(&[who], Decision::LockOn { lockout: *lockout, person: who.into() })?;
+                (id, (turbine.clone(), "lock".into(), who.into()))
+            }
+            (_, Some((lockout, (turbine, what, _)))) if what == "lockout" => {
+                let id =
+                    self.ask(&[who], Decision::Dispatch { lockout: *lockout, crew: crew.into() })?;
+                (id, (turbine.clone(), crew.into(), who.into()))
+            }
+            (_, Some((dispatch, place @ (turbine, _, owner)))) => {
+                let relief = Decision::Relieve { dispatch: *dispatch, crew: crew.into() };
+                let id = self.ask(&[owner], relief)?;
+                self.end(place);
+                (id, (turbine.clone(), crew.into(), owner.clone()))
+            }
+        };
+        self.model.insert(id, place);
+        Some(())
+    }
+
+    fn check(&self) {
+        let shown: BTreeSet<_> = shown(&self.ledger).into_values().collect();
+        for place in self.model.values() {
+            assert!(shown.contains(place), "{place:?} is not among {shown:?}");
+        }
+        let mut crews = BTreeSet::new();
+        for lockout in self.ledger.lockouts() {
+            let crew = lockout.dispatch.as_ref().map(|it| &it.crew);
+            assert!(crew.is_none_or(|it| crews.insert(it)), "{crew:?} has two places");
+            let is_another = |(turbine, what, _): &&Place| {
+                *turbine == lockout.turbine && CREWS.contains(&&what[..]) && Some(what) != crew
+            };
+            let another = self.model.values().find(is_another);
+            assert!(another.is_none() || !lockout.is_safe_to_board(), "safe beside {another:?}");
+        }
+    }
+}
+
+/// A stopped node, which has a certificate of one ledger and has seen the order go further.
+fn survivor(old: &Fleet, member: u16, certified: &Ledger, held: &[Entry]) -> (Node, Archive) {
+    let (genesis, key) = (old.genesis.clone(), trial::member_key(member.into()));
+    let crypto = Crypto::new(genesis.fleet());
+    let checkpoint =
+        certified.checkpoint(Height { epoch: 0, round: 12 * (certified.position() + 1) });
+    let attesters = (0..3).map(|id| (MemberId(id), trial::member_key(id.into())));
+    let base = Record::Base(
+        Certificate::by(&crypto, checkpoint, attesters).into(),
+        certified.clone().into(),
+    );
+    let records = vec![first_record(&genesis, &key.public()), codec::encode(&base)];
+    let (successions, tuning) = Default::default();
+    let config = Config {
+        genesis,
+        successions,
+        key,
+        crypto,
+        rules: RULES,
+        tuning,
+        seed: [member as u8; 32],
+    };
+    let (disk, store) = (Recovered { records, suspect: false }, Box::new(BTreeMap::new()));
+    let (node, mut archive) = Node::start(config, disk, store, Now::default()).unwrap();
+    let mut order = Ledger::found(&old.genesis).order().clone();
+    let before = &old.entries[..held.first().map_or(0, |it| it.position as usize - 1)];
+    before.iter().for_each(|it| drop(order.push(it.hash())));
+    if !held.is_empty() {
+        archive.anchor(&order);
+    }
+    held.iter().for_each(|entry| archive.append(entry));
+    (node, archive)
+}
+
+/// Gives how many holds it led to.
+fn play(seed: u64) -> usize {
+    let mut old = Fleet::found(founded(), ChaCha8Rng::seed_from_u64(seed));
+    let mut history = Vec::new();
+    for _ in 0..70 {
+        old.work();
+        assert_eq!(shown(&old.ledger), old.model);
+        history.push((old.ledger.clone(), old.model.clone()));
+    }
+    let mut rng = old.rng.clone();
+    let mut survivors = Vec::from_iter((0..SURVIVORS).map(|member| {
+        let seen = rng.random_range(10..history.len());
+        let certified = &history[rng.random_range(0..=seen)].0;
+        // One that has jumped to its checkpoint lacks the entries before that.
+        let first = if rng.random_bool(0.2) { certified.position() } else { 0 };
+        let held = &old.entries[first as usize..history[seen].0.position() as usize];
+        (survivor(&old, member, certified, held), seen)
+    }));
+
+    let lost = old.genesis.members[SURVIVORS.into()..].iter().map(|it| it.name.clone()).collect();
+    let mut draft = Refounding { lost, ..survivors[0].0.0.draft_refounding().unwrap().unwrap() };
+    let in_reach = *[1, 1, 1, 2, 4].choose(&mut rng).unwrap();
+    for ((node, archive), _) in &survivors[..in_reach] {
+        draft = node.extend_refounding(archive, &draft).unwrap().unwrap_or(draft);
+    }
+    let (kept, model) = &history[survivors[..in_reach].iter().map(|it| it.1).max().unwrap()];
+    let mut new = Fleet::found(draft.draft(&old.genesis).unwrap(), rng.clone());
+    assert_eq!((new.ledger.order(), &shown(&new.ledger)), (kept.order(), model));
+    assert_eq!(new.ledger.register(), kept.register());
+    new.model = model.clone();
+    new.time = old.time.after(Duration::from_secs(*[1, 100_000].choose(&mut rng).unwrap()));
+
+    let (mut brought, mut owed) = (Vec::new(), BTreeMap::new());
+    for (member, ((node, archive), seen)) in (0..).zip(&mut survivors) {
+        node.check_refounding(archive, &draft, &new.genesis).unwrap();
+        let log = node.migrate(archive, &draft, &new.genesis, Box::new(BTreeMap::new()));
+        let is_late = history[*seen].0.position() > kept.position();
+        assert!(is_late || log.len() == 1, "one that knows no more brings something");
+        brought.extend(log[1..].iter().map(|it| (member, codec::decode::<Record>(it).unwrap())));
+        let later = history[*seen].1.iter().filter(|(id, it)| is_late && model.get(id) != Some(it));
+        owed.insert(member, Vec::from_iter(later.map(|(_, place)| place.clone())));
+    }
+    // They are taken from the end.
+    if rng.random() {
+        brought.shuffle(&mut rng)
+    } else {
+        brought.reverse()
+    }
+
+    let mut holds = BTreeSet::new();
+    while !owed.is_empty() {
+        match brought.pop_if(|_| rng.random()) {
+            Some((_, Record::Proposed { proposal, .. })) => _ = new.order(&proposal),
+            Some((member, Record::Held(it))) => {
+                let key = trial::member_key(it.author().index()).public();
+                let forward = Decision::Forward(Forward::of(&it, key).unwrap().into());
+                new.propose(MemberId(member), Request::by("tidewatch", forward));
+            }
+            _ => _ = new.work(),
+        }
+        let has_brought_all = |member: &u16, _: &mut _| brought.iter().all(|it| it.0 != *member);
+        for place in owed.extract_if(.., has_brought_all).flat_map(|(_, places)| places) {
+            if !new.ended.contains(&place) {
+                new.model.insert(Hash::of("owed", &place), place);
+            }
+        }
+        new.check();
+        holds.extend(new.ledger.lockouts().flat_map(|it| &it.holds).map(|it| it.id));
+    }
+
+    let (crypto, mut replayed) = (Crypto::new(new.genesis.fleet()), Ledger::found(&new.genesis));
+    for head in new.entries.chunks(1) {
+        replayed.replay(&crypto, head[0].agreed_time, head);
+    }
+    assert_eq!(replayed.order(), new.ledger.order());
+    assert!(replayed.lockouts().eq(new.ledger.lockouts()));
+
+    // No hold is for ever, if its owner still has a key.
+    for lockout in Vec::from_iter(new.ledger.lockouts().cloned()) {
+        for hold @ Hold { id, owner, .. } in &lockout.holds {
+            let Owner::Person(name) = owner else { panic!("{owner:?}") };
+            let has_key = new.ledger.register().unwrap().person(name).unwrap().key.is_some();
+            let ending = Fleet::ending(*id, &place(&lockout.turbine, hold));
+            assert_eq!(new.ask(&[name], ending).is_some(), has_key, "{hold:?}");
+        }
+    }
+    holds.len()
+}
+
+#[test]
+fn whoever_was_on_a_turbine_at_any_survivor_is_protected_whoever_comes_first() {
+    let told =
+        |seed| std::panic::catch_unwind(|| play(seed)).unwrap_or_else(|_| panic!("seed {seed}"));
+    let holds: usize = (0..SEEDS).map(told).sum();
+    assert!(holds as u64 > SEEDS / 2, "only {holds} holds were drawn");
+}
