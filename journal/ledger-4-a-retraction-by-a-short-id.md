@@ -7,6 +7,6 @@
 **Fix.** A node that is not live, or lacks part of the order, signs the digits with zeros after them. The ledger takes that like [an id that has ended](core-10-a-retraction-by-an-ended-id.md):
 with a register it stands for all its platform's turbines, and with none its node recalls the turbine, by those digits.
 
-**Test.** `an_empty_disk_takes_a_retraction_by_the_first_digits_of_an_id`.
+**Test.** `an_empty_disk_takes_a_retraction_by_the_first_digits_of_an_id`. [narrow-1](narrow-1-retractions-by-a-short-id.md) mends what this left.
 
 **Cost.** Its record names the id with the zeros. As in core-10, the platform's other turbines need their word again.

@@ -1,5 +1,7 @@
 //! The one hash function. A value is hashed in its canonical encoding, under a label.
 
+use std::ops::RangeInclusive;
+
 use serde::Serialize;
 
 use crate::bytes::byte_string;
@@ -21,6 +23,19 @@ impl Hash {
     /// Hashes a value under a label, so that values of two kinds never share a hash.
     pub fn of<T: Serialize + ?Sized>(label: &str, value: &T) -> Hash {
         Hash::of_bytes(&codec::encode(&(label, value)))
+    }
+
+    /// The ids that it could stand for, if only 8 digits or more were known and the rest are zeros.
+    pub fn unpadded(self) -> RangeInclusive<Hash> {
+        let mut last = self;
+        for byte in last.0[4..].iter_mut().rev() {
+            if *byte != 0 {
+                *byte |= if *byte & 0x0f == 0 { 0x0f } else { 0 };
+                break;
+            }
+            *byte = 0xff;
+        }
+        self..=last
     }
 
     pub fn half(self) -> HalfHash {

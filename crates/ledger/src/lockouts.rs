@@ -529,6 +529,12 @@ impl Lockouts {
         self.iter().find(|lockout| lockout.id == id).ok_or(Refusal::NoSuchLockout)
     }
 
+    /// For a retraction, whose node may have been given only the first digits of the id.
+    pub fn all_like(&self, id: Hash) -> impl Iterator<Item = &Lockout> {
+        let ids = id.unpadded();
+        self.iter().filter(move |lockout| ids.contains(&lockout.id))
+    }
+
     pub fn live_dispatch(&self, id: Hash) -> Result<(&Lockout, &Dispatch), Refusal> {
         self.crewed().find(|(_, dispatch)| dispatch.id == id).ok_or(Refusal::NoSuchDispatch)
     }

@@ -19,7 +19,7 @@ impl Ledger {
         match proposal.decision() {
             // With a register it stands for all its platform's turbines.
             &Decision::Retraction(Retracted::Lockout(id)) if self.register().is_none() => {
-                self.work.lockouts.lockout(id).is_err().then_some(Question::Lockout(id))
+                self.work.lockouts.all_like(id).next().is_none().then_some(Question::Lockout(id))
             }
             // It repeats no withdrawal that was granted. But it must not tell a client that nothing
             // was freed, if an earlier try may have been granted.

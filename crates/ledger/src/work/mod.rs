@@ -354,7 +354,9 @@ impl Work {
     /// The turbine that a retraction is about. A lockout may be older than the register.
     pub fn retracted<'a>(&'a self, retracted: &'a Retracted) -> Result<&'a String, Refusal> {
         match retracted {
-            Retracted::Lockout(id) => Ok(&self.lockouts.lockout(*id)?.turbine),
+            Retracted::Lockout(id) => {
+                Ok(&self.lockouts.all_like(*id).next().ok_or(Refusal::NoSuchLockout)?.turbine)
+            }
             Retracted::Turbine(name) => match (self.lockouts.on(name), &self.register) {
                 (Some(lockout), _) => Ok(&lockout.turbine),
                 (None, Some(register)) => Ok(&register.turbine(name)?.name),
@@ -387,9 +389,14 @@ impl Work {
             }
             (first, _) => vec![first?],
         };
-        if let Retracted::Turbine(name) = retracted {
-            all.extend(self.lockouts.all_on(name).map(|lockout| &lockout.turbine));
-            all.extend(self.register.is_none().then_some(name));
+        match retracted {
+            Retracted::Turbine(name) => {
+                all.extend(self.lockouts.all_on(name).map(|lockout| &lockout.turbine));
+                all.extend(self.register.is_none().then_some(name));
+            }
+            Retracted::Lockout(id) => {
+                all.extend(self.lockouts.all_like(*id).skip(1).map(|lockout| &lockout.turbine))
+            }
         }
         all.retain(|it| self.may_retract(roster, author, it));
         if all.is_empty() {
@@ -485,6 +492,9 @@ impl Work {
         let decision = &request.decision;
         let cited = match decision {
             Decision::Retraction(Retracted::Turbine(name)) => self.lockouts.on(name),
+            Decision::Retraction(Retracted::Lockout(id)) => {
+                self.lockouts.around(*id).or_else(|| self.lockouts.all_like(*id).next())
+            }
             _ => decision.cites().and_then(|grant| self.lockouts.around(grant)),
         };
         let cited = cited.or_else(|| self.stand_in(request));

@@ -4,7 +4,6 @@
 //! and the node never waits for a report.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -119,9 +118,10 @@ impl Archive {
                 let found = questions.into_iter().filter_map(|question| match question {
                     Question::Key(key) => self.search(key, forgotten),
                     Question::Lockout(id) => {
-                        let whole = match first_digits(id) {
-                            Some(range) => self.find_ids(&range).ok()?.first().copied(),
-                            None => None,
+                        let range = id.unpadded();
+                        let whole = match range.start() == range.end() {
+                            true => None,
+                            false => self.find_ids(&range).ok()?.first().copied(),
                         };
                         let entry = self.find(&whole.unwrap_or(id)).ok()?;
                         let turbine = entry.and_then(|entry| entry.scope.turbine);
@@ -165,12 +165,4 @@ impl Archive {
             self.scrub(first..end.min(first + SCRUB_ENTRIES));
         }
     }
-}
-
-/// The ids that it could stand for, if its node was given only some digits and put zeros for the rest.
-fn first_digits(id: Hash) -> Option<RangeInclusive<Hash>> {
-    let digits = id.to_string();
-    let given = &digits[..digits.trim_end_matches('0').len().max(8)];
-    let last = format!("{given:f<64}").parse().ok()?;
-    (given.len() < digits.len()).then_some(id..=last)
 }

@@ -52,7 +52,9 @@ impl Node {
     fn may_have_missed(&self, id: Hash) -> bool {
         let citing = self.pool.proposals().filter(|(it, _)| it.decision().cites() == Some(id));
         let last = citing.filter(|(it, _)| it.author() == self.me).map(|(_, since)| since).max();
-        last.is_none() || self.freshness.proven() <= last || self.undecided(&id).is_some()
+        let ids = id.unpadded();
+        let is_pending = self.pending().any(|it| ids.contains(&it.id()));
+        last.is_none() || self.freshness.proven() <= last || is_pending
     }
 
     /// No more at a time than the ledger keeps, or the later would push out the earlier.

@@ -9,7 +9,7 @@ use tidewatch_ledger::{
     Aboard, Approved, Decision, Enclosed, Entry, Lockout, Override, PersonalKey, REASON_BYTES_MAX,
     Refusal, Request, Retracted, has_same_readings, is_same_name,
 };
-use tidewatch_node::{Known, Node, State};
+use tidewatch_node::{Known, Node};
 use utoipa::ToSchema;
 
 use super::decisions::{idempotency_key, known};
@@ -166,13 +166,10 @@ impl Asked {
         let repeated = first.clone().filter(|it| self.kind.repeats(it));
         if let Kind::Isolation { isolated: false, turbine: None, lockout: Some(id), .. } =
             &mut self.kind
-            && let Err(problem) = id.any(api).await
+            && id.any(api).await.is_err()
         {
-            // Only a current node with the whole order knows that these digits name nothing.
-            let is_live = api.node.with(|node, now, _| node.state(now) == State::Live).await?;
-            if problem.status == 503 || !is_live {
-                *id = id.padded();
-            }
+            // Even a live node may have missed it. The order will tell, as it does of a whole id.
+            *id = id.padded();
         }
         let cited = match &self.kind {
             Kind::Withdraw { decision: id }

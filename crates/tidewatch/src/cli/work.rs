@@ -4,7 +4,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow};
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::is_same_name;
 
@@ -195,14 +195,20 @@ pub fn command(command: &Command) -> Result<ExitCode> {
     }
 }
 
-/// It waits for no current view. What is not plainly an id is a turbine's name.
-fn retraction(lookup: &Lookup, given: &str) -> serde_json::Value {
-    let listed =
-        || Cited::Lockout.among(lookup.client.get("/v1/lockouts?stale=true").ok()?, given).ok();
-    match given.parse().ok().or_else(listed).filter(|id| print::is_start_of(given, *id)) {
-        Some(id) => json!({"kind": "isolation", "lockout": id, "isolated": false}),
-        None => json!({"kind": "isolation", "turbine": given, "isolated": false}),
+/// It waits for no current view. Digits that could be an id's are, unless they name a known turbine.
+fn retraction(Lookup { client, .. }: &Lookup, given: &str) -> Value {
+    let by_name = json!({"kind": "isolation", "turbine": given, "isolated": false});
+    if !format!("{given:0<64}").parse().is_ok_and(|id| print::is_start_of(given, id)) {
+        return by_name;
     }
+    if let Ok(turbine) = client.get::<Value>(&format!("/v1/lockouts/{given}?stale=true")) {
+        if !turbine["lockout"].is_null() || client.get::<Value>("/v1/register?stale=true").is_ok() {
+            return by_name;
+        }
+        // With no register anything is a name, and this node may have missed its lockout.
+        let _ = client.post::<Value>("/v1/decisions", &by_name);
+    }
+    json!({"kind": "isolation", "lockout": given, "isolated": false})
 }
 
 const PERSONAL: &str = "a lock is a person's: give --key";
@@ -215,12 +221,7 @@ enum Cited<'a> {
 }
 
 impl Cited<'_> {
-    fn ask(
-        self,
-        lookup: &Lookup,
-        given: &str,
-        body: impl FnOnce(Hash) -> serde_json::Value,
-    ) -> Result<Ask> {
+    fn ask(self, lookup: &Lookup, given: &str, body: impl FnOnce(Hash) -> Value) -> Result<Ask> {
         let id = self.find(lookup, given)?;
         let named = match self {
             _ if print::is_start_of(given, id) => None,
