@@ -1,4 +1,4 @@
-# feeds-7: a repeat on a backup from before a new key was carried over (in part)
+# feeds-7: a repeat on a backup from before a new key was carried over
 
 **How it showed.** Such a backup took a repeat before it had caught up. It replaced what the new key had written since the first, for good. A tester of observed state found it.
 
@@ -11,5 +11,10 @@ It takes repeats out of former keys before any write too.
 
 **Cost.** None.
 
-**What is left.** The same happens if the old key's branch comes later all the same: it has yet to be vouched for, or only a dark node has it. To wait for it would hide the backup's real writes for as long,
-and a carried write does not keep what it replaced. `nor_does_it_if_the_old_keys_branch_has_yet_to_be_vouched_for` is expected to fail.
+**A second fix.** The same happened if the old key's branch came later all the same: it had yet to be vouched for, or only a dark node had it. To wait for it would hide the backup's real writes for as long.
+So a new key's first batch now carries the last fingerprints of the key before. A backup that finds one of its own batches among them carries over only what it wrote beside that (`Writer::hold_back_repeats`).
+The repeat itself stays under the old key until its first has come, since that may have been lost. The test is `nor_does_it_if_the_old_keys_branch_has_yet_to_be_vouched_for`.
+
+That costs up to 16 kB of state for each new key of a node whose clients use idempotency keys.
+
+**What is left.** By reading, the same if the new key wrote before it had the first itself, or if the backup is two keys behind and both their branches are late. Neither has a test.

@@ -10,9 +10,10 @@
 
 **Cost.** Each key adds a search through the segments' openings, and a page that may be empty. For a `fleet/` key it can add a reading of all the segments in the span.
 
-**What is left.** A lost disk's branch is listed where it reached the node, and what a backup wrote under a retired key is listed with that key's. Only the disk that came later knows the order,
-and it may be lost too. To sort by the clock would misplace the updates of every author whose clock is put right, which are in order now.
-`history_is_in_its_authors_order_across_a_lost_disk` is expected to fail.
+**A lost disk.** A join now says which of its streams came after the branch that it takes in, in a hidden register of *eras* (`state/eras.rs`). A query reads the segments once for each era too.
+Its `next` holds a digest of each author's eras. If a join changes those between two pages, the rest of that author's updates are listed as a gap. A query that began before an author's first join goes on as before.
+The tests are `history_is_in_its_authors_order_across_a_lost_disk` and `a_join_between_two_pages_gives_nothing_twice_and_passes_over_nothing_in_silence`. Each era costs what a key does, up to eight for a key, and a gap that spans two is listed as two.
 
-No fix is possible until the author has joined the two, or at all if it never does: a reader holds [the same bytes in either order](outside-19-a-removal-shows-late.md). From then on the join could say the order,
-and history could read the segments once for each disk. A join that came between two pages would then move what had been given. That has not been built.
+**What is left.** No fix is possible until the author has joined the two, or at all if it never does: a reader holds [the same bytes in either order](outside-19-a-removal-shows-late.md). `so_it_is_though_their_author_never_joins_them` is expected to fail.
+Nor does a join know the order of two disks that are both lost, or of a backup and the disk that was used in its place. Those are listed where they reached the node, and so are the disks of a `fleet/` key's authors past the first 64 that have eras.
+What a backup wrote under a retired key is listed with that key's. To sort by the clock would misplace the updates of every author whose clock is put right, which are in order now.

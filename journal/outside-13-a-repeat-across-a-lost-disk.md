@@ -22,12 +22,13 @@ and the files `repeats.rs` among the tests of the ledger and of replication.
 A repeat is 503 `history_missing` while the first is being fetched.
 
 **What is left.** Memory is bounded. For decisions [that is mended](outside-23-an-old-repeat-on-a-new-disk.md). A batch can still apply twice, if its fingerprint has been
-replaced, or if the disk that took the repeat is lost too before the first comes back. [A new key meanwhile](a-new-key-signs-for-the-old.md) no longer matters.
-To know every key that a disk remembers, each node would keep 16,384 fingerprints of each author, 160 MB at 480. To take a repeat off on a third disk, each fingerprint would need its batch's adds beside it.
-`a_repeat_counts_once_on_a_new_disk_though_it_is_over_256_batches_old` and `a_repeat_counts_once_though_the_disk_that_took_it_is_lost_too` are expected to fail. See also [readings-4](readings-4-a-keyed-add-counted-twice.md) and [outside-21](outside-21-a-repeat-replaces-a-later-reading.md).
+replaced. [A new key meanwhile](a-new-key-signs-for-the-old.md) no longer matters.
+To know every key that a disk remembers, each node would keep 16,384 fingerprints of each author, 160 MB at 480.
+`a_repeat_counts_once_on_a_new_disk_though_it_is_over_256_batches_old` is expected to fail. See also [readings-4](readings-4-a-keyed-add-counted-twice.md) and [outside-21](outside-21-a-repeat-replaces-a-later-reading.md).
 
 **Tried.** With 16,384 fingerprints of batches that add, the first of those tests passes. In the replicas' test network an author's state then takes 387 kB more. If all 480 sent such batches, an empty disk would fetch 186 MB,
 which is over twelve minutes at 2 Mbit/s, where its reads must open in five. So that was undone.
 
-The [search of its own history](outside-21-a-repeat-replaces-a-later-reading.md) does not help a third disk, which has only the two branches' totals. A disk that has not caught up could keep each keyed add as a total of its own,
-which any later disk could drop. That changes what a counter's cell is, and has not been built.
+**The disk that took the repeat is lost too.** Until a node has caught up, and for a new disk's first 256 batches, a fingerprint now has its batch's adds beside it, if they are to 64 keys or fewer.
+Any later disk that finds one batch in two branches then [takes the second out](third-7-a-backup-alone-had-the-first.md). `a_repeat_counts_once_though_the_disk_that_took_it_is_lost_too` passes, and so does
+`a_batch_applies_once_though_the_disks_of_the_first_and_of_the_repeat_are_both_lost`, on 400 drawn stories. It costs about 16 bytes for each such add, until the register is used again. The adds of a larger or later repeat still count twice.

@@ -20,9 +20,9 @@ outlived it, and two corrections of one total could cancel each other. Two of 6,
 **Cost.** The search runs on the thread of observed state, so writes wait for it, once for each lost branch. It reads every segment since the disks parted, which for a branch that was dark for days can be all
 of the node's history. A node whose clients use keys logs 8 bytes for each removal, deletion, unit and age limit, in a new record. It keeps 8 MB less in memory.
 
-**What is left.** A repeat stays in a cell that another member has deleted since, or in a register or set that another lost branch has changed since, and wherever [the history is gone](readings-4-a-keyed-add-counted-twice.md).
+**What is left.** A repeat stays in a cell that another member has deleted since, or where [another lost branch](replay-5-repeats-from-both-sides-of-a-new-key.md) has been joined to it since, and wherever [the history is gone](readings-4-a-keyed-add-counted-twice.md).
 A thinned segment does not show a repeated deletion that found nothing.
 
-An insertion that a repeat had replaced is put back under a new tag. If a backup from before that is restored under a new key, it does so again, and a removal of the first does not take the second.
-To keep the old tag would lose the insertion wherever a backup has seen it replaced, and an alarm that stays is the lesser harm.
-`a_backup_that_takes_a_repeat_out_again_under_a_new_key_brings_back_no_element` is expected to fail.
+**An element that came back.** An insertion that a repeat had replaced was put back under a new tag. A backup from before that, restored under a new key, did so again, and a removal of the first did not take the second.
+Where the repeat inserted the element again, its own tag now stands for the one that it replaced, so every disk comes to the same. Where it removed the element, its emptied register names the step that put that back.
+A join drops what that step put back if the other branch has taken out the same repeats (`put_back_by_both`). `a_backup_that_takes_a_repeat_out_again_under_a_new_key_brings_back_no_element` passes, and none of 6,000 drawn stories is wrong.

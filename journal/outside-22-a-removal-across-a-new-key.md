@@ -16,6 +16,9 @@ Those are never dropped, so it leaves none once it has used half its room, or 1,
 A node that was cut off for longer could still get the new key's removal first. So a removal or deletion now leaves that tombstone for good wherever a former key has a cell:
 `a_removal_under_a_new_key_takes_what_the_old_key_had_removed_at_a_node_that_was_away_for_minutes`. Such a set can grow by up to 19 kB.
 
-**What is left.** The same, past 1,280 tombstones in a set or half the node's room, or for a key that the old one had deleted and compacted away. The author can't name what it no longer holds, and a reader may be away for any time.
-Without that bound every set would grow with age. `so_it_does_after_any_number_of_other_removals_from_that_set` is expected to fail.
+Past 1,280 tombstones in a set, a removal still leaves one if this disk's notes say that a former key had removed that element, up to 10,240. So does the deletion of a key that a former key had deleted:
+`so_it_does_after_any_number_of_other_removals_from_that_set`. Such a set can grow by up to 150 kB.
+
+**What is left.** The same past 1,280 if the disk that made the first removal is lost or restored, or has made 65,536 since, and past 10,240 or half the node's room. The author can't name what it no longer holds, and a reader may be away for any time.
+Without a bound every set would grow with age. `and_though_the_disk_that_made_the_first_removal_is_lost` is expected to fail.
 What the case `mix` still showed was [observed-29](observed-29-an-old-keys-last-values-came-early.md) and [observed-30](observed-30-reads-opened-before-a-join.md).

@@ -26,7 +26,9 @@
 Past those notes, a repeat is now found in the node's own history, as in [outside-21](outside-21-a-repeat-replaces-a-later-reading.md): `a_repeat_counts_once_after_any_number_of_other_adds_in_the_same_cut`.
 The notes are no longer used for a branch of another key. A backup could take a repeat off by them a second time, which lost a saved add.
 
-**What is left.** A repeat counts twice if it has no note, and the history from it on is damaged or has been let go. A node lets its own go only once others have it, so never in the cut that took the repeat.
+Where that history is gone, a repeat is [taken out by its place](third-7-a-backup-alone-had-the-first.md), with [the adds beside its fingerprint](outside-13-a-repeat-across-a-lost-disk.md): `so_it_does_though_the_history_that_has_it_is_gone`.
+
+**What is left.** A repeat counts twice if it has no note, 256 later batches have replaced its fingerprint, and the history from it on is damaged or has been let go. A node lets its own go only once others have it, so never in the cut that took the repeat.
 It has no note after 4 MB of keyed adds in one start, after 256 kB once the node has caught up without the lost branch, or across a new key. The first may come back after any time, so with a disk of any size
-some repeat must be forgotten. `so_it_does_though_the_history_that_has_it_is_gone` is expected to fail. By reading, a repeat also comes back with a later part of its own stream, if a restored disk took it off without that part,
+some repeat must be forgotten. `and_though_its_fingerprint_is_gone_too` is expected to fail. By reading, a repeat also comes back with a later part of its own stream, if a restored disk took it off without that part,
 and one with no note stays if another lost branch has already had a repeat taken off the same total.

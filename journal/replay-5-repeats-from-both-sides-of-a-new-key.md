@@ -11,5 +11,9 @@ once they lost a second disk.
 
 **Cost.** None.
 
-**What is left.** The second repeat stays if the first branch was joined into the same set, or, by reading, if the node restarts between the two branches. The log does not say what a join took from which branch.
-`so_they_are_out_of_a_set_that_the_first_branch_has_joined` is expected to fail.
+A set is now followed through a join, as far as the repeats' insertions go: `so_they_are_out_of_a_set_that_the_first_branch_has_joined`.
+
+**What is left.** If two disks are lost, and the later one's branch comes back first, a repeat of the earlier one's batch is joined over it as a new write. What it replaces, removes or deletes there does not come back with its first.
+A quarter of the drawn stories with two such dark holders end so: `a_repeat_replaces_nothing_of_another_lost_disks_that_comes_back_before_its_first` is expected to fail. By reading, a second repeat can also stay if the node restarts between the two branches.
+
+**Tried.** To log which repeats have been taken out, so that a restart does not forget. Of 400 such stories 108 were then wrong, against 100 without it: an earlier repeat that is forgotten often stands in for the lost value that it had repeated. So that was undone.

@@ -12,7 +12,10 @@ since the value that it replaced may have been deleted (`Gone::words_of`).
 
 **Cost.** None.
 
-**Open.** A cell has one value, so the one that a mark replaces is not kept. If a deletion had seen the marked value and not that one, the key is gone, where without the mark it would show the earlier value.
-Random stories, each played with its marks and without, showed that, with this fix and without it. `a_mark_keeps_its_own_authors_value_from_a_deletion_that_had_not_seen_that` is marked as expected to fail.
-By reading, the unit is still lost where the tombstone is for an older write, and a mark has the unit that it copied if both members gave one. No fix of these has been tried.
-The tester's random stories also had a deleted unit come back after a mark, a deletion and a lost disk. That has no test yet.
+**A second fix.** A cell has one value, so a mark of another member's value replaced its own author's earlier one. If a deletion had seen only the marked value, the key was then gone.
+A node whose own value still stands, though a later one hides it, now marks its own. Readers move that mark to the later value for as long as there is one, as they do any mark (`replica/marks.rs`). History lists it as a `set` of the node's own value.
+Drawn stories then showed that a mark of a replaced value outlived the deletion of the next, if that was marked too. It no longer does (`Gone::among`).
+
+`a_mark_keeps_its_own_authors_value_from_a_deletion_that_had_not_seen_that` shows the first. `marks_in_cuts_change_no_value_and_no_word` tells drawn stories with their marks and without: 7 of 400 ended differently, and none does now.
+
+**Open.** With lost disks and new keys among them, 2 of 400 end with another unit or age limit, where 6 ended wrongly. `nor_do_they_around_lost_disks` is expected to fail.

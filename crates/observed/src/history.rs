@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Roster, StartId, Timestamp, codec};
 
 use self::keys::Keys;
+pub use self::keys::{Eras, Plan};
 use self::scan::Scan;
 use self::shelf::Shelf;
 use crate::state::dictionary::Owner;
@@ -90,8 +91,8 @@ pub struct Bookmark {
     is_ending: bool,
     /// Earlier segments that reached further than those after them open, as when a log is put back.
     ahead: Vec<Timestamp>,
-    /// Which of each author's signing keys is being read, if they are read in turn.
-    seniority: usize,
+    /// Which of each author's signing keys and eras is being read, if they are read in turn.
+    turn: usize,
 }
 
 /// An author's stream up to a place, and so many updates of the batch after that.
@@ -149,23 +150,23 @@ pub fn page(
 /// The same by a `roster`, which says which of an author's signing keys is the later. A reading then has the
 /// unit that it kept from an earlier key.
 ///
-/// If it `is_in_order`, all that each author wrote under one key comes before what it wrote under the next.
-/// A retired key's last updates wait for their vouch, and so are logged after its successor's first.
+/// With `eras`, all that each author wrote under one key, or in one era, comes before what it wrote in the next.
+/// A retired key's last updates wait for their vouch, and a lost disk's come back late, so the log has them
+/// after their successor's first.
 pub fn page_by(
-    (roster, is_in_order): (&Arc<Roster>, bool),
+    (roster, eras): (&Arc<Roster>, Option<&Eras>),
     query: &Query,
     limits: (Option<Bookmark>, usize),
     segments: &[Timestamp],
     read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
 ) -> Page {
-    let wanted = roster.iter().filter(|&(id, _)| is_in_order && query.wants(id));
-    let last = wanted.map(|(_, it)| it.former_keys.len()).max().unwrap_or(0);
-    let turn = is_in_order.then(|| limits.0.as_ref().map_or(0, |it| it.seniority));
-    let (trust, keys) =
-        ((Owner::Checked, Effort::unbounded()), Keys { roster: Some(roster), turn });
+    let turn = limits.0.as_ref().map_or(0, |it| it.turn);
+    let keys = Keys { roster: Some(roster), turn: eras.map(|it| (turn, it)) };
+    let trust = (Owner::Checked, Effort::unbounded());
     let Page { items, next } = page_within((trust, keys), query, limits, segments, read);
-    let again = |turn| Bookmark { first: true, seniority: turn + 1, ..Bookmark::default() };
-    Page { items, next: next.or(turn.filter(|&it| it < last).map(again)) }
+    let has_more = roster.iter().any(|(id, _)| query.wants(id) && keys.has_more(id));
+    let again = || Bookmark { first: true, turn: turn + 1, ..Bookmark::default() };
+    Page { items, next: next.or(has_more.then(again)) }
 }
 
 /// As [`page`], for copies that the member called `name` has sent, which nobody has checked.

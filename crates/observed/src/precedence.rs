@@ -239,6 +239,7 @@ impl Precedence {
 }
 
 /// What was written on this disk since some lost branch.
+#[derive(Debug)]
 pub struct Since<'a> {
     intents: &'a BTreeMap<Digest, (u64, StartId)>,
     times: &'a BTreeMap<StartId, Timestamp>,
@@ -283,6 +284,14 @@ impl Since<'_> {
 
     pub fn deleted(&self, key: &str) -> bool {
         self.has(Intent::Delete(key))
+    }
+
+    /// Whether this removal or deletion has been made.
+    pub fn took(&self, key: &str, action: &Action) -> bool {
+        match action {
+            Action::Remove(element) => self.has(Intent::Remove(key, element)),
+            action => *action == Action::Delete && self.deleted(key),
+        }
     }
 
     /// The writes in a `lost` cell that have since been removed or deleted.

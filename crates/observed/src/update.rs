@@ -11,6 +11,7 @@ use tidewatch_fleet::{MemberId, Timestamp};
 use self::context::Context;
 use self::index::Index;
 pub(crate) use self::index::Indexes;
+use crate::precedence::Since;
 use crate::state::Flaw;
 use crate::state::batch::{Batch, Op, Step};
 use crate::state::cell::Kind;
@@ -162,6 +163,8 @@ pub(crate) struct Former<'a> {
     pub may_lag: bool,
     /// For tombstones that may turn out to be needless, and that stay.
     pub has_room: bool,
+    /// What they wrote on this disk.
+    pub here: Option<&'a Since<'a>>,
 }
 
 /// As [`compose`], for an author that keeps its `indexes` from one batch to the next.

@@ -193,7 +193,7 @@ impl Author {
         pager: &mut Pager,
     ) {
         let (from, to) = (from.max(query.from), to.min(query.to));
-        let places = places.iter().filter(|it| from <= to && keys.is_in_turn(author, it.key()));
+        let places = places.iter().filter(|it| from <= to && keys.is_in_turn(author, it.start));
         let ends = places.filter_map(|&Place { start, sequence }| {
             let (after, through) = query.within(start, self.accounted.reached(start), sequence)?;
             Some((Place { start, sequence: after }, Place { start, sequence: through }))
@@ -220,7 +220,7 @@ impl Author {
         snapshot: &Snapshot,
         pager: &mut Pager,
     ) {
-        if !keys.is_in_turn(run.author, run.end().key()) {
+        if !keys.is_in_turn(run.author, run.start) {
             return;
         }
         let (Some(key), Some(base), Some((after, through))) = (

@@ -13,6 +13,7 @@ use super::stand::Stand;
 use crate::record::{self, Record};
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
+use crate::state::vector::Place;
 
 /// One that is being scanned, and the two after it.
 const IN_MEMORY_MAX: usize = 3;
@@ -181,8 +182,9 @@ impl<'a, R: FnMut(Timestamp) -> Vec<Vec<u8>>> Shelf<'a, R> {
         earlier.iter().all(|(author, branches)| branches.iter().all(|it| is_kept(author, it)))
             && later.iter().all(|(author, branches)| {
                 let earlier = earlier.get(author).map_or(&[][..], Vec::as_slice);
+                let is_in_turn = |it: &Place| self.keys.is_in_turn(*author, it.start);
                 let mut branches =
-                    branches.iter().filter(|it| self.keys.is_in_turn(*author, it.key()));
+                    branches.iter().filter(|it| it.vector.places().iter().any(is_in_turn));
                 !branches.any(|branch| branch.may_concern(earlier, self.query))
             })
     }

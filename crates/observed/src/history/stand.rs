@@ -5,7 +5,7 @@ use tidewatch_fleet::{StartId, Timestamp};
 use super::Query;
 use crate::state::contribution::Contribution;
 use crate::state::snapshot::{Manifest, Snapshot};
-use crate::state::vector::{KeyId, VersionVector};
+use crate::state::vector::VersionVector;
 
 /// Where an author stood at one of its snapshots.
 #[derive(Debug, Clone)]
@@ -35,10 +35,6 @@ impl Stand {
     pub fn of_manifest(manifest: &Manifest) -> Stand {
         let Manifest { start, time, rewound_ms, .. } = *manifest;
         Stand { start, vector: manifest.vector.clone(), time, rewound_ms }
-    }
-
-    pub fn key(&self) -> KeyId {
-        KeyId::of_stream(self.start)
     }
 
     /// Of the batches that this takes in, and none of the author's `earlier` branches did. A branch

@@ -20,7 +20,7 @@ use crate::state::batch::{Batch, Op, Step};
 use crate::state::cell::{Body, Cell, Total};
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::SHARED;
-use crate::state::fingerprints::{self, Fingerprint};
+use crate::state::fingerprints::{self, Adds, Fingerprint};
 use crate::state::holding::Holding;
 use crate::state::pack::Unpack;
 use crate::state::run::Run;
@@ -34,6 +34,75 @@ pub trait Past: Debug + Send {
     /// Their names, the oldest first.
     fn closed(&self) -> Vec<Timestamp>;
     fn read(&self, name: Timestamp) -> Vec<Vec<u8>>;
+}
+
+/// The log, with the records that are yet to reach the disk.
+pub struct Written<'a> {
+    past: Option<&'a dyn Past>,
+    closed: Vec<Timestamp>,
+    open: Vec<Vec<u8>>,
+}
+
+impl<'a> Written<'a> {
+    pub fn of(past: Option<&'a dyn Past>, latest: impl Iterator<Item = Vec<u8>>) -> Self {
+        let mut open = past.map(Past::open).unwrap_or_default();
+        open.extend(latest);
+        Written { past, closed: past.map(Past::closed).unwrap_or_default(), open }
+    }
+
+    /// The open segment comes after the closed ones.
+    fn read(&self, at: usize) -> Vec<Vec<u8>> {
+        match self.past.zip(self.closed.get(at)) {
+            Some((past, &name)) => past.read(name),
+            None => self.open.clone(),
+        }
+    }
+
+    /// What the batches at these `places` added, of those that the log has.
+    pub fn adds(&self, me: MemberId, places: &BTreeSet<Place>) -> BTreeMap<Place, Adds> {
+        let mut found = BTreeMap::new();
+        for at in (0..=self.closed.len()).rev() {
+            replay(me, &self.read(at), |run, [_, next], _| {
+                for (place, batch) in batches(run).filter(|it| places.contains(&it.0)) {
+                    let mut adds = Adds::default();
+                    for (_, key, op) in ops(&batch, next) {
+                        match op {
+                            Op::Add(amount) => adds.add(key, *amount),
+                            Op::Delete => adds.delete(key),
+                            _ => {}
+                        }
+                    }
+                    found.insert(place, adds);
+                }
+            });
+            if found.len() == places.len() {
+                break;
+            }
+        }
+        found
+    }
+}
+
+/// Shows each run of ours in a `segment`, with the contributions before and after it, and the intents so far.
+fn replay(
+    me: MemberId,
+    segment: &[Vec<u8>],
+    mut show: impl FnMut(&Run, [&Contribution; 2], &BTreeMap<Place, Intended>),
+) {
+    let (mut holding, mut intended) = (Holding::default(), BTreeMap::new());
+    for bytes in segment.iter().filter(|it| record::author(it).is_none_or(|it| it == me)) {
+        let Some((record, pages)) = record::decode(bytes) else { continue };
+        if let Record::Intended(it) = record {
+            intended.insert(it.place, it);
+        } else if let Some(snapshot) = record.replay(pages, &holding) {
+            if let Some(run) = record.as_run()
+                && let Some(base) = holding.base_of(run)
+            {
+                show(run, [base, &snapshot.contribution], &intended);
+            }
+            holding.admit(&snapshot, None);
+        }
+    }
 }
 
 /// The cells that repeats wrote, as they would be without them, and the intents that only they made.
@@ -89,28 +158,21 @@ struct Trace {
 }
 
 impl Search<'_> {
-    /// The `latest` records may be yet to reach the disk. A cell that anything else has changed, or that
-    /// `is_met`, is left as it is.
-    pub fn undo(
+    /// A cell that anything else has changed, or that `is_met`, is left as it is.
+    pub fn undo<'w>(
         mut self,
-        (past, latest): (Option<&dyn Past>, impl Iterator<Item = Vec<u8>>),
+        written: impl FnOnce() -> Written<'w>,
         remembered: &Remembered,
         is_met: impl Fn(&str, &Cell) -> bool,
     ) -> Undone {
         if self.fingerprints.is_empty() || self.streams.is_empty() {
             return Undone::default();
         }
-        let mut open = past.map(Past::open).unwrap_or_default();
-        open.extend(latest);
-        let closed = past.map(Past::closed).unwrap_or_default();
-        let read = |at: usize| match past.zip(closed.get(at)) {
-            Some((past, &name)) => past.read(name),
-            None => open.clone(),
-        };
+        let log = written();
         let mut first = None;
         self.recognise(|| remembered.entries());
-        for at in (0..=closed.len()).rev() {
-            let segment = read(at);
+        for at in (0..=log.closed.len()).rev() {
+            let segment = log.read(at);
             self.recognise(|| entries(&segment));
             first = self.has_repeat(&segment).then_some(at).or(first);
             if self.opens_before_the_fork(&segment) {
@@ -118,8 +180,12 @@ impl Search<'_> {
             }
         }
         let mut traces = Traces::default();
-        for at in first.into_iter().flat_map(|first| first..=closed.len()) {
-            self.follow(&read(at), &mut traces);
+        for at in first.into_iter().flat_map(|first| first..=log.closed.len()) {
+            replay(self.me, &log.read(at), |run, ends, intended| {
+                if self.tip.vector.covers(run.end()) {
+                    self.follow_run(run, ends, intended, &mut traces);
+                }
+            });
         }
         traces.places.extend(self.places);
         traces.undone(self.tip, is_met)
@@ -167,23 +233,6 @@ impl Search<'_> {
         };
         let opening = segment.get(..=record::opening_snapshots(segment));
         record::opening_of(segment).and(opening).is_some_and(|it| !self.own(it).any(is_after))
-    }
-
-    fn follow(&self, segment: &[Vec<u8>], traces: &mut Traces) {
-        let (mut holding, mut intended) = (Holding::default(), BTreeMap::new());
-        for bytes in segment.iter().filter(|it| record::author(it).is_none_or(|it| it == self.me)) {
-            let Some((record, pages)) = record::decode(bytes) else { continue };
-            if let Record::Intended(it) = record {
-                intended.insert(it.place, it);
-            } else if let Some(snapshot) = record.replay(pages, &holding) {
-                if let Some(run) = record.as_run().filter(|it| self.tip.vector.covers(it.end()))
-                    && let Some(base) = holding.base_of(run)
-                {
-                    self.follow_run(run, [base, &snapshot.contribution], &intended, traces);
-                }
-                holding.admit(&snapshot, None);
-            }
-        }
     }
 
     fn follow_run(
@@ -308,8 +357,8 @@ impl Trace {
         }
     }
 
-    /// Holds the first fold to what the cell really was. That may be without the earlier repeats by now. Only
-    /// a counter is followed through a join.
+    /// Holds the first fold to what the cell really was. That may be without the earlier repeats by now. No
+    /// register is followed through a join.
     fn meet(&mut self, real: &Option<Cell>) {
         fn said(cell: &Option<Cell>) -> Option<(Dot, &Body)> {
             cell.as_ref().filter(|it| it.body.kind().is_some()).map(|it| (it.dot, &it.body))
@@ -319,9 +368,9 @@ impl Trace {
             let folds = match are_alike(&corrected, &real) {
                 true => Some([real.clone(), reworded(rest, [&corrected, &real])]),
                 false => real.and_then(|real| {
-                    [all, corrected]
-                        .into_iter()
-                        .find_map(|it| through_a_join(&[it, rest.clone()], &real))
+                    [all, corrected].into_iter().map(|it| [it, rest.clone()]).find_map(|it| {
+                        through_a_join(&it, &real).or_else(|| set_through_a_join(&it, &real))
+                    })
                 }),
             };
             self.folds = folds.map(|[real, rest]| [real.clone(), real, rest]);
@@ -372,6 +421,20 @@ fn through_a_join([all, rest]: &[Option<Cell>; 2], joined: &Cell) -> Option<[Opt
         }
     }
     rest.is_empty().then(|| [Some(joined.clone()), Some(without)])
+}
+
+/// The folds of a `joined` set, if that still has insertions of the repeats'. What those removed stays so,
+/// since the join does not show whether its other branch had removed that too.
+fn set_through_a_join([all, rest]: &[Option<Cell>; 2], joined: &Cell) -> Option<[Option<Cell>; 2]> {
+    let [all, rest] =
+        [all, rest].map(|it| BTreeSet::from_iter(it.iter().flat_map(Cell::insertions)));
+    let (repeated, mut left): (Vec<_>, Vec<_>) =
+        joined.insertions().partition(|it| all.contains(it) && !rest.contains(it));
+    let repeated = BTreeSet::from_iter(repeated.into_iter().map(|it| it.0));
+    repeated.first()?;
+    left.extend(rest.into_iter().filter(|it| repeated.contains(it.0)));
+    let without = Cell { body: Body::Set(left.into_iter().collect()), ..joined.clone() };
+    Some([Some(joined.clone()), Some(without)])
 }
 
 /// None if the op does not fit.

@@ -95,12 +95,21 @@ impl Ours<'_> {
     pub fn join(self, lost: &Snapshot, undone: Undone, store: &mut Store) -> Option<Contribution> {
         let (ours, cells) = self.take_back((lost, false), undone, store);
         let since = store.precedence.since(lost.vector(), &[lost.key()]);
+        let twice = self.tip.put_back_by_both(&lost.contribution);
         let joined = ours.join(&lost.contribution, |key, (ours, knows), (lost, knew)| {
-            let ours = cells.get(key).cloned().unwrap_or(ours);
+            let ours = cells.get(key).cloned().unwrap_or(ours).map(|mut cell| {
+                if let Body::Set(set) = &mut cell.body {
+                    *set = set.iter().filter(|it| !twice.contains(&it.1.place)).collect();
+                }
+                cell
+            });
             let [ours, lost] = without_deleted_totals(self.me, store, key, [ours, lost]);
             since.join(self.me, key, (ours, knows), (lost, knew))
         });
         let joined = joined.and_then(|it| it.with_fingerprints_of([self.tip, &lost.contribution]));
+        let later = |it| since.has_stream(it);
+        let joined = joined
+            .and_then(|it| it.with_eras_of([self.tip, &lost.contribution], self.start, later));
         joined.ok().filter(|it| !it.outgrows(self.tip, QUOTA))
     }
 
@@ -110,7 +119,12 @@ impl Ours<'_> {
         let repeats =
             Vec::from_iter(self.tip.registers().filter(|it| undone.places.contains(&it.2)));
         let (ours, mut cells) = self.take_back(lost, undone, store);
-        cells.extend(repeats.into_iter().map(|(key, ..)| (key, None)));
+        let step = Tag { author: self.me, dot: Dot { place: self.next_place(), nonce: 0 } };
+        cells.extend(repeats.into_iter().map(|(key, ..)| {
+            let void = |it| Cell { body: Body::Deleted, overrides: vec![step], ..it };
+            let cell = ours.cell(&key).map(void);
+            (key, cell)
+        }));
         let cells = BTreeMap::from_iter(cells.iter().filter_map(|(key, cell)| {
             let (body, overrides, tombstones) = Default::default();
             let void = Cell { body, overrides, tombstones, ..ours.cell(key)? };
@@ -161,8 +175,17 @@ impl Ours<'_> {
             false => !lost.vector().covers(it),
         };
         for (key, cell) in cells.iter_mut().filter_map(|it| Some((it.0, it.1.as_mut()?))) {
-            let held: BTreeSet<_> = self.tip.cell(key).iter().flat_map(Cell::parts).collect();
-            cell.renew(place, |it| !held.contains(&it) && is_after(it.place));
+            let now = self.tip.cell(key);
+            let held = BTreeSet::from_iter(now.iter().flat_map(Cell::parts));
+            let again = BTreeMap::from_iter(now.iter().flat_map(Cell::insertions));
+            // Any branch that has seen an insertion replaced would drop it in a join. Where a repeat put
+            // another in its place, that stands for it, so that every disk comes to the same tag.
+            cell.retag(|element, dot| match again.get(element) {
+                _ if held.contains(&dot) => dot,
+                Some(&it) if is_after(dot.place) || lost.vector().covers(it.place) => it,
+                None if is_after(dot.place) => Dot { place, ..dot },
+                _ => dot,
+            });
         }
         (base, cells)
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Timestamp};
 
-use super::refold::{Past, Search, Undone};
+use super::refold::{Past, Search, Undone, Written};
 use super::{Chore, Output};
 use crate::changes::Changes;
 use crate::idempotency::{Added, Doubtful, Entry, IdempotencyKey, REMEMBERED_MAX, Remembered};
@@ -21,7 +21,7 @@ use crate::precedence::{Digest, Precedence};
 use crate::record::{self, Opening, Record};
 use crate::state::cell::Cell;
 use crate::state::contribution::Contribution;
-use crate::state::fingerprints::Fingerprint;
+use crate::state::fingerprints::{Adds, Fingerprint};
 use crate::state::holding::Holding;
 use crate::state::run::Run;
 use crate::state::snapshot::{Mark, Snapshot};
@@ -350,10 +350,8 @@ impl Store {
                 .map(|it| it.sequence.saturating_sub(1))
                 .fold(lost.vector.reached(start), u64::min)
         };
-        let streams = self.precedence.streams().chain(self.remembered.streams());
-        let streams = BTreeSet::from_iter(streams).into_iter().map(|it| (it, heard(it)));
+        let streams = self.streams().into_iter().map(|it| (it, heard(it)));
         let streams = streams.filter(|&(it, heard)| tip.vector.reached(it) > heard).collect();
-        let latest = self.saving_own.iter().chain(&self.unsaved).cloned();
         let search = Search {
             me: self.me,
             tip,
@@ -363,7 +361,31 @@ impl Store {
             earlier: &self.undone,
             streams,
         };
-        search.undo((self.past.as_deref(), latest), &self.remembered, is_met)
+        search.undo(|| self.written(), &self.remembered, is_met)
+    }
+
+    /// The same for a former key's `branch`, by the `fingerprints` alone of one that has yet to come.
+    pub fn without_these(&self, branch: &Snapshot, fingerprints: BTreeSet<Fingerprint>) -> Undone {
+        let (tip, key) = (&branch.contribution, branch.key());
+        let streams = self.streams().into_iter().filter(|&it| tip.vector.reached(it) > 0);
+        let (streams, places) = (streams.map(|it| (it, 0)).collect(), BTreeSet::new());
+        let search =
+            Search { me: self.me, tip, key, fingerprints, places, earlier: &self.undone, streams };
+        search.undo(|| self.written(), &self.remembered, |_, _| false)
+    }
+
+    /// What our batches at these `places` added, of those that the log has.
+    pub fn adds(&self, places: &BTreeSet<Place>) -> BTreeMap<Place, Adds> {
+        if places.is_empty() { BTreeMap::new() } else { self.written().adds(self.me, places) }
+    }
+
+    /// Those in which clients have written on this disk.
+    pub fn streams(&self) -> BTreeSet<StartId> {
+        self.precedence.streams().chain(self.remembered.streams()).collect()
+    }
+
+    fn written(&self) -> Written<'_> {
+        Written::of(self.past.as_deref(), self.saving_own.iter().chain(&self.unsaved).cloned())
     }
 
     pub fn note_undone(&mut self, repeats: BTreeSet<Place>) {

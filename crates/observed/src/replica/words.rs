@@ -36,7 +36,7 @@ impl<'a> Words<'a> {
         let branches = store.holding(self.me).branches();
         let again = |(key, _): (&'a str, _)| {
             let own = self.tip.cell(key).filter(|_| !now.deleted(key))?;
-            let lost = lost.contribution.cell(key).filter(|it| it.source().is_some())?;
+            let lost = lost.contribution.cell(key)?;
             let then = then.after(lost.time);
             let mut cells = self.formers(branches, key).into_iter();
             let former = cells.rfind(|it| then.wrote(it));

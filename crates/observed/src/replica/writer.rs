@@ -28,7 +28,7 @@ use crate::state::batch::{Batch, Op, Step};
 use crate::state::cell::{Body, Cell};
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED, Slot};
-use crate::state::fingerprints::{self, Ring};
+use crate::state::fingerprints::{self, Adds, Fingerprint, Ring};
 use crate::state::holding::BRANCHES_MAX;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
@@ -44,6 +44,9 @@ const OPEN_BYTES_MAX: usize = 1 << 20;
 
 /// Of those that have used all their starts. The rest are for the next, and for lost disks.
 const FULL_BRANCHES_MAX: usize = BRANCHES_MAX - 3;
+
+/// A new disk's first batches, which may repeat those that only a dark node holds.
+const DOUBTED: u64 = 256;
 
 /// A signed snapshot of ours. One that joins two branches, or compacts, is reached by no run.
 pub type Commit = (Arc<Snapshot>, Option<Arc<Run>>);
@@ -64,6 +67,11 @@ pub struct Writer {
     outranked: BTreeSet<Hash>,
     /// The branches of former keys, as the tip's readings know them.
     pub formers: Vec<Arc<Snapshot>>,
+    /// Whether the tip has the last fingerprints of those.
+    has_inherited: bool,
+    /// Cells of those, by the hashes of their branches, as they would be without some repeats whose firsts
+    /// have yet to come.
+    uncarried: BTreeMap<Hash, BTreeMap<String, Option<Cell>>>,
     /// This start's last batch for a client.
     written: Option<Place>,
     /// The registers for fingerprints, the next to be used first.
@@ -108,6 +116,8 @@ impl Writer {
             apart,
             outranked: BTreeSet::new(),
             formers: Vec::new(),
+            has_inherited: false,
+            uncarried: BTreeMap::new(),
             written: None,
             turns: BTreeMap::new(),
             has_swept: false,
@@ -138,9 +148,15 @@ impl Writer {
             let mut cells = view::cells(&others(me, &self.tip, store, key), key);
             cells.extend(self.tip.cell(key).map(|it| (me, it)));
             cells.sort_by_key(|it| it.0);
+            let own = self.tip.cell(key).and_then(|it| marks::standing((me, it), &cells));
             let (reading, marks) = view.read(key, cells)?;
             let Content::Register(value) = reading.content else { return None };
-            Some((value, Source { marks, ..reading.source }))
+            // A cell has one value. So where a later one hides ours, we mark ours, and readers move that.
+            let is_hidden = |(_, own): &(_, Source)| {
+                let both = own.marks.zip(marks);
+                both.is_some_and(|(own, shown)| shown.tag.author != me && shown.time > own.time)
+            };
+            own.filter(is_hidden).or(Some((value, Source { marks, ..reading.source })))
         };
         let mut spelt = marks::spelt_out(updates, shown);
         match self.write_as(&spelt, (me, roster), time, asked, store) {
@@ -191,8 +207,9 @@ impl Writer {
         let has_room = !keys.is_empty() && has_room();
         let may_be_missing = !self.has_caught_up && !keys.iter().all(is_held) && has_room;
         let may_lag = self.former_may_lag && keys.iter().any(is_held) && has_room;
+        let here = has_room.then(|| store.precedence.since(&VersionVector::default(), keys));
         let own = Own {
-            former: Former { keys, may_be_missing, may_lag, has_room },
+            former: Former { keys, may_be_missing, may_lag, has_room, here: here.as_ref() },
             indexes: &mut self.indexes,
             tip: &self.tip,
             has_other_branches: apart().next().is_some(),
@@ -205,6 +222,9 @@ impl Writer {
             batch.nonce = self.nonces.random();
         }
         let only_frees = only_frees(updates, &batch);
+        if let Some(fingerprints) = self.inheritance() {
+            batch.inherit(&fingerprints, &self.tip);
+        }
         let place = Place { start: self.start, sequence: self.tip.vector.reached(self.start) + 1 };
         let entry = client.and_then(|client| client.key).map(|it| Entry::new(it, updates, place));
         let keyed = entry.map(|it| (it, it.fingerprint(key)));
@@ -212,7 +232,12 @@ impl Writer {
         let ring = if adds { Ring::Adding } else { Ring::Other };
         if let Some((_, fingerprint)) = keyed {
             let turns = self.turns.entry(ring).or_insert_with(|| self.tip.turns(ring).into());
-            batch.leave(fingerprint, &turns[0], &self.tip);
+            // A client repeats a write soon after its node is back.
+            let is_doubtful =
+                !self.has_caught_up || place.opens_disk() && place.sequence <= DOUBTED;
+            let value =
+                fingerprints::value(fingerprint, (adds && is_doubtful).then(|| added(updates)));
+            batch.leave((value, &turns[0]), (me, &self.tip));
         }
         let packed = batch.pack();
         let next = self.tip.fold(Owner::Checked, self.start, &packed)?;
@@ -221,7 +246,7 @@ impl Writer {
             self.charge(client.name, &next, updates, only_frees)?;
         }
         self.append(me, packed, next);
-        self.written = Some(place);
+        (self.written, self.has_inherited) = (Some(place), true);
         if let Some((entry, fingerprint)) = keyed {
             self.turns.entry(ring).and_modify(|turns| turns.rotate_left(1));
             store.remember(entry);
@@ -403,6 +428,7 @@ impl Writer {
 
     /// Joins a lost branch as soon as it is back, since until then readers go by the clock. One that
     /// has our last write waits for the next, so that two nodes with one key fall quiet in the end.
+    /// A disk that has taken no write leaves the branches to readers, unless both have one batch.
     pub fn welcome(&mut self, me: MemberId, store: &mut Store) {
         let branches = store.holding(me).branches();
         let before_this_start = || {
@@ -410,11 +436,16 @@ impl Writer {
             let sequence = branches.iter().map(|it| it.vector().reached(start)).max()?;
             Some(Place { start, sequence })
         };
-        let Some(last) = self.written.or_else(before_this_start) else { return };
+        let last = self.written.or_else(before_this_start);
+        let has_a_pair = |branch: &Snapshot| {
+            let own = || branches.iter().filter(|it| it.key() == KeyId::of_stream(self.start));
+            let mut others = own().filter(|it| it.key() == branch.key() && it.seal != branch.seal);
+            others.any(|it| !it.contribution.pairs_with(&branch.contribution).is_empty())
+        };
         if branches.iter().any(|it| {
-            !it.vector().covers(last)
-                && !self.tip.vector.covers_all(it.vector())
+            !self.tip.vector.covers_all(it.vector())
                 && !self.outranked.contains(&it.seal.content)
+                && (last.is_some_and(|last| !it.vector().covers(last)) || has_a_pair(it))
         }) {
             self.take_back(me, store);
         }
@@ -429,9 +460,14 @@ impl Writer {
         let mut branches = store.holding(me).branches().to_vec();
         self.outranked.retain(|&content| branches.iter().any(|it| it.seal.content == content));
         // The tip must begin as what was written on this disk, for the rest to give way to it.
-        branches.sort_by_key(|it| (it.key() != key, Reverse(last.map(|s| it.vector().reached(s)))));
+        let here = match last {
+            None if self.tip.vector.places().is_empty() => store.streams(),
+            last => BTreeSet::from_iter(last),
+        };
+        let written = |it: &Snapshot| here.iter().map(|&s| it.vector().reached(s)).sum::<u64>();
+        branches.sort_by_key(|it| (it.key() != key, Reverse(written(it))));
         let mut has_news = false;
-        for branch in branches {
+        for mut branch in branches {
             let content = branch.seal.content;
             if self.tip.vector.covers_all(branch.vector()) {
                 continue;
@@ -443,6 +479,16 @@ impl Writer {
                 }
                 store.remember_all(&Vec::from_iter(branch.contribution.fingerprints()));
                 self.commit(store);
+                self.hold_back_repeats(&branch, store);
+                if branch.key() == key {
+                    let [ours, theirs] = self.ours(me).without_unlogged_repeats(&branch, store);
+                    if let Some(next) = ours {
+                        self.leap(me, next, store);
+                    }
+                    if let Some(theirs) = theirs {
+                        Arc::make_mut(&mut branch).contribution = theirs;
+                    }
+                }
                 undone = self.ours(me).undo_repeats(&branch, store);
                 if let Some(next) = self.ours(me).count_once(&branch, &self.keys, store) {
                     self.leap(me, next, store);
@@ -478,7 +524,36 @@ impl Writer {
             if !before.iter().map(|it| it.seal).eq(self.formers.iter().map(|it| it.seal)) {
                 self.reword(me, store, |words, store| words.copied_from(&before, store));
             }
+            self.has_inherited = false;
             self.carry_over(me, store);
+        }
+    }
+
+    /// A backup from before this key may repeat a batch of the key before, and meet what we write now
+    /// before it meets that batch. So what we write comes with that key's last fingerprints.
+    fn inheritance(&self) -> Option<BTreeSet<(Fingerprint, Place)>> {
+        let under = |&key: &KeyId| {
+            let branches = self.formers.iter().filter(|it| it.key() == key);
+            BTreeSet::from_iter(branches.flat_map(|it| it.contribution.fingerprints()))
+        };
+        let keys = self.keys.iter().rev().take_while(|_| !self.has_inherited);
+        let last = keys.map(under).find(|it| !it.is_empty())?;
+        (!last.is_subset(&self.tip.inherited())).then_some(last)
+    }
+
+    /// Sees that nothing is carried over a `later` key's branch which that knows for a repeat. The repeat
+    /// itself stays until its first has come, since that may have been lost.
+    fn hold_back_repeats(&mut self, later: &Snapshot, store: &mut Store) {
+        let holding = store.holding(later.author);
+        let mut awaited = later.contribution.inherited();
+        awaited.retain(|it| !holding.covers(it.1));
+        let awaited = BTreeSet::from_iter(awaited.into_iter().map(|it| it.0));
+        for former in holding.branches().to_vec().iter().take_while(|_| !awaited.is_empty()) {
+            if former.contribution.fingerprints().any(|it| awaited.contains(&it.0)) {
+                let Undone { cells, intents, .. } = store.without_these(former, awaited.clone());
+                store.take_back(former.key(), intents);
+                self.uncarried.entry(former.seal.content).or_default().extend(cells);
+            }
         }
     }
 
@@ -533,7 +608,9 @@ impl Writer {
             }
             for (key, packed) in branch.contribution.entries() {
                 let dot = if key.starts_with(SHARED) { dot } else { Dot { nonce: 0, ..dot } };
-                if let Ok(old) = Cell::unpack(packed, branch.vector())
+                let rest = self.uncarried.get(&branch.seal.content).and_then(|it| it.get(key));
+                if let Some(old) =
+                    rest.cloned().unwrap_or_else(|| Cell::unpack(packed, branch.vector()).ok())
                     && !fingerprints::is_register(key)
                     && let own = cells.get(key).cloned().or_else(|| self.tip.cell(key))
                     && let between = self.cells_between(store, (me, key), at)
@@ -709,6 +786,18 @@ impl Writer {
         self.base = Some(snapshot.seal.place);
         Arc::new(snapshot)
     }
+}
+
+fn added(updates: &[Update]) -> Adds {
+    let mut adds = Adds::default();
+    for Update { key, action } in updates {
+        match action {
+            Action::Add(amount) => adds.add(key, *amount),
+            Action::Delete => adds.delete(key),
+            _ => {}
+        }
+    }
+    adds
 }
 
 fn only_frees(updates: &[Update], batch: &Batch) -> bool {

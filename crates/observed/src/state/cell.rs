@@ -61,6 +61,8 @@ pub enum Body {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Total {
     pub amount: i64,
+    /// The sequence of its first add. Any before that were deleted.
+    pub first: u64,
     /// If a join brought it from another branch, that branch's last write. Whoever deletes the
     /// cell's own last write may never have seen this.
     pub joined: Option<Dot>,
@@ -113,9 +115,10 @@ impl Body {
             (Body::Counter(mut totals), Op::Add(amount)) => {
                 let stream = Place { sequence: 0, ..dot.place }..=dot.place;
                 let total = totals.extract_if(stream, |_, _| true).last();
-                let amount = total.map_or(0, |it| it.1.amount).checked_add(amount);
-                let amount = amount.ok_or(Misfit::Overflow)?;
-                totals.insert(dot.place, Total { amount, joined: None, corrections: 0 });
+                let (sum, first) =
+                    total.map_or((0, dot.place.sequence), |(_, it)| (it.amount, it.first));
+                let amount = sum.checked_add(amount).ok_or(Misfit::Overflow)?;
+                totals.insert(dot.place, Total { amount, first, joined: None, corrections: 0 });
                 Body::Counter(totals)
             }
             (Body::Deleted, op @ (Op::Insert(_) | Op::Remove(_))) => {
@@ -212,6 +215,17 @@ impl Cell {
         }
     }
 
+    /// The same, unless that add has been deleted.
+    pub fn take_out(&mut self, place: Place, amount: i64) {
+        if let Body::Counter(totals) = &self.body
+            && let Some((_, total)) =
+                totals.range(place..=Place { sequence: u64::MAX, ..place }).next()
+            && total.first <= place.sequence
+        {
+            self.take_off(place, amount);
+        }
+    }
+
     /// Leaves out an add that was made at `place`, after all of its stream's that this has.
     pub fn pass_over(&mut self, place: Place) {
         if let Body::Counter(totals) = &mut self.body
@@ -285,12 +299,10 @@ impl Cell {
         self
     }
 
-    /// Moves to a new `place` the insertions that `are_back`. A branch that had seen them replaced
-    /// would drop them in a join.
-    pub fn renew(&mut self, place: Place, are_back: impl Fn(Dot) -> bool) {
+    /// Gives each insertion the dot that `anew` chooses.
+    pub fn retag(&mut self, anew: impl Fn(&str, Dot) -> Dot) {
         if let Body::Set(set) = &mut self.body {
-            let renewed = |dot| if are_back(dot) { Dot { place, ..dot } } else { dot };
-            *set = set.iter().map(|(element, dot)| (element, renewed(dot))).collect();
+            *set = set.iter().map(|(element, dot)| (element, anew(element, dot))).collect();
         }
     }
 
@@ -419,6 +431,7 @@ impl Cell {
                 to.list(totals, |(place, total), to| {
                     vector.pack_place(*place, to);
                     to.int(total.amount);
+                    to.uint(total.first);
                     if tag == CORRECTED_COUNTER {
                         to.uint(total.corrections.into());
                     }
@@ -460,9 +473,10 @@ impl Cell {
                 };
                 let totals = from.list(|from| {
                     let (place, amount) = (vector.unpack_place(from)?, from.int()?);
+                    let first = from.uint()?;
                     let corrections = if tag == CORRECTED_COUNTER { from.narrow()? } else { 0 };
                     let joined = if tag == COUNTER { None } else { from.list(dot)?.pop() };
-                    Ok((place, Total { amount, joined, corrections }))
+                    Ok((place, Total { amount, first, joined, corrections }))
                 })?;
                 Body::Counter(totals.into_iter().collect())
             }

@@ -3,8 +3,12 @@
 //! A batch that has a key also sets a register, which no client can name, to a *fingerprint* of its
 //! key, its updates and its signing key. The registers are used in turn, so they hold the last few. They are signed,
 //! sent and fetched like any other cell, and so come back with the writes that they stand for.
+//!
+//! Where a batch may well be a repeat, its register also says what it added, for whichever disk finds that out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewatch_fleet::{Hash, MemberId, StartId};
 
 use super::Flaw;
 use super::batch::{Batch, Op, Step};
@@ -12,13 +16,75 @@ use super::cell::{Body, Cell};
 use super::contribution::Contribution;
 use super::dictionary::{Definition, Slot};
 use super::source::Source;
+use super::tag::{Dot, Tag};
 use super::value::Value;
 use super::vector::Place;
 
 pub type Fingerprint = i64;
 
+/// So many take about a kilobyte of a register.
+const NOTED_ADDS_MAX: usize = 64;
+
+/// What a batch added to each key since it last deleted that, by a hash of the key.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Adds(BTreeMap<u64, i64>);
+
+impl Adds {
+    pub fn add(&mut self, key: &str, amount: i64) {
+        let sum = self.0.entry(Adds::hash(key)).or_default();
+        *sum = sum.wrapping_add(amount);
+    }
+
+    pub fn delete(&mut self, key: &str) {
+        self.0.remove(&Adds::hash(key));
+    }
+
+    pub fn to(&self, key: &str) -> Option<i64> {
+        self.0.get(&Adds::hash(key)).copied()
+    }
+
+    fn hash(key: &str) -> u64 {
+        let hash = Hash::of("observed added key", &key);
+        u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is 32 bytes")) >> 16
+    }
+}
+
+/// A register's value: the fingerprint, and after it each of the `adds` if they fit.
+pub(crate) fn value(fingerprint: Fingerprint, adds: Option<Adds>) -> Value {
+    let Some(Adds(adds)) = adds.filter(|it| it.0.len() <= NOTED_ADDS_MAX) else {
+        return Value::Int(fingerprint);
+    };
+    let adds = adds.iter().map(|(key, amount)| format!(" {key:x}+{amount}"));
+    Value::Text(format!("#{fingerprint}") + &String::from_iter(adds))
+}
+
+fn read(value: &Value) -> Option<(Fingerprint, Option<Adds>)> {
+    let text = match value {
+        Value::Int(it) => return Some((*it, None)),
+        Value::Text(it) => it.strip_prefix('#')?,
+        _ => return None,
+    };
+    let mut words = text.split(' ');
+    let fingerprint = words.next()?.parse().ok()?;
+    let adds = words.map(|it| {
+        let (key, amount) = it.split_once('+')?;
+        Some((u64::from_str_radix(key, 16).ok()?, amount.parse().ok()?))
+    });
+    Some((fingerprint, adds.collect::<Option<_>>().map(Adds)))
+}
+
+fn held_in(cell: &Cell) -> Option<(Fingerprint, Option<Adds>)> {
+    match &cell.body {
+        Body::Register(value, _) => read(value),
+        _ => None,
+    }
+}
+
 /// No member's name begins so.
 const PREFIX: &str = "#";
+
+/// A set of the last fingerprints of the signing key before, each with its place.
+const INHERITED: &str = "#inherited";
 
 /// Batches that add are the worst to repeat, so others can't push them out.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +101,12 @@ impl Ring {
     }
 }
 
+/// One that has a fingerprint. Its cell overrides the last insertion of each stream that its batch replaced.
+pub(crate) struct Register {
+    pub cell: Cell,
+    pub adds: Option<Adds>,
+}
+
 pub fn is_register(key: &str) -> bool {
     key.starts_with(PREFIX)
 }
@@ -47,10 +119,49 @@ impl Contribution {
 
     /// The same, each after the key of its register.
     pub(crate) fn registers(&self) -> impl Iterator<Item = (String, Fingerprint, Place)> {
-        Ring::Adding.keys().chain(Ring::Other.keys()).filter_map(|key| match self.cell(&key)? {
-            Cell { body: Body::Register(Value::Int(it), _), dot, .. } => Some((key, it, dot.place)),
-            _ => None,
+        Ring::Adding.keys().chain(Ring::Other.keys()).filter_map(|key| {
+            let cell = self.cell(&key)?;
+            Some((key, held_in(&cell)?.0, cell.dot.place))
         })
+    }
+
+    /// Those of a former key's that this one's writes came after.
+    pub(crate) fn inherited(&self) -> BTreeSet<(Fingerprint, Place)> {
+        let read = |(element, _): (&str, Dot)| {
+            let mut numbers = element.split(' ').map(|it| u64::from_str_radix(it, 16).ok());
+            let (fingerprint, start) = (numbers.next()?? as Fingerprint, StartId(numbers.next()??));
+            Some((fingerprint, Place { start, sequence: numbers.next()?? }))
+        };
+        self.cell(INHERITED).iter().flat_map(Cell::insertions).filter_map(read).collect()
+    }
+
+    /// The steps in which this took out repeats that an `other` branch has taken out too. What those put
+    /// back, the other has under tags of its own, or has removed since. A register that such a step has
+    /// emptied overrides that step.
+    pub(crate) fn put_back_by_both(&self, other: &Contribution) -> BTreeSet<Place> {
+        let standing = BTreeSet::from_iter(other.fingerprints().map(|it| it.1));
+        let cells = Ring::Adding.keys().chain(Ring::Other.keys()).filter_map(|it| self.cell(&it));
+        let mut steps = BTreeMap::new();
+        for Cell { dot, overrides, .. } in cells.filter(|it| it.body == Body::Deleted) {
+            for step in overrides.iter().map(|it| it.dot.place) {
+                *steps.entry(step).or_insert(!other.vector.covers(step)) &=
+                    other.vector.covers(dot.place) && !standing.contains(&dot.place);
+            }
+        }
+        steps.into_iter().filter(|it| it.1).map(|it| it.0).collect()
+    }
+
+    /// The batches that this and an `other` branch have each taken without having heard of the other's.
+    pub(crate) fn pairs_with(&self, other: &Contribution) -> Vec<[Register; 2]> {
+        let unheard = |of: &Contribution, by: &Contribution| {
+            BTreeMap::from_iter(Ring::Adding.keys().chain(Ring::Other.keys()).filter_map(|key| {
+                let cell = of.cell(&key).filter(|it| !by.vector.covers(it.dot.place))?;
+                let (fingerprint, adds) = held_in(&cell)?;
+                Some((fingerprint, Register { cell, adds }))
+            }))
+        };
+        let (ours, mut theirs) = (unheard(self, other), unheard(other, self));
+        ours.into_iter().filter_map(|(it, ours)| Some([ours, theirs.remove(&it)?])).collect()
     }
 
     /// A ring's registers, in the order in which to use them: the empty ones, and then the oldest.
@@ -69,11 +180,9 @@ impl Contribution {
         let [ours, lost] = branches;
         let news = lost.fingerprints().filter(|it| !ours.vector.covers(it.1));
         let standing = BTreeMap::from_iter(ours.fingerprints().chain(news));
-        let stands = |cell: &Cell| match &cell.body {
-            Body::Register(Value::Int(it), _) => {
-                standing.get(it).is_none_or(|it| *it == cell.dot.place)
-            }
-            _ => false,
+        let stands = |cell: &Cell| {
+            held_in(cell)
+                .is_some_and(|it| standing.get(&it.0).is_none_or(|it| *it == cell.dot.place))
         };
         let mut moved = Vec::new();
         for ring in [Ring::Adding, Ring::Other] {
@@ -90,8 +199,9 @@ impl Contribution {
             let mut dropped = dropped.into_values();
             for key in free {
                 let repeat = || self.cell(&key).filter(|it| it.source().is_some() && !stands(it));
-                let cell =
-                    dropped.next().or_else(|| Some(Cell { body: Body::Deleted, ..repeat()? }));
+                let cell = dropped.next().or_else(|| {
+                    Some(Cell { body: Body::Deleted, overrides: Vec::new(), ..repeat()? })
+                });
                 moved.extend(cell.map(|it| (key, it)));
             }
         }
@@ -115,18 +225,64 @@ impl Batch {
     /// If it has left one. One that has not may give the last number that it sets.
     pub(crate) fn fingerprint(&self) -> Option<Fingerprint> {
         match self.steps.last()? {
-            Step::Apply(_, Op::Set(Value::Int(it), _)) => Some(*it),
+            Step::Apply(_, Op::Set(value, _)) => Some(read(value)?.0),
             _ => None,
         }
     }
 
-    /// For a batch that is to follow `own`.
-    pub(crate) fn leave(&mut self, fingerprint: Fingerprint, key: &str, own: &Contribution) {
-        let slot = own.keys.slot(key).unwrap_or_else(|| {
+    /// For a batch that is to follow an `author`'s `own` contribution.
+    pub(crate) fn leave(
+        &mut self,
+        (value, key): (Value, &str),
+        (author, own): (MemberId, &Contribution),
+    ) {
+        let replaced = Vec::from_iter(self.replaces(own).map(|dot| Tag { author, dot }));
+        let slot = self.slot(key, own);
+        self.steps
+            .extend((!replaced.is_empty()).then_some(Step::Apply(slot, Op::Override(replaced))));
+        self.steps.push(Step::Apply(slot, Op::Set(value, Source::default())));
+    }
+
+    /// Makes these the [inherited](Contribution::inherited) `fingerprints`.
+    pub(crate) fn inherit(
+        &mut self,
+        fingerprints: &BTreeSet<(Fingerprint, Place)>,
+        own: &Contribution,
+    ) {
+        let slot = self.slot(INHERITED, own);
+        let elements = fingerprints
+            .iter()
+            .map(|(it, at)| format!("{it:x} {:x} {:x}", at.start.0, at.sequence));
+        let ops = [Op::Delete].into_iter().chain(elements.map(Op::Insert));
+        self.steps.extend(ops.map(|op| Step::Apply(slot, op)));
+    }
+
+    /// For a `key` that none of its steps has used.
+    fn slot(&mut self, key: &str, own: &Contribution) -> Slot {
+        own.keys.slot(key).unwrap_or_else(|| {
             let defined = self.steps.iter().filter(|it| matches!(it, Step::Define(_))).count();
             self.steps.push(Step::Define(Definition::new(std::iter::empty(), key)));
             (own.keys.len() + defined) as Slot
-        });
-        self.steps.push(Step::Apply(slot, Op::Set(Value::Int(fingerprint), Source::default())));
+        })
+    }
+
+    /// Of the insertions in `own` whose elements it inserts again, the last of each stream.
+    fn replaces(&self, own: &Contribution) -> impl Iterator<Item = Dot> + use<> {
+        let mut inserted = BTreeMap::<_, BTreeSet<_>>::new();
+        for step in &self.steps {
+            if let Step::Apply(slot, Op::Insert(element)) = step
+                && (*slot as usize) < own.keys.len()
+                && !is_register(own.keys.key(*slot))
+            {
+                inserted.entry(own.keys.key(*slot)).or_default().insert(element.as_str());
+            }
+        }
+        let mut last = BTreeMap::new();
+        for (cell, elements) in inserted.iter().filter_map(|(key, it)| Some((own.cell(key)?, it))) {
+            for (_, dot) in cell.insertions().filter(|it| elements.contains(it.0)) {
+                last.entry(dot.place.start).and_modify(|it| *it = dot.max(*it)).or_insert(dot);
+            }
+        }
+        last.into_values()
     }
 }

@@ -105,7 +105,8 @@ impl Gone {
                 continue;
             };
             let its_own = live.clone().filter(|&(by, it)| tag.is_under_the_key_of(by, it));
-            let now = Vec::from_iter(its_own.filter_map(|(by, it)| Some(it.origin(by)?.tag)));
+            let now = its_own.filter_map(|(by, it)| Some(it.origin(by)?.tag));
+            let now = Vec::from_iter(now.filter(|it| !is_buried_by_another(it)));
             let is_buried = is_buried_by_another(&tag);
             gone.writes.extend((is_buried || !now.contains(&tag) && is_held(&tag)).then_some(tag));
             gone.is_all &= is_buried || now.is_empty() && is_held(&tag);

@@ -16,6 +16,7 @@ pub mod contribution;
 pub mod delta;
 pub mod dictionary;
 pub mod effort;
+pub mod eras;
 pub mod fingerprints;
 pub mod holding;
 pub mod insertions;

@@ -31,6 +31,8 @@ use crate::view;
 const TOMBSTONE_AGE_MIN: Duration = Duration::from_secs(15);
 /// Those for former keys stay, so a set leaves no more for what those keys may have taken already.
 const LAGGING_TOMBSTONES_MAX: usize = TOMBSTONES_MAX / 16;
+/// Or for what this disk knows that they have.
+const TAKEN_TOMBSTONES_MAX: usize = TOMBSTONES_MAX / 2;
 
 pub struct Context<'a> {
     me: MemberId,
@@ -152,7 +154,13 @@ impl<'a> Context<'a> {
     /// What an op must say of a reading's source. The key keeps the unit and the age limit of the
     /// values that this one replaces.
     fn describe(&mut self, mut source: Source, now: Timestamp, former: Former) -> Source {
-        if !self.is_replaced && !self.is_deleted {
+        // A mark of our own value replaces no other, and so keeps the words of none.
+        let own = self.own.as_ref().and_then(|it| it.origin(self.me));
+        let is_same = own.is_some_and(|it| source.marks == Some(it) && it.tag.author == self.me)
+            && self
+                .registers(former)
+                .all(|(it, _)| it.author != self.me || self.is_former(&it, former));
+        if !self.is_replaced && !self.is_deleted && !is_same {
             let kept = self.kept(former);
             let taken_away = self.described.unit.as_ref().map(|_| String::new());
             source.unit = source.unit.or(kept.unit).or(taken_away);
@@ -274,8 +282,10 @@ impl<'a> Context<'a> {
                 || former.may_be_missing
                 || former.has_room && formers.any(|(_, cell)| cell.is_some())
         };
-        let meets_former =
-            meets_former || action.takes_away() && held < LAGGING_TOMBSTONES_MAX && may_meet();
+        let meets_former = meets_former
+            || action.takes_away() && held < LAGGING_TOMBSTONES_MAX && may_meet()
+            || held < TAKEN_TOMBSTONES_MAX
+                && former.here.is_some_and(|it| it.took(self.key, action));
         let for_former_keys = match action {
             Action::Remove(it) if meets_former => Some(Tag::of_former_keys(self.me, Some(it))),
             Action::Delete if meets_former || former.may_be_missing => {

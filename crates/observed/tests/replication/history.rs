@@ -29,7 +29,8 @@ fn items(mut page: impl FnMut(Option<Bookmark>) -> Page) -> Vec<Item> {
 }
 
 fn local(network: &Network, node: usize, query: &Query) -> Vec<Item> {
-    items(|bookmark| network.nodes[node].disk.page_by(&network.roster, query, bookmark))
+    let (eras, _) = history::Eras::of(&network.nodes[node].replica.view(), query, &mut None);
+    items(|bookmark| network.nodes[node].disk.page_by((&network.roster, &eras), query, bookmark))
 }
 
 fn ask(network: &mut Network, node: usize, gap: &Query, bookmark: Option<Bookmark>) -> Enquiry {
@@ -408,8 +409,9 @@ fn so_it_is_though_its_clock_was_set_back_while_it_was_away() {
     assert_an_absent_authors_write_is_in_a_gap(Duration::from_secs(3600));
 }
 
-/// Member 1 is cut off while 0 writes a shared key, deletes it, and then does `forget`.
-fn assert_a_deleted_shared_key_leaves_a_gap(forget: fn(&mut Network)) {
+/// Member 1 is cut off while 0 writes a shared key, deletes it, and then does `forget`. There is a gap for
+/// each of its `disks`.
+fn assert_a_deleted_shared_key_leaves_a_gap(disks: usize, forget: fn(&mut Network)) {
     let mut network = Network::ring(3, &[1]);
     network.write(0, &[set("p001/r", 0)]);
     network.settle(all, 5);
@@ -424,12 +426,13 @@ fn assert_a_deleted_shared_key_leaves_a_gap(forget: fn(&mut Network)) {
     network.settle(all, 30);
     network.run(2.0);
     let found = local(&network, 1, &all_of("fleet/job"));
-    assert!(matches!(&found[..], [Item::Gap(it)] if it.author == Some(id(0))), "{found:?}");
+    let is_gap = |it: &Item| matches!(it, Item::Gap(it) if it.author == Some(id(0)));
+    assert!(found.len() == disks && found.iter().all(is_gap), "{found:?}");
 }
 
 #[test]
 fn a_shared_key_that_was_deleted_and_compacted_away_in_a_cut_leaves_a_gap() {
-    assert_a_deleted_shared_key_leaves_a_gap(|network| {
+    assert_a_deleted_shared_key_leaves_a_gap(1, |network| {
         let keys = Vec::from_iter((0..12_000).map(|it| format!("p001/{it}")));
         for update in [|key: &str| set(key, 1), delete] {
             for keys in keys.chunks(6000) {
@@ -441,7 +444,7 @@ fn a_shared_key_that_was_deleted_and_compacted_away_in_a_cut_leaves_a_gap() {
 
 #[test]
 fn a_shared_key_that_was_deleted_and_left_out_of_a_join_in_a_cut_leaves_a_gap() {
-    assert_a_deleted_shared_key_leaves_a_gap(|network| {
+    assert_a_deleted_shared_key_leaves_a_gap(2, |network| {
         network.restart_on(0, Disk::default());
         network.write(0, &[set("p001/r", 1)]);
     });
@@ -568,9 +571,7 @@ fn history_is_in_its_authors_order_across_a_new_key() {
 }
 
 /// The lost disk's add reaches member 1 after the next disk's.
-#[test]
-#[should_panic(expected = "out of their author's order")] // Open: observed-28
-fn history_is_in_its_authors_order_across_a_lost_disk() {
+fn on_two_disks() -> Network {
     let mut network = Network::ring(3, &[]);
     for (amount, neighbour) in [(1, 2), (2, 1)] {
         network.link(vec![(0, neighbour)]);
@@ -578,7 +579,50 @@ fn history_is_in_its_authors_order_across_a_lost_disk() {
         network.write(0, &[add("p001/n", amount)]);
         network.run(10.0);
     }
+    network
+}
+
+#[test]
+fn history_is_in_its_authors_order_across_a_lost_disk() {
+    assert_two_disks_are_in_order(vec![(0, 1), (1, 2)]);
+}
+
+#[test]
+#[should_panic(expected = "out of their author's order")] // Open: observed-28
+fn so_it_is_though_their_author_never_joins_them() {
+    assert_two_disks_are_in_order(vec![(1, 2)]);
+}
+
+#[test]
+fn a_join_between_two_pages_gives_nothing_twice_and_passes_over_nothing_in_silence() {
+    let (mut network, query) = (on_two_disks(), all_of("p001/n"));
+    let eras = |network: &Network, plan: &mut _| {
+        history::Eras::of(&network.nodes[1].replica.view(), &query, plan)
+    };
+    let given = |network: &Network, eras: &history::Eras| {
+        network.nodes[1].disk.page_by((&network.roster, eras), &query, None).items
+    };
+    let (mut before, mut after) = (None, None);
+    eras(&network, &mut before);
     network.link(vec![(0, 1), (1, 2)]);
+    network.run(30.0);
+    // A query that began before the first join goes on in the order of the log.
+    let (unchanged, gaps) = eras(&network, &mut before);
+    assert_eq!((value(&given(&network, &unchanged)[0]), gaps.len()), (2, 0));
+
+    eras(&network, &mut after);
+    network.restart_on(0, Disk::default());
+    network.write(0, &[add("p001/n", 3)]);
+    network.run(30.0);
+    for gaps in [vec![Query { author: Some(id(0)), ..query.clone() }], Vec::new()] {
+        let (changed, listed) = eras(&network, &mut after);
+        assert_eq!((given(&network, &changed), listed), (Vec::new(), gaps));
+    }
+}
+
+fn assert_two_disks_are_in_order(links: Vec<(usize, usize)>) {
+    let mut network = on_two_disks();
+    network.link(links);
     network.run(30.0);
     let fill = |item| match item {
         Item::Gap(gap) => local(&network, 2, &gap),

@@ -8,6 +8,7 @@ mod marks;
 mod model;
 mod network;
 mod repeats;
+mod retold;
 mod room;
 mod rotation;
 mod saved;
@@ -65,6 +66,13 @@ fn noise(index: usize, keys: usize, bits: u32, seed: i64) -> Vec<Update> {
     let mut rng = ChaCha8Rng::seed_from_u64((seed as u64) << 16 | index as u64);
     let key = |key| format!("p{:03}/WROT/s{key}", index + 1);
     (0..keys).map(|at| set(&key(at), rng.random_range(0..1i64 << bits))).collect()
+}
+
+/// Those of drawn stories. `STORIES=1000..2000` plays others.
+fn seeds(usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
+    let Ok(others) = std::env::var("STORIES") else { return usual };
+    let (first, end) = others.split_once("..").expect("a range");
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 fn all(_: usize) -> bool {

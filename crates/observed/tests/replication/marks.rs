@@ -378,7 +378,6 @@ fn but_not_one_that_was_deleted_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "a value that the deletion had not seen")] // Open: third-6
 fn a_mark_keeps_its_own_authors_value_from_a_deletion_that_had_not_seen_that() {
     let network = marked_by_the_giver(|network| {
         network.restart_on(0, Disk::default());

@@ -13,7 +13,7 @@ use tidewatch_fleet::{
     Crypto, Evidence, Hash, MemberId, MemberSet, Now, Roster, SecretKey, StartId, Timestamp, trial,
 };
 use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
-use tidewatch_observed::history::{self, Bookmark, Page, Query};
+use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
     Chore, Config, Content, Envelope, IdempotencyKey, Message, Output, Past, Port, Receipt,
@@ -481,16 +481,21 @@ impl Network {
 
 impl Disk {
     pub fn page(&self, query: &Query, bookmark: Option<Bookmark>) -> Page {
-        self.page_by(&trial::genesis(&[1]).roster().into(), query, bookmark)
+        self.page_by((&trial::genesis(&[1]).roster().into(), &Eras::default()), query, bookmark)
     }
 
-    /// Each of an author's keys in `roster` has its turn.
-    pub fn page_by(&self, roster: &Arc<Roster>, query: &Query, bookmark: Option<Bookmark>) -> Page {
+    /// Each of an author's keys in `roster`, and each of its `eras`, has its turn.
+    pub fn page_by(
+        &self,
+        (roster, eras): (&Arc<Roster>, &Eras),
+        query: &Query,
+        bookmark: Option<Bookmark>,
+    ) -> Page {
         let segments: Vec<_> =
             self.history.keys().copied().chain(record::opened(&self.log)).collect();
         let read = |opened| self.history.get(&opened).unwrap_or(&self.log).clone();
         history::page_by(
-            (roster, true),
+            (roster, Some(eras)),
             query,
             (bookmark, history::PAGE_BYTES_MAX),
             &segments,

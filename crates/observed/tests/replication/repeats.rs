@@ -119,11 +119,17 @@ fn in_a_cut(network: &mut Network, disk: Disk, meanwhile: impl FnOnce(&mut Netwo
 
 /// The first batch is repeated after so many others, which each add to 100 keys of 200 bytes.
 fn assert_a_repeat_counts_once_after(batches: usize, keeps_history: bool) {
+    assert_a_repeat_counts_once_between([batches, 0], keeps_history);
+}
+
+/// So many small ones come `later`.
+fn assert_a_repeat_counts_once_between([batches, later]: [usize; 2], keeps_history: bool) {
     let [_, (mut network, disk)] = lost_disks();
     let large = Vec::from_iter((0..100).map(|it| add(&format!("p001/{it:0195}"), 1)));
     in_a_cut(&mut network, disk, |network| {
         (0..batches).for_each(|it| send(network, &format!("large {it}"), &large));
         send(network, "first", &adds());
+        (0..later).for_each(|it| send(network, &format!("later {it}"), &large[..1]));
         network.uptime += record::SEGMENT_AGE_MAX * 2;
         network.write(0, &[set("p001/other", 1)]);
         network.run(1.0);
@@ -147,9 +153,14 @@ fn a_repeat_counts_once_after_any_number_of_other_adds_in_the_same_cut() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat has counted twice")] // Open: readings-4
 fn so_it_does_though_the_history_that_has_it_is_gone() {
     assert_a_repeat_counts_once_after(450, false);
+}
+
+#[test]
+#[should_panic(expected = "the repeat has counted twice")] // Open: readings-4
+fn and_though_its_fingerprint_is_gone_too() {
+    assert_a_repeat_counts_once_between([450, 256], false);
 }
 
 /// The first batches are on a dark node, and the rest of the lost disk comes back before them.
@@ -217,7 +228,6 @@ fn a_repeat_counts_once_on_a_new_disk_though_it_is_over_256_batches_old() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat has counted twice")] // Open: outside-13
 fn a_repeat_counts_once_though_the_disk_that_took_it_is_lost_too() {
     let mut network = Network::ring(3, &[]);
     for neighbour in [1, 2] {
@@ -550,7 +560,6 @@ fn a_repeat_on_a_backup_from_before_a_new_key_undoes_nothing_that_the_key_wrote(
 }
 
 #[test]
-#[should_panic(expected = "the repeat stands")] // Open: feeds-7
 fn nor_does_it_if_the_old_keys_branch_has_yet_to_be_vouched_for() {
     assert_no_repeat_is_carried_over(false, false);
 }
@@ -760,19 +769,18 @@ fn applies_each_batch_once(seed: u64) -> Result<(), String> {
     drawn.judge(&mut network)
 }
 
-/// In these a backup puts back an insertion that a repeat had replaced, though the node has since removed it.
-const STILL_WRONG: [u64; 2] = [850, 1002];
+/// In these a backup puts back an insertion that a repeat had taken, though the node has since removed it.
+const PUT_BACK_TWICE: [u64; 2] = [850, 1002];
 
 #[test]
-#[should_panic(expected = "p001/s is Some(Set(")] // Open: outside-21
 fn a_backup_that_takes_a_repeat_out_again_under_a_new_key_brings_back_no_element() {
-    STILL_WRONG.into_iter().for_each(|seed| applies_each_batch_once(seed).unwrap());
+    PUT_BACK_TWICE.into_iter().for_each(|seed| applies_each_batch_once(seed).unwrap());
 }
 
 #[test]
 fn drawn_batches_apply_once_whatever_repeats_a_new_disk_takes_among_them() {
-    let seeds = (0..1500).filter(|it| !STILL_WRONG.contains(it));
-    let wrong = seeds.filter_map(|seed| Some((seed, applies_each_batch_once(seed).err()?)));
+    let wrong =
+        seeds(0..1500).filter_map(|seed| Some((seed, applies_each_batch_once(seed).err()?)));
     let wrong = wrong.inspect(|(seed, story)| println!("seed {seed}: {story}\n"));
     assert_eq!(Vec::from_iter(wrong.map(|it| it.0)), [0u64; 0]);
 }
@@ -952,22 +960,31 @@ fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_unseen() {
 #[test]
 fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_at_a_node_that_was_away_for_minutes()
  {
-    assert_a_removal_shows_at_a_node_that_was_away(0);
+    assert_a_removal_shows_at_a_node_that_was_away(0, true);
+}
+
+#[test]
+fn so_it_does_after_any_number_of_other_removals_from_that_set() {
+    assert_a_removal_shows_at_a_node_that_was_away(2000, true);
 }
 
 #[test]
 #[should_panic(expected = "a removal shows beside what it removed")] // Open: outside-22
-fn so_it_does_after_any_number_of_other_removals_from_that_set() {
-    assert_a_removal_shows_at_a_node_that_was_away(2000);
+fn and_though_the_disk_that_made_the_first_removal_is_lost() {
+    assert_a_removal_shows_at_a_node_that_was_away(2000, false);
 }
 
-fn assert_a_removal_shows_at_a_node_that_was_away(other_removals: usize) {
+fn assert_a_removal_shows_at_a_node_that_was_away(other_removals: usize, keeps_disk: bool) {
     let mut network = Network::ring(3, &[1]);
     network.write(0, &[insert("p001/alarms", "A")]);
     network.run(5.0);
     let links = network.links();
     network.cut_off(|index| index == 1);
     network.write(0, &[remove("p001/alarms", "A")]);
+    if !keeps_disk {
+        network.run(5.0);
+        network.restart_on(0, Disk::default());
+    }
     switch_key(&mut network);
     network.run(100.0);
     let others = (0..other_removals).map(|it| remove("p001/alarms", &it.to_string()));

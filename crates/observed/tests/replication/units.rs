@@ -233,7 +233,6 @@ fn repeats_of_two_keys_batches_are_all_taken_out_of_one_cell() {
 }
 
 #[test]
-#[should_panic(expected = "insert=B")] // Open: replay-5
 fn so_they_are_out_of_a_set_that_the_first_branch_has_joined() {
     let stories = ["backup !insert=A rotate !insert=B remove=B", "!insert=A !insert=B switch"];
     assert_read_after("p001/s", stories, elements(&["A"]));
@@ -279,4 +278,83 @@ fn a_reading_gives_up_another_members_unit_that_a_former_key_had_replaced() {
     network.write(0, &[set(key, 7)]);
     network.link(links);
     assert_shown(&mut network, key, (Some("MW"), Some(600)));
+}
+
+/// Member 0 writes in cuts, on any disk and under any key that this had. Each cut ends before its disk is lost,
+/// so all is as if it had had no fault.
+fn keeps_the_words_last_given(seed: u64) -> Result<(), String> {
+    let (mut rng, mut network) = (ChaCha8Rng::seed_from_u64(seed), fleet(3));
+    let key = ["p001/r", "fleet/r"][rng.random_range(0..2)];
+    let (links, mut backup) = (network.links(), (Disk::default(), network.keys.clone()));
+    let (mut right, mut told) = (None, vec![key.to_owned()]);
+    for cut in 0..4 {
+        network.cut_off(|node| node == 0);
+        let mut present = None;
+        let fault = rng.random_range(0..4);
+        told.push(["\ncut", "\nlost", "\nput back", "\nput back with its key"][fault].into());
+        if fault > 0 {
+            if fault == 3 {
+                present = Some(std::mem::replace(&mut network.keys, backup.1.clone()));
+            }
+            network.restart_on(0, if fault == 1 { Disk::default() } else { backup.0.clone() });
+            network.nodes[0].replica.restored();
+            network.run(1.5);
+        }
+        for step in cut * 5..cut * 5 + 5 {
+            let event = rng.random_range(0..9);
+            if let Some(keys) = present.take_if(|_| step % 5 == 4 || event == 0) {
+                network.keys = keys;
+                network.restart(0);
+                told.push("switch".into());
+            }
+            if step % 5 == 4 {
+                network.link(links.clone());
+                rest(&mut network);
+                told.push("heal".into());
+            }
+            let (_, unit, limit) = right.clone().unwrap_or_default();
+            let (update, after) = match event {
+                1..4 => (set(key, step), Some((register(step), unit, limit))),
+                4 | 5 => {
+                    let (unit, limit) = (format!("u{step}"), 100 + step as u32);
+                    (measure(key, &unit, limit), Some((register(1), Some(unit), Some(limit))))
+                }
+                6 => (delete(key), None),
+                7 if present.is_none() => {
+                    switch_key(&mut network);
+                    told.push("rotate".into());
+                    continue;
+                }
+                8 if present.is_none() => {
+                    backup = (network.nodes[0].disk.clone(), network.keys.clone());
+                    told.push("backup".into());
+                    continue;
+                }
+                _ => continue,
+            };
+            told.push(format!(
+                "{}{step}",
+                ["set", "give", "delete"][(event as usize).saturating_sub(2) / 2]
+            ));
+            network.write(0, &[update]);
+            network.run(0.2);
+            right = after;
+        }
+        network.run(5.0);
+        let shown = network.nodes[2].replica.view().get(key);
+        let shown = shown.map(|it| (Some(it.content), it.source.unit, it.source.stale_after_s));
+        if shown != right {
+            return Err(format!("{shown:?}, not {right:?}: {}", told.join(" ")));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_reading_has_the_words_last_given_through_drawn_restores_and_new_keys() {
+    let wrong = seeds(0..300)
+        .chain([711, 1202])
+        .filter_map(|seed| Some((seed, keeps_the_words_last_given(seed).err()?)));
+    let wrong = wrong.inspect(|(seed, story)| println!("seed {seed}: {story}\n"));
+    assert_eq!(Vec::from_iter(wrong.map(|it| it.0)), [0u64; 0]);
 }

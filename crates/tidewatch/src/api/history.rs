@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Roster, Timestamp, codec};
-use tidewatch_observed::history::{self, Bookmark, Item, PAGE_BYTES_MAX, Page};
+use tidewatch_observed::history::{self, Bookmark, Eras, Item, PAGE_BYTES_MAX, Page, Plan};
 use tidewatch_observed::{Enquiry, Update};
 use tokio::sync::Mutex;
 use tokio::sync::broadcast::error::RecvError;
@@ -107,6 +107,7 @@ pub struct Span {
 struct Position {
     /// The start that gave the last page.
     start: Option<u64>,
+    plan: Option<Plan>,
     here: Option<Bookmark>,
     gap: Filling,
 }
@@ -196,13 +197,21 @@ pub async fn history(
         let absences = await_disk(&api, staleness, &query).await?;
         absences.into_iter().for_each(|gap| answer.add(gap, &span.key, &roster));
     }
+    let view = api.node.telemetry().with(|replica, _, _| replica.view()).await?;
+    let (eras, changed) = Eras::of(&view, &query, &mut position.plan);
+    changed.into_iter().for_each(|gap| answer.add(Item::Gap(gap), &span.key, &roster));
     let absent = answer.gaps.len();
     for _ in 0..STEPS_MAX {
         let items = match position.gap.is_done() {
             false => position.gap.step(&api, None).await?,
             true => {
-                let Page { mut items, next } =
-                    read(&api, (query.clone(), true), position.here.take(), PAGE_BYTES_MAX).await?;
+                let Page { mut items, next } = read(
+                    &api,
+                    (query.clone(), Some(eras.clone())),
+                    position.here.take(),
+                    PAGE_BYTES_MAX,
+                )
+                .await?;
                 position.here = next;
                 if let Some(Item::Gap(gap)) = items.pop_if(|item| matches!(item, Item::Gap(_))) {
                     position.gap = Filling::of(gap);
@@ -310,14 +319,14 @@ async fn await_flush(api: &Api) -> Result<(), Problem> {
 
 pub(super) async fn read(
     api: &Api,
-    (query, is_in_order): (history::Query, bool),
+    (query, eras): (history::Query, Option<Eras>),
     bookmark: Option<Bookmark>,
     bytes_max: usize,
 ) -> Result<Page, Problem> {
     let (me, roster) =
         api.node.with(|node, _, _| (node.me(), node.latest_roster().clone())).await?;
     let page = with_files(api, move |segments| {
-        segments.page((me, (&roster, is_in_order)), &query, bookmark, bytes_max)
+        segments.page((me, (&roster, eras.as_ref())), &query, bookmark, bytes_max)
     });
     page.await?.map_err(|error| Problem::unavailable("disk_failed", error))
 }
@@ -397,7 +406,7 @@ pub async fn answer_questions(api: Api) -> Result<(), Problem> {
         };
         let began = Instant::now();
         let query = history::Query { author: Some(question.author), ..question.query.clone() };
-        let Ok(page) = read(&api, (query, false), question.bookmark.clone(), PAGE_BYTES_MAX).await
+        let Ok(page) = read(&api, (query, None), question.bookmark.clone(), PAGE_BYTES_MAX).await
         else {
             continue;
         };

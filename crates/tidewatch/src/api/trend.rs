@@ -109,7 +109,7 @@ pub async fn trend(
     let (mut gaps, mut bookmark) = (Vec::new(), None);
     loop {
         let Page { mut items, next } =
-            history::read(&api, (query.clone(), false), bookmark, PAGE_BYTES_MAX).await?;
+            history::read(&api, (query.clone(), None), bookmark, PAGE_BYTES_MAX).await?;
         gaps.extend(items.pop_if(|item| matches!(item, Item::Gap(_))));
         items.into_iter().for_each(|item| found.take(item));
         bookmark = next;

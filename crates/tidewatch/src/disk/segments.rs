@@ -122,7 +122,7 @@ impl Segments {
     /// Reads from the disk, so call it where that holds nobody up. This node is `me`.
     pub fn page(
         &self,
-        (me, by): (MemberId, (&Arc<Roster>, bool)),
+        (me, by): (MemberId, (&Arc<Roster>, Option<&history::Eras>)),
         query: &Query,
         bookmark: Option<Bookmark>,
         bytes_max: usize,

@@ -59,11 +59,18 @@ fn history(segments: &Segments, author: Option<MemberId>) -> Vec<i64> {
         begun: Vec::new(),
     };
     let roster = tidewatch_fleet::trial::genesis(&[1, 1]).roster().into();
-    let first = segments.page((ME, (&roster, true)), &query, None, usize::MAX).unwrap();
+    let first = segments
+        .page((ME, (&roster, Some(&Default::default()))), &query, None, usize::MAX)
+        .unwrap();
     let pages = std::iter::successors(Some(first), |page| {
         Some(
             segments
-                .page((ME, (&roster, true)), &query, Some(page.next.clone()?), usize::MAX)
+                .page(
+                    (ME, (&roster, Some(&Default::default()))),
+                    &query,
+                    Some(page.next.clone()?),
+                    usize::MAX,
+                )
                 .unwrap(),
         )
     });

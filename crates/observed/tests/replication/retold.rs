@@ -1,0 +1,267 @@
+//! Drawn stories that are told twice: with their repeats or marks, and without. Neither may change a value,
+//! a unit or an age limit.
+
+use tidewatch_observed::{IdempotencyKey, Quality, Source};
+
+use super::network::{Disk, Network, ring};
+use super::rotation::give_a_new_key;
+use super::*;
+
+const NODES: usize = 4;
+const KEYS: [&str; 6] = ["p001/r", "p001/n", "p001/s", "fleet/r", "fleet/n", "fleet/s"];
+
+/// Only member 0 has faults of its own.
+#[derive(Debug, Clone)]
+enum Event {
+    Write(usize, Vec<Update>),
+    /// Of member 0's, with this number for its idempotency key.
+    First(usize, Vec<Update>),
+    Repeat(usize, Vec<Update>),
+    Mark(usize),
+    Restart,
+    NewKey,
+    Lose,
+    BackUp(usize),
+    PutBack(usize),
+    /// Member 0 has no link but to these, and no other member has any.
+    Reach(Vec<usize>),
+    CutOff(usize),
+    Heal,
+}
+
+use Event::*;
+
+type Shown = Vec<Option<(Content, Option<String>, Option<u32>)>>;
+
+/// Unless it `is_whole`, each repeat or mark is a write to some other key.
+fn tell(story: &[Event], is_whole: bool) -> Shown {
+    let (mut network, mut backups) = (Network::ring(NODES, &[1, 2]), [None, None]);
+    network.vouches_at_once = true;
+    let other = |node: usize| [set(&format!("p{:03}/other", node + 1), 1)];
+    let mut is_busy = false;
+    for event in story.iter().chain([&Heal]) {
+        // What has been written or linked has its time before anything else happens.
+        let is_write = matches!(event, Write(..) | First(..) | Repeat(..) | Mark(_) | BackUp(_));
+        let has_news = std::mem::replace(&mut is_busy, !matches!(event, Heal | Lose));
+        network.run(if has_news && !is_write { 6.0 } else { 0.2 });
+        match event {
+            Write(node, updates) => network.write(*node, updates),
+            Repeat(..) if !is_whole => network.write(0, &other(0)),
+            First(number, updates) | Repeat(number, updates) => {
+                let key = IdempotencyKey::new("plant", &number.to_string());
+                network.try_write_once(0, updates, Some(key)).unwrap();
+            }
+            Mark(node) => {
+                let mark = Update { key: "fleet/r".into(), action: Action::Mark(Quality::Bad) };
+                let updates = other(*node).into_iter().chain(is_whole.then_some(mark));
+                network.write(*node, &Vec::from_iter(updates));
+            }
+            Restart => network.restart(0),
+            NewKey => {
+                give_a_new_key(&mut network);
+                (0..NODES).for_each(|node| network.restart(node));
+            }
+            Lose => network.restart_on(0, Disk::default()),
+            BackUp(at) => backups[*at] = Some(network.nodes[0].disk.clone()),
+            PutBack(at) => {
+                network.restart_on(0, backups[*at].clone().unwrap_or_default());
+                network.nodes[0].replica.restored();
+            }
+            Reach(peers) => network.link(peers.iter().map(|&it| (0, it)).collect()),
+            CutOff(node) => {
+                network.link(ring(NODES, &[1, 2]));
+                network.cut_off(|it| it == *node);
+            }
+            Heal => {
+                network.link(ring(NODES, &[1, 2]));
+                network.run(10.0);
+                network.settle(all, 60);
+            }
+        }
+    }
+    let view = network.nodes[1].replica.view();
+    let shown = KEYS.iter().map(|key| {
+        let it = view.get(key).filter(|it| Some(&it.content) != elements(&[]).as_ref())?;
+        Some((it.content, it.source.unit, it.source.stale_after_s))
+    });
+    shown.collect()
+}
+
+/// The seeds of those that end differently.
+fn wrong_among(usual: std::ops::Range<u64>, draw: impl Fn(&mut Teller)) -> Vec<u64> {
+    let is_wrong = |&seed: &u64| {
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut teller = Teller { rng, story: Vec::new(), firsts: Vec::new() };
+        draw(&mut teller);
+        let ends = [true, false].map(|it| tell(&teller.story, it));
+        let Some(at) = (0..KEYS.len()).find(|&at| ends[0][at] != ends[1][at]) else { return false };
+        println!("seed {seed}: {} is {:?}, not {:?}", KEYS[at], ends[0][at], ends[1][at]);
+        for mut event in teller.story {
+            if let Write(_, updates) | First(_, updates) | Repeat(_, updates) = &mut event {
+                updates.retain(|it| it.key == KEYS[at]);
+            }
+            println!("  {event:?}");
+        }
+        true
+    };
+    seeds(usual).filter(is_wrong).collect()
+}
+
+struct Teller {
+    rng: ChaCha8Rng,
+    story: Vec<Event>,
+    firsts: Vec<Vec<Update>>,
+}
+
+impl Teller {
+    fn say(&mut self, events: impl IntoIterator<Item = Event>) {
+        self.story.extend(events);
+    }
+
+    fn may_say(&mut self, events: impl IntoIterator<Item = Event>) {
+        if self.rng.random() {
+            self.say(events);
+        }
+    }
+
+    /// Each add is a bit of its own in a counter.
+    fn batch(&mut self) -> Vec<Update> {
+        let step = self.story.len() as i64;
+        let update = |_| {
+            let at = self.rng.random_range(0..KEYS.len());
+            let (key, element) = (KEYS[at], ["A", "B"][self.rng.random_range(0..2)]);
+            match (at % 3, self.rng.random_range(0..7)) {
+                (_, 0) => delete(key),
+                (0, _) => set(key, step),
+                (1, _) => add(key, 1 << step),
+                (_, 1..4) => insert(key, element),
+                _ => remove(key, element),
+            }
+        };
+        (0..3).map(update).collect()
+    }
+
+    fn firsts(&mut self, most: usize) {
+        for _ in 0..self.rng.random_range(1..=most) {
+            let batch = self.batch();
+            self.say([First(self.firsts.len(), batch.clone())]);
+            self.firsts.push(batch);
+        }
+    }
+
+    fn repeats(&mut self, most: usize) {
+        for _ in 0..self.rng.random_range(1..=most) {
+            let number = self.rng.random_range(0..self.firsts.len());
+            self.say([Repeat(number, self.firsts[number].clone())]);
+        }
+    }
+
+    /// A new disk repeats what only a backup has, and is lost in turn.
+    fn backup_alone(&mut self, writes_before: bool) {
+        self.firsts(2);
+        self.may_say([BackUp(1)]);
+        self.say([CutOff(0)]);
+        self.firsts(5);
+        self.say([BackUp(0), PutBack(1)]);
+        self.may_say([Heal]);
+        let earlier = self.firsts.len();
+        let new = |it: &mut Teller| {
+            it.firsts(2);
+            it.firsts.truncate(earlier);
+            let numbers = it.story.iter_mut().enumerate().rev().map_while(|(at, it)| match it {
+                First(number, _) => Some((at, number)),
+                _ => None,
+            });
+            numbers.for_each(|(at, number)| *number = 100 + at);
+        };
+        writes_before.then(|| new(self));
+        self.repeats(3);
+        self.may_say([Restart]);
+        new(self);
+        self.say([BackUp(1), Heal]);
+        for backup in [0, self.rng.random_range(0..2)] {
+            self.may_say([CutOff(0)]);
+            self.say([PutBack(backup)]);
+            self.may_say([Write(0, vec![set("p001/other", 2)])]);
+            self.say([Heal]);
+        }
+    }
+
+    /// Lost disks each left their batches with a member that then went dark.
+    fn dark_holders(&mut self, holders: &[usize], is_lost_too: bool) {
+        for &holder in holders {
+            self.say([Reach(vec![holder])]);
+            self.firsts(3);
+            self.say([Reach(vec![]), Lose]);
+        }
+        self.repeats(4);
+        self.firsts(2);
+        if is_lost_too {
+            self.say([Reach(vec![3]), Reach(vec![]), Lose]);
+        } else {
+            self.say([Reach(vec![2])]);
+            self.may_say([Restart]);
+        }
+    }
+
+    /// Three members write one shared reading, and never hear all of each other until the end.
+    fn marks(&mut self, has_faults: bool) {
+        self.say([Reach(vec![])]);
+        for step in 0..12 {
+            let (node, key) = (self.rng.random_range(0..3), "fleet/r");
+            let source = Source {
+                unit: Some(format!("u{step}")),
+                stale_after_s: Some(100 + step as u32),
+                ..Source::default()
+            };
+            let given =
+                Update { key: key.into(), action: Action::Measure(Value::Int(step), source) };
+            let kinds = if has_faults { 20 } else { 17 };
+            match self.rng.random_range(0..if step < 3 { 4 } else { kinds }) {
+                0 | 1 => self.say([Write(node, vec![set(key, step)])]),
+                2 | 3 => self.say([Write(node, vec![given])]),
+                4..7 => self.say([Write(node, vec![delete(key)])]),
+                7..13 => self.say([Mark(node)]),
+                13..17 => self.say([CutOff(node), Reach(vec![])]),
+                17 | 18 => self.say([Reach(vec![3]), Reach(vec![]), Lose]),
+                _ => self.say([NewKey]),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_batch_applies_once_though_only_a_backup_had_it_when_it_was_repeated() {
+    assert_eq!(wrong_among(0..60, |it| it.backup_alone(false)), [0u64; 0]);
+}
+
+#[test]
+#[should_panic(expected = "a repeat has replaced a write")] // Open: third-7
+fn so_it_does_though_the_repeat_replaced_a_write_of_the_disk_that_took_it() {
+    let wrong = wrong_among(0..12, |it| it.backup_alone(true));
+    assert_eq!(wrong, [0u64; 0], "a repeat has replaced a write");
+}
+
+#[test]
+fn a_batch_applies_once_though_the_disks_of_the_first_and_of_the_repeat_are_both_lost() {
+    assert_eq!(wrong_among(0..100, |it| it.dark_holders(&[1], true)), [0u64; 0]);
+}
+
+#[test]
+#[should_panic(expected = "a repeat has replaced a write")] // Open: replay-5
+fn a_repeat_replaces_nothing_of_another_lost_disks_that_comes_back_before_its_first() {
+    let wrong = wrong_among(0..20, |it| it.dark_holders(&[1, 2], false));
+    assert_eq!(wrong, [0u64; 0], "a repeat has replaced a write");
+}
+
+#[test]
+fn marks_in_cuts_change_no_value_and_no_word() {
+    assert_eq!(wrong_among(0..150, |it| it.marks(false)), [0u64; 0]);
+}
+
+#[test]
+#[should_panic(expected = "a mark has changed a word")] // Open: third-6
+fn nor_do_they_around_lost_disks() {
+    let wrong = [290, 372].map(|seed| wrong_among(seed..seed + 1, |it| it.marks(true)));
+    assert_eq!(wrong.concat(), [0u64; 0], "a mark has changed a word");
+}
