@@ -13,6 +13,7 @@ Four rounds of ranks, waits and exceptions [each caused new bugs](second-1-what-
    Every honest survivor saw a beginning of one order, so the longest has them all, and nobody brings anything. `adopt` refuses a draft that is shorter than its node's order, and says how to extend it.
 2. *What a dark survivor has besides can only add protection.* It *restores* each grant that is live there and not in the draft. The ordinary rules judge that, and unless it then stands, it *holds* its turbine.
    A held turbine is locked out, raises an alarm, is not safe to board, takes no crew and can't be released, until a person has ended each hold.
+   Its retractions and revocations are forwarded, and a key that it saw replaced or removed is made void, on the signature of the controller who did that.
 
 **Why the second is safe in any order.** A restore ends nothing, so it can't undo new work or another restore. It is never lost for what came first, since a hold needs no lockout, row, key or date.
 So once a survivor's restores are ordered, all who were on a turbine in its last ledger are protected until a person says otherwise. Its node does not call itself live before that.

@@ -5,7 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Evidence, Hash, Rules, codec};
 
-use crate::{Amendment, Approved, Forward, PersonalKey, Proposal, Recall, Restore, Vouch};
+use crate::{
+    Amendment, Approved, Forward, PersonalKey, Proposal, Recall, Restore, Void, Vouch, is_same_name,
+};
 
 /// Whoever asked to free a turbine is still at the screen for about this long.
 const FREEING_EXPIRY: Duration = Duration::from_secs(120);
@@ -83,6 +85,8 @@ pub enum Decision {
     Recall(Recall),
     /// A grant that was live at its author, and that a refounding left out.
     Restore(Box<Restore>),
+    /// A key that was ended at its author, by a decision that a refounding left out.
+    Void(Box<Void>),
 }
 
 /// Which turbine a retraction is about.
@@ -154,6 +158,7 @@ impl Decision {
             Decision::Forward(_) => "forward",
             Decision::Recall(_) => "recall",
             Decision::Restore(_) => "restore",
+            Decision::Void(_) => "void_key",
             Decision::LockOn { .. } => "lock_on",
             Decision::LockOff { .. } => "lock_off",
             Decision::Relieve { .. } => "relieve",
@@ -176,7 +181,10 @@ impl Decision {
     /// A node proposes it with no client asking, and it may leave no entry.
     pub fn is_unasked(&self) -> bool {
         use Decision::*;
-        matches!(self, Expel(_) | Vouch(_) | Announce(_) | Forward(_) | Recall(_) | Restore(_))
+        matches!(
+            self,
+            Expel(_) | Vouch(_) | Announce(_) | Forward(_) | Recall(_) | Restore(_) | Void(_)
+        )
     }
 
     /// Granting it can put nobody in danger, whoever asked.
@@ -193,6 +201,15 @@ impl Decision {
     pub fn is_guard(&self) -> bool {
         use Decision::*;
         matches!(self, Lockout { .. } | LockOn { .. } | Retraction(_) | Revoke { .. })
+    }
+
+    /// Whether it gives this person another key, or removes them.
+    pub fn ends_key(&self, name: &str, old: &PersonalKey) -> bool {
+        match self {
+            Decision::Enrol { person, key } => is_same_name(person, name) && key != old,
+            Decision::Register(it) => it.remove_people.iter().any(|it| is_same_name(it, name)),
+            _ => false,
+        }
     }
 
     /// Whether it could put someone at risk by coming late, and so must never be dated ahead.
@@ -219,7 +236,8 @@ impl Decision {
             | Announce(_)
             | Forward(_)
             | Recall(_)
-            | Restore(_) => None,
+            | Restore(_)
+            | Void(_) => None,
         }
     }
 
@@ -255,6 +273,7 @@ impl Decision {
         match self {
             LockOn { person, .. } | Handover { to: person, .. } | Revoke { person } => vec![person],
             OfferKey { person, .. } | Enrol { person, .. } => vec![person],
+            Void(it) => vec![&it.person],
             Override(it) => it.remove.iter().chain(&it.to).collect(),
             _ => Vec::new(),
         }

@@ -60,7 +60,7 @@ pub use refounding::{Refounding, RefoundingError};
 pub use refusal::Refusal;
 pub use register::{Amendment, Crew, Flaw, Person, Register, Role, Turbine};
 pub use repeats::{KeyHash, Once};
-pub use restoring::{Held, Hold, Restore};
+pub use restoring::{Held, Hold, Restore, Void};
 pub use succession::Succession;
 pub use unverified::UnverifiedProposal;
 pub use vouches::{VOUCHED_SNAPSHOTS_MAX, Vouch, Vouches};

@@ -176,6 +176,7 @@ impl Request {
         let bytes_max = match self.decision {
             Decision::Expel(_) => EXPULSION_BYTES_MAX - ENVELOPE_BYTES_MAX,
             Decision::Withdraw(_) => REQUEST_BYTES_MAX + WITHDRAWAL_BYTES_MAX,
+            Decision::Void(_) => REQUEST_BYTES_MAX + WITHDRAWAL_BYTES_MAX,
             Decision::Forward(_) => PROPOSAL_BYTES_MAX + WITHDRAWAL_BYTES_MAX + FORWARD_BYTES_MAX,
             _ => REQUEST_BYTES_MAX,
         };
@@ -261,9 +262,9 @@ impl Proposal {
             && codec::encoded_len(self) > PROPOSAL_BYTES_MAX
     }
 
-    /// A withdrawal of one of the largest, or a forward of that. It may not fit a light event.
+    /// A withdrawal of one of the largest, a forward of that, or the like. It may not fit a light event.
     pub fn is_outsize(&self) -> bool {
-        matches!(self.decision(), Decision::Withdraw(_) | Decision::Forward(_))
+        matches!(self.decision(), Decision::Withdraw(_) | Decision::Forward(_) | Decision::Void(_))
             && codec::encoded_len(self)
                 > PROPOSAL_BYTES_MAX + FORWARD_BYTES_MAX + ENVELOPE_BYTES_MAX
     }

@@ -8,13 +8,15 @@
 //!
 //! Nothing that is brought takes anything off, and none of it is lost for what came before it. So it
 //! does not matter who comes first, or how late. A liar can stop work, on a bounded number of turbines.
+//!
+//! So it is with people's keys. None is enrolled on its word, but one that had been ended is made *void*.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId};
+use tidewatch_fleet::{Hash, MemberId, Timestamp};
 
-use crate::{Forward, Owner};
+use crate::{Enclosed, Forward, Owner, PersonalKey};
 
 /// Past this many since a refounding, which is several for each turbine, a member is kept to its share.
 const CROWDED: usize = 4096;
@@ -68,30 +70,44 @@ impl Restore {
     }
 }
 
+/// A key that a former fleet had replaced, or removed with its owner.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Void {
+    pub person: String,
+    pub key: PersonalKey,
+    /// What did so. A controller signed it, who could as well have revoked the key.
+    pub by: Enclosed,
+}
+
 /// What has been brought, lest the next survivor bring back what a person has ended since.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Restored {
-    holds: BTreeSet<Hash>,
+    /// The ids of holds, and what has served to make a key void.
+    known: BTreeSet<Hash>,
+    /// When the order of the first fleet ends. Whatever is left out had not expired by then.
+    pub since: Option<Timestamp>,
     /// How many each member has brought to this fleet.
     counts: BTreeMap<MemberId, usize>,
 }
 
 impl Restored {
-    pub fn contains(&self, hold: Hash) -> bool {
-        self.holds.contains(&hold)
+    pub fn contains(&self, id: Hash) -> bool {
+        self.known.contains(&id)
     }
 
     pub fn has_room(&self, via: MemberId) -> bool {
         self.counts.get(&via) < Some(&SHARE) || self.counts.values().sum::<usize>() < CROWDED
     }
 
-    pub fn insert(&mut self, hold: Hash, via: MemberId) {
-        self.holds.insert(hold);
+    pub fn insert(&mut self, id: Hash, via: MemberId) {
+        self.known.insert(id);
         *self.counts.entry(via).or_default() += 1;
     }
 
     /// For the next fleet.
-    pub fn renew_shares(&mut self) {
+    pub fn refound(&mut self, time: Timestamp) {
+        self.since.get_or_insert(time);
         self.counts.clear();
     }
 }

@@ -56,6 +56,10 @@ fn public(person: &str, number: u8) -> PersonalKey {
     PersonalKey::File(key(person, number).public())
 }
 
+fn keys(ledger: &Ledger) -> Vec<PersonalKey> {
+    ledger.register().unwrap().people().filter_map(|it| it.key.clone()).collect()
+}
+
 fn turbine(name: &str) -> Turbine {
     Turbine { name: name.into(), position: (0, 0), platform: None, needs_isolation: false }
 }
@@ -290,12 +294,19 @@ fn play(seed: u64) -> usize {
     new.time = old.time.after(Duration::from_secs(*[1, 100_000].choose(&mut rng).unwrap()));
 
     let (mut brought, mut owed) = (Vec::new(), BTreeMap::new());
+    let mut void = Vec::new();
     for (member, ((node, archive), seen)) in (0..).zip(&mut survivors) {
         node.check_refounding(archive, &draft, &new.genesis).unwrap();
         let log = node.migrate(archive, &draft, &new.genesis, Box::new(BTreeMap::new()));
         let is_late = history[*seen].0.position() > kept.position();
         assert!(is_late || log.len() == 1, "one that knows no more brings something");
         brought.extend(log[1..].iter().map(|it| (member, codec::decode::<Record>(it).unwrap())));
+        let later_keys = keys(&history[*seen].0);
+        let ended = keys(kept).into_iter().filter(|it| is_late && !later_keys.contains(it));
+        let (ended, told) = (Vec::from_iter(ended), node.left_out(archive, kept));
+        assert_eq!(told.unkeyed.len(), ended.len());
+        // What lies in a gap can only be listed.
+        void.extend(ended.into_iter().filter(|_| told.gaps.is_empty()));
         let later = history[*seen].1.iter().filter(|(id, it)| is_late && model.get(id) != Some(it));
         owed.insert(member, Vec::from_iter(later.map(|(_, place)| place.clone())));
     }
@@ -326,6 +337,16 @@ fn play(seed: u64) -> usize {
         new.check();
         holds.extend(new.ledger.lockouts().flat_map(|it| &it.holds).map(|it| it.id));
     }
+
+    // The new fleet may have enrolled one again.
+    let is_enrolled = |key: &PersonalKey| {
+        let mut granted = new.entries.iter().filter(|it| it.refusal.is_none());
+        granted.any(
+            |it| matches!(it.proposal.decision(), Decision::Enrol { key: it, .. } if it == key),
+        )
+    };
+    let signs = keys(&new.ledger);
+    assert!(void.iter().all(|it| !signs.contains(it) || is_enrolled(it)), "a void key signs");
 
     let (crypto, mut replayed) = (Crypto::new(new.genesis.fleet()), Ledger::found(&new.genesis));
     for head in new.entries.chunks(1) {

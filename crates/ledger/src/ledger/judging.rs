@@ -139,6 +139,14 @@ impl Ledger {
                 }
             }
             Decision::Restore(restore) => self.restore(crypto, before, proposal, restore, entries),
+            Decision::Void(void) => {
+                if let Some(proof) = self.work.proof_of(void, &self.case(crypto, before, proposal))
+                    && self.roster().active(proposal.author()).is_some()
+                {
+                    self.work.restored.insert(proof, proposal.author());
+                    self.decide(crypto, before, proposal, None, false, entries);
+                }
+            }
             _ => self.decide(crypto, before, proposal, None, false, entries),
         }
     }

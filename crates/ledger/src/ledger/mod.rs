@@ -74,7 +74,7 @@ impl Ledger {
         let mut work = self.work.clone();
         work.former_fleets.push(self.fleet);
         work.lost = work.lost.union(lost);
-        work.restored.renew_shares();
+        work.restored.refound(self.agreed_time);
         // A platform that had said nothing may have said "not isolated" since.
         let turbines = self.register().into_iter().flat_map(|it| it.turbines());
         turbines

@@ -9,7 +9,7 @@ use super::retakes::Asker;
 use super::{Case, Work};
 use crate::consent::Signatory;
 use crate::spent::Signed;
-use crate::{Decision, Owner, Person, Proposal, Refusal, Request, Role, Signer};
+use crate::{Decision, Owner, Person, Proposal, Refusal, Request, Role, Signer, Void};
 
 enum Authority {
     AnyToken,
@@ -221,6 +221,22 @@ impl Work {
     /// can sign with a key of their own making, and that must move nothing of the person's.
     fn enrolled_signatories(&self, case: &Case) -> Vec<Signatory<'_>> {
         self.signatories(case).flatten().filter(|it| !it.has_new_key).collect()
+    }
+
+    /// What shows that the key was ended, if it does and has not served before. Its signature may be
+    /// spent, since this fleet may have refused it as pending.
+    pub fn proof_of(&self, Void { person, key, by }: &Void, case: &Case) -> Option<Hash> {
+        let (by, since) = (by.open()?, self.restored.since?);
+        by.request().validate().ok()?;
+        let (case, person) = (case.of(&by), self.register().ok()?.person(person).ok()?);
+        let is_controller = |it: &Signatory| it.person.role == Role::Controller;
+        let proof = Hash::of("void", &(&person.name, self.challenge(&case).0));
+        let holds = person.key.as_ref() == Some(key)
+            && by.decision().ends_key(&person.name, key)
+            && !by.has_expired(since)
+            && !self.restored.contains(proof)
+            && self.enrolled_signatories(&case).iter().any(is_controller);
+        holds.then_some(proof)
     }
 
     pub fn has_spent_signature(&self, case: &Case) -> bool {

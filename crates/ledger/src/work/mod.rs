@@ -261,6 +261,9 @@ impl Work {
             Decision::Revoke { person } => {
                 return self.register()?.rekeyed(person, None).map(Change::Register);
             }
+            Decision::Void(it) => {
+                return self.register()?.rekeyed(&it.person, None).map(Change::Register);
+            }
             Decision::Register(it) if it.is_for_stewards() => Err(Refusal::StewardsOnly),
             Decision::Register(amendment) => return self.amend(amendment, case.roster),
             Decision::Withdraw(_)

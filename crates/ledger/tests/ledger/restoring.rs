@@ -2,12 +2,13 @@
 
 use tidewatch_fleet::{Hash, MemberId, codec, trial};
 use tidewatch_ledger::{
-    Act, Decision, Forward, Held, Hold, Override, Owner, Proposal, Refusal, Restore,
+    Act, Amendment, Decision, Enclosed, Forward, Held, Hold, Override, Owner, Proposal, Refusal,
+    Restore, Void,
 };
 
 use crate::fleet::{DAY, Fleet, dispatch, lockout};
 use crate::refounding::draft;
-use crate::site::founding;
+use crate::site::{founding, public};
 
 const SURVIVOR: u16 = 1;
 const LOST: u16 = 3;
@@ -159,6 +160,41 @@ fn a_revocation_counts_however_late_it_comes() {
     assert_eq!(new.decide(0, Decision::Forward(forward(&revoke).into())), Ok(revoke.id()));
     let release = new.ask(0, &["sam"], Decision::Release { lockout });
     assert_eq!(release, Err(Refusal::BadSignature { person: "sam".into() }));
+}
+
+#[test]
+fn a_key_that_was_replaced_is_made_void_once_and_only_on_a_controllers_recent_signature() {
+    let (mut old, _) = locked_out();
+    let enrol = |fleet: &mut Fleet, signers: &[&str]| {
+        let enrol = Decision::Enrol { person: "sam".into(), key: public("new") };
+        let request = fleet.signed(LOST, signers, enrol);
+        fleet.sign_request(LOST, request)
+    };
+    let long_before = enrol(&mut old, &["sam:new", "cat", "cy"]);
+    old.wait(DAY);
+    old.order(&[]);
+    let (sound, unsigned) =
+        (enrol(&mut old, &["sam:new", "cat", "cy"]), enrol(&mut old, &["sam:new", "sue"]));
+    let void = |fleet: &mut Fleet, person: &str, key, by: &Proposal| {
+        let void = Void { person: person.into(), key: public(key), by: Enclosed::of(by) };
+        let void = fleet.sign(0, Decision::Void(void.into()));
+        fleet.order(&[&void]);
+        fleet.ledger.register().unwrap().person(person).unwrap().key.is_none()
+    };
+    assert!(!void(&mut old, "sam", "sam", &sound), "there has been no refounding");
+    let mut new = refounded(old);
+    new.wait(DAY);
+    assert!(
+        !void(&mut new, "sam", "sam", &long_before) && !void(&mut new, "sam", "sam", &unsigned)
+    );
+    assert!(!void(&mut new, "sue", "sue", &sound) && !void(&mut new, "sam", "another", &sound));
+    assert!(void(&mut new, "sam", "sam", &sound));
+    new.enact(Act::Register(founding_people().into())).unwrap();
+    assert!(!void(&mut new, "sam", "sam", &sound));
+}
+
+fn founding_people() -> Amendment {
+    Amendment { people: founding().people, ..Amendment::default() }
 }
 
 #[test]

@@ -70,6 +70,7 @@ impl Node {
         let open = |it: &Forward| it.open_restored(ledger.roster(), ledger.former_fleets());
         self.forwarding.restores.extend(own.iter().filter_map(|own| match own.decision() {
             Decision::Restore(it) => Some((own.clone(), it.forward.as_ref().and_then(open))),
+            Decision::Void(_) => Some((own.clone(), None)),
             _ => None,
         }));
     }
@@ -180,8 +181,11 @@ impl Node {
         // A lock would be refused if it came before its lockout.
         let mut waiting: BTreeSet<_> = self.being_restored().map(Proposal::id).collect();
         waiting.extend(self.forwarding.stranded.keys().chain(&others));
+        // And whatever is restored would be if it came after the revocation of its signer.
+        let is_restoring = !self.forwarding.restores.is_empty();
         let stranded = self.forwarding.stranded.iter_mut().filter(|(_, it)| {
             ledger.may_forward(self.me, it.forward.key)
+                && !(is_restoring && matches!(it.proposal.decision(), Decision::Revoke { .. }))
                 && it.proposal.decision().cites().is_none_or(|grant| !waiting.contains(&grant))
         });
         let mut due: Vec<_> =

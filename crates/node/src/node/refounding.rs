@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Crypto, Epoch, Genesis, Height, MemberSet, Standing, codec};
 use tidewatch_ledger::{
-    Approval, Certificate, Decision, Entry, Forward, Hold, Ledger, Lockout, Memory, Origin,
-    Proposal, Refounding, Request, Restore, is_same_name,
+    Approval, Certificate, Decision, Enclosed, Entry, Forward, Hold, Ledger, Lockout, Memory,
+    Origin, Proposal, Refounding, Request, Restore, Void, is_same_name,
 };
 
 use super::Node;
@@ -282,7 +282,7 @@ impl Node {
             // A lock must wait for its lockout, and a revocation outlasts its expiry only as it was signed.
             let goes_as_signed = match decision {
                 Decision::LockOn { lockout, .. } => enclosed.contains(lockout),
-                Decision::Revoke { .. } => !is_pending,
+                Decision::Revoke { .. } => true,
                 _ => false,
             };
             if is_own && !goes_as_signed {
@@ -299,15 +299,10 @@ impl Node {
             }
         }
         let start = Memory::Lasting.start(self.proposals.drawn());
-        for (sequence, restore) in (0..).zip(restores) {
+        let voids = unkeyed.iter().filter_map(|person| void_of(person, base, &entries));
+        for (sequence, request) in (0..).zip(restores.into_iter().map(asking).chain(voids)) {
             let origin = Origin { author: self.me, start, sequence };
-            again.push(Proposal::sign(
-                &crypto,
-                &self.key,
-                origin,
-                base.agreed_time(),
-                asking(restore),
-            ));
+            again.push(Proposal::sign(&crypto, &self.key, origin, base.agreed_time(), request));
         }
 
         let mut heir = Archive::open(store, genesis, crypto);
@@ -339,6 +334,14 @@ fn restore_of(
     if asking(whole.clone()).validate().is_ok() { whole } else { bare }
 }
 
+/// If this node has what ended the key that `base` has for them.
+fn void_of(person: &str, base: &Ledger, left_out: &[Entry]) -> Option<Request> {
+    let key = base.register()?.person(person).ok()?.key.clone()?;
+    let mut granted = left_out.iter().filter(|it| it.refusal.is_none()).map(|it| &it.proposal);
+    let by = Enclosed::of(granted.find(|it| it.decision().ends_key(person, &key))?);
+    Some(Request::by("tidewatch", Decision::Void(Void { person: person.into(), key, by }.into())))
+}
+
 fn asking(restore: Restore) -> Request {
     Request::by("tidewatch", Decision::Restore(restore.into()))
 }
@@ -346,7 +349,8 @@ fn asking(restore: Restore) -> Request {
 /// Evidence is of one fleet's signatures, and would discredit whoever brought it to the next. A
 /// node vouches and announces again by itself. A motion is refused there, but someone awaits that.
 fn outlives_its_fleet(decision: &Decision) -> bool {
-    decision.is_crew_work() || matches!(decision, Decision::Motion(_) | Decision::Restore(_))
+    decision.is_crew_work()
+        || matches!(decision, Decision::Motion(_) | Decision::Restore(_) | Decision::Void(_))
 }
 
 /// Of a proposal that is pending. The new fleet would grant it in its first seconds, before anyone

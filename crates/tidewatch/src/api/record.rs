@@ -110,6 +110,10 @@ fn subject(
         Decision::Announce(_) | Decision::Recall(_) => none,
         Decision::Forward(forward) => Subject { decision: forward.proposal.id(), ..none },
         Decision::Restore(restore) => Subject { grant: Some(restore.grant.id), ..none },
+        Decision::Void(void) => {
+            let (person, key) = (Some(void.person), Some(void.key.to_string()));
+            Subject { person, key, decision: void.by.id(), ..none }
+        }
         Decision::Vouch(vouch) => Subject { member: Some(name(roster, vouch.member)), ..none },
         Decision::Motion(approved) => {
             let act = serde_json::to_value(&approved.motion.act).ok();

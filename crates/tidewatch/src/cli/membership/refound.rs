@@ -256,7 +256,7 @@ fn list(LeftOut { entries, gaps, lockouts, unkeyed, .. }: &LeftOut, roster: &Ros
     }
     if !unkeyed.is_empty() {
         print::line(format!(
-            "The new fleet has keys that are VOID here. See that it revokes those of {}.",
+            "The new fleet has keys that are VOID here. Once this node is live, see that those of {} are gone.",
             unkeyed.join(", ")
         ));
     }
