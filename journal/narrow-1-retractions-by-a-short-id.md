@@ -15,4 +15,7 @@
 **Fix.** A short id is now treated as a whole one is. The ledger matches it against the live lockouts, and a node against those that are pending. A node that can't place the digits always signs them.
 The command sends digits as an id unless they name a turbine that its node knows. With no register it sends them as a name too, since any name will do there.
 
+**A regression, mended (record-2).** Another tester found that the first form of this fix asked the wrong route whether digits were a name. The command then retracted nothing by the id of a live lockout.
+The cases `command_retracts_by_the_id_of_a_live_lockout` and `name_that_could_be_an_id` show it.
+
 **Cost.** A change of the rules. Mistyped digits no longer get 404. Like a mistyped whole id, they take back the word for all of that platform's turbines, or are refused by the order if there is no register.

@@ -8,7 +8,7 @@ import threading
 import time
 
 import streams
-from streams import TROUBLE, until
+from streams import OTHERS, TROUBLE, until, within
 
 CASES = {}
 AUTHOR = "p004"
@@ -237,6 +237,117 @@ def repeat_among_a_million_keyed_readings(site):
     sweep(range(10)), send("first", [dict(key=key, set=1)]), sweep(range(10, 210))
     site.end(AUTHOR), site.start(AUTHOR), site.heal(), site.level()
     return site.value(key) == 2, f"it was last given 2, and shows {site.value(key)}"
+
+
+def spoil_flushes(site, how):
+    """Of p001, from now on."""
+    inject = ["-e", "trace=fsync,fdatasync", "-e", f"inject=fsync,fdatasync:{how}"]
+    site.spawn("strace", ["strace", "-f", "-o", "/dev/null", *inject, "-p", site.running["p001"].pid])
+    until("strace", lambda: "attached" in site.log("strace"))
+    site.started.insert(0, site.started.pop())
+
+
+HANG = "delay_enter=2000s"
+
+
+def retraction_behind_a_hung_disk(site, jobs):
+    site.found(4), site.level()
+    lockout = site.grant("p002", kind="lockout", turbine="T1")
+    site.verdict(lockout), site.grant("p002", kind="dispatch", lockout=lockout, crew="C1")
+    site.grant(kind="isolation", isolated=True, lockout=lockout)
+    is_safe = lambda: "T1" in site.get("/v1/lockouts", "p002")["safe_to_board"]
+    until("T1 to be safe", is_safe)
+    site.grant("p002", kind="lockout", turbine="T2"), spoil_flushes(site, HANG)
+
+    def retract(turbine, seconds):
+        """A client that gives up waiting, as the bridge does."""
+        host, port = site.nodes["p001"]["api"].split(":")
+        call = streams.http.client.HTTPConnection(host, int(port), timeout=seconds)
+        try:
+            call.request("POST", f"/v1/turbines/{turbine}/isolation", '{"isolated": false}', {"Authorization": f"Bearer {site.nodes['p001']['token']}"})
+            call.getresponse()
+        except TROUBLE:
+            call.close()
+
+    began = time.monotonic()
+    for turn in range(jobs):
+        retract("T2", 0.05)
+    took = time.monotonic() - began
+    retract("T1", 2)
+    is_heard = within(60, lambda: not is_safe())
+    permit = site.call("GET", "/v1/lockouts/T1/permit", node="p002")[0]
+    return bool(is_heard), (f"p001's disk had hung for {took:.0f} s when its plant said NOT isolated. "
+                            f"p002 then answers {permit} for a permit, and p001 is {site.status('p001')['state']}")
+
+
+@case
+def retraction_after_a_thousand_others_on_a_hung_disk(site):
+    return retraction_behind_a_hung_disk(site, 1200)
+
+
+def word_of_a_bad_disk(site, how):
+    site.found(4), site.level(), spoil_flushes(site, how)
+    site.grant("p002", kind="lockout", turbine="T1")
+    is_told = within(120, lambda: site.status("p001")["disk_failure"])
+    status, (code, printed) = site.status("p001"), site.command("doctor", "--dir", site.folder("p001"))
+    flushes = [it for it in printed.splitlines() if "flushes" in it or "fleet  " in it]
+    site.end("strace")
+    until("p001 to start afresh", lambda: not site.status("p001")["disk_failure"], 60)
+    site.verdict(site.grant(kind="lockout", turbine="T2"))
+    return bool(is_told) and code == 1, f"p001 is {status['state']}, voting {status['voting']}, disk_failure {status['disk_failure']}. doctor exits {code}: {flushes}"
+
+
+@case
+def a_disk_that_hangs_raises_an_alarm(site):
+    return word_of_a_bad_disk(site, HANG)
+
+
+def lockouts_beside_a_backup(site, place):
+    site.write_fleet(4)
+    disk = site.dir / "disk"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m,mode=700", "tmpfs", disk], check=True)
+    site.mounted.append(disk)
+    shutil.move(site.folder("p001"), disk / "node"), site.folder("p001").symlink_to(disk / "node")
+    site.start(*site.nodes), site.level(), site.end(*OTHERS)
+    saved, why = streams.write_readings(site, "p001/rpm", 400, 0.03)
+    free = shutil.disk_usage(disk).free >> 20
+    code, printed = site.command("backup", "--dir", site.folder("p001"), site.dir / place)
+    answers = []
+    for turn in range(30):
+        status, body = site.call("POST", "/v1/decisions", {"kind": "lockout", "turbine": f"T{turn}", "reason": "x" * 200})
+        answers.append(body.get("code") or status), time.sleep(1)
+    return set(answers) == {202}, (f"with {free} of 64 MB free, after {saved} batches ({why}), backup gave {code}: {printed[:200]!r}. "
+                                   f"Of 30 lockouts in the next 30 s, {answers.count(202)} were saved, and the last got {answers[-1]}")
+
+
+@case
+def a_backup_leaves_room_for_lockouts(site):
+    return lockouts_beside_a_backup(site, "disk/backup")
+
+
+def history_after_damage(site, clock):
+    site.write_fleet(4)
+    config = site.folder("p001") / "config.toml"
+    config.write_text(config.read_text().split("[history]")[0] + "[history]\nfleet_days = 7\nown_days = 90\n")
+    site.start(*site.nodes), site.level()
+    saved, _ = streams.write_readings(site, "p001/rpm", 200, 0.1)
+    time.sleep(15), site.end("p001")
+    held = lambda: sorted(it.name for it in site.folder("p001").glob("data/observed-history/*") if it.suffix in (".log", ".own"))
+    before = held()
+    with open(site.folder("p001") / "data/observed.log", "r+b") as file:
+        file.seek(streams.HEADER_AND_FRAME_BYTES), file.write(b"\x01")
+    faketime = next(streams.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    site.spawn("p001", [streams.BIN / "tidewatch", "run", "--dir", "fleet/p001"],
+               {"LD_PRELOAD": str(faketime), "FAKETIME": clock, "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
+    site.await_live("p001"), site.write({"key": "p001/other", "set": 1}), time.sleep(70)
+    kept = len(site.history("p001/rpm", "p001")[0])
+    return kept == saved and set(before) <= set(held()), f"with its clock at {clock}, p001 has {kept} of {saved} readings that are two minutes old. It had {before}, and has {held()}"
+
+
+@case
+def history_after_damage_with_a_fast_clock(site):
+    return history_after_damage(site, "+1y")
 
 
 if __name__ == "__main__":

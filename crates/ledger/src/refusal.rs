@@ -113,7 +113,9 @@ pub enum Refusal {
     Withdrawn,
     #[error("it may be an earlier try at something that was withdrawn at this node; ask again")]
     TakenBack,
-    #[error("decision {decision} was ordered first, and its verdict stands")]
+    #[error(
+        "decision {decision} has had its verdict, or its signatures are spent. See what stands now"
+    )]
     TooLate { decision: Hash },
     #[error("that can't be withdrawn")]
     NotWithdrawable,

@@ -164,6 +164,12 @@ impl Register {
         find(&self.turbines, name, |it| &it.name).ok_or_else(unknown)
     }
 
+    /// The rows that a name could mean, if that is several.
+    pub fn turbines_in_doubt<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Turbine> {
+        let is_unknown = self.turbine(name).is_err();
+        self.turbines.values().filter(move |it| is_unknown && is_same_name(&it.name, name))
+    }
+
     pub fn crew(&self, name: &str) -> Result<&Crew, Refusal> {
         find(&self.crews, name, |it| &it.name)
             .ok_or_else(|| Refusal::UnknownCrew { name: name.into() })

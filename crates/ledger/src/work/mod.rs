@@ -396,6 +396,8 @@ impl Work {
             Retracted::Turbine(name) => {
                 all.extend(self.lockouts.all_on(name).map(|lockout| &lockout.turbine));
                 all.extend(self.register.is_none().then_some(name));
+                let rows = self.register.iter().flat_map(|it| it.turbines_in_doubt(name));
+                all.extend(rows.map(|row| &row.name));
             }
             Retracted::Lockout(id) => {
                 all.extend(self.lockouts.all_like(*id).skip(1).map(|lockout| &lockout.turbine))

@@ -373,7 +373,7 @@ impl Node {
         id
     }
 
-    /// Answers a request with a proposal that is saved already, once its own key is too.
+    /// Answers a request with a proposal that is signed already, once that and its own key are saved.
     pub(super) fn answer_with(
         &mut self,
         proposal: Arc<Proposal>,

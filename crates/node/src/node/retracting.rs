@@ -62,7 +62,9 @@ impl Node {
         let is_alike = |it: &&Arc<Proposal>| {
             it.decision() == decision && it.request().operator == request.operator
         };
-        let held = self.held_retractions().find(is_alike).cloned();
+        let unflushed =
+            self.proposals.unflushed().filter(|it| self.proposals.held.contains(&it.id()));
+        let held = self.held_retractions().chain(unflushed).find(is_alike).cloned();
         if let Some(held) = held {
             return Ok(self.answer_with(held, idempotency.map(|it| it.key), out));
         }

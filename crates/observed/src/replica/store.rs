@@ -79,8 +79,8 @@ struct Segment {
     opening: Option<Opening>,
     /// The uptime at which this start first wrote to it.
     since: Option<Duration>,
-    /// The least name that it may be closed under, if it has no opening.
-    name_min: Timestamp,
+    /// The name to close it under if it has no opening. Only the first of all goes by the clock.
+    next_name: Option<Timestamp>,
     /// Of all that was logged after the snapshots that it opens with.
     bytes: usize,
 }
@@ -187,7 +187,7 @@ impl Store {
     /// A log that would sort before the `newest` closed segment is given a new name.
     pub fn follow_segment(&mut self, newest: Timestamp) {
         self.segment.opening.take_if(|opening| opening.name < newest);
-        self.segment.name_min = newest.after(Duration::from_millis(1));
+        self.segment.next_name = Some(newest.after(Duration::from_millis(1)));
     }
 
     pub fn holding(&self, author: MemberId) -> &Holding {
@@ -460,7 +460,7 @@ impl Store {
         // A log that has no opening, being new or damaged, is given one by starting it afresh.
         let lasted = now.uptime - *self.segment.since.get_or_insert(now.uptime);
         if self.segment.opening.is_none() || self.is_segment_full(now.wall, lasted) {
-            let first = Timestamp(now.wall.0.saturating_sub(1)).max(self.segment.name_min);
+            let first = self.segment.next_name.unwrap_or(Timestamp(now.wall.0.saturating_sub(1)));
             let closed = self.segment.opening.map_or(first, |opening| opening.name);
             let opened = Opening {
                 name: closed.after(lasted.max(Duration::from_millis(1))),

@@ -224,18 +224,18 @@ pub(super) fn find<'a>(node: &'a Node, given: &str) -> Result<&'a ledger::Lockou
         let id = ShortId::try_from(given.to_string()).ok()?.live(node).ok()?;
         ledger.lockouts().find(|lockout| lockout.grants().any(|grant| grant == id))
     };
-    ledger.lockout_on(given).or_else(by_id).ok_or_else(|| {
-        let register = ledger.register().map(AsRef::as_ref);
-        match register.map(|register| register.turbine(given)) {
-            Some(Err(unknown)) if ShortId::try_from(given.to_string()).is_err() => {
-                explain(unknown, register)
-            }
-            _ => Problem::new(
-                StatusCode::NOT_FOUND,
-                "no_such_lockout",
-                format!("{given} has no final, live lockout"),
-            ),
+    let register = ledger.register().map(AsRef::as_ref);
+    let is_in_doubt = register.is_some_and(|it| it.turbines_in_doubt(given).next().is_some());
+    let by_name = ledger.lockout_on(given).filter(|it| !is_in_doubt || it.turbine == given);
+    by_name.or_else(by_id).ok_or_else(|| match register.map(|register| register.turbine(given)) {
+        Some(Err(unknown)) if ShortId::try_from(given.to_string()).is_err() => {
+            explain(unknown, register)
         }
+        _ => Problem::new(
+            StatusCode::NOT_FOUND,
+            "no_such_lockout",
+            format!("{given} has no final, live lockout"),
+        ),
     })
 }
 

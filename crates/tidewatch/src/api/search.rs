@@ -112,6 +112,7 @@ async fn with_turbines(api: &Api, mut records: Vec<Record>) -> Result<Vec<Record
     let named = api.node.archive(move |archive| {
         for Record { subject, position, .. } in &mut records {
             let cited = subject.lockout.or(subject.dispatch).or(subject.lock).or(subject.grant);
+            let cited = cited.or(subject.decision);
             if let Some(id) = cited.filter(|_| subject.turbine.is_none()) {
                 let grant = archive.find(&id)?.filter(|grant| Some(grant.position) < *position);
                 subject.turbine = grant.and_then(|grant| grant.scope.turbine);

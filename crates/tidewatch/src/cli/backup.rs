@@ -8,7 +8,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -43,11 +43,33 @@ pub fn command(Args { dir, to }: &Args) -> Result<ExitCode> {
         .mode(0o700)
         .create(to)
         .with_context(|| format!("can't create {}, which must not exist yet", to.display()))?;
-    copy(&node, &backup)
-        .with_context(|| format!("the backup in {} is incomplete", to.display()))?;
+    if let Err(error) = ensure_room(&node, to).and_then(|()| copy(&node, &backup)) {
+        // It may have filled the disk.
+        return Err(match fs::remove_dir_all(to) {
+            Ok(()) => error.context("no backup was made"),
+            Err(_) => error.context(format!("the backup in {} is incomplete", to.display())),
+        });
+    }
     print::line(format!("Backed up {} to {}.", dir.display(), to.display()));
     print::line("To restore it, stop the node and put this folder in its place. Never run both.");
     Ok(ExitCode::SUCCESS)
+}
+
+fn ensure_room(node: &Folder, to: &Path) -> Result<()> {
+    let device = fs::metadata(to)?.dev();
+    let shares_disk = fs::metadata(node.data()).is_ok_and(|data| data.dev() == device);
+    ensure!(
+        !shares_disk || bytes_in(node.path()) <= node.room().spare()?,
+        "it would take the room that the node keeps for decisions. Choose another disk"
+    );
+    Ok(())
+}
+
+fn bytes_in(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| bytes_in(&entry.path())).sum(),
+        Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
+    }
 }
 
 fn copy(node: &Folder, backup: &Folder) -> Result<()> {

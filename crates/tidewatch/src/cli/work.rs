@@ -3,7 +3,7 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::is_same_name;
@@ -11,7 +11,8 @@ use tidewatch_ledger::is_same_name;
 use super::decide::{Ask, EXIT_CODES, Lookup, Terms};
 use super::print;
 use super::signing::Named;
-use crate::api::{Lockout, Lockouts, Record};
+use crate::api::{Lockout, Lockouts, Record, Register};
+use crate::client::ClientError;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -201,14 +202,26 @@ fn retraction(Lookup { client, .. }: &Lookup, given: &str) -> Value {
     if !format!("{given:0<64}").parse().is_ok_and(|id| print::is_start_of(given, id)) {
         return by_name;
     }
-    if let Ok(turbine) = client.get::<Value>(&format!("/v1/lockouts/{given}?stale=true")) {
-        if !turbine["lockout"].is_null() || client.get::<Value>("/v1/register?stale=true").is_ok() {
+    let by_id = json!({"kind": "isolation", "lockout": given, "isolated": false});
+    if let Ok(Lockouts { lockouts, .. }) = client.get("/v1/lockouts?stale=true") {
+        if lockouts.iter().any(|it| print::is_start_of(given, it.id)) {
+            return by_id;
+        }
+        if lockouts.iter().any(|it| is_same_name(&it.turbine, given)) {
             return by_name;
         }
-        // With no register anything is a name, and this node may have missed its lockout.
-        let _ = client.post::<Value>("/v1/decisions", &by_name);
     }
-    json!({"kind": "isolation", "lockout": given, "isolated": false})
+    match client.get("/v1/register?stale=true") {
+        Ok(Register { turbines, .. })
+            if turbines.iter().any(|it| is_same_name(&it.name, given)) =>
+        {
+            return by_name;
+        }
+        Ok(_) => {}
+        // With no register anything is a name, and this node may have missed its lockout.
+        Err(_) => _ = client.post::<Value>("/v1/decisions", &by_name),
+    }
+    by_id
 }
 
 const PERSONAL: &str = "a lock is a person's: give --key";
@@ -228,7 +241,26 @@ impl Cited<'_> {
             Cited::Dispatch => Some(Named::Crew(given.into())),
             Cited::Lockout | Cited::LockOf(_) => Some(Named::Turbine(given.into())),
         };
+        if named.is_some() {
+            self.ensure_one_row(lookup, given)?;
+        }
         Ok(Ask { body: body(id), named })
+    }
+
+    /// That only one of two rows has a live grant does not show that it was the one meant.
+    fn ensure_one_row(self, lookup: &Lookup, given: &str) -> Result<()> {
+        let Register { turbines, crews, .. } = match lookup.client.get("/v1/register?stale=true") {
+            Err(ClientError::Problem(it)) if it.code == "no_register" => return Ok(()),
+            register => register?,
+        };
+        let mut rows: Vec<_> = match self {
+            Cited::Dispatch => crews.into_iter().map(|it| it.name).collect(),
+            Cited::Lockout | Cited::LockOf(_) => turbines.into_iter().map(|it| it.name).collect(),
+        };
+        rows.retain(|it| is_same_name(it, given));
+        let is_one = rows.len() < 2 || rows.iter().any(|it| it == given);
+        ensure!(is_one, "{given} could mean {}. Give the register's name", rows.join(" or "));
+        Ok(())
     }
 
     fn find(self, lookup: &Lookup, given: &str) -> Result<Hash> {

@@ -60,6 +60,8 @@ impl DiskError {
             "The disk is full. All that was saved is safe. Free some space"
         } else if self.is_gone() {
             "It was deleted or moved. The node will start afresh, and catch up from the fleet"
+        } else if self.cause.kind() == io::ErrorKind::TimedOut {
+            "The disk hangs. Check it. The node will start afresh if it answers"
         } else if self.cause.kind() == io::ErrorKind::Unsupported {
             "Nothing was changed. Run the version of Tidewatch that wrote it"
         } else {

@@ -42,6 +42,11 @@ impl Room {
         Ok((free + self.segments.bytes()).saturating_sub(kept_free(size)))
     }
 
+    /// What else may be written before history has to give way.
+    pub fn spare(&self) -> io::Result<u64> {
+        self.bytes().map(|(free, size)| free.saturating_sub(kept_free(size)))
+    }
+
     pub fn is_short(&self) -> bool {
         self.bytes().is_ok_and(|(free, size)| free < kept_free(size))
     }

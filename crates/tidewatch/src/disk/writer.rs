@@ -2,15 +2,26 @@
 //!
 //! Flushes asked for while the disk is busy share the next one. The first failure is final: after
 //! a failed `fsync` the kernel may have dropped the data, and a second would falsely succeed.
+//! A disk that hangs has failed too, or nobody would be told and the node would soon hang with it.
 
-use std::mem;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{io, mem};
 
 use super::{DiskError, Log};
 
-/// Minutes of work. Past it the node blocks, and to its peers is as dead as its disk.
+/// Past this many the node waits for the disk, until that is given up.
 const JOBS_MAX: usize = 1024;
+const ROOM_CHECK_EVERY: Duration = Duration::from_millis(1);
+/// A disk that takes longer over one write is given up.
+const HANG_MAX: Duration = Duration::from_secs(60);
+/// So is one that takes this long while the node waits for it, and so can send no retraction.
+const BLOCKED_HANG_MAX: Duration = Duration::from_secs(10);
+/// More time than this between two looks at the disk is a pause of the whole process.
+const LOOK_GAP_MAX: Duration = Duration::from_secs(1);
 /// Appends wait for a flush to be asked for, but no more of them than this.
 const UNFLUSHED_BYTES_MAX: usize = 1 << 20;
 
@@ -22,29 +33,72 @@ enum Job<T> {
     Run(Box<dyn FnOnce() + Send>),
 }
 
+/// What a writer and its thread share.
+struct Watch<T> {
+    /// None after a failure.
+    report: Option<Box<dyn FnMut(Result<T, DiskError>) + Send>>,
+    /// For how long the thread has been seen at its present work, if it has any.
+    busy_for: Option<Duration>,
+}
+
+impl<T> Watch<T> {
+    fn fail(&mut self, error: DiskError) {
+        if let Some(mut report) = self.report.take() {
+            report(Err(error));
+        }
+    }
+}
+
+fn lock<T>(watch: &Mutex<Watch<T>>) -> MutexGuard<'_, Watch<T>> {
+    watch.lock().expect("a report does not panic")
+}
+
 /// `T` is the ticket by which the caller knows a flush.
 pub struct Writer<T> {
     jobs: SyncSender<Job<T>>,
     thread: JoinHandle<()>,
+    path: PathBuf,
+    watch: Arc<Mutex<Watch<T>>>,
+    looked: Instant,
     unflushed: Vec<Vec<u8>>,
     unflushed_bytes: usize,
 }
 
 impl<T: Send + 'static> Writer<T> {
-    /// `report` is called on the writer's thread: with each ticket in turn, or once with an error.
+    /// `report` is called with each ticket in turn, or once with an error. `resumed` is called if a
+    /// disk that was given up for hanging answers after all.
     pub fn spawn(
         name: &str,
         log: Log,
-        mut report: impl FnMut(Result<T, DiskError>) + Send + 'static,
+        report: impl FnMut(Result<T, DiskError>) + Send + 'static,
+        resumed: impl FnOnce() + Send + 'static,
     ) -> Writer<T> {
         let (jobs, queue) = sync_channel(JOBS_MAX);
-        let work = move || {
-            if let Err(error) = work(log, &queue, |ticket| report(Ok(ticket))) {
-                report(Err(error));
-            }
+        let watch = Arc::new(Mutex::new(Watch { report: Some(Box::new(report)), busy_for: None }));
+        let (path, shared) = (log.path().into(), watch.clone());
+        let work = move || match work(log, &queue, &shared) {
+            Err(error) => lock(&shared).fail(error),
+            Ok(()) if lock(&shared).report.is_none() => resumed(),
+            Ok(()) => {}
         };
         let thread = thread::Builder::new().name(name.into()).spawn(work).expect("a thread starts");
-        Writer { jobs, thread, unflushed: Vec::new(), unflushed_bytes: 0 }
+        let (looked, unflushed) = (Instant::now(), Vec::new());
+        Writer { jobs, thread, path, watch, looked, unflushed, unflushed_bytes: 0 }
+    }
+
+    /// Gives up a disk that hangs, and says whether it is still in use. Call it several times a second.
+    pub fn look(&mut self, now: Instant) -> bool {
+        self.allow(HANG_MAX, now)
+    }
+
+    fn allow(&mut self, hang_max: Duration, now: Instant) -> bool {
+        let gap = now.saturating_duration_since(mem::replace(&mut self.looked, now));
+        let mut watch = lock(&self.watch);
+        watch.busy_for = watch.busy_for.map(|it| it + gap.min(LOOK_GAP_MAX));
+        if watch.busy_for > Some(hang_max) {
+            watch.fail(DiskError::at("write", &self.path)(io::ErrorKind::TimedOut.into()));
+        }
+        watch.report.is_some()
     }
 
     pub fn append(&mut self, record: Vec<u8>) {
@@ -89,18 +143,32 @@ impl<T: Send + 'static> Writer<T> {
         self.submit(Job::Append(records, ticket));
     }
 
-    fn submit(&self, job: Job<T>) {
-        // The thread has gone only if it has reported its failure.
-        let _ = self.jobs.send(job);
+    /// After a failure, which has been reported, the job is dropped.
+    fn submit(&mut self, mut job: Job<T>) {
+        while self.look(Instant::now())
+            && let Err(TrySendError::Full(back)) = self.jobs.try_send(job)
+        {
+            job = back;
+            thread::sleep(ROOM_CHECK_EVERY);
+            self.allow(BLOCKED_HANG_MAX, Instant::now());
+        }
     }
 }
 
+/// Returns when the writer finishes, or has given it up.
 fn work<T>(
     mut log: Log,
     queue: &Receiver<Job<T>>,
-    mut flushed: impl FnMut(T),
+    watch: &Mutex<Watch<T>>,
 ) -> Result<(), DiskError> {
+    let flushed = |tickets: Vec<T>, busy_for| {
+        let mut watch = lock(watch);
+        watch.busy_for = busy_for;
+        let report = watch.report.as_mut();
+        report.map(|report| tickets.into_iter().map(Ok).for_each(report)).is_some()
+    };
     while let Ok(first) = queue.recv() {
+        lock(watch).busy_for = Some(Duration::ZERO);
         let (mut group, mut tickets) = (Vec::new(), Vec::new());
         for job in [first].into_iter().chain(queue.try_iter().take(JOBS_MAX)) {
             match job {
@@ -112,21 +180,22 @@ fn work<T>(
                 Job::Replace(records, first) => {
                     // Earlier flushes must not wait for a replacement, which is slow.
                     log.append(&mem::take(&mut group))?;
-                    tickets.drain(..).for_each(&mut flushed);
+                    flushed(mem::take(&mut tickets), Some(Duration::ZERO));
                     first()?;
                     log.replace(&records)?;
                 }
             }
         }
         log.append(&group)?;
-        tickets.into_iter().for_each(&mut flushed);
+        if !flushed(tickets, None) {
+            break;
+        }
     }
     Ok(())
 }
 
 #[cfg(test)]
 mod tests {
-    use std::io;
     use std::sync::mpsc::channel;
 
     use super::*;
@@ -136,9 +205,10 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("log");
         let (report, reports) = channel();
-        let mut writer = Writer::spawn("log", Log::open(&path).unwrap().0, move |outcome| {
+        let report = move |outcome: Result<_, DiskError>| {
             report.send(outcome.map_err(|error| error.to_string())).unwrap();
-        });
+        };
+        let mut writer = Writer::spawn("log", Log::open(&path).unwrap().0, report, || {});
         writer.append(vec![1]);
         writer.flush(1);
         let full = DiskError::at("write", dir.path())(io::ErrorKind::StorageFull.into());
@@ -150,5 +220,27 @@ mod tests {
         let reports: Vec<_> = reports.iter().collect();
         assert!(matches!(&reports[..], [Ok(1), Err(why)] if why.contains("The disk is full")));
         assert_eq!(Log::open(&path).unwrap().1.records, [[1]]);
+    }
+
+    #[test]
+    fn a_disk_that_hangs_is_given_up_but_a_pause_of_the_process_is_no_hang() {
+        let dir = tempfile::tempdir().unwrap();
+        let log = Log::open(&dir.path().join("log")).unwrap().0;
+        let ((report, reports), (resume, resumed)) = (channel(), channel());
+        let report = move |outcome: Result<u8, _>| report.send(outcome.is_ok()).unwrap();
+        let mut writer = Writer::spawn("log", log, report, move || resume.send(()).unwrap());
+        let ((begin, begun), (answer, answered)) = (channel(), channel());
+        writer.run(move || begin.send(()).map(|()| answered.recv().unwrap()).unwrap());
+        writer.flush(1);
+        begun.recv().unwrap();
+
+        let after_a_pause = Instant::now() + HANG_MAX * 10;
+        let looks = (0..).map(|it| writer.look(after_a_pause + LOOK_GAP_MAX * it));
+        assert!((50..=60).contains(&looks.take_while(|&it| it).count()));
+        (0..JOBS_MAX * 2).for_each(|_| writer.flush(2));
+        assert!(resumed.try_recv().is_err());
+        answer.send(()).unwrap();
+        resumed.recv().unwrap();
+        assert_eq!(Vec::from_iter(reports), [false]);
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use tidewatch_fleet::Now;
 use tidewatch_observed::{
@@ -134,6 +135,7 @@ pub(super) struct Disk {
     pub shares: SavedShares,
     /// Tells the operator, and gives the words for clients.
     pub on_failure: Box<dyn Fn(&DiskError) -> String + Send>,
+    pub on_resuming: Box<dyn FnOnce() + Send>,
 }
 
 impl Thread {
@@ -147,10 +149,9 @@ impl Thread {
             calls: Semaphore::new(CALLS_MAX).into(),
             writes: Semaphore::new(WRITES_MAX).into(),
         };
-        let Disk { log, contents, has_come_back, segments, shares, on_failure } = disk;
-        let log = Writer::spawn("observed log", log, move |outcome| {
-            let _ = post.send(Message::Flushed(outcome));
-        });
+        let Disk { log, contents, has_come_back, segments, shares, on_failure, on_resuming } = disk;
+        let flushed = move |outcome| _ = post.send(Message::Flushed(outcome));
+        let log = Writer::spawn("observed log", log, flushed, on_resuming);
         let (questions, glance) = (telemetry.questions.clone(), telemetry.glance.clone());
         let work = move || {
             // On Linux this is the thread's own.
@@ -233,6 +234,7 @@ impl Worker {
             let now = clock.now();
             match message {
                 Message::Brief(briefing) => {
+                    self.log.look(Instant::now());
                     let _ = reports.send(self.replica.turn(now, *briefing, &mut self.outputs));
                 }
                 Message::Call(call) => call(&mut self, now),
