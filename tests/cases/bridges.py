@@ -8,6 +8,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -1879,6 +1880,262 @@ def example_edge_dies_after_a_broker_restart(site):
     until("the rebirth", lambda: shown(site, key)[1] == "good")
     site.end("turbine")
     return bool(within(10, lambda: shown(site, key)[1] == "stale")), f"the edge node is dead, and the node shows {shown(site, key)}"
+
+
+# A broker that sends few messages ahead of their acknowledgements
+
+
+V3 = ("--mqtt-version", "3.1.1")
+
+
+def window_story(site, window, owed, version=V3, chatter=0):
+    """T042 is safe by its plant's word. The bridge owes the node another retraction, and then T042's plant says NOT isolated."""
+    site.found(4, register=True)
+    if owed == "stranger":
+        add_turbines(site, *(f"W{n},54.3,6.5,p002,true" for n in range(1, 4)))
+    site.start_broker(settings=f"max_inflight_messages {window}\n" if window else "")
+    site.start_bridge(*WORDS, *version)
+    lockout = site.crew_sent("T042", "C3")
+    site.say("T042", lockout, True)
+    until("the plant's word", lambda: site.is_safe("T042", "p002"))
+    if owed == "moved":
+        add_turbines(site, "T044,54.3,6.4,p002,false")
+        time.sleep(6)
+    others = {"moved": ["T044"] * (window if 1 < window < 16 else 1), "stranger": ["W1", "W2", "W3"], None: ["T044"]}[owed]
+    for turbine in others:
+        site.say(turbine, None, False)
+    for _ in range(chatter):
+        site.say("T044", None, False)
+    time.sleep(2)
+    site.say("T042", lockout, False)
+    began = time.monotonic()
+    is_heard = within(150, lambda: not site.is_safe("T042", "p002"))
+    took = time.monotonic() - began
+    permit, _ = site.call("GET", "/v1/lockouts/T042/permit", node="p002")
+    return took < 15, (f"p002 called T042 safe to board for {took:.0f} s{'' if is_heard else ', and still does,'} after its plant said NOT isolated. "
+                       f"The permit is {permit}, the alarms are {site.get('/v1/alarms')['alarms']!r:.60}, and the state has safe_to_board={site.state('T042').get('safe_to_board')}")
+
+
+@case
+def deaf_behind_a_moved_turbine_with_a_window_of_1(site):
+    return window_story(site, 1, "moved")
+
+
+@case
+def deaf_behind_a_moved_turbine_with_a_window_of_10(site):
+    return window_story(site, 10, "moved")
+
+
+@case
+def deaf_behind_three_strangers_with_a_window_of_1(site):
+    return window_story(site, 1, "stranger")
+
+
+@case
+def deaf_behind_a_moved_turbine_that_keeps_talking(site):
+    return window_story(site, 1, "moved", chatter=200)
+
+
+@case
+def deaf_behind_a_full_disk_with_a_window_of_1(site):
+    site.found(4, register=True)
+    site.end("p001", signal.SIGTERM)
+    data = site.dir / "fleet/p001/data"
+    data.rename(data.with_name("was"))
+    data.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m,mode=700", "tmpfs", data], check=True)
+    try:
+        shutil.copytree(data.with_name("was"), data, dirs_exist_ok=True)
+        site.start("p001")
+        site.await_live("p001")
+        site.start_broker(settings="max_inflight_messages 1\n")
+        site.start_bridge(*WORDS, *V3)
+        lockout = site.crew_sent("T042", "C3")
+        site.say("T042", lockout, True)
+        until("the plant's word", lambda: site.is_safe("T042", "p002"))
+        subprocess.run(["dd", "if=/dev/zero", f"of={data}/filler", "bs=4k"], capture_output=True)
+        until("the disk to fail", lambda: site.call("POST", "/v1/turbines/T044/isolation", {"isolated": False})[0] == 503)
+        site.say("T044", None, False)
+        site.say("T042", lockout, False)
+        is_heard = bool(within(45, lambda: not site.is_safe("T042", "p002")))
+        return is_heard, f"the plant said NOT isolated to a node that can save nothing, and p002 has safe_to_board={not is_heard}"
+    finally:
+        subprocess.run(["umount", "-l", data])
+
+
+@case
+def window_of_1_in_mqtt_5(site):
+    return window_story(site, 1, "moved", ())
+
+
+@case
+def control_window_of_1_and_nothing_owed(site):
+    return window_story(site, 1, None)
+
+
+@case
+def control_moved_turbine_and_the_usual_window(site):
+    return window_story(site, 0, "moved")
+
+
+# A bridge's word that comes late
+
+
+def late_story(site, delay):
+    """The bridge's "isolated" is held up on its way to the node, and the bridge dies meanwhile."""
+    site.found(4, register=True)
+    site.start_broker()
+    door, held = socket.create_server((f"{site.block}.203", 7401)), threading.Event()
+
+    def carry(source, sink):
+        try:
+            while data := source.recv(65536):
+                if b"heard by the bridge" in data and b'"status"' not in data and not held.is_set():
+                    held.set()
+                    time.sleep(delay)
+                    sink.sendall(data)
+                    time.sleep(3)
+                else:
+                    sink.sendall(data)
+        except OSError:
+            pass
+
+    def serve():
+        while True:
+            near, far = door.accept()[0], socket.create_connection(site.address())
+            for way in (near, far), (far, near):
+                threading.Thread(target=carry, args=way, daemon=True).start()
+
+    threading.Thread(target=serve, daemon=True).start()
+    site.spawn("bridge", [edges.BIN / "tidewatch", "mqtt", "--broker", "%s:%d" % site.broker_at, *WORDS],
+               {**site.bridge_env(), "TIDEWATCH_URL": f"http://{site.block}.203:7401"})
+    lockout = site.crew_sent("T042", "C3")
+    time.sleep(5)
+    site.say("T042", lockout, True)
+    until("the word to leave", held.is_set)
+    site.end("bridge")
+    site.say("T042", lockout, False)
+    time.sleep(delay + 40)
+    words = [(it["isolated"], it["operator"], it["status"]) for it in site.get("/v1/order")["entries"] if "isolated" in it]
+    safe = site.is_safe("T042", "p002")
+    return not safe, f"the bridge has been dead for {delay + 40} s, and the plant says NOT isolated. safe_to_board={safe}, by {words}"
+
+
+@case
+def word_that_arrives_after_its_bridge_was_given_up(site):
+    return late_story(site, 14)
+
+
+@case
+def control_word_that_arrives_before(site):
+    return late_story(site, 5)
+
+
+# A subscriber that takes few changes at a time
+
+
+SCADA = """
+import asyncio, json, sys
+sys.path.insert(0, sys.argv[1])
+from asyncua import Client, ua
+from certificate import key_and_certificate
+last = {}
+class Keeper:
+    def datachange_notification(self, node, value, data):
+        last[node.nodeid.Identifier] = [value, data.monitored_item.Value.StatusCode.name]
+async def main(url, per_publish, sampling, *turbines):
+    client = Client(url)
+    client.application_uri = "urn:example:scada"
+    key, certificate = await key_and_certificate(".", "scada", "scada")
+    await client.set_security_string(f"Basic256Sha256,SignAndEncrypt,{certificate},{key}")
+    async with client:
+        space = await client.get_namespace_index("urn:tidewatch:lockouts")
+        wanted = ua.CreateSubscriptionParameters(RequestedPublishingInterval=500, RequestedLifetimeCount=600, RequestedMaxKeepAliveCount=10,
+                                                 MaxNotificationsPerPublish=int(per_publish), PublishingEnabled=True)
+        subscription = await client.create_subscription_with_params(wanted, Keeper())
+        for it in turbines:
+            nodes = [client.get_node(ua.NodeId(f"{it}.{name}", space)) for name in ("State", "Free", "SafeToBoard", "Lockout", "Crew")]
+            await subscription.subscribe_data_change_many(nodes, sampling_interval=float(sampling))
+            while len(last) < 5 * (turbines.index(it) + 1):
+                await asyncio.sleep(0.05)
+        while True:
+            await asyncio.sleep(1)
+            await client.check_connection()
+            print(json.dumps(last), flush=True)
+asyncio.run(main(*sys.argv[2:]))
+"""
+
+
+def subscriber_story(site, count, per_publish, sampling=100):
+    """SCADA follows free turbines. The node dies, so every variable must turn BadNoCommunication."""
+    site.found(1)
+    host, turbines = f"{site.block}.201", [f"T{n}" for n in range(1, count + 1)]
+    start_opcua(site, f"[serve]\nhost = '{host}'\nport = 4840\nturbines = {turbines}")
+    until("the server", lambda: "serving" in site.log("opcua"))
+    command = [sys.executable, "-c", SCADA, PLANT, f"opc.tcp://{host}:4840/", per_publish, sampling, *turbines]
+    refused = site.spawn("refused", command)
+    trust_the_refused(site)
+    refused.wait()
+    site.spawn("scada", command)
+    views = lambda: [json.loads(it) for it in site.log("scada").splitlines() if it.startswith("{") and it.endswith("}")]
+    free = lambda: sorted(it for it, said in (views() or [{}])[-1].items() if said in ([True, "Good"], ["free", "Good"]))
+    if not within(120, lambda: len(free()) == 2 * count):
+        raise edges.Unplayable(site.log("scada")[-600:])
+    site.end("p001")
+    time.sleep(30)
+    assert site.running["scada"].poll() is None, site.log("scada")[-600:]
+    return not free(), f"30 s after the node died, a connected subscriber that takes {per_publish} changes at a time has these as free and Good: {free()}"
+
+
+@case
+def opcua_subscriber_that_takes_10_at_a_time(site):
+    return subscriber_story(site, 60, 10)
+
+
+@case
+def opcua_subscriber_that_takes_1_at_a_time(site):
+    return subscriber_story(site, 8, 1)
+
+
+@case
+def control_opcua_subscriber_with_no_limit(site):
+    return subscriber_story(site, 60, 0)
+
+
+@case
+def control_opcua_subscriber_of_30_turbines(site):
+    return subscriber_story(site, 30, 10, -1)
+
+
+# A turbine that is renamed
+
+
+def rename_story(site, renames):
+    """The turbine is given another name in the register, and then locked out."""
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    until("its state", lambda: site.state("T044")["state"] == "free")
+    name = "WTG44" if renames else "T044"
+    if renames:
+        (site.dir / "more").mkdir()
+        (site.dir / "more/turbines.csv").write_text("name,latitude,longitude,platform,needs_isolation\nWTG44,54.3,6.4,p001,false\n")
+        site.must("register", "change", "--register", "more", "--remove-turbine", "T044", *CONTROLLERS, node="p002")
+    site.get("/v1/lockouts")  # A plain read waits until p001 has the change.
+    site.crew_sent(name, "C3")
+    time.sleep(30)
+    state, api = site.state("T044"), site.get("/v1/lockouts/T044")
+    return state["state"] != "free", f"crew C3 is on {name}. Of T044 the node says {api.get('code', 'locked')}, and the bridge {state}"
+
+
+@case
+def turbine_that_left_the_register_stays_free(site):
+    return rename_story(site, True)
+
+
+@case
+def control_turbine_keeps_its_name(site):
+    return rename_story(site, False)
 
 
 if __name__ == "__main__":

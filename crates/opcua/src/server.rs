@@ -50,6 +50,11 @@ pub async fn run(
         .port(serve.port)
         .discovery_urls(vec![format!("opc.tcp://{}:{}/", serve.host, serve.port)])
         .with_node_manager(simple_node_manager(namespace, "lockouts"));
+    // All values change at once when the node goes, and a client may take them one to a message. The
+    // library drops the messages that it has no room for, and never sends their values again.
+    let limits = &mut builder.limits_mut().subscriptions;
+    limits.max_queued_notifications =
+        limits.max_monitored_items_per_sub * limits.max_monitored_item_queue_size;
     // A client is known by its certificate, and may only read. So there are no users.
     for policy in POLICIES {
         let users: &[&str] = &[ANONYMOUS_USER_TOKEN_ID];

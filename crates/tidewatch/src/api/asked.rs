@@ -121,7 +121,10 @@ enum Kind {
 }
 
 impl Asked {
-    pub(super) fn word(turbine: String, Word { isolated, lockout, after, reason }: Word) -> Asked {
+    pub(super) fn word(
+        turbine: String,
+        Word { isolated, lockout, after, reason, .. }: Word,
+    ) -> Asked {
         let kind = Kind::Isolation { isolated, turbine: Some(turbine), lockout, after };
         Asked { kind, reason, expires_in_s: None, due_in_s: None }
     }

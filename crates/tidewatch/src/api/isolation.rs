@@ -12,8 +12,9 @@ use super::access::Reporter;
 use super::decisions::submit;
 use super::extract::{Json, Path};
 use super::short_id::ShortId;
-use super::{Api, Asked, Problem, Record};
+use super::{Api, Asked, HEARD_BY, Problem, Record};
 use crate::folder::tokens::Bearer;
+use crate::runtime::WriteError;
 
 #[derive(Debug, Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -26,6 +27,8 @@ pub struct Word {
     /// For true: the lockout's `retraction`, as it was before the plant made sure.
     pub(super) after: Option<u64>,
     pub(super) reason: Option<String>,
+    /// For a bridge's true: the `connection` through which it was heard.
+    pub(super) connection: Option<u32>,
 }
 
 impl Word {
@@ -52,7 +55,8 @@ impl Word {
     responses(
         (status = ACCEPTED, body = Record, description = "It is signed and flushed."),
         (status = CONFLICT, body = Problem, content_type = "application/problem+json",
-            description = "With `superseded`: a `true` does not name the last `false`, or one is pending."),
+            description = "With `superseded`: a `true` does not name the last `false`, or one is pending. \
+                With `not_listening`: its bridge has had a gap since it heard that."),
     ),
 )]
 pub async fn isolation(
@@ -63,5 +67,23 @@ pub async fn isolation(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<(StatusCode, Json<Record>), Problem> {
-    submit(&api, Asked::word(turbine, Word::read(&body)), &name, &headers).await
+    let word = Word::read(&body);
+    let bridge = word.reason.as_ref().and_then(|it| it.strip_prefix(HEARD_BY)).map(String::from);
+    let (bridge, connection) = (bridge.filter(|_| word.isolated), word.connection);
+    let asked = Asked::word(turbine.clone(), word);
+    let Some(bridge) = bridge else { return submit(&api, asked, &name, &headers).await };
+    // A gap takes back only the words that came before it, and this one may have been long on its way.
+    if !api.listeners.heeds(&bridge, &turbine, connection) {
+        let detail = format!("the bridge {bridge} may have missed a later word on {turbine}");
+        return Err(Problem::new(StatusCode::CONFLICT, "not_listening", detail));
+    }
+    // The gap may also come while it is proposed. A task outlasts a bridge that hangs up.
+    let proposing = tokio::spawn(async move {
+        let answer = submit(&api, asked, &name, &headers).await;
+        if !api.listeners.heeds(&bridge, &turbine, connection) {
+            api.listeners.doubt(&turbine);
+        }
+        answer
+    });
+    proposing.await.unwrap_or_else(|_| Err(WriteError::Stopped.into()))
 }

@@ -2,7 +2,8 @@
 //!
 //! A dead bridge can take nothing back, so each says every second through which connection it listens.
 //! When that ends, the turbine is *in doubt* until a live node shows that the word which stood has been
-//! taken back. That is done once, so an operator can then give the word. A bridge gives none meanwhile.
+//! taken back. That is done once, so an operator can then give the word. A bridge gives none meanwhile,
+//! and one that it gave before, but that comes after, is refused.
 //!
 //! A turbine that needs no isolation is safe with no word at all, and its plant's first "not isolated"
 //! may be lost in any gap. So it needs a word after one, and for as long as its bridge stays away.
@@ -130,6 +131,24 @@ impl Listeners {
         }
         doubts.iter().for_each(|turbine| known.doubt(turbine, 0));
         Listeners { known: Mutex::new(known), ..Listeners::default() }
+    }
+
+    /// Whether the bridge still listens, through this connection if one is named, and has no gap left
+    /// to deal with.
+    pub(super) fn heeds(&self, bridge: &str, turbine: &str, connection: Option<u32>) -> bool {
+        let known = self.known();
+        let is_it = |(pair, listener): (&Pair, &Listener)| {
+            pair.0 == bridge
+                && is_same_name(&pair.1, turbine)
+                && listener.connection.is_some_and(|it| connection.is_none_or(|named| named == it))
+                && !known.doubts.contains_key(&pair.1)
+        };
+        !known.is_lost && known.listeners.iter().any(is_it)
+    }
+
+    pub(super) fn doubt(&self, turbine: &str) {
+        self.known().doubt(turbine, 0);
+        self.changed.notify_one();
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {

@@ -1,5 +1,7 @@
 //! The live lockouts, and the people on them.
 
+use std::collections::BTreeSet;
+
 use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -7,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Roster};
 use tidewatch_ledger::{self as ledger, Held, Ledger, Owner, is_same_name};
 use tidewatch_node::Node;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::alarms::{Contact, LastHeard};
 use super::extract::{Json, Path, Query};
@@ -32,6 +34,17 @@ pub struct Lockouts {
     /// The turbines for which this node's own word of `true` is pending. Left out if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub being_isolated: Vec<String>,
+    /// The names of the register's turbines, if they were asked for and there is a register.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registered: Option<BTreeSet<String>>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Names {
+    /// Also list the register's turbines. A name that it lacks has no lockout, and is not free.
+    #[serde(default)]
+    registered: bool,
 }
 
 /// The same on every node at one position.
@@ -193,15 +206,16 @@ impl Lockout {
 /// A plain read shows all that any node had called final when it was sent. It waits until the node
 /// can prove that, and is `not_current` if that takes over 25 s.
 #[utoipa::path(
-    get, path = "/v1/lockouts", tag = "fleet", params(Staleness),
+    get, path = "/v1/lockouts", tag = "fleet", params(Names, Staleness),
     responses((status = OK, body = Lockouts)),
 )]
 pub async fn lockouts(
     State(api): State<Api>,
     Extension(bearer): Extension<Bearer>,
+    Query(Names { registered }): Query<Names>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Lockouts>, Problem> {
-    api.read_latest(&bearer, staleness, |node, status, _| {
+    api.read_latest(&bearer, staleness, move |node, status, _| {
         let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
         let is_safe = node.boardable();
         let safe = ledger.lockouts().filter(|lockout| current && is_safe(lockout));
@@ -212,6 +226,8 @@ pub async fn lockouts(
             lockouts: ledger.lockouts().map(|it| Lockout::of(it, ledger.roster())).collect(),
             safe_to_board: safe.map(|lockout| lockout.turbine.clone()).collect(),
             being_isolated: node.being_isolated().map(|it| it.turbine.clone()).collect(),
+            registered: (ledger.register().filter(|_| registered))
+                .map(|register| register.turbines().map(|it| it.name.clone()).collect()),
         }))
     })
     .await

@@ -64,6 +64,8 @@ pub struct IsolationWord {
     asked_at: Option<Instant>,
     /// Until then it waits for the node's answers. After that the plant must be heard again.
     patient_until: Instant,
+    /// Its last proposal failed. The next is not waited for, since that may go on for good.
+    has_failed: bool,
     is_silent: bool,
     /// By its change the node knows of a gap, however short.
     connection: u32,
@@ -93,6 +95,7 @@ impl IsolationWord {
             refused: None,
             asked_at: None,
             patient_until: Instant::now(),
+            has_failed: false,
             is_silent: false,
             connection: rand::random(),
             is_in_doubt: false,
@@ -230,8 +233,10 @@ impl IsolationWord {
                     && !self.owes_retraction =>
             {
                 let reason = format!("{HEARD_BY}{}", self.watch.bridge);
-                let word =
-                    json!({"isolated": true, "lockout": lockout, "after": after, "reason": reason});
+                let word = json!({
+                    "isolated": true, "lockout": lockout, "after": after,
+                    "reason": reason, "connection": self.connection,
+                });
                 match self.is_old {
                     true => self.owes_retraction = true,
                     false => self.propose(node, word)?,
@@ -258,7 +263,7 @@ impl IsolationWord {
         let (node, isolated) = (node.clone(), word["isolated"] == true);
         self.answers.insert(isolated, ask(move || node.post(&path, &word)));
         self.asked_at = Some(Instant::now());
-        self.take_answer(isolated, self.patience())
+        self.take_answer(isolated, if self.has_failed { Duration::ZERO } else { self.patience() })
     }
 
     fn patience(&self) -> Duration {
@@ -271,7 +276,8 @@ impl IsolationWord {
             Some(answer) => answer.expect("its thread always answers"),
         };
         self.answers.remove(&isolated);
-        self.owes_retraction |= !isolated && answer.is_err();
+        self.has_failed = answer.is_err();
+        self.owes_retraction |= !isolated && self.has_failed;
         let record = answer?;
         tracing::info!(turbine = self.turbine, isolated, "proposed the plant's word");
         if !isolated && !self.owes_retraction {

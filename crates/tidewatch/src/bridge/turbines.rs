@@ -44,7 +44,7 @@ pub fn turbines(node: &Client, platform: &str, named: &[String]) -> Result<Vec<S
         ensure!(!ours.is_empty(), "the register gives {platform} no turbine, so name a --turbine");
         return Ok(ours);
     }
-    // A mistyped name would be free for ever.
+    // A mistyped name would be unknown for ever.
     let spelled = |name: &String| {
         let turbine = known.iter().find(|it| is_same_name(&it.name, name));
         turbine.map(|it| it.name.clone()).with_context(|| format!("{name} is not in the register"))
@@ -102,10 +102,18 @@ impl View {
         self.answer.being_isolated.contains(&lockout.turbine)
     }
 
+    /// With no register, any name is one.
+    fn is_a_turbine(&self, name: &str) -> bool {
+        let all = self.answer.registered.as_ref();
+        all.is_none_or(|all| all.contains(name) || all.iter().any(|it| is_same_name(it, name)))
+    }
+
     fn state(&self, turbine: &str) -> TurbineState {
         let unknown = TurbineState::unknown(turbine);
         match self.lockout_on(turbine) {
             _ if !self.is_current() => unknown,
+            // It may be locked out under a new name.
+            None if !self.is_a_turbine(turbine) => unknown,
             None => TurbineState { state: State::Free, ..unknown },
             Some(lockout) => TurbineState {
                 state: State::Locked,
@@ -137,6 +145,8 @@ struct Known {
     connections: BTreeMap<String, (Option<u32>, Instant)>,
     /// Those that the node has in no doubt, and when it was asked.
     heeded: BTreeMap<String, (Option<u32>, Instant)>,
+    /// When the node last answered a report, if only to refuse a part of it.
+    told_at: Option<Instant>,
 }
 
 impl Known {
@@ -163,7 +173,7 @@ impl Watch {
     fn follow(&self, node: &Client) -> Result<Infallible> {
         loop {
             let asked = Instant::now();
-            let answer = node.get("/v1/lockouts?stale=true")?;
+            let answer = node.get("/v1/lockouts?stale=true&registered=true")?;
             let mut known = self.known();
             known.view = Some(Arc::new(View { asked, answer }));
             known.retracted.retain(|_, saved| saved.is_none_or(|at| at >= asked));
@@ -177,7 +187,11 @@ impl Watch {
             let (asked, turbines) = (Instant::now(), self.known().listening());
             let told = Listening { bridge: self.bridge.to_string(), turbines };
             if !told.turbines.is_empty() {
-                let heeded = node.post::<Listening>("/v1/listening", &told)?.turbines.into_iter();
+                let answer = node.post::<Listening>("/v1/listening", &told);
+                if matches!(answer, Ok(_) | Err(ClientError::Problem(_))) {
+                    self.known().told_at = Some(Instant::now());
+                }
+                let heeded = answer?.turbines.into_iter();
                 self.known().heeded =
                     heeded.map(|it| (it.turbine, (it.connection, asked))).collect();
             }
@@ -200,6 +214,11 @@ impl Watch {
         if last.is_none_or(|(last, _)| last != connection) {
             self.has_news.notify_one();
         }
+    }
+
+    /// Whether the node has been told, since then, that the bridge listens.
+    pub(crate) fn has_told(&self, since: Instant) -> bool {
+        self.known().told_at >= Some(since)
     }
 
     /// Whether the node would take back a word that was given now, if this connection then ended.

@@ -25,6 +25,9 @@ const BACKLOG_MAX: Duration = Duration::from_secs(10);
 const RETAINED_WITHIN: Duration = LOOK_EVERY.saturating_mul(2);
 /// Fewer than the 20 that Mosquitto sends ahead in MQTT 3.1.1.
 const UNACKNOWLEDGED_MAX: usize = 16;
+/// Another broker sends only one, and the plant is unheard until that is acknowledged. So this is how
+/// long a node that believes in the bridge has, to save a retraction.
+const WITHHELD_MAX: Duration = Duration::from_secs(2);
 /// Each holds one of the token's connections, which its own turbines need too.
 const STRANGERS_ASKING_MAX: usize = 16;
 /// More than a fleet has turbines.
@@ -121,7 +124,10 @@ pub struct Isolations<'a> {
 
 impl<'a> Isolations<'a> {
     pub fn of(ours: &'a Ours, watch: &'a Watch) -> Isolations<'a> {
-        Isolations { words: BTreeMap::new(), ours, watch }
+        let mut isolations = Isolations { words: BTreeMap::new(), ours, watch };
+        // The node knows them by these spellings, whatever the plant's are.
+        ours.names().iter().for_each(|turbine| _ = isolations.word_on(turbine));
+        isolations
     }
 
     fn word_on(&mut self, turbine: &str) -> (&String, &mut IsolationWord) {
@@ -156,8 +162,8 @@ impl<'a> Isolations<'a> {
         if self.ours.named.is_empty() {
             self.watch.listens(ANY_TURBINE, connection);
         }
-        let known = self.ours.names();
-        let sought = self.ours.named.iter().filter(|it| !known.contains(it));
+        let has_own_word = |it: &String| self.words.contains_key(it) && self.ours.has(it);
+        let sought = self.ours.named.iter().filter(|it| !has_own_word(it));
         sought.for_each(|turbine| self.watch.listens(turbine, connection));
     }
 
@@ -172,11 +178,12 @@ impl<'a> Isolations<'a> {
     }
 
     /// The broker's queue brings the retractions that were made while the bridge was away, and keeps
-    /// each until the node has saved it. A `true` from before this connection is never passed on.
+    /// each until the node has saved it, unless that would leave the plant unheard. If the bridge then
+    /// dies, the node retracts for the gap. A `true` from before this connection is never passed on.
     fn listen(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
         let session = broker.connect("isolation", OnDisconnect::Queue)?;
         self.words.values_mut().for_each(IsolationWord::forget);
-        let (connected, mut subscribed) = (Instant::now(), None);
+        let (connected, mut subscribed, mut owed_since) = (Instant::now(), None, None);
         let (mut unacknowledged, connection) = (Vec::new(), rand::random());
         loop {
             self.listen_for_any(Some(connection));
@@ -189,7 +196,8 @@ impl<'a> Isolations<'a> {
                 }
             }
             // Only behind the queue, since a broker drops what is retained too if that is full.
-            if subscribed.is_none() && (messages.is_empty() || connected.elapsed() >= BACKLOG_MAX) {
+            let is_quiet = messages.is_empty() && unacknowledged.is_empty();
+            if subscribed.is_none() && (is_quiet || connected.elapsed() >= BACKLOG_MAX) {
                 session.requests.subscribe(vec![format!("{prefix}#")])?;
                 subscribed = Some(Instant::now());
             }
@@ -202,9 +210,11 @@ impl<'a> Isolations<'a> {
             self.give(writer, |turbine| view.as_deref().filter(|_| !changed.contains(turbine)));
             writer.note_dropped(&dropped);
             unacknowledged.extend(messages.iter().map(|it| it.id).filter(|&id| id != 0));
-            // One that the node refuses for good must not have the broker stop sending.
+            // One that the node refuses for good must not have the broker stop sending, or slow down.
             let is_owed = self.words.values().any(IsolationWord::owes_retraction);
-            if !is_owed || unacknowledged.len() >= UNACKNOWLEDGED_MAX {
+            owed_since = is_owed.then(|| owed_since.unwrap_or_else(Instant::now));
+            let is_overdue = owed_since.is_some_and(|at| self.watch.has_told(at + WITHHELD_MAX));
+            if !is_owed || is_overdue || unacknowledged.len() >= UNACKNOWLEDGED_MAX {
                 unacknowledged.drain(..).try_for_each(|id| session.requests.acknowledge(id))?;
             }
         }
