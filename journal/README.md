@@ -148,8 +148,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [audit-9: a backup's unit came back if its node got a new key before it had caught up](audit-9-a-backups-unit-across-a-new-key.md)
 - [check-1: a replaced machine held its old key's proposals for ever](check-1-a-replaced-machine-held-its-own-for-ever.md)
 - [check-4: a flood of telemetry filled the disk, and lockouts stopped with it](check-4-a-flood-outran-the-measuring.md)
-- [check-5: an expulsion names members that it did not expel (open)](check-5-an-expulsion-names-too-many.md)
-- [check-6: a repeated retraction went unanswered at a change of key (open)](check-6-a-retraction-went-unanswered.md)
+- [check-5: an expulsion names members that it did not expel](check-5-an-expulsion-names-too-many.md)
+- [check-6: a repeated retraction went unanswered at a change of key](check-6-a-retraction-went-unanswered.md)
+- [check-7: a withdrawal was told that a pending decision was ordered first](check-7-too-late-for-what-was-pending.md)
 - [clients-1: the MQTT bridge dropped NOT isolated for a turbine that it did not know](clients-1-a-retraction-of-a-turbine-that-the-bridge-did-not-know.md)
 - [clients-2: a platform with a full disk turned away NOT isolated](clients-2-a-retraction-on-a-full-disk.md)
 - [clients-3: the bridges wrote a backup's readings over newer ones](clients-3-a-backups-readings-written-back.md)
@@ -206,6 +207,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [disks-17: an author that came back on another disk had its keepers destroy what it had lost](disks-17-copies-that-their-author-destroyed.md)
 - [disks-18: a retired key reached the next key's proposals](disks-18-a-retired-key-reached-the-next-keys-proposals.md)
 - [disks-19: a removed member's proposal stayed pending for ever](disks-19-a-removed-members-proposal-stayed-pending.md)
+- [doctor-1: a follower was told to wait](doctor-1-a-follower-was-told-to-wait.md)
 - [edges-1: a broker brings back an old word](edges-1-a-broker-brings-back-an-old-word.md)
 - [edges-2: a restarted bridge overrules an operator](edges-2-a-restarted-bridge-overrules-an-operator.md)
 - [edges-3: subscribers frozen by a clock](edges-3-subscribers-frozen-by-a-clock.md)
@@ -246,7 +248,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [feeds-4: what had been carried over to a new key counted twice when a dark holder returned](feeds-4-carried-over-twice.md)
 - [feeds-5: the OPC UA bridge kept old units, and values with no time never turned stale](feeds-5-what-an-opc-ua-server-says-beside-a-value.md)
 - [feeds-6: history listed no gap behind a backlog, or once a dark author was removed](feeds-6-no-gap-behind-a-backlog.md)
-- [feeds-7: a repeat on a backup from before a new key was carried over (in part)](feeds-7-a-repeat-was-carried-over.md)
+- [feeds-7: a repeat on a backup from before a new key was carried over](feeds-7-a-repeat-was-carried-over.md)
 - [feeds-8: after a lost disk, a repeat of a former key's batch replaced a later reading](feeds-8-a-former-keys-batch-was-repeated.md)
 - [keeper-1: after a refounding, a follower never sent a lockout](keeper-1-a-follower-after-a-refounding.md)
 - [keeper-2 and keeper-3: a refounding changed the order of what had been granted](keeper-2-a-refounding-changed-the-order-of-keys.md)
@@ -255,9 +257,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [keeper-6: a refounded fleet that had run for seconds could not be refounded](keeper-6-a-fleet-that-ran-for-seconds.md)
 - [known-3: two lockouts for a hyphen](known-3-two-lockouts-for-a-hyphen.md)
 - [known-5: three tests of full disks failed on a starved machine](known-5-a-race-in-the-tests-of-full-disks.md)
-- [last-1: a restored former relief hides a turbine's true crew (open)](last-1-a-former-relief-is-restored.md)
-- [last-2: a removed person's key is restored for a namesake (open)](last-2-a-removed-key-for-a-namesake.md)
-- [last-3: one huge batch of marks fills the disk (open)](last-3-one-huge-batch-of-marks.md)
+- [last-1: a restored former relief hides a turbine's true crew](last-1-a-former-relief-is-restored.md)
+- [last-2: a removed person's key is restored for a namesake](last-2-a-removed-key-for-a-namesake.md)
+- [last-3: one huge batch of marks fills the disk](last-3-one-huge-batch-of-marks.md)
 - [late-1: a final lockout was deferred, and lost its turbine](late-1-a-final-lockout-was-deferred.md)
 - [late-2: with no register, a dark survivor's pending retraction was dropped](late-2-a-dark-survivors-pending-retraction.md)
 - [late-3: a bad reading was taken for a mark, and lost its value](late-3-a-bad-reading-was-taken-for-a-mark.md)
@@ -291,6 +293,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [locks-24: a token's forgotten first try](locks-24-a-tokens-forgotten-first-try.md)
 - [locks-25: aged floods kept all backlog out of a pool](locks-25-aged-floods-kept-out-all-backlog.md)
 - [locks-26: one controller's withdrawals hold up two others](locks-26-one-controller-holds-up-two-others.md)
+- [narrow-1 to narrow-5: a retraction by the first digits of an id took nothing back](narrow-1-retractions-by-a-short-id.md)
 - [observed-1: a liar's answer about its history aborted a node](observed-1-a-liars-history-aborted-a-trend.md)
 - [observed-2: reading a liar's key stopped every write](observed-2-a-liars-key-stopped-writes.md)
 - [observed-3 (outside-7, known-1): a saved write lost to its node's own earlier one](observed-3-a-write-lost-to-its-own-past.md)
@@ -381,6 +384,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [readings-4: three ways in which a keyed add still counted twice (in part)](readings-4-a-keyed-add-counted-twice.md)
 - [readings-5: one restart after a volume came back ranked all its starts alike](readings-5-a-restart-after-a-volume-came-back.md)
 - [readings-6: a backup brought back the unit of a deleted key that a join had dropped](readings-6-a-unit-of-a-key-that-a-join-dropped.md)
+- [record-1: a name that could mean two rows was taken for the one that was locked out](record-1-a-name-of-two-rows.md)
+- [record-3: a turbine's record left out a withdrawal that came too late](record-3-a-late-withdrawal-was-not-listed.md)
+- [refounding-1: a refounding keeps the old order, and a late survivor only adds protection](refounding-1-the-order-is-kept.md)
 - [relay-1: a named turbine was registered after its bridge had died](relay-1-a-named-turbine-registered-after-its-bridge-died.md)
 - [relay-2: an OPC UA source with thousands of bad variables was not followed](relay-2-thousands-of-bad-variables.md)
 - [relay-3: a node that kept restarting never gave up on a dead bridge](relay-3-a-node-that-keeps-restarting.md)
@@ -441,13 +447,13 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [streams-12: history stands as the present](streams-12-history-stands-as-the-present.md)
 - [streams-13: an insert into a full set was acknowledged and dropped](streams-13-an-insert-into-a-full-set.md)
 - [Rules of boarding that no seed was held to](tests-1-rules-that-no-seed-was-held-to.md)
-- [third-1 to third-5: one change of the register voided every restore (partly open)](third-1-one-change-voided-every-restore.md)
-- [third-3 and third-5: a stale dispatch took a crew off its turbine (partly open)](third-3-a-stale-dispatch-took-a-crew-off.md)
+- [third-1 to third-5: one change of the register voided every restore](third-1-one-change-voided-every-restore.md)
+- [third-3 and third-5: a stale dispatch took a crew off its turbine](third-3-a-stale-dispatch-took-a-crew-off.md)
 - [third-6: a mark took away the unit that its own author had given (partly open)](third-6-a-mark-took-its-authors-unit.md)
-- [third-7: the fleet had the repeat, and a backup alone had the first (open)](third-7-a-backup-alone-had-the-first.md)
+- [third-7: the fleet had the repeat, and a backup alone had the first (in part)](third-7-a-backup-alone-had-the-first.md)
 - [third-8: an OPC UA folder of 2,500 long names was never followed](third-8-a-folder-of-long-names.md)
 - [third-9: a flood of marks filled the disk](third-9-a-flood-of-marks.md)
-- [third-10: a changed row voided a restored key, or a whole amendment (partly open)](third-10-a-changed-row-voided-a-key.md)
+- [third-10: a changed row voided a restored key, or a whole amendment](third-10-a-changed-row-voided-a-key.md)
 - [tools-1: a lock gave up on its lockout, a moment before that came](tools-1-a-lock-gave-up-on-its-lockout.md)
 - [tools-2: three more retractions that a refounding dropped](tools-2-more-retractions-that-a-refounding-dropped.md)
 - [tools-3: a refounding dropped a restored survivor's pending lock, and said nothing](tools-3-a-restored-survivors-pending-lock.md)
@@ -456,11 +462,14 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [tools-7: after a refounding, a revocation overtook its person's lock](tools-7-a-revocation-overtook-a-lock.md)
 - [tools-8: a backup and a second refounding that stopped with an error](tools-8-a-backup-and-a-refounding-that-stuck.md)
 - [tools-9: a refounding brought back a former lockout, and a person's lock was refused](tools-9-a-former-lockout-came-back.md)
+- [upkeep-1, upkeep-2b: a disk that hung raised no alarm, and in the end stopped retractions](upkeep-1-a-disk-that-hangs.md)
+- [upkeep-4: a backup filled the node's disk](upkeep-4-a-backup-filled-the-disk.md)
+- [upkeep-5: after damage, a fast clock deleted a node's history](upkeep-5-damage-and-a-fast-clock.md)
 - [verdicts-1: a retraction was refused as `taken_back`](verdicts-1-a-retraction-was-refused-as-taken-back.md)
 - [verdicts-2: a turbine was both safe to board and in alarm](verdicts-2-safe-to-board-and-in-alarm.md)
 - [verdicts-3: a lost member's pending lockout beat the one with people on it](verdicts-3-a-lost-members-pending-lockout-won.md)
 - [verdicts-4: a lock came before its lockout, and was refused](verdicts-4-a-lock-came-before-its-lockout.md)
-- [verdicts-5: a survivor's pending lockout beat one that it had never heard of (partly open)](verdicts-5-a-survivors-pending-lockout-won.md)
+- [verdicts-5: a survivor's pending lockout beat one that it had never heard of](verdicts-5-a-survivors-pending-lockout-won.md)
 - [verdicts-6: with no register, a dark survivor's retraction was left out](verdicts-6-a-dark-survivors-retraction-was-left-out.md)
 - [votes-1: a mention meant one thing to each half of the fleet](votes-1-a-mention-that-meant-two-things.md)
 - [votes-2: a newcomer's signature spoilt the certificate that admitted it](votes-2-a-newcomer-spoilt-a-certificate.md)

@@ -171,6 +171,11 @@ fn a_folder_in_disk_format_5_is_refused_untouched() {
     is_refused_untouched(5, 2);
 }
 
+#[test]
+fn a_folder_in_disk_format_6_is_refused_untouched() {
+    is_refused_untouched(6, 3);
+}
+
 /// Its data under a new fleet's node, and then the whole folder, with its data and without.
 fn is_refused_untouched(format: u8, rules: u8) {
     let mut office = Office::found(&["a"]);
