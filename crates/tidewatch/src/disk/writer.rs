@@ -26,6 +26,7 @@ const LOOK_GAP_MAX: Duration = Duration::from_secs(1);
 const UNFLUSHED_BYTES_MAX: usize = 1 << 20;
 
 type Prerequisite = Box<dyn FnOnce() -> Result<(), DiskError> + Send>;
+type Report<T> = Box<dyn FnMut(Result<T, DiskError>) + Send>;
 
 enum Job<T> {
     Append(Vec<Vec<u8>>, Option<T>),
@@ -36,7 +37,7 @@ enum Job<T> {
 /// What a writer and its thread share.
 struct Watch<T> {
     /// None after a failure.
-    report: Option<Box<dyn FnMut(Result<T, DiskError>) + Send>>,
+    report: Option<Report<T>>,
     /// For how long the thread has been seen at its present work, if it has any.
     busy_for: Option<Duration>,
 }
