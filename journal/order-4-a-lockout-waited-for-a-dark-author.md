@@ -15,3 +15,5 @@ A draft's own key can repeat nothing, so it does not wait at all.
 A liar can forward it sooner. Other members' archives could answer in the author's place, but none keeps an index of others' keys.
 
 **What is left.** That second grant. `a_repeat_that_waits_is_not_granted_by_way_of_a_forward` is expected to fail.
+Three cures were weighed, and none was built. If the forwarder searched the order, one liar could have a true lockout refused as a repeat, which is worse. If a third of the weight had to, the lockout would wait
+for hundreds of archives. And a filter of forgotten keys in the ledger fills up, after which every such lockout waits for its dark author again.

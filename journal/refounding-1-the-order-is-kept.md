@@ -13,7 +13,7 @@ Four rounds of ranks, waits and exceptions [each caused new bugs](second-1-what-
    Every honest survivor saw a beginning of one order, so the longest has them all, and nobody brings anything. `adopt` refuses a draft that is shorter than its node's order, and says how to extend it.
 2. *What a dark survivor has besides can only add protection.* It *restores* each grant that is live there and not in the draft. The ordinary rules judge that, and unless it then stands, it *holds* its turbine.
    A held turbine is locked out, raises an alarm, is not safe to board, takes no crew and can't be released, until a person has ended each hold.
-   Its retractions and revocations are forwarded, and a key that it saw replaced or removed is made void, on the signature of the controller who did that.
+   Its retractions and revocations are forwarded, and a key that it saw replaced or removed is made void, on the signature of the controller or the stewards who did that.
 
 **Why the second is safe in any order.** A restore ends nothing, so it can't undo new work or another restore. It is never lost for what came first, since a hold needs no lockout, row, key or date.
 So once a survivor's restores are ordered, all who were on a turbine in its last ledger are protected until a person says otherwise. Its node does not call itself live before that.
@@ -37,4 +37,6 @@ The ledger's `restoring.rs` is written anew, since it tested the grace.
 A liar in a refounded fleet can hold turbines, 4,096 times among all liars and 32 each beyond that, until the stewards remove it and end the holds.
 
 **What is left.** While the only survivor that knows of a crew is dark, the fleet can't know either. Its other decisions, such as a release, a new row or an enrolment, are listed by `adopt` and must be made again.
+The former design restored rows and enrolments for ten minutes, and three rounds of fixes to that ended in [last-2](last-2-a-removed-key-for-a-namesake.md). One member's word would give a key the right to free turbines.
+`a_key_that_only_a_dark_survivor_saw_enrolled_signs` is expected to fail.
 A restored dispatch or lock that the rules refuse has that verdict in the new order, and its hold has another id.

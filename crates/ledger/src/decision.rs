@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Evidence, Hash, Rules, codec};
 
 use crate::{
-    Amendment, Approved, Forward, PersonalKey, Proposal, Recall, Restore, Void, Vouch, is_same_name,
+    Act, Amendment, Approved, Forward, PersonalKey, Proposal, Recall, Restore, Void, Vouch,
+    is_same_name,
 };
 
 /// Whoever asked to free a turbine is still at the screen for about this long.
@@ -205,9 +206,15 @@ impl Decision {
 
     /// Whether it gives this person another key, or removes them.
     pub fn ends_key(&self, name: &str, old: &PersonalKey) -> bool {
+        let amends = |it: &Amendment| {
+            let mut rows = it.people.iter().filter(|row| is_same_name(&row.name, name));
+            rows.any(|row| row.key.as_ref().is_some_and(|key| key != old))
+                || it.remove_people.iter().any(|it| is_same_name(it, name))
+        };
         match self {
             Decision::Enrol { person, key } => is_same_name(person, name) && key != old,
-            Decision::Register(it) => it.remove_people.iter().any(|it| is_same_name(it, name)),
+            Decision::Register(it) => amends(it),
+            Decision::Motion(it) => matches!(&it.motion.act, Act::Register(it) if amends(it)),
             _ => false,
         }
     }

@@ -76,7 +76,7 @@ impl Restore {
 pub struct Void {
     pub person: String,
     pub key: PersonalKey,
-    /// What did so. A controller signed it, who could as well have revoked the key.
+    /// What did so. A controller or the stewards signed it, who could as well have revoked the key.
     pub by: Enclosed,
 }
 

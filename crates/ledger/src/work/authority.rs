@@ -9,7 +9,7 @@ use super::retakes::Asker;
 use super::{Case, Work};
 use crate::consent::Signatory;
 use crate::spent::Signed;
-use crate::{Decision, Owner, Person, Proposal, Refusal, Request, Role, Signer, Void};
+use crate::{Approval, Decision, Owner, Person, Proposal, Refusal, Request, Role, Signer, Void};
 
 enum Authority {
     AnyToken,
@@ -230,12 +230,25 @@ impl Work {
         by.request().validate().ok()?;
         let (case, person) = (case.of(&by), self.register().ok()?.person(person).ok()?);
         let is_controller = |it: &Signatory| it.person.role == Role::Controller;
-        let proof = Hash::of("void", &(&person.name, self.challenge(&case).0));
+        let (signed, is_authorised) = match by.decision() {
+            Decision::Motion(it) => {
+                let (stewards, motion) = (&case.roster.stewards, it.motion.hash());
+                let is_for = |&fleet| {
+                    Approval::suffice(&it.approvals, &Crypto::new(fleet), stewards, motion).is_ok()
+                };
+                (motion, self.former_fleets.iter().any(is_for))
+            }
+            _ => (
+                self.challenge(&case).0,
+                self.enrolled_signatories(&case).iter().any(is_controller),
+            ),
+        };
+        let proof = Hash::of("void", &(&person.name, signed));
         let holds = person.key.as_ref() == Some(key)
             && by.decision().ends_key(&person.name, key)
             && !by.has_expired(since)
             && !self.restored.contains(proof)
-            && self.enrolled_signatories(&case).iter().any(is_controller);
+            && is_authorised;
         holds.then_some(proof)
     }
 

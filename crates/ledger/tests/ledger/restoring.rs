@@ -193,6 +193,21 @@ fn a_key_that_was_replaced_is_made_void_once_and_only_on_a_controllers_recent_si
     assert!(!void(&mut new, "sam", "sam", &sound));
 }
 
+#[test]
+fn so_is_one_that_enough_stewards_replaced() {
+    for (stewards, is_void) in [(&[0][..], false), (&[0, 1], true)] {
+        let (mut old, _) = locked_out();
+        let mut rows = founding_people();
+        rows.people.iter_mut().for_each(|it| it.key = Some(public(&it.name.repeat(2))));
+        let motion = old.motion(Act::Register(rows.into()), stewards);
+        let by = Enclosed::of(&old.sign(0, motion));
+        let mut new = refounded(old);
+        let void = Void { person: "sam".into(), key: public("sam"), by };
+        let void = new.sign(1, Decision::Void(void.into()));
+        assert_eq!(new.order(&[&void]) == [Ok(void.id())], is_void);
+    }
+}
+
 fn founding_people() -> Amendment {
     Amendment { people: founding().people, ..Amendment::default() }
 }

@@ -147,6 +147,7 @@ fn no_flag_lets_stewards_who_were_replaced_refound_a_node_that_knows_it() {
     office.stop("a");
 
     let adopt = "refound adopt new.json --dir a --abandon-later-decisions";
+    office.fails(adopt, 1, "lockout T2");
     // Its data and its chain each know better.
     for harm in ["mv a/successions.json .", "mv successions.json a; rm -r a/data"] {
         office.shell(harm);

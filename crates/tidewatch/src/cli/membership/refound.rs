@@ -8,7 +8,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tidewatch_fleet::{Genesis, Member, Roster};
 use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger, Lockout, Refounding};
 use tidewatch_node::{LeftOut, Node};
@@ -128,15 +128,26 @@ fn extend(file: &Path, folder: &Folder) -> Result<()> {
     let (_lock, old) = (Lock::take(folder)?, folder.genesis()?);
     draft.draft(&old).context("nothing was changed")?;
     let (node, archive, ..) = runtime::recover(folder, clock::Clock::start().now())?;
-    let Some(longer) = node.extend_refounding(&archive, &draft).context("nothing was changed")?
-    else {
-        print::line("This node has nothing to add. Nothing was changed.");
-        return Ok(());
+    let longer = node.extend_refounding(&archive, &draft).context("nothing was changed")?;
+    let base = match longer {
+        Some(longer) => {
+            let base = show(&longer, &longer.draft(&old).context("nothing was changed")?)?;
+            files::write_json(file, &longer)?;
+            let (from, to) = (draft.position(), longer.position());
+            print::line(format!("Extended from position {from} to {to}. It has no approvals now."));
+            base
+        }
+        None => {
+            print::line("This node has nothing that it can add. Nothing was changed.");
+            draft.base()?
+        }
     };
-    show(&longer, &longer.draft(&old).context("nothing was changed")?)?;
-    files::write_json(file, &longer)?;
-    let (from, to) = (draft.position(), longer.position());
-    print::line(format!("Extended from position {from} to {to}. It has no approvals now."));
+    if let later @ 1.. = node.left_out(&archive, &base).decisions() {
+        print::line(format!(
+            "It has {later} later decisions that can't be checked. Unless another survivor adds them, \
+             it must adopt with --abandon-later-decisions."
+        ));
+    }
     Ok(())
 }
 
@@ -178,16 +189,22 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     let is_next = |it: &Member| {
         it.former_keys.contains(&key) && next.as_ref().is_some_and(|next| next.public() == it.key)
     };
-    ensure!(
-        roster.all_active().any(|(_, it)| it.key == key || is_next(it)),
-        "this node is not in the new fleet. Its stewards can readmit it under a new key"
-    );
     let (node, mut archive, ..) = runtime::recover(folder, clock::Clock::start().now())?;
-    node.check_refounding(&archive, refounding, &new).context("nothing was changed")?;
+    let verdict = match roster.all_active().any(|(_, it)| it.key == key || is_next(it)) {
+        true => node.check_refounding(&archive, refounding, &new).context("nothing was changed"),
+        false => Err(anyhow!(
+            "this node is not in the new fleet. Its stewards can readmit it under a new key"
+        )),
+    };
+    let left_out = node.left_out(&archive, &refounding.base()?);
+    // It can bring nothing, and may be the only one that knows of a crew.
+    if verdict.is_err() && left_out.decisions() > 0 {
+        list(&left_out, node.latest_roster());
+    }
+    verdict?;
     let base = &show(refounding, &new)?;
     name_accused(&node, &roster);
 
-    let left_out = node.left_out(&archive, base);
     if let later @ 1.. = left_out.decisions() {
         list(&left_out, node.latest_roster());
         ensure!(
