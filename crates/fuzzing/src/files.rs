@@ -114,8 +114,14 @@ pub(crate) fn motions() -> Vec<Motion> {
     let (member, keys) = (|| "p002".to_owned(), || trial::member_key(9).publics().into());
     let (grant, address) = (REHEARSAL.order[0].proposal.id(), trial::member(9, 1).address);
     let (turbine, people) = ("T1".into(), Vec::new());
-    let grant =
-        tidewatch_ledger::Grant { id: grant, is_dispatch: false, turbine, crew: None, people };
+    let grant = tidewatch_ledger::Grant {
+        id: grant,
+        is_dispatch: false,
+        is_hold: false,
+        turbine,
+        crew: None,
+        people,
+    };
     let acts = [
         Act::Admit { member: "v001".into(), keys: keys(), weight: 0, address },
         Act::Remove { member: member() },

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Evidence, Hash, Rules, codec};
 
 use crate::{
-    Act, Amendment, Approved, Forward, PersonalKey, Proposal, Recall, Restore, Void, Vouch,
+    Act, Amendment, Approved, Forward, Hold, PersonalKey, Proposal, Recall, Restore, Void, Vouch,
     is_same_name,
 };
 
@@ -88,6 +88,12 @@ pub enum Decision {
     Restore(Box<Restore>),
     /// A key that was ended at its author, by a decision that a refounding left out.
     Void(Box<Void>),
+    /// Whoever a hold stands for is accounted for. It names the hold whole, for its signers to read.
+    EndHold {
+        hold: Box<Hold>,
+        /// Two controllers sign, in place of its owner.
+        overrides: bool,
+    },
 }
 
 /// Which turbine a retraction is about.
@@ -160,6 +166,7 @@ impl Decision {
             Decision::Recall(_) => "recall",
             Decision::Restore(_) => "restore",
             Decision::Void(_) => "void_key",
+            Decision::EndHold { .. } => "end_hold",
             Decision::LockOn { .. } => "lock_on",
             Decision::LockOff { .. } => "lock_off",
             Decision::Relieve { .. } => "relieve",
@@ -186,6 +193,11 @@ impl Decision {
             self,
             Expel(_) | Vouch(_) | Announce(_) | Forward(_) | Recall(_) | Restore(_) | Void(_)
         )
+    }
+
+    /// It tells of a former fleet, and is as good from any member.
+    pub fn is_brought(&self) -> bool {
+        matches!(self, Decision::Restore(_) | Decision::Void(_))
     }
 
     /// Granting it can put nobody in danger, whoever asked.
@@ -230,7 +242,8 @@ impl Decision {
         match self {
             Clear { .. } | Release { .. } | LockOff { .. } => Some(FREEING_EXPIRY),
             Isolation { .. } => Some(FREEING_EXPIRY),
-            Override(_) => Some(OVERRIDE_EXPIRY),
+            Override(_) | EndHold { overrides: true, .. } => Some(OVERRIDE_EXPIRY),
+            EndHold { overrides: false, .. } => Some(FREEING_EXPIRY),
             Dispatch { .. } | Relieve { .. } | Handover { .. } => Some(USUAL_EXPIRY),
             OfferKey { .. } | Enrol { .. } | Revoke { .. } | Register(_) => Some(USUAL_EXPIRY),
             Lockout { .. }
@@ -261,6 +274,7 @@ impl Decision {
             LockOff { lock: id } | Handover { grant: id, .. } => Some(*id),
             Retraction(Retracted::Lockout(id)) => Some(*id),
             Override(it) => Some(it.lockout),
+            EndHold { hold, .. } => Some(hold.id),
             Motion(approved) => approved.motion.act.grant().map(|grant| grant.id),
             _ => None,
         }

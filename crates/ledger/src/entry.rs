@@ -34,6 +34,8 @@ pub struct Scope {
     pub retracted: Vec<String>,
     /// Those whom its evidence cost the vote. It may accuse others too.
     pub expelled: MemberSet,
+    /// It is a lockout that was restored to a turbine which has another, and stands as a hold.
+    pub is_hold: bool,
     /// If it is the first under an idempotency key, the position of its author's last such, or 0.
     pub earlier_keyed: Option<u64>,
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Roster, Timestamp};
 
 use crate::names::Index;
-use crate::{Aboard, Decision, Held, Hold, Override, Refusal, canonical};
+use crate::{Aboard, Held, Hold, Override, Refusal, canonical};
 
 /// Past this many lockouts, which is many times the turbines, each member's tokens are kept to
 /// their share. Liars can then neither grow the ledger without bound nor keep others from locking out.
@@ -134,13 +134,22 @@ impl Lockout {
 
     /// Each of those, as a survivor would bring it to another fleet.
     pub fn as_holds(&self) -> impl Iterator<Item = Hold> {
-        let own = Hold { id: self.id, of: Held::Lockout, owner: self.holder.clone() };
+        let own =
+            Hold { id: self.id, of: Held::Lockout, owner: self.holder.clone(), due: self.due };
         let dispatch = self.dispatch.iter().cloned();
-        let crew =
-            dispatch.map(|it| Hold { id: it.id, of: Held::Crew(it.crew), owner: it.dispatcher });
+        let crew = dispatch.map(|it| Hold {
+            id: it.id,
+            of: Held::Crew(it.crew),
+            owner: it.dispatcher,
+            due: Some(it.due),
+        });
         let locks = self.locks.iter().cloned();
-        let locks =
-            locks.map(|it| Hold { id: it.id, of: Held::Lock, owner: Owner::Person(it.person) });
+        let locks = locks.map(|it| Hold {
+            id: it.id,
+            of: Held::Lock,
+            owner: Owner::Person(it.person),
+            due: None,
+        });
         [own].into_iter().chain(crew).chain(locks).chain(self.holds.iter().cloned())
     }
 
@@ -188,10 +197,6 @@ impl Lockout {
         let mut next = self.clone();
         next.holds.push(hold);
         Change::Put(Box::new(next))
-    }
-
-    pub(crate) fn without_hold(&self, id: Hash) -> Verdict {
-        self.with(|it| it.holds.retain(|hold| hold.id != id))
     }
 
     fn with(&self, edit: impl FnOnce(&mut Lockout)) -> Verdict {
@@ -478,17 +483,8 @@ impl Lockouts {
         if self.live_dispatch(grant).is_ok() { self.clear(grant) } else { self.release(grant) }
     }
 
-    /// The one way that a lock comes off without its owner. To release a hold ends that alone.
+    /// The one way that a lock comes off without its owner.
     pub fn overrule(&self, order: &Override, to: Option<Owner>) -> Verdict {
-        if let Some((lockout, hold)) = self.hold(order.lockout) {
-            let is_as_seen =
-                lockout.aboard() == order.seen && order.release && order.remove.is_empty();
-            return if is_as_seen {
-                lockout.without_hold(hold.id)
-            } else {
-                Err(Refusal::NotAsSigned)
-            };
-        }
         let mut next = self.lockout(order.lockout)?.clone();
         let Override { seen, remove, .. } = order;
         if next.aboard() != *seen {
@@ -514,15 +510,11 @@ impl Lockouts {
         self.iter().find_map(|it| Some((it, it.holds.iter().find(|hold| hold.id == id)?)))
     }
 
-    /// The hold that a decision ends, as it would have ended the grant.
-    pub fn hold_ended_by(&self, decision: &Decision) -> Option<(&Lockout, &Hold)> {
-        let (id, fits): (_, fn(&Held) -> bool) = match *decision {
-            Decision::Release { lockout } => (lockout, |it| *it == Held::Lockout),
-            Decision::Clear { dispatch } => (dispatch, |it| matches!(it, Held::Crew(_))),
-            Decision::LockOff { lock } => (lock, |it| *it == Held::Lock),
-            _ => return None,
-        };
-        self.hold(id).filter(|(_, hold)| fits(&hold.of))
+    pub fn end_hold(&self, hold: &Hold) -> Verdict {
+        match self.hold(hold.id).ok_or(Refusal::NoSuchHold)? {
+            (lockout, live) if live == hold => lockout.with(|it| it.holds.retain(|it| it != hold)),
+            _ => Err(Refusal::NotAsSigned),
+        }
     }
 
     pub fn lockout(&self, id: Hash) -> Result<&Lockout, Refusal> {

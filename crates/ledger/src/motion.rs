@@ -75,6 +75,8 @@ pub enum Act {
 pub struct Grant {
     pub id: Hash,
     pub is_dispatch: bool,
+    /// The crew and the people are then those that it stands for.
+    pub is_hold: bool,
     pub turbine: String,
     pub crew: Option<String>,
     /// Those with a lock on.
@@ -86,11 +88,12 @@ impl Grant {
         let (aboard, turbine) = (lockout.aboard(), lockout.turbine.clone());
         if let Some(hold) = lockout.holds.iter().find(|hold| hold.id == id) {
             let (crew, people) = (hold.crew().cloned(), Vec::from_iter(hold.person().cloned()));
-            return Grant { id, is_dispatch: crew.is_some(), turbine, crew, people };
+            return Grant { id, is_dispatch: false, is_hold: true, turbine, crew, people };
         }
         Grant {
             id,
             is_dispatch: id != lockout.id,
+            is_hold: false,
             turbine,
             crew: aboard.crew,
             people: aboard.people,

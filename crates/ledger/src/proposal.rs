@@ -136,6 +136,11 @@ impl Request {
                     return Err(Invalid::NoReason);
                 }
             }
+            Decision::EndHold { overrides: true, .. }
+                if self.reason.as_deref().is_none_or(|reason| reason.trim().is_empty()) =>
+            {
+                return Err(Invalid::NoReason);
+            }
             Decision::Motion(approved) => approved.motion.validate()?,
             Decision::Restore(restore) => {
                 check_name("turbine", &restore.turbine)?;

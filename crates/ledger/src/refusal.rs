@@ -141,9 +141,11 @@ pub enum Refusal {
     Repeated { position: u64 },
     #[error(
         "the fleet before a refounding had a lockout or people on this turbine. Find out who is \
-         there, and end hold {hold} first"
+         there, and then end hold {hold} with `tidewatch end-hold`"
     )]
     Held { hold: Hash },
+    #[error("no turbine has that hold")]
+    NoSuchHold,
 }
 
 impl Refusal {
@@ -206,6 +208,7 @@ impl Refusal {
             Refusal::ProposerBarred => "proposer_barred",
             Refusal::Repeated { .. } => "repeated",
             Refusal::Held { .. } => "held",
+            Refusal::NoSuchHold => "no_such_hold",
         }
     }
 

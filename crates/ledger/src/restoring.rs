@@ -37,8 +37,9 @@ pub struct Restore {
 pub struct Hold {
     pub id: Hash,
     pub of: Held,
-    /// Who may end it, as they would have ended the grant.
+    /// Who may end it.
     pub owner: Owner,
+    pub due: Option<Timestamp>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +51,11 @@ pub enum Held {
 }
 
 impl Hold {
+    /// Whenever either is due.
+    pub(crate) fn is_like(&self, other: &Hold) -> bool {
+        (self.id, &self.of, &self.owner) == (other.id, &other.of, &other.owner)
+    }
+
     pub fn crew(&self) -> Option<&String> {
         match &self.of {
             Held::Crew(crew) => Some(crew),

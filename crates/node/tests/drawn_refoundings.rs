@@ -145,7 +145,10 @@ impl Fleet {
         self.ended.insert(place.clone());
     }
 
-    fn ending(id: Hash, (_, what, _): &Place) -> Decision {
+    fn ending(&self, id: Hash, (_, what, _): &Place) -> Decision {
+        if let Some(hold) = self.ledger.lockouts().flat_map(|it| &it.holds).find(|it| it.id == id) {
+            return Decision::EndHold { hold: hold.clone().into(), overrides: false };
+        }
         match &what[..] {
             "lockout" => Decision::Release { lockout: id },
             "lock" => Decision::LockOff { lock: id },
@@ -179,7 +182,7 @@ impl Fleet {
                 (id, (turbine, "lockout".into(), who.into()))
             }
             (6..13, Some((id, place))) => {
-                self.ask(&[&place.2], Fleet::ending(*id, place))?;
+                self.ask(&[&place.2], self.ending(*id, place))?;
                 self.end(place);
                 return Some(());
             }
@@ -360,7 +363,7 @@ fn play(seed: u64) -> usize {
         for hold @ Hold { id, owner, .. } in &lockout.holds {
             let Owner::Person(name) = owner else { panic!("{owner:?}") };
             let has_key = new.ledger.register().unwrap().person(name).unwrap().key.is_some();
-            let ending = Fleet::ending(*id, &place(&lockout.turbine, hold));
+            let ending = new.ending(*id, &place(&lockout.turbine, hold));
             assert_eq!(new.ask(&[name], ending).is_some(), has_key, "{hold:?}");
         }
     }

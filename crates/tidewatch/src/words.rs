@@ -1,7 +1,7 @@
 //! What a signature agrees to, in sentences. They are made from the signed bytes alone, so a
 //! command can show them without trusting a node.
 
-use tidewatch_ledger::{Amendment, Decision, Override, Request};
+use tidewatch_ledger::{Amendment, Decision, Held, Hold, Override, Request};
 
 use crate::api::Turbine;
 use crate::cli::print;
@@ -36,6 +36,7 @@ fn decision(decision: &Decision, on: &str) -> Vec<String> {
             format!("{to} takes over {} on {on}.", print::short(*grant))
         }
         Decision::Override(order) => return overriding(order, on),
+        Decision::EndHold { hold, overrides } => return ending(hold, *overrides, on),
         Decision::Isolation { .. } => format!("{on} is isolated."),
         Decision::Retraction(_) => format!("{on} is NOT isolated."),
         Decision::Withdraw(enclosed) => {
@@ -71,6 +72,20 @@ fn overriding(Override { seen, remove, to, release, .. }: &Override, on: &str) -
         to.as_ref().map(|to| format!("{to} gets the lockout, and its crew if it has one.")),
     );
     lines.extend(release.then(|| format!("END the lockout of {on}. It may then be started.")));
+    lines
+}
+
+fn ending(hold: &Hold, overrides: bool, on: &str) -> Vec<String> {
+    let owner = hold.owner.person().map_or("a token", String::as_str);
+    let (what, claim) = match &hold.of {
+        Held::Lockout => (format!("the lockout of {owner}"), "That work is over.".into()),
+        Held::Crew(crew) => (format!("crew {crew}"), format!("Crew {crew} is accounted for.")),
+        Held::Lock => (format!("the lock of {owner}"), format!("{owner} is OFF the turbine.")),
+    };
+    let mut lines =
+        Vec::from_iter(overrides.then(|| format!("OVERRIDE on {on}, in place of {owner}.")));
+    lines.push(format!("END the hold on {on} for {what}. {claim}"));
+    lines.push(format!("{on} stays locked out, and others may be on it."));
     lines
 }
 

@@ -396,6 +396,7 @@ impl Ledger {
             }
             _ => {}
         }
+        scope.is_hold = case.is_restored && self.work.lockouts.hold(case.id).is_some();
         scope.earlier_keyed = bars.and_then(|it| self.use_key(proposal, it));
         scope.boarding = scope.turbine.as_ref().and_then(|it| self.work.boarding(it, position));
         let entry = Entry { position, proposal: proposal.clone(), agreed_time, refusal, scope };

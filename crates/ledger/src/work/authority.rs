@@ -36,8 +36,16 @@ impl Work {
         let controllers = || vec![Signer::Role(Role::Controller); 2];
         let lockouts = &self.lockouts;
         Ok(match &case.request.decision {
-            it if let Some((_, hold)) = lockouts.hold_ended_by(it) => {
+            Decision::EndHold { hold, overrides: false } => {
                 ((&hold.owner).into(), Refusal::NotOwner)
+            }
+            // It must not be told that it has freed a turbine, nor that its grant has ended.
+            Decision::Release { lockout: id }
+            | Decision::Clear { dispatch: id }
+            | Decision::LockOff { lock: id }
+                if lockouts.hold(*id).is_some() =>
+            {
+                return Err(Refusal::Held { hold: *id });
             }
             Decision::Lockout { .. } | Decision::Dispatch { .. } if self.register.is_some() => {
                 (People(vec![Signer::Role(Role::Supervisor)]), Refusal::NotSupervisor)
@@ -63,7 +71,7 @@ impl Work {
                 }
                 (People(vec![from, to]), Refusal::NotHolder)
             }
-            Decision::Override(_) | Decision::Register(_) => {
+            Decision::Override(_) | Decision::Register(_) | Decision::EndHold { .. } => {
                 self.register()?;
                 (People(controllers()), Refusal::NotController)
             }

@@ -219,15 +219,14 @@ impl Work {
         };
         let word = |isolated| Isolation { isolated, by: author, said: time };
         let change = match &request.decision {
-            it if let Some((lockout, hold)) = lockouts.hold_ended_by(it) => {
-                lockout.without_hold(hold.id)
-            }
+            Decision::EndHold { hold, .. } => lockouts.end_hold(hold),
             // It was final, and it still does what a lockout is for.
             Decision::Lockout { turbine }
                 if case.is_restored
                     && let Some(live) = lockouts.on(turbine) =>
             {
-                Ok(live.held_by(Hold { id, of: Held::Lockout, owner: self.asker(case) }))
+                let due = request.due_in.map(|span| time.after(span));
+                Ok(live.held_by(Hold { id, of: Held::Lockout, owner: self.asker(case), due }))
             }
             Decision::Lockout { turbine } => lockouts.lock_out(self.lockout(turbine, case)?),
             Decision::Dispatch { lockout, crew } if case.is_restored => {
@@ -320,7 +319,7 @@ impl Work {
     pub fn uphold(&mut self, restore: &Restore, case: &Case, position: u64) {
         let (Restore { turbine, grant, .. }, hold) = (restore, restore.hold());
         let change = match self.lockouts.on(turbine) {
-            Some(live) if live.as_holds().any(|it| it == *grant || it == hold) => return,
+            Some(live) if live.as_holds().any(|it| it.is_like(grant) || it == hold) => return,
             Some(live) => live.held_by(hold),
             None => {
                 let listed = self.register().and_then(|it| it.turbine(turbine));
@@ -474,11 +473,9 @@ impl Work {
         if Grant::of(lockout, grant.id) == *grant { Ok(()) } else { Err(Refusal::NotAsSigned) }
     }
 
-    /// The crew whose dispatch or hold a decision acts on.
+    /// The crew whose dispatch a decision acts on.
     pub fn crew(&self, decision: &Decision) -> Option<&String> {
-        let id = decision.cites()?;
-        let sent = self.lockouts.live_dispatch(id).ok().map(|(_, it)| &it.crew);
-        sent.or_else(|| self.lockouts.hold_ended_by(decision)?.1.crew())
+        Some(&self.lockouts.live_dispatch(decision.cites()?).ok()?.1.crew)
     }
 
     /// As the stewards may. They take no lock off, unless there are no controllers to.
@@ -487,7 +484,7 @@ impl Work {
             Some((_, hold)) if hold.of == Held::Lock && self.register.is_some() => {
                 Err(Refusal::Held { hold: grant })
             }
-            Some((lockout, _)) => lockout.without_hold(grant),
+            Some((_, hold)) => self.lockouts.end_hold(hold),
             None => self.lockouts.end(grant),
         }
     }

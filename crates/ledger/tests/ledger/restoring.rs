@@ -2,8 +2,8 @@
 
 use tidewatch_fleet::{Hash, MemberId, codec, trial};
 use tidewatch_ledger::{
-    Act, Amendment, Decision, Enclosed, Forward, Held, Hold, Override, Owner, Proposal, Refusal,
-    Restore, Void,
+    Act, Amendment, Decision, Enclosed, Forward, Held, Hold, Owner, Proposal, Refusal, Restore,
+    Void,
 };
 
 use crate::fleet::{DAY, Fleet, dispatch, lockout};
@@ -37,7 +37,7 @@ fn forward(proposal: &Proposal) -> Forward {
 }
 
 fn on_t002(id: Hash, of: Held, owner: &str, forward: Option<Forward>) -> Decision {
-    let grant = Hold { id, of, owner: Owner::Person(owner.into()) };
+    let grant = Hold { id, of, owner: Owner::Person(owner.into()), due: None };
     Decision::Restore(Restore { turbine: "T002".into(), grant, forward }.into())
 }
 
@@ -50,6 +50,11 @@ fn restore(fleet: &mut Fleet, proposal: &Proposal) -> Option<Result<Hash, Refusa
     let owner = &proposal.request().signatures()[0].0;
     let restore = fleet.sign(0, on_t002(proposal.id(), of, owner, Some(forward(proposal))));
     fleet.order(&[&restore]).into_iter().nth(1)
+}
+
+/// The first on T002.
+fn ending(fleet: &Fleet, overrides: bool) -> Decision {
+    Decision::EndHold { hold: t002(fleet).holds[0].clone().into(), overrides }
 }
 
 fn t002(fleet: &Fleet) -> &tidewatch_ledger::Lockout {
@@ -87,8 +92,11 @@ fn one_that_has_expired_holds_its_turbine_and_is_busy_however_late_it_comes() {
     }
     let elsewhere = new.ask(0, &["sam"], dispatch(other, "C1"));
     assert_eq!(elsewhere, Err(Refusal::CrewBusy { dispatch: hold }));
-    assert_eq!(new.ask(0, &["sue"], Decision::Clear { dispatch: hold }), Err(Refusal::NotOwner));
-    new.ask(0, &["sam"], Decision::Clear { dispatch: hold }).unwrap();
+    assert_eq!(new.ask(0, &["sue"], ending(&new, false)), Err(Refusal::NotOwner));
+    let as_hers = Hold { owner: Owner::Person("sue".into()), ..t002(&new).holds[0].clone() };
+    let as_hers = Decision::EndHold { hold: as_hers.into(), overrides: false };
+    assert_eq!(new.ask(0, &["sue"], as_hers), Err(Refusal::NotAsSigned));
+    new.ask(0, &["sam"], ending(&new, false)).unwrap();
     new.ask(0, &["sam"], dispatch(other, "C1")).unwrap();
     new.ask(0, &["sam"], Decision::Release { lockout: id }).unwrap();
 }
@@ -126,8 +134,9 @@ fn a_lockout_whose_turbine_is_taken_stays_final_and_holds_it() {
     let release =
         |fleet: &mut Fleet, who, lockout| fleet.ask(0, &[who], Decision::Release { lockout });
     assert_eq!(release(&mut new, "sam", rival), Err(Refusal::Held { hold: later.id() }));
-    assert_eq!(release(&mut new, "sam", later.id()), Err(Refusal::NotOwner));
-    release(&mut new, "sue", later.id()).unwrap();
+    assert_eq!(release(&mut new, "sue", later.id()), Err(Refusal::Held { hold: later.id() }));
+    assert_eq!(new.entries.iter().filter(|it| it.scope.is_hold).count(), 1);
+    new.ask(0, &["sue"], ending(&new, false)).unwrap();
     release(&mut new, "sam", rival).unwrap();
 }
 
@@ -145,9 +154,8 @@ fn a_lock_that_the_new_fleet_can_not_check_locks_a_free_turbine_out_until_two_co
     assert_eq!(new.enact(Act::Override { grant: new.grant(hold) }), Err(Refusal::Held { hold }));
     let whole = new.overriding(&[], None, true);
     assert_eq!(new.ask(0, &["cat", "cy"], whole), Err(Refusal::Held { hold }));
-    let seen = new.live().aboard();
-    let order = Override { lockout: hold, seen, remove: Vec::new(), to: None, release: true };
-    new.ask(0, &["cat", "cy"], Decision::Override(order.into())).unwrap();
+    assert_eq!(new.ask(0, &["cat"], ending(&new, true)), Err(Refusal::SignatureNeeded));
+    new.ask(0, &["cat", "cy"], ending(&new, true)).unwrap();
     new.decide(0, Decision::Release { lockout: stand_in }).unwrap();
 }
 
@@ -236,7 +244,8 @@ fn a_liar_gives_no_hold_anothers_id_and_crowds_out_no_other_survivor() {
     new.enact(Act::Override { grant: new.grant(hold) }).unwrap();
 
     let flood = |fleet: &mut Fleet, author: u16, count: usize| {
-        let grant = Hold { id, of: Held::Lockout, owner: Owner::Token(MemberId(author), None) };
+        let grant =
+            Hold { id, of: Held::Lockout, owner: Owner::Token(MemberId(author), None), due: None };
         let one = |it| Restore { turbine: format!("X{it}"), grant: grant.clone(), forward: None };
         let all = (0..count).map(|it| fleet.sign(author, Decision::Restore(one(it).into())));
         let all = Vec::from_iter(all);

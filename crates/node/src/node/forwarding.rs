@@ -86,10 +86,10 @@ impl Node {
         enclosed.filter(|it| !self.ledger().is_spent(it))
     }
 
-    /// Whether a client may be waiting for it, and it is another member's or a former disk's.
+    /// Whether a client may be waiting for it or it was final once, and it is another member's or a former disk's.
     pub(super) fn must_hold(&self, proposal: &Proposal) -> bool {
         let is_logged = proposal.author() == self.me && self.proposals.is_open(&proposal.id());
-        !is_logged && !proposal.decision().is_unasked()
+        !is_logged && (!proposal.decision().is_unasked() || proposal.decision().is_brought())
     }
 
     pub(super) fn log_arrivals(&mut self, now: Now, out: &mut Vec<Effect>) {

@@ -49,14 +49,15 @@ pub(super) struct Hailing {
     spent_until: BTreeMap<MemberId, Duration>,
 }
 
-/// Of its crew, and of anyone with a lock on. With no register, a vessel that sent a crew is its.
+/// Of its crew, and of anyone with a lock on or a hold. With no register, a vessel that sent a crew is its.
 pub fn vessels_of(ledger: &Ledger, lockout: &Lockout) -> BTreeSet<MemberId> {
     let crew_of = |person: &String| ledger.register()?.person(person).ok()?.crew.as_ref();
-    let crews = lockout.locks.iter().filter_map(|lock| crew_of(&lock.person));
-    let crews = crews.chain(lockout.dispatch.as_ref().map(|dispatch| &dispatch.crew));
-    let sender = lockout.dispatch.as_ref().and_then(|dispatch| dispatch.dispatcher.member());
+    let aboard = || lockout.as_holds();
+    let people = aboard().filter_map(|it| ledger.vessel_of(crew_of(it.person()?)?));
+    let crews = aboard().filter_map(|it| ledger.vessel_of(it.crew()?));
+    let senders = aboard().filter_map(|it| it.crew().and(it.owner.member()));
     let is_vessel = |id: &MemberId| ledger.roster().get(*id).is_some_and(|it| it.address.is_none());
-    crews.filter_map(|crew| ledger.vessel_of(crew)).chain(sender.filter(is_vessel)).collect()
+    people.chain(crews).chain(senders.filter(is_vessel)).collect()
 }
 
 fn digest(vessel: MemberId, tag: u64, date: Timestamp) -> Hash {

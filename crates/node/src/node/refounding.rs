@@ -10,10 +10,10 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Height, MemberSet, Standing, codec};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, MemberSet, Standing, codec};
 use tidewatch_ledger::{
     Approval, Certificate, Decision, Enclosed, Entry, Forward, Hold, Ledger, Lockout, Memory,
-    Origin, Proposal, Refounding, Request, Restore, Void, is_same_name,
+    Origin, Proposal, Refounding, Request, Restore, Succession, Void, is_same_name,
 };
 
 use super::Node;
@@ -117,7 +117,8 @@ impl Node {
         refounding: &Refounding,
         new: &Genesis,
     ) -> Result<(), Contradiction> {
-        if !self.follows_from_trust(refounding) {
+        let digest = Refounding::digest(new);
+        if !self.follows_from_trust(refounding) && !self.rests_on_trust(refounding, digest) {
             return Err(Contradiction::Roster(self.sync.trust.roster().epoch));
         }
         // A roster may be final here, with too few left to certify it.
@@ -131,9 +132,13 @@ impl Node {
             return Err(Contradiction::Order);
         }
         if height.epoch < ours.epoch {
-            let (crypto, digest) = (&self.agreement.crypto, Refounding::digest(new));
-            Approval::suffice(&refounding.approvals, crypto, &ours.stewards, digest)
-                .map_err(|_| Contradiction::Stewards)?;
+            Approval::suffice(
+                &refounding.approvals,
+                &self.agreement.crypto,
+                &ours.stewards,
+                digest,
+            )
+            .map_err(|_| Contradiction::Stewards)?;
         }
         Ok(())
     }
@@ -174,6 +179,24 @@ impl Node {
                     && closing.into_iter().chain(own).any(|it| it.checkpoint == *checkpoint)
             }
         }
+    }
+
+    /// For one from before this node's newest roster, which a survivor that was dark can't have drafted
+    /// again. It must owe nothing to whatever has been replaced since: its chain is this node's, over
+    /// a third of that roster's weight attested under their present keys, and its stewards approved.
+    fn rests_on_trust(&self, refounding: &Refounding, digest: Hash) -> bool {
+        let (trust, certificate) = (&self.sync.trust, &refounding.certificate);
+        let (roster, epoch) = (trust.roster(), certificate.checkpoint.height.epoch);
+        let next_roster = |it: &Succession| it.certificate.checkpoint.roster_hash;
+        let ours = trust.chain().successions().iter().map(next_roster).take(epoch as usize);
+        let has_that_key =
+            |&id: &_| roster.active(id).is_some_and(|it| it.key_in(epoch) == Some(it.key));
+        let attesters = certificate.attesters().iter().filter(has_that_key).collect();
+        let (crypto, approvals) = (&self.agreement.crypto, &refounding.approvals);
+        epoch < roster.epoch
+            && ours.eq(refounding.successions.iter().map(next_roster))
+            && roster.weight_of(&attesters) >= roster.honest_minimum()
+            && Approval::suffice(approvals, crypto, &roster.stewards, digest).is_ok()
     }
 
     pub fn left_out(&self, archive: &Archive, base: &Ledger) -> LeftOut {
@@ -300,7 +323,8 @@ impl Node {
         }
         let start = Memory::Lasting.start(self.proposals.drawn());
         let voids = unkeyed.iter().filter_map(|person| void_of(person, base, &entries));
-        for (sequence, request) in (0..).zip(restores.into_iter().map(asking).chain(voids)) {
+        let requests = restores.into_iter().map(asking).chain(voids).chain(self.heard_of(&last));
+        for (sequence, request) in (0..).zip(requests) {
             let origin = Origin { author: self.me, start, sequence };
             again.push(Proposal::sign(&crypto, &self.key, origin, base.agreed_time(), request));
         }
@@ -314,6 +338,20 @@ impl Node {
         let proposed = |it| Record::Proposed { proposal: Arc::new(it), idempotency_key: None };
         let records = again.into_iter().map(proposed).chain(held).map(|it| codec::encode(&it));
         [first_record(genesis, &self.key.public())].into_iter().chain(records).collect()
+    }
+
+    /// What others were bringing from an earlier fleet still. They may be lost, so this node does.
+    fn heard_of(&self, last: &Ledger) -> Vec<Request> {
+        let accused = self.accused();
+        let is_due = |it: &&Proposal| {
+            it.decision().is_brought()
+                && self.must_hold(it)
+                && !last.is_spent(it)
+                && !accused.contains(it.author())
+        };
+        let mut heard = Vec::from_iter(self.pending().filter(is_due));
+        heard.sort_by_key(|it| it.origin());
+        heard.into_iter().map(|it| it.request().clone()).collect()
     }
 }
 
@@ -349,8 +387,7 @@ fn asking(restore: Restore) -> Request {
 /// Evidence is of one fleet's signatures, and would discredit whoever brought it to the next. A
 /// node vouches and announces again by itself. A motion is refused there, but someone awaits that.
 fn outlives_its_fleet(decision: &Decision) -> bool {
-    decision.is_crew_work()
-        || matches!(decision, Decision::Motion(_) | Decision::Restore(_) | Decision::Void(_))
+    decision.is_crew_work() || decision.is_brought() || matches!(decision, Decision::Motion(_))
 }
 
 /// Of a proposal that is pending. The new fleet would grant it in its first seconds, before anyone

@@ -122,6 +122,20 @@ fn a_refounding_whose_tail_is_another_order_is_refused_whatever_its_length() {
 }
 
 #[test]
+fn one_from_before_a_certified_roster_must_owe_nothing_to_the_key_that_was_replaced() {
+    let mut it = stolen_key_replaced();
+    it.fleet.run(PROMISED / 2).unwrap();
+    assert_eq!(it.fleet.hosts[0].config.successions.len(), 1);
+    let by_the_thief = it.forged(it.draft.ledger.clone());
+    assert_eq!(it.check(by_the_thief.clone(), &OLD), Err(Contradiction::Roster(1)));
+    let keys = [1, 2].map(|id| (MemberId(id), trial::member_key(id.into())));
+    let certificate = Certificate::by(&it.fleet.crypto, by_the_thief.certificate.checkpoint, keys);
+    let sound = Refounding { certificate, ..by_the_thief };
+    assert_eq!(it.check(sound.clone(), &[NEW]), Err(Contradiction::Roster(1)));
+    assert_eq!(it.check(sound, &OLD), Ok(()));
+}
+
+#[test]
 fn a_refounding_with_the_true_order_and_without_its_lockout_is_refused() {
     let it = stolen_key_replaced();
     let mut text = serde_json::json!(it.node().ledger());

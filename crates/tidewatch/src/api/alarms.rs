@@ -142,10 +142,13 @@ fn raised(
     hearing: &LastHeard,
     time: Timestamp,
 ) -> Vec<Alarm> {
-    let Lockout { turbine, dispatch, locks, isolation, retraction, .. } = lockout;
+    let Lockout { turbine, isolation, retraction, .. } = lockout;
+    // Those for whom it is held may be aboard too.
+    let grants = Vec::from_iter(lockout.as_holds());
+    let crew = grants.iter().find_map(Hold::crew);
+    let people = Vec::from_iter(grants.iter().filter_map(Hold::person).cloned());
     let alarm = |kind, since, vessel, detail| {
-        let (aboard, turbine) = (lockout.aboard(), turbine.clone());
-        let (crew, people) = (aboard.crew, aboard.people);
+        let (turbine, crew, people) = (turbine.clone(), crew.cloned(), people.clone());
         Alarm { kind, turbine, lockout: lockout.id, crew, people, vessel, since, detail }
     };
     let mut alarms = Vec::new();
@@ -153,7 +156,7 @@ fn raised(
     // A removal or a refounding takes a word back, and leaves none in its place.
     let is_taken_back = is_being_retracted
         || isolation.map_or(is_awaited && retraction.is_some(), |word| !word.isolated);
-    if is_taken_back && dispatch.is_some() || (is_taken_back || is_awaited) && !locks.is_empty() {
+    if is_taken_back && crew.is_some() || (is_taken_back || is_awaited) && !people.is_empty() {
         let detail = format!("People may be on {turbine}, and it is not known to be isolated.");
         let since = isolation.filter(|word| !word.isolated).map(|word| word.said.into());
         alarms.push(alarm(AlarmKind::NotIsolated, since, None, detail));
@@ -173,7 +176,7 @@ fn raised(
         let detail = format!("People are recorded on {turbine}, and their vessel {name} is dark.");
         alarms.push(alarm(AlarmKind::VesselDark, last_heard, Some(name), detail));
     }
-    let due = dispatch.iter().map(|dispatch| dispatch.due).chain(lockout.due).min();
+    let due = grants.iter().filter_map(|it| it.due).min();
     if let Some(due) = due.filter(|&due| due < time) {
         let detail = format!("The work on {turbine} is overdue.");
         alarms.push(alarm(AlarmKind::Overdue, Some(due.into()), None, detail));

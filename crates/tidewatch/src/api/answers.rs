@@ -268,6 +268,10 @@ pub struct Subject {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub grant: Option<Hash>,
+    /// The hold that it ends or, for a lockout that was restored to a turbine which has another, that it is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub hold: Option<Hash>,
     /// What the stewards approved, in full.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]

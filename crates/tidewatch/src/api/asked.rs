@@ -6,8 +6,8 @@ use axum::http::HeaderMap;
 use serde::Deserialize;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{
-    Aboard, Approved, Decision, Enclosed, Entry, Lockout, Override, PersonalKey, REASON_BYTES_MAX,
-    Refusal, Request, Retracted, has_same_readings, is_same_name,
+    Aboard, Approved, Decision, Enclosed, Entry, Override, PersonalKey, REASON_BYTES_MAX, Refusal,
+    Request, Retracted, has_same_readings, is_same_name,
 };
 use tidewatch_node::{Known, Node};
 use utoipa::ToSchema;
@@ -81,6 +81,13 @@ enum Kind {
         /// End the lockout and its dispatch. Every lock must be in `remove`.
         #[serde(default)]
         release: bool,
+    },
+    /// Whoever a hold stands for is accounted for. The turbine stays locked out.
+    EndHold {
+        hold: ShortId,
+        /// Two controllers sign, in place of its owner.
+        #[serde(default)]
+        overrides: bool,
     },
     /// A platform's word, which `POST /v1/turbines/{id}/isolation` also takes from a plant.
     Isolation {
@@ -293,6 +300,17 @@ impl Kind {
                     release,
                 }))
             }
+            Kind::EndHold { hold, overrides } => {
+                let id = whole(hold)?;
+                let as_at_first = match &first {
+                    Some(Decision::EndHold { hold, .. }) => Some(&**hold),
+                    _ => None,
+                };
+                let live = node.ledger().lockouts().flat_map(|it| &it.holds);
+                let hold = as_at_first.into_iter().chain(live).find(|it| it.id == id);
+                let hold = hold.ok_or_else(|| explain(Refusal::NoSuchHold, None))?;
+                Decision::EndHold { hold: hold.clone().into(), overrides }
+            }
             Kind::Isolation { isolated: true, turbine: name, lockout: Some(lockout), after } => {
                 let word = Decision::Isolation { lockout: whole(lockout)?, after };
                 if let Some(name) = name.filter(|_| first.as_ref() != Some(&word)) {
@@ -351,7 +369,6 @@ fn locked_out(node: &Node, cited: Option<Known>, id: Option<Hash>) -> Option<Str
 }
 
 fn aboard(node: &Node, id: Hash) -> Result<Aboard, Problem> {
-    let is_it = |it: &&Lockout| it.id == id || it.holds.iter().any(|hold| hold.id == id);
-    let lockout = node.ledger().lockouts().find(is_it);
+    let lockout = node.ledger().lockouts().find(|lockout| lockout.id == id);
     Ok(lockout.ok_or_else(|| explain(Refusal::NoSuchLockout, None))?.aboard())
 }

@@ -106,9 +106,10 @@ pub struct Hold {
     /// The person who may end it or, in a trial fleet, the member.
     pub owner: String,
     pub owner_token: Option<String>,
+    pub due: Option<Time>,
 }
 
-/// It is ended as such a grant is: by a release, a clear or a lock-off.
+/// What it was there.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum HoldKind {
@@ -176,7 +177,14 @@ impl Lockout {
                 Held::Lock => HoldKind::Lock,
             };
             let (owner, owner_token) = owner(&it.owner);
-            Hold { id: it.id, kind, crew: it.crew().cloned(), owner, owner_token }
+            Hold {
+                id: it.id,
+                kind,
+                crew: it.crew().cloned(),
+                owner,
+                owner_token,
+                due: it.due.map(Into::into),
+            }
         };
         let (holder, holder_token) = owner(&lockout.holder);
         Lockout {

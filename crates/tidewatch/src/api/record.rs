@@ -21,11 +21,16 @@ impl Record {
             Decision::Motion(approved) => approved.motion.reason.clone(),
             _ => None,
         };
+        let hold = match decision {
+            Decision::EndHold { hold, .. } => Some(hold.id),
+            Decision::Motion(it) => it.motion.act.grant().filter(|it| it.is_hold).map(|it| it.id),
+            _ => scope.is_hold.then(|| proposal.id()),
+        };
         Record {
             id: proposal.id(),
             kind: decision.kind().into(),
             signed_by: scope.signed_by.clone(),
-            subject: subject(decision, scope, roster),
+            subject: Subject { hold, ..subject(decision, scope, roster) },
             reason: stewards_reason.or_else(|| reason.clone()),
             author: name(roster, proposal.author()),
             operator: operator.clone(),
@@ -107,7 +112,7 @@ fn subject(
             let names: Vec<_> = members.iter().map(|id| name(roster, id)).collect();
             Subject { member: Some(names.join(",")), ..none }
         }
-        Decision::Announce(_) | Decision::Recall(_) => none,
+        Decision::Announce(_) | Decision::Recall(_) | Decision::EndHold { .. } => none,
         Decision::Forward(forward) => Subject { decision: forward.proposal.id(), ..none },
         Decision::Restore(restore) => Subject { grant: Some(restore.grant.id), ..none },
         Decision::Void(void) => {

@@ -119,7 +119,8 @@ impl View {
                 state: State::Locked,
                 lockout: Some(lockout.id),
                 retraction: lockout.retraction,
-                crew: lockout.dispatch.as_ref().map(|dispatch| dispatch.crew.clone()),
+                crew: (lockout.dispatch.as_ref().map(|dispatch| dispatch.crew.clone()))
+                    .or_else(|| lockout.holds.iter().find_map(|hold| hold.crew.clone())),
                 safe_to_board: self.answer.safe_to_board.contains(&lockout.turbine),
                 ..unknown
             },

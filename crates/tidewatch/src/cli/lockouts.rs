@@ -58,16 +58,14 @@ pub fn list(Lockouts { current, as_of, lockouts, safe_to_board, .. }: Lockouts, 
 }
 
 fn held(turbine: &str, hold: &Hold, id: String) -> String {
-    let (what, command) = match hold.kind {
-        HoldKind::Lockout => ("a lockout".into(), "release"),
-        HoldKind::Dispatch => {
-            (format!("crew {}", hold.crew.as_deref().unwrap_or_default()), "clear")
-        }
-        HoldKind::Lock => ("a lock".into(), "lock-off"),
+    let what = match hold.kind {
+        HoldKind::Lockout => "a lockout".into(),
+        HoldKind::Dispatch => format!("crew {}", hold.crew.as_deref().unwrap_or_default()),
+        HoldKind::Lock => "a lock".into(),
     };
     let owner = owner(hold.owner.clone(), hold.owner_token.clone());
     format!(
-        "{turbine} is HELD for {what} from before a refounding. {owner} can end that: {command} {id}"
+        "{turbine} is HELD for {what} from before a refounding. {owner} can end that: end-hold {id}"
     )
 }
 

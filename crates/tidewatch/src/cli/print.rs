@@ -98,6 +98,7 @@ pub fn decision(record: &Record) -> String {
         person.clone(),
         record.subject.isolated.map(|it| if it { "isolated" } else { "NOT isolated" }.into()),
         decision.map(|id| format!("decision {}", short(id))),
+        record.subject.hold.map(|id| format!("only hold {}", short(id))),
         is_of_a_dispatch(record).then(|| "only the dispatch".into()),
     ];
     parts.into_iter().flatten().collect::<Vec<_>>().join(", ")

@@ -104,6 +104,9 @@ pub fn is_faithful(request: &Request, asked: &Value, named: Option<&Named>) -> b
         Decision::OfferKey { person, key } | Decision::Enrol { person, key } => {
             agrees(&asked["person"], &person.as_str().into()) && asked["key"] == key.to_string()
         }
+        Decision::EndHold { hold, overrides } => {
+            agrees(&asked["hold"], &hold.id.to_string().into()) && asked["overrides"] == *overrides
+        }
         Decision::Register(amendment) => {
             serde_json::from_value::<Changes>(asked["changes"].clone())
                 .is_ok_and(|changes| changes.amendment().is_ok_and(|it| it == **amendment))

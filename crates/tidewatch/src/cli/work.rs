@@ -98,6 +98,19 @@ pub enum Command {
         #[arg(long, conflicts_with = "to")]
         release: bool,
     },
+    /// End a hold that a refounding left on a turbine, once you know who is there.
+    #[command(after_help = EXIT_CODES)]
+    EndHold {
+        /// Its id, as `tidewatch lockouts` shows it.
+        hold: String,
+        /// Act for an owner who can't be reached. It takes two controllers and a reason.
+        // Off, since a hold is its owner's to end. It picks who signs, and has no gain to measure.
+        // See journal/refounding-1-the-order-is-kept.md.
+        #[arg(long = "override")]
+        overrides: bool,
+        #[command(flatten)]
+        terms: Terms,
+    },
     /// Have a pending decision of yours refused. If it was ordered first, it stands.
     #[command(after_help = EXIT_CODES)]
     Withdraw {
@@ -183,6 +196,9 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             Cited::Lockout.ask(lookup, &on.lockout, |id| {
                 json!({"kind": "override", "lockout": id, "remove": remove, "to": to, "release": release})
             })
+        }),
+        Command::EndHold { hold, overrides, terms } => terms.propose(|_, _| {
+            Ok(json!({"kind": "end_hold", "hold": hold, "overrides": overrides}).into())
         }),
         Command::Withdraw { id, terms } => {
             terms.propose(|_, _| Ok(json!({"kind": "withdraw", "decision": id}).into()))
@@ -297,12 +313,9 @@ impl Cited<'_> {
     fn among(self, Lockouts { current, lockouts, .. }: Lockouts, given: &str) -> Result<Hash> {
         // An id means one thing for ever. A name in an old view may mean something long ended.
         let live = lockouts.iter().filter_map(|lockout| self.id_and_name(lockout));
-        let found = live.filter(|&(id, name)| {
+        let mut found = live.filter(|&(id, name)| {
             print::is_start_of(given, id) || (current && is_same_name(name, given))
         });
-        // Only its id ends a hold, so that nobody does so in passing.
-        let holds = lockouts.iter().flat_map(|it| &it.holds).map(|it| (it.id, ""));
-        let mut found = found.chain(holds.filter(|&(id, _)| print::is_start_of(given, id)));
         match (found.next(), found.next(), self) {
             (Some((id, _)), None, _) => Ok(id),
             (Some(_), Some(_), _) => Err(anyhow!("{given} could mean two things. Give a whole id")),

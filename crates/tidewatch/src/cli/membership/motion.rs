@@ -207,6 +207,7 @@ fn look_up(connection: &Connection, given: &str) -> Result<Grant> {
         ids.filter(|&id| print::is_start_of(given, id)).map(|id| Grant {
             id,
             is_dispatch: id != it.id,
+            is_hold: false,
             turbine: it.turbine.clone(),
             crew: it.dispatch.as_ref().map(|dispatch| dispatch.crew.clone()),
             people: it.locks.iter().map(|lock| lock.person.clone()).collect(),
@@ -215,7 +216,8 @@ fn look_up(connection: &Connection, given: &str) -> Result<Grant> {
     let holds = lockouts.iter().flat_map(|it| {
         it.holds.iter().filter(|hold| print::is_start_of(given, hold.id)).map(|hold| Grant {
             id: hold.id,
-            is_dispatch: hold.kind == HoldKind::Dispatch,
+            is_dispatch: false,
+            is_hold: true,
             turbine: it.turbine.clone(),
             crew: hold.crew.clone(),
             people: Vec::from_iter((hold.kind == HoldKind::Lock).then(|| hold.owner.clone())),
@@ -330,7 +332,13 @@ pub fn in_words(act: &Act) -> String {
     }
 }
 
-fn described(Grant { id, is_dispatch, turbine, crew, people }: &Grant) -> String {
+fn described(Grant { id, is_dispatch, is_hold, turbine, crew, people }: &Grant) -> String {
+    if *is_hold {
+        let whom = crew.iter().map(|crew| format!(" for crew {crew}"));
+        let whom: String =
+            whom.chain(people.iter().map(|it| format!(" for the lock of {it}"))).collect();
+        return format!("the hold {} on {turbine}{whom}. It stays locked out.", print::short(*id));
+    }
     let kind = if *is_dispatch { "the dispatch" } else { "the lockout" };
     format!("{kind} {} on {turbine}. {}", print::short(*id), words::recorded(crew.as_ref(), people))
 }

@@ -33,7 +33,8 @@ export function describe(record) {
   const { kind, crew, person, people = [], to, remove = [] } = record;
   const turbine = record.turbine ?? "a lockout that is not live";
   switch (kind) {
-    case "lockout": return `Lock out ${turbine}`;
+    case "lockout": return record.hold ? `Hold ${turbine} for a former lockout` : `Lock out ${turbine}`;
+    case "end_hold": return `End a hold on ${turbine}`;
     case "dispatch": return `Dispatch crew ${crew} to ${turbine}`;
     case "relieve": return `Crew ${crew} relieves ${record.relieved ?? "the crew"} on ${turbine}`;
     case "clear": return `Clear ${crew ? `crew ${crew}` : "the crew"} from ${turbine}`;
