@@ -1,4 +1,4 @@
-# tail-1 to tail-5: what a dark survivor could not bring, and what a hold hid
+# tail-1 to tail-8: what a dark survivor could not bring, and what a hold hid
 
 **How it showed.** A tester set about [refounding-1](refounding-1-the-order-is-kept.md), on real processes. All but the first were new with it.
 
@@ -9,9 +9,14 @@
 | 3 | Those who ended a hold signed, and were told, that nobody was aboard and the turbine might start. | A hold was ended by a release, a clear, a lock-off or an override. | It has a decision of its own, which names the hold whole. Those four are refused, and records say `hold`. |
 | 4 | A held crew raised no `not_isolated`, `vessel_dark` or `overdue`. | Alarms looked at the dispatch and the locks alone. | They look at holds too, which keep when they are due. Bridges name a held crew. |
 | 5 | Restores were dropped if their author was lost before they were ordered. | Nobody saved another's. | Holders log them, and bring them as their own to the next fleet. |
+| 7 | A replaced key still signed, if the controllers' keys were replaced after it. | Keys were made void by name, and theirs went first. | They go in the old order. |
+| 8 | A survivor signed the release of a turbine whose crew it was restoring, which was free for seconds. | Only what a restore enclosed was a rival, and not once that had expired. | At every node that has heard of it, a restore bars a release, a clear, a crew and an override there, and the turbine is not safe to board. |
 
 **Tests.** The last cases of `rosters.py`, from `a_dark_survivor_that_saw_a_change_of_roster_brings_its_crew` on, and `one_from_before_a_certified_roster_must_owe_nothing_to_the_key_that_was_replaced`.
 
 **Cost.** A change of the rules, and of a motion's file.
 
 **What is left.** A dark survivor still can't adopt if its own key or the stewards have been replaced since the draft, or too many of the draft's attesters. What it lists must then be made good by hand.
+
+A key is not made void if no controller who signed for that has the same key in the new fleet (tail-7, open). To believe the keys that the fleet inherited was weighed: one that has since been revoked as stolen could then void everyone's.
+A chain of enrolments would prove it, and was not built. `and_though_they_were_replaced_before_it` is expected to fail.

@@ -110,6 +110,17 @@ impl Ledger {
         turbines.iter().flatten().filter_map(|turbine| self.lockout_on(turbine)).collect()
     }
 
+    /// The lockout that a proposal may yet put a hold on, if it is a restore that would be granted.
+    pub fn would_hold(&self, proposal: &Proposal) -> Option<&Lockout> {
+        let Decision::Restore(it) = proposal.decision() else { return None };
+        let (restored, author) = (&self.work.restored, proposal.author());
+        let counts = !self.former_fleets().is_empty()
+            && self.roster().active(author).is_some()
+            && restored.has_room(author)
+            && !restored.contains(it.hold().id);
+        self.lockout_on(&it.turbine).filter(|_| counts)
+    }
+
     fn would_grant(
         &self,
         author: MemberId,
@@ -223,6 +234,16 @@ impl Ledger {
                 Clear { dispatch: ours } | Relieve { dispatch: ours, .. },
                 Clear { dispatch } | Relieve { dispatch, .. },
             ) if ours == dispatch => Refusal::AlreadyPending { proposal: rival.id() },
+            (
+                Release { .. }
+                | Clear { .. }
+                | Dispatch { .. }
+                | Relieve { .. }
+                | Decision::Override(_),
+                Decision::Restore(_),
+            ) if is_on(self.would_hold(rival)?.id, decision.cites()?) => {
+                Refusal::AlreadyPending { proposal: rival.id() }
+            }
             (Motion(ours), Motion(theirs)) if ours.motion == theirs.motion => {
                 Refusal::AlreadyPending { proposal: rival.id() }
             }

@@ -160,6 +160,27 @@ fn a_lock_that_the_new_fleet_can_not_check_locks_a_free_turbine_out_until_two_co
 }
 
 #[test]
+fn a_node_that_has_heard_of_a_restore_takes_no_release_and_no_crew() {
+    let (mut old, id) = locked_out();
+    let crew = || on_t002(Hash::ZERO, Held::Crew("C1".into()), "sam", None);
+    let screened = |fleet: &mut Fleet, decision| {
+        let (restore, request) = (fleet.sign(1, crew()), fleet.signed(0, &["sam"], decision));
+        fleet.ledger.screen(MemberId(0), &request, fleet.time, [&restore].into_iter()).is_ok()
+    };
+    assert!(screened(&mut old, dispatch(id, "C2")), "there has been no refounding");
+    let mut new = refounded(old);
+    let other = new.ask(0, &["sam"], lockout("T001")).unwrap();
+    assert!(
+        !screened(&mut new, Decision::Release { lockout: id })
+            && !screened(&mut new, dispatch(id, "C2"))
+    );
+    assert!(screened(&mut new, Decision::Release { lockout: other }));
+    new.decide(0, crew()).unwrap();
+    new.ask(0, &["sam"], ending(&new, false)).unwrap();
+    assert!(screened(&mut new, Decision::Release { lockout: id }), "it has been brought before");
+}
+
+#[test]
 fn a_revocation_counts_however_late_it_comes() {
     let (mut old, lockout) = locked_out();
     let revoke = signed(&mut old, SURVIVOR, "cat", Decision::Revoke { person: "sam".into() });

@@ -322,7 +322,10 @@ impl Node {
             }
         }
         let start = Memory::Lasting.start(self.proposals.drawn());
-        let voids = unkeyed.iter().filter_map(|person| void_of(person, base, &entries));
+        // In the old order, or a controller's key could be void before what it signed is checked.
+        let mut voids = Vec::from_iter(unkeyed.iter().filter_map(|it| void_of(it, base, &entries)));
+        voids.sort_by_key(|&(position, _)| position);
+        let voids = voids.into_iter().map(|(_, request)| request);
         let requests = restores.into_iter().map(asking).chain(voids).chain(self.heard_of(&last));
         for (sequence, request) in (0..).zip(requests) {
             let origin = Origin { author: self.me, start, sequence };
@@ -372,12 +375,14 @@ fn restore_of(
     if asking(whole.clone()).validate().is_ok() { whole } else { bare }
 }
 
-/// If this node has what ended the key that `base` has for them.
-fn void_of(person: &str, base: &Ledger, left_out: &[Entry]) -> Option<Request> {
+/// If this node has the entry that ended the key which `base` has for them, with its position.
+fn void_of(person: &str, base: &Ledger, left_out: &[Entry]) -> Option<(u64, Request)> {
     let key = base.register()?.person(person).ok()?.key.clone()?;
-    let mut granted = left_out.iter().filter(|it| it.refusal.is_none()).map(|it| &it.proposal);
-    let by = Enclosed::of(granted.find(|it| it.decision().ends_key(person, &key))?);
-    Some(Request::by("tidewatch", Decision::Void(Void { person: person.into(), key, by }.into())))
+    let ends_it =
+        |it: &&Entry| it.refusal.is_none() && it.proposal.decision().ends_key(person, &key);
+    let Entry { position, proposal, .. } = left_out.iter().find(ends_it)?;
+    let void = Void { person: person.into(), key, by: Enclosed::of(proposal) };
+    Some((*position, Request::by("tidewatch", Decision::Void(void.into()))))
 }
 
 fn asking(restore: Restore) -> Request {

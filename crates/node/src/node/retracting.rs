@@ -130,9 +130,10 @@ impl Node {
         }
     }
 
-    /// Tells whether a lockout is safe to board: by the order, and with no retraction pending here.
+    /// Tells whether a lockout is safe to board: by the order, and with no retraction or hold pending here.
     pub fn boardable(&self) -> impl Fn(&Lockout) -> bool {
-        let retracted = self.being_retracted();
+        let mut retracted = self.being_retracted();
+        retracted.extend(self.pending().filter_map(|it| Some(self.ledger().would_hold(it)?.id)));
         move |lockout| lockout.is_safe_to_board() && !retracted.contains(&lockout.id)
     }
 
