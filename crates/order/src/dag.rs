@@ -6,7 +6,7 @@
 //! members may have cited either branch.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::Serialize;
 use tidewatch_fleet::{
@@ -101,7 +101,7 @@ impl<P: Serialize + Clone> Dag<P> {
             choices.map(|variants| (below.digest(&body.cites, &variants), variants)).find(fits)
         };
         let (digest, variants) = found.ok_or(Unfit::Misread)?;
-        Ok(Arc::new(Reading { body, digest, hash, variants }))
+        Ok(Arc::new(Reading { body, digest, hash, variants, time_below: OnceLock::new() }))
     }
 
     /// The body of an event in `round` that cites what [`Dag::citable`] gives. The caller must never
@@ -110,7 +110,8 @@ impl<P: Serialize + Clone> Dag<P> {
         let body = Body { height: self.at(round), time, cites: self.citable(round), payload };
         let below = round.checked_sub(1).and_then(|below| self.layer(below));
         let digest = below.map_or_else(no_parents, |below| below.digest(&body.cites, &[]));
-        Reading { hash: body.hash(digest), body, digest, variants: Vec::new() }
+        let (hash, time_below) = (body.hash(digest), OnceLock::new());
+        Reading { hash, body, digest, variants: Vec::new(), time_below }
     }
 
     /// Takes in an event for each voter that `sum` lists under a body read here, and gives the new
@@ -234,12 +235,12 @@ impl<P> Dag<P> {
     /// The weighted median of an event's parents' clocks. The event must be above the floor.
     pub(crate) fn time_below(&self, round: Round, index: usize) -> Timestamp {
         let layers = self.layer(round).zip(self.layer(round - 1));
-        let time = layers.and_then(|(layer, below)| {
-            let event = &layer.events[index];
+        let (layer, below) = layers.expect("an event above the floor has parents");
+        let event = &layer.events[index];
+        *event.time_below.get_or_init(|| {
             let parent = |author| &below.events[below.cited(author, &event.variants)];
-            self.median_time(event.cites.iter().map(parent))
-        });
-        time.expect("an event above the floor has parents")
+            self.median_time(event.cites.iter().map(parent)).expect("it cites a quorum")
+        })
     }
 
     /// Liars weigh under half of any quorum, so they can't reach its middle from either end.

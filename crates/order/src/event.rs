@@ -5,7 +5,7 @@
 //! cited. The receiver reads those citations against its own DAG and works out the hash. If that is
 //! the hash which was signed, it has the very parents that the author had.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Timestamp};
@@ -47,6 +47,8 @@ pub struct Reading<P> {
     pub(crate) hash: Hash,
     /// The parents that are not the first to have arrived in their slot.
     pub(crate) variants: Vec<(MemberId, usize)>,
+    /// The median of its parents' clocks, once that has been needed.
+    pub(crate) time_below: OnceLock<Timestamp>,
 }
 
 /// A body that `author` is proven to have signed, and whose parents are in the DAG.

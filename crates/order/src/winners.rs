@@ -13,7 +13,7 @@
 //! deadline. That never changes who wins, and takes no longer unless some of them were. Each deadline
 //! has a count of its own, so that one which is missed takes no other with it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use tidewatch_fleet::{MemberSet, Round, Timestamp};
 
@@ -55,12 +55,20 @@ pub struct Winners {
     round: Round,
     /// Its bids that are yet to be taken, as indices in its layer, once they are known.
     bids: Option<VecDeque<(usize, Election)>>,
+    /// Those of the next winner, while they are open. That takes a round or more, and only where
+    /// rounds are slow, so to count afresh at each call would load a fleet that is already in trouble.
+    deadlines: Option<Deadlines>,
+}
+
+struct Deadlines {
+    ascending: Vec<Timestamp>,
+    counts: BTreeMap<Timestamp, Election>,
 }
 
 impl Winners {
     /// Carries on after the head of round `last`.
     pub fn after(last: Round) -> Winners {
-        Winners { heads: Heads::after(last), round: last + 1, bids: None }
+        Winners { heads: Heads::after(last), round: last + 1, bids: None, deadlines: None }
     }
 
     pub fn last_head(&self) -> Round {
@@ -89,10 +97,12 @@ impl Winners {
                 let has_won = !election.rules_out(dag, bid)
                     && self.heads.verdict(dag, election)? == Some(bid);
                 if has_won {
-                    let winner = Winner::Bid(layer.events[bid].clone(), dag.time_below(round, bid));
-                    let missed = last_missed(dag, &self.heads, winner.event(), deadlines(&winner))?;
+                    let event = &layer.events[bid];
+                    let winner = || Winner::Bid(event.clone(), dag.time_below(round, bid));
+                    let open = &mut self.deadlines;
+                    let timed = timed(open, (dag, &self.heads), event, winner, deadlines)?;
                     bids.pop_front();
-                    return Some((winner, missed));
+                    return Some(timed);
                 }
                 bids.pop_front();
             }
@@ -100,44 +110,65 @@ impl Winners {
                 (self.round, self.bids) = (round + 1, None);
                 continue;
             };
-            let winner = Winner::Head(self.heads.describe(dag, round, index));
-            let missed = last_missed(dag, &self.heads, winner.event(), deadlines(&winner))?;
+            let winner = || Winner::Head(self.heads.describe(dag, round, index));
+            let (open, event) = (&mut self.deadlines, &layer.events[index]);
+            let timed = timed(open, (dag, &self.heads), event, winner, deadlines)?;
             (self.round, self.bids) = (round + 1, None);
             self.heads.pass(round);
-            return Some((winner, missed));
+            return Some(timed);
         }
     }
 }
 
-/// A winner that meets one deadline meets all later ones, so a liar's many cost only a few counts.
-/// The outer `None` is until those are settled.
-fn last_missed<P>(
-    dag: &Dag<P>,
-    heads: &Heads,
-    winner: &Event<P>,
-    mut deadlines: Vec<Timestamp>,
-) -> Option<Option<Timestamp>> {
-    deadlines.sort_unstable();
-    deadlines.dedup();
-    let (mut open, mut missed) = (&deadlines[..], None);
-    while let (earlier, [middle, later @ ..]) = open.split_at(open.len() / 2) {
-        match is_late(dag, heads, winner, *middle)? {
-            true => (open, missed) = (later, Some(*middle)),
-            false => open = earlier,
-        }
-    }
-    Some(missed)
+/// The winner and the last deadline that it missed, once that is settled.
+fn timed<P>(
+    open: &mut Option<Deadlines>,
+    (dag, heads): (&Dag<P>, &Heads),
+    event: &Event<P>,
+    describe: impl Fn() -> Winner<P>,
+    deadlines: impl Fn(&Winner<P>) -> Vec<Timestamp>,
+) -> Option<(Winner<P>, Option<Timestamp>)> {
+    let mut winner = None;
+    let its = open.get_or_insert_with(|| Deadlines::new(deadlines(winner.insert(describe()))));
+    let missed = its.last_missed(dag, heads, event)?;
+    *open = None;
+    Some((winner.unwrap_or_else(describe), missed))
 }
 
-fn is_late<P>(dag: &Dag<P>, heads: &Heads, winner: &Event<P>, deadline: Timestamp) -> Option<bool> {
-    let round = winner.height.round;
+impl Deadlines {
+    fn new(mut ascending: Vec<Timestamp>) -> Deadlines {
+        ascending.sort_unstable();
+        ascending.dedup();
+        Deadlines { ascending, counts: BTreeMap::new() }
+    }
+
+    /// A winner that meets one deadline meets all later ones, so a liar's many cost only a few counts.
+    /// The outer `None` is until those are settled.
+    fn last_missed<P>(
+        &mut self,
+        dag: &Dag<P>,
+        heads: &Heads,
+        winner: &Event<P>,
+    ) -> Option<Option<Timestamp>> {
+        let (round, mut open, mut missed) = (winner.height.round, &self.ascending[..], None);
+        while let (earlier, &[middle, ref later @ ..]) = open.split_at(open.len() / 2) {
+            let new = || Election::by(middle, round, winner.author);
+            let is_late = may_be_late(dag, round, middle)?
+                && heads.verdict(dag, self.counts.entry(middle).or_insert_with(new))?.is_none();
+            match is_late {
+                true => (open, missed) = (later, Some(middle)),
+                false => open = earlier,
+            }
+        }
+        Some(missed)
+    }
+}
+
+/// If too few voters are late to be the middle of any quorum, a second count would only repeat the first.
+fn may_be_late<P>(dag: &Dag<P>, round: Round, deadline: Timestamp) -> Option<bool> {
     let late = dag.layer(round + 1)?.events.iter().filter(|voter| voter.time > deadline);
     let late: MemberSet = late.map(|voter| voter.author).collect();
-    // Too few to be the middle of any quorum, so the second count would only repeat the first.
-    if dag.roster().weight_of(&late) * 2 < dag.roster().quorum() {
-        return Some(false);
-    }
-    heads.verdict(dag, &mut Election::by(deadline, round, winner.author)).map(|vote| vote.is_none())
+    Some(dag.roster().weight_of(&late) * 2 >= dag.roster().quorum())
 }
 
 fn bids_by_author<P>(layer: &Layer<P>, is_bid: impl Fn(&P) -> bool) -> VecDeque<(usize, Election)> {

@@ -1,5 +1,6 @@
 //! A god's-eye record of signed events, and the views of it that nodes would have.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -37,6 +38,8 @@ pub struct View {
     pub decided: Vec<Winner<Index>>,
     /// The last deadline that each of those missed.
     pub missed: Vec<Option<Timestamp>>,
+    /// How often a winner's deadlines were asked for, and their counts begun.
+    pub timings: Cell<usize>,
     pub signatures: BTreeMap<Round, Signatures>,
 }
 
@@ -133,6 +136,7 @@ impl History {
             winners: Winners::after(last),
             decided: Vec::new(),
             missed: Vec::new(),
+            timings: Cell::new(0),
             signatures: BTreeMap::new(),
         };
         for signed in arrivals.iter().map(|&index| &self.events[index]) {
@@ -141,9 +145,11 @@ impl History {
             }
             view.take(signed, &signed.hint).expect("parents come first");
             let is_bid = |index: &Index| self.bids.contains(index);
-            while let Some((winner, missed)) =
-                view.winners.next_by(&view.dag, is_bid, |_| self.deadlines.clone())
-            {
+            let deadlines = |_: &_| {
+                view.timings.update(|count| count + 1);
+                self.deadlines.clone()
+            };
+            while let Some((winner, missed)) = view.winners.next_by(&view.dag, is_bid, deadlines) {
                 view.decided.push(winner);
                 view.missed.push(missed);
             }

@@ -146,3 +146,19 @@ fn among_many_deadlines_each_is_met_or_missed_as_it_would_be_alone() {
     }
     assert!(partly_late > SEEDS, "{partly_late} proves little");
 }
+
+/// Among 480, to begin again with each event that came took more of the processor than all else.
+#[test]
+fn a_winners_deadlines_are_counted_once_however_long_they_stay_open() {
+    let mut late = 0;
+    for seed in 0..SEEDS {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut history = hostile_history(rng);
+        history.bids = (0..history.events.len()).step_by(3).collect();
+        history.deadlines = vec![Timestamp(rng.random_range(100..900))];
+        let view = history.view(0, &history.arrival_order(0..history.events.len(), rng));
+        assert!(view.timings.get() <= view.decided.len() + 1, "seed {seed}: counted again");
+        late += view.missed.iter().flatten().count() as u64;
+    }
+    assert!(late > SEEDS, "{late} proves little");
+}
