@@ -19,3 +19,5 @@ The last is too near the line for a test, and is another story: that node was 57
 **At 480.** `returns --thin 4 --changes 9 --updates-per-second 500 --seed 3` cuts four vessels to 128 kbit/s unannounced, and changes the roster every 20 s for three minutes, with 1,400 lockouts in the ledger.
 Simulated, they were 6 s behind at the median and 52 s at worst, so they kept their minute. The worst came in the first 80 s, while they shed their partners and found their rate, and after that it was under 15 s in every sample that was printed.
 That is one run, of 24 minutes on a busy machine, and it had [a change to resting](returns-21-latecomers-counted-as-votes-to-spare.md) that was not kept. It had no liars and a tenth of the telemetry, so the line in the known issues stays until real processes agree.
+
+**On real processes.** In `thin-links` at 480 (0e3577cd, seed 945120532), two vessels were at most 32 s behind, under one roster. One missed its minute for a verdict of its own, which is [returns-22](returns-22-a-proposal-that-never-left.md).

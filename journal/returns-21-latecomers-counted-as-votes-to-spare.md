@@ -1,24 +1,22 @@
-# returns-21: members rested while every round waited for them (open)
+# returns-21: returns missed their two minutes in the worst weather
 
-**How it showed.** The lab found it, in `overlapping` with seed 21621742 on 480 real processes that filled one machine: 39 nodes missed their two minutes, the slowest took 147 s, and no node was live while finality took 40 to 56 s.
-The same faults at the same times, on 480 simulated nodes with little telemetry, made rounds of 5 to 13 s. Almost no node was live for over a minute, and the slowest return took 111 s.
+**How it showed.** The lab found it, in `overlapping` with seed 21621742 on 480 real processes that filled one machine. It was played twice: 39 and 40 nodes missed their two minutes, and the slowest took 147 and 154 s.
+Almost no node was live for over two minutes. The order twice stood still for 40 s and more, while rounds went on.
 
-**Cause.** Mostly the weather. For 40 s a quarter of the fleet shares faded links with four TCP flows behind 3 s of buffer, and falls out of the rounds. Up to 190 more fade and 42 are killed,
-so a quorum needs nearly everyone who is left, and each round goes at the pace of the slowest. [No node is live](returns-12-slow-rounds-were-called-isolation.md) at that pace.
+**Causes.** First the weather. For 40 s a quarter of the fleet shares faded links with four TCP flows behind 3 s of buffer, and falls out of the rounds. Up to 190 more fade and 42 are killed,
+so a quorum needs nearly everyone who is left, and each round goes at the pace of the slowest. Three more were ours.
 
-One part is ours. A member rests while there are votes to spare, and signs once a round is overdue. Those late signatures count as votes to spare, so up to 40 members kept each other resting while rounds were short of votes.
+- **Slow rounds took more of the processor.** Once a round takes over 5 s, winners miss their proposals' deadlines, and a second count takes a round longer. Each node began that count afresh at every
+  tick, with a median of 480 clocks for each of 480 events. In a profile of the second run, taken while no node was live, that was roughly a sixth of the whole machine. The simulator, where computing is free, could not show it.
+- **No node was live at that pace**, though it held the whole order. That is [returns-12](returns-12-slow-rounds-were-called-isolation.md).
+- **Members rested while every round waited for them.** One that rests signs once a round is overdue. Those late signatures counted as votes to spare, so up to 40 members kept each other resting.
 
-**What was tried.** Counting as spare only what the middle member of the last whole round cited, beyond a quorum.
+**Fix.** A winner's counts are kept while they are open, and each body's median is worked out once. While rounds take over 3.5 s, nobody rests if the middle member of the last whole round cited hardly more than a quorum.
 
-| Simulated, one run each | As it is | With that |
-|---|---|---|
-| 480 nodes: rounds in the 180 s of faults | 54 | 59 |
-| Returns, p50 / slowest | 32 / 111 s | 26 / 69 s |
-| 120 nodes on half the rates, two runs: slowest return | 74, 52 s | 49, 66 s |
+We had first counted as spare only what that member cited. At 480 simulated nodes the slowest return fell from 111 to 69 s, but too few then rested under a plain fade, where a bare quorum is cited as a matter of course. It was the same when the citations only ended a rest, until that was kept to slow rounds. The rule that was kept has not been simulated at that size.
 
-No node was live for about a minute even so. And too few then rest under a plain fade: in `the_slowest_of_a_faded_third_rest_and_all_of_them_stay_live`, 55 of 60 signed where it allows 51. So it was not kept.
-Also ending every rest for 20 s after an overdue round gave 42 and 43 s at 120, and was not tried at 480. Going by the citations only to end a rest has not been tried.
+**Tests.** `a_winners_deadlines_are_counted_once_however_long_they_stay_open`, `a_rest_ends_though_all_sign_if_only_a_bare_quorum_is_in_time`, and those of returns-12.
 
-The simulator leaves out the processor, which was full in the real run. No simulated return missed its two minutes, so that is probably the rest of the cause.
+**Cost.** When votes are short, more of the faded sign, so rounds have more bodies.
 
-**Test.** `a_rest_ends_though_all_sign_if_only_a_bare_quorum_is_in_time`, which is expected to fail, shows our part. None shows the missed deadline.
+**What is left.** The seed has not been played on real processes since.

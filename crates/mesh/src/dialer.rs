@@ -37,6 +37,8 @@ pub(crate) struct Outlook<'a> {
     pub stand_ins: &'a MemberSet,
     /// The partners that are ours to call.
     pub partners: &'a MemberSet,
+    /// Those that would only shed a link drawn for filling, after paying for its handshake.
+    pub spared: &'a MemberSet,
     pub has_quorum: bool,
     pub doubts_routes: bool,
     /// How many dials to have under way for the sake of filling.
@@ -114,6 +116,7 @@ impl Dialer {
             let is_unreached = |member| outlook.doubts_routes || !outlook.reached.contains(member);
             chosen.extend(drawn.filter(|&it| is_unreached(it) && free.remove(it)));
         }
+        let mut free = free.difference(outlook.spared);
         for turn in 0..filling.min(allowed) {
             // Routes say who is alive, but they come from neighbours, who may be steering us.
             let likely = free.intersection(outlook.reached);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fleet::Fleet;
 use tidewatch_fleet::{MemberId, MemberSet, Standing};
-use tidewatch_mesh::Tuning;
+use tidewatch_mesh::{Capacity, Tuning};
 
 fn settled(platforms: usize, vessels: usize, degree: usize) -> Fleet {
     let mut fleet = Fleet::new(platforms, vessels, Tuning { degree });
@@ -117,6 +117,21 @@ fn islands_that_have_never_met_mix_as_well() {
 fn the_same_holds_at_full_size() {
     routes_around_a_cut_and_mixes_back_in(420, 60);
     settles_evenly_and_then_says_nothing(875, 125);
+}
+
+/// The rest can't fill their places without them, and each call costs a lean link a handshake.
+#[test]
+fn lean_members_are_not_called_again_and_again() {
+    let mut fleet = settled(32, 0, 24);
+    for mesh in &mut fleet.meshes[..10] {
+        mesh.set_capacity(Capacity { up_bits_s: 48_000, down_bits_s: 48_000 });
+    }
+    fleet.run(60);
+    // Each of the rest must still find out for itself, of a lean member that it had no link to.
+    let before = fleet.dials;
+    fleet.run(60);
+    assert!(fleet.dials - before <= 22, "{} calls in a minute", fleet.dials - before);
+    assert!(fleet.delivers_everything());
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! they are taken on their signature alone. A fork is kept like any other event, because honest
 //! members may have cited either branch.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use serde::Serialize;
@@ -260,6 +260,40 @@ impl<P> Dag<P> {
     pub fn citing(&self, round: Round, author: MemberId) -> MemberSet {
         let above = self.layer(round + 1).into_iter().flat_map(|layer| &layer.events);
         above.filter(|event| event.cites.contains(author)).map(|event| event.author).collect()
+    }
+
+    /// The latest of the `dates` that a quorum of `round` each have in their event or among its
+    /// ancestors from round `lowest` up. If no event can be older than its date, then no quorum of
+    /// that round had signed by then, since two quorums have an event in common.
+    pub fn quorum_signed_after<T: Ord + Copy>(
+        &self,
+        (lowest, round): (Round, Round),
+        dates: impl Fn(&Event<P>) -> Option<T>,
+    ) -> Option<T> {
+        // Of the round below: each event's date, and whose first events have each date.
+        let (mut dated, mut firsts) = (Vec::new(), BTreeMap::<T, MemberSet>::new());
+        for round in lowest.max(self.floor)..=round {
+            let layer = self.layer(round)?;
+            let date = |event: &Event<P>| {
+                let forked: MemberSet = event.variants.iter().map(|&(author, _)| author).collect();
+                let cites = event.cites.difference(&forked);
+                let first = firsts.iter().rev().find(|(_, authors)| authors.overlap(&cites) > 0);
+                let variants = event.variants.iter().filter_map(|it| *dated.get(it.1)?);
+                variants.chain(first.map(|(&date, _)| date)).chain(dates(event)).max()
+            };
+            dated = layer.events.iter().map(date).collect();
+            firsts.clear();
+            for author in layer.authors.iter() {
+                if let Some(date) = dated[layer.cited(author, &[])] {
+                    firsts.entry(date).or_default().insert(author);
+                }
+            }
+        }
+        let mut later = MemberSet::new();
+        firsts.into_iter().rev().find_map(|(date, authors)| {
+            later = later.union(&authors);
+            self.is_quorum(&later).then_some(date)
+        })
     }
 
     /// How many events a round has, each branch of a fork counted.

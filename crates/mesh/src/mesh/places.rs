@@ -168,12 +168,18 @@ impl Mesh {
         let short =
             if called && self.others > self.tuning.degree { short.div_ceil(3) } else { short };
         let partners = self.partners_to_call();
+        // A lean node finds its own links. But one that is in need may call on anyone.
+        let is_at_ease = self.others > self.tuning.degree
+            && !self.is_lean
+            && !self.starved
+            && links >= self.usual_target() / 2;
         let outlook = Outlook {
             roster: &self.roster,
             dialable: &self.dialable.difference(&self.banished(now)),
             linked: &self.linked(),
             reached: self.routes.reached(),
             stand_ins: &self.feeds.difference(&self.grid.partners(self.me)),
+            spared: if is_at_ease { &self.lean_peers } else { &MemberSet::new() },
             has_quorum: self.reaches_quorum(),
             doubts_routes: self.doubts_routes(),
             wanted: short.max(self.drawn_min().saturating_sub(drawn)),

@@ -33,6 +33,7 @@ impl Node {
         self.gossip.goal = self.sync.goal();
         self.admit(now, out);
         self.decide(now, out);
+        self.look_ahead(now, out);
         self.log.enter(self.agreement.roster().epoch, out);
         if let Some(closing) =
             self.sync.trust.chain().closing(self.agreement.certified_roster().epoch)
@@ -51,8 +52,8 @@ impl Node {
         }
         if self.agreement.frontier() != self.progress.frontier {
             let took = now.uptime.saturating_sub(self.progress.since);
-            self.progress =
-                Progress { frontier: self.agreement.frontier(), since: now.uptime, took };
+            let (frontier, took_before) = (self.agreement.frontier(), self.progress.took);
+            self.progress = Progress { frontier, since: now.uptime, took, took_before };
         }
     }
 
@@ -171,6 +172,19 @@ impl Node {
         }
         let is_current = self.freshness.is_current(now.uptime);
         self.clock.see(now.uptime, self.agreement.ledger.agreed_time(), is_current);
+    }
+
+    /// As with a head, an epoch that is known to have closed proves nothing.
+    fn look_ahead(&mut self, now: Now, out: &mut Vec<Effect>) {
+        let (dag, head) = (&self.agreement.dag, self.agreement.head());
+        if head.epoch >= self.sync.trust.roster().epoch
+            && self.agreement.roster().rules <= self.rules
+            && let Some(round) = self.freshness.look_ahead(now.uptime, self.me, (dag, head.round))
+            && !self.clearance.is_cleared()
+        {
+            self.clearance.clear(dag.at(round + 1));
+            self.save_fence(out);
+        }
     }
 
     /// Takes a verified certificate for a height that this node has passed.

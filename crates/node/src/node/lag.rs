@@ -17,6 +17,8 @@ use crate::gossip::neighbours::leads;
 const BEHIND_ROUNDS: u64 = 2;
 /// This long without a new round is a cut, and not a slow round.
 pub(super) const ADRIFT: Duration = Duration::from_secs(10);
+/// Longer than an idle round.
+const SLOW: Duration = Duration::from_millis(3500);
 /// Neighbours' claims to be ahead hold a node back only while it has gained a round this recently.
 const GAINING: Duration = Duration::from_secs(4);
 /// A block less than neighbours keep, since their floors rise while a request travels.
@@ -28,13 +30,20 @@ const PURSUIT_STALL: Duration = Duration::from_secs(20);
 pub(super) struct Progress {
     pub frontier: Height,
     pub since: Duration,
-    /// How long it stood at the one before.
+    /// How long it stood at the one before,
     pub took: Duration,
+    /// and at the one before that.
+    pub took_before: Duration,
 }
 
 impl Progress {
     pub fn has_moved_within(&self, now: Now, span: Duration) -> bool {
         now.uptime < self.since + span
+    }
+
+    /// Whether the fleet is making rounds, and slowly. One long round may have been a cut.
+    pub fn is_slow(&self, now: Now) -> bool {
+        self.took.min(self.took_before) > SLOW && self.has_moved_within(now, ADRIFT * 2)
     }
 }
 

@@ -69,6 +69,7 @@ impl Node {
                 frontier: agreement.frontier(),
                 since: now.uptime,
                 took: Default::default(),
+                took_before: Default::default(),
             },
             least_gap: None,
             adrift_at: None,

@@ -85,8 +85,8 @@ impl Node {
             (_, true) => Weather::Faded { is_among_slowest: self.mesh.is_among_slowest() },
             _ => Weather::Clear,
         };
-        if self.resting.skips((now.uptime, is_overdue), (self.me, round), dag, link, &mut self.rng)
-        {
+        let time = (now.uptime, is_overdue, self.progress.is_slow(now));
+        if self.resting.skips(time, (self.me, round), dag, link, &mut self.rng) {
             return;
         }
         let is_bidding = self.pool.proposals().any(|(proposal, since)| {
@@ -109,6 +109,7 @@ impl Node {
             self.budget.capacity().up_bits_s / 8 / self.neighbours.members().len().max(1) as u64;
         self.voter.whole_bytes_max = (link_bytes_s as f32 * WHOLE_TIME.as_secs_f32()) as usize;
         self.voter.is_congested = self.budget.is_congested();
+        self.voter.is_slow = self.progress.is_slow(now);
         let roles = self.roles(now, round);
         let rounds = (self.agreement.head().round, round);
         let pending = (&self.pool, &self.agreement.ledger);

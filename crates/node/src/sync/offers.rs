@@ -1,5 +1,8 @@
 //! The slow, sure way that notes spread: each overdue one is offered by its id to a few neighbours
 //! at a time, and one that lacks it fetches it from any that offered.
+//!
+//! All that waits for room on the uplink. So a node also repeats its own oldest proposals, whole and
+//! whether or not there is room, while they stay pending: they may be nowhere else.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
@@ -7,14 +10,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{MemberId, MemberSet, StartId};
+use tidewatch_fleet::{MemberId, MemberSet, StartId, codec};
 use tidewatch_ledger::{Ledger, Origin};
 use tidewatch_mesh::Class;
 
-use super::{Context, Want};
-use crate::Lane;
+use super::{Context, Want, serve};
 use crate::pool::{Pool, Turn};
 use crate::wire::{Message, NoteId, Post};
+use crate::{DATAGRAM_BYTES_MAX, Lane};
 
 const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 /// Every holder offers, so a node that lacks a note hears of it about this many times.
@@ -26,6 +29,14 @@ const IDS_MAX: usize = 128;
 const BACKLOG_IDS_MAX: usize = 8;
 /// A neighbour may have lacked the room or the roster for a note when it was first offered.
 const START_OVER: Duration = Duration::from_secs(60);
+/// Few take longer than this to be final.
+const REPEAT_AFTER: Duration = Duration::from_secs(8);
+/// So many of the oldest take turns, one at a time, and each goes to a few neighbours.
+const REPEATED_MAX: usize = 8;
+const REPEAT_FANOUT: usize = 3;
+const REPEAT_EVERY: Duration = Duration::from_secs(2);
+/// A longer one earns a longer wait, so that repeats take under 5 kbit/s.
+const REPEAT_PER_BYTE: Duration = Duration::from_millis(6);
 
 #[derive(Default)]
 pub(super) struct Offers {
@@ -36,6 +47,8 @@ pub(super) struct Offers {
     audience: VecDeque<MemberId>,
     rotate_at: Duration,
     due: Duration,
+    repeat_at: Duration,
+    repeats: usize,
 }
 
 #[derive(Default)]
@@ -99,10 +112,35 @@ impl Offers {
         }
         self.due = now + OFFER_INTERVAL;
         self.rotate(now, &context.those(|it| !it.summary.following), rng);
+        self.repeat_own(context, rng, post);
         for &peer in &self.audience {
             if post.has_room_for(peer, Class::DecisionCatchUp) {
                 self.links.entry(peer).or_default().offer((context.me, peer), context.pool, post);
             }
+        }
+    }
+
+    fn repeat_own(&mut self, context: &Context, rng: &mut impl Rng, post: &mut Post) {
+        let (now, pool) = (post.now.uptime, context.pool);
+        if now < self.repeat_at {
+            return;
+        }
+        let withheld = pool.withheld();
+        let mut overdue = Vec::from_iter(pool.proposals().filter(|&(it, since)| {
+            it.author() == context.me
+                && now >= since + REPEAT_AFTER
+                && !withheld.contains(&it.origin())
+        }));
+        overdue.sort_by_key(|&(it, since)| (since, it.origin()));
+        let turn = self.repeats.checked_rem(overdue.len().min(REPEATED_MAX));
+        (self.repeat_at, self.repeats) = (now + REPEAT_EVERY, self.repeats + 1);
+        if let Some(turn) = turn
+            && let Some(note) = serve::note(pool, NoteId::Proposal(overdue[turn].0.origin()), post)
+            && let bytes @ ..=DATAGRAM_BYTES_MAX = codec::encoded_len(&note)
+        {
+            self.repeat_at = now + REPEAT_EVERY.max(REPEAT_PER_BYTE * bytes as u32);
+            let peers = self.audience.iter().copied().choose_multiple(rng, REPEAT_FANOUT);
+            post.send_to_all(&peers, Lane::Express, &note);
         }
     }
 

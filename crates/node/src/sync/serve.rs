@@ -128,7 +128,7 @@ fn successions(chain: &Chain, from: u64) -> Option<Answer> {
     (!some.is_empty()).then_some(Answer::Successions(some))
 }
 
-fn note(pool: &Pool, id: NoteId, post: &Post) -> Option<Message> {
+pub(super) fn note(pool: &Pool, id: NoteId, post: &Post) -> Option<Message> {
     let is_old = |it: &Proposal| {
         pool.backlog().contains(&it.origin()) || post.now.wall.since(it.made()) > FRESH
     };

@@ -65,7 +65,7 @@ impl Resting {
 
     pub fn skips(
         &mut self,
-        (now, is_overdue): (Duration, bool),
+        (now, is_overdue, is_slow): (Duration, bool, bool),
         (me, round): (MemberId, Round),
         dag: &Dag<Payload>,
         weather: Weather,
@@ -85,7 +85,12 @@ impl Resting {
         }
         let (roster, total) = (dag.roster(), dag.roster().total_weight());
         let heard = dag.weight(dag.last_whole_round());
-        let spare = heard.saturating_sub(roster.quorum() + roster.weight(me));
+        let spare_of = |heard: Weight| heard.saturating_sub(roster.quorum() + roster.weight(me));
+        // Those who rest sign late once a round is overdue, and would keep each other resting.
+        // Where rounds are quick, to cite a bare quorum only shows that the faded come last.
+        let timely = if is_slow { in_time(dag).min(heard) } else { heard };
+        let is_scant = spare_of(timely) * SCANT_ONE_IN < total;
+        let spare = if is_scant { 0 } else { spare_of(heard) };
         // Liars can leave out whom they like, but are under half of any round.
         let was_missed = |round: Round| {
             let cited_by = roster.weight_of(&dag.citing(round, me));
@@ -102,7 +107,7 @@ impl Resting {
         self.is_spared = weather == (Weather::Faded { is_among_slowest: true })
             && roster.members.len() >= MEMBERS_MIN
             && (self.is_spared || is_ample);
-        if spare * SCANT_ONE_IN < total && acts {
+        if is_scant && acts {
             (self.until, self.is_spared) = (self.until.min(now), false);
         } else if now < self.until && matches!(weather, Weather::Faded { .. }) {
             self.until = self.until.max(now + REST_FIRST.mul_f32(rng.random_range(0.3..1.0)));
@@ -118,6 +123,21 @@ impl Resting {
         self.verdict = Some((round, skips));
         skips
     }
+}
+
+/// The weight that the middle member of the last whole round cited. Liars are under half of a round.
+fn in_time(dag: &Dag<Payload>) -> Weight {
+    let (round, roster) = (dag.last_whole_round(), dag.roster());
+    let events = dag.authors(round).iter().filter_map(|author| dag.slot(round, author).next());
+    let mut cited =
+        Vec::from_iter(events.map(|it| (roster.weight_of(&it.cites), roster.weight(it.author))));
+    cited.sort_unstable();
+    let mut below = 0;
+    let middle = cited.into_iter().find(|&(_, weight)| {
+        below += weight;
+        below * 2 > dag.weight(round)
+    });
+    middle.map_or(0, |(cited, _)| cited)
 }
 
 #[cfg(test)]
@@ -143,13 +163,20 @@ mod tests {
         rng: ChaCha8Rng,
         /// They sign, and nobody cites them.
         late: MemberSet,
+        is_slow: bool,
     }
 
     impl Rig {
         fn new() -> Rig {
             let roster = trial::genesis(&[1; MEMBERS as usize]).roster();
             let (resting, dag) = (Resting::default(), Dag::new(roster.into(), 0));
-            Rig { resting, dag, rng: ChaCha8Rng::seed_from_u64(0), late: MemberSet::new() }
+            Rig {
+                resting,
+                dag,
+                rng: ChaCha8Rng::seed_from_u64(0),
+                late: MemberSet::new(),
+                is_slow: false,
+            }
         }
 
         fn now(&self) -> Duration {
@@ -178,7 +205,7 @@ mod tests {
         }
 
         fn skips(&mut self, round: Round, is_overdue: bool, weather: Weather) -> bool {
-            let now = (self.now(), is_overdue);
+            let now = (self.now(), is_overdue, self.is_slow);
             self.resting.skips(now, (ME, round), &self.dag, weather, &mut self.rng)
         }
 
@@ -225,11 +252,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it goes on resting")] // Open: returns-21
     fn a_rest_ends_though_all_sign_if_only_a_bare_quorum_is_in_time() {
         for weather in WEATHERS {
             let mut rig = Rig::resting(weather);
             rig.resting.until = Duration::MAX / 2;
+            rig.is_slow = true;
+            assert_eq!(rig.play(MEMBERS - 1, false, weather).last(), Some(&true));
             rig.late = (QUORUM + 1..MEMBERS).map(MemberId).collect();
             assert!(
                 rig.play(MEMBERS - 1, false, weather).last() == Some(&false),

@@ -49,6 +49,9 @@ const SLOWNESS_MAX: f32 = 6.0;
 const BACKLOG_OTHERS_MAX: usize = 4;
 /// An author with more than this here can't carry it all soon, since its events must stay light.
 const BACKLOG_LONG: usize = 48;
+/// Help is drawn from so many places after an author's oldest. The ledger refuses a person's signature
+/// once 256 of their later ones have overtaken it.
+const HELP_AHEAD_MAX: u64 = 128;
 
 #[derive(Default)]
 pub(crate) struct Voter {
@@ -65,6 +68,8 @@ pub(crate) struct Voter {
     /// What it has sent of earlier rounds has yet to leave. A load would make this event late too,
     /// so that nobody cites it, and leave no room to offer the proposals to those who could carry them.
     pub is_congested: bool,
+    /// Rounds are so slow that a marker which was saved up would be too long in coming.
+    pub is_slow: bool,
     markers: VecDeque<(MemberId, Marker)>,
 }
 
@@ -100,7 +105,7 @@ impl Voter {
         (pool, ledger): (&Pool, &Ledger),
         Roles { is_carrier, may_bid }: Roles,
     ) -> Payload {
-        let room = if is_round_for_markers(dag, round) { MARKERS_MAX } else { 0 };
+        let room = if self.is_slow || is_round_for_markers(dag, round) { MARKERS_MAX } else { 0 };
         let markers = self.markers.drain(..self.markers.len().min(room));
         let mut payload: Payload = markers.map(|(_, marker)| Item::Marker(marker)).collect();
 
@@ -109,7 +114,7 @@ impl Voter {
             let is_fresh = !pool.backlog().contains(&proposal.origin()) && !hogs.contains(me);
             may_bid && proposal.author() == me && proposal.decision().is_crew_work() && is_fresh
         };
-        // Nothing that is pending beside a lockout has to be ordered before it.
+        // Nothing that is pending beside a lockout has to be ordered just before it.
         let laden = pool.authors_with_more_backlog_than(BACKLOG_LONG);
         let is_anyones = |proposal: &Proposal| {
             laden.contains(proposal.author())
@@ -331,7 +336,15 @@ fn help_to_carry(
 ) -> Vec<Arc<Proposal>> {
     let places = backlog_places(dag, round) / BACKLOG_AUTHORS_MIN;
     let share = backlog_share(places, dag.roster().members.len(), round as usize + me.index());
-    waiting.retain(|_| share > 0);
+    let mut oldest = BTreeMap::new();
+    waiting.sort_by_key(|it| (it.made(), it.origin()));
+    waiting.retain(|it| {
+        let Origin { author, start, sequence } = it.origin();
+        let first: &Origin = oldest.entry(author).or_insert(it.origin());
+        share > 0
+            && start == first.start
+            && sequence.saturating_sub(first.sequence) < HELP_AHEAD_MAX
+    });
     waiting.sort_by_cached_key(|it| Hash::of("help", &(me, round, it.origin())));
     waiting.into_iter().take(share).cloned().collect()
 }

@@ -162,3 +162,38 @@ fn a_winners_deadlines_are_counted_once_however_long_they_stay_open() {
     }
     assert!(late > SEEDS, "{late} proves little");
 }
+
+#[test]
+fn a_date_is_passed_up_to_a_quorum_only_by_the_branches_that_are_cited() {
+    let mut found = 0;
+    for seed in 0..SEEDS {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let history = hostile_history(rng);
+        let is_dated = Vec::from_iter(history.events.iter().map(|it| match it.author {
+            MemberId(0) => rng.random_ratio(1, 2),
+            _ => rng.random_ratio(1, 8),
+        }));
+        let date = |index: Index| is_dated[index].then_some(index);
+        let mut latest = Vec::new();
+        for (index, event) in history.events.iter().enumerate() {
+            let below = event.parents.iter().map(|&parent| latest[parent]);
+            latest.push(below.fold(date(index), Option::max));
+        }
+        let dag = history.view(0, &history.arrival_order(0..history.events.len(), rng)).dag;
+        for round in 0..ROUNDS {
+            let is_below_a_quorum = |&date: &Index| {
+                let has_it = |&author: &MemberId| {
+                    dag.slot(round, author)
+                        .next()
+                        .is_some_and(|it| latest[it.payload] >= Some(date))
+                };
+                dag.is_quorum(&dag.voters().iter().filter(has_it).collect())
+            };
+            let expected = (0..history.events.len()).rev().find(is_below_a_quorum);
+            let given = dag.quorum_signed_after((0, round), |event| date(event.payload));
+            assert_eq!(given, expected, "seed {seed}, round {round}");
+            found += u64::from(given.is_some());
+        }
+    }
+    assert!(found > SEEDS, "{found} proves little");
+}

@@ -261,6 +261,26 @@ fn full_backlog_on_double_hops() -> Outcome {
     Ok(())
 }
 
+/// The ledger refuses a person's signature once 256 of their later ones have been used.
+#[test]
+fn a_dark_authors_long_backlog_does_not_overtake_itself_by_much() -> Outcome {
+    let mut fleet = settled(7, Profile::LEO, 1)?;
+    fleet.cut(&BTreeSet::from([0, 1, 2]));
+    let lock_out = |number| fleet.lock_out(0, &format!("B{number}")).unwrap().unwrap();
+    let backlog = Vec::from_iter((0..1000).map(lock_out));
+    fleet.run(PROMISED)?;
+    fleet.heal();
+    fleet.cut(&BTreeSet::from([0]));
+    fleet.run(PROMISED)?;
+    let position = |id| fleet.audit().entry_of(id).map(|entry| entry.position);
+    let at = Vec::from_iter(backlog.iter().filter_map(position));
+    let overtaken = |own: usize| at[own..].iter().filter(|&&later| later < at[own]).count();
+    let most = (0..at.len()).map(overtaken).max().unwrap();
+    println!("{} are ordered, and one was overtaken by {most}", at.len());
+    assert!(at.len() > 900 && most < 200, "of {}, one was overtaken by {most}", at.len());
+    Ok(())
+}
+
 /// Every author must send each proposal to every other member, on a vessel's uplink.
 #[test]
 #[should_panic(expected = "are still pending")] // Open: returns-18
@@ -335,7 +355,7 @@ fn a_node_with_much_of_everything_to_fetch_stays_within_its_budget_of_traffic() 
 }
 
 /// Every flush takes eight seconds, and so does every round. Nobody is cut off, or behind. But no
-/// evidence comes back before it has lapsed, so to say `live` would be a guess.
+/// evidence comes under a head before it has lapsed.
 fn slow_finality() -> Result<[usize; 3], Violation> {
     let (mut fleet, mut crews) = (settled(7, Profile::GEO, 1)?, Crews::new(60, 40, 1));
     fleet.hosts.iter_mut().for_each(|host| host.disk_lag = seconds(8));
@@ -360,10 +380,36 @@ fn nodes_that_hear_everyone_do_not_say_isolated_though_finality_is_slow() -> Out
 }
 
 #[test]
-#[should_panic(expected = "they said live 0 times")] // Open: returns-12
 fn nodes_that_hold_the_whole_order_are_live_though_finality_is_slow() {
     let [catching_up, live, isolated] = slow_finality().unwrap();
     assert!(live > catching_up + isolated, "they said live {live} times");
+}
+
+/// One comes back from a cut, one on its own disk and one on an empty one.
+#[test]
+fn nodes_that_return_while_rounds_are_slow_are_live_and_vote_within_two_minutes() -> Outcome {
+    [6, 8, 10].into_par_iter().try_for_each(|round_s| {
+        let (mut fleet, mut crews) = (settled(13, Profile::GEO, 1)?, Crews::new(60, 40, 1));
+        fleet.hosts.iter_mut().for_each(|host| host.disk_lag = seconds(round_s));
+        crews.work(&mut fleet, seconds(30))?;
+        fleet.cut(&BTreeSet::from([0]));
+        fleet.hosts[1].crash();
+        fleet.replace_disk(2, Backup::default());
+        crews.work(&mut fleet, seconds(60))?;
+        fleet.heal();
+        (1..3).for_each(|host| fleet.start(host));
+        let (mut away, due) = (Vec::from_iter(0..3), fleet.now() + PROMISED);
+        while !away.is_empty() {
+            assert!(fleet.now() < due, "{away:?} are not back, with rounds of {round_s} s");
+            crews.work(&mut fleet, seconds(1))?;
+            away.retain(|&host| {
+                let Status { state, voting, .. } = status(&fleet, host);
+                state != State::Live || !voting
+            });
+        }
+        println!("rounds of {round_s} s: {:.0?} to spare", due - fleet.now());
+        crews.work(&mut fleet, seconds(60))
+    })
 }
 
 /// The longest, in seconds, that a faded node's saved update stays on its disk alone.
@@ -406,7 +452,6 @@ static TIMES_ON_ONE_DISK: LazyLock<Vec<u64>> = LazyLock::new(|| {
 });
 
 #[test]
-#[should_panic(expected = "one was on its author's disk alone")] // Open: observed-33
 fn a_saved_update_reaches_a_second_disk_in_half_a_minute_though_decisions_fill_the_link() {
     let times = &*TIMES_ON_ONE_DISK;
     assert!(times.iter().all(|&it| it <= 30), "one was on its author's disk alone: {times:?} s");

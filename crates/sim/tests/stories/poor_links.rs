@@ -1,5 +1,7 @@
 //! Vessels whose links are brief or thin.
 
+use tidewatch_node::{Effect, Lane};
+
 use super::*;
 
 #[test]
@@ -305,4 +307,28 @@ fn a_follower_keeps_its_minute_though_five_of_sixteen_fill_their_events() {
         let is_in_time = passed_at.is_none_or(|at| fleet.now() <= at + seconds(60));
         assert!(is_in_time, "after {second} s, the follower is over a minute behind");
     }
+}
+
+/// As when a vessel's idle uplink is taken to have recovered: the modem overflows for half a minute.
+#[test]
+fn a_proposal_whose_first_push_is_lost_gets_out_though_offers_find_no_room() -> Outcome {
+    let (mut fleet, mut crews) = settled(16)?;
+    fleet.hosts[15].crash();
+    fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+    crews.work(&mut fleet, seconds(20))?;
+    fleet.start(15);
+    crews.work(&mut fleet, seconds(30))?;
+    let lost_until = fleet.hosts[15].clock(fleet.now()).uptime + seconds(2);
+    fleet.hosts[15].meddler = Some(Box::new(move |node, now, input, out| {
+        node.step(now, input, out);
+        out.retain(|effect| match effect {
+            Effect::Send { lane: Lane::Express, .. } => now.uptime > lost_until,
+            Effect::Send { lane, .. } => *lane != Lane::Bulk,
+            _ => true,
+        });
+    }));
+    let ours = lock_out(&mut fleet, 15, "V").unwrap();
+    crews.work(&mut fleet, seconds(60))?;
+    assert_eq!(verdict(&fleet, 15, ours), Some(Ok(())));
+    Ok(())
 }

@@ -1,6 +1,8 @@
 use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tidewatch::folder::Config;
 
 use crate::office::{Office, REFUSED};
@@ -72,16 +74,30 @@ fn a_key_is_rotated_under_load_with_no_hand_on_the_node_and_no_proposal_lost() {
 fn a_removed_member_that_has_its_next_key_saves_a_retraction_for_its_readmission() {
     let office = Office::found(&ALL);
     office.grant("d", lockout("T1"));
-    office.enact("a", "remove d");
-    // It mostly sees its removal by then, unless the others hang up first.
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    office.run("new key --dir d");
+    // One that has not seen its removal would save the word anyway, and the others may hang up first.
+    until("it to see its removal", || {
+        office.enact("a", "remove d");
+        sleep(Duration::from_secs(2));
+        let has_seen = office.get("d", "/v1/status")["standing"] == "removed";
+        if !has_seen {
+            office.run("new key --dir d");
+            office.enact("a", "readmit d d/next.key.pub");
+            until("it to switch", || !office.path("d/next.key").exists());
+            office.await_status("d", "voting", true);
+        }
+        has_seen
+    });
     let word = json!({"kind": "isolation", "isolated": false, "turbine": "T1"});
+    let refusal = office.client("d").propose(&word, "too soon").unwrap_err();
+    assert!(format!("{refusal:?}").contains("not_a_member"), "{refusal:?}");
+    office.run("new key --dir d");
     until("it to be saved", || office.client("d").propose(&word, "word").is_ok());
     office.enact("a", "readmit d d/next.key.pub");
     until("it to be ordered", || {
-        office.get("a", "/v1/lockouts/T1")["lockout"]["isolation"]["isolated"] == false
+        let is_the_word = |it: &Value| it["author"] == "d" && it["kind"] == "isolation";
+        office.order("a").iter().any(|it| is_the_word(it) && it["status"] == "final")
     });
+    assert_eq!(office.get("a", "/v1/lockouts/T1")["lockout"]["isolation"]["isolated"], false);
 }
 
 #[test]
