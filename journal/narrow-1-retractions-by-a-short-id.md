@@ -10,6 +10,8 @@
 | 4 | It was refused as `no_such_lockout` after that lockout was final. | `short_id_retraction_of_a_pending_lockout` |
 | 5 | The node that had saved it went on giving permits, until it had fetched the lockout's entry. | `short_id_retraction_and_permits` |
 
+A second tester found the first of them too, as bridges-9.
+
 **Cause.** A node signs such digits with zeros after them, but only its archive knew what that meant. The ledger took the padded id for one that had ended.
 
 **Fix.** A short id is now treated as a whole one is. The ledger matches it against the live lockouts, and a node against those that are pending. A node that can't place the digits always signs them.

@@ -67,6 +67,18 @@ tests:
         eval_time: 20m
         exp_samples: [{ labels: "{}", value: 1 }]
 
+  - name: a retraction that only a cut-off platform knows of is a crew's alarm
+    interval: 1m
+    input_series:
+      - { series: 'tidewatch_state{instance="b",state="live"}', values: 0x20 }
+      - { series: 'tidewatch_alarms{instance="b"}', values: 3x20 }
+      - { series: 'tidewatch_alarms_unordered{instance="b"}', values: 0x9 1x10 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="TidewatchCrewAlarm"})', eval_time: 5m, exp_samples: [] }
+      - expr: count(ALERTS{alertstate="firing",alertname="TidewatchCrewAlarm"})
+        eval_time: 15m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
   - name: a crew's alarm counts only at a node that is live
     interval: 1m
     input_series:

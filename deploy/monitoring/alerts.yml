@@ -45,7 +45,12 @@ groups:
 
       - alert: TidewatchCrewAlarm
         # Of live nodes only: to one that is cut off, every vessel is dark.
-        expr: max(tidewatch_alarms and ignoring (state) tidewatch_state{state="live"} == 1) > 0
+        # But only a cut-off platform knows that its plant has said NOT isolated.
+        expr: |
+          max(
+            (tidewatch_alarms and ignoring (state) tidewatch_state{state="live"} == 1)
+            or tidewatch_alarms_unordered
+          ) > 0
         for: 30s
         labels: { severity: critical }
         annotations:

@@ -2138,6 +2138,365 @@ def control_turbine_keeps_its_name(site):
     return rename_story(site, False)
 
 
+# What Sparkplug's births and templates say
+
+
+def metric(name=None, alias=None, value=None, at=None, historical=False, members=None, unit=None, quality=None, null=False):
+    """An Int32, or with `members` a template."""
+    keys = [(b"engUnit", field(1, 12) + field(8, unit))] if unit else []
+    keys += [(b"Quality", field(1, 3) + field(3, quality))] if quality is not None else []
+    properties = b"".join(field(1, key) for key, _ in keys) + b"".join(field(2, it) for _, it in keys)
+    parts = [name and field(1, name), alias and field(2, alias), at and field(3, at), field(4, 19 if members else 3), historical and field(5, 1),
+             null and field(7, 1), properties and field(9, properties), value is not None and field(10, value),
+             members and field(18, b"".join(members) + field(4, b"Type") + field(5, 0))]
+    return field(2, b"".join(it for it in parts if it))
+
+
+def send_metrics(site, kind, seq, *metrics):
+    site.publish(f"spBv1.0/wind/{kind}/gw", field(1, int(time.time() * 1000)) + b"".join(metrics) + field(3, seq))
+
+
+def metric_shown(site, name):
+    it = reading(site, f"p001/wind/gw/{name}")
+    return {key: it[key] for key in ("value", "quality", "unit", "stale", "source_time") if key in it}
+
+
+def follow_wind(site, **broker):
+    site.found(1)
+    site.start_broker(**broker)
+    site.start_bridge("--sparkplug", "wind")
+    time.sleep(1)
+
+
+def alias_story(site, second_birth):
+    """The edge node is born again with a metric more, so its aliases move. Alias 1 is then Gas, and no longer RotSpd."""
+    follow_wind(site)
+    send_metrics(site, "NBIRTH", 0, metric(b"RotSpd", 1, 14))
+    send_metrics(site, "NDATA", 1, metric(alias=1, value=15))
+    until("15", lambda: metric_shown(site, "RotSpd").get("value") == 15)
+    birth = metric(b"Gas", 1, 3) + metric(b"RotSpd", 2, 15)
+    if second_birth == "large":
+        birth += b"".join(metric(b"Nacelle/Gearbox/Bearing/Temperature/Sensor%05d" % n, 10 + n, 1, unit=b"degC") for n in range(14000))
+    if second_birth != "lost":
+        send_metrics(site, "NBIRTH", 0, birth)
+    for seq, gas in (1, 2), (2, 0):
+        send_metrics(site, "NDATA", seq, metric(alias=1, value=gas))
+    time.sleep(4)
+    it = metric_shown(site, "RotSpd")
+    return it["value"] == 15, f"the rotor turns at 15 and Gas is 0, after a birth of {len(birth)} bytes that was {second_birth}. The node shows RotSpd {it}"
+
+
+@case
+def sparkplug_old_aliases_after_a_lost_birth(site):
+    return alias_story(site, "lost")
+
+
+@case
+def sparkplug_old_aliases_after_a_large_birth(site):
+    return alias_story(site, "large")
+
+
+@case
+def control_sparkplug_birth_arrives(site):
+    return alias_story(site, "small")
+
+
+def template_story(site, outer={}, inner={}):
+    follow_wind(site)
+    send_metrics(site, "NBIRTH", 0, metric(b"T042", members=[metric(b"RotSpd", value=14)]))
+    until("14", lambda: metric_shown(site, "T042/RotSpd").get("value") == 14)
+    members = None if outer.get("null") else [metric(b"RotSpd", value=0, **inner)]
+    send_metrics(site, "NDATA", 1, metric(b"T042", members=members, **outer))
+    time.sleep(3)
+    return metric_shown(site, "T042/RotSpd")
+
+
+def yesterday():
+    return {"historical": True, "at": int(time.time() * 1000) - 86_400_000}
+
+
+@case
+def sparkplug_historical_template(site):
+    it = template_story(site, outer=yesterday())
+    return it["value"] == 14, f"the rotor turns at 14, and stood yesterday. The node shows {it}"
+
+
+@case
+def sparkplug_template_of_bad_quality(site):
+    it = template_story(site, outer={"quality": 0})
+    return it["quality"] != "good", f"the edge node calls the template bad, and the node shows {it}"
+
+
+@case
+def sparkplug_null_template(site):
+    it = template_story(site, outer={"null": True})
+    return it["quality"] != "good", f"the template is null, and the node shows {it}"
+
+
+@case
+def control_sparkplug_historical_member(site):
+    it = template_story(site, inner=yesterday())
+    return it["value"] == 14, f"the node shows {it}"
+
+
+def unit_story(site, unit):
+    follow_wind(site)
+    send_metrics(site, "NBIRTH", 0, metric(b"Power", value=5000, unit=b"kW"))
+    until("5000", lambda: metric_shown(site, "Power").get("value") == 5000)
+    send_metrics(site, "NBIRTH", 0, metric(b"Power", value=1, unit=unit))
+    until("1", lambda: metric_shown(site, "Power").get("value") == 1)
+    it = metric_shown(site, "Power")
+    return it.get("unit") == (unit and unit.decode()), f"the new birth gives the unit {unit}, and the node shows {it}"
+
+
+@case
+def sparkplug_unit_is_gone_in_the_next_birth(site):
+    return unit_story(site, None)
+
+
+@case
+def control_sparkplug_unit_changes(site):
+    return unit_story(site, b"MW")
+
+
+@case
+def sparkplug_unit_of_a_metric_that_is_null_at_birth(site):
+    """The sensor is swapped for one in MW, and is still down when the edge node is born again."""
+    follow_wind(site)
+    send_metrics(site, "NBIRTH", 0, metric(b"Power", value=5000, unit=b"kW"))
+    until("5000", lambda: metric_shown(site, "Power").get("value") == 5000)
+    send_metrics(site, "NBIRTH", 0, metric(b"Power", null=True, unit=b"MW"))
+    time.sleep(2)
+    down = metric_shown(site, "Power")
+    send_metrics(site, "NDATA", 1, metric(b"Power", value=5))
+    until("5", lambda: metric_shown(site, "Power").get("value") == 5)
+    it = metric_shown(site, "Power")
+    return it.get("unit") == "MW", f"the edge node says 5 MW, and the node shows {it}. While it was null: {down['quality']}"
+
+
+@case
+def sparkplug_first_unit_of_a_metric_that_is_null_at_birth(site):
+    follow_wind(site)
+    send_metrics(site, "NBIRTH", 0, metric(b"Power", null=True, unit=b"MW"))
+    send_metrics(site, "NDATA", 1, metric(b"Power", value=5))
+    until("5", lambda: metric_shown(site, "Power").get("value") == 5)
+    it = metric_shown(site, "Power")
+    return it.get("unit") == "MW", f"the edge node says 5 MW, and the node shows {it}"
+
+
+# An OPC UA variable that no node can take
+
+
+ODD = POWER.split("    named =")[0] + """
+    named = lambda it: (ua.NodeId(it, space), ua.QualifiedName(it, space))
+    top = await server.nodes.objects.add_object_with_id(*named("F"))
+    kind, size = flags[0], int(flags[1])
+    kinds = {"bytes": (lambda n: b"x" * n, ua.VariantType.ByteString), "text": (lambda n: "x" * n, ua.VariantType.String),
+             "array": (lambda n: [0.5] * n, ua.VariantType.Float)}
+    kinds["declared"] = kinds["array"]
+    if kind in kinds:
+        make, variant = kinds[kind]
+        odd = await top.add_variable_with_id(*named("Odd"), ua.Variant(make(1), variant))
+        await odd.write_value_rank(1 if kind == "declared" else -2)
+    elif kind == "path":
+        await top.add_variable_with_id(*named("x" * size), ua.Variant(1.0, ua.VariantType.Double))
+    elif kind == "remote":
+        await top.add_object_with_id(*named("Gone"))
+        del server.iserver.aspace._nodes[ua.NodeId("Gone", space)]
+    clock = await top.add_variable_with_id(*named("Clock"), ua.Variant(0.0, ua.VariantType.Double))
+    async def grow():
+        await asyncio.to_thread(sys.stdin.readline)
+        if kind in kinds:
+            await server.write_attribute_value(odd.nodeid, ua.DataValue(ua.Variant(make(size), variant), SourceTimestamp=datetime.now(timezone.utc)))
+            print("grown", flush=True)
+    async with server:
+        print("listening", flush=True)
+        growing = asyncio.create_task(grow())
+        while True:
+            await clock.write_value(datetime.now().timestamp())
+            await asyncio.sleep(0.5)
+asyncio.run(main(*sys.argv[2:]))
+"""
+CLOCK = "p001/T042/F/Clock"
+
+
+def odd_story(site, kind, size):
+    """Beside a clock, the source has one variable that no node can take."""
+    site.found(1)
+    site.spawn("turbine", [sys.executable, "-c", ODD, PLANT, f"{site.block}.202", kind, size])
+    until("the turbine", lambda: "listening" in site.log("turbine"))
+    start_opcua(site, f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{site.block}.202:4841/'\nnodes = ['nsu=urn:example:wind;s=F']")
+    trust_the_refused(site)
+    within(25, lambda: site.value(CLOCK))
+    tell(site, "turbine", "grow")
+    assert kind in ("path", "remote") or within(10, lambda: "grown" in site.log("turbine"))
+    time.sleep(3)
+    since = time.time()
+    goes_on = bool(within(40, lambda: (site.value(CLOCK) or 0) > since))
+    said = [it[-150:] for it in site.log("opcua").splitlines() if "held up" in it or "dropped" in it][-1:]
+    return goes_on, f"with a {kind} of {size}, the clock beside it is {'' if goes_on else 'NOT '}saved: {reading(site, CLOCK).get('quality')}. Bridge: {said}"
+
+
+@case
+def opcua_waveform_of_65536_samples(site):
+    return odd_story(site, "array", 65536)
+
+
+@case
+def opcua_declared_waveform_of_300000_samples(site):
+    return odd_story(site, "declared", 300_000)
+
+
+@case
+def opcua_undeclared_waveform_of_300000_samples(site):
+    return odd_story(site, "array", 300_000)
+
+
+@case
+def opcua_70_kb_of_bytes(site):
+    return odd_story(site, "bytes", 70_000)
+
+
+@case
+def opcua_70_kb_of_text(site):
+    return odd_story(site, "text", 70_000)
+
+
+@case
+def opcua_one_long_path(site):
+    return odd_story(site, "path", 260)
+
+
+@case
+def opcua_one_node_that_will_not_browse(site):
+    return odd_story(site, "remote", 0)
+
+
+@case
+def control_opcua_waveform_of_32768_samples(site):
+    return odd_story(site, "array", 32768)
+
+
+@case
+def control_opcua_60_kb_of_bytes(site):
+    return odd_story(site, "bytes", 60_000)
+
+
+@case
+def control_opcua_path_that_only_the_node_refuses(site):
+    return odd_story(site, "path", 250)
+
+
+# Spellings, ages and nulls
+
+
+def spelling_story(site, is_queued):
+    """The register has T042, and the plant and --turbine say T42."""
+    site.found(4, register=True)
+    site.start_broker()
+    site.start_bridge(*WORDS, "--turbine", "T42")
+    lockout = site.crew_sent("T042", "C3")
+    site.end("bridge")
+    if is_queued:
+        site.say("T42", lockout, False)
+    site.start_bridge(*WORDS, "--turbine", "T42")
+    time.sleep(20)
+    for _ in range(3):
+        word = {"lockout": lockout, "after": site.get("/v1/lockouts/T042")["lockout"]["retraction"], "isolated": True}
+        site.publish("isolated/T42", json.dumps(word).encode(), "-q", "1", "-r")
+        if within(15, lambda: site.is_safe("T042")):
+            return True, "the plant's word is final"
+    site.must("isolated", "T042", "--after", word["after"], node="p001")
+    time.sleep(15)
+    return False, f"the plant's word is never proposed. 15 s after an operator's, safe_to_board={site.is_safe('T042')}"
+
+
+@case
+def plants_word_under_another_spelling_after_a_restart(site):
+    return spelling_story(site, True)
+
+
+@case
+def control_nothing_was_queued(site):
+    return spelling_story(site, False)
+
+
+def age_story(site, first):
+    site.found(1)
+    site.start_broker()
+    site.start_bridge("--map", "scada/=p001/", *first)
+    scada(site, "gas", {"value": 1, "timestamp": time.time()})
+    until("1", lambda: site.value("p001/gas") == 1)
+    site.end("bridge")
+    site.start_bridge("--map", "scada/=p001/")
+    scada(site, "gas", {"value": 2, "timestamp": time.time() - 3600})
+    until("2", lambda: site.value("p001/gas") == 2)
+    return bool(reading(site, "p001/gas").get("stale")), f"with no --stale-after, a reading of an hour ago shows as {reading(site, 'p001/gas')}"
+
+
+@case
+def stale_after_outlives_its_setting(site):
+    return age_story(site, ("--stale-after", "0"))
+
+
+@case
+def control_it_was_never_set(site):
+    return age_story(site, ())
+
+
+def uncounted_story(site, rpm):
+    site.found(1)
+    site.start_broker()
+    site.start_bridge("--map", "scada/=p001/;field=/rpm;field=/kw")
+    scada(site, "T1", {"rpm": 1, "kw": 1}, {"rpm": rpm, "kw": 2, "quality": "uncertain", "timestamp": "2027-01-06 13:00"})
+    is_told = within(5, lambda: site.value("p001/mqtt/malformed") or site.value("p001/T1/kw") == 2)
+    return bool(is_told), f"kw is {site.value('p001/T1/kw')}, and malformed {site.value('p001/mqtt/malformed')}"
+
+
+@case
+def malformed_message_with_a_null_is_dropped_in_silence(site):
+    return uncounted_story(site, None)
+
+
+@case
+def control_it_has_no_null(site):
+    return uncounted_story(site, 2)
+
+
+def row_story(site, where):
+    site.found(4, register=True)
+    row = {"name": "T9", "latitude": 54, "longitude": 6}
+    changes = {"turbines": [row | {"platfrom": "p001"}]} if where == "row" else {"turbines": [row], "platfrom": "p001"}
+    status, body = site.call("POST", "/v1/drafts", {"kind": "register", "changes": changes})
+    return status == 400, f"{status}: {json.loads(body).get('words')}"
+
+
+@case
+def misspelt_platform_in_a_row(site):
+    return row_story(site, "row")
+
+
+@case
+def control_misspelt_field_beside_the_rows(site):
+    return row_story(site, "changes")
+
+
+# An alarm in a cut
+
+
+@case
+def cut_off_platform_tells_the_monitoring_of_a_retraction(site):
+    site.found(4, register=True)
+    site.crew_sent("T044", "C3")
+    site.get("/v1/lockouts")
+    cut(site)
+    count = lambda: [it for it in site.call("GET", "/metrics")[1].decode().splitlines() if it.startswith("tidewatch_alarms_unordered ")]
+    before = count()
+    site.call("POST", "/v1/turbines/T044/isolation", {"isolated": False})
+    after = count()
+    return [float(it.split()[1]) for it in before + after] == [0, 1], f"before the retraction {before}, and after it {after}"
+
+
 if __name__ == "__main__":
     edges.CASES = CASES
     sys.exit(edges.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)

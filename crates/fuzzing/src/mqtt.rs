@@ -30,7 +30,7 @@ pub fn run(input: &[u8]) {
             assert_eq!(key.strip_prefix("p001/plant/"), topic.strip_prefix("scada/"));
             assert!(!matches!(action, Action::Add(_)));
         }
-        for change in group.hear(&topic, &payload).unwrap_or_default() {
+        for change in group.hear(&topic, Ok(&payload)).unwrap_or_default() {
             match change {
                 Change::Update(it) => assert!(it.key.starts_with("p001/wind/") && it.set.is_some()),
                 Change::Gone(prefix) | Change::Down(prefix) => {

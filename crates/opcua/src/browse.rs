@@ -5,17 +5,19 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use anyhow::{Context, Result, bail, ensure};
 use opcua::client::Session;
 use opcua::types::{
-    AttributeId, BrowseDescription, BrowseDirection, BrowseResultMask, DataValue, EUInformation,
-    NodeClass, NodeId, ReadValueId, ReferenceDescription, ReferenceTypeId, TimestampsToReturn,
-    Variant,
+    AttributeId, BrowseDescription, BrowseDirection, BrowseResultMask, DataTypeId, DataValue,
+    EUInformation, NodeClass, NodeId, ReadValueId, ReferenceDescription, ReferenceTypeId,
+    StatusCode, TimestampsToReturn, Variant,
 };
 
 use crate::config::Address;
 
 /// Half of a token's share of keys. A server can invent nodes for ever.
-pub const NODES_MAX: usize = 50_000;
+const NODES_MAX: usize = 50_000;
 /// No key is longer.
 const PATH_BYTES_MAX: usize = 256;
+/// Controllers limit the items in one request, and each variable takes two.
+const READ_VARIABLES_MAX: usize = 50;
 
 pub struct Variable {
     pub id: NodeId,
@@ -23,7 +25,16 @@ pub struct Variable {
     pub unit: Option<String>,
 }
 
-pub async fn variables(session: &Session, roots: &[Address]) -> Result<Vec<Variable>> {
+#[derive(Default)]
+pub struct Found {
+    pub variables: Vec<Variable>,
+    /// The paths that can't be followed, and why.
+    pub left_out: Vec<(String, String)>,
+    /// The nodes that the source would not browse. It may later.
+    pub shut: Vec<NodeId>,
+}
+
+pub async fn variables(session: &Session, roots: &[Address]) -> Result<Found> {
     let mut to_visit = VecDeque::new();
     for root in roots {
         let id = root.resolve(session).await?;
@@ -39,15 +50,27 @@ pub async fn variables(session: &Session, roots: &[Address]) -> Result<Vec<Varia
             class == Some((NodeClass::Variable as i32).into()),
         ));
     }
-    let (mut found, mut seen) = (Vec::new(), HashSet::new());
+    let (mut found, mut seen) = (Found::default(), HashSet::new());
     while let Some((id, path, is_variable)) = to_visit.pop_front() {
-        ensure!(seen.len() + to_visit.len() < NODES_MAX, "it has over {NODES_MAX} nodes there");
-        ensure!(path.len() <= PATH_BYTES_MAX, "the path to {id} is too long for a key");
+        let count = seen.len() + to_visit.len() + found.left_out.len();
+        ensure!(count < NODES_MAX, "it has over {NODES_MAX} nodes there");
+        if path.len() > PATH_BYTES_MAX {
+            found.left_out.push((path, "its path is too long for a key".into()));
+            continue;
+        }
         if !seen.insert(id.clone()) {
             continue;
         }
+        let children = match children(session, &id).await? {
+            Ok(children) => children,
+            Err(status) => {
+                found.left_out.push((path, format!("the source won't browse it: {status}")));
+                found.shut.push(id);
+                continue;
+            }
+        };
         let mut unit = None;
-        for child in children(session, &id).await? {
+        for child in children {
             let (name, id) = (child.browse_name.name, child.node_id.node_id);
             if name.as_ref() == "EngineeringUnits" {
                 unit = unit_in(read(session, &id, AttributeId::Value).await?);
@@ -59,13 +82,39 @@ pub async fn variables(session: &Session, roots: &[Address]) -> Result<Vec<Varia
                 ));
             }
         }
-        found.extend(is_variable.then_some(Variable { id, path, unit }));
+        found.variables.extend(is_variable.then_some(Variable { id, path, unit }));
     }
-    ensure!(!found.is_empty(), "it has no variables there");
+    let first = found.left_out.first().map(|(path, why)| format!(". Of {path:.256}, {why}"));
+    ensure!(!found.variables.is_empty(), "it has no variables there{}", first.unwrap_or_default());
     // A namespace's number may change when the server starts, so it is the last resort.
-    tell_apart(&mut found, |id| id.identifier.to_string());
-    tell_apart(&mut found, NodeId::to_string);
+    tell_apart(&mut found.variables, |id| id.identifier.to_string());
+    tell_apart(&mut found.variables, NodeId::to_string);
+    let bulky = bulky(session, &found.variables).await;
+    let bulky = found.variables.extract_if(.., |it| bulky.contains(&it.id));
+    found.left_out.extend(bulky.map(|it| (it.path, "a reading can't be an array or bytes".into())));
     Ok(found)
+}
+
+/// Those that are declared as arrays or bytes, as far as the source will say. One such value may be
+/// larger than any message, and would end each session.
+async fn bulky(session: &Session, variables: &[Variable]) -> HashSet<NodeId> {
+    let mut bulky = HashSet::new();
+    for variables in variables.chunks(READ_VARIABLES_MAX) {
+        let wanted = Vec::from_iter(variables.iter().flat_map(|it| {
+            [AttributeId::ValueRank, AttributeId::DataType]
+                .map(|of| ReadValueId::new(it.id.clone(), of))
+        }));
+        let Ok(said) = session.read(&wanted, TimestampsToReturn::Neither, 0.0).await else { break };
+        let is_bulky = |said: &DataValue| match &said.value {
+            // Some servers give every variable the rank 0, of "one or more dimensions".
+            Some(Variant::Int32(rank)) => *rank > 0,
+            Some(Variant::NodeId(kind)) => **kind == DataTypeId::ByteString,
+            _ => false,
+        };
+        let said = wanted.into_iter().zip(&said).filter(|(_, said)| is_bulky(said));
+        bulky.extend(said.map(|(it, _)| it.node_id));
+    }
+    bulky
 }
 
 /// Variables that share a path would share a key, and one would hide the other.
@@ -83,7 +132,11 @@ pub async fn read(session: &Session, id: &NodeId, attribute: AttributeId) -> Res
     session.read(&wanted, TimestampsToReturn::Source, 0.0).await?.pop().context("an empty answer")
 }
 
-async fn children(session: &Session, id: &NodeId) -> Result<Vec<ReferenceDescription>> {
+/// The inner error is of this node alone.
+pub async fn children(
+    session: &Session,
+    id: &NodeId,
+) -> Result<Result<Vec<ReferenceDescription>, StatusCode>> {
     let wanted = BrowseDescription {
         node_id: id.clone(),
         browse_direction: BrowseDirection::Forward,
@@ -95,10 +148,12 @@ async fn children(session: &Session, id: &NodeId) -> Result<Vec<ReferenceDescrip
     let (mut pages, mut children) = (session.browse(&[wanted], 0, None).await?, Vec::new());
     loop {
         let page = pages.pop().context("an empty answer")?;
-        ensure!(page.status_code.is_good(), "it won't browse {id}: {}", page.status_code);
+        if !page.status_code.is_good() {
+            return Ok(Err(page.status_code));
+        }
         children.extend(page.references.into_iter().flatten());
         if page.continuation_point.is_null_or_empty() || children.len() >= NODES_MAX {
-            return Ok(children);
+            return Ok(Ok(children));
         }
         pages = session.browse_next(false, &[page.continuation_point]).await?;
     }

@@ -12,7 +12,7 @@ use anyhow::{Result, bail};
 use opcua::client::{MonitoredItemMap, OnSubscriptionNotificationCore, Session};
 use opcua::types::{
     AttributeId, DataChangeNotification, DataValue, MonitoredItemCreateRequest, MonitoringMode,
-    MonitoringParameters, NotificationMessage, StatusChangeNotification, StatusCode,
+    MonitoringParameters, NodeId, NotificationMessage, StatusChangeNotification, StatusCode,
     TimestampsToReturn, VariableId, Variant,
 };
 use tidewatch::api::{Quality, Scalar, Time, Update};
@@ -21,7 +21,7 @@ use tidewatch::files;
 use tidewatch_fleet::Timestamp;
 use tidewatch_observed::{STALE_AFTER, Value};
 
-use crate::browse::{self, Variable};
+use crate::browse::{self, Found, Variable};
 use crate::config::Source;
 use crate::identity::Identity;
 use crate::session;
@@ -50,7 +50,10 @@ pub async fn follow(
     writer.apply([Change::Gone(keys.into())]);
     let mut has_subscribed = false;
     let job = async |session: &Session| {
-        let variables = browse::variables(session, &source.nodes).await?;
+        let Found { variables, left_out, shut } = browse::variables(session, &source.nodes).await?;
+        writer.apply(
+            left_out.iter().map(|(path, why)| Change::dropped(&format!("{keys}{path}"), why)),
+        );
         let own = Vec::from_iter(variables.iter().map(|it| format!("{keys}{}", it.path)));
         if let Err(error) = files::write_json(list, &own) {
             tracing::warn!(?error, "after a restart, its readings may turn stale only with age");
@@ -59,7 +62,7 @@ pub async fn follow(
         writer.apply([Change::Gone(keys.into())]);
         let ending = subscribe(session, source, &variables, keys, writer).await?;
         has_subscribed = true;
-        watch_over(session, &ending, writer).await
+        watch_over(session, &ending, &shut, writer).await
     };
     let failure = session::run(source, identity, job).await;
     writer.apply(
@@ -112,8 +115,10 @@ async fn subscribe(
 async fn watch_over(
     session: &Session,
     ending: &Receiver<StatusCode>,
+    shut: &[NodeId],
     writer: &Writer,
 ) -> Result<Infallible> {
+    let mut shut = shut.iter().cycle();
     loop {
         tokio::time::sleep(PUBLISH_EVERY).await;
         writer.apply([]);
@@ -121,6 +126,11 @@ async fn watch_over(
             .await?;
         if let Ok(status) = ending.try_recv() {
             bail!("it ended the subscription, or changed what a variable means: {status}");
+        }
+        if let Some(id) = shut.next()
+            && browse::children(session, id).await?.is_ok()
+        {
+            bail!("it will now browse {id}, which takes a new session");
         }
     }
 }

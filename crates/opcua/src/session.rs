@@ -1,6 +1,7 @@
 //! One session with a source. It is never resumed: after any failure its user opens another.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -9,7 +10,6 @@ use opcua::crypto::{CertificateStore, SecurityPolicy, X509};
 use opcua::types::{EndpointDescription, MessageSecurityMode, UAString};
 use tokio::time::timeout;
 
-use crate::browse::NODES_MAX;
 use crate::config::Source;
 use crate::identity::{APPLICATION, Identity};
 
@@ -26,6 +26,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(5);
 const SESSION_LIFE_MS: u32 = 30_000;
 /// One answer may list all of a source's nodes, each by its id and two names.
 const MESSAGE_BYTES_MAX: usize = 16 << 20;
+/// A value that is over a limit ends the session. Room for an array is taken before it is read.
+const ARRAY_LENGTH_MAX: usize = 1 << 18;
 /// The standard lets a source send chunks as small as this.
 const CHUNK_BYTES_MIN: usize = 8192;
 
@@ -42,7 +44,9 @@ pub async fn run(
         .request_timeout(SILENCE_MAX)
         .session_timeout(SESSION_LIFE_MS)
         .session_retry_limit(0)
-        .max_array_length(NODES_MAX)
+        .max_array_length(ARRAY_LENGTH_MAX)
+        .max_string_length(MESSAGE_BYTES_MAX)
+        .max_byte_string_length(MESSAGE_BYTES_MAX)
         .max_message_size(MESSAGE_BYTES_MAX)
         .max_chunk_count(MESSAGE_BYTES_MAX / CHUNK_BYTES_MIN)
         .client()
@@ -60,15 +64,18 @@ pub async fn run(
 
     let work = async {
         timeout(SILENCE_MAX, session.wait_for_connection()).await.context("no session")?;
-        let failure = job(&session).await;
-        // If this fails too, the session runs out.
-        let _ = timeout(SILENCE_MAX / 5, session.disconnect()).await;
-        failure
+        job(&session).await
     };
-    tokio::select! {
+    let mut running = pin!(connection.run());
+    let failure = tokio::select! {
         biased;
         failure = work => failure,
-        status = connection.run() => bail!("the session has ended: {status}"),
+        status = &mut running => bail!("the session has ended: {status}"),
+    };
+    // If this fails too, the session runs out.
+    tokio::select! {
+        _ = timeout(SILENCE_MAX / 5, session.disconnect()) => failure,
+        _ = running => failure,
     }
 }
 

@@ -135,6 +135,13 @@ pub(super) fn standing(node: &Node, hearing: &LastHeard, now: Now) -> Vec<Alarm>
     ledger.lockouts().flat_map(raised).collect()
 }
 
+/// How many are of a retraction that is pending here. In a cut, no live node has those.
+pub(super) fn count_unordered(node: &Node, standing: &[Alarm]) -> usize {
+    let retracted = node.being_retracted();
+    let not_isolated = standing.iter().filter(|it| matches!(it.kind, AlarmKind::NotIsolated));
+    not_isolated.filter(|it| retracted.contains(&it.lockout)).count()
+}
+
 /// A retraction counts while it is pending too: in a cut, those aboard can be told by no other node.
 fn raised(
     ledger: &Ledger,

@@ -56,11 +56,17 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     let is_outdated = vitals.must_upgrade.is_some();
     scrape.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
     let hearing = api.hearing.clone();
-    let alarms = api.node.with(move |node, now, _| alarms::standing(node, &hearing, now).len());
+    let alarms = api.node.with(move |node, now, _| {
+        let standing = alarms::standing(node, &hearing, now);
+        (standing.len(), alarms::count_unordered(node, &standing))
+    });
     // An old count could hide an alarm, so a stuck node gives none.
     if let Ok(alarms) = timeout(vitals::WAIT_MAX, alarms).await {
+        let (all, unordered) = alarms?;
         let help = "Alarms that stand for crews, as /v1/alarms lists them";
-        scrape.gauge("alarms", help, alarms? as f64);
+        scrape.gauge("alarms", help, all as f64);
+        let help = "Alarms of a turbine that is not isolated, by a retraction that is pending here";
+        scrape.gauge("alarms_unordered", help, unordered as f64);
     }
     scrape.add_observed(progress, view.map_or(0, |view| view.cells()));
     scrape.add_meters(api.node.meters());

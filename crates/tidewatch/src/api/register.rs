@@ -15,6 +15,7 @@ const MILLIONTHS: f64 = 1e6;
 const NEAREST_MAX: usize = 3;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Turbine {
     #[serde(alias = "turbine", alias = "unit_id")]
     pub name: String,
@@ -30,6 +31,7 @@ pub struct Turbine {
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Crew {
     pub name: String,
     #[serde(default)]
@@ -37,6 +39,7 @@ pub struct Crew {
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Person {
     pub name: String,
     pub full_name: String,

@@ -9,7 +9,7 @@ use serde_json::json;
 use tidewatch_fleet::Timestamp;
 use tidewatch_observed::state::Flaw;
 use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
-use tidewatch_observed::{Value, WriteError};
+use tidewatch_observed::{STALE_AFTER, Value, WriteError};
 
 use super::aside::Aside;
 use super::down::Down;
@@ -207,8 +207,10 @@ impl Writer {
         for change in changes {
             match change {
                 Change::Update(update) => {
-                    let stale_after_s =
-                        update.set.as_ref().and(self.stale_after_s.or(update.stale_after_s));
+                    // The usual age is said too, since the key may keep another from an earlier run.
+                    let usual = update.source_time.map(|_| STALE_AFTER.as_secs() as u32);
+                    let age = self.stale_after_s.or(update.stale_after_s).or(usual);
+                    let stale_after_s = update.set.as_ref().and(age);
                     let update = Update { stale_after_s, ..update };
                     if matches!(self.when_full, WhenFull::SetAside(_)) {
                         self.gone().note(&update);

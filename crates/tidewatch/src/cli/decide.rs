@@ -334,12 +334,16 @@ impl Waiter {
         };
         // All of the draft that was shown, and none of what the node answers with.
         let signings: Result<Vec<_>> = signers.iter().map(|it| it.sign(&draft)).collect();
-        let mut has_signed = false;
         for signing in signings.context("nothing was signed")? {
             match send(|| client.post(&format!("{path}/signatures"), &signing)) {
-                Ok(signed) => (draft, has_signed) = (signed, true),
+                Ok(signed) => draft = signed,
                 // The signatures before it stand, and someone else may yet add the last.
-                Err(Failure::Refused(problem)) if has_signed && draft.decision.is_none() => {
+                Err(Failure::Refused(problem))
+                    if !draft.signed_by.is_empty()
+                        && draft.decision.is_none()
+                        && problem.code != "expired"
+                        && problem.status != 404 =>
+                {
                     eprintln!("{}", print::plain(&format!("A signature was refused: {problem}")));
                     return Ok(self.unsigned(&draft));
                 }

@@ -63,7 +63,8 @@ fn rows<T: DeserializeOwned>(path: &Path, usual: &[&str], optional: &[&str]) -> 
     let spelt = |column: &str| column.to_lowercase().replace([' ', '-'], "_");
     let columns: csv::StringRecord =
         reader.headers().with_context(cannot)?.iter().map(spelt).collect();
-    let unknown = columns.iter().find(|it| !usual.contains(it) && !optional.contains(it));
+    let is_known = |column: &str| usual.contains(&column) || optional.contains(&column);
+    let unknown = columns.iter().find(|it| !is_known(it));
     let missing = optional.iter().find(|&&name| !columns.iter().any(|it| it == name));
     if let Some((unknown, missing)) = unknown.zip(missing) {
         bail!(
@@ -72,8 +73,15 @@ fn rows<T: DeserializeOwned>(path: &Path, usual: &[&str], optional: &[&str]) -> 
             path.display()
         );
     }
-    reader.set_headers(columns);
-    reader.into_deserialize().collect::<Result<_, _>>().with_context(cannot)
+    let known_of = |row: &csv::StringRecord| {
+        let cells = row.iter().zip(&columns).filter(|(_, column)| is_known(column));
+        let mut known: csv::StringRecord = cells.map(|(cell, _)| cell).collect();
+        known.set_position(row.position().cloned());
+        known
+    };
+    let known = known_of(&columns);
+    let rows = reader.into_records().map(|row| known_of(&row?).deserialize(Some(&known)));
+    rows.collect::<Result<_, _>>().with_context(cannot)
 }
 
 /// Has the fleet start with this register.

@@ -10,7 +10,7 @@ use anyhow::Result;
 use super::broker::{Broker, Delivery, Message, OnDisconnect};
 use super::doubts::{Doubts, weigh_null};
 use super::laps::Laps;
-use super::mapping::{self, Mapping, Null};
+use super::mapping::{self, Mapping, NoValues, Null};
 use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
 use crate::bridge::{Change, Writer};
@@ -93,8 +93,8 @@ fn changes(
         (Ok(updates), Some(doubts)) => {
             updates.into_iter().flat_map(|it| doubts.weigh(writer, it)).collect()
         }
-        (Err(why), _) if down.is_empty() => vec![Change::dropped(topic, why)],
-        (Err(_), _) => Vec::new(),
+        (Err(why), _) if why.is::<NoValues>() && !down.is_empty() => Vec::new(),
+        (Err(why), _) => vec![Change::dropped(topic, why)],
     };
     changes.extend(down.into_iter().filter_map(null));
     changes
@@ -119,7 +119,7 @@ pub fn follow_group(writer: &Writer, broker: &Broker, node: &str, id: &str) -> R
         }
         let messages = session.messages(Duration::from_secs(1))?;
         let hear = |message: &Message| {
-            let changes = message.payload().and_then(|it| group.hear(&message.topic, it));
+            let changes = group.hear(&message.topic, message.payload());
             changes.unwrap_or_else(|why| vec![Change::dropped(&message.topic, why)])
         };
         writer.apply(messages.iter().filter(|message| !message.is_retained).flat_map(hear));

@@ -18,6 +18,10 @@ const TOPIC_BYTES_MAX: usize = 256;
 /// As seconds this is the year 5138, and as milliseconds 1973. So no real time is ambiguous.
 const SECONDS_MAX: f64 = 1e11;
 
+#[derive(Debug, thiserror::Error)]
+#[error("the payload has none of the fields that its mapping picks")]
+pub struct NoValues;
+
 /// Topics under one prefix become keys under another. The rest are JSON pointers into an object.
 #[derive(Debug, Clone)]
 pub struct Mapping {
@@ -103,7 +107,7 @@ impl Mapping {
                 ..Update::default()
             });
         }
-        ensure!(!updates.is_empty(), "the payload has none of the fields that its mapping picks");
+        ensure!(!updates.is_empty(), NoValues);
         Ok(updates)
     }
 }

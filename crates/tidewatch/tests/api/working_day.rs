@@ -115,7 +115,7 @@ fn a_crew_boards_is_relieved_loses_its_vessel_and_is_overridden() {
     let first = "override T042 --remove bo --to sue --reason ashore @cat --wait 0";
     let shown = day.says("p002", first, PENDING, "v001 (DARK since");
     let draft = shown.split("tidewatch sign ").nth(1).unwrap().trim();
-    day.says("p002", &format!("sign {draft} --yes @sue"), REFUSED, "not_controller");
+    day.says("p002", &format!("sign {draft} --yes @sue"), PENDING, "not_controller");
     day.says("p002", &format!("sign {draft} --yes @cy"), 0, "crew C4, and the locks of bo, dag");
     day.says("p002", "alarms", 0, "No alarms");
     for line in

@@ -7,6 +7,7 @@ use srad_types::constants::BDSEQ;
 use srad_types::payload::{DataType, Metric, Payload, metric, property_value};
 use tidewatch_fleet::Timestamp;
 use tidewatch_observed::Value;
+use tidewatch_observed::state::limits::UNIT_BYTES_MAX;
 
 use crate::api::{Quality, Scalar, Time, Update};
 use crate::bridge::{Change, check_texts};
@@ -22,6 +23,8 @@ pub struct Metrics {
 
 struct Declared {
     datatype: DataType,
+    /// Data does not repeat it. It is empty for none, which takes away that of an earlier life.
+    unit: String,
     /// Its last reading that was not historical.
     live: Option<Update>,
 }
@@ -29,11 +32,34 @@ struct Declared {
 /// What one payload has led to so far.
 struct Pass<'a> {
     is_birth: bool,
-    time: Option<u64>,
     changes: &'a mut Vec<Change>,
     all_declared: bool,
     /// The metrics whose last write was historical, and that write.
     overwritten: BTreeMap<String, Update>,
+}
+
+/// What a metric says of its value. A template says it of all its members.
+#[derive(Clone, Copy)]
+struct Terms {
+    time: Option<u64>,
+    is_historical: bool,
+    is_null: bool,
+    quality: Quality,
+}
+
+impl Terms {
+    fn of(metric: &Metric, outer: Terms) -> Terms {
+        Terms {
+            time: metric.timestamp.or(outer.time),
+            is_historical: metric.is_historical() || outer.is_historical,
+            is_null: metric.is_null() || metric.value.is_none() || outer.is_null,
+            quality: worse(quality(metric), outer.quality),
+        }
+    }
+
+    fn source_time(self) -> Option<Time> {
+        self.time.map(|ms| Timestamp(ms).into())
+    }
 }
 
 impl Metrics {
@@ -59,8 +85,9 @@ impl Metrics {
 
     fn take(&mut self, payload: &Payload, is_birth: bool, changes: &mut Vec<Change>) -> bool {
         let (time, overwritten) = (payload.timestamp, BTreeMap::new());
-        let mut pass = Pass { is_birth, time, changes, all_declared: true, overwritten };
-        self.take_all("", &payload.metrics, &mut pass);
+        let mut pass = Pass { is_birth, changes, all_declared: true, overwritten };
+        let terms = Terms { time, is_historical: false, is_null: false, quality: Quality::Good };
+        self.take_all("", &payload.metrics, terms, &mut pass);
         // History is made of writes, and the last write stands. So the live value is put back, and
         // where there is none the old one is marked as no present reading.
         let live = pass.overwritten.into_iter().map(|(name, old)| {
@@ -73,7 +100,7 @@ impl Metrics {
         pass.all_declared
     }
 
-    fn take_all(&mut self, folder: &str, metrics: &[Metric], pass: &mut Pass) {
+    fn take_all(&mut self, folder: &str, metrics: &[Metric], outer: Terms, pass: &mut Pass) {
         for metric in metrics {
             let named = metric.name.as_ref().filter(|name| !name.is_empty());
             let name = named.map(|name| format!("{folder}{name}"));
@@ -87,54 +114,93 @@ impl Metrics {
             if let Some(alias) = metric.alias.filter(|_| pass.is_birth) {
                 self.aliases.insert(alias, name.clone());
             }
-            if let Err(why) = self.take_one(&name, metric, pass) {
+            if let Err(why) = self.take_one(&name, metric, Terms::of(metric, outer), pass) {
                 pass.changes.push(Change::dropped(&format!("{}{name}", self.keys), why));
             }
         }
     }
 
-    fn take_one(&mut self, name: &str, metric: &Metric, pass: &mut Pass) -> Result<()> {
+    /// A template's data need name only the members that changed, and what it says is of the others too.
+    fn lower_members(&mut self, folder: &str, terms: Terms, pass: &mut Pass) {
+        let quality = if terms.is_null { Quality::Bad } else { terms.quality };
+        if terms.is_historical || quality == Quality::Good {
+            return;
+        }
+        let from = self.declared.range_mut(folder.to_owned()..);
+        let members = from.take_while(|(name, _)| name.starts_with(folder));
+        for live in members.filter_map(|(_, member)| member.live.as_mut()) {
+            let lowered = live.quality.map(|own| worse(own, quality));
+            if lowered != live.quality {
+                (live.quality, live.source_time) = (lowered, terms.source_time());
+                pass.changes.push(Change::Update(live.clone()));
+            }
+        }
+    }
+
+    fn take_one(
+        &mut self,
+        name: &str,
+        metric: &Metric,
+        terms: Terms,
+        pass: &mut Pass,
+    ) -> Result<()> {
         if name == BDSEQ || name.starts_with("Node Control/") {
             return Ok(());
         }
         if let Some(metric::Value::TemplateValue(template)) = &metric.value {
             if !template.is_definition() {
-                self.take_all(&format!("{name}/"), &template.metrics, pass);
+                let folder = format!("{name}/");
+                self.take_all(&folder, &template.metrics, terms, pass);
+                self.lower_members(&folder, terms, pass);
             }
             return Ok(());
         }
-        if pass.is_birth && !(metric.is_historical() && self.declared.contains_key(name)) {
+        let declares = pass.is_birth && !(terms.is_historical && self.declared.contains_key(name));
+        if declares {
             let datatype = DataType::try_from(metric.datatype() as i32).unwrap_or_default();
-            self.declared.insert(name.into(), Declared { datatype, live: None });
+            self.declared
+                .insert(name.into(), Declared { datatype, unit: String::new(), live: None });
         }
         let Some(declared) = self.declared.get_mut(name) else {
+            let folder = format!("{name}/");
+            if terms.is_null && self.has_any_under(&folder) {
+                self.lower_members(&folder, terms, pass);
+                return Ok(());
+            }
             pass.all_declared = false;
             bail!("its birth did not declare it");
         };
-        let (set, quality) = match (value(metric, declared.datatype)?, &declared.live) {
-            (Some(value), _) => (Some(Scalar(value)), quality(metric)),
+        let given = match property(metric, "engUnit") {
+            Some(property_value::Value::StringValue(unit)) => Some(unit),
+            _ => None,
+        };
+        // One that no node takes costs only the value that it came with.
+        if let Some(unit) = given.filter(|_| declares || !terms.is_historical) {
+            declared.unit = if unit.len() <= UNIT_BYTES_MAX { unit.clone() } else { String::new() };
+        }
+        let key = format!("{}{name}", self.keys);
+        let value = if terms.is_null { None } else { value(metric, declared.datatype)? };
+        let (set, quality, unit) = match (value, &declared.live) {
+            (Some(value), _) => {
+                (Some(Scalar(value)), terms.quality, given.or(Some(&declared.unit)).cloned())
+            }
             // A null takes a few bytes, so a run of them must not each copy a long text.
             (None, Some(Update { set: Some(Scalar(Value::Text(_))), quality, .. }))
-                if *quality == Some(Quality::Bad) || metric.is_historical() =>
+                if *quality == Some(Quality::Bad) || terms.is_historical =>
             {
                 return Ok(());
             }
-            (None, Some(live)) => (live.set.clone(), Quality::Bad),
-            (None, None) => return Ok(()),
+            (None, Some(live)) => (live.set.clone(), Quality::Bad, live.unit.clone()),
+            (None, None) => {
+                pass.changes
+                    .extend((declares && !terms.is_historical).then_some(Change::Down(key)));
+                return Ok(());
+            }
         };
-        let update = Update {
-            key: format!("{}{name}", self.keys),
-            set,
-            source_time: metric.timestamp.or(pass.time).map(|ms| Timestamp(ms).into()),
-            quality: Some(quality),
-            unit: match property(metric, "engUnit") {
-                Some(property_value::Value::StringValue(unit)) => Some(unit.clone()),
-                _ => None,
-            },
-            ..Update::default()
-        };
+        let (source_time, quality) = (terms.source_time(), Some(quality));
+        let update = Update { key, set, source_time, quality, unit, ..Update::default() };
         check_texts(&update)?;
-        if metric.is_historical() {
+        if terms.is_historical {
             pass.overwritten.insert(name.into(), update.clone());
         } else {
             pass.overwritten.remove(name);
@@ -157,7 +223,7 @@ fn value(metric: &Metric, datatype: DataType) -> Result<Option<Value>> {
         _ => bits.try_into().map_or(Value::Large(bits), Value::Int),
     };
     let finite = |number: f64| number.is_finite().then_some(Value::Float(number));
-    Ok(match metric.value.as_ref().filter(|_| !metric.is_null()) {
+    Ok(match metric.value.as_ref() {
         None => None,
         Some(&IntValue(bits)) => Some(integer(bits.into())),
         Some(&LongValue(bits)) => Some(integer(bits)),
@@ -177,6 +243,11 @@ fn quality(metric: &Metric) -> Quality {
         Some(property_value::Value::IntValue(500)) => Quality::Stale,
         Some(_) => Quality::Uncertain,
     }
+}
+
+fn worse(one: Quality, other: Quality) -> Quality {
+    let worst_first = [Quality::Bad, Quality::Stale, Quality::Uncertain];
+    worst_first.into_iter().find(|it| [one, other].contains(it)).unwrap_or(Quality::Good)
 }
 
 fn property<'a>(metric: &'a Metric, name: &str) -> Option<&'a property_value::Value> {

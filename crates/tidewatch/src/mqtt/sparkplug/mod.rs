@@ -2,7 +2,8 @@
 //!
 //! An edge node's birth, and each of its devices', names its metrics and may give them aliases.
 //! Data then comes only when a value changes. So whenever something may have been missed, the edge
-//! node is asked to be born again.
+//! node is asked to be born again. What was missed may have been a birth that moved the aliases, so
+//! its data is not read until then.
 
 mod metrics;
 #[cfg(test)]
@@ -42,6 +43,8 @@ struct Edge {
     /// Pairs a death with its birth, since a broker may send an old connection's will late.
     birth_number: Option<u64>,
     next_seq: Option<u8>,
+    /// The messages since then that could not be read, each of which may have had a number.
+    unread: u8,
     /// The living: its devices and, under `None`, the edge node itself.
     born: BTreeMap<Option<String>, Metrics>,
     wants_birth: bool,
@@ -49,6 +52,22 @@ struct Edge {
 }
 
 impl Edge {
+    /// Forgets its life, and asks for another.
+    fn lose_track(&mut self, keys: String) -> Change {
+        *self = Edge { wants_birth: true, last_asked: self.last_asked, ..Edge::default() };
+        Change::Gone(keys)
+    }
+
+    /// A birth or a death ends the life before it, even if it can't be read.
+    fn pass_over(&mut self, kind: &str, device: &Option<String>, keys: String) -> Option<Change> {
+        self.unread = self.unread.saturating_add(1);
+        match device {
+            _ if kind.ends_with("DATA") => None,
+            None => Some(self.lose_track(keys)),
+            Some(_) => self.born.remove(device).map(|_| Change::Gone(keys)),
+        }
+    }
+
     /// A device's name may be that of a folder of the edge node's own metrics. None has a `+` in it.
     fn folder_of(&self, device: &str) -> String {
         let mut folder = format!("{device}/");
@@ -95,7 +114,7 @@ impl Group {
         .collect()
     }
 
-    pub fn hear(&mut self, topic: &str, payload: &[u8]) -> Result<Vec<Change>> {
+    pub fn hear(&mut self, topic: &str, payload: Result<&[u8]>) -> Result<Vec<Change>> {
         ensure!(topic.len() <= TOPIC_BYTES_MAX, "the topic is over {TOPIC_BYTES_MAX} bytes");
         let levels = topic.strip_prefix(&self.topics).context("it is not of this group")?;
         let (kind, name, device) = match levels.split('/').collect::<Vec<_>>()[..] {
@@ -104,16 +123,20 @@ impl Group {
             [kind @ ("DBIRTH" | "DDATA" | "DDEATH"), edge, device] => (kind, edge, Some(device)),
             _ => bail!("that is no Sparkplug topic"),
         };
-        let payload = Payload::decode(payload)?;
-        let keys = format!("{}{name}/", self.keys);
-        if kind.ends_with("BIRTH") {
-            let known = self.edges.values().flat_map(|edge| edge.born.values()).map(Metrics::len);
-            let all = known.sum::<usize>() + payload.metrics.len();
-            ensure!(all <= METRICS_MAX, "the group would have over {METRICS_MAX} metrics");
-        }
+        let payload = payload.and_then(|it| self.decode(kind, it));
+        let edge_keys = format!("{}{name}/", self.keys);
         let (edge, device) = (self.edge(name)?, device.map(String::from));
-        let keys = keys + &device.as_ref().map_or(String::new(), |it| edge.folder_of(it));
+        let keys =
+            edge_keys.clone() + &device.as_ref().map_or(String::new(), |it| edge.folder_of(it));
         let mut changes = Vec::new();
+        let payload = match payload {
+            Ok(payload) => payload,
+            Err(why) => {
+                changes.push(Change::dropped(topic, why));
+                changes.extend(edge.pass_over(kind, &device, keys));
+                return Ok(changes);
+            }
+        };
         match kind {
             "NDEATH" => {
                 let numbers = edge.birth_number.zip(birth_number(&payload));
@@ -130,11 +153,13 @@ impl Group {
             _ => edge.wants_birth |= !edge.born.contains_key(&None),
         }
         let seq = payload.seq.map(|seq| seq as u8);
-        if edge.next_seq.zip(seq).is_some_and(|(expected, seq)| expected != seq) {
-            edge.wants_birth = true;
-            changes.push(Change::dropped(topic, "messages before this one never came"));
+        let missed = edge.next_seq.zip(seq).map_or(0, |(expected, seq)| seq.wrapping_sub(expected));
+        if missed > edge.unread {
+            let dropped = Change::dropped(topic, "messages before this one never came");
+            return Ok(vec![dropped, edge.lose_track(edge_keys)]);
         }
-        edge.next_seq = seq.map(|seq| seq.wrapping_add(1));
+        edge.wants_birth |= missed > 0;
+        (edge.next_seq, edge.unread) = (seq.map(|seq| seq.wrapping_add(1)), 0);
 
         // Until then, a device's keys can't be told from the edge node's own.
         let is_placed = kind != "DBIRTH" || edge.born.contains_key(&None);
@@ -154,6 +179,16 @@ impl Group {
             edge.born.insert(device, Metrics::born(keys, &payload, &mut changes));
         }
         Ok(changes)
+    }
+
+    fn decode(&self, kind: &str, payload: &[u8]) -> Result<Payload> {
+        let payload = Payload::decode(payload)?;
+        if kind.ends_with("BIRTH") {
+            let known = self.edges.values().flat_map(|edge| edge.born.values()).map(Metrics::len);
+            let all = known.sum::<usize>() + payload.metrics.len();
+            ensure!(all <= METRICS_MAX, "the group would have over {METRICS_MAX} metrics");
+        }
+        Ok(payload)
     }
 }
 

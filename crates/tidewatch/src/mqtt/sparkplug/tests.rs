@@ -18,7 +18,7 @@ fn life(number: u64) -> Metric {
 /// What a message leads to, in few words.
 fn hear(group: &mut Group, levels: &str, seq: u64, metrics: &[Metric]) -> Vec<String> {
     let payload = Payload { seq: Some(seq), metrics: metrics.into(), ..Payload::default() };
-    let changes = group.hear(&format!("spBv1.0/wind/{levels}"), &payload.encode_to_vec());
+    let changes = group.hear(&format!("spBv1.0/wind/{levels}"), Ok(&payload.encode_to_vec()));
     let told = |change| match change {
         Change::Update(it) => {
             let (value, unit) = (serde_json::json!(it.set), it.unit.unwrap_or_default());
@@ -65,6 +65,23 @@ fn whatever_was_missed_is_counted_and_a_birth_is_asked_for_now_and_then() {
         hear(&mut group, levels, seq, &data);
         assert_eq!([now, now + REBIRTH_EVERY].map(|at| group.rebirths(at).len()), [0, 1]);
     }
+}
+
+#[test]
+fn no_alias_is_trusted_after_a_gap() {
+    let (mut group, data) = (group(), [by_alias(1, IntValue(1))]);
+    assert_eq!(hear(&mut group, "NDATA/e", 1, &data), ["dropped", "p/wind/e/ gone"]);
+    assert_eq!(hear(&mut group, "NDATA/e", 2, &data), ["dropped"]);
+}
+
+#[test]
+fn a_devices_birth_that_can_not_be_read_ends_only_that_devices_life() {
+    let (mut group, data) = (group(), [by_alias(1, IntValue(1))]);
+    hear(&mut group, "DBIRTH/e/d", 0, &[declare("u", 1, DataType::Int8, IntValue(5))]);
+    let changes = group.hear("spBv1.0/wind/DBIRTH/e/d", Ok(b"rubbish")).unwrap();
+    assert!(matches!(&changes[..], [_, Change::Gone(keys)] if keys == "p/wind/e/d/"));
+    assert_eq!(hear(&mut group, "DDATA/e/d", 2, &data), ["dropped"]);
+    assert_eq!(hear(&mut group, "NDATA/e", 3, &data), ["p/wind/e/t 1 Good"]);
 }
 
 #[test]

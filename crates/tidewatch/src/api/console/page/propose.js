@@ -23,12 +23,17 @@ let opened = null;
 
 let guard = null;
 
+/** When the finger that is down landed, wherever that was. A click is dated by when it lifts. */
+let landedAt = null;
+addEventListener("pointerdown", (event) => (landedAt = event.timeStamp));
+addEventListener("click", () => (landedAt = null));
+
 /** The button may have appeared just where a finger is about to land again. */
 function guardAgainstSecondTap() {
   byId("confirm").classList.add("unread");
   // A busy page may get a touch only after the timer has run, so what counts is when the finger landed.
   const readAt = performance.now() + READING_MS;
-  byId("confirm").onclick = (event) => event.detail === 0 || event.timeStamp >= readAt;
+  byId("confirm").onclick = (event) => event.detail === 0 || (landedAt ?? event.timeStamp) >= readAt;
   clearTimeout(guard);
   guard = setTimeout(() => byId("confirm").classList.remove("unread"), READING_MS);
 }
