@@ -5,11 +5,9 @@
 **Cause.** A value over the library's limits fails the whole answer that it is in. One path or status failed the whole browse. Closing the session hid the reason.
 
 **Fix.** A variable that is declared as an array or as bytes is not subscribed to. For the others a text may fill a message, and an array have 262,144 items. A node that has too long a path, or won't be browsed,
-is left out and counted. The latter is tried again, and a new session begins once it answers. A job's own error is the one that is logged.
+is left out and counted. The latter is tried again, and a new session begins once it answers. If a value still can't be decoded, the next session reads them one by one to find it, and it is left out.
+A job's own error is the one that is logged.
 
 **Tests.** The cases `opcua_*waveform*`, `opcua_70_kb_*`, `opcua_one_long_path` and `opcua_one_node_that_will_not_browse`.
 
-**Cost.** One more request for every 50 variables, at the start of a session.
-
-**What is left.** A longer array in a variable that is not declared as one still ends each session, and so do over 16 MB in one answer. The library decodes an answer whole, and does not say which item failed.
-The case `opcua_undeclared_waveform_of_300000_samples` shows it. The source's values are stale meanwhile, and its word on isolation has a session of its own.
+**Cost.** One more request for every 50 variables, at the start of a session. A variable that could not be decoded costs two sessions, and stays out until the bridge next starts.

@@ -11,6 +11,7 @@ mod isolation;
 mod readings;
 mod server;
 mod session;
+mod undecodable;
 
 use std::path::PathBuf;
 use std::thread;
@@ -25,6 +26,7 @@ use tidewatch_fleet::Hash;
 
 use self::config::Config;
 use self::identity::Identity;
+use self::undecodable::Undecodable;
 
 #[cfg(panic = "abort")]
 compile_error!("one bad handshake would end this program, and the retractions that it carries");
@@ -75,7 +77,9 @@ fn main() -> Result<()> {
         for source in sources {
             let keys = format!("{name}/{}/", source.name);
             let writer = writer.setting_aside();
-            let run = move || block_on(readings::follow(source, identity, &keys, &writer));
+            let mut odd = Undecodable::default();
+            let run =
+                move || block_on(readings::follow(source, identity, &keys, &writer, &mut odd));
             if !source.nodes.is_empty() {
                 threads.spawn(|| for_ever(&format!("reading {}", source.name), run));
             }

@@ -25,6 +25,7 @@ use crate::browse::{self, Found, Variable};
 use crate::config::Source;
 use crate::identity::Identity;
 use crate::session;
+use crate::undecodable::Undecodable;
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(100);
 const PUBLISH_EVERY: Duration = Duration::from_millis(500);
@@ -43,6 +44,7 @@ pub async fn follow(
     identity: &Identity,
     keys: &str,
     writer: &Writer,
+    undecodable: &mut Undecodable,
 ) -> Result<Infallible> {
     // Others may write under the same prefix, and a source that is off can't say which keys are its.
     let list = &identity.pki.join(format!("{}.keys.json", source.name));
@@ -50,7 +52,9 @@ pub async fn follow(
     writer.apply([Change::Gone(keys.into())]);
     let mut has_subscribed = false;
     let job = async |session: &Session| {
-        let Found { variables, left_out, shut } = browse::variables(session, &source.nodes).await?;
+        let mut found = browse::variables(session, &source.nodes).await?;
+        undecodable.leave_out(session, &mut found).await?;
+        let Found { variables, left_out, shut } = found;
         writer.apply(
             left_out.iter().map(|(path, why)| Change::dropped(&format!("{keys}{path}"), why)),
         );
@@ -64,11 +68,12 @@ pub async fn follow(
         has_subscribed = true;
         watch_over(session, &ending, &shut, writer).await
     };
-    let failure = session::run(source, identity, job).await;
+    let Err(failure) = session::run(source, identity, job).await;
+    undecodable.learn(&failure);
     writer.apply(
         has_subscribed.then(|| Change::dropped(keys, "whatever changes until the next session")),
     );
-    failure
+    Err(failure)
 }
 
 /// What it returns tells if the source ends the subscription.

@@ -4,10 +4,11 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
-use opcua::client::{ClientBuilder, IdentityToken, Session};
+use anyhow::{Context, Result, anyhow};
+use futures_util::{Stream, TryStreamExt};
+use opcua::client::{ClientBuilder, IdentityToken, Session, SessionPollResult};
 use opcua::crypto::{CertificateStore, SecurityPolicy, X509};
-use opcua::types::{EndpointDescription, MessageSecurityMode, UAString};
+use opcua::types::{EndpointDescription, MessageSecurityMode, StatusCode, UAString};
 use tokio::time::timeout;
 
 use crate::config::Source;
@@ -60,22 +61,35 @@ pub async fn run(
         IdentityToken::new_user_name(&login.user, login.password.as_str())
     });
     let (session, connection) = client.connect_to_endpoint_directly(endpoint, user)?;
-    session.disable_reconnects();
 
     let work = async {
         timeout(SILENCE_MAX, session.wait_for_connection()).await.context("no session")?;
         job(&session).await
     };
-    let mut running = pin!(connection.run());
+    let mut running = pin!(until_lost(connection.enter()));
     let failure = tokio::select! {
         biased;
         failure = work => failure,
-        status = &mut running => bail!("the session has ended: {status}"),
+        status = &mut running => return Err(status).context("the session has ended"),
     };
     // If this fails too, the session runs out.
     tokio::select! {
         _ = timeout(SILENCE_MAX / 5, session.disconnect()) => failure,
         _ = running => failure,
+    }
+}
+
+/// It stops before the library can reconnect. If that were told not to, it would call every end good.
+async fn until_lost(
+    events: impl Stream<Item = Result<SessionPollResult, StatusCode>>,
+) -> StatusCode {
+    let mut events = pin!(events);
+    loop {
+        match events.try_next().await {
+            Ok(Some(SessionPollResult::ConnectionLost(status))) | Err(status) => return status,
+            Ok(None) => return StatusCode::Good,
+            Ok(Some(_)) => {}
+        }
     }
 }
 
