@@ -1,4 +1,4 @@
-# tail-1 to tail-8: what a dark survivor could not bring, and what a hold hid
+# tail-1 to tail-9: what a dark survivor could not bring, and what a hold hid
 
 **How it showed.** A tester set about [refounding-1](refounding-1-the-order-is-kept.md), on real processes. All but the first were new with it.
 
@@ -11,6 +11,7 @@
 | 5 | Restores were dropped if their author was lost before they were ordered. | Nobody saved another's. | Holders log them, and bring them as their own to the next fleet. |
 | 7 | A replaced key still signed, if the controllers' keys were replaced after it. | Keys were made void by name, and theirs went first. | They go in the old order. |
 | 8 | A survivor signed the release of a turbine whose crew it was restoring, which was free for seconds. | Only what a restore enclosed was a rival, and not once that had expired. | At every node that has heard of it, a restore bars a release, a clear, a crew and an override there, and the turbine is not safe to board. |
+| 9 | In a trial fleet, a newcomer could end the holds of a member whose admission was left out. | It was given that member's id. | Such a hold is nobody's, so only the stewards end it. |
 
 **Tests.** The last cases of `rosters.py`, from `a_dark_survivor_that_saw_a_change_of_roster_brings_its_crew` on, and `one_from_before_a_certified_roster_must_owe_nothing_to_the_key_that_was_replaced`.
 

@@ -10,10 +10,10 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, MemberSet, Standing, codec};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, MemberId, MemberSet, Standing, codec};
 use tidewatch_ledger::{
     Approval, Certificate, Decision, Enclosed, Entry, Forward, Hold, Ledger, Lockout, Memory,
-    Origin, Proposal, Refounding, Request, Restore, Succession, Void, is_same_name,
+    Origin, Owner, Proposal, Refounding, Request, Restore, Succession, Void, is_same_name,
 };
 
 use super::Node;
@@ -21,6 +21,9 @@ use super::forwarding::forward_of;
 use crate::agreement::Certified;
 use crate::archive::{Archive, Missing};
 use crate::{Record, Store, first_record};
+
+/// No roster is so long.
+const NOBODY: MemberId = MemberId(u16::MAX);
 
 /// Why a node will not have a refounding that holds from genesis.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -362,9 +365,13 @@ impl Node {
 fn restore_of(
     turbine: &str,
     proposal: Option<&Proposal>,
-    grant: Hold,
+    mut grant: Hold,
     founded: &Ledger,
 ) -> Restore {
+    // Its member's admission is left out, so that id will be another's. Only the stewards end it then.
+    if grant.owner.member().is_some_and(|id| founded.roster().get(id).is_none()) {
+        grant.owner = Owner::Token(NOBODY, None);
+    }
     let (bare, roster) =
         (Restore { turbine: turbine.into(), grant, forward: None }, founded.roster());
     let author = proposal.and_then(|it| roster.get(it.author()));
