@@ -30,3 +30,13 @@ Four other reports were traced, and the check goes on objecting to them:
 Their near misses are `the_twin_of_a_release_is_withdrawn`, `a_twin_is_taken_after_catching_up_and_withdrawn` and `a_merged_retraction_is_taken_anew_on_the_same_disk`.
 
 Seed 991090057, with a register, stopped the check itself twice. A site's disk was still busy when it was unmounted, which is now done lazily. And the judge of `the_latest_word_stands` could not find the request behind a refused renewal.
+
+## The three old seeds again, on 6321c64d
+
+| Seed | What it reported | Why that was none | Now |
+|---|---|---|---|
+| 991090057 and 414845220, with a register | At a replaced machine, a repeat got 409. | Its first waited to be forwarded, so its key was in no entry yet, and D7 lets the repeat be judged as new. The 409 was true, and the first was refused too. | Excused only with a new disk and a new key, where the first is not yet ordered and ends refused. |
+| 414845220 | `the_latest_word_stands` passed a forged record. | The forgery could not be made, since the last retraction was a renewal. | It takes the last that a client sent. |
+
+That seed also found check-7, whose cure changed only the words of `too_late`. The check now takes that code before its target has an entry, if the target ends as `signature_used`.
+The near misses are `a_repeat_is_refused_and_its_first_granted`, `a_repeat_is_judged_anew_after_its_first_was_refused` and `too_late_for_what_is_granted_later`.

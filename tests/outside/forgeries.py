@@ -206,7 +206,8 @@ def undo_retraction(record):
     """The platform's first word turns out to have been granted again, after all that it said since."""
     history = History(record)
     words = [entry for entry in history.order.values() if entry["kind"] == "isolation" and entry.get("turbine")]
-    last = next(entry for entry in reversed(words) if not entry["isolated"])
+    # A renewal has a reason of its node's own.
+    last = next(entry for entry in reversed(words) if not entry["isolated"] and entry["reason"] in history.asked)
     asked = history.asked[last["reason"]]
     earlier = after_the_end(record, asked, sent=0, body=asked.body | {"isolated": True, "reason": "forged"})
     append_entry(record, id="new", kind="isolation", isolated=True, reason=earlier.body["reason"])

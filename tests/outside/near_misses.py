@@ -7,7 +7,7 @@ import itertools
 from datetime import datetime, timezone
 from types import SimpleNamespace as Note
 
-from checks import boarding, currency, order, rules
+from checks import boarding, currency, order, refusals, rules
 from checks.history import RENEWAL
 from forgeries import everyone_in_minority
 from people import SUPERVISORS
@@ -168,11 +168,40 @@ def a_twin_is_taken_after_catching_up_and_withdrawn(story):
     story.decide(story.ask(**first | {"id": "twin"}), "withdrawn")
 
 
+def refuse_at_a_new_machine(story, first):
+    story.lose_disk()
+    story.note("rekey")
+    story.status()
+    story.call("POST", "/v1/decisions", 409, {"code": "no_such_lockout"}, first)
+
+
+@near_miss(order.once_across_disks)
+def a_repeat_is_refused_and_its_first_granted(story):
+    first = ask_release(story)
+    refuse_at_a_new_machine(story, first)
+    story.decide(first)
+
+
+@near_miss(order.once_across_disks)
+def a_repeat_is_judged_anew_after_its_first_was_refused(story):
+    refuse_at_a_new_machine(story, story.decide(ask_release(story), "expired"))
+
+
 @near_miss(order.once)
 def a_merged_retraction_is_taken_anew_on_the_same_disk(story):
     held = story.decide(story.ask(kind="isolation", turbine="forged", isolated=False))
     merged = story.ask(**held | {"reason": "merged"})
     story.decide(story.ask(**merged | {"id": "anew"}))
+
+
+@near_miss(refusals.refusals_are_true)
+def too_late_for_what_is_granted_later(story):
+    target = story.ask(kind="lockout", turbine="forged")
+    withdrawal = {"kind": "withdraw", "decision": target["id"], "reason": "withdrawal"}
+    story.call("POST", "/v1/decisions", 409, {"code": "too_late", "conflicts_with": target["id"]}, withdrawal)
+    story.now += 60
+    story.decide(story.ask(kind="lockout", turbine="another"))
+    story.decide(target)
 
 
 @near_miss(order.held_proposals_survive)

@@ -54,6 +54,8 @@ def plant(bugs):
 
 def mirror(files):
     """Touches only what has changed since the last run, so that only that is built again."""
+    tools = SOURCE / "target/tools"
+    tools.unlink(missing_ok=True)
     for path in sorted(SOURCE.rglob("*"), reverse=True):
         if path.is_file() and str(path.relative_to(SOURCE)) not in files:
             path.unlink()
@@ -65,6 +67,9 @@ def mirror(files):
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(content)
             shutil.copymode(REPOSITORY / name, path)
+    # What scripts/install-tools installs.
+    tools.parent.mkdir(exist_ok=True)
+    tools.symlink_to(REPOSITORY / "target/tools")
 
 
 def cargo(*arguments, **options):

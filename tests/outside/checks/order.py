@@ -105,6 +105,15 @@ def outlasts_its_disk(history, saved):
     return entry and (entry["reason"] == saved.body["reason"] or entry.get("isolated") is not False)
 
 
+def is_refused_like_its_first(history, saved, call):
+    """D7: a new machine can't know the key of what is yet to be ordered, so it judges a repeat as new. That is excused
+    only if both are refused. `refusals_are_true` says whether the repeat's refusal was true."""
+    first = history.by_id[saved.answer["id"]]
+    is_new = all(history.happened(kind, call.node, saved.sent, call.at) for kind in ("forget", "rekey"))
+    is_unknown = first["position"] > history.position_known(call.node, call.sent)
+    return call.status == 409 and is_new and is_unknown and first["status"] == "refused"
+
+
 def without_unsaved(history, calls, ordered):
     """D8: what could not be saved is not remembered. A retraction is sent all the same, and so may have one more
     entry, whose id no client was given, for each try that was told so or that its node died in."""
@@ -138,6 +147,8 @@ def wrong_repeats(history, across_disks):
             if saved and history.happened("forget", node, saved.sent, call.at) == across_disks:
                 history.examined += 1
                 is_owed = not across_disks or outlasts_its_disk(history, saved)
+                if is_owed and across_disks and is_refused_like_its_first(history, saved, call):
+                    is_owed = False
                 ids = {call.answer.get("id"), saved.answer["id"]}
                 if is_owed and len(ids) > 1 and not is_twin(history, saved, call, repeated, ordered):
                     yield f"{where(call)} answers a repeat of '{key}' ({saved.at:.1f} s) with {call.answer}"

@@ -38,7 +38,8 @@ def rival_is_real(history, call, turbines, known):
     if not are_rivals(history, call.body, rival):
         return False
     if call.answer["code"] == "too_late":
-        return rival["position"] <= history.position_possible(call.at)
+        # Its signatures may count as spent before it has an entry. Then it can only be refused.
+        return rival["position"] <= history.position_possible(call.at) or rival["code"] == "signature_used"
     if rival["position"] > known:
         return rival["reason"] not in history.asked or history.asked[rival["reason"]].sent < call.at + history.slack
     return any(id in live for live in (turbines.lockouts, turbines.dispatches, turbines.locks))

@@ -99,3 +99,18 @@ pub(crate) fn fits(roster: &Roster, round: Round, author: MemberId, payload: &Pa
     let bulk = bulky.map(codec::encoded_len).sum::<usize>().min(EXPULSION_BYTES_MAX);
     bytes - bulk <= bytes_max(roster, round, author)
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::trial;
+
+    use super::*;
+
+    #[test]
+    fn only_the_first_twelve_candidates_may_load_up() {
+        let (roster, marker) = (trial::genesis(&[1; 16]).roster(), Item::Marker(Marker([0; 12])));
+        let heavy = vec![marker.clone(); 8000 / codec::encoded_len(&marker)];
+        let may: Vec<_> = ranking(&roster, 5).map(|it| fits(&roster, 5, it, &heavy)).collect();
+        assert_eq!(may, [&[true; 12][..], &[false; 4]].concat());
+    }
+}

@@ -386,6 +386,17 @@ mod tests {
     }
 
     #[test]
+    fn an_event_takes_no_more_backlog_than_can_be_pushed_but_one_in_any_case() {
+        let (crypto, key) = (Crypto::new(Hash::ZERO), trial::member_key(0));
+        let request = Request::by("ada", Decision::Lockout { turbine: "T1".into() });
+        let origin = Origin { author: MemberId(0), start: StartId(0), sequence: 0 };
+        let proposal = Arc::new(Proposal::sign(&crypto, &key, origin, Timestamp(0), request));
+        let each = codec::encoded_len(&proposal);
+        let taken = |bytes_max| within(bytes_max, vec![proposal.clone(); 9].into_iter()).count();
+        assert_eq!([0, 3 * each - 1, 3 * each].map(taken), [1, 2, 3]);
+    }
+
+    #[test]
     fn forkers_whom_nobody_accuses_put_off_an_expulsion_only_until_its_deadline() {
         let (crypto, key) = (Crypto::new(Hash::ZERO), trial::member_key(0));
         let sign = |content| {

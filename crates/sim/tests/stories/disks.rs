@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use tidewatch_fleet::{MemberId, RULES, StartId, codec, trial};
-use tidewatch_ledger::{Decision, Origin, Proposal, Request};
+use tidewatch_ledger::{Decision, Memory, Origin, Proposal, Request};
 use tidewatch_node::sync::Answer;
 use tidewatch_node::{Effect, Input, Node, Recovered};
 
@@ -92,6 +92,36 @@ fn a_proposal_from_an_empty_disk_with_an_unset_clock_is_ordered_after_many_start
     Ok(())
 }
 
+/// Cut off, a node can't see that its clock is fast. The ledger would forget a start with a true date before those.
+#[test]
+fn a_start_after_many_that_were_dated_ahead_is_remembered_for_good() -> Outcome {
+    let (mut fleet, _) = settled(4)?;
+    for life in 0..17 {
+        fleet.hosts[0].crash();
+        fleet.start(0);
+        fleet.settle(seconds(60))?;
+        if life < 16 {
+            fleet.cut(&BTreeSet::from([0]));
+            fleet.run(seconds(30))?;
+            fleet.hosts[0].clock_skew_ms = 86_400_000;
+        }
+        let id = lock_out(&mut fleet, 0, &format!("T{life}")).unwrap();
+        fleet.hosts[0].clock_skew_ms = 0;
+        fleet.heal();
+        fleet.run(seconds(1))?;
+        fleet.settle(seconds(120))?;
+        let needed = if life < 16 { Memory::Passing } else { Memory::Lasting };
+        assert_eq!(memory_of(&fleet, id), needed, "in life {life}");
+    }
+    Ok(())
+}
+
+/// The ledger forgets a passing start only after a thousand more, which no story can wait for.
+fn memory_of(fleet: &Fleet, id: Hash) -> Memory {
+    let Some(Some(Known::Ordered(entry))) = fleet.hosts[0].decision(&id) else { panic!("{id}") };
+    Memory::of(entry.proposal.origin().start)
+}
+
 /// Its author has no vote, and so no events of its own to carry it in.
 #[test]
 fn a_proposal_that_is_held_up_while_forty_later_starts_are_judged_is_still_ordered() -> Outcome {
@@ -104,6 +134,7 @@ fn a_proposal_that_is_held_up_while_forty_later_starts_are_judged_is_still_order
         out.retain(|effect| !matches!(effect, Effect::Send { bytes, .. } if names_it(bytes)));
     }));
     let held_up = lock_out(&mut fleet, 0, "Held up").unwrap();
+    let mut later = Vec::new();
     for life in 0..40 {
         fleet.run(seconds(2))?;
         fleet.hosts[0].crash();
@@ -112,9 +143,10 @@ fn a_proposal_that_is_held_up_while_forty_later_starts_are_judged_is_still_order
             assert!(fleet.now() < seconds(3600));
             fleet.step()?;
         }
-        lock_out(&mut fleet, 0, &format!("T{life}")).unwrap();
+        later.push(lock_out(&mut fleet, 0, &format!("T{life}")).unwrap());
     }
     fleet.run(seconds(30))?;
+    assert!(later.iter().all(|&id| memory_of(&fleet, id) == Memory::Lasting));
     assert_eq!((fleet.audit().position(), verdict(&fleet, 0, held_up)), (40, None));
 
     fleet.hosts[0].meddler = None;

@@ -228,6 +228,23 @@ fn a_burst_is_ordered_though_its_author_is_never_cited_and_its_clock_is_ahead() 
     fleet.settle(seconds(120)).map(drop)
 }
 
+/// Taken for fresh, they would be a flood, and be left to their author for 20 s.
+#[test]
+fn others_carry_such_a_burst_at_once() -> Outcome {
+    let layout = Layout { weights: vec![5, 5, 5, 1], ..Layout::new(4, Profile::GEO) };
+    let mut fleet = Fleet::started(layout, 1);
+    fleet.settle(seconds(40))?;
+    fleet.hosts[3].clock_skew_ms = 86_400_000;
+    fleet.hosts[3].crash();
+    fleet.start(3);
+    for turbine in 0..600 {
+        assert!(lock_out(&mut fleet, 3, &format!("T{turbine}")).is_ok());
+    }
+    fleet.run(seconds(18))?;
+    assert!(fleet.audit().position() > 50, "only {} were ordered", fleet.audit().position());
+    Ok(())
+}
+
 #[test]
 fn a_vessel_finds_out_by_itself_that_its_link_has_faded_and_that_it_has_cleared() -> Outcome {
     let (mut fleet, mut crews) = settled(28)?;

@@ -178,3 +178,11 @@ fn a_disk_that_is_full_to_the_last_byte_is_cleared_without_writing_to_it() {
     fleet.await_state(0, "live");
     assert_eq!(decide(&fleet.client(0), lockout("T1"))["status"], "final");
 }
+
+#[test]
+fn history_is_given_up_until_a_start_has_room() {
+    let (_fleet, disk) = stopped_with_history();
+    disk.fill("by-another");
+    let room = Room::at(&disk.data);
+    assert!(room.is_full() && room.reclaim() && !room.is_full());
+}
