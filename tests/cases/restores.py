@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Stories of a node's readings through backups, lost disks and new keys. It is run as streams.py is, and needs nft."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -348,6 +349,254 @@ def history_after_damage(site, clock):
 @case
 def history_after_damage_with_a_fast_clock(site):
     return history_after_damage(site, "+1y")
+
+
+def readings_beside_a_bad_disk(site, how):
+    site.found(4), site.write({"key": "p002/gas", "set": 0}, node="p002"), site.level()
+    spoil_flushes(site, how)
+    for turn in range(65):
+        site.write(*[{"key": f"p002/f{turn}/{it}", "set": os.urandom(2000).hex()} for it in range(25)], node="p002")
+        time.sleep(0.2)
+    time.sleep(5)
+    site.write({"key": "p002/gas", "set": 1}, {"key": "p002/alarms", "insert": "GAS"}, node="p002")
+
+    def read():
+        answers = [site.call("GET", f"/v1/observed?key=p002/{it}") for it in ("gas", "alarms")]
+        return [status if status != 200 else [it["value"] for it in body["values"]] for status, body in answers]
+
+    holds = within(90, lambda: read() in ([[1], [["GAS"]]], [503, 503]))
+    status = {it: site.status("p001")[it] for it in ("state", "observed_caught_up", "observed_behind", "disk_failure")}
+    return bool(holds), f"p002 saved gas 1 and an alarm. Plain reads at p001 give {read()}, and it says {status}"
+
+
+@case
+def readings_at_a_node_whose_disk_has_failed(site):
+    return readings_beside_a_bad_disk(site, "error=EIO")
+
+
+@case
+def readings_at_a_node_whose_disk_hangs(site):
+    return readings_beside_a_bad_disk(site, HANG)
+
+
+def removal_on_a_new_disk(site, readers):
+    author, data = "p004", site.dir / "fleet/p004/data"
+    site.found(4)
+    site.save({"key": "p004/alarms", "insert": "GAS"}, {"key": "p004/gone", "set": 1}), site.level()
+    site.cut([author]), site.end(author), shutil.rmtree(data), data.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m,mode=700", "tmpfs", data], check=True)
+    site.mounted.append(data), site.start(author)
+    site.save({"key": "p004/alarms", "remove": "GAS"}, {"key": "p004/gone", "delete": True}, {"key": "p004/done", "set": True})
+    subprocess.run(["dd", "if=/dev/zero", f"of={data}/ballast", "bs=64k"], capture_output=True)
+    until("a failed write", lambda: site.call("POST", "/v1/observed", {"updates": [{"key": "p004/f", "set": os.urandom(2000).hex()}]}, author)[0] == 503)
+    site.heal(), site.await_live(author), time.sleep(45)
+    shown = {}
+    for name in readers:
+        status, body = site.call("GET", "/v1/observed?prefix=p004/", node=name)
+        shown[name] = status == 200 and {it["key"][5:]: it["value"] for it in body["values"] if it["key"] != "p004/f"}
+    is_wrong = lambda it: it and "done" in it and (it.get("alarms") or "gone" in it)
+    return not any(map(is_wrong, shown.values())), f"one saved batch removed GAS, deleted `gone` and set `done`. 45 s after p004 was live, plain reads give {shown}"
+
+
+@case
+def removal_on_a_new_disk_that_then_fills(site):
+    return removal_on_a_new_disk(site, [AUTHOR])
+
+
+@case
+def the_same_at_another_node(site):
+    return removal_on_a_new_disk(site, ["p001"])
+
+
+def unit_given_two_keys_ago(site, has_second_key):
+    author, key = "p004", "p004/power"
+
+    def switch_by_the_chain():
+        """As docs/operating.md has it for a backup."""
+        epoch = site.status("p001")["epoch"]
+        chain = site.folder("p001") / "successions.json"
+        until("the chain", lambda: len(streams.json.loads(chain.read_text())) == epoch)
+        site.end(author), shutil.copy(chain, site.folder(author)), site.start(author), site.await_switch()
+
+    site.found(4), site.save(dict(key=key, set=1, unit="W")), site.level(), site.back_up_and_switch()
+    site.save(dict(key=key, set=2, unit="kW")), site.level()
+    site.cut([author]), site.come_back(), site.save(dict(key=key, set=3, unit="MW", stale_after_s=600))
+    switch_by_the_chain(), site.save(dict(key=key, set=4))
+    if has_second_key:
+        site.make_key(), (site.dir / "rotate.json").unlink(), site.rotate(), switch_by_the_chain(), site.save(dict(key=key, set=5))
+    site.heal(), site.level(), site.save(dict(key=key, set=6))
+    return is_in_megawatts(site, key)
+
+
+@case
+def unit_given_on_a_backup_two_keys_ago(site):
+    return unit_given_two_keys_ago(site, True)
+
+
+def send(site, name, *updates):
+    until("a batch", lambda: site.call("POST", "/v1/observed", {"updates": updates}, AUTHOR, headers={"Idempotency-Key": name})[0] == 200)
+
+
+POWERS = f"{AUTHOR}/power", "fleet/power"
+
+
+def are_in_megawatts(site):
+    site.level(), time.sleep(4), site.level()
+    shown = [(it["value"], it.get("unit"), "stale_at" in it) for it in map(site.reading, POWERS)]
+    return shown == [(6, "MW", True)] * 2, f"(value, unit, turns stale) should be (6, 'MW', True), and are {shown}"
+
+
+def unit_from_before(site, is_repeated):
+    bare = [dict(key=key, set=6) for key in POWERS]
+    site.found(4), site.level(), site.save(*[dict(key=key, set=5, unit="MW", stale_after_s=600) for key in POWERS]), site.level()
+    site.cut([AUTHOR]), site.come_back(has_backup=False), send(site, "one", *bare), site.back_up()
+    site.come_back(has_backup=False), site.heal(), site.level()
+    is_repeated and send(site, "one", *bare)
+    site.level(), site.come_back()
+    return are_in_megawatts(site)
+
+
+@case
+def a_repeat_takes_the_unit_that_it_had_kept(site):
+    return unit_from_before(site, True)
+
+
+def deletion_repeated(site, is_repeated=True, in_parts=True):
+    holder, keys = "p003", [f"{AUTHOR}/r", f"{AUTHOR}/c", f"{AUTHOR}/s", "fleet/r"]
+    rest, deletion = ["p001", "p002", "p005"], [dict(key=key, delete=True) for key in keys]
+    site.found(5), site.level(), site.save(dict(key=f"{AUTHOR}/other", set=0)), site.level()
+    in_parts and site.cut([AUTHOR, holder])
+    send(site, "one", *deletion, dict(key=f"{AUTHOR}/other", set=1))
+    until("the holder to have it", lambda: site.value(f"{AUTHOR}/other", holder) == 1), time.sleep(3)
+    site.cut([AUTHOR], [holder]), site.come_back(has_backup=False)
+    site.save(dict(key=keys[0], set=2), dict(key=keys[1], add=5), dict(key=keys[2], insert="GAS"), dict(key=keys[3], set=2))
+    is_repeated and send(site, "one", *deletion, dict(key=f"{AUTHOR}/other", set=1))
+    site.cut([holder])
+    until("the join", lambda: len({site.status(it)["observed_digest"] for it in [*rest, AUTHOR]}) == 1), time.sleep(3)
+    site.heal(), site.level(), time.sleep(4), site.level()
+    shown = [site.value(key) for key in keys]
+    return shown == [2, 5, ["GAS"], 2], f"it should show [2, 5, ['GAS'], 2], and shows {shown}"
+
+
+@case
+def a_repeated_deletion_and_a_branch_in_two_parts(site):
+    return deletion_repeated(site)
+
+
+def two_marks(site, ahead_s, marks=("p002", AUTHOR)):
+    key, env = "fleet/power", {}
+    if ahead_s:
+        library = next(streams.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+        env = dict(LD_PRELOAD=str(library), FAKETIME=f"+{ahead_s}", FAKETIME_DONT_FAKE_MONOTONIC="1")
+    site.write_fleet(4), site.start("p001", "p002", "p003")
+    site.spawn(AUTHOR, [streams.BIN / "tidewatch", "run", "--dir", f"fleet/{AUTHOR}"], env), site.level(), site.cut([AUTHOR])
+    site.write(dict(key=key, set=5), node="p002"), time.sleep(1), site.save(dict(key=key, set=7000, unit="kW"))
+    site.heal(), site.level()
+    seen = [site.reading(key)]
+    for node in marks:
+        site.write(dict(key=key, mark="stale"), node=node), site.level(), seen.append(site.reading(key))
+    seen = [(it["value"], it.get("unit"), it.get("quality")) for it in seen]
+    return seen[-1] == (7000, "kW", "stale"), f"before and after each mark it read {seen}"
+
+
+@case
+def marks_put_an_older_value_back(site):
+    return two_marks(site, 60)
+
+
+def taken_after_the_repeat(site, is_repeated=True, backup_writes=True):
+    keys = register, counter, alarms, shared = f"{AUTHOR}/r", f"{AUTHOR}/c", f"{AUTHOR}/s", "fleet/c"
+    batch = dict(key=register, set=1), dict(key=counter, add=5), dict(key=alarms, insert="GAS"), dict(key=shared, add=5)
+    site.found(4), site.level(), site.cut([AUTHOR])
+    is_repeated and send(site, "one", *batch)
+    site.save(dict(key=f"{AUTHOR}/other", set=0)), site.back_up()
+    site.come_back(has_backup=False), site.heal(), site.level(), send(site, "one", *batch), site.level()
+    site.save(*[dict(key=key, delete=True) for key in (register, counter, shared)], dict(key=alarms, remove="GAS"))
+    site.save(dict(key=counter, add=100)), site.level()
+    site.cut([AUTHOR]), site.come_back()
+    backup_writes and site.save(dict(key=f"{AUTHOR}/other", set=1))
+    site.heal(), site.level(), time.sleep(4), site.level()
+    shown = [site.value(key) for key in keys]
+    return shown == [None, 100, [], None], f"it should show [None, 100, [], None], and shows {shown}"
+
+
+@case
+def a_backup_that_writes_brings_back_what_was_taken_after_the_repeat(site):
+    return taken_after_the_repeat(site)
+
+
+@case
+def so_does_one_that_writes_nothing(site):
+    return taken_after_the_repeat(site, backup_writes=False)
+
+
+def two_alarms(site, again):
+    alarms, doors = f"{AUTHOR}/alarms", f"{AUTHOR}/doors"
+    batch = dict(key=alarms, insert="GAS"), dict(key=doors, insert="D1")
+    site.found(4), site.level(), site.cut([AUTHOR]), send(site, "one", *batch)
+    site.save(dict(key=alarms, remove="GAS")), site.back_up()
+    site.come_back(has_backup=False), site.heal(), site.level()
+    site.save(dict(key=doors, insert=again)), send(site, "one", *batch)
+    site.level(), site.come_back(), site.level(), time.sleep(4), site.level()
+    return site.value(alarms) == [], f"GAS was removed after its one insertion, and the alarms are {site.value(alarms)}"
+
+
+@case
+def an_element_of_another_set_keeps_the_repeats_insertion(site):
+    return two_alarms(site, "D1")
+
+
+def removed_twice(site, is_repeated=True, has_first=True, pause=0):
+    alarms, counter = "fleet/alarms", "fleet/count"
+    batch = dict(key=alarms, remove="GAS"), dict(key=counter, delete=True)
+    site.found(4), site.level(), site.cut([AUTHOR])
+    site.write(dict(key=alarms, insert="GAS"), dict(key=counter, add=5), node="p002")
+    has_first and send(site, "one", *batch)
+    site.back_up(), site.come_back(has_backup=False), site.heal(), site.level()
+    is_repeated and send(site, "one", *batch)
+    site.level(), site.write(*batch, node="p003"), site.level(), time.sleep(pause)
+    before = site.value(alarms) or [], site.value(counter)
+    site.come_back(), site.level(), time.sleep(4), site.level()
+    shown = site.value(alarms) or [], site.value(counter)
+    return shown == ([], None), f"p003 removed GAS and deleted the counter. They read {before}, and with the backup {shown}"
+
+
+@case
+def another_members_removal_goes_with_the_repeat(site):
+    return removed_twice(site)
+
+
+def mark_in_a_cut(site, loses_disk):
+    key = f"{AUTHOR}/power"
+    site.found(4), site.save(dict(key=key, set=5, quality="good")), site.level(), site.cut([AUTHOR])
+    if loses_disk:
+        site.come_back(has_backup=False)
+    site.save(dict(key=key, mark="bad")), site.heal(), site.level()
+    reading = site.reading(key)
+    return reading.get("quality") == "bad", f"its mark was saved, and it reads {reading}"
+
+
+@case
+def mark_on_an_empty_disk(site):
+    return mark_in_a_cut(site, True)
+
+
+def removal_on_a_second_disk(site, loses_second_disk):
+    key, count = f"{AUTHOR}/alarms", f"{AUTHOR}/cleared"
+    site.found(4), site.level(), site.cut(["p003"]), site.save(dict(key=key, insert="GAS")), time.sleep(5)
+    site.cut([AUTHOR], ["p003"]), site.come_back(has_backup=False), site.cut([AUTHOR, "p003"])
+    site.save(dict(key=key, remove="GAS"), dict(key=count, add=1))
+    streams.until("p003 to hold it", lambda: site.call("GET", f"/v1/observed?key={count}&stale=true", None, "p003")[1]["values"])
+    time.sleep(3)
+    if loses_second_disk:
+        site.come_back(has_backup=False)
+    site.heal(), site.level()
+    return not site.value(key), f"the batch counts {site.value(count)}, and the set shows {site.value(key)}"
+
+
+@case
+def removal_between_two_lost_disks(site):
+    return removal_on_a_second_disk(site, True)
 
 
 if __name__ == "__main__":

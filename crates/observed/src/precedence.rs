@@ -4,7 +4,7 @@
 //! disk is later than any branch that comes back without having heard of it, whatever its clock said.
 //! It therefore notes the streams in which clients wrote on this disk. It also notes their
 //! *intents*, the updates that leave no trace in a cell when they find nothing to change: a removal,
-//! a deletion, a unit or an age limit. A branch that comes back is joined as if it had been here
+//! a deletion, a mark, a unit or an age limit. A branch that comes back is joined as if it had been here
 //! when they were made.
 //!
 //! That fails if this disk was away while another was used. A branch may be that other's if it has opened
@@ -22,7 +22,7 @@ use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
 
 use crate::state::batch::Op;
 use crate::state::cell::{Body, Cell, Side};
-use crate::state::source::Source;
+use crate::state::source::{Quality, Source};
 use crate::state::tag::{Dot, Tag, Word};
 use crate::state::vector::{KeyId, Place, STARTS_MAX, VersionVector};
 use crate::update::{Action, Update};
@@ -43,6 +43,7 @@ enum Intent<'a> {
     Inherit(&'a str),
     /// A write found that another member had replaced or deleted the last.
     Meet(&'a str),
+    Mark(&'a str, Quality),
 }
 
 pub type Digest = [u8; 8];
@@ -76,7 +77,8 @@ impl Intent<'_> {
                 source.unit.as_ref().map(|_| Intent::Unit(key)),
                 source.stale_after_s.map(|_| Intent::AgeLimit(key)),
             ],
-            Action::Set(_) | Action::Add(_) | Action::Insert(_) | Action::Mark(_) => [None, None],
+            Action::Mark(quality) => [Some(Intent::Mark(key, *quality)), None],
+            Action::Set(_) | Action::Add(_) | Action::Insert(_) => [None, None],
         }
     }
 
@@ -259,6 +261,14 @@ impl Since<'_> {
 
     pub fn gave(&self, key: &str, word: Word) -> bool {
         self.words(key).any(|it| it == word)
+    }
+
+    /// The worst quality that `key` has been marked with, in a stream that began after a `time`.
+    pub fn marked(&self, key: &str, time: Timestamp) -> Option<Quality> {
+        [Quality::Bad, Quality::Stale].into_iter().find(|&it| {
+            let made = self.intents.get(&Intent::Mark(key, it).digest());
+            made.is_some_and(|it| self.began_after(it.1, time))
+        })
     }
 
     pub fn met_another(&self, key: &str) -> bool {

@@ -36,6 +36,9 @@ pub trait Past: Debug + Send {
     fn read(&self, name: Timestamp) -> Vec<Vec<u8>>;
 }
 
+/// What some batches added, by their places, and their intents.
+pub type Logged = (BTreeMap<Place, Adds>, BTreeSet<Digest>);
+
 /// The log, with the records that are yet to reach the disk.
 pub struct Written<'a> {
     past: Option<&'a dyn Past>,
@@ -58,14 +61,18 @@ impl<'a> Written<'a> {
         }
     }
 
-    /// What the batches at these `places` added, of those that the log has.
-    pub fn adds(&self, me: MemberId, places: &BTreeSet<Place>) -> BTreeMap<Place, Adds> {
-        let mut found = BTreeMap::new();
+    /// What the batches at these `places` added, of those that the log has, and all their intents.
+    pub fn logged(&self, me: MemberId, places: &BTreeSet<Place>) -> Logged {
+        let (mut found, mut intents) = (BTreeMap::new(), BTreeSet::new());
         for at in (0..=self.closed.len()).rev() {
-            replay(me, &self.read(at), |run, [_, next], _| {
+            replay(me, &self.read(at), |run, [_, next], intended| {
                 for (place, batch) in batches(run).filter(|it| places.contains(&it.0)) {
                     let mut adds = Adds::default();
+                    intents.extend(
+                        intended.get(&place).into_iter().flat_map(Intended::intents).map(|it| it.0),
+                    );
                     for (_, key, op) in ops(&batch, next) {
+                        intents.extend(precedence::taking(key, op));
                         match op {
                             Op::Add(amount) => adds.add(key, *amount),
                             Op::Delete => adds.delete(key),
@@ -79,7 +86,7 @@ impl<'a> Written<'a> {
                 break;
             }
         }
-        found
+        (found, intents)
     }
 }
 

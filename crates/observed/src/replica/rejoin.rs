@@ -95,6 +95,11 @@ impl Ours<'_> {
     pub fn join(self, lost: &Snapshot, undone: Undone, store: &mut Store) -> Option<Contribution> {
         let (ours, cells) = self.take_back((lost, false), undone, store);
         let since = store.precedence.since(lost.vector(), &[lost.key()]);
+        // A join visits only the keys that either has, and an earlier one drops those that a repeat deleted.
+        let dropped = cells.iter().filter(|it| ours.keys.slot(it.0).is_none());
+        let dropped =
+            BTreeMap::from_iter(dropped.filter_map(|(key, it)| Some((key.as_str(), it.clone()?))));
+        let ours = if dropped.is_empty() { ours } else { ours.with_cells(&dropped).ok()? };
         let twice = self.tip.put_back_by_both(&lost.contribution);
         let joined = ours.join(&lost.contribution, |key, (ours, knows), (lost, knew)| {
             let ours = cells.get(key).cloned().unwrap_or(ours).map(|mut cell| {
@@ -111,6 +116,29 @@ impl Ours<'_> {
         let joined = joined
             .and_then(|it| it.with_eras_of([self.tip, &lost.contribution], self.start, later));
         joined.ok().filter(|it| !it.outgrows(self.tip, QUOTA))
+    }
+
+    /// Takes from a `branch` that has just been joined what this disk has removed or deleted under a former
+    /// key. The `keys` end with ours. None if no cell changes.
+    pub fn take_again(
+        self,
+        branch: &Snapshot,
+        keys: &[KeyId],
+        store: &Store,
+    ) -> Option<Contribution> {
+        let then = store.precedence.since(branch.vector(), &keys[..keys.len() - 1]);
+        let mut cells = BTreeMap::new();
+        for (key, packed) in branch.contribution.entries().take_while(|_| then.has_intents()) {
+            if let Ok(lost) = Cell::unpack(packed, branch.vector())
+                && let taken = then.takes_by_the_clock(key, &lost)
+                && !taken.is_empty()
+                && let Some(own) = self.tip.cell(key)
+            {
+                let left = own.clone().without(|dot| taken.contains(&dot));
+                cells.extend((left != own).then_some((key, left)));
+            }
+        }
+        (!cells.is_empty()).then(|| self.tip.with_cells(&cells).ok())?
     }
 
     /// For a `lost` branch of another key, which readers read beside ours. None if no cell changes.

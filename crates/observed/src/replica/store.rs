@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Timestamp};
 
-use super::refold::{Past, Search, Undone, Written};
+use super::refold::{Logged, Past, Search, Undone, Written};
 use super::{Chore, Output};
 use crate::changes::Changes;
 use crate::idempotency::{Added, Doubtful, Entry, IdempotencyKey, REMEMBERED_MAX, Remembered};
@@ -21,7 +21,7 @@ use crate::precedence::{Digest, Precedence};
 use crate::record::{self, Opening, Record};
 use crate::state::cell::Cell;
 use crate::state::contribution::Contribution;
-use crate::state::fingerprints::{Adds, Fingerprint};
+use crate::state::fingerprints::Fingerprint;
 use crate::state::holding::Holding;
 use crate::state::run::Run;
 use crate::state::snapshot::{Mark, Snapshot};
@@ -215,12 +215,20 @@ impl Store {
         waits.filter_map(|(_, it)| it.withholding.as_mut()).map(|it| it.since = None).count() > 0
     }
 
-    /// Shows what has been withheld for as long as `patience`.
-    pub fn stop_withholding(&mut self, now: Duration, patience: Duration) {
+    /// Shows what has been withheld for as long as the `patience` for its author, and for its branches' bytes.
+    pub fn stop_withholding(
+        &mut self,
+        now: Duration,
+        patience: impl Fn(MemberId, usize) -> Duration,
+    ) {
         for at in 0..self.authors.len() {
             let Kept { holding, withholding, .. } = &mut self.authors[at];
-            if let Some(ended) =
-                withholding.take_if(|it| now >= *it.since.get_or_insert(now) + patience)
+            let is_due = |it: &mut Withholding| {
+                let pages = holding.branches_near(it.shown).flat_map(|it| it.contribution.pages());
+                let bytes = pages.map(|it| it.bytes().len()).sum();
+                now >= *it.since.get_or_insert(now) + patience(MemberId(at as u16), bytes)
+            };
+            if let Some(ended) = withholding.take_if(is_due)
                 && let Some(branch) = { holding.branches_near(ended.shown).next().cloned() }
             {
                 self.note_all_keys(now, &branch, &[]);
@@ -236,6 +244,11 @@ impl Store {
 
     pub fn is_saving(&self) -> bool {
         self.saving.is_some()
+    }
+
+    /// How long the flush under way has taken.
+    pub fn saving_for(&self, now: Duration) -> Duration {
+        if self.is_saving() { now.saturating_sub(self.saved_at) } else { Duration::ZERO }
     }
 
     /// How many more flushes it takes for all that is held now to be on disk.
@@ -374,9 +387,9 @@ impl Store {
         search.undo(|| self.written(), &self.remembered, |_, _| false)
     }
 
-    /// What our batches at these `places` added, of those that the log has.
-    pub fn adds(&self, places: &BTreeSet<Place>) -> BTreeMap<Place, Adds> {
-        if places.is_empty() { BTreeMap::new() } else { self.written().adds(self.me, places) }
+    /// Of our batches at these `places`.
+    pub fn logged(&self, places: &BTreeSet<Place>) -> Logged {
+        if places.is_empty() { Logged::default() } else { self.written().logged(self.me, places) }
     }
 
     /// Those in which clients have written on this disk.

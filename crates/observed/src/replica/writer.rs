@@ -30,11 +30,13 @@ use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED, Slot};
 use crate::state::fingerprints::{self, Adds, Fingerprint, Ring};
 use crate::state::holding::BRANCHES_MAX;
+use crate::state::mark::Origin;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
-use crate::state::source::Source;
+use crate::state::source::{Quality, Source};
 use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
+use crate::state::value::Value;
 use crate::state::vector::{self, KeyId, Place, VersionVector};
 use crate::update::{self, Action, Former, Indexes, Own, Update, WriteError};
 use crate::view::{self, Content, View};
@@ -47,6 +49,9 @@ const FULL_BRANCHES_MAX: usize = BRANCHES_MAX - 3;
 
 /// A new disk's first batches, which may repeat those that only a dark node holds.
 const DOUBTED: u64 = 256;
+
+/// In one batch. Each copies a value, of up to 4 kB.
+const MARKED_AGAIN_MAX: usize = 200;
 
 /// A signed snapshot of ours. One that joins two branches, or compacts, is reached by no run.
 pub type Commit = (Arc<Snapshot>, Option<Arc<Run>>);
@@ -72,6 +77,10 @@ pub struct Writer {
     /// Cells of those, by the hashes of their branches, as they would be without some repeats whose firsts
     /// have yet to come.
     uncarried: BTreeMap<Hash, BTreeMap<String, Option<Cell>>>,
+    /// Our own branches, as of when they were last searched for values that marks had missed.
+    seen: BTreeSet<Hash>,
+    /// Those marks, each with the value that it is for.
+    unmarked: Vec<(Update, Origin)>,
     /// This start's last batch for a client.
     written: Option<Place>,
     /// The registers for fingerprints, the next to be used first.
@@ -118,6 +127,8 @@ impl Writer {
             formers: Vec::new(),
             has_inherited: false,
             uncarried: BTreeMap::new(),
+            seen: BTreeSet::new(),
+            unmarked: Vec::new(),
             written: None,
             turns: BTreeMap::new(),
             has_swept: false,
@@ -144,21 +155,8 @@ impl Writer {
         }
         self.take_back(me, store);
         let view = View::of(roster.clone(), store.holdings());
-        let shown = |key: &str| {
-            let mut cells = view::cells(&others(me, &self.tip, store, key), key);
-            cells.extend(self.tip.cell(key).map(|it| (me, it)));
-            cells.sort_by_key(|it| it.0);
-            let own = self.tip.cell(key).and_then(|it| marks::standing((me, it), &cells));
-            let (reading, marks) = view.read(key, cells)?;
-            let Content::Register(value) = reading.content else { return None };
-            // A cell has one value. So where a later one hides ours, we mark ours, and readers move that.
-            let is_hidden = |(_, own): &(_, Source)| {
-                let both = own.marks.zip(marks);
-                both.is_some_and(|(own, shown)| shown.tag.author != me && shown.time > own.time)
-            };
-            own.filter(is_hidden).or(Some((value, Source { marks, ..reading.source })))
-        };
-        let mut spelt = marks::spelt_out(updates, shown);
+        let mut spelt =
+            marks::spelt_out(updates, |key| self.to_mark((me, time), key, &view, store));
         match self.write_as(&spelt, (me, roster), time, asked, store) {
             // Better a mark that can't move than a dead source's value that stays good.
             Err(WriteError::Full(_) | WriteError::OverShare) => {
@@ -170,6 +168,64 @@ impl Writer {
                 self.write_as(&spelt, (me, roster), time, asked, store)
             }
             outcome => outcome,
+        }
+    }
+
+    /// The value that a mark of `key` copies, with its origin in `marks`.
+    fn to_mark(
+        &self,
+        (me, now): (MemberId, Timestamp),
+        key: &str,
+        view: &View,
+        store: &Store,
+    ) -> Option<(Value, Source)> {
+        let mut cells = view::cells(&others(me, &self.tip, store, key), key);
+        cells.extend(self.tip.cell(key).map(|it| (me, it)));
+        cells.sort_by_key(|it| it.0);
+        let own = self.tip.cell(key).and_then(|it| marks::standing((me, it), &cells));
+        // The mark would override a cell that is ahead of our clock, and so pass for a later value.
+        let own = own.filter(|_| cells.iter().all(|it| it.0 == me || it.1.time < now));
+        let (reading, marks) = view.read(key, cells)?;
+        let Content::Register(value) = reading.content else { return None };
+        // A cell has one value. So where a later one hides ours, we mark ours, and readers move that.
+        let is_hidden = |(_, own): &(_, Source)| {
+            let both = own.marks.zip(marks);
+            both.is_some_and(|(own, shown)| shown.tag.author != me && shown.time > own.time)
+        };
+        own.filter(is_hidden).or(Some((value, Source { marks, ..reading.source })))
+    }
+
+    /// Makes again the marks that found no value, where another disk's has since come back.
+    pub fn mark_again(
+        &mut self,
+        author @ (me, roster): (MemberId, &Arc<Roster>),
+        time: Timestamp,
+        store: &mut Store,
+    ) {
+        let branches = store.holding(me).branches();
+        let seen =
+            mem::replace(&mut self.seen, branches.iter().map(|it| it.seal.content).collect());
+        let new = branches
+            .iter()
+            .filter(|it| it.seal.place.start != self.start && !seen.contains(&it.seal.content));
+        for branch in new {
+            let here = store.precedence.since(&VersionVector::default(), &self.keys);
+            self.unmarked.extend(marks::missed(branch, &here));
+        }
+        while !self.unmarked.is_empty() && !self.is_overloaded() {
+            self.take_back(me, store);
+            let view = View::of(roster.clone(), store.holdings());
+            let next =
+                self.unmarked.split_off(self.unmarked.len().saturating_sub(MARKED_AGAIN_MAX));
+            let updates = Vec::from_iter(next.into_iter().filter_map(|(update, origin)| {
+                let (_, source) = self.to_mark((me, time), &update.key, &view, store)?;
+                let is_marked = matches!(source.quality, Some(Quality::Bad | Quality::Stale));
+                (source.marks == Some(origin) && !is_marked).then_some(update)
+            }));
+            // A node with no room even for a bare mark would have refused the client's.
+            if !updates.is_empty() {
+                _ = self.write(author, time, (&updates, None), store);
+            }
         }
     }
 
@@ -222,7 +278,7 @@ impl Writer {
             batch.nonce = self.nonces.random();
         }
         let only_frees = only_frees(updates, &batch);
-        if let Some(fingerprints) = self.inheritance() {
+        if let Some(fingerprints) = self.inheritance(me, store) {
             batch.inherit(&fingerprints, &self.tip);
         }
         let place = Place { start: self.start, sequence: self.tip.vector.reached(self.start) + 1 };
@@ -430,6 +486,12 @@ impl Writer {
     /// has our last write waits for the next, so that two nodes with one key fall quiet in the end.
     /// A disk that has taken no write leaves the branches to readers, unless both have one batch.
     pub fn welcome(&mut self, me: MemberId, store: &mut Store) {
+        if self.has_a_branch_to_welcome(me, store) {
+            self.take_back(me, store);
+        }
+    }
+
+    pub fn has_a_branch_to_welcome(&self, me: MemberId, store: &Store) -> bool {
         let branches = store.holding(me).branches();
         let before_this_start = || {
             let start = store.precedence.last_stream()?;
@@ -442,13 +504,11 @@ impl Writer {
             let mut others = own().filter(|it| it.key() == branch.key() && it.seal != branch.seal);
             others.any(|it| !it.contribution.pairs_with(&branch.contribution).is_empty())
         };
-        if branches.iter().any(|it| {
+        branches.iter().any(|it| {
             !self.tip.vector.covers_all(it.vector())
                 && !self.outranked.contains(&it.seal.content)
                 && (last.is_some_and(|last| !it.vector().covers(last)) || has_a_pair(it))
-        }) {
-            self.take_back(me, store);
-        }
+        })
     }
 
     /// Brings into the tip whatever this key signed in other starts, be it from the log or from
@@ -504,7 +564,9 @@ impl Writer {
                 && !self.apart.contains(&content)
                 && self.join(&branch, undone, store)
             {
-                self.take_again(&branch, store);
+                if let Some(next) = self.ours(me).take_again(&branch, &self.keys, store) {
+                    self.leap(me, next, store);
+                }
                 self.reword(me, store, |words, store| words.given_since(&branch, store));
                 self.turns.clear();
                 has_news = true;
@@ -531,12 +593,12 @@ impl Writer {
 
     /// A backup from before this key may repeat a batch of the key before, and meet what we write now
     /// before it meets that batch. So what we write comes with that key's last fingerprints.
-    fn inheritance(&self) -> Option<BTreeSet<(Fingerprint, Place)>> {
+    fn inheritance(&self, me: MemberId, store: &Store) -> Option<BTreeSet<(Fingerprint, Place)>> {
         let under = |&key: &KeyId| {
-            let branches = self.formers.iter().filter(|it| it.key() == key);
+            let branches = store.snapshots(Some(me)).filter(|it| it.key() == key);
             BTreeSet::from_iter(branches.flat_map(|it| it.contribution.fingerprints()))
         };
-        let keys = self.keys.iter().rev().take_while(|_| !self.has_inherited);
+        let keys = self.keys.iter().rev().skip(1).take_while(|_| !self.has_inherited);
         let last = keys.map(under).find(|it| !it.is_empty())?;
         (!last.is_subset(&self.tip.inherited())).then_some(last)
     }
@@ -650,28 +712,6 @@ impl Writer {
         }
         let joined = self.ours(branch.author).join(branch, undone, store);
         joined.is_some_and(|joined| self.leap(branch.author, joined, store))
-    }
-
-    /// Takes from a `branch` that has just been joined what this disk has removed or deleted under a
-    /// former key.
-    fn take_again(&mut self, branch: &Snapshot, store: &mut Store) {
-        let then = store.precedence.since(branch.vector(), &self.keys[..self.keys.len() - 1]);
-        let mut cells = BTreeMap::new();
-        for (key, packed) in branch.contribution.entries().take_while(|_| then.has_intents()) {
-            if let Ok(lost) = Cell::unpack(packed, branch.vector())
-                && let taken = then.takes_by_the_clock(key, &lost)
-                && !taken.is_empty()
-                && let Some(own) = self.tip.cell(key)
-            {
-                let left = own.clone().without(|dot| taken.contains(&dot));
-                cells.extend((left != own).then_some((key, left)));
-            }
-        }
-        if !cells.is_empty()
-            && let Ok(next) = self.tip.with_cells(&cells)
-        {
-            self.leap(branch.author, next, store);
-        }
     }
 
     /// Leaves a tombstone for each write in a branch that can't be joined, which this disk has since

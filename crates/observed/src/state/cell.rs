@@ -217,13 +217,16 @@ impl Cell {
 
     /// The same, unless that add has been deleted.
     pub fn take_out(&mut self, place: Place, amount: i64) {
-        if let Body::Counter(totals) = &self.body
-            && let Some((_, total)) =
-                totals.range(place..=Place { sequence: u64::MAX, ..place }).next()
-            && total.first <= place.sequence
-        {
+        if self.counts(place) {
             self.take_off(place, amount);
         }
+    }
+
+    /// Whether a total takes in whatever was added at `place`.
+    pub fn counts(&self, place: Place) -> bool {
+        let Body::Counter(totals) = &self.body else { return false };
+        let mut later = totals.range(place..=Place { sequence: u64::MAX, ..place });
+        later.next().is_some_and(|it| it.1.first <= place.sequence)
     }
 
     /// Leaves out an add that was made at `place`, after all of its stream's that this has.

@@ -414,3 +414,59 @@ fn nodes_that_lost_their_disks_together_do_not_vouch_for_each_other() {
         }
     }
 }
+
+/// Member 0's disk fails, or only hangs.
+fn spoil_the_disk(network: &mut Network, fails: bool) {
+    network.nodes[0].disk_is_stuck = true;
+    if fails {
+        network.nodes[0].replica.flush_failed("no space left on device".into());
+    }
+}
+
+fn held_up(network: &Network) -> [bool; 4] {
+    ["p001/r", "p002/r", "fleet/r", ""]
+        .map(|it| network.nodes[0].replica.is_held_up(network.uptime, it))
+}
+
+#[test]
+fn a_node_whose_disk_has_stopped_its_intake_answers_only_for_its_own_keys() {
+    for fails in [true, false] {
+        let mut network = Network::ring(2, &[1]);
+        network.write(0, &[set("p001/r", 1)]);
+        spoil_the_disk(&mut network, fails);
+        network.write(1, &[set("p002/r", 0)]);
+        network.run(10.0);
+        assert_eq!(held_up(&network), [false; 4]);
+        for turn in 0..100 {
+            let action = Action::Set(Value::Text(format!("{turn:04000}")));
+            let large = |it| Update { key: format!("p002/{turn}/{it}"), action: action.clone() };
+            network.write(1, &Vec::from_iter((0..12).map(large)));
+            network.run(1.0);
+        }
+        network.write(1, &[set("p002/r", 1)]);
+        network.run(10.0);
+        assert_eq!(
+            (network.read(0, "p002/r"), held_up(&network)),
+            (register(0), [false, true, true, true])
+        );
+    }
+}
+
+#[test]
+fn a_node_whose_disk_keeps_it_from_joining_its_lost_branch_answers_only_for_others_keys() {
+    for fails in [true, false] {
+        let mut network = Network::ring(3, &[1]);
+        network.write(0, &[insert("p001/alarms", "GAS")]);
+        network.settle(all, 5);
+        let links = network.links();
+        network.cut_off(|node| node == 0);
+        network.restart_on(0, Disk::default());
+        network.write(0, &[remove("p001/alarms", "GAS")]);
+        spoil_the_disk(&mut network, fails);
+        network.run(10.0);
+        assert_eq!(held_up(&network), [false; 4]);
+        network.link(links);
+        network.run(45.0);
+        assert_eq!(held_up(&network), [true, false, true, true]);
+    }
+}

@@ -7,6 +7,7 @@ mod liars;
 mod marks;
 mod model;
 mod network;
+mod patterns;
 mod repeats;
 mod retold;
 mod room;

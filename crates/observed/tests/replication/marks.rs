@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewatch_fleet::Timestamp;
-use tidewatch_observed::{Quality, Source, WriteError};
+use tidewatch_observed::{IdempotencyKey, Quality, Source, WriteError};
 
 use super::network::{Disk, Network};
 use super::rotation::give_a_new_key;
@@ -385,4 +385,56 @@ fn a_mark_keeps_its_own_authors_value_from_a_deletion_that_had_not_seen_that() {
         network.write(0, &[set("fleet/r", 2), delete("fleet/r")]);
     });
     assert_eq!(network.read(2, "fleet/r"), register(1), "a value that the deletion had not seen");
+}
+
+/// Member 0 wrote 5. It does what it does `meanwhile` on an empty disk in a cut.
+fn after_an_empty_disk(key: &str, meanwhile: impl Fn(&mut Network)) -> Network {
+    let mut network = Network::ring(3, &[1]);
+    network.vouches_at_once = true;
+    send(&mut network, mark(key));
+    network.write(0, &[set(key, 5)]);
+    rest(&mut network);
+    let links = network.links();
+    network.cut_off(|node| node == 0);
+    network.restart_on(0, Disk::default());
+    meanwhile(&mut network);
+    network.run(2.0);
+    network.link(links);
+    rest(&mut network);
+    network
+}
+
+fn send(network: &mut Network, update: Update) {
+    network.try_write_once(0, &[update], Some(IdempotencyKey::new("plant", "first"))).unwrap();
+}
+
+#[test]
+fn a_mark_that_finds_no_value_on_an_empty_disk_marks_the_one_that_comes_back() {
+    for key in KEYS {
+        for next in [|_: &mut Network| (), |it: &mut Network| it.restart(0), switch_key] {
+            let mut network = after_an_empty_disk(key, |network| {
+                network.write(0, &[mark(key)]);
+                next(network);
+            });
+            assert_all_show(&network, key, 5);
+            network.write(0, &[set(key, 6)]);
+            network.restart(0);
+            rest(&mut network);
+            assert_eq!(network.nodes[1].replica.view().get(key).unwrap().source.quality, None);
+        }
+    }
+}
+
+#[test]
+fn but_not_a_later_one_and_not_if_it_is_a_repeat() {
+    for key in KEYS {
+        let later = |it: &mut Network| {
+            [mark(key), set(key, 6)].into_iter().for_each(|one| it.write(0, &[one]))
+        };
+        for network in
+            [after_an_empty_disk(key, later), after_an_empty_disk(key, |it| send(it, mark(key)))]
+        {
+            assert_eq!(network.nodes[1].replica.view().get(key).unwrap().source.quality, None);
+        }
+    }
 }

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidewatch_mesh::Capacity;
 use tidewatch_observed::{IdempotencyKey, Source, record};
 
-use super::network::{Disk, Network, id};
+use super::network::{Disk, Network, VESSEL, id};
 use super::rotation::give_a_new_key;
 use super::*;
 
@@ -813,6 +814,27 @@ fn no_read_shows_a_new_disks_batch_beside_what_it_removed_or_repeated() {
         }
         assert!((0..6).all(|node| network.read(node, "p001/done").is_some()));
     }
+}
+
+#[test]
+fn nor_does_any_while_its_author_fetches_a_large_lost_branch_over_a_thin_link() {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[set("p001/brake", 0)]);
+    let large = |it| Update {
+        key: format!("p001/{it}"),
+        action: Action::Set(Value::Text(format!("{it:04000}"))),
+    };
+    network.write(0, &Vec::from_iter((0..200).map(large)));
+    network.settle(all, 60);
+    network.capacities.insert(0, Capacity { down_bits_s: 200_000, ..VESSEL });
+    network.restart_on(0, Disk::default());
+    network.write(0, &[delete("p001/brake"), set("p001/done", 1)]);
+    for second in 0..150 {
+        network.run(1.0);
+        let shown = ["p001/done", "p001/brake"].map(|key| network.read(1, key));
+        assert_ne!(shown, [register(1), register(0)], "after {second} s");
+    }
+    assert_eq!(network.read(1, "p001/done"), register(1));
 }
 
 #[test]

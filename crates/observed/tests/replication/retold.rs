@@ -177,7 +177,15 @@ impl Teller {
         writes_before.then(|| new(self));
         self.repeats(3);
         self.may_say([Restart]);
+        // A removal after a repeat rightly takes the first too, which without the repeat it had not seen.
+        let from = self.story.len();
         new(self);
+        for event in &mut self.story[from..] {
+            if let First(_, updates) = event {
+                updates.retain(|it| !matches!(it.action, Action::Delete | Action::Remove(_)));
+                updates.push(set("p001/other", 3));
+            }
+        }
         self.say([BackUp(1), Heal]);
         for backup in [0, self.rng.random_range(0..2)] {
             self.may_say([CutOff(0)]);

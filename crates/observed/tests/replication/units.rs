@@ -170,6 +170,7 @@ fn after_a_story(key: &str, stories: [&str; 2], earlier_keys: usize) -> Network 
             Some(("unit" | "others", it)) => Some(measure(key, it, 600)),
             Some(("insert", it)) => Some(insert(key, it)),
             Some(("remove", it)) => Some(remove(key, it)),
+            Some(("delete", _)) => Some(delete(key)),
             _ => None,
         };
         match (word, update) {
@@ -259,6 +260,42 @@ fn a_unit_that_is_given_on_a_backup_stands_over_that_of_a_key_between() {
     assert_in_megawatts_after(["backup rotate unit=kW", "unit=MW rotate set=3"]);
 }
 
+#[test]
+fn so_it_does_after_bare_readings_under_two_more_keys() {
+    for key in ["p001/r", "fleet/r"] {
+        let stories = ["unit=W backup rotate unit=kW", "unit=MW switch set=4 rotate set=5"];
+        assert_shown(&mut after_a_story(key, stories, 0), key, (Some("MW"), Some(600)));
+    }
+}
+
+#[test]
+fn a_unit_that_is_given_on_a_backup_stands_over_a_later_keys_deletion() {
+    for key in ["p001/r", "fleet/r"] {
+        let stories = ["unit=W backup rotate delete=", "unit=MW switch set=4"];
+        assert_shown(&mut after_a_story(key, stories, 0), key, (Some("MW"), Some(600)));
+    }
+}
+
+/// The first key's branch is back long before the second's, which is large.
+#[test]
+#[should_panic(expected = "kW")] // Open: upkeep-10
+fn a_new_machines_readings_never_have_its_first_keys_unit() {
+    let (mut network, key) = (fleet(3), "fleet/r");
+    network.write(0, &[measure(key, "kW", 0)]);
+    switch_key(&mut network);
+    network.write(0, &[measure(key, "MW", 600)]);
+    network.write(0, &noise(0, 10_000, 60, 0));
+    rest(&mut network);
+    switch_key(&mut network);
+    network.restart_on(0, Disk::default());
+    for tick in 0..200 {
+        network.write(0, &[set(key, tick)]);
+        network.run(0.1);
+        let unit = network.nodes[1].replica.view().get(key).unwrap().source.unit;
+        assert_eq!(unit.as_deref(), Some("MW"), "at tick {tick}");
+    }
+}
+
 /// Member 1 has only its own reading.
 #[test]
 fn a_reading_gives_up_another_members_unit_that_a_former_key_had_replaced() {
@@ -286,11 +323,12 @@ fn keeps_the_words_last_given(seed: u64) -> Result<(), String> {
     let (mut rng, mut network) = (ChaCha8Rng::seed_from_u64(seed), fleet(3));
     let key = ["p001/r", "fleet/r"][rng.random_range(0..2)];
     let (links, mut backup) = (network.links(), (Disk::default(), network.keys.clone()));
+    const STEPS: i64 = 8;
     let (mut right, mut told) = (None, vec![key.to_owned()]);
-    for cut in 0..4 {
+    for cut in 0..3 {
         network.cut_off(|node| node == 0);
         let mut present = None;
-        let fault = rng.random_range(0..4);
+        let fault = rng.random_range(0..6).min(3);
         told.push(["\ncut", "\nlost", "\nput back", "\nput back with its key"][fault].into());
         if fault > 0 {
             if fault == 3 {
@@ -300,14 +338,16 @@ fn keeps_the_words_last_given(seed: u64) -> Result<(), String> {
             network.nodes[0].replica.restored();
             network.run(1.5);
         }
-        for step in cut * 5..cut * 5 + 5 {
-            let event = rng.random_range(0..9);
-            if let Some(keys) = present.take_if(|_| step % 5 == 4 || event == 0) {
+        for step in cut * STEPS..(cut + 1) * STEPS {
+            let event = rng.random_range(0..12);
+            if let Some(keys) =
+                present.take_if(|_| step % STEPS == STEPS - 1 || event == 0 || event > 9)
+            {
                 network.keys = keys;
                 network.restart(0);
                 told.push("switch".into());
             }
-            if step % 5 == 4 {
+            if step % STEPS == STEPS - 1 {
                 network.link(links.clone());
                 rest(&mut network);
                 told.push("heal".into());
@@ -320,7 +360,7 @@ fn keeps_the_words_last_given(seed: u64) -> Result<(), String> {
                     (measure(key, &unit, limit), Some((register(1), Some(unit), Some(limit))))
                 }
                 6 => (delete(key), None),
-                7 if present.is_none() => {
+                7 | 9 if present.is_none() => {
                     switch_key(&mut network);
                     told.push("rotate".into());
                     continue;
@@ -352,9 +392,14 @@ fn keeps_the_words_last_given(seed: u64) -> Result<(), String> {
 
 #[test]
 fn a_reading_has_the_words_last_given_through_drawn_restores_and_new_keys() {
-    let wrong = seeds(0..300)
-        .chain([711, 1202])
-        .filter_map(|seed| Some((seed, keeps_the_words_last_given(seed).err()?)));
+    let wrong =
+        seeds(0..300).filter_map(|seed| Some((seed, keeps_the_words_last_given(seed).err()?)));
     let wrong = wrong.inspect(|(seed, story)| println!("seed {seed}: {story}\n"));
     assert_eq!(Vec::from_iter(wrong.map(|it| it.0)), [0u64; 0]);
+}
+
+#[test]
+#[should_panic(expected = "u9")] // Open: upkeep-9
+fn so_it_has_after_a_restore_and_three_more_keys_in_one_cut() {
+    keeps_the_words_last_given(557).unwrap();
 }

@@ -169,6 +169,7 @@ pub(super) async fn await_freshness(
     let began = Instant::now();
     loop {
         let state = api.read(Tense::Past, staleness, |_, status, _| Ok(status.state)).await?;
+        check_disk(api, staleness, keys).await?;
         let keys = keys.to_owned();
         let look = api.node.telemetry().with(move |it, _, _| (it.progress(), it.awaits(&keys)));
         let (progress, is_awaited) = look.await?;
@@ -182,6 +183,16 @@ pub(super) async fn await_freshness(
         }
         sleep(LOOK_EVERY).await;
     }
+}
+
+async fn check_disk(api: &Api, staleness: Staleness, keys: &str) -> Result<(), Problem> {
+    let keys = keys.to_owned();
+    let look = api.node.telemetry().with(move |it, now, _| it.is_held_up(now.uptime, &keys));
+    if !staleness.stale && look.await? {
+        let detail = "this node's disk has failed or hangs, so it can't keep these keys up to date";
+        return Err(Problem::unavailable("not_current", detail));
+    }
+    Ok(())
 }
 
 #[derive(Clone, Deserialize, IntoParams)]
@@ -227,6 +238,7 @@ pub async fn stream(
         async move {
             loop {
                 authenticate(&api.tokens, &headers).ok()?;
+                check_disk(&api, staleness, &prefix).await.ok()?;
                 let (events, next) = changes(&api, &prefix, Some(cursor)).await.ok()?;
                 if !events.is_empty() {
                     return Some((stream::iter(events), next));
