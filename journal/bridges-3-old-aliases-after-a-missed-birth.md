@@ -11,4 +11,4 @@ so one oversized device does not silence the others.
 
 **Cost.** Data between a gap and the next birth is dropped and counted. An edge node that answers no rebirth stays stale.
 
-**What is left.** A lost birth leaves no gap if the next `seq` happens to be the one that was due, as when two births come in a row. Data says nothing else of its life, so no host can tell.
+**What is left.** A lost birth leaves no gap if the next `seq` happens to be the one that was due, as when two births come in a row. Data says nothing else of its life, so no host can tell. The case `sparkplug_lost_birth_that_leaves_no_gap` shows it.

@@ -2197,6 +2197,18 @@ def sparkplug_old_aliases_after_a_large_birth(site):
 
 
 @case
+def sparkplug_lost_birth_that_leaves_no_gap(site):
+    follow_wind(site)
+    send_metrics(site, "NBIRTH", 0, metric(b"RotSpd", 1, 15))
+    until("15", lambda: metric_shown(site, "RotSpd").get("value") == 15)
+    # A second birth gives the alias 1 to Gas, and is lost.
+    send_metrics(site, "NDATA", 1, metric(alias=1, value=0))
+    time.sleep(4)
+    value = metric_shown(site, "RotSpd")["value"]
+    return value == 15, f"the rotor turns at 15 and Gas is 0. The node shows RotSpd {value}"
+
+
+@case
 def control_sparkplug_birth_arrives(site):
     return alias_story(site, "small")
 
