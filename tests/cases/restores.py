@@ -3,6 +3,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -597,6 +598,123 @@ def removal_on_a_second_disk(site, loses_second_disk):
 @case
 def removal_between_two_lost_disks(site):
     return removal_on_a_second_disk(site, True)
+
+
+def on_small_disks(site, megabytes):
+    """Each node's folder, and its place for backups, are on one disk, as the package has them."""
+    site.write_fleet(4)
+    for name in site.nodes:
+        disk = site.dir / f"disk-{name}"
+        disk.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m,mode=700", "tmpfs", disk], check=True)
+        site.mounted.append(disk)
+        shutil.move(site.folder(name), disk / "node")
+        site.folder(name).symlink_to(disk / "node")
+    site.start(*site.nodes), site.level()
+
+
+def anywhere(site, saved):
+    """Reading what only keepers have takes a minute, so no more nodes are asked than it takes."""
+    found = set()
+    for name in site.nodes:
+        if len(found) < saved:
+            found |= {it["set"] for it in site.history("p001/rpm", name)[0]}
+    return found
+
+
+def await_sharing(site):
+    history = site.folder("p001") / "data/observed-history"
+    last = lambda kind: max(int(it.stem) for it in history.glob(f"*.{kind}"))
+    until("history to be shared", lambda: last("shared") > last("log")), site.level()
+
+
+def disks_run_short(site, names):
+    on_small_disks(site, 160)
+    saved, _ = streams.write_readings(site, "p001/rpm", 200, 0.1)
+    await_sharing(site)
+    before = len(anywhere(site, saved))
+    for name in names:
+        # 4 MB stay free, so no write fails. The file is gone before the next node's turn.
+        disk = os.statvfs(site.folder(name))
+        ballast = site.dir / f"disk-{name}/ballast"
+        with open(ballast, "wb") as file:
+            for _ in range(8):
+                disk = os.statvfs(site.folder(name))
+                file.write(bytes(max(0, disk.f_bavail * disk.f_frsize - (4 << 20)))), file.flush(), time.sleep(0.5)
+        ballast.unlink(), time.sleep(20)
+    after = len(anywhere(site, saved))
+    return after == saved, f"{saved} readings were saved, and {before} were in some node's history. After {names} each ran short for 4 s, {after} are"
+
+
+@case
+def history_outlasts_disks_that_run_short_one_at_a_time(site):
+    return disks_run_short(site, ["p001", "p002", "p003", "p004"])
+
+
+def fill(path):
+    subprocess.run(["dd", "if=/dev/zero", f"of={path}", "bs=4k"], capture_output=True)
+
+
+@case
+def a_token_is_revoked_on_a_full_disk(site):
+    on_small_disks(site, 48)
+    folder = site.folder("p001")
+    site.must("token", "issue", "leaver", "--role", "viewer", "--dir", folder)
+    fill(site.dir / "disk-p001/ballast")
+    said = site.command("token", "revoke", "leaver", "--dir", folder)
+    left = site.command("token", "list", "--dir", folder)
+    return said[0] == left[0] == 0 and "leaver" not in str(left), f"revoke says {said}, and list {left}"
+
+
+@case
+def a_stop_amid_a_change_of_key_is_obeyed(site):
+    site.found(4), site.make_key()
+    node = site.running[AUTHOR]
+    renames = "?rename,?renameat,renameat2"
+    slow = ["-P", f"fleet/{AUTHOR}/next.key", "-e", f"trace={renames}", "-e", f"inject={renames}:delay_exit=10s"]
+    site.spawn("strace", ["strace", "-f", "-o", "/dev/null", *slow, "-p", node.pid])
+    until("strace", lambda: "attached" in site.log("strace"))
+    site.started.insert(0, site.started.pop())
+    site.rotate(), site.await_switch()
+    site.signal(signal.SIGTERM, AUTHOR)
+    return bool(within(40, lambda: node.poll() is not None)), f"after SIGTERM, its exit code is {node.poll()}"
+
+
+def switch_on_a_full_disk(site, error):
+    site.write_fleet(4)
+    data = site.folder(AUTHOR) / "data"
+    log = (data / "decisions.log").read_bytes()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m,mode=700", "tmpfs", data], check=True)
+    site.mounted.append(data), (data / "decisions.log").write_bytes(log)
+    site.start(*site.nodes), site.level(), site.make_key()
+    site.grant(AUTHOR, kind="lockout", turbine="T1")
+    fill(data / "ballast")
+    inject = ["-e", "trace=pwrite64", "-e", f"inject=pwrite64:error={error}"]
+    site.spawn("strace", ["strace", "-f", "-o", "/dev/null", *inject, "-p", site.running[AUTHOR].pid])
+    until("strace", lambda: "attached" in site.log("strace")), site.rotate()
+    node, is_switched = site.running[AUTHOR], lambda: (site.folder(AUTHOR) / "node.key").read_bytes() == site.new_key
+    until("the switch", lambda: is_switched() or node.poll() is not None)
+    site.end("strace"), (data / "ballast").unlink()
+    until("its return", lambda: node.poll() is not None or site.status(AUTHOR)["voting"])
+    return node.poll() is None, f"its exit code is {node.poll()}, and its log ends {site.log(AUTHOR)[-300:]}"
+
+
+@case
+def a_key_is_switched_though_the_disk_fills_just_then(site):
+    return switch_on_a_full_disk(site, "ENOSPC")
+
+
+@case
+def a_quota_that_sqlite_meets_is_a_full_disk(site):
+    return switch_on_a_full_disk(site, "EDQUOT")
+
+
+@case
+def join_uses_a_next_key_that_the_fleet_has_taken(site):
+    site.found(4), site.make_key(), site.end(AUTHOR), site.rotate()
+    said = site.command("join", "--dir", site.folder(AUTHOR), "--via", f"{site.block}.1:7400", "--wait", 10)
+    site.start(AUTHOR), site.await_switch(), site.await_live(AUTHOR)
+    return said[0] == 0, f"join says {said}"
 
 
 if __name__ == "__main__":

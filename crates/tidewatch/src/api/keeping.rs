@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::{Api, Problem, history};
-use crate::disk::{Arrivals, DiskError};
+use crate::disk::{DiskError, Keeper, Retention};
 
 /// While a copy is under way, and while none is.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -85,10 +85,11 @@ async fn share_one(
     }
 }
 
-/// Writes down what neighbours send. A disk that is short takes none, so they look elsewhere.
-pub async fn keep(api: Api) -> Result<(), Problem> {
-    let (telemetry, mut arrivals) = (api.node.telemetry(), Arrivals::default());
-    let (mut receipts, mut busy_at) = (BTreeMap::new(), Instant::now());
+/// Writes down what neighbours send. Those that get no receipt look elsewhere.
+pub async fn keep(api: Api, retention: Retention) -> Result<(), Problem> {
+    let (telemetry, new_keeper) =
+        (api.node.telemetry(), || Keeper::new(api.folder.room(), retention));
+    let (mut keeper, mut receipts, mut busy_at) = (new_keeper(), BTreeMap::new(), Instant::now());
     loop {
         let parts = telemetry.with(|replica, _, _| {
             receipts
@@ -96,21 +97,14 @@ pub async fn keep(api: Api) -> Result<(), Problem> {
                 .for_each(|(author, (label, held))| replica.copied(author, label, held));
             replica.take_parts()
         });
-        let (parts, segments, room) = (parts.await?, history::segments(&api), api.folder.room());
-        if parts.is_empty() {
-            receipts = BTreeMap::new();
-            sleep(pause(busy_at)).await;
-            continue;
+        let parts = parts.await?;
+        let is_idle = parts.is_empty();
+        let written = spawn_blocking(move || (keeper.keep(Instant::now(), parts), keeper));
+        (receipts, keeper) = written.await.unwrap_or_else(|_| (BTreeMap::new(), new_keeper()));
+        match is_idle {
+            true => sleep(pause(busy_at)).await,
+            false => busy_at = Instant::now(),
         }
-        let written = spawn_blocking(move || {
-            let parts = parts.into_iter().filter(|_| !room.is_short());
-            let receipts = parts.filter_map(|(author, part)| {
-                Some((author, (part.label, segments.keep(&mut arrivals, author, &part).ok()?)))
-            });
-            (receipts.collect(), arrivals)
-        });
-        (receipts, arrivals) = written.await.unwrap_or_default();
-        busy_at = Instant::now();
     }
 }
 

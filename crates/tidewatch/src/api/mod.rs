@@ -126,7 +126,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     tokio::spawn(vitals::follow(api.clone()));
     tokio::spawn(history::answer_questions(api.clone()));
     tokio::spawn(keeping::share(api.clone()));
-    tokio::spawn(keeping::keep(api.clone()));
+    tokio::spawn(keeping::keep(api.clone(), retention));
     tokio::spawn(history::expire(api.clone(), retention));
     tokio::spawn(alarms::listen(api.clone()));
     tokio::spawn(listening::watch(api.clone()));

@@ -19,7 +19,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row};
 use tidewatch_node::EXPENDABLE;
 use tracing::warn;
 
-use super::{DiskError, with_suffix};
+use super::{DiskError, Room, with_suffix};
 use crate::files::flush_folder_of;
 use crate::release::{self, Format, Item};
 
@@ -372,7 +372,13 @@ fn is_damage(error: &rusqlite::Error) -> bool {
 
 fn failure(action: &'static str, path: &Path) -> impl FnOnce(rusqlite::Error) -> DiskError {
     move |error| {
-        let full = error.sqlite_error_code() == Some(ErrorCode::DiskFull);
+        let full = match error.sqlite_error_code() {
+            // SQLite has no word for a quota, nor for a file that there is no room to make.
+            Some(ErrorCode::SystemIoFailure | ErrorCode::CannotOpen) => {
+                path.parent().is_some_and(|data| Room::at(data).is_full())
+            }
+            code => code == Some(ErrorCode::DiskFull),
+        };
         let kind = if full { io::ErrorKind::StorageFull } else { io::ErrorKind::Other };
         DiskError::at(action, path)(io::Error::new(kind, error))
     }

@@ -1,16 +1,19 @@
 //! Keeping room on the disk for decisions, and getting it back if something else has taken it.
 //!
 //! History is the one thing here that is both large and dispensable, so it gives way: first the
-//! fleet's, which its authors keep too, and then what of our own other nodes have flushed, and our
-//! copies of theirs.
+//! fleet's, which its authors keep too, and then what of our own other nodes have flushed. So our
+//! copies of theirs may be the last. They go only for newer ones, or if the node can't run otherwise.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use tidewatch_fleet::MemberId;
+use tidewatch_observed::{Label, Part};
 
-use super::{DECISION_LOG, DiskError, OBSERVED_LOG, Segments};
+use super::{Arrivals, DECISION_LOG, DiskError, OBSERVED_LOG, Retention, Segments};
 
 /// History leaves this much free, or a fifth of a smaller disk. It is days of decisions, and twice
 /// the level at which the shipped alert warns.
@@ -18,6 +21,10 @@ const KEPT_FREE_BYTES: u64 = 2 << 30;
 
 /// Beyond new copies of both logs, so that a node does not start only to fail again.
 const SPARE_BYTES: u64 = 1 << 20;
+
+/// A disk that is short takes no copies for so long, since room may return. Then it trades old for
+/// new, or a fleet of short disks could share nothing, and telemetry would stop for good.
+const SHORTAGE_MAY_PASS_IN: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Clone)]
 pub struct Room {
@@ -56,14 +63,14 @@ impl Room {
         while self.is_short() {
             // Thinning writes a little, so on a full disk something else has to go first.
             let thinned = self.segments.thin_oldest(me);
-            if !matches!(thinned, Ok(true)) && !self.segments.remove_oldest_shared()? {
+            if !matches!(thinned, Ok(true)) && !self.segments.remove_oldest_own()? {
                 return thinned.map(drop);
             }
         }
         Ok(())
     }
 
-    /// After [`Room::make`], all the history that is left is ours alone, and only our own writes
+    /// After [`Room::make`], what is left of our history is ours alone, and only our own writes
     /// add to it. Like a token, it may take no more than it leaves.
     pub fn is_closed_to_telemetry(&self) -> bool {
         self.is_short() && self.bytes().is_ok_and(|(free, _)| free < self.segments.bytes())
@@ -76,9 +83,18 @@ impl Room {
         let needed = size(DECISION_LOG) + size(OBSERVED_LOG) + SPARE_BYTES;
         loop {
             let written = self.probe(needed).and_then(|file| file.sync_data());
-            if !(is_full(&written) && self.segments.remove_oldest_shared().unwrap_or(false)) {
+            if !(is_full(&written) && self.give_up_some(needed).unwrap_or(false)) {
                 return written.is_ok() || !self.data.exists();
             }
+        }
+    }
+
+    /// Copies stay if the node would lack what is `needed` even without them.
+    fn give_up_some(&self, needed: u64) -> Result<bool, DiskError> {
+        let is_in_vain = |(free, _)| free + self.segments.bytes_of_copies() < needed;
+        match self.bytes().is_ok_and(is_in_vain) {
+            true => self.segments.remove_oldest_own(),
+            false => self.segments.remove_oldest_shared(),
         }
     }
 
@@ -91,6 +107,61 @@ impl Room {
         let mut nameless = tempfile::tempfile_in(&self.data)?;
         io::copy(&mut io::repeat(0xA5).take(bytes), &mut nameless)?;
         Ok(nameless)
+    }
+}
+
+/// Takes in neighbours' copies. Once those have half of history's room, or the disk is short, they
+/// stay at the size that they had then, and the member that has most loses its oldest.
+pub struct Keeper {
+    room: Room,
+    retention: Retention,
+    arrivals: Arrivals,
+    short_since: Option<Instant>,
+    held_to: Option<u64>,
+}
+
+impl Keeper {
+    pub fn new(room: Room, retention: Retention) -> Keeper {
+        Keeper { room, retention, arrivals: Arrivals::default(), short_since: None, held_to: None }
+    }
+
+    /// Gives a receipt for each part that it took. Call it often, if with none.
+    pub fn keep(
+        &mut self,
+        now: Instant,
+        mut parts: BTreeMap<MemberId, Part>,
+    ) -> BTreeMap<MemberId, (Label, u64)> {
+        self.short_since = self.room.is_short().then(|| self.short_since.unwrap_or(now));
+        if parts.is_empty() || self.short_since.is_some_and(|at| now < at + SHORTAGE_MAY_PASS_IN) {
+            return BTreeMap::new();
+        }
+        self.held_to = self.crowded_copies().map(|bytes| self.held_to.unwrap_or(bytes));
+        // One of over half might push out all the rest, and then itself.
+        let fits = |part: &Part| self.held_to.is_none_or(|bytes| part.label.bytes <= bytes / 2);
+        if self.short_since.is_some() {
+            parts.retain(|_, part| fits(part));
+        } else if !parts.values().all(fits) {
+            self.held_to = None;
+        }
+        let segments = &self.room.segments;
+        let receipts = parts.into_iter().filter_map(|(author, part)| {
+            Some((author, (part.label, segments.keep(&mut self.arrivals, author, &part).ok()?)))
+        });
+        let receipts = receipts.collect();
+        match self.held_to.map(|bytes| segments.trim_copies(bytes)) {
+            Some(Err(_)) => BTreeMap::new(),
+            _ => receipts,
+        }
+    }
+
+    /// Their size, if they are to grow no more.
+    fn crowded_copies(&self) -> Option<u64> {
+        // Retention stops them first, and the folder need not be listed.
+        if self.room.spare().ok()? > u64::from(self.retention.own_mb) * 1_000_000 {
+            return None;
+        }
+        let bytes = self.room.segments.bytes_of_copies();
+        (self.short_since.is_some() || bytes >= self.room.for_history().ok()?).then_some(bytes)
     }
 }
 

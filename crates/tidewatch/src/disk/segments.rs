@@ -274,19 +274,20 @@ impl Segments {
         outcome
     }
 
-    /// Of our own, only ever the oldest that was not skipped. Or else copies, first if those take more
-    /// room than our own. False if nothing may go.
+    /// The last resort: our own, or else copies, which their authors may have given up. False if
+    /// nothing may go.
     pub(super) fn remove_oldest_shared(&self) -> Result<bool, DiskError> {
+        Ok(self.remove_oldest_own()? || self.remove_some(self.copies())?)
+    }
+
+    /// Only ever the oldest that was not skipped. False unless others have flushed it.
+    pub(super) fn remove_oldest_own(&self) -> Result<bool, DiskError> {
         let shared_before = self.shared_before();
         let oldest =
             |kind| Some((self.list(kind).iter().find(|it| !self.is_skipped(it.0))?.0, kind));
         let is_shared = |&(opened, _): &(Timestamp, _)| Some(opened) < shared_before;
         let own = [THINNED, WHOLE].into_iter().find_map(oldest).filter(is_shared);
-        let copies = self.copies();
-        match own.filter(|_| self.bytes() >= copies.bytes()) {
-            Some((opened, kind)) => self.remove(opened, kind).map(|()| true),
-            None => self.remove_some(copies),
-        }
+        own.map_or(Ok(false), |(opened, kind)| self.remove(opened, kind).map(|()| true))
     }
 
     pub(super) fn bytes(&self) -> u64 {

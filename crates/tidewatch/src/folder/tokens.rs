@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -93,25 +93,38 @@ impl Tokens {
             return Err(TokenError::BadName(name.into()));
         }
         let secret = format!("tw_{}", Hash(rand::random()));
-        self.change(|tokens| {
-            if tokens.iter().any(|token| token.bearer.name == name) {
-                return Err(TokenError::Taken(name.into()));
-            }
-            if tokens.len() >= TOKENS_MAX {
-                return Err(TokenError::Full);
-            }
-            tokens.push(Token { bearer: Bearer { name: name.into(), role }, hash: hash(&secret) });
-            Ok(())
-        })?;
+        let _lock = self.lock().map_err(|cause| self.failed(cause))?;
+        let mut tokens = self.read()?;
+        if tokens.iter().any(|token| token.bearer.name == name) {
+            return Err(TokenError::Taken(name.into()));
+        }
+        if tokens.len() >= TOKENS_MAX {
+            return Err(TokenError::Full);
+        }
+        tokens.push(Token { bearer: Bearer { name: name.into(), role }, hash: hash(&secret) });
+        self.replace(&tokens).map_err(|cause| self.failed(cause))?;
         Ok(secret)
     }
 
     pub fn revoke(&self, name: &str) -> Result<(), TokenError> {
-        self.change(|tokens| {
-            let at = tokens.iter().position(|token| token.bearer.name == name);
-            tokens.remove(at.ok_or_else(|| TokenError::Unknown(name.into()))?);
-            Ok(())
-        })
+        let _lock = self.lock().map_err(|cause| self.failed(cause))?;
+        let mut tokens = self.read()?;
+        let at = tokens.iter().position(|token| token.bearer.name == name);
+        let revoked = tokens.remove(at.ok_or_else(|| TokenError::Unknown(name.into()))?);
+        let written = self.replace(&tokens).or_else(|cause| match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => self.strike(revoked.hash),
+            _ => Err(cause),
+        });
+        written.map_err(|cause| self.failed(cause))
+    }
+
+    /// Writes zeros over a hash, which takes no room. Half done, it leaves the file sound.
+    fn strike(&self, hash: Hash) -> io::Result<()> {
+        let at = fs::read_to_string(self.path())?.find(&hash.to_string());
+        let (at, file) =
+            (at.ok_or(io::ErrorKind::StorageFull)?, File::options().write(true).open(self.path())?);
+        file.write_all_at(Hash::ZERO.to_string().as_bytes(), at as u64)?;
+        file.sync_all()
     }
 
     pub fn list(&self) -> Result<Vec<Bearer>, TokenError> {
@@ -125,25 +138,17 @@ impl Tokens {
     }
 
     fn read(&self) -> Result<Vec<Token>, TokenError> {
-        match fs::read(self.path()) {
+        let mut tokens: Vec<Token> = match fs::read(self.path()) {
             Ok(bytes) if bytes.is_empty() => Ok(Vec::new()),
             Ok(bytes) => serde_json::from_slice(&bytes).map_err(|bad| self.failed(bad.into())),
             Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
             Err(cause) => Err(self.failed(cause)),
-        }
+        }?;
+        tokens.retain(|token| token.hash != Hash::ZERO);
+        Ok(tokens)
     }
 
-    /// Takes a lock, or an issue that raced a revocation could put the revoked token back.
-    fn change(
-        &self,
-        edit: impl FnOnce(&mut Vec<Token>) -> Result<(), TokenError>,
-    ) -> Result<(), TokenError> {
-        let _lock = self.lock().map_err(|cause| self.failed(cause))?;
-        let mut tokens = self.read()?;
-        edit(&mut tokens)?;
-        self.replace(&tokens).map_err(|cause| self.failed(cause))
-    }
-
+    /// Or an issue that raced a revocation could put the revoked token back.
     /// The file is locked, not the folder, whose lock the running node holds.
     fn lock(&self) -> io::Result<File> {
         loop {

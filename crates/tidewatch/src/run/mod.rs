@@ -6,11 +6,15 @@ use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{env, io, thread};
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag;
 use tidewatch_node::Node;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
@@ -18,6 +22,7 @@ use tokio::task::spawn_blocking;
 use tracing::info;
 
 use crate::api::{self, Listener};
+use crate::disk::DiskError;
 use crate::folder::{Folder, Lock};
 use crate::runtime::{Handle, Runtime, Step};
 use crate::{disk, logging};
@@ -67,18 +72,28 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     let _ = executor.block_on(async { signal(SignalKind::from_raw(Signal::XFSZ.as_raw())) })?;
     let (running, ended) = oneshot::channel::<()>();
     let (handle, served) = (runtime.handle(), folder.clone());
+    let stop = Stop::default();
+    let heard = stop.clone();
     let clients = thread::Builder::new().name("api".into()).spawn(move || {
-        let outcome = executor.block_on(serve(listener, served, handle.clone(), ended));
+        let outcome = executor.block_on(serve(listener, served, handle.clone(), ended, heard));
         handle.stop();
         outcome
     })?;
 
     let outcome = runtime.run();
     drop(running);
-    match outcome.and(clients.join().expect("the API's thread does not panic"))? {
+    let ending = clients.join().expect("the API's thread does not panic");
+    // What found no room is no more missed than after a crash, and a start copes with a full disk.
+    let is_full = |error: &anyhow::Error| error.downcast_ref().is_some_and(DiskError::is_full);
+    let goes_on = matches!(ending, Ok(Ending::NextKey | Ending::RoomOnDisk));
+    outcome.or_else(|error| if goes_on && is_full(&error) { Ok(()) } else { Err(error) })?;
+    let ending = ending?;
+    if matches!(ending, Ending::NextKey) {
+        rotation::switch(folder)?;
+    }
+    match if stop.hand_back() { Ending::Stop } else { ending } {
         Ending::Stop => info!("stopped"),
         Ending::NextKey => {
-            rotation::switch(folder)?;
             start_afresh(socket)
                 .context("the key is switched, but the node must be started again by hand")?;
         }
@@ -94,6 +109,31 @@ enum Ending {
     Stop,
     NextKey,
     RoomOnDisk,
+}
+
+/// Hears a signal to stop that comes when the API no longer listens for one.
+#[derive(Clone, Default)]
+struct Stop {
+    has_come: Arc<AtomicBool>,
+    is_fatal: Arc<AtomicBool>,
+}
+
+impl Stop {
+    fn listen(&self) -> io::Result<()> {
+        [SIGTERM, SIGINT].into_iter().try_for_each(|signal| {
+            flag::register(signal, self.has_come.clone())?;
+            flag::register_conditional_default(signal, self.is_fatal.clone()).map(drop)
+        })
+    }
+
+    /// Whether one has come. If not, the next ends the process, as it does during a start.
+    fn hand_back(&self) -> bool {
+        let has_come = || self.has_come.load(Ordering::SeqCst);
+        has_come() || {
+            self.is_fatal.store(true, Ordering::SeqCst);
+            has_come()
+        }
+    }
 }
 
 /// Replaces this process with a new run of the same command, and so returns only if that fails.
@@ -126,9 +166,11 @@ async fn serve(
     folder: Folder,
     handle: Handle,
     ended: oneshot::Receiver<()>,
+    stop: Stop,
 ) -> Result<Ending> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    stop.listen()?;
     let mut ending = Ending::Stop;
     let until = async {
         tokio::select! {

@@ -4,11 +4,13 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tidewatch::client::ClientError;
-use tidewatch::disk::{Room, Segments};
-use tidewatch_fleet::{MemberId, Timestamp};
+use tidewatch::disk::{Keeper, Retention, Room, Segments};
+use tidewatch_fleet::{Hash, MemberId, Timestamp};
+use tidewatch_observed::{Label, Part};
 
 use crate::load::Load;
 use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout, until};
@@ -185,4 +187,78 @@ fn history_is_given_up_until_a_start_has_room() {
     disk.fill("by-another");
     let room = Room::at(&disk.data);
     assert!(room.is_full() && room.reclaim() && !room.is_full());
+}
+
+/// A disk with so many copies, of a megabyte each, from each of two members.
+fn keeper_of(count: usize) -> (Fleet, SmallDisk, Room) {
+    let fleet = Fleet::found(1);
+    let disk = SmallDisk::under(&fleet, 0);
+    fs::create_dir(disk.data.join("observed-history")).unwrap();
+    for (name, member) in (0..count).flat_map(|name| [(name, 1), (name, 2)]) {
+        let path = disk.data.join(format!("observed-history/{name}.from-{member}"));
+        fs::write(path, vec![1; 1 << 20]).unwrap();
+    }
+    let room = Room::at(&disk.data);
+    (fleet, disk, room)
+}
+
+fn leave_four_megabytes(disk: &SmallDisk, room: &Room) {
+    let (free, _) = room.bytes().unwrap();
+    fs::write(disk.data.join("other"), vec![1; free as usize - (4 << 20)]).unwrap();
+}
+
+/// Whether all but the end of a copy of three megabytes is taken.
+fn takes(keeper: &mut Keeper, now: Instant, member: u16) -> bool {
+    let label = Label { segment: Timestamp(99), content: Hash(rand::random()), bytes: 3 << 20 };
+    let part = Part { label, offset: 0, bytes: vec![1; (3 << 20) - 1] };
+    !keeper.keep(now, [(MemberId(member), part)].into()).is_empty()
+}
+
+#[test]
+fn a_short_disk_gives_up_copies_only_for_newer_ones_and_only_if_it_stays_short() {
+    let (_fleet, disk, room) = keeper_of(10);
+    leave_four_megabytes(&disk, &room);
+    let (mut keeper, now) = (Keeper::new(room.clone(), Retention::default()), Instant::now());
+    room.make(MemberId(0)).unwrap();
+    assert!(!takes(&mut keeper, now, 3));
+    assert_eq!(disk.segments("from-1") + disk.segments("from-2"), 20);
+
+    // A liar that begins one copy after another pushes out no more than one of them takes.
+    assert!((0..50).all(|_| takes(&mut keeper, now + Duration::from_secs(600), 3)));
+    assert_eq!(disk.segments("from-1") + disk.segments("from-2"), 17);
+    assert!(room.bytes().unwrap().0 >= 4 << 20);
+}
+
+#[test]
+fn copies_leave_half_of_a_small_disks_room_and_are_still_taken() {
+    let (_fleet, disk, room) = keeper_of(10);
+    let mut keeper = Keeper::new(room.clone(), Retention::default());
+    assert!((3..9).all(|member| takes(&mut keeper, Instant::now(), member)));
+    assert_eq!(disk.segments("from-1") + disk.segments("from-2"), 20);
+    assert!((9..60).all(|member| takes(&mut keeper, Instant::now(), member)));
+    assert!(room.spare().unwrap() > 40 << 20);
+}
+
+#[test]
+fn a_full_disk_gives_up_copies_only_if_that_lets_the_node_start() {
+    let (_fleet, disk, room) = keeper_of(10);
+    File::create(disk.data.join("observed.log")).unwrap().set_len(30 << 20).unwrap();
+    disk.fill("other");
+    assert!(!room.reclaim() && disk.segments("from-1") == 10);
+    fs::remove_file(disk.data.join("observed.log")).unwrap();
+    assert!(room.reclaim() && disk.segments("from-1") == 8);
+}
+
+#[test]
+#[should_panic(expected = "no disk has it")]
+fn history_outlasts_disks_that_fill_to_the_last_byte_one_at_a_time() {
+    let ((_fleet, author, own_room), (_other, keeper, room)) = (keeper_of(0), keeper_of(1));
+    fs::write(author.data.join("observed-history/0.own"), vec![1; 1 << 20]).unwrap();
+    Segments::at(&author.data).note_shared(Timestamp(1)).unwrap();
+    for (disk, room) in [(&author, own_room), (&keeper, room)] {
+        disk.fill("other");
+        room.reclaim();
+        fs::remove_file(disk.data.join("other")).unwrap();
+    }
+    assert!(author.segments("own") + keeper.segments("from-1") > 0, "no disk has it");
 }

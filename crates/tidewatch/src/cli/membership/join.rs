@@ -46,14 +46,15 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     let key = folder.key()?;
     let mut chain = folder.chain(&genesis)?;
     match args.via {
-        Some(via) => chain::fetch(
-            &mut chain,
-            &Crypto::new(genesis.fleet()),
-            &config,
-            &key,
-            via,
-            Duration::from_secs(args.wait.into()),
-        )?,
+        Some(via) => {
+            let (crypto, wait) =
+                (Crypto::new(genesis.fleet()), Duration::from_secs(args.wait.into()));
+            let mut fetch = |key| chain::fetch(&mut chain, &crypto, &config, key, via, wait);
+            // A motion may have named the next key meanwhile. The node switches when it starts.
+            let next = folder::read_key(&folder.next_key_path()).ok();
+            fetch(&key)
+                .or_else(|error| next.as_ref().and_then(|next| fetch(next).ok()).ok_or(error))?;
+        }
         None => ensure!(
             chain::names(&chain, &key.public()),
             "genesis does not name this node's key. Once a motion does, add --via IP:PORT"

@@ -19,7 +19,7 @@ use crate::files::flush_folder_of;
 const FROM: &str = "from-";
 /// What the smallest copy counts as, which bounds the number of files.
 const FILE_BYTES_MIN: u64 = 16 << 10;
-/// For each listing of the folder, when the disk is short.
+/// For each listing of the folder, when the disk is full.
 const FREED_BYTES_MIN: u64 = 4 << 20;
 /// The name of a member's copy that is still arriving.
 const ARRIVING: Timestamp = Timestamp(u64::MAX);
@@ -196,8 +196,20 @@ impl Segments {
             };
             held.extract_if(.., is_old).try_for_each(|(name, _)| self.remove(name, kind))?;
         }
+        self.trim(copies, u64::from(retention.own_mb) * 1_000_000)
+    }
+
+    pub(in crate::disk) fn bytes_of_copies(&self) -> u64 {
+        self.copies().bytes()
+    }
+
+    pub(in crate::disk) fn trim_copies(&self, bytes_max: u64) -> Result<(), DiskError> {
+        self.trim(self.copies(), bytes_max)
+    }
+
+    fn trim(&self, mut copies: Copies, bytes_max: u64) -> Result<(), DiskError> {
         let mut bytes = copies.bytes();
-        while bytes > u64::from(retention.own_mb) * 1_000_000
+        while bytes > bytes_max
             && let Some((kind, (name, size))) = copies.take_next_to_go()
         {
             self.remove(name, &kind)?;
