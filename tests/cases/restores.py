@@ -651,6 +651,21 @@ def history_outlasts_disks_that_run_short_one_at_a_time(site):
     return disks_run_short(site, ["p001", "p002", "p003", "p004"])
 
 
+@case
+def telemetry_goes_on_in_a_fleet_of_small_disks(site):
+    """Each node writes more than its disk holds, and is sent twice that in copies."""
+    on_small_disks(site, 120)
+    for batch in range(1500):
+        for name in site.nodes:
+            updates = [{"key": f"{name}/f{it}", "set": os.urandom(2000).hex()} for it in range(25)]
+            if not within(60, lambda: site.call("POST", "/v1/observed", {"updates": updates}, node=name)[0] == 200):
+                return False, f"{name} saved nothing for a minute, after {batch} batches"
+        time.sleep(0.06)
+    site.grant(kind="lockout", turbine="T1")
+    filled = [it for it in site.nodes if "The disk is full" in site.log(it)]
+    return not filled, f"these disks filled: {filled}"
+
+
 def fill(path):
     subprocess.run(["dd", "if=/dev/zero", f"of={path}", "bs=4k"], capture_output=True)
 
