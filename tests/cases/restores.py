@@ -653,9 +653,17 @@ def history_outlasts_disks_that_run_short_one_at_a_time(site):
 
 @case
 def telemetry_goes_on_in_a_fleet_of_small_disks(site):
-    """Each node writes more than its disk holds, and is sent twice that in copies."""
-    on_small_disks(site, 120)
-    for batch in range(1500):
+    """Each node writes more than its disk holds, and is sent twice that in copies, no faster than they are taken."""
+
+    def unshared(name):
+        files = list((site.folder(name) / "data/observed-history").glob("[1-9]*"))
+        shared = max((int(it.stem) for it in files if it.suffix == ".shared"), default=0)
+        return sum(it.suffix in (".log", ".own") and int(it.stem) >= shared for it in files)
+
+    on_small_disks(site, 80)
+    for batch in range(850):
+        if not within(180, lambda: all(unshared(it) < 3 for it in site.nodes)):
+            return False, f"history was shared no more, after {batch} batches"
         for name in site.nodes:
             updates = [{"key": f"{name}/f{it}", "set": os.urandom(2000).hex()} for it in range(25)]
             if not within(60, lambda: site.call("POST", "/v1/observed", {"updates": updates}, node=name)[0] == 200):
