@@ -12,6 +12,8 @@ its own snapshot and withhold the pages. So a node that waits for ever can be ke
 [enough neighbours](observed-27-three-liars-vouched-for-an-empty-disk.md) that have caught up, and were asked once the node was live, must all lack the update. It is then as if it had not yet arrived.
 Where there are too few such, the claim is given up after 45 s in which nothing comes, or [after some minutes in all](observed-23-a-liar-that-came-and-went.md).
 
+**Tried.** To wait for every signed claim before any read of a `fleet/` key. `so_it_is_for_a_shared_key` then passes, but only because those reads stay shut while one member withholds an update of its own, which a liar can do for ever. So that was undone.
+
 **Tests.** `a_claim_that_only_one_slow_witness_can_make_good_is_waited_for` and `neither_a_forged_seal_nor_a_retired_keys_holds_back_an_authors_keys`. `so_it_is_for_a_shared_key` is expected to fail.
 `liars_that_answer_first_hold_back_reads_for_seconds` is the same story with liars.
 

@@ -12,6 +12,8 @@ did it again. A node with too few such neighbours, as in any large fleet, waits 
 like a few silent liars among honest neighbours, and a node that waited for those could be kept from all reads by one liar. Only signed answers from a third of the
 weight, through relays, would tell the two apart. By their size those are some 3 MB for each start at 480, and they have not been built.
 
+**Tried.** Never to give up on a silent neighbour. The open test below then passes, and `neighbours_that_never_answer_do_not_keep_a_node_from_catching_up` fails. So that was undone.
+
 **Tests.** `liars_that_answer_first_and_claim_nothing_do_not_open_an_empty_disks_reads`, `sixteen_liars_do_not_open_an_empty_disks_reads_in_a_larger_fleet` and
 `nor_does_a_long_silence_of_neighbours_that_weigh_more_than_liars_can`. `nor_that_of_a_few_honest_neighbours_beside_liars` is expected to fail.
 

@@ -19,3 +19,5 @@ and `a_reader_that_starts_with_both_branches_on_its_disk_waits_for_the_join_too`
 **No reader can do better.** One empty disk raises an alarm, and another clears it. Either may have come first, with the same clocks, and readers then hold the very same bytes:
 `readers_can_hold_the_very_same_bytes_whichever_of_two_disks_came_first`. The alarm is on in one story and off in the other, so any answer is wrong in one, whatever a removal were to leave in its cell. A node must take both writes at once,
 and the author may never return. That leaves refusing its keys for ever. Readers show the alarm, which is the safe side.
+
+Testers have since shown the same with [a full disk](upkeep-6-a-full-disk-could-not-join.md), [a slow join](narrow-6-a-slow-join.md) and [a second lost disk](record-4-a-mark-on-an-empty-disk.md).

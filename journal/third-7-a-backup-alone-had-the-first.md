@@ -12,11 +12,13 @@ The clock says which of the two is the repeat, unless the node knows.
 
 A repeat's insertion stays if it replaced one that the backup never had, which its fingerprint now says.
 
+A tester then found [faults of that](eras-1-faults-of-taking-a-repeat-out-by-its-place.md).
+
 **Tests.** The case `backup_brings_the_first_after_the_fleet_has_the_repeat`, and `a_batch_applies_once_though_only_a_backup_had_it_when_it_was_repeated`. That tells drawn stories with their repeats and without.
 406 of 1,000 ended differently before the fix.
 
 **Cost.** A byte or more for each total, and about 14 for a keyed batch that inserts an element again. The formats of a cell and of a fingerprint change.
 
 **What is left.** If the new disk had itself written a key before the repeat replaced or removed that, the write is gone. No branch has it, and its disk is lost. To keep it, each of an author's last 320 keyed batches would have to keep all that it replaced, which can be the whole state.
-About one in five of the stories that begin so end wrongly, where half did: `so_it_does_though_the_repeat_replaced_a_write_of_the_disk_that_took_it` is expected to fail. One in a hundred had been right and is now wrong: the new disk's own backup came later, and could have put such a write back had the two not been joined.
+22 of 100 stories that begin so ended wrongly, where half had: `so_it_does_though_the_repeat_replaced_a_write_of_the_disk_that_took_it` is expected to fail. One of them had been right and is now wrong: the new disk's own backup came later, and could have put such a write back had the two not been joined.
 By reading, the repeat also stands as before if the two are under different signing keys, or a retired one.
