@@ -740,5 +740,84 @@ def join_uses_a_next_key_that_the_fleet_has_taken(site):
     return said[0] == 0, f"join says {said}"
 
 
+def between_two_removals(site, repeats):
+    keys = f"{AUTHOR}/alarms", "fleet/alarms"
+    removal = [dict(key=key, remove="GAS") for key in keys]
+    site.found(4), site.level(), site.save(dict(key=f"{AUTHOR}/other", set=0)), site.make_key(), site.back_up()
+    send(site, "old", *removal), site.level(), site.rotate(), site.await_switch(), send(site, "new", *removal), site.level()
+    site.cut([AUTHOR]), site.come_back()
+    "new" in repeats and send(site, "new", *removal)
+    site.save(*[dict(key=key, insert="GAS") for key in keys])
+    "old" in repeats and send(site, "old", *removal)
+    site.heal(), site.await_switch(), site.level(), time.sleep(4), site.level()
+    shown = [site.value(key) for key in keys]
+    return shown == [["GAS"]] * 2, f"GAS was inserted after both removals, and the sets are {shown}"
+
+
+@case
+def an_insertion_between_two_repeated_removals(site):
+    return between_two_removals(site, ["new", "old"])
+
+
+def repeat_of_the_new_keys(site, old_key_writes=True, is_repeated=True):
+    keys = register, counter, alarms, power = [f"{AUTHOR}/{it}" for it in "rcsp"]
+    batch = *[dict(key=key, delete=True) for key in keys[:3]], dict(key=power, set=6)
+    describe = lambda: site.save(dict(key=power, set=5, unit="MW"))
+    site.found(4), site.level()
+    old_key_writes or describe()
+    site.make_key(), site.back_up()
+    old_key_writes and describe()
+    site.level(), site.rotate(), site.await_switch(), send(site, "one", *batch), site.level()
+    site.cut([AUTHOR]), site.come_back()
+    site.save(dict(key=register, set=2), dict(key=counter, add=5), dict(key=alarms, insert="GAS"))
+    is_repeated and send(site, "one", *batch)
+    site.heal(), site.await_switch(), site.level(), time.sleep(4), site.level()
+    shown = [*map(site.value, keys), site.reading(power).get("unit")]
+    return shown == [2, 5, ["GAS"], 6, "MW"], f"it should show [2, 5, ['GAS'], 6, 'MW'], and shows {shown}"
+
+
+@case
+def a_repeat_of_the_new_keys_batch_on_an_earlier_backup(site):
+    return repeat_of_the_new_keys(site)
+
+
+def both_take_it_out(site, is_backup, behind_s=0, writes=False, second_meets_the_first=True):
+    holder, rest, data = "p003", ["p001", "p002", "p005"], site.dir / "fleet" / AUTHOR / "data"
+    keys = register, counter, alarms = [f"{AUTHOR}/{it}" for it in "rcs"]
+    batch = dict(key=register, set=1), dict(key=counter, add=5), dict(key=alarms, insert="GAS")
+
+    def meet(*nodes):
+        until("one digest", lambda: len({site.status(it)["observed_digest"] for it in [*nodes, AUTHOR]}) == 1), time.sleep(4)
+
+    site.found(5), site.level(), site.cut([AUTHOR, holder]), send(site, "one", *batch), meet(holder)
+    is_backup and site.back_up()
+    site.cut([AUTHOR], [holder]), site.end(AUTHOR), data.rename(site.dir / "aside")
+    library = next(streams.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    env = dict(LD_PRELOAD=str(library), FAKETIME=f"-{behind_s}", FAKETIME_DONT_FAKE_MONOTONIC="1") if behind_s else {}
+    site.spawn(AUTHOR, [streams.BIN / "tidewatch", "run", "--dir", f"fleet/{AUTHOR}"], env), send(site, "one", *batch)
+    site.cut([holder]), meet(*rest)
+    if second_meets_the_first:
+        site.cut([AUTHOR, holder]), meet(holder)
+    site.cut([AUTHOR], [holder])
+    if is_backup:
+        site.come_back()
+    else:
+        site.end(AUTHOR), shutil.rmtree(data), (site.dir / "aside").rename(data), site.start(AUTHOR)
+    writes and site.save(dict(key=f"{AUTHOR}/other", set=1))
+    site.cut([holder]), time.sleep(1), meet(*rest), site.heal(), site.level(), time.sleep(4), site.level()
+    shown = [site.value(key) for key in keys]
+    return shown == [1, 5, ["GAS"]], f"it should show [1, 5, ['GAS']], and shows {shown}"
+
+
+@case
+def a_backup_after_a_disk_with_a_slow_clock(site):
+    return both_take_it_out(site, True, 120)
+
+
+@case
+def and_one_that_writes_after_such_a_disk(site):
+    return both_take_it_out(site, True, 120, writes=True)
+
+
 if __name__ == "__main__":
     sys.exit(streams.main(*sys.argv[1:], cases=CASES, new_site=Site) if sys.argv[1:] else __doc__)

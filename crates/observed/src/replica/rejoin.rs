@@ -155,8 +155,8 @@ impl Ours<'_> {
         }));
         let cells = BTreeMap::from_iter(cells.iter().filter_map(|(key, cell)| {
             let (body, overrides, tombstones) = Default::default();
-            let void = Cell { body, overrides, tombstones, ..ours.cell(key)? };
-            Some((key.as_str(), cell.clone().unwrap_or(void)))
+            let void = || Some(Cell { body, overrides, tombstones, ..ours.cell(key)? });
+            Some((key.as_str(), cell.clone().or_else(void)?))
         }));
         (!cells.is_empty()).then(|| ours.with_cells(&cells).ok())?
     }
@@ -192,7 +192,7 @@ impl Ours<'_> {
         store: &mut Store,
     ) -> (Contribution, BTreeMap<String, Option<Cell>>) {
         store.take_back(self.next_place().key(), intents);
-        store.note_undone(places);
+        store.note_undone(places.clone());
         let Some(Ok((base, place))) = (!cells.is_empty()).then(|| self.next_step()) else {
             return (self.tip.clone(), cells);
         };
@@ -205,7 +205,8 @@ impl Ours<'_> {
         for (key, cell) in cells.iter_mut().filter_map(|it| Some((it.0, it.1.as_mut()?))) {
             let now = self.tip.cell(key);
             let held = BTreeSet::from_iter(now.iter().flat_map(Cell::parts));
-            let again = BTreeMap::from_iter(now.iter().flat_map(Cell::insertions));
+            let again = now.iter().flat_map(Cell::insertions);
+            let again = BTreeMap::from_iter(again.filter(|it| places.contains(&it.1.place)));
             // Any branch that has seen an insertion replaced would drop it in a join. Where a repeat put
             // another in its place, that stands for it, so that every disk comes to the same tag.
             cell.retag(|element, dot| match again.get(element) {

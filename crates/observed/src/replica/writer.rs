@@ -484,7 +484,8 @@ impl Writer {
 
     /// Joins a lost branch as soon as it is back, since until then readers go by the clock. One that
     /// has our last write waits for the next, so that two nodes with one key fall quiet in the end.
-    /// A disk that has taken no write leaves the branches to readers, unless both have one batch.
+    /// A disk that has taken no write leaves the branches to readers, unless both have one batch, and the
+    /// clock says that another disk's is the repeat.
     pub fn welcome(&mut self, me: MemberId, store: &mut Store) {
         if self.has_a_branch_to_welcome(me, store) {
             self.take_back(me, store);
@@ -502,7 +503,13 @@ impl Writer {
         let has_a_pair = |branch: &Snapshot| {
             let own = || branches.iter().filter(|it| it.key() == KeyId::of_stream(self.start));
             let mut others = own().filter(|it| it.key() == branch.key() && it.seal != branch.seal);
-            others.any(|it| !it.contribution.pairs_with(&branch.contribution).is_empty())
+            others.any(|it| {
+                let pairs = it.contribution.pairs_with(&branch.contribution);
+                let here = if pairs.is_empty() { BTreeSet::new() } else { store.streams() };
+                let mut later =
+                    pairs.iter().filter_map(|it| it.iter().max_by_key(|it| it.cell.time));
+                later.any(|it| !here.contains(&it.cell.dot.place.start))
+            })
         };
         branches.iter().any(|it| {
             !self.tip.vector.covers_all(it.vector())
