@@ -146,11 +146,24 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [audit-6: a unit that a new key took away stayed, if the old key's last write was lost](audit-6-a-unit-outlived-its-removal.md)
 - [audit-8: after a second new key, half of a batch showed](audit-8-half-of-a-batch-after-a-second-new-key.md)
 - [audit-9: a backup's unit came back if its node got a new key before it had caught up](audit-9-a-backups-unit-across-a-new-key.md)
+- [bridges-1: the MQTT bridge went deaf behind a retraction that it owed](bridges-1-deaf-behind-a-retraction-that-is-owed.md)
+- [bridges-2: one large or odd OPC UA variable stopped all readings of its source](bridges-2-one-odd-variable-stopped-its-source.md)
+- [bridges-3: after a missed Sparkplug birth, one metric's values were saved under another's key](bridges-3-old-aliases-after-a-missed-birth.md)
+- [bridges-4: a Sparkplug template's historical value replaced the live one](bridges-4-a-templates-history-stood-as-live.md)
+- [bridges-5: the Sparkplug bridge showed 5 MW as 5 kW](bridges-5-sparkplug-kept-old-units.md)
+- [bridges-6: an OPC UA subscriber went on seeing `Free` after the node had died](bridges-6-a-subscriber-kept-a-dead-nodes-free.md)
+- [bridges-7: a bridge called a turbine free once its name had left the register](bridges-7-a-renamed-turbine-stayed-free.md)
+- [bridges-8: a bridge's "isolated" arrived after its node had given it up](bridges-8-a-word-that-outlived-its-bridge.md)
+- [bridges-10: four smaller faults of the bridge and the API](bridges-10-four-smaller-faults.md)
+- [bridges-11: the console dated a touch by when the finger lifted](bridges-11-a-touch-dated-by-its-lift.md)
+- [bridges-12: nobody was paged for a retraction that only a cut-off platform knew of](bridges-12-no-page-for-a-retraction-in-a-cut.md)
+- [bridges-13: `tidewatch sign` exited as refused while its draft stayed open](bridges-13-sign-said-refused-of-an-open-draft.md)
 - [check-1: a replaced machine held its old key's proposals for ever](check-1-a-replaced-machine-held-its-own-for-ever.md)
 - [check-4: a flood of telemetry filled the disk, and lockouts stopped with it](check-4-a-flood-outran-the-measuring.md)
 - [check-5: an expulsion names members that it did not expel](check-5-an-expulsion-names-too-many.md)
 - [check-6: a repeated retraction went unanswered at a change of key](check-6-a-retraction-went-unanswered.md)
 - [check-7: a withdrawal was told that a pending decision was ordered first](check-7-too-late-for-what-was-pending.md)
+- [check-8: planted bugs that no test caught](check-8-planted-bugs-that-no-test-caught.md)
 - [clients-1: the MQTT bridge dropped NOT isolated for a turbine that it did not know](clients-1-a-retraction-of-a-turbine-that-the-bridge-did-not-know.md)
 - [clients-2: a platform with a full disk turned away NOT isolated](clients-2-a-retraction-on-a-full-disk.md)
 - [clients-3: the bridges wrote a backup's readings over newer ones](clients-3-a-backups-readings-written-back.md)
@@ -242,6 +255,8 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [edges-32: the case of edges-22 could not fail](edges-32-a-case-that-could-not-fail.md)
 - [edges-33: a draft was signed after its `expires_at`](edges-33-a-draft-signed-after-its-expiry.md)
 - [edges-34: a trend's CSV did not say that units were mixed](edges-34-mixed-units-in-a-csv.md)
+- [eras-1 to eras-6: faults of taking a repeat out by its place, and of marking a hidden value (in part)](eras-1-faults-of-taking-a-repeat-out-by-its-place.md)
+- [eras-7 to eras-9: three more ways in which a repeat on a backup lost a write (in part)](eras-7-a-repeat-on-a-backup.md)
 - [feeds-1: a retired key's last writes did not spread while their node went on writing](feeds-1-a-retired-keys-last-writes-stayed-on-one-disk.md)
 - [feeds-2: a mark on an old disk undid a deletion, or buried a later value](feeds-2-a-mark-on-a-disk-from-before-new-keys.md)
 - [feeds-3: three more ways in which a reading got a wrong unit, or lost its age limit](feeds-3-three-more-lost-units.md)
@@ -294,6 +309,8 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [locks-25: aged floods kept all backlog out of a pool](locks-25-aged-floods-kept-out-all-backlog.md)
 - [locks-26: one controller's withdrawals hold up two others](locks-26-one-controller-holds-up-two-others.md)
 - [narrow-1 to narrow-5: a retraction by the first digits of an id took nothing back](narrow-1-retractions-by-a-short-id.md)
+- [narrow-6: readers gave up on a join that was only slow (in part)](narrow-6-a-slow-join.md)
+- [narrow-7: a long backlog overtook itself, and was refused](narrow-7-a-backlog-overtook-itself.md)
 - [observed-1: a liar's answer about its history aborted a node](observed-1-a-liars-history-aborted-a-trend.md)
 - [observed-2: reading a liar's key stopped every write](observed-2-a-liars-key-stopped-writes.md)
 - [observed-3 (outside-7, known-1): a saved write lost to its node's own earlier one](observed-3-a-write-lost-to-its-own-past.md)
@@ -324,7 +341,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [observed-28: after a new key, history can be out of its author's order (in part)](observed-28-history-out-of-order.md)
 - [observed-29: after a second new key, a part of the old key's last batches showed before the rest](observed-29-an-old-keys-last-values-came-early.md)
 - [observed-30: a node that had just started showed a removal beside what it removed](observed-30-reads-opened-before-a-join.md)
-- [observed-33: a faded node's saved updates stayed on its own disk for a minute (open in part)](observed-33-a-minute-on-one-disk.md)
+- [observed-33: a faded node's saved updates stayed on its own disk for a minute](observed-33-a-minute-on-one-disk.md)
 - [observed-34: a unit that was only copied stood over one that had been given](observed-34-a-copied-unit-stood-over-a-given-one.md)
 - [observed-35: a retired key's thief could have its successor's batches undone](observed-35-a-thief-copied-fingerprints.md)
 - [operator-1: a retraction that a refounding left out, on a turbine with no lockout in its checkpoint](operator-1-a-retraction-left-out-with-its-lockout.md)
@@ -386,6 +403,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [readings-6: a backup brought back the unit of a deleted key that a join had dropped](readings-6-a-unit-of-a-key-that-a-join-dropped.md)
 - [record-1: a name that could mean two rows was taken for the one that was locked out](record-1-a-name-of-two-rows.md)
 - [record-3: a turbine's record left out a withdrawal that came too late](record-3-a-late-withdrawal-was-not-listed.md)
+- [record-4: a mark that was saved on an empty disk never took effect (in part)](record-4-a-mark-on-an-empty-disk.md)
 - [refounding-1: a refounding keeps the old order, and a late survivor only adds protection](refounding-1-the-order-is-kept.md)
 - [relay-1: a named turbine was registered after its bridge had died](relay-1-a-named-turbine-registered-after-its-bridge-died.md)
 - [relay-2: an OPC UA source with thousands of bad variables was not followed](relay-2-thousands-of-bad-variables.md)
@@ -404,7 +422,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [returns-9: nodes behind deep queues chased checkpoints](returns-9-chasing-checkpoints.md)
 - [returns-10: a change of roster threw away a follower's replay](returns-10-a-change-of-roster-threw-away-a-replay.md)
 - [returns-11: a full backlog took three minutes on double hops](returns-11-a-full-backlog-on-double-hops.md)
-- [returns-12: slow rounds were called isolation](returns-12-slow-rounds-were-called-isolation.md)
+- [returns-12: slow rounds were called isolation, and no node was live](returns-12-slow-rounds-were-called-isolation.md)
 - [returns-13: a node that lagged never fetched a hole under its last two rounds](returns-13-a-hole-under-the-rounds-fetched.md)
 - [returns-14: a liar's words were fetched far beyond its share](returns-14-words-fetched-beyond-their-share.md)
 - [returns-15: a return after 72 hours went just over its budget of traffic](returns-15-a-return-just-over-its-budget.md)
@@ -413,7 +431,9 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [returns-18: many backlogs in a fleet of narrow uplinks take over two minutes (open)](returns-18-backlogs-on-narrow-uplinks.md)
 - [returns-19: a busy author's state came at 25 kB a second](returns-19-a-busy-authors-state-came-slowly.md)
 - [returns-20: answers to probes filled a thin uplink](returns-20-probes-filled-a-thin-uplink.md)
-- [returns-21: members rested while every round waited for them (open)](returns-21-latecomers-counted-as-votes-to-spare.md)
+- [returns-21: returns missed their two minutes in the worst weather](returns-21-latecomers-counted-as-votes-to-spare.md)
+- [returns-22: a vessel's proposal took 48 s to leave it](returns-22-a-proposal-that-never-left.md)
+- [returns-23: a thin link's observed state takes five minutes to agree (open)](returns-23-five-minutes-for-a-thin-link.md)
 - [rosters-1, rosters-2: a refounding forged with retired keys, or approved by former stewards](rosters-1-a-refounding-forged-with-retired-keys.md)
 - [rosters-2: former stewards could refound a node](rosters-2-former-stewards-could-refound.md)
 - [rosters-3: a zone that no hash covered](rosters-3-a-zone-that-no-hash-covered.md)
@@ -446,6 +466,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [streams-11: after damage, a slow clock had a node delete history that nobody held](streams-11-a-slow-clock-after-damage.md)
 - [streams-12: history stands as the present](streams-12-history-stands-as-the-present.md)
 - [streams-13: an insert into a full set was acknowledged and dropped](streams-13-an-insert-into-a-full-set.md)
+- [tail-1 to tail-9: what a dark survivor could not bring, and what a hold hid](tail-1-what-a-tester-found-in-the-new-refounding.md)
 - [Rules of boarding that no seed was held to](tests-1-rules-that-no-seed-was-held-to.md)
 - [third-1 to third-5: one change of the register voided every restore](third-1-one-change-voided-every-restore.md)
 - [third-3 and third-5: a stale dispatch took a crew off its turbine](third-3-a-stale-dispatch-took-a-crew-off.md)
@@ -463,8 +484,19 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [tools-8: a backup and a second refounding that stopped with an error](tools-8-a-backup-and-a-refounding-that-stuck.md)
 - [tools-9: a refounding brought back a former lockout, and a person's lock was refused](tools-9-a-former-lockout-came-back.md)
 - [upkeep-1, upkeep-2b: a disk that hung raised no alarm, and in the end stopped retractions](upkeep-1-a-disk-that-hangs.md)
+- [upkeep-3: disks that ran short in turn deleted every copy of history](upkeep-3-short-disks-deleted-every-copy.md)
 - [upkeep-4: a backup filled the node's disk](upkeep-4-a-backup-filled-the-disk.md)
 - [upkeep-5: after damage, a fast clock deleted a node's history](upkeep-5-damage-and-a-fast-clock.md)
+- [upkeep-6: an author whose new disk had filled showed what it had removed (in part)](upkeep-6-a-full-disk-could-not-join.md)
+- [upkeep-7: a unit that a backup gave was lost if two new keys came before the lost branch](upkeep-7-a-unit-given-two-keys-ago.md)
+- [upkeep-8: what a backup saved was undone if it got one more key before it had caught up](upkeep-8-a-backup-and-a-third-key.md)
+- [upkeep-9: three more ways to a wrong unit (in part)](upkeep-9-more-wrong-units.md)
+- [upkeep-10: a replaced machine saved `fleet/` readings under its first key's unit (open)](upkeep-10-a-new-machines-first-unit.md)
+- [upkeep-11: a stop amid a change of key was swallowed](upkeep-11-a-stop-amid-a-change-of-key.md)
+- [upkeep-12: a full disk at a change of key ended the node](upkeep-12-a-full-disk-at-a-change-of-key.md)
+- [upkeep-13: a token could not be revoked on a full disk](upkeep-13-no-revocation-on-a-full-disk.md)
+- [upkeep-14: `join --via` ignored the next key](upkeep-14-join-ignored-the-next-key.md)
+- [upkeep-15: a quota that SQLite met was not taken for a full disk](upkeep-15-a-quota-was-no-full-disk.md)
 - [verdicts-1: a retraction was refused as `taken_back`](verdicts-1-a-retraction-was-refused-as-taken-back.md)
 - [verdicts-2: a turbine was both safe to board and in alarm](verdicts-2-safe-to-board-and-in-alarm.md)
 - [verdicts-3: a lost member's pending lockout beat the one with people on it](verdicts-3-a-lost-members-pending-lockout-won.md)
