@@ -5,7 +5,7 @@ Another turbine's `false` was then never heard, and it stayed safe to board. Str
 
 **Cause.** While any retraction was unsaved, nothing was acknowledged until 16 messages waited, which such a broker never sends. The bridge went on telling its node that it listened.
 
-**Fix.** Once a retraction has been owed for 2 s, and the node has been told again that the bridge listens, every message is acknowledged as it comes. A proposal that follows a failed one is not waited for,
+**Fix.** Once a retraction has been owed for 2 s, and the node has been told again that the bridge listens, every message is acknowledged as soon as the node has answered since it came (window-4). A proposal that follows a failed one is not waited for,
 so a refusal does not slow the reading either. A broker that is silent for want of an acknowledgement is not taken to have sent its whole queue.
 
 **Tests.** The cases `deaf_behind_*`.

@@ -9,6 +9,6 @@ so one oversized device does not silence the others.
 
 **Tests.** The cases `sparkplug_old_aliases_after_a_lost_birth` and `sparkplug_old_aliases_after_a_large_birth`, and `no_alias_is_trusted_after_a_gap` and the test after it.
 
-**Cost.** Data between a gap and the next birth is dropped and counted. An edge node that answers no rebirth stays stale.
+**Cost.** Data between a gap and the next birth is dropped and counted, but for devices that are born after the gap (window-3). An edge node that answers no rebirth stays stale.
 
 **What is left.** A lost birth leaves no gap if the next `seq` happens to be the one that was due, as when two births come in a row. Data says nothing else of its life, so no host can tell. The case `sparkplug_lost_birth_that_leaves_no_gap` shows it.

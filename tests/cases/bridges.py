@@ -2509,6 +2509,161 @@ def cut_off_platform_tells_the_monitoring_of_a_retraction(site):
     return [float(it.split()[1]) for it in before + after] == [0, 1], f"before the retraction {before}, and after it {after}"
 
 
+# A gap in every birth, a node that is away while a retraction is owed, and odd texts
+
+
+def gateway_story(site, acl=None, camera=1):
+    """A gateway keeps to the standard, and answers every rebirth. Gas rises once a second, and another device comes beside it."""
+    import paho.mqtt.client as mqtt
+
+    site.found(1)
+    if acl:
+        (site.dir / "acl").write_text(acl)
+    site.start_broker(settings=f"acl_file {site.dir}/acl\n" if acl else "")
+    site.start_bridge("--sparkplug", "wind")
+    time.sleep(1)
+    client, state, lock = mqtt.Client(), {"seq": 0, "gas": 0, "births": 0}, threading.Lock()
+    client.username_pw_set("gw")
+
+    def send(kind, device, body):
+        state["seq"] = 0 if kind == "NBIRTH" else (state["seq"] + 1) % 256
+        client.publish(f"spBv1.0/wind/{kind}/gw{device}", field(1, int(time.time() * 1000)) + body + field(3, state["seq"]))
+
+    def born(*_):
+        with lock:
+            state["births"] += 1
+            send("NBIRTH", "", metric(b"Air", 1, 4))
+            send("DBIRTH", "/Camera", b"".join(metric(b"Zone%05d" % n, 10 + n, 1) for n in range(camera)))
+            send("DBIRTH", "/T042", metric(b"Gas", 2, state["gas"]))
+
+    client.on_message = born
+    client.connect(*site.broker_at), client.subscribe("spBv1.0/wind/NCMD/gw"), client.loop_start()
+    born()
+    for _ in range(25):
+        time.sleep(1)
+        with lock:
+            state["gas"] += 1
+            send("DDATA", "/T042", metric(alias=2, value=state["gas"]))
+    is_saved = bool(within(3, lambda: reading(site, "p001/wind/gw/T042/Gas").get("value") == 25))
+    it = reading(site, "p001/wind/gw/T042/Gas")
+    client.loop_stop()
+    return is_saved, f"Gas is 25, after {state['births']} births. The node shows {it.get('value')}, {it.get('quality')}"
+
+
+@case
+def sparkplug_device_that_the_bridge_may_not_read(site):
+    return gateway_story(site, acl="topic deny spBv1.0/wind/+/gw/Camera\ntopic readwrite #\nuser gw\ntopic readwrite #\n")
+
+
+@case
+def control_sparkplug_every_birth_arrives(site):
+    return gateway_story(site, camera=5000)
+
+
+def away_story(site, owed):
+    """The node is down when T042's plant says NOT isolated, at QoS 1 and not retained. The bridge is restarted before the node is back."""
+    site.found(4, register=True)
+    add_turbines(site, "W1,54.3,6.5,p002,true")
+    site.start_broker()
+    site.start_bridge(*WORDS)
+    lockout = site.crew_sent("T042", "C3")
+    site.say("T042", lockout, True)
+    until("the plant's word", lambda: site.is_safe("T042", "p002"))
+    if owed:
+        site.say("W1", None, False)
+    time.sleep(6)
+    site.end("p001")
+    time.sleep(2)
+    site.publish("isolated/T042", b'{"isolated": false}', "-q", "1")
+    time.sleep(3)
+    site.end("bridge")
+    site.start("p001"), site.await_live("p001")
+    site.spawn("bridge", site.bridge_command, site.bridge_env())
+    is_saved = bool(within(25, lambda: site.plants_retractions("T042")))
+    words = [(it["isolated"], it.get("reason")) for it in site.get("/v1/order")["entries"] if it.get("turbine") == "T042" and "isolated" in it]
+    return is_saved, f"the plant's false is {'' if is_saved else 'NOT '}in the order: {words}. safe={site.is_safe('T042')}"
+
+
+@case
+def false_is_acknowledged_while_the_node_is_away(site):
+    return away_story(site, True)
+
+
+@case
+def control_nothing_else_is_owed(site):
+    return away_story(site, False)
+
+
+ODD_TEXT = POWER.split("    named =")[0] + """
+    from asyncua.ua.ua_binary import Primitives
+    import struct
+    named = lambda it: (ua.NodeId(it, space), ua.QualifiedName(it, space))
+    top = await server.nodes.objects.add_object_with_id(*named("F"))
+    kind = flags[0]
+    latin = lambda it: it.encode("latin-1").decode("utf-8", "surrogateescape")
+    odd = await top.add_variable_with_id(*named("Odd"), ua.Variant("fine", ua.VariantType.String))
+    if kind.startswith("unit"):
+        await odd.add_property(0, "EngineeringUnits", ua.EUInformation(DisplayName=ua.LocalizedText(latin("\\xb0C") if kind == "unit" else "\\xb0C")))
+    clock = await top.add_variable_with_id(*named("Clock"), ua.Variant(0.0, ua.VariantType.Double))
+    async def give(value, status=0):
+        await server.write_attribute_value(odd.nodeid, ua.DataValue(ua.Variant(value, ua.VariantType.String if value else ua.VariantType.Null), ua.StatusCode(status), SourceTimestamp=datetime.now(timezone.utc)))
+    async def grow():
+        await asyncio.to_thread(sys.stdin.readline)
+        if kind == "text":
+            await give(latin("St\\xf6rung"))
+        if kind == "long":
+            await give("x" * 70000)
+            await asyncio.sleep(2)
+            await give(None, ua.StatusCodes.BadSensorFailure)
+        print("grown", flush=True)
+    async with server:
+        print("listening", flush=True)
+        growing = asyncio.create_task(grow())
+        while True:
+            await clock.write_value(datetime.now().timestamp())
+            await asyncio.sleep(0.5)
+asyncio.run(main(*sys.argv[2:]))
+"""
+
+
+def odd_text_story(site, kind):
+    site.found(1)
+    site.spawn("turbine", [sys.executable, "-c", ODD_TEXT, PLANT, f"{site.block}.202", kind])
+    until("the turbine", lambda: "listening" in site.log("turbine"))
+    start_opcua(site, f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{site.block}.202:4841/'\nnodes = ['nsu=urn:example:wind;s=F']")
+    trust_the_refused(site)
+    within(15, lambda: site.value(CLOCK))
+    tell(site, "turbine", "grow")
+    until("it", lambda: "grown" in site.log("turbine"), 10)
+    time.sleep(3)
+    since = time.time()
+    goes_on = bool(within(25, lambda: (site.value(CLOCK) or 0) > since))
+    said = [it[-200:] for it in site.log("opcua").splitlines() if "held up" in it or "dropped" in it][-1:]
+    odd = reading(site, "p001/T042/F/Odd")
+    odd = odd.get("value"), odd.get("quality"), odd.get("stale")
+    return goes_on and (kind != "long" or odd[1] != "good"), f"the clock is {'' if goes_on else 'NOT '}saved. Odd is {odd}. Bridge: {said}"
+
+
+@case
+def opcua_unit_in_latin_1(site):
+    return odd_text_story(site, "unit")
+
+
+@case
+def control_opcua_unit_in_utf_8(site):
+    return odd_text_story(site, "unit8")
+
+
+@case
+def control_opcua_text_in_latin_1(site):
+    return odd_text_story(site, "text")
+
+
+@case
+def opcua_bad_after_a_long_text(site):
+    return odd_text_story(site, "long")
+
+
 if __name__ == "__main__":
     edges.CASES = CASES
     sys.exit(edges.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)

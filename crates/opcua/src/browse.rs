@@ -11,6 +11,7 @@ use opcua::types::{
 };
 
 use crate::config::Address;
+use crate::undecodable::Undecodable;
 
 /// Half of a token's share of keys. A server can invent nodes for ever.
 const NODES_MAX: usize = 50_000;
@@ -34,7 +35,11 @@ pub struct Found {
     pub shut: Vec<NodeId>,
 }
 
-pub async fn variables(session: &Session, roots: &[Address]) -> Result<Found> {
+pub async fn variables(
+    session: &Session,
+    roots: &[Address],
+    undecodable: &mut Undecodable,
+) -> Result<Found> {
     let mut to_visit = VecDeque::new();
     for root in roots {
         let id = root.resolve(session).await?;
@@ -73,7 +78,12 @@ pub async fn variables(session: &Session, roots: &[Address]) -> Result<Found> {
         for child in children {
             let (name, id) = (child.browse_name.name, child.node_id.node_id);
             if name.as_ref() == "EngineeringUnits" {
-                unit = unit_in(read(session, &id, AttributeId::Value).await?);
+                match undecodable.read(session, &id).await? {
+                    Some(property) => unit = unit_in(property),
+                    None => found
+                        .left_out
+                        .push((format!("{path}/{name}"), "it could not be decoded".into())),
+                }
             } else if child.reference_type_id != ReferenceTypeId::HasProperty {
                 to_visit.push_back((
                     id,

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use opcua::client::{MonitoredItemMap, OnSubscriptionNotificationCore, Session};
 use opcua::types::{
     AttributeId, DataChangeNotification, DataValue, MonitoredItemCreateRequest, MonitoringMode,
@@ -19,6 +19,7 @@ use tidewatch::api::{Quality, Scalar, Time, Update};
 use tidewatch::bridge::{Change, Writer};
 use tidewatch::files;
 use tidewatch_fleet::Timestamp;
+use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
 use tidewatch_observed::{STALE_AFTER, Value};
 
 use crate::browse::{self, Found, Variable};
@@ -52,7 +53,7 @@ pub async fn follow(
     writer.apply([Change::Gone(keys.into())]);
     let mut has_subscribed = false;
     let job = async |session: &Session| {
-        let mut found = browse::variables(session, &source.nodes).await?;
+        let mut found = browse::variables(session, &source.nodes, undecodable).await?;
         undecodable.leave_out(session, &mut found).await?;
         let Found { variables, left_out, shut } = found;
         writer.apply(
@@ -214,6 +215,7 @@ fn take(last: &mut Update, data: &DataValue, changes: &mut Vec<Change>) {
     }
     let value = match data.value.as_ref().map_or(Ok(None), value) {
         Ok(value) => value,
+        Err(_) if status.is_bad() => None,
         Err(why) => return changes.push(Change::dropped(&last.key, why)),
     };
     last.quality = Some(match value {
@@ -238,6 +240,10 @@ fn take(last: &mut Update, data: &DataValue, changes: &mut Vec<Change>) {
 /// `None` if the source has no value just now.
 fn value(variant: &Variant) -> Result<Option<Value>> {
     let finite = |number: f64| number.is_finite().then_some(Value::Float(number));
+    let fitting = |text: &str| {
+        ensure!(text.len() <= TEXT_BYTES_MAX, "a text is over {TEXT_BYTES_MAX} bytes");
+        Ok(Value::Text(text.into()))
+    };
     Ok(Some(match variant {
         Variant::Empty => return Ok(None),
         // By way of its digits, or 11.4 would become 11.399999618530273.
@@ -252,8 +258,8 @@ fn value(variant: &Variant) -> Result<Option<Value>> {
         &Variant::UInt32(number) => Value::Int(number.into()),
         &Variant::Int64(number) => Value::Int(number),
         &Variant::UInt64(number) => number.try_into().map_or(Value::Large(number), Value::Int),
-        Variant::String(text) => Value::Text(text.as_ref().into()),
-        Variant::LocalizedText(text) => Value::Text(text.text.as_ref().into()),
+        Variant::String(text) => fitting(text.as_ref())?,
+        Variant::LocalizedText(text) => fitting(text.text.as_ref())?,
         Variant::DateTime(time) => Value::Text(time.to_rfc3339()),
         _ => bail!("a reading can't be an array, a structure or bytes"),
     }))

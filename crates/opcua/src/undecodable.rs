@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use anyhow::{Error, Result};
 use opcua::client::Session;
-use opcua::types::{AttributeId, NodeId, StatusCode};
+use opcua::types::{AttributeId, DataValue, NodeId, StatusCode};
 
 use crate::browse::{self, Found};
 
@@ -24,12 +24,22 @@ impl Undecodable {
         found.left_out.extend(known.map(|it| (it.path, "its value could not be decoded".into())));
         if self.is_sought {
             for variable in &found.variables {
-                self.being_read = Some(variable.id.clone());
-                browse::read(session, &variable.id, AttributeId::Value).await?;
+                self.read(session, &variable.id).await?;
             }
-            (self.is_sought, self.being_read) = (false, None);
+            self.is_sought = false;
         }
         Ok(())
+    }
+
+    /// `None` if reading it has ended a session before.
+    pub async fn read(&mut self, session: &Session, id: &NodeId) -> Result<Option<DataValue>> {
+        if self.known.contains(id) {
+            return Ok(None);
+        }
+        self.being_read = Some(id.clone());
+        let value = browse::read(session, id, AttributeId::Value).await?;
+        self.being_read = None;
+        Ok(Some(value))
     }
 
     /// Call it with whatever ended each session.

@@ -148,6 +148,8 @@ struct Known {
     heeded: BTreeMap<String, (Option<u32>, Instant)>,
     /// When the node last answered a report, if only to refuse a part of it.
     told_at: Option<Instant>,
+    /// Whether the next report is waited for.
+    is_urged: bool,
 }
 
 impl Known {
@@ -185,18 +187,20 @@ impl Watch {
 
     fn report(&self, node: &Client) -> Result<Infallible> {
         loop {
+            self.known().is_urged = false;
             let (asked, turbines) = (Instant::now(), self.known().listening());
             let told = Listening { bridge: self.bridge.to_string(), turbines };
             if !told.turbines.is_empty() {
                 let answer = node.post::<Listening>("/v1/listening", &told);
                 if matches!(answer, Ok(_) | Err(ClientError::Problem(_))) {
                     self.known().told_at = Some(Instant::now());
+                    self.has_news.notify_all();
                 }
                 let heeded = answer?.turbines.into_iter();
                 self.known().heeded =
                     heeded.map(|it| (it.turbine, (it.connection, asked))).collect();
             }
-            let is_told = |known: &mut Known| known.listening() == told.turbines;
+            let is_told = |known: &mut Known| !known.is_urged && known.listening() == told.turbines;
             drop(self.has_news.wait_timeout_while(self.known(), LISTENING_EVERY, is_told));
         }
     }
@@ -213,13 +217,24 @@ impl Watch {
     pub(crate) fn listens(&self, turbine: &str, connection: Option<u32>) {
         let last = self.known().connections.insert(turbine.into(), (connection, Instant::now()));
         if last.is_none_or(|(last, _)| last != connection) {
-            self.has_news.notify_one();
+            self.has_news.notify_all();
         }
     }
 
     /// Whether the node has been told, since then, that the bridge listens.
     pub(crate) fn has_told(&self, since: Instant) -> bool {
         self.known().told_at >= Some(since)
+    }
+
+    /// The same, but if it has not, it is told now and given a moment to answer.
+    pub(crate) fn tell(&self, since: Instant) -> bool {
+        if !self.has_told(since) {
+            self.known().is_urged = true;
+            self.has_news.notify_all();
+            let is_untold = |known: &mut Known| known.told_at < Some(since);
+            drop(self.has_news.wait_timeout_while(self.known(), LOOK_EVERY, is_untold));
+        }
+        self.has_told(since)
     }
 
     /// Whether the node would take back a word that was given now, if this connection then ended.

@@ -184,10 +184,13 @@ impl<'a> Isolations<'a> {
         let session = broker.connect("isolation", OnDisconnect::Queue)?;
         self.words.values_mut().for_each(IsolationWord::forget);
         let (connected, mut subscribed, mut owed_since) = (Instant::now(), None, None);
-        let (mut unacknowledged, connection) = (Vec::new(), rand::random());
+        let (mut unacknowledged, mut heard, connection) = (Vec::new(), connected, rand::random());
         loop {
             self.listen_for_any(Some(connection));
             let messages = session.messages(LOOK_EVERY)?;
+            if !messages.is_empty() {
+                heard = Instant::now();
+            }
             let (mut changed, mut dropped) = (BTreeSet::new(), Vec::new());
             for message in &messages {
                 let is_old = message.is_retained || subscribed.is_none();
@@ -214,7 +217,12 @@ impl<'a> Isolations<'a> {
             let is_owed = self.words.values().any(IsolationWord::owes_retraction);
             owed_since = is_owed.then(|| owed_since.unwrap_or_else(Instant::now));
             let is_overdue = owed_since.is_some_and(|at| self.watch.has_told(at + WITHHELD_MAX));
-            if !is_owed || is_overdue || unacknowledged.len() >= UNACKNOWLEDGED_MAX {
+            // What came since the node last answered stays with the broker.
+            let is_node_there = || !unacknowledged.is_empty() && self.watch.tell(heard);
+            if !is_owed
+                || unacknowledged.len() >= UNACKNOWLEDGED_MAX
+                || is_overdue && is_node_there()
+            {
                 unacknowledged.drain(..).try_for_each(|id| session.requests.acknowledge(id))?;
             }
         }

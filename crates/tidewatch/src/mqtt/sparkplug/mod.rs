@@ -3,7 +3,7 @@
 //! An edge node's birth, and each of its devices', names its metrics and may give them aliases.
 //! Data then comes only when a value changes. So whenever something may have been missed, the edge
 //! node is asked to be born again. What was missed may have been a birth that moved the aliases, so
-//! its data is not read until then.
+//! only the data of a device that was born since is read until then.
 
 mod metrics;
 #[cfg(test)]
@@ -47,6 +47,8 @@ struct Edge {
     unread: u8,
     /// The living: its devices and, under `None`, the edge node itself.
     born: BTreeMap<Option<String>, Metrics>,
+    /// Its own metrics from before a gap. They serve only to place its devices' keys.
+    former: Option<Metrics>,
     wants_birth: bool,
     last_asked: Option<Instant>,
 }
@@ -68,10 +70,14 @@ impl Edge {
         }
     }
 
+    fn own(&self) -> Option<&Metrics> {
+        self.born.get(&None).or(self.former.as_ref())
+    }
+
     /// A device's name may be that of a folder of the edge node's own metrics. None has a `+` in it.
     fn folder_of(&self, device: &str) -> String {
         let mut folder = format!("{device}/");
-        while self.born.get(&None).is_some_and(|own| own.has_any_under(&folder)) {
+        while self.own().is_some_and(|own| own.has_any_under(&folder)) {
             folder.insert(device.len(), '+');
         }
         folder
@@ -155,14 +161,20 @@ impl Group {
         let seq = payload.seq.map(|seq| seq as u8);
         let missed = edge.next_seq.zip(seq).map_or(0, |(expected, seq)| seq.wrapping_sub(expected));
         if missed > edge.unread {
-            let dropped = Change::dropped(topic, "messages before this one never came");
-            return Ok(vec![dropped, edge.lose_track(edge_keys)]);
+            let former = edge.born.remove(&None).or(edge.former.take());
+            changes.push(Change::dropped(topic, "messages before this one never came"));
+            changes.push(edge.lose_track(edge_keys));
+            edge.former = former;
+            // A birth needs no earlier alias, and the same gap may come before each.
+            if kind != "DBIRTH" || edge.former.is_none() {
+                return Ok(changes);
+            }
         }
         edge.wants_birth |= missed > 0;
         (edge.next_seq, edge.unread) = (seq.map(|seq| seq.wrapping_add(1)), 0);
 
         // Until then, a device's keys can't be told from the edge node's own.
-        let is_placed = kind != "DBIRTH" || edge.born.contains_key(&None);
+        let is_placed = kind != "DBIRTH" || edge.own().is_some();
         ensure!(is_placed, "its edge node's birth was not seen, and is asked for");
         if kind.ends_with("DATA") {
             let metrics = edge.born.get_mut(&device);
@@ -184,8 +196,8 @@ impl Group {
     fn decode(&self, kind: &str, payload: &[u8]) -> Result<Payload> {
         let payload = Payload::decode(payload)?;
         if kind.ends_with("BIRTH") {
-            let known = self.edges.values().flat_map(|edge| edge.born.values()).map(Metrics::len);
-            let all = known.sum::<usize>() + payload.metrics.len();
+            let known = self.edges.values().flat_map(|it| it.born.values().chain(&it.former));
+            let all = known.map(Metrics::len).sum::<usize>() + payload.metrics.len();
             ensure!(all <= METRICS_MAX, "the group would have over {METRICS_MAX} metrics");
         }
         Ok(payload)
