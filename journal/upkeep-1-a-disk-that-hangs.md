@@ -10,4 +10,7 @@ Repeats are merged before the flush too.
 
 **Tests.** The cases `retraction_after_a_thousand_others_on_a_hung_disk` and `a_disk_that_hangs_raises_an_alarm`, and `a_disk_that_hangs_is_given_up_but_a_pause_of_the_process_is_no_hang`.
 
+**Two regressions, mended.** Another tester found both. A disk that answered, however slowly, made the node start afresh, and it was deaf for minutes meanwhile (proof-1). It now waits for three prompt flushes.
+And a repeat was merged with a retraction that only a flush would release (proof-2). That is now sent without one. The cases are `retraction_with_flushes_of_63_s` and `retraction_after_eight_repeats_on_a_hung_disk`.
+
 **Cost.** A disk that stalls for over a minute now costs a restart. A flood of requests that fills the queue at once can still make the node wait for 10 s.

@@ -287,6 +287,117 @@ def retraction_after_a_thousand_others_on_a_hung_disk(site):
     return retraction_behind_a_hung_disk(site, 1200)
 
 
+def ask_briefly(site, method, path, body, seconds):
+    host, port = site.nodes["p001"]["api"].split(":")
+    call = streams.http.client.HTTPConnection(host, int(port), timeout=seconds)
+    try:
+        call.request(method, path, body, {"Authorization": f"Bearer {site.nodes['p001']['token']}"})
+        return call.getresponse().status
+    except TROUBLE as why:
+        return type(why).__name__
+    finally:
+        call.close()
+
+
+def retract_t1(site, seconds):
+    return ask_briefly(site, "POST", "/v1/turbines/T1/isolation", '{"isolated": false}', seconds)
+
+
+def is_t1_safe(site):
+    return "T1" in site.get("/v1/lockouts?stale=true", "p002")["safe_to_board"]
+
+
+def crew_aboard(site):
+    site.found(4), site.level()
+    lockout = site.grant("p002", kind="lockout", turbine="T1")
+    site.verdict(lockout), site.grant("p002", kind="dispatch", lockout=lockout, crew="C1")
+    site.grant(kind="isolation", isolated=True, lockout=lockout)
+    until("T1 to be safe", lambda: is_t1_safe(site))
+    return lockout
+
+
+def retraction_on_a_slow_disk(site, flush_s):
+    crew_aboard(site), spoil_flushes(site, f"delay_enter={flush_s}s")
+    began, silent = time.monotonic(), []
+    site.grant("p002", kind="lockout", turbine="T2")
+    while time.monotonic() < began + 150:
+        if ask_briefly(site, "GET", "/v1/status", None, 5) != 200:
+            silent.append(round(time.monotonic() - began))
+        time.sleep(2)
+    said, answers = time.monotonic(), set()
+    while is_t1_safe(site) and time.monotonic() < said + 90:
+        answers.add(retract_t1(site, 5)), time.sleep(1)
+    took, permit = time.monotonic() - said, site.call("GET", "/v1/lockouts/T1/permit", node="p002")[0]
+    return not is_t1_safe(site), (f"status went unanswered at {silent} s. The plant said NOT isolated for {took:.0f} s and got {answers}. "
+                               f"p002 then answers {permit} for a permit, and p001's status is {ask_briefly(site, 'GET', '/v1/status', None, 5)}")
+
+
+@case
+def retraction_with_flushes_of_63_s(site):
+    return retraction_on_a_slow_disk(site, 63)
+
+
+def retraction_after_repeats(site, repeats):
+    lockout = crew_aboard(site)
+    spoil_flushes(site, HANG)
+    for _ in range(repeats):
+        retract_t1(site, 0.02)
+    until("T1 to be unsafe", lambda: not is_t1_safe(site)), time.sleep(6)
+    last = [it for it in site.order("turbine=T1", "p002") if it["status"] == "final"][-1]
+    word = site.verdict(site.propose("p002", kind="isolation", isolated=True, lockout=lockout, after=last["position"]), "p002")
+    if not within(5, lambda: is_t1_safe(site)):
+        raise streams.Unplayable(word)
+    time.sleep(2)
+    said, answer = time.monotonic(), retract_t1(site, 2)
+    is_heard = within(15, lambda: not is_t1_safe(site))
+    permit = site.call("GET", "/v1/lockouts/T1/permit", node="p002")[0]
+    within(90, lambda: not is_t1_safe(site))
+    return bool(is_heard), f"NOT isolated got {answer}, p002 then answered {permit} for a permit, and T1 was safe for {time.monotonic() - said:.0f} s"
+
+
+@case
+def retraction_after_eight_repeats_on_a_hung_disk(site):
+    return retraction_after_repeats(site, 8)
+
+
+def slow_down(site, name, seconds):
+    tracer, calls = f"strace-{name}", "fsync,fdatasync"
+    site.spawn(tracer, ["strace", "-f", "-o", "/dev/null", "-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter={seconds}s", "-p", site.running[name].pid])
+    until("strace", lambda: "attached" in site.log(tracer))
+    site.started.insert(0, site.started.pop())
+
+
+def after_a_stall(site, flush_s):
+    site.found(4)
+    site.grant(kind="dispatch", lockout=site.grant(kind="lockout", turbine="T1"), crew="C1", due_in_s=100)
+    lockouts = [site.propose(kind="lockout", turbine=f"W{it}") for it in range(35)]
+    [site.verdict(it) for it in lockouts]
+    for name in site.nodes if flush_s else ():
+        slow_down(site, name, flush_s)
+    time.sleep(20), site.cut(["p001", "p002"]), time.sleep(130), site.heal()
+    healed, made, silent, threads = time.monotonic(), {}, {}, []
+    release = lambda at, lockout: made.update({at: site.propose(kind="release", lockout=lockout)})
+    time.sleep(8)  # A release in the very first round holds up the head that would put the clock back.
+    for lockout in lockouts:
+        at = round(time.monotonic() - healed)
+        threads.append(threading.Thread(target=release, args=(at, lockout))), threads[-1].start()
+        for name in site.nodes:
+            alarms = site.get("/v1/alarms?stale=true", name)
+            if not any(it["kind"] == "overdue" for it in alarms["alarms"]):
+                silent.setdefault((name, f"current={alarms['current']}"), []).append(at)
+        time.sleep(1)
+    [it.join() for it in threads]
+    site.end(*[it for it in site.running if it.startswith("strace")]), site.await_live("p001")
+    expired = sorted(at for at, id in made.items() if site.verdict(id)["code"] == "expired")
+    return not silent and not expired, (f"seconds after the heal at which C1, a minute overdue, raised no alarm: {silent}. "
+                                        f"Releases made at {expired} expired, though all had verdicts by {time.monotonic() - healed:.0f}")
+
+
+@case
+def slow_rounds_after_a_stall(site):
+    return after_a_stall(site, 7)
+
+
 def word_of_a_bad_disk(site, how):
     site.found(4), site.level(), spoil_flushes(site, how)
     site.grant("p002", kind="lockout", turbine="T1")

@@ -10,7 +10,8 @@ use super::judging::{Effect, enclosed};
 use crate::names::has_same_readings;
 use crate::work::Case;
 use crate::{
-    Consent, Decision, Lockout, Origin, Proposal, Refusal, Request, Scope, Signer, is_same_name,
+    Consent, Decision, Lockout, Origin, Proposal, Refusal, Request, Restore, Scope, Signer,
+    is_same_name,
 };
 
 impl Ledger {
@@ -112,13 +113,17 @@ impl Ledger {
 
     /// The lockout that a proposal may yet put a hold on, if it is a restore that would be granted.
     pub fn would_hold(&self, proposal: &Proposal) -> Option<&Lockout> {
+        self.lockout_on(&self.would_restore(proposal)?.turbine)
+    }
+
+    fn would_restore<'a>(&self, proposal: &'a Proposal) -> Option<&'a Restore> {
         let Decision::Restore(it) = proposal.decision() else { return None };
         let (restored, author) = (&self.work.restored, proposal.author());
         let counts = !self.former_fleets().is_empty()
             && self.roster().active(author).is_some()
             && restored.has_room(author)
             && !restored.contains(it.hold().id);
-        self.lockout_on(&it.turbine).filter(|_| counts)
+        counts.then_some(it)
     }
 
     fn would_grant(
@@ -234,11 +239,18 @@ impl Ledger {
                 Clear { dispatch: ours } | Relieve { dispatch: ours, .. },
                 Clear { dispatch } | Relieve { dispatch, .. },
             ) if ours == dispatch => Refusal::AlreadyPending { proposal: rival.id() },
+            (Dispatch { crew, .. } | Relieve { crew, .. }, Decision::Restore(it))
+                if it.grant.crew().is_some_and(|theirs| is_same_name(crew, theirs))
+                    && self.would_restore(rival).is_some() =>
+            {
+                Refusal::AlreadyPending { proposal: rival.id() }
+            }
             (
                 Release { .. }
                 | Clear { .. }
                 | Dispatch { .. }
                 | Relieve { .. }
+                | Motion(_)
                 | Decision::Override(_),
                 Decision::Restore(_),
             ) if is_on(self.would_hold(rival)?.id, decision.cites()?) => {

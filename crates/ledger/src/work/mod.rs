@@ -445,23 +445,26 @@ impl Work {
                     name,
                 )
             };
-        for lockout @ Lockout { turbine, dispatch, .. } in self.lockouts.iter() {
+        for lockout @ Lockout { turbine, .. } in self.lockouts.iter() {
             let holds = match (before.turbine(turbine), after.turbine(turbine)) {
                 // It would be boarded with no word, or on one that anyone could have given.
                 (Err(_), listed) => !listed.is_ok_and(|it| it.needs_isolation),
                 (was, listed) => was == listed,
             };
             Flaw::InUse.unless(holds, turbine)?;
-            if let Some(Dispatch { crew, .. }) = dispatch {
-                Flaw::InUse.unless(before.crew(crew).is_err() || after.crew(crew).is_ok(), crew)?;
-                keeps_vessel(crew, Register::vessel_of_crew)?;
-            }
-            for Lock { person, .. } in &lockout.locks {
-                keeps_vessel(person, Register::vessel_of_person)?;
-            }
-            for person in lockout.people() {
-                let stays = !amendment.remove_people.iter().any(|it| is_same_name(it, person));
-                Flaw::InUse.unless(stays, person)?;
+            for grant in lockout.as_holds() {
+                if let Some(crew) = grant.crew() {
+                    let stays = before.crew(crew).is_err() || after.crew(crew).is_ok();
+                    Flaw::InUse.unless(stays, crew)?;
+                    keeps_vessel(crew, Register::vessel_of_crew)?;
+                }
+                if let Some(person) = grant.person() {
+                    keeps_vessel(person, Register::vessel_of_person)?;
+                }
+                if let Some(person) = grant.owner.person() {
+                    let stays = !amendment.remove_people.iter().any(|it| is_same_name(it, person));
+                    Flaw::InUse.unless(stays, person)?;
+                }
             }
         }
         Ok(Change::Register(after))

@@ -119,6 +119,10 @@ impl Proposals {
         self.open.get(id).filter(|own| own.unflushed.is_none()).map(|own| &own.proposal)
     }
 
+    pub fn open_as(&self, id: &Hash) -> Option<&Arc<Proposal>> {
+        self.open.get(id).map(|own| &own.proposal)
+    }
+
     pub fn is_open(&self, id: &Hash) -> bool {
         self.open.contains_key(id)
     }

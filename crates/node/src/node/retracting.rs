@@ -62,9 +62,7 @@ impl Node {
         let is_alike = |it: &&Arc<Proposal>| {
             it.decision() == decision && it.request().operator == request.operator
         };
-        let unflushed =
-            self.proposals.unflushed().filter(|it| self.proposals.held.contains(&it.id()));
-        let held = self.held_retractions().chain(unflushed).find(is_alike).cloned();
+        let held = self.held_retractions().find(is_alike).cloned();
         if let Some(held) = held {
             return Ok(self.answer_with(held, idempotency.map(|it| it.key), out));
         }
@@ -159,9 +157,9 @@ impl Node {
         })
     }
 
-    /// Those that are flushed.
+    /// Flushed or not, since the disk may hang.
     fn held_retractions(&self) -> impl Iterator<Item = &Arc<Proposal>> {
-        self.proposals.held.iter().filter_map(|id| self.proposals.saved_as(id))
+        self.proposals.held.iter().filter_map(|id| self.proposals.open_as(id))
     }
 
     fn sent_like(&self, decision: &Decision) -> usize {

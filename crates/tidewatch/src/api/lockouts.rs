@@ -134,7 +134,7 @@ pub struct Situation {
     pub lockout: Lockout,
     /// Never true unless `current`. Each person must still hang their own lock.
     pub safe_to_board: bool,
-    /// Its holder, its dispatcher and everyone with a lock on.
+    /// Its holder, its dispatcher, everyone with a lock on, and the owners of its holds.
     pub people: Vec<Whereabouts>,
     /// The members of its crew who have no lock on.
     pub without_lock: Vec<String>,
@@ -289,14 +289,15 @@ pub async fn situation(
                 ),
             ),
         })?;
-        let mut names: Vec<_> = lockout.people().collect();
+        let grants: Vec<_> = lockout.as_holds().collect();
+        let mut names: Vec<_> = grants.iter().filter_map(|it| it.owner.person()).collect();
         names.sort_unstable();
         names.dedup();
         let sent = lockout.dispatch.as_ref().map(|dispatch| &dispatch.crew);
         let crew = ledger.register().into_iter().flat_map(|it| it.people()).filter(|person| {
             person.crew.as_ref().zip(sent).is_some_and(|(own, sent)| is_same_name(own, sent))
         });
-        let aboard = lockout.aboard().people;
+        let aboard: Vec<_> = grants.iter().filter_map(|it| it.person().cloned()).collect();
         let whereabouts =
             |name: &String| whereabouts(ledger, &hearing, name, aboard.contains(name));
         Ok(Json(Situation {

@@ -199,10 +199,14 @@ impl Terms {
             "it may or may not have been proposed. Run this again with --idempotency-key {key}"
         );
 
+        let is_restore = |id| {
+            let rival = client.get::<Record>(&format!("/v1/decisions/{id}?stale=true"));
+            rival.is_ok_and(|it| it.kind == "restore")
+        };
         let settle = |failure| match failure {
             // A motion has one verdict, and this is not it.
             Failure::Refused(Problem { code, conflicts_with: Some(first), .. })
-                if code == "already_pending" && body["kind"] == "motion" =>
+                if code == "already_pending" && body["kind"] == "motion" && !is_restore(first) =>
             {
                 waiter.follow_id(&client, first, &[])
             }
@@ -310,8 +314,13 @@ impl Waiter {
 
     /// What is about to be signed and, for an override, when its people were last heard.
     fn show(&self, client: &Client, draft: &Draft) -> Result<()> {
-        if let (Decision::Override(order), false) = (&draft.request.decision, self.common.json) {
-            lockouts::one(client.get(&format!("/v1/lockouts/{}?stale=true", order.lockout))?);
+        let overridden = match &draft.request.decision {
+            Decision::Override(order) => Some(order.lockout),
+            Decision::EndHold { hold, overrides: true } => Some(hold.id),
+            _ => None,
+        };
+        if let Some(grant) = overridden.filter(|_| !self.common.json) {
+            lockouts::one(client.get(&format!("/v1/lockouts/{grant}?stale=true"))?);
         }
         signing::show(&draft.request);
         Ok(())

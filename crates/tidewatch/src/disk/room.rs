@@ -5,10 +5,10 @@
 //! copies of theirs may be the last. They go only for newer ones, or if the node can't run otherwise.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use tidewatch_fleet::MemberId;
 use tidewatch_observed::{Label, Part};
@@ -25,6 +25,10 @@ const SPARE_BYTES: u64 = 1 << 20;
 /// A disk that is short takes no copies for so long, since room may return. Then it trades old for
 /// new, or a fleet of short disks could share nothing, and telemetry would stop for good.
 const SHORTAGE_MAY_PASS_IN: Duration = Duration::from_secs(600);
+
+/// A disk is sound again once so many flushes in a row have each taken no longer than this.
+const PROMPT_FLUSHES: usize = 3;
+const PROMPT_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone)]
 pub struct Room {
@@ -96,6 +100,17 @@ impl Room {
             true => self.segments.remove_oldest_own(),
             false => self.segments.remove_oldest_shared(),
         }
+    }
+
+    /// For after a hang. A node hears nothing while it starts afresh, which takes many flushes.
+    pub fn await_prompt_disk(&self) {
+        let is_prompt = |_| {
+            thread::sleep(PROMPT_MAX);
+            let began = Instant::now();
+            let _ = self.probe(1).and_then(|file| file.sync_data());
+            began.elapsed() <= PROMPT_MAX
+        };
+        while !(0..PROMPT_FLUSHES).all(is_prompt) {}
     }
 
     pub fn is_full(&self) -> bool {

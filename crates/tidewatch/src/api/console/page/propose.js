@@ -195,13 +195,14 @@ async function gather(self, draft, key = `draft ${draft.id}`) {
   tellNeeds();
   // Controllers may not sign for people until they have been shown where those were last heard.
   let shown = null;
+  const isForOthers = ["override", "end_hold"].includes(draft.kind);
   while (isOpen()) {
-    if (draft.kind === "override") {
+    if (isForOthers) {
       const old = shown && { ...shown, current: false };
       shown = await read(`lockouts/${encodeURIComponent(draft.turbine)}`, {}, LEASE_MS).catch(() => old);
       if (shown && isOpen()) showWhereabouts("signing-for", shown);
     }
-    const isInformed = draft.kind !== "override" || shown !== null;
+    const isInformed = !isForOthers || shown !== null;
     if (isInformed && !self.work && isOpen()) self.offer("Sign with passkey", sign);
     await pause();
     await read(`drafts/${draft.id}`, {}, LEASE_MS).then(take, miss);
