@@ -395,6 +395,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [plant-9: a stale mark hid a reading that came back late](plant-9-a-mark-hid-a-lost-reading.md)
 - [plant-10: a bridge went deaf while it waited for a read](plant-10-a-bridge-went-deaf-behind-a-read.md)
 - [plant-11: a turbine that an old register lacked stopped a bridge](plant-11-a-named-turbine-stopped-the-bridge.md)
+- [proof-3: after a stall, a live node put its clock back (open)](proof-3-the-clock-went-back-after-a-stall.md)
 - [readings-1: what a backup saved under a retired key was hidden by the new key's older writes](readings-1-a-backups-writes-under-a-later-key.md)
 - [readings-2: after damage and a restore, history passed over updates in silence](readings-2-damage-before-a-restore.md)
 - [readings-3: after a second new key, a retired key's unit still came back](readings-3-a-unit-came-back-after-a-second-new-key.md)
@@ -526,3 +527,5 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [votes-21: a forker of its stream that never fell quiet](votes-21-a-forker-that-never-fell-quiet.md)
 - [votes-22: a story of a fork that had none](votes-22-a-story-of-a-fork-that-had-none.md)
 - [votes-23: a damaged archive started 25 s late](votes-23-salvage-copied-the-signatures.md)
+- [window-1, -2, -5: three things that overlooked a hold](window-1-what-overlooked-a-hold.md)
+- [window-3, -4 and -6: three regressions of the bridges, and a unit that could not be decoded](window-3-three-regressions-of-the-bridges.md)
