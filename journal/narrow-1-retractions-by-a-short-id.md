@@ -7,7 +7,7 @@
 | 1 | The command took digits that its node did not list for a turbine's name, and exited 0. | `command_retracts_by_a_short_id_in_a_cut`, and the next |
 | 2 | At another platform it was final, and took back that platform's own turbines. | `short_id_retraction_at_another_platform` |
 | 3 | Early in a cut it got 404, and nothing was sent. | `short_id_retraction_early_in_a_cut` |
-| 4 | It was refused as `no_such_lockout` after that lockout was final. | `short_id_retraction_of_a_pending_lockout` |
+| 4 | It was refused as `no_such_lockout` after that lockout was final. | `short_id_retraction_of_a_pending_lockout`, and the next |
 | 5 | The node that had saved it went on giving permits, until it had fetched the lockout's entry. | `short_id_retraction_and_permits` |
 
 A second tester found the first of them too, as bridges-9.

@@ -306,7 +306,13 @@ impl Segments {
     }
 
     fn thin(&self, opened: Timestamp, me: MemberId) -> Result<(), DiskError> {
-        self.put(opened, THINNED, &record::thin(Log::read(&self.path(opened, WHOLE))?, me))?;
+        let own = record::thin(Log::read(&self.path(opened, WHOLE))?, me);
+        // The logs are written meanwhile, and would fail for good if this took the last of the disk.
+        let bytes = own.iter().map(|record| record.len() as u64).sum::<u64>();
+        if rustix::fs::statvfs(&self.folder).is_ok_and(|it| bytes > it.f_bavail * it.f_frsize / 2) {
+            return Err(DiskError::full(&self.path(opened, THINNED)));
+        }
+        self.put(opened, THINNED, &own)?;
         self.remove(opened, WHOLE)
     }
 
