@@ -319,16 +319,17 @@ fn a_reading_gives_up_another_members_unit_that_a_former_key_had_replaced() {
 
 /// Member 0 writes in cuts, on any disk and under any key that this had. Each cut ends before its disk is lost,
 /// so all is as if it had had no fault.
-fn keeps_the_words_last_given(seed: u64) -> Result<(), String> {
+fn keeps_the_words_last_given(seed: u64, is_long: bool) -> Result<(), String> {
     let (mut rng, mut network) = (ChaCha8Rng::seed_from_u64(seed), fleet(3));
     let key = ["p001/r", "fleet/r"][rng.random_range(0..2)];
     let (links, mut backup) = (network.links(), (Disk::default(), network.keys.clone()));
-    const STEPS: i64 = 8;
+    // A long cut has more steps, more backups and more changes of key.
+    let (cuts, steps, faults, events) = if is_long { (3, 8, 6, 12) } else { (4, 5, 4, 9) };
     let (mut right, mut told) = (None, vec![key.to_owned()]);
-    for cut in 0..3 {
+    for cut in 0..cuts {
         network.cut_off(|node| node == 0);
         let mut present = None;
-        let fault = rng.random_range(0..6).min(3);
+        let fault = rng.random_range(0..faults).min(3);
         told.push(["\ncut", "\nlost", "\nput back", "\nput back with its key"][fault].into());
         if fault > 0 {
             if fault == 3 {
@@ -338,16 +339,16 @@ fn keeps_the_words_last_given(seed: u64) -> Result<(), String> {
             network.nodes[0].replica.restored();
             network.run(1.5);
         }
-        for step in cut * STEPS..(cut + 1) * STEPS {
-            let event = rng.random_range(0..12);
+        for step in cut * steps..(cut + 1) * steps {
+            let event = rng.random_range(0..events);
             if let Some(keys) =
-                present.take_if(|_| step % STEPS == STEPS - 1 || event == 0 || event > 9)
+                present.take_if(|_| step % steps == steps - 1 || event == 0 || event > 9)
             {
                 network.keys = keys;
                 network.restart(0);
                 told.push("switch".into());
             }
-            if step % STEPS == STEPS - 1 {
+            if step % steps == steps - 1 {
                 network.link(links.clone());
                 rest(&mut network);
                 told.push("heal".into());
@@ -392,8 +393,11 @@ fn keeps_the_words_last_given(seed: u64) -> Result<(), String> {
 
 #[test]
 fn a_reading_has_the_words_last_given_through_drawn_restores_and_new_keys() {
+    let short = seeds(0..300).chain([711, 1202]).map(|seed| (seed, false));
     let wrong =
-        seeds(0..300).filter_map(|seed| Some((seed, keeps_the_words_last_given(seed).err()?)));
+        short.chain(seeds(0..300).map(|seed| (seed, true))).filter_map(|(seed, is_long)| {
+            Some((seed, keeps_the_words_last_given(seed, is_long).err()?))
+        });
     let wrong = wrong.inspect(|(seed, story)| println!("seed {seed}: {story}\n"));
     assert_eq!(Vec::from_iter(wrong.map(|it| it.0)), [0u64; 0]);
 }
@@ -401,5 +405,5 @@ fn a_reading_has_the_words_last_given_through_drawn_restores_and_new_keys() {
 #[test]
 #[should_panic(expected = "u9")] // Open: upkeep-9
 fn so_it_has_after_a_restore_and_three_more_keys_in_one_cut() {
-    keeps_the_words_last_given(557).unwrap();
+    keeps_the_words_last_given(557, true).unwrap();
 }
