@@ -40,3 +40,6 @@ Seed 991090057, with a register, stopped the check itself twice. A site's disk w
 
 That seed also found check-7, whose cure changed only the words of `too_late`. The check now takes that code before its target has an entry, if the target ends as `signature_used`.
 The near misses are `a_repeat_is_refused_and_its_first_granted`, `a_repeat_is_judged_anew_after_its_first_was_refused` and `too_late_for_what_is_granted_later`.
+
+Seed 660684567, on 600c916c, reported a withdrawal that was refused as `key_replaced`. It was of a lockout, and was forwarded after its machine was replaced. The ledger refuses that on purpose, or a thief of the old key could
+take a lockout back: see `a_thief_neither_silences_the_new_key_nor_withdraws_a_lockout`. The check now allows it for what protects, and `the_withdrawal_of_a_release_is_refused_for_its_key` is its near miss.

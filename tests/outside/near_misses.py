@@ -105,6 +105,17 @@ def refused_for_a_key_though_its_node_could_sign_again(story):
 
 
 @near_miss(rules.rules_hold)
+def the_withdrawal_of_a_release_is_refused_for_its_key(story):
+    withdrawal = story.ask(kind="withdraw", decision=ask_release(story)["id"])
+    story.lose_disk()
+    story.note("rekey")
+    story.change_roster("rotate")
+    story.status(epoch=1)
+    story.now += 120
+    story.decide(withdrawal, "key_replaced")
+
+
+@near_miss(rules.rules_hold)
 def a_release_is_superseded(story):
     story.decide(ask_release(story), "superseded")
 

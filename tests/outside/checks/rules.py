@@ -249,7 +249,9 @@ def was_left_to_others(history, entry):
     """It makes nobody safer, and was signed by a key that was replaced two minutes before. Its node could not sign it
     again, since that lost its disk or stayed away."""
     node, call, agreed = entry["author"], history.asked.get(entry["reason"]), seconds(entry["agreed_time"])
-    if protects(entry) or entry["kind"] == "withdraw":
+    # A thief of the old key must not take back what protects, so only such a withdrawal makes nobody safer.
+    target = history.saved_ids.get(entry.get("decision"))
+    if protects(entry) or entry["kind"] == "withdraw" and not (target and protects(target.body)):
         return False
     if not call:
         return history.happened("liar", node)
