@@ -404,7 +404,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [readings-6: a backup brought back the unit of a deleted key that a join had dropped](readings-6-a-unit-of-a-key-that-a-join-dropped.md)
 - [record-1: a name that could mean two rows was taken for the one that was locked out](record-1-a-name-of-two-rows.md)
 - [record-3: a turbine's record left out a withdrawal that came too late](record-3-a-late-withdrawal-was-not-listed.md)
-- [record-4: a mark that was saved on an empty disk never took effect (in part)](record-4-a-mark-on-an-empty-disk.md)
+- [record-4: a mark that was saved on an empty disk never took effect (open)](record-4-a-mark-on-an-empty-disk.md)
 - [refounding-1: a refounding keeps the old order, and a late survivor only adds protection](refounding-1-the-order-is-kept.md)
 - [relay-1: a named turbine was registered after its bridge had died](relay-1-a-named-turbine-registered-after-its-bridge-died.md)
 - [relay-2: an OPC UA source with thousands of bad variables was not followed](relay-2-thousands-of-bad-variables.md)

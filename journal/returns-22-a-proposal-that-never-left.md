@@ -6,7 +6,7 @@ That proposal was ordered 48 s after it was made, and later ones of the same ves
 **Cause.** The vessel was then sending up to three times what its uplink carries, as a node does for a while once it takes an idle uplink to have recovered. The run's only other slow proposal came in such a spell too.
 A proposal is pushed once, in datagrams, and not at all if decisions have no room. All that follows, the offer and the answer, waits for room and goes on streams. The record does not show which of those failed.
 
-**Fix.** A node repeats its eight oldest proposals in turn once they have been pending for 8 s: one every 2 s, whole, to three neighbours, whether or not there is room.
+**Fix.** A follower repeats its eight oldest proposals in turn once they have been pending for 8 s: one every 2 s, whole, to three neighbours, whether or not there is room.
 
 **Test.** `a_proposal_whose_first_push_is_lost_gets_out_though_offers_find_no_room`.
 

@@ -13,4 +13,6 @@ Repeats are merged before the flush too.
 **Two regressions, mended.** Another tester found both. A disk that answered, however slowly, made the node start afresh, and it was deaf for minutes meanwhile (proof-1). It now waits for three prompt flushes.
 And a repeat was merged with a retraction that only a flush would release (proof-2). That is now sent without one. The cases are `retraction_with_flushes_of_63_s` and `retraction_after_eight_repeats_on_a_hung_disk`.
 
+A third tester found that this left a disk with flushes of 2.2 s unused for good (final-1). The limit now grows from 2 s to 8: `a_disk_that_is_slow_after_a_stall_is_used_again`.
+
 **Cost.** A disk that stalls for over a minute now costs a restart. A flood of requests that fills the queue at once can still make the node wait for 10 s.

@@ -398,6 +398,112 @@ def slow_rounds_after_a_stall(site):
     return after_a_stall(site, 7)
 
 
+def slow_after_a_stall(site, stall_s, flush_s):
+    """p001's flushes stall once, and are slow from then on. Then another member is lost."""
+    site.found(4), site.level(), slow_down(site, "p001", 2000)
+    site.grant("p002", kind="lockout", turbine="T1"), time.sleep(stall_s), site.end("strace-p001")
+    # From the process's start, so that a new run of it is as slow.
+    calls = "fsync,fdatasync"
+    site.spawn("slow", ["strace", "-f", "-o", "/dev/null", "-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter={flush_s * 1000:.0f}ms", "-p", site.running["p001"].pid])
+    site.started.insert(0, site.started.pop())
+    site.end("p004")
+    lockout = site.propose("p002", kind="lockout", turbine="T2")
+    is_final = bool(within(120, lambda: site.get(f"/v1/decisions/{lockout}?stale=true", "p002")["status"] == "final"))
+    write = site.call("POST", "/v1/observed", {"updates": [dict(key="p001/r", set=1)]})[0]
+    return is_final, f"the lockout is {'final' if is_final else 'still pending after 120 s'}. p001 answers a write with {write}, and its disk_failure is {site.status('p001').get('disk_failure')}"
+
+
+@case
+def a_disk_that_is_slow_after_a_stall_is_used_again(site):
+    return slow_after_a_stall(site, 68, 2.2)
+
+
+def save_all(site, updates):
+    for at in range(0, len(updates), 2000):
+        until("a batch", lambda: site.call("POST", "/v1/observed", {"updates": updates[at : at + 2000]}, AUTHOR)[0] == 200)
+
+
+def removal_before_many_marks(site, is_marked):
+    """The alarm's insertion is on a dark node. The new disk clears it, and 22,000 readings come and go stale."""
+    alarms, holder, rest = f"{AUTHOR}/alarms", "p003", lambda: [it for it in site.nodes if it != "p003"]
+    keys = [f"{AUTHOR}/s{it}" for it in range(22000)]
+    site.found(7), site.level(), site.cut([AUTHOR, holder]), site.save(dict(key=alarms, insert="GAS"))
+    until("the holder to have it", lambda: site.value(alarms, holder) == ["GAS"]), time.sleep(2)
+    site.cut([AUTHOR], [holder]), site.come_back(has_backup=False), site.cut([holder]), site.level(rest())
+    site.save(dict(key=alarms, remove="GAS"))
+    save_all(site, [dict(key=it, set=1, unit="kW", stale_after_s=600) for it in keys])
+    is_marked and save_all(site, [dict(key=it, mark="stale") for it in keys])
+    site.level(rest()), site.heal(), site.level(), time.sleep(4), site.level()
+    return not site.value(alarms), f"GAS was cleared, and the set shows {site.value(alarms)}"
+
+
+@case
+def a_removal_outlasts_the_marks_of_many_readings(site):
+    return removal_before_many_marks(site, True)
+
+
+def mark_repeated_after_a_new_key(site, is_repeated, has_new_key=True):
+    key = f"{AUTHOR}/gas"
+
+    def mark():
+        until("the mark", lambda: site.call("POST", "/v1/observed", {"updates": [dict(key=key, mark="bad")]}, AUTHOR, headers={"Idempotency-Key": "one"})[0] == 200)
+
+    site.found(4), site.level(), site.save(dict(key=key, set=1)), site.level()
+    has_new_key and site.back_up_and_switch()
+    mark(), site.save(dict(key=key, set=2)), site.level()
+    site.cut([AUTHOR]), site.come_back(has_backup=False)
+    is_repeated and mark()
+    site.heal(), site.level(), time.sleep(4), site.level()
+    shown = site.value(key), site.reading(key).get("quality")
+    return shown == (2, None), f"2 was saved after the only mark, and it shows {shown}"
+
+
+@case
+def a_repeated_mark_spares_a_later_value_after_a_new_key(site):
+    return mark_repeated_after_a_new_key(site, True)
+
+
+def mark_on_a_second_restore(site, is_marked):
+    """The backup is from before a new key, and is put back twice."""
+    key = f"{AUTHOR}/gas"
+
+    def on_the_backup(update):
+        site.cut([AUTHOR]), site.come_back(), site.save(update), site.heal(), site.await_switch(), site.level()
+
+    site.found(4), site.level(), site.save(dict(key=f"{AUTHOR}/other", set=0)), site.back_up_and_switch()
+    site.save(dict(key=key, set=1)), site.save(dict(key=key, delete=True)), site.level()
+    on_the_backup(dict(key=key, set=5))
+    before = site.value(key)
+    on_the_backup(dict(key=key if is_marked else f"{AUTHOR}/other", mark="stale"))
+    time.sleep(4), site.level()
+    shown = [site.value(key, it) for it in site.nodes]
+    return shown == [5] * 4, f"5 was saved last, and showed as {before}. Now the nodes show {shown}"
+
+
+@case
+def a_mark_on_a_backup_from_before_a_new_key_keeps_the_value(site):
+    return mark_on_a_second_restore(site, True)
+
+
+def mark_after_a_repeat(site, is_marked):
+    keys = replaced, deleted = f"{AUTHOR}/gas", f"{AUTHOR}/gone"
+
+    def send():
+        until("the batch", lambda: site.call("POST", "/v1/observed", {"updates": [dict(key=it, set=1) for it in keys]}, AUTHOR, headers={"Idempotency-Key": "one"})[0] == 200)
+
+    site.found(4), site.level(), send(), site.save(dict(key=replaced, set=2), dict(key=deleted, delete=True)), site.level()
+    site.cut([AUTHOR]), site.come_back(has_backup=False), send()
+    is_marked and site.save(*[dict(key=it, mark="stale") for it in keys])
+    site.heal(), site.level(), time.sleep(4), site.level()
+    shown = [site.value(it) for it in keys]
+    return shown == [2, None], f"it should show [2, None], and shows {shown}"
+
+
+@case
+def a_mark_does_not_keep_a_repeats_value(site):
+    return mark_after_a_repeat(site, True)
+
+
 def word_of_a_bad_disk(site, how):
     site.found(4), site.level(), spoil_flushes(site, how)
     site.grant("p002", kind="lockout", turbine="T1")

@@ -22,7 +22,7 @@ use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
 
 use crate::state::batch::Op;
 use crate::state::cell::{Body, Cell, Side};
-use crate::state::source::{Quality, Source};
+use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag, Word};
 use crate::state::vector::{KeyId, Place, STARTS_MAX, VersionVector};
 use crate::update::{Action, Update};
@@ -43,7 +43,6 @@ enum Intent<'a> {
     Inherit(&'a str),
     /// A write found that another member had replaced or deleted the last.
     Meet(&'a str),
-    Mark(&'a str, Quality),
 }
 
 pub type Digest = [u8; 8];
@@ -77,8 +76,7 @@ impl Intent<'_> {
                 source.unit.as_ref().map(|_| Intent::Unit(key)),
                 source.stale_after_s.map(|_| Intent::AgeLimit(key)),
             ],
-            Action::Mark(quality) => [Some(Intent::Mark(key, *quality)), None],
-            Action::Set(_) | Action::Add(_) | Action::Insert(_) => [None, None],
+            Action::Set(_) | Action::Add(_) | Action::Insert(_) | Action::Mark(_) => [None, None],
         }
     }
 
@@ -261,14 +259,6 @@ impl Since<'_> {
 
     pub fn gave(&self, key: &str, word: Word) -> bool {
         self.words(key).any(|it| it == word)
-    }
-
-    /// The worst quality that `key` has been marked with, in a stream that began after a `time`.
-    pub fn marked(&self, key: &str, time: Timestamp) -> Option<Quality> {
-        [Quality::Bad, Quality::Stale].into_iter().find(|&it| {
-            let made = self.intents.get(&Intent::Mark(key, it).digest());
-            made.is_some_and(|it| self.began_after(it.1, time))
-        })
     }
 
     pub fn met_another(&self, key: &str) -> bool {

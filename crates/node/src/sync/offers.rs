@@ -1,7 +1,7 @@
 //! The slow, sure way that notes spread: each overdue one is offered by its id to a few neighbours
 //! at a time, and one that lacks it fetches it from any that offered.
 //!
-//! All that waits for room on the uplink. So a node also repeats its own oldest proposals, whole and
+//! All that waits for room on the uplink. So a follower also repeats its oldest proposals, whole and
 //! whether or not there is room, while they stay pending: they may be nowhere else.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -122,7 +122,7 @@ impl Offers {
 
     fn repeat_own(&mut self, context: &Context, rng: &mut impl Rng, post: &mut Post) {
         let (now, pool) = (post.now.uptime, context.pool);
-        if now < self.repeat_at {
+        if now < self.repeat_at || !context.is_following {
             return;
         }
         let withheld = pool.withheld();

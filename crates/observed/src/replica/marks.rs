@@ -4,10 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::MemberId;
 
-use crate::precedence::Since;
 use crate::state::cell::{Body, Cell};
-use crate::state::mark::Origin;
-use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
 use crate::state::tag::Tag;
 use crate::state::value::Value;
@@ -29,19 +26,6 @@ pub fn standing(
         }
         _ => None,
     }
-}
-
-/// The marks that were made `here`, on this disk, after another disk wrote a `branch`'s values. Each is with
-/// the value that it is for.
-pub fn missed(branch: &Snapshot, here: &Since) -> Vec<(Update, Origin)> {
-    let entries = branch.contribution.entries().take_while(|_| here.has_intents());
-    let missed = entries.filter_map(|(key, packed)| {
-        let cell = Cell::unpack(packed, branch.vector()).ok().filter(|it| !here.wrote(it))?;
-        let origin = cell.origin(branch.author)?;
-        let action = Action::Mark(here.marked(key, cell.time)?);
-        Some((Update { key: key.into(), action }, origin))
-    });
-    missed.collect()
 }
 
 /// `shown` gives a key's value, with its origin in `marks`. A mark that finds no value stays as it is,

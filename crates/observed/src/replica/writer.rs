@@ -30,10 +30,9 @@ use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED, Slot};
 use crate::state::fingerprints::{self, Adds, Fingerprint, Ring};
 use crate::state::holding::BRANCHES_MAX;
-use crate::state::mark::Origin;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
-use crate::state::source::{Quality, Source};
+use crate::state::source::Source;
 use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
 use crate::state::value::Value;
@@ -49,9 +48,6 @@ const FULL_BRANCHES_MAX: usize = BRANCHES_MAX - 3;
 
 /// A new disk's first batches, which may repeat those that only a dark node holds.
 const DOUBTED: u64 = 256;
-
-/// In one batch. Each copies a value, of up to 4 kB.
-const MARKED_AGAIN_MAX: usize = 200;
 
 /// A signed snapshot of ours. One that joins two branches, or compacts, is reached by no run.
 pub type Commit = (Arc<Snapshot>, Option<Arc<Run>>);
@@ -77,10 +73,6 @@ pub struct Writer {
     /// Cells of those, by the hashes of their branches, as they would be without some repeats whose firsts
     /// have yet to come.
     uncarried: BTreeMap<Hash, BTreeMap<String, Option<Cell>>>,
-    /// Our own branches, as of when they were last searched for values that marks had missed.
-    seen: BTreeSet<Hash>,
-    /// Those marks, each with the value that it is for.
-    unmarked: Vec<(Update, Origin)>,
     /// This start's last batch for a client.
     written: Option<Place>,
     /// The registers for fingerprints, the next to be used first.
@@ -127,8 +119,6 @@ impl Writer {
             formers: Vec::new(),
             has_inherited: false,
             uncarried: BTreeMap::new(),
-            seen: BTreeSet::new(),
-            unmarked: Vec::new(),
             written: None,
             turns: BTreeMap::new(),
             has_swept: false,
@@ -193,40 +183,6 @@ impl Writer {
             both.is_some_and(|(own, shown)| shown.tag.author != me && shown.time > own.time)
         };
         own.filter(is_hidden).or(Some((value, Source { marks, ..reading.source })))
-    }
-
-    /// Makes again the marks that found no value, where another disk's has since come back.
-    pub fn mark_again(
-        &mut self,
-        author @ (me, roster): (MemberId, &Arc<Roster>),
-        time: Timestamp,
-        store: &mut Store,
-    ) {
-        let branches = store.holding(me).branches();
-        let seen =
-            mem::replace(&mut self.seen, branches.iter().map(|it| it.seal.content).collect());
-        let new = branches
-            .iter()
-            .filter(|it| it.seal.place.start != self.start && !seen.contains(&it.seal.content));
-        for branch in new {
-            let here = store.precedence.since(&VersionVector::default(), &self.keys);
-            self.unmarked.extend(marks::missed(branch, &here));
-        }
-        while !self.unmarked.is_empty() && !self.is_overloaded() {
-            self.take_back(me, store);
-            let view = View::of(roster.clone(), store.holdings());
-            let next =
-                self.unmarked.split_off(self.unmarked.len().saturating_sub(MARKED_AGAIN_MAX));
-            let updates = Vec::from_iter(next.into_iter().filter_map(|(update, origin)| {
-                let (_, source) = self.to_mark((me, time), &update.key, &view, store)?;
-                let is_marked = matches!(source.quality, Some(Quality::Bad | Quality::Stale));
-                (source.marks == Some(origin) && !is_marked).then_some(update)
-            }));
-            // A node with no room even for a bare mark would have refused the client's.
-            if !updates.is_empty() {
-                _ = self.write(author, time, (&updates, None), store);
-            }
-        }
     }
 
     /// Writes what a client's `updates` have been `spelt` out as.

@@ -28,7 +28,9 @@ const SHORTAGE_MAY_PASS_IN: Duration = Duration::from_secs(600);
 
 /// A disk is sound again once so many flushes in a row have each taken no longer than this.
 const PROMPT_FLUSHES: usize = 3;
-const PROMPT_MAX: Duration = Duration::from_secs(2);
+const PROMPT: Duration = Duration::from_secs(2);
+/// One that stays slower is borne up to this, with which a node can still vote.
+const PROMPT_MAX: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Clone)]
 pub struct Room {
@@ -104,13 +106,16 @@ impl Room {
 
     /// For after a hang. A node hears nothing while it starts afresh, which takes many flushes.
     pub fn await_prompt_disk(&self) {
-        let is_prompt = |_| {
-            thread::sleep(PROMPT_MAX);
+        let is_within = |limit| {
+            thread::sleep(PROMPT);
             let began = Instant::now();
             let _ = self.probe(1).and_then(|file| file.sync_data());
-            began.elapsed() <= PROMPT_MAX
+            began.elapsed() <= limit
         };
-        while !(0..PROMPT_FLUSHES).all(is_prompt) {}
+        let mut limit = PROMPT;
+        while !(0..PROMPT_FLUSHES).all(|_| is_within(limit)) {
+            limit = (limit * 2).min(PROMPT_MAX);
+        }
     }
 
     pub fn is_full(&self) -> bool {

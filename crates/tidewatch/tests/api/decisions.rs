@@ -460,8 +460,11 @@ fn a_repeat_of_a_withdrawal_that_was_refused_as_repeated_gives_the_same_decision
     let first = again.propose(&withdrawal).expect(202);
     fleet.start(1);
     let mate = Caller::operator(&fleet, 1);
-    let pending = || mate.get("/v1/pending?stale=true").json()["pending"][0]["id"].clone();
-    eventually("its neighbour to hold it", || (pending() == first["id"]).then_some(()));
+    // It may have been stopped before it had ordered the first lockout, and so list that too.
+    eventually("its neighbour to hold it", || {
+        let listed = mate.get("/v1/pending?stale=true").json();
+        listed["pending"].as_array()?.iter().find(|it| it["id"] == first["id"]).map(drop)
+    });
     fleet.stop(0);
     fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
     [0, 2, 3].into_iter().for_each(|node| fleet.start(node));
