@@ -435,6 +435,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [returns-21: returns missed their two minutes in the worst weather](returns-21-latecomers-counted-as-votes-to-spare.md)
 - [returns-22: a vessel's proposal took 48 s to leave it](returns-22-a-proposal-that-never-left.md)
 - [returns-23: a thin link's observed state takes five minutes to agree (open)](returns-23-five-minutes-for-a-thin-link.md)
+- [returns-24: a follower's return took 127 s (open)](returns-24-a-followers-return-took-127-s.md)
 - [room-1: making room filled the disk](room-1-making-room-filled-the-disk.md)
 - [rosters-1, rosters-2: a refounding forged with retired keys, or approved by former stewards](rosters-1-a-refounding-forged-with-retired-keys.md)
 - [rosters-2: former stewards could refound a node](rosters-2-former-stewards-could-refound.md)

@@ -12,4 +12,4 @@ A proposal is pushed once, in datagrams, and not at all if decisions have no roo
 
 **Cost.** Under 5 kbit/s from a node while it has such a proposal.
 
-**Limits.** One that does not fit a datagram is not repeated. The spell itself is unchanged.
+**Limits.** One that does not fit a datagram is not repeated. The spell itself is unchanged. Voters do not repeat: see [returns-24](returns-24-a-followers-return-took-127-s.md).

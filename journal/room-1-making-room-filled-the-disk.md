@@ -6,4 +6,6 @@
 
 **Fix.** A segment is not thinned if that would take over half of the free space. That counts as a full disk did before.
 
+**Cost.** With between once and twice that part free, thinning used to succeed. Later segments are not tried, so the node's own shared history may go first.
+
 **Test.** That case, which meets it only by a race. No test fails every time without the fix.

@@ -4,7 +4,7 @@
 //! disk is later than any branch that comes back without having heard of it, whatever its clock said.
 //! It therefore notes the streams in which clients wrote on this disk. It also notes their
 //! *intents*, the updates that leave no trace in a cell when they find nothing to change: a removal,
-//! a deletion, a mark, a unit or an age limit. A branch that comes back is joined as if it had been here
+//! a deletion, a unit or an age limit. A branch that comes back is joined as if it had been here
 //! when they were made.
 //!
 //! That fails if this disk was away while another was used. A branch may be that other's if it has opened
