@@ -1,6 +1,7 @@
 # a15: a proposal older than a thousand starts (open)
 
 **How it shows.** A proposal that waits while over 1,024 later starts of its member are judged, each of which proposed before it was live, stays `pending`.
+The review of d77cf73 listed it as known.
 
 **Cause.** The ledger's memory of what it has judged is bounded, and what it forgets counts as judged.
 

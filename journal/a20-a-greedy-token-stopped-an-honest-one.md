@@ -1,6 +1,6 @@
 # a20: a greedy token stopped an honest one
 
-**How it showed.** A token held 70,000 keys, and could have had 100,000. Another took 65,000, and the first could then add none.
+**How it showed.** A token held 70,000 keys, and could have had 100,000. Another took 65,000, and the first could then add none. The review of d77cf73 listed it as known.
 
 **Cause.** A token's limit was half of what others left *now*, so whoever came later lowered it, even to below what it held.
 

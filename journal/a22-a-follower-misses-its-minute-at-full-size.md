@@ -1,6 +1,7 @@
 # a22: a follower misses its minute at full size (open)
 
 **How it showed.** In three runs of 480 real processes it was up to 118, 66 and 94 s behind, mostly while the roster kept changing.
+The review of d77cf73 listed it as known.
 
 **Cause.** It has not been shown. [returns-10](returns-10-a-change-of-roster-threw-away-a-replay.md) may have been all or part of it.
 

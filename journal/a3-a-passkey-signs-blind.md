@@ -1,7 +1,7 @@
 # a3: a passkey signs blind
 
 **How it shows.** A captured node serves a console that shows "Put the lock of ada on T043", and hands the phone the challenge of
-her lock-off from T042. One touch takes the lock off. Three sentences said that no captured node could.
+her lock-off from T042. One touch takes the lock off. Three sentences said that no captured node could. The review of d77cf73 listed it as known.
 
 **Why no rule can close it while a node serves the page.** Take two runs. In one, Ada asks an honest node for her lock-off. In the other, a captured node makes the
 same draft, and shows her something else. Her phone is called with the same arguments, shows the same prompt and signs the same bytes, and

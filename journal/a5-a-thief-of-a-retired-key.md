@@ -1,6 +1,7 @@
 # a5: a liar with a retired key can replace what that key had saved (open)
 
 **How it showed.** The simulator's adversary signed a snapshot under a retired key, and an accomplice vouched for it. It superseded the key's real one.
+The review of d77cf73 listed it as known.
 
 **Cause.** A member may bring in, [once](one-say-for-a-retired-key.md), what it held of a key when that was retired.
 

@@ -1,6 +1,6 @@
 # a7: an honest witness's claim is given up after about 15 s (partly mended)
 
-**How it showed.** A node calls itself caught up without something that only one slow neighbour holds.
+**How it showed.** A node calls itself caught up without something that only one slow neighbour holds. The review of d77cf73 listed it as known.
 
 **Cause.** A claim that is not made good may be a lie.
 

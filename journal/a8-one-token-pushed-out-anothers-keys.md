@@ -1,6 +1,7 @@
 # a8: one token pushed out another's idempotency keys
 
 **How it showed.** By reading. A node remembered the last 16,384 keys of observed writes, whoever's they were. Beside a busy bridge, another client's repeat soon added twice.
+The review of d77cf73 listed it as known.
 
 **Cause.** One queue for all tokens.
 

@@ -1,6 +1,6 @@
 # console-1: a liar kept a dead vessel heard
 
-**How it showed.** One liar claimed a route to a dead vessel of weight 0, and no node raised `vessel_dark`.
+**How it showed.** One liar claimed a route to a dead vessel of weight 0, and no node raised `vessel_dark`. The review of d77cf73 found it.
 
 **Cause.** Routes were doubted only for voters, who can be seen to sign rounds.
 

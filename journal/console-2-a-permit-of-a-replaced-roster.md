@@ -1,6 +1,7 @@
 # console-2: a permit of a replaced roster
 
 **How it showed.** One liar of four and one retired key forged a permit of epoch 0. Both checkers took it, though they knew of epoch 1.
+The review of d77cf73 found it.
 
 **Cause.** They checked a permit against the roster of its own epoch, and no other.
 

@@ -1,6 +1,6 @@
 # console-3: *More* went on saying "Lock on"
 
-**How it showed.** Left open, the sheet said "Lock on" after an override and a release, and "no lock on" when its node was dead.
+**How it showed.** Left open, the sheet said "Lock on" after an override and a release, and "no lock on" when its node was dead. The review of d77cf73 found it.
 
 **Cause.** It was read once, outside the lease that the rest of the page has.
 

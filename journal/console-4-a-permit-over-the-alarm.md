@@ -1,6 +1,7 @@
 # console-4: a permit over the alarm
 
 **How it showed.** After a retraction, an open permit still said "safe for crew C1 to board", offered *Print*, and covered the alarm.
+The review of d77cf73 found it.
 
 **Cause.** It was drawn once, in a dialog, which lies above the alarms.
 

@@ -1,6 +1,6 @@
 # console-5: a double tap cleared a crew
 
-**How it showed.** The second of two quick touches on *Clear…* landed on the button that confirms.
+**How it showed.** The second of two quick touches on *Clear…* landed on the button that confirms. The review of d77cf73 found it.
 
 **Cause.** The dialog guarded only against a second Enter.
 

@@ -1,6 +1,7 @@
 # console-6: "Nothing is proposed", of a final override
 
 **How it showed.** A phone lost its network while a draft waited. The override became final, the node restarted, and the dialog went on waiting.
+The review of d77cf73 found it.
 
 **Cause.** It took any failure to read the draft for "no change".
 

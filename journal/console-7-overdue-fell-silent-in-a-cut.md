@@ -1,6 +1,6 @@
 # console-7: `overdue` fell silent in a cut
 
-**How it showed.** A node whose clock was an hour slow raised the alarm while it was live, and dropped it once it was cut off.
+**How it showed.** A node whose clock was an hour slow raised the alarm while it was live, and dropped it once it was cut off. The review of d77cf73 found it.
 
 **Cause.** As [locks-4](locks-4-a-fast-clock-and-a-late-grant.md): it went back to its wall clock.
 

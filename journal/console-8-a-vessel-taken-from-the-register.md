@@ -1,6 +1,6 @@
 # console-8: a vessel taken from the register
 
-**How it showed.** A dispatched crew's row was put again with no vessel, and `vessel_dark` ended with people aboard.
+**How it showed.** A dispatched crew's row was put again with no vessel, and `vessel_dark` ended with people aboard. The review of d77cf73 found it.
 
 **Cause.** A change had only to leave the crew in the register.
 

@@ -1,6 +1,7 @@
 # disks-1: two power cuts at the end of an epoch stopped the fleet for ever
 
 **How it showed.** Power failed as a motion became final, and again once the nodes had saved the new roster. An hour later all were still catching up.
+The review of d77cf73 found it.
 
 **Cause.** Nodes attested to the end of the epoch with nothing flushed. Once that end is certified nobody signs in the epoch again, and no log led there.
 A log that did was denied its floors in the replay, which took them only if it held an event of a later epoch.

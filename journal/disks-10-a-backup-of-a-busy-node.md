@@ -1,7 +1,7 @@
 # disks-10: a backup of a busy node lost history, and left out the archive of a former fleet
 
 **How it showed.** A restored node had 15 of 65 updates in its history and listed no gap. No backup held
-`fleet-ID/data/archive.sqlite`.
+`fleet-ID/data/archive.sqlite`. The review of d77cf73 found it.
 
 **Cause.** History could be copied before the observed log, so a segment that closed between the two was in neither. And
 files were left out of the walk by name, in every folder.

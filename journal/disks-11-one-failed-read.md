@@ -1,6 +1,6 @@
 # disks-11: one failed read deleted a node's own history
 
-**How it showed.** After one I/O error, a segment was thinned to nothing and deleted.
+**How it showed.** After one I/O error, a segment was thinned to nothing and deleted. The review of d77cf73 found it.
 
 **Cause.** `Log::read` turned any error into an empty log.
 

@@ -1,7 +1,7 @@
 # disks-12 (outside-14, a16): calls got no answer while a node started itself again
 
 **How it showed.** For about a tenth of a second, after a full disk or for a new key, connections were refused. Calls
-under way were cut off.
+under way were cut off. The review of d77cf73 found it.
 
 **Cause.** The listener was closed at once, and every connection dropped 100 ms later.
 

@@ -1,6 +1,6 @@
 # disks-13 (a17): status and metrics waited for other threads
 
-**How it showed.** While a flush took 40 s, `/v1/status` gave no answer.
+**How it showed.** While a flush took 40 s, `/v1/status` gave no answer. The review of d77cf73 found it.
 
 **Cause.** `shares.json` was flushed on the telemetry thread, and status and metrics waited for that thread and then for
 the voting thread.

@@ -1,7 +1,7 @@
 # disks-14, items 1 and 2: stuck until a person comes
 
 **How it showed.** One flipped bit in `data/format` kept a node from starting. And if damage took a pending proposal
-from the log, every repeat under its idempotency key got 503 for ever.
+from the log, every repeat under its idempotency key got 503 for ever. The review of d77cf73 found it.
 
 **Cause.** The file had no checksum. The key was kept in the databases, and the proposal only in the log.
 

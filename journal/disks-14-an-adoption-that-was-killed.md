@@ -1,6 +1,6 @@
 # disks-14, item 3: an adoption that was killed could not be run again
 
-**How it showed.** After a kill between two of its renames, `refound adopt` said "can't read genesis.json".
+**How it showed.** After a kill between two of its renames, `refound adopt` said "can't read genesis.json". The review of d77cf73 found it.
 
 **Cause.** It moves genesis away first, so that a node can't start half way, and needed that file to begin.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** History that was read from a liar's copy listed an update of a shared key under another member's
 name. A copy of 15 MB took 540 MB to read, and a copy may be four times that. A short disk was listed anew for each copy
-that it gave up, of which a liar can leave a hundred thousand.
+that it gave up, of which a liar can leave a hundred thousand. Who found it was not recorded.
 
 **Cause.** Only the frame around each record was held against the sender, and the record names an author too. What a
 record unpacks to was bounded only by its size, which is small in a message and not in a copy.

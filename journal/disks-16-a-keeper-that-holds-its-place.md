@@ -3,7 +3,7 @@
 **How it showed.** In a fleet of four, a keeper that replaced its link every 20 s kept a segment from counting as
 shared, though two honest neighbours were there. So did one that took 32 kB every 20 s. The author then keeps all its
 history, until its disk is short and it refuses telemetry. And neighbours that took nothing, as with short disks, were
-sent 420 kbit/s for ever (simulated).
+sent 420 kbit/s for ever (simulated). Who found it was not recorded.
 
 **Cause.** A lost link ended the transfer and left the keeper first in line, with its attempts forgotten. And any
 progress was progress enough. Each new attempt sent a whole window again.

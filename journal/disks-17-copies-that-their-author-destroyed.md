@@ -1,7 +1,7 @@
 # disks-17: an author that came back on another disk had its keepers destroy what it had lost
 
 **How it showed.** An author was put back from a backup, and its next segment replaced the keepers' copy of the one that
-it had lost. With `own_days` set, one segment from a new disk with a fast clock made all the earlier copies expire.
+it had lost. With `own_days` set, one segment from a new disk with a fast clock made all the earlier copies expire. Who found it was not recorded.
 
 **Cause.** A copy was named and aged by its segment's name alone. A log that is put back is closed under the same name
 again, and a new disk takes its first name from its clock.

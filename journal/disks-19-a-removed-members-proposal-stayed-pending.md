@@ -1,7 +1,7 @@
 # disks-19: a removed member's proposal stayed pending for ever
 
 **How it showed.** A vessel alone held a saved lockout of a lost machine, and the stewards removed that member. The lockout never got a verdict if the vessel had no vote.
-Nor did it if the member had first been given a new key, and the vessel restarted before it had forwarded the lockout.
+Nor did it if the member had first been given a new key, and the vessel restarted before it had forwarded the lockout. Who found it was not recorded.
 
 **Cause.** No node takes a removed member's proposal from a neighbour, so only the holder's own events could order it. And a starting node looked for replaced keys only among active members.
 

@@ -1,7 +1,7 @@
 # disks-3 (outside-5): a node that was killed amid its change of key never started again
 
 **How it showed.** Every start exited with "key ... belongs to no member of this fleet", until a person moved `next.key`
-by hand.
+by hand. The review of d77cf73 found it.
 
 **Cause.** The roster that names the new key is saved before `next.key` is renamed, and a start looked only at
 `node.key`.

@@ -1,7 +1,7 @@
 # disks-5: one flipped bit in the archive had a live node deny final decisions
 
 **How it showed.** A live node that lacked no entry answered 404 for 76 of 1,200 final lockouts. After other flips,
-nothing new could be read back.
+nothing new could be read back. The review of d77cf73 found it.
 
 **Cause.** The census finds ids by a scan, and a reader by a lookup. A bit in one of SQLite's inner pages misleads
 lookups alone, so the index was called sure.

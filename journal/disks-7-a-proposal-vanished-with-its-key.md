@@ -1,7 +1,7 @@
 # disks-7 (outside-3): a saved proposal vanished with its author's key
 
 **How it showed.** On an island one node saved a lockout, and a second held it. The first machine was destroyed, and the stewards gave its name a new key.
-The lockout never got a verdict. A retraction was lost in the same way, and its turbine stayed safe to board.
+The lockout never got a verdict. A retraction was lost in the same way, and its turbine stayed safe to board. The review of d77cf73 found it.
 
 **Cause.** Only a member's present key signs for it. So holders dropped what the old key had signed, and left it to an author that had nothing to sign again.
 A relative: others' proposals were held only in memory, so a holder's restart lost them too.

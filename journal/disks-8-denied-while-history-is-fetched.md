@@ -1,7 +1,7 @@
 # disks-8: final decisions were called unknown or pending while history was fetched
 
 **How it showed.** After a lost or restored disk, a short id got 404, and 482 of a node's own 600 final decisions were
-`pending`.
+`pending`. The review of d77cf73 found it.
 
 **Cause.** Both reads looked only at the entries that had arrived.
 

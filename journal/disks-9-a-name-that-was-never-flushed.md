@@ -1,7 +1,7 @@
 # disks-9: a proposal was acknowledged in a log whose name was never flushed
 
 **How it showed.** After a kill between the renaming of a log and the flush of its folder, the next start answered 202
-with the folder still unflushed. A power cut could bring back the former log.
+with the folder still unflushed. A power cut could bring back the former log. The review of d77cf73 found it.
 
 **Cause.** A start flushed the file that it was about to rely on, but not its name.
 

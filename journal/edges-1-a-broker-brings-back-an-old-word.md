@@ -1,7 +1,7 @@
 # edges-1: a broker brings back an old word
 
 **How it showed.** Mosquitto crashed after a retraction and came back with the retained `true`. The bridge proposed it, and the
-turbine was safe to board.
+turbine was safe to board. The review of d77cf73 found it.
 
 **Cause.** A word carried nothing to tell its age, and the bridge dated it afresh.
 

@@ -1,7 +1,7 @@
 # edges-10: oversized texts wedge the bridge
 
 **How it showed.** Ninety texts of 1 MB made a request that the node hung up on, and the bridge sent it for ever. Sparkplug nulls
-did the same by copying one long text.
+did the same by copying one long text. The review of d77cf73 found it.
 
 **Cause.** Batches were limited in count and not in bytes, and a text was remembered before anything checked it.
 

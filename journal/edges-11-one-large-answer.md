@@ -1,6 +1,6 @@
 # edges-11: one large answer shut out every token
 
-**How it showed.** A viewer held 31 MiB of bodies, and left a page of 35 MiB unread. Every token then got 429, for lockouts too.
+**How it showed.** A viewer held 31 MiB of bodies, and left a page of 35 MiB unread. Every token then got 429, for lockouts too. The review of d77cf73 found it.
 
 **Cause.** A token under its share was granted any amount, which could overdraw the pool.
 

@@ -1,6 +1,7 @@
 # edges-12: a saved lock-off was "no such draft"
 
 **How it showed.** The last signature was saved, its answer was lost, and the node restarted. The command said to make another draft, and the lock came off.
+The review of d77cf73 found it.
 
 **Cause.** Drafts live in memory, and the command took the refusal of a repeat for the outcome of the first try.
 

@@ -1,6 +1,7 @@
 # edges-13: a revoked token went on
 
 **How it showed.** A release whose body came 20 s after its token was revoked freed a turbine. A slow download of the CSV got later decisions.
+The review of d77cf73 found it.
 
 **Cause.** The token was checked only with the headers.
 

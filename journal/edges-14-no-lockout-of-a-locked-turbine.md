@@ -1,7 +1,7 @@
 # edges-14: "no lockout", of a locked turbine
 
 **How it showed.** (a) `lockouts T042 --stale` at a node that was not current printed "T042 has no final, live lockout", with no warning.
-(b) With `A1-02` locked out, the console said "No lockout under the name A1-2".
+(b) With `A1-02` locked out, the console said "No lockout under the name A1-2". The review of d77cf73 found it.
 
 **Cause.** (a) A 404 has no `current`. (b) The ledger drops leading zeros before punctuation too, and the page did so only after.
 

@@ -1,6 +1,6 @@
 # edges-15: escape codes in the CSV
 
-**How it showed.** `log --csv` printed another member's escape codes raw.
+**How it showed.** `log --csv` printed another member's escape codes raw. The review of d77cf73 found it.
 
 **Cause.** Its cells were guarded only against formulas.
 

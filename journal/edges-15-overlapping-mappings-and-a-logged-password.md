@@ -1,7 +1,7 @@
 # edges-15: overlapping mappings, and a logged password
 
 **How it showed.** With two mappings that overlap, each message was saved twice. A slip on the `login` line of `opcua.toml` put
-its password in the log.
+its password in the log. The review of d77cf73 found it.
 
 **Cause.** The bridge subscribed once for each mapping, and MQTT 5 delivers once for each subscription. The TOML library quotes
 the line that it stumbles on.

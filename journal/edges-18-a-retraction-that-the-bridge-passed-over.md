@@ -1,6 +1,6 @@
 # edges-18: a retraction that the bridge passed over
 
-**How it showed.** The turbine was safe to board after the plant's last word was `false`, in two ways.
+**How it showed.** The turbine was safe to board after the plant's last word was `false`, in two ways. Who found it was not recorded.
 
 - The plant said it while the MQTT bridge was away, and did not retain it.
 - In a cut, the plant said `false`, the operator `true`, and the plant `false` again. The operator's word was granted, and stood until the bridge had taken it back.

@@ -1,7 +1,7 @@
 # edges-2: a restarted bridge overrules an operator
 
 **How it showed.** An operator said NOT isolated. The bridge restarted, proposed the plant's old `true` again, and the turbine was
-safe to board.
+safe to board. The review of d77cf73 found it.
 
 **Cause.** That it had been said already was known only to the bridge's memory.
 

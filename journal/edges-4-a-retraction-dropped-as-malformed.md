@@ -1,6 +1,6 @@
 # edges-4: a retraction dropped as malformed
 
-**How it showed.** In a cut the state topic has no lockout, so a plant sent `false` with a null id. The bridge dropped it.
+**How it showed.** In a cut the state topic has no lockout, so a plant sent `false` with a null id. The bridge dropped it. The review of d77cf73 found it.
 
 **Cause.** Even `false` had to have a well-formed id.
 

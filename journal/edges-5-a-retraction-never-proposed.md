@@ -1,7 +1,7 @@
 # edges-5: a retraction never proposed
 
 **How it showed.** A plant's first word was `false`, or came while an earlier bridge's `true` was pending. Nothing was proposed,
-and the turbine was safe to board.
+and the turbine was safe to board. The review of d77cf73 found it.
 
 **Cause.** The bridge proposed `false` only if it believed that `true` stood.
 

@@ -1,6 +1,7 @@
 # edges-7: a stolen key answered old dials
 
 **How it showed.** A thief answered dials that had begun before its key was replaced, stayed a neighbour, and was sent a new lockout.
+The review of d77cf73 found it.
 
 **Cause.** Only callers were checked against the roster when their handshake ended.
 

@@ -1,6 +1,6 @@
 # edges-8: a handshake aborts the bridge
 
-**How it showed.** A stranger's handshake of 255 bytes ended the OPC UA bridge, which also carries retractions.
+**How it showed.** A stranger's handshake of 255 bytes ended the OPC UA bridge, which also carries retractions. The review of d77cf73 found it.
 
 **Cause.** The library panics on it, and release builds aborted on any panic.
 

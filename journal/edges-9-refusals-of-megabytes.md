@@ -1,6 +1,6 @@
 # edges-9: refusals of megabytes
 
-**How it showed.** 200 refused writes whose answers were not read took 1.4 GB.
+**How it showed.** 200 refused writes whose answers were not read took 1.4 GB. The review of d77cf73 found it.
 
 **Cause.** A refusal quoted its input whole, and answers to writes are charged to nobody.
 

@@ -1,6 +1,6 @@
 # known-3: two lockouts for a hyphen
 
-**How it showed.** `A01-02` and `A0102` were both granted.
+**How it showed.** `A01-02` and `A0102` were both granted. The review of d77cf73 found it.
 
 **Cause.** Leading zeros were dropped before punctuation, which gives `A12` and `A102`. The other order would part `A01-02` from `A1-2`.
 

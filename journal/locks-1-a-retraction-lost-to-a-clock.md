@@ -1,7 +1,7 @@
 # locks-1 (outside-1): a retraction lost to a clock
 
 **How it showed.** A platform in a cut said isolated, had its clock put back five seconds, and said NOT isolated. Both became final, and
-every node called the turbine safe to board. A `false` dated a day ahead had every later `true` refused.
+every node called the turbine safe to board. A `false` dated a day ahead had every later `true` refused. The review of d77cf73 found it.
 
 **Cause.** Words were ranked by the date that their node gave them, and bridges guessed which of a plant's words were news. The same cause is
 behind edges-1, edges-2, edges-4, edges-5 and half of outside-4.

@@ -1,6 +1,7 @@
 # locks-10: a draft that forgot its decision
 
 **How it showed.** The last signer's connection broke during the flush. The override became final, and its draft still needed a controller.
+The review of d77cf73 found it.
 
 **Cause.** A handler is dropped when its client hangs up, and this one had yet to write the decision into the draft.
 

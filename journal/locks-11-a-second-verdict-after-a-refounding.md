@@ -1,6 +1,7 @@
 # locks-11, disks-6: a second verdict after a refounding
 
 **How it showed.** A liar signed an old proposal of its own again for the new fleet. The id got a second entry, and a live lockout was called refused.
+The review of d77cf73 found it.
 
 **Cause.** An id does not cover the fleet, and the marks of what had been judged stayed behind.
 

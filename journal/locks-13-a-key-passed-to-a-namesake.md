@@ -1,6 +1,7 @@
 # locks-13: a key passed to a namesake
 
 **How it showed.** One change removed `sue` and added another. The first one's key signed for the second. If she was spelt `Sue`, old signatures served again too.
+The review of d77cf73 found it.
 
 **Cause.** A row with no key took the key that its name had before the removals, and spent signatures went by the exact name.
 

@@ -1,6 +1,7 @@
 # locks-14: motions that stayed pending
 
 **How it showed.** Twenty motions waited in a cut while the stewards were replaced. Sixteen were refused, and four never got a verdict.
+The review of d77cf73 found it.
 
 **Cause.** A refused motion is remembered until it lapses, and a member had room for 16 that lacked approvals. Any more were passed over.
 

@@ -1,6 +1,7 @@
 # locks-15: a release refused for another's clock
 
 **How it showed.** The first winner after a stall had a slow clock, and a release from a node with a true one was refused as `dated_ahead`.
+The review of d77cf73 found it.
 
 **Cause.** Only the winner's own clock could show that its parents' time was from before the stall.
 

@@ -1,6 +1,6 @@
 # locks-16: words fill the pending list
 
-**How it showed.** A telemetry token said `false` 1,023 times in a cut, and a supervisor's lockout got `overloaded`.
+**How it showed.** A telemetry token said `false` 1,023 times in a cut, and a supervisor's lockout got `overloaded`. The review of d77cf73 found it.
 
 **Cause.** Words were never taken for repeats, and shared one list with everything else.
 

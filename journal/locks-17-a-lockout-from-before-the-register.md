@@ -1,7 +1,7 @@
 # locks-17: a lockout from before the register
 
 **How it showed.** A trial fleet was given a register. A lockout from before it became safe to board with no word, though the
-register asked for one.
+register asked for one. The review of d77cf73 found it.
 
 **Cause.** A lockout takes `needs_isolation` when it is granted, and an amendment could list its turbine later.
 

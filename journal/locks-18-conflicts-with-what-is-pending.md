@@ -1,6 +1,7 @@
 # locks-18: conflicts with what is pending
 
 **How it showed.** One node took two handovers of one lockout, a release after a handover, a dispatch after an override that releases, and a lock after a release. The order refused the second of each.
+The review of d77cf73 found it.
 
 **Cause.** Screening had a list of pairs, and these were not on it.
 

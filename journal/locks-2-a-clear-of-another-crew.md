@@ -1,6 +1,7 @@
 # locks-2, edges-6: a clear of another crew
 
 **How it showed.** A captured node swapped two crews in its list, and `clear C3` with a key file cleared C4. So with `relieve` and `handover --dispatch`.
+The review of d77cf73 found it.
 
 **Cause.** The command takes the id from the node, and nothing that was signed named the crew.
 

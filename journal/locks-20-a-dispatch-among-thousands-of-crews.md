@@ -1,6 +1,7 @@
 # locks-20: a dispatch among thousands of crews
 
 **How it showed.** In a trial fleet, a dispatch took milliseconds to judge among thousands of crews with long names. The stall that this could cause was never shown.
+The review of d77cf73 found it.
 
 **Cause.** Two canonical names were worked out for every live crew.
 

@@ -1,6 +1,7 @@
 # locks-21: a second try outlived a withdrawal
 
 **How it showed.** Ada signed her lock-off at two nodes and withdrew one. The withdrawal was final, and the other took her lock off. A second override, relief, dispatch, handover or change of the register did the same even at one node. And a captured node could keep an old withdrawal back, order it after a later one, and so revive a lock-off that the later one had voided. It could also keep the lock itself back until the withdrawal was final.
+Who found it was not recorded.
 
 **Cause.** The first cure for locks-3 was for three kinds and one node, and remembered only the withdrawal that was ordered last.
 

@@ -1,6 +1,7 @@
 # locks-22: a thief silenced every later key
 
 **How it showed.** With a member's key, seventeen proposals that were dated at the end of time moved that member's horizon there. Whatever it later proposed before it was live stayed pending for ever, a retraction too, and 33 more did that to all the rest. A new key did not help.
+Who found it was not recorded.
 
 **Cause.** The marks of what was judged were kept by member. They can't be wiped with the key, since a node signs its pending proposals again under the next one, and those that had been judged would be judged twice.
 

@@ -1,6 +1,7 @@
 # locks-23: a retraction with two readings
 
 **How it showed.** With `A12` and `A0102` both locked out, "`A01-02` is not isolated" was final, and `A0102` stayed safe to board. And "isolated" for `A01-01` lifted the retraction of `A10-01` for a lockout that was spelt `A10-1`.
+Who found it was not recorded.
 
 **Cause.** Since known-3 a name has two forms. A retraction took the first lockout that either found, and both forms of all names were remembered in one set.
 

@@ -1,6 +1,7 @@
 # locks-3: a spoilt copy withdrawn, and the real one played
 
 **How it showed.** A captured node showed Ada her lock-off with a spoilt signature. Her withdrawal of that became final, and the node then had the real one granted. A false signature beside a true one also kept a refusal from spending it.
+The review of d77cf73 found it.
 
 **Cause.** Nobody checked the people's signatures within a withdrawal, and only a signature that holds is spent.
 

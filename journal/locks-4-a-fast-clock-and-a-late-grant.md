@@ -1,6 +1,7 @@
 # locks-4, outside-10: a fast clock and a late grant
 
 **How it showed.** A node with a clock ten minutes fast was cut off. A lock-off, a clear or a release that was signed there was granted ten minutes later.
+The review of d77cf73 found it.
 
 **Cause.** A node could see that its clock was wrong only while it was current, and otherwise dated by it.
 

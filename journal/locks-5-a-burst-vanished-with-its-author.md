@@ -1,6 +1,7 @@
 # locks-5: a burst of saved lockouts vanished with its author
 
 **How it showed.** A member saved 30 lockouts and died. Another listed all 30 as pending. Five minutes on, 17 had no verdict, and no node knew their ids.
+The review of d77cf73 found it.
 
 **Cause.** An author with over seven fresh proposals in a pool looks like a flooder, so candidates leave them to it. After 20 s the pools deleted them,
 since their author would offer them again. So did they with all that they held of an author beyond its share.

@@ -1,6 +1,7 @@
 # locks-6: a stolen key barred its person
 
 **How it showed.** A thief had 256 of Ada's signatures ordered, dated a century ahead. Every key that she had afterwards got `signature_used`.
+The review of d77cf73 found it.
 
 **Cause.** Spent signatures were kept by name.
 

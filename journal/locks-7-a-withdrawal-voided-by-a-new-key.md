@@ -1,6 +1,7 @@
 # locks-7, disks-2, outside-2: a withdrawal voided by a new key
 
 **How it showed.** A lock-off or a release waited in a cut with its withdrawal, while its node got a new key or the fleet was refounded. The withdrawal was refused as `not_withdrawable`, and the other granted.
+The review of d77cf73 found it.
 
 **Cause.** A withdrawal encloses its proposal, and was granted only if the member's signature on that still held. A node signs its proposals again, but can't reach into a withdrawal, least of all another node's.
 

@@ -1,6 +1,7 @@
 # locks-8, known-4: signatures overtaken in a cut
 
 **How it showed.** Lockouts that waited out a cut of 13 minutes were refused as `signature_used`. So was a lock whose owner had signed six things elsewhere meanwhile.
+The review of d77cf73 found it.
 
 **Cause.** The ledger kept four signatures of a person once their dates were ten minutes old, and all before those counted as used, at whichever node.
 

@@ -1,6 +1,6 @@
 # observed-1: a liar's answer about its history aborted a node
 
-**How it showed.** Two NaN readings made a trend panic.
+**How it showed.** Two NaN readings made a trend panic. The review of d77cf73 found it.
 
 **Cause.** Only clients' updates were held to limits.
 

@@ -1,6 +1,6 @@
 # observed-10 (known-2): after 4,096 starts every write was refused (partly open)
 
-**How it showed.** From start 4,097 even a deletion was `full`, with advice that could not be followed.
+**How it showed.** From start 4,097 even a deletion was `full`, with advice that could not be followed. The review of d77cf73 found it.
 
 **Cause.** A stream never leaves the version vector.
 

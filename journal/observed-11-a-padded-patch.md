@@ -1,6 +1,6 @@
 # observed-11: one relay held an honest author ever further behind
 
-**How it showed.** Padded patches left a neighbour 198 s behind after five minutes.
+**How it showed.** Padded patches left a neighbour 198 s behind after five minutes. The review of d77cf73 found it.
 
 **Cause.** The author was charged for work that the sender chose.
 

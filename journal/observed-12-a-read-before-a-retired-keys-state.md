@@ -1,6 +1,6 @@
 # observed-12: an empty disk answered before it had what a retired key wrote
 
-**How it showed.** A counter read 1 in place of 101 for a second or so.
+**How it showed.** A counter read 1 in place of 101 for a second or so. The review of d77cf73 found it.
 
 **Cause.** A snapshot that was shut out for want of a vouch counted as a claim made good.
 

@@ -1,7 +1,7 @@
 # observed-13 (outside-12), observed-14 and a11: history gave updates twice, or passed over them in silence
 
 **How it showed.** Thirty adds of 1 were 60 in history after an old disk. Others were missing with no gap: a lost branch
-that came late, what was written while a clock was ahead (a11 too), and a segment's first or last record after damage.
+that came late, what was written while a clock was ahead (a11 too), and a segment's first or last record after damage. The review of d77cf73 found it.
 
 **Cause.** History was put together branch by branch and segment by segment, and nothing kept count of what had been
 given. A gap's ends bound only one stream, its times were cut off at the reader's clock, and segments were skipped by

@@ -1,6 +1,6 @@
 # observed-15: a trend showed no gap where late readings were missing
 
-**How it showed.** With reports ten minutes late, four of five buckets had neither a reading nor `gap`.
+**How it showed.** With reports ten minutes late, four of five buckets had neither a reading nor `gap`. The review of d77cf73 found it.
 
 **Cause.** Readings count when they were measured, and a gap marked the buckets in which they were written.
 

@@ -1,6 +1,6 @@
 # observed-16: a key lost its unit and its age limit
 
-**How it showed.** After a new key or a lost disk, a bare `set` left neither, so a dead sensor looked current.
+**How it showed.** After a new key or a lost disk, a bare `set` left neither, so a dead sensor looked current. The review of d77cf73 found it.
 
 **Cause.** Both were inherited only from the writer's own cell.
 

@@ -1,6 +1,6 @@
 # observed-17 (a21): a liar made an alarm impossible to clear (partly open)
 
-**How it showed.** One element, inserted 100,000 times, made `remove` and `delete` answer `full`.
+**How it showed.** One element, inserted 100,000 times, made `remove` and `delete` answer `full`. The review of d77cf73 found it.
 
 **Cause.** Each insertion takes a tombstone, and nothing bounded another author's.
 

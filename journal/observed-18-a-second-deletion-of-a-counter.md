@@ -1,6 +1,7 @@
 # observed-18: adds that a saved deletion had seen came back
 
 **How it showed.** Two members deleted a counter. Its writer got only the second deletion, and added. Its earlier adds then stood again, for good.
+The drawn stories of `replication/model.rs` found it.
 
 **Cause.** The second left no tombstone, since the first had.
 

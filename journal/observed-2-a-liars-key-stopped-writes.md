@@ -1,6 +1,6 @@
 # observed-2: reading a liar's key stopped every write
 
-**How it showed.** One read took 25 s, on the thread that saves writes.
+**How it showed.** One read took 25 s, on the thread that saves writes. The review of d77cf73 found it.
 
 **Cause.** A join scanned a version vector of up to 32,768 streams for each of a million insertions.
 

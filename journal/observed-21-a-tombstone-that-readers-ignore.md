@@ -1,7 +1,7 @@
 # observed-21: a tombstone that readers ignore made an alarm impossible to clear
 
 **How it showed.** `remove` and `delete` were saved, and the alarm stayed on every node. One snapshot did it for good: a liar's own, or a thief's
-under a retired key against an honest member's alarm.
+under a retired key against an honest member's alarm. Who found it was not recorded.
 
 **Cause.** A writer left no tombstone for a write that already had one. But readers ignore an earlier key's tombstone for a later key's write, and
 drop an author's tombstones for its own writes when they join its branches.

@@ -1,6 +1,6 @@
 # observed-22: a liar reordered its streams, and a removal named the wrong write
 
-**How it showed.** `remove` was saved, and the liar's alarm stayed, however often it was repeated.
+**How it showed.** `remove` was saved, and the liar's alarm stayed, however often it was repeated. Who found it was not recorded.
 
 **Cause.** A cell names streams by their positions in the version vector. The writer's index kept a cell as it had read it for as long as its bytes were
 the same, though the vector had changed.

@@ -1,6 +1,7 @@
 # observed-3 (outside-7, known-1): a saved write lost to its node's own earlier one
 
 **How it showed.** A clock was fast, the disk was lost, and a write made before catching up never showed. The lab's seed 21621742 met it.
+The review of d77cf73 found it.
 
 **Cause.** Two branches of one author were ranked by wall clock.
 

@@ -1,6 +1,6 @@
 # observed-4: a deletion took insertions and adds that it never saw
 
-**How it showed.** What a dark vessel held of a lost disk was hidden for good by a deletion of the new disk's writes.
+**How it showed.** What a dark vessel held of a lost disk was hidden for good by a deletion of the new disk's writes. The review of d77cf73 found it.
 
 **Cause.** A joined cell has one last write, and a tombstone for that deleted both branches' parts.
 

@@ -1,6 +1,6 @@
 # observed-6: the ninth lost disk dropped saved updates
 
-**How it showed.** Twelve adds, each on an empty disk, read as eight.
+**How it showed.** Twelve adds, each on an empty disk, read as eight. The review of d77cf73 found it.
 
 **Cause.** Branches were joined only by a later write, and a ninth is dropped.
 

@@ -1,6 +1,6 @@
 # observed-7: a liar's 10 kB run made a history query take a gigabyte
 
-**How it showed.** A unit of 100 kB was copied into each of 10,000 updates.
+**How it showed.** A unit of 100 kB was copied into each of 10,000 updates. The review of d77cf73 found it.
 
 **Cause.** Only clients were held to 32 bytes.
 

@@ -1,6 +1,6 @@
 # observed-8: one lawful batch took over a gigabyte
 
-**How it showed.** 10,000 `fleet/` keys in a fleet of 480.
+**How it showed.** 10,000 `fleet/` keys in a fleet of 480. The review of d77cf73 found it.
 
 **Cause.** An index of all authors was made for every key of a batch, and kept.
 

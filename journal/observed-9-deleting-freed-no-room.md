@@ -1,6 +1,6 @@
 # observed-9: deleting another signer's keys freed no room (partly open)
 
-**How it showed.** Keys that one member wrote once and another deleted filled both.
+**How it showed.** Keys that one member wrote once and another deleted filled both. The review of d77cf73 found it.
 
 **Cause.** Garbage went only with the next write to its key.
 

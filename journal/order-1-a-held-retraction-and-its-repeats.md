@@ -1,6 +1,6 @@
 # order-1 and order-2: two repeats of a retraction that were answered wrongly
 
-**How it showed.** A tester found both, on real processes. In a cut, a retraction was answered with one that was held, and had another reason. Each repeat of it then got a new id.
+**How it showed.** A tester found both, on real processes, and the outside check found the first too (check-2). In a cut, a retraction was answered with one that was held, and had another reason. Each repeat of it then got a new id.
 And a repeat by way of a draft named only the first, which was final, while its renewal was pending and the turbine safe to board.
 
 **Cause.** The key was noted with the held one's reason. A draft had no place for a renewal.

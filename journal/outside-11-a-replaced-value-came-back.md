@@ -1,6 +1,6 @@
 # outside-11: a deletion brought back a value that had been replaced
 
-**How it showed.** B replaced A's value. C had B's and not A's, and deleted the key. All ended with A's.
+**How it showed.** B replaced A's value. C had B's and not A's, and deleted the key. All ended with A's. The review of d77cf73 found it.
 
 **Cause.** A value hid those that it replaced only while it stood itself.
 

@@ -1,6 +1,7 @@
 # outside-15: too late for what was never ordered
 
 **How it showed.** One person signed at two nodes in one millisecond. A withdrawal of the one was `too_late`, though only the other had been ordered.
+The review of d77cf73 found it.
 
 **Cause.** A signature was known by its person and its time alone.
 

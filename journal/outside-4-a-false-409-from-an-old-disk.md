@@ -1,6 +1,6 @@
 # outside-4: a false 409 from an old disk
 
-**How it showed.** Just after a start, a retraction, a lock and a clear got 409 for grants that were final and live.
+**How it showed.** Just after a start, a retraction, a lock and a clear got 409 for grants that were final and live. The review of d77cf73 found it.
 
 **Cause.** Requests were screened against the disk as it stood.
 

@@ -1,7 +1,7 @@
 # outside-6: an old view given as current
 
 **How it showed.** For 4 to 7 s after it was cut off or paused, and for 24 s beside one liar, a node called a locked turbine
-free and a released one safe to board, though another node had answered `final` before the read was sent.
+free and a released one safe to board, though another node had answered `final` before the read was sent. The review of d77cf73 found it.
 
 **Cause.** `live` means that the order is proven no older than 25 s, and reads asked no more than that.
 

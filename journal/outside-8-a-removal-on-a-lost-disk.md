@@ -1,6 +1,7 @@
 # outside-8: a saved removal or deletion did nothing after a lost disk
 
 **How it showed.** Before it had caught up, a node answered 200 to `remove` or `delete` of what it had itself written. The alarm stayed everywhere.
+The review of d77cf73 found it.
 
 **Cause.** A removal that finds nothing leaves no trace in a cell.
 

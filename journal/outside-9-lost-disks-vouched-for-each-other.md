@@ -1,6 +1,6 @@
 # outside-9: nodes that lost their disks vouched for each other
 
-**How it showed.** Four of them met first, called themselves caught up, and once live answered reads with nothing.
+**How it showed.** Four of them met first, called themselves caught up, and once live answered reads with nothing. The review of d77cf73 found it.
 
 **Cause.** Any neighbour was a witness, at any time.
 

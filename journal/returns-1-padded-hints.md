@@ -1,7 +1,7 @@
 # returns-1: relays multiplied padded hints
 
 **How it showed.** With 21 liars of 64 that named 1,500 parents in each hint, nothing was final and nobody was live. Two could make a relay send more than a message may hold.
-Fewer names made its subscribers drop the whole line's sum.
+Fewer names made its subscribers drop the whole line's sum. The review of d77cf73 found it.
 
 **Cause.** A relay limited a draft's payload and prints, but not its names. A subscriber took or dropped a bundle as a whole.
 

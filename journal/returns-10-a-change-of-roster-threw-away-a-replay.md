@@ -1,6 +1,7 @@
 # returns-10: a change of roster threw away a follower's replay
 
 **How it showed.** A follower on 64 kbit/s that had missed 2,000 entries took 139 s to have them if the roster changed meanwhile, and 69 s if not. Both are simulated.
+The review of d77cf73 found it.
 
 **Cause.** A certificate of a closed epoch is no longer believed, so its goal was dropped, with all the entries that had been fetched for it.
 

@@ -1,6 +1,7 @@
 # returns-12: slow rounds were called isolation, and no node was live
 
 **How it showed.** With flushes of 8 s, every node heard every other and held the whole order. None was `live`, and two times in five each said `isolated`.
+The review of d77cf73 found it.
 
 **Cause.** A node said `isolated` whenever a round took over 5 s. And evidence that it is current lapses after 25 s, while a head took four or five rounds to order it.
 

@@ -1,6 +1,7 @@
 # returns-2: old certificates kept a node away
 
 **How it showed.** Asked for the latest certificate, one neighbour gave a true old one, and then the next. A node with 14 honest neighbours was not back in five minutes.
+The review of d77cf73 found it.
 
 **Cause.** A certificate that holds counted as a good answer. The honest neighbours truthfully lacked that ledger's pieces, and each got a miss for it. So the liar had the
 fewest misses, and was asked again.

@@ -1,7 +1,7 @@
 # returns-3: a backlog that filled its own uplink
 
 **How it showed.** A vessel with 256 kbit/s up came back with 100 lockouts. It was live and voting, and 14 minutes later none was ordered, nor a new one.
-Seeds 5100010157 and 7710003704 were this.
+Seeds 5100010157 and 7710003704 were this. The review of d77cf73 found it.
 
 **Cause.** It put the same 2 kB of backlog in every event. The copies overfilled its uplink, so its events came too late to be cited. Offers then had no room,
 so nobody else could carry the proposals either.

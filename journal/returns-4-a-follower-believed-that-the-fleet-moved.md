@@ -1,7 +1,7 @@
 # returns-4 and returns-5: a follower believed that the fleet moved
 
 **How it showed.** Two of a follower's four neighbours said that rounds went on, so it never cast the vote that a stalled fleet needed (returns-4).
-When all four said so and gave it nothing, it kept them for good, and fell ten minutes behind (returns-5).
+When all four said so and gave it nothing, it kept them for good, and fell ten minutes behind (returns-5). The review of d77cf73 found it.
 
 **Cause.** It followed for as long as its neighbours' median frontier rose, which is a bare claim. And a follower never looks for other neighbours.
 

@@ -1,6 +1,6 @@
 # returns-6: a liar that signed early silenced its relays
 
-**How it showed.** With 7 liars of 64 that signed 24 rounds ahead, the median time to finality was 24 s, and no node was live.
+**How it showed.** With 7 liars of 64 that signed 24 rounds ahead, the median time to finality was 24 s, and no node was live. The review of d77cf73 found it.
 
 **Cause.** A relay kept twelve rounds and dropped the lowest, but took events up to 32 rounds ahead. The branches that it keeps for comparing forks were lost in the same way.
 

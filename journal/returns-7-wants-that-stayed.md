@@ -1,6 +1,6 @@
 # returns-7: a liar's wants took 280 MB, for good
 
-**How it showed.** Two liars that had been removed had left 559 MiB in a neighbour.
+**How it showed.** Two liars that had been removed had left 559 MiB in a neighbour. The review of d77cf73 found it.
 
 **Cause.** A neighbour could have 64 wants standing, of any size. Those for a round yet to come never lapsed, and outlasted the link.
 

@@ -1,6 +1,7 @@
 # returns-8: padded words of a roll call filled every link
 
 **How it showed.** With 70 liars of 256 that said the longest words which hold, honest nodes sent 1,461 kbit/s, and after 80 s none was live.
+The review of d77cf73 found it.
 
 **Cause.** Words were limited by count alone, and every one was pushed to everyone, stall or no stall.
 

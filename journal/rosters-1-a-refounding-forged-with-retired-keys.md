@@ -2,6 +2,7 @@
 
 **How it showed.** One liar with two retired keys certified a made-up ledger in epoch 0. Survivors that had saved epoch 2 adopted it with
 no flag, and a second crew was sent to a turbine (rosters-1). An old, true checkpoint also brought back stewards who had been replaced (rosters-2).
+The review of d77cf73 found it.
 
 **Cause.** `adopt` checked a refounding from genesis alone, and then compared only the lengths of the two orders.
 

@@ -1,5 +1,7 @@
 # rosters-11: after a refounding, a lockout that had ended beat the live one
 
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of this fix.
+
 **How it showed.** After the draft's checkpoint a node locked a turbine out, released it, locked it out again and sent a crew. In the new fleet the first lockout was granted
 again, and the second and its crew were refused. So the turbine could be released with that crew aboard.
 

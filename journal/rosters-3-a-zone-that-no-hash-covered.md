@@ -1,6 +1,7 @@
 # rosters-3: a zone that no hash covered
 
 **How it showed.** Genesis held `[fd00::7%2]:7400`, and a motion changed only the zone. Nodes that began from genesis ended the epoch, and those that had fetched a ledger did not: two orders.
+The review of d77cf73 found it.
 
 **Cause.** JSON keeps an IPv6 zone and the binary form drops it, and the end of an epoch is found by comparing rosters in memory.
 

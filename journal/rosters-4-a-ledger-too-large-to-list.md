@@ -1,6 +1,7 @@
 # rosters-4, a19: liars grew the ledger until no node could fetch it
 
 **How it showed.** 159 liars of 480 grew it to 23 MB, with marks of starts, long evidence against themselves, and vouches. The list of its 9,412 pieces did not fit a message.
+The review of d77cf73 found it.
 
 **Cause.** The list was sent whole, and the ledger kept all evidence for ever.
 

@@ -1,6 +1,7 @@
 # rosters-5: after many new keys, the chain of rosters could not be fetched
 
 **How it showed.** 400 keys were replaced twice. Every neighbour then sent 358,593 bytes at once, and a returning node hung up on each.
+The review of d77cf73 found it.
 
 **Cause.** An answer held 16 successions, whatever their size, and nothing limited the size of one.
 

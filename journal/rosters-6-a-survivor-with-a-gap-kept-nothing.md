@@ -1,6 +1,6 @@
 # rosters-6: a survivor with a gap took none of its history into the new fleet
 
-**How it showed.** The last holder of 130 entries of 256 kept none of them, and `adopt` said nothing.
+**How it showed.** The last holder of 130 entries of 256 kept none of them, and `adopt` said nothing. The review of d77cf73 found it.
 
 **Cause.** `inherit` checked the node's own entries as a stranger's, up to a peak. One hash in the gap condemned all that lay under that peak.
 

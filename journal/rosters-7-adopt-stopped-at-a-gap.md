@@ -1,6 +1,9 @@
 # rosters-7: after a gap, `adopt` listed nothing and dropped the node's own lockouts
 
+Since [refounding-1](refounding-1-the-order-is-kept.md), only a survivor that was dark leaves final decisions out, and it restores what is live of them.
+
 **How it showed.** With a gap just after the draft's checkpoint, `adopt` listed 0 of 5 later decisions, and two turbines became free.
+The review of d77cf73 found it.
 
 **Cause.** It read one page of the archive, which stops at a gap, and took the failure for an empty list.
 

@@ -1,7 +1,7 @@
 # streams-1: when a cut ended, a node deleted the only copy of what it had recorded in it
 
 **How it showed.** Of 408 readings that were saved in a cut, 330 were in any node's history a second after the link came
-back.
+back. The review of d77cf73 found it.
 
 **Cause.** History counted as shared once one neighbour claimed the state that it led to. After a cut or in a burst,
 neighbours take that state without the updates. And one liar's claim was as good.

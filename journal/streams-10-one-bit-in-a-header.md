@@ -1,6 +1,6 @@
 # streams-10: one bit in a log's header lost all its saved writes at an upgrade
 
-**How it showed.** A saved lockout got 404, and a saved counter was gone.
+**How it showed.** A saved lockout got 404, and a saved counter was gone. The review of d77cf73 found it.
 
 **Cause.** A file with a damaged header was read in the newest format. A bit in the salt did the same harm with no
 upgrade.

@@ -1,6 +1,6 @@
 # streams-11: after damage, a slow clock had a node delete history that nobody held
 
-**How it showed.** A node with no neighbour saved 550 readings and kept 369.
+**How it showed.** A node with no neighbour saved 550 readings and kept 369. The review of d77cf73 found it.
 
 **Cause.** A log that had lost its opening took its name from the clock, so later segments sorted before the mark of
 what was shared.

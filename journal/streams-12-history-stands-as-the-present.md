@@ -1,6 +1,6 @@
 # streams-12: history stands as the present
 
-**How it showed.** A Sparkplug metric that was born null showed a five-minute-old historical value, with good quality.
+**How it showed.** A Sparkplug metric that was born null showed a five-minute-old historical value, with good quality. The review of d77cf73 found it.
 
 **Cause.** The live value was put back only if there was one.
 

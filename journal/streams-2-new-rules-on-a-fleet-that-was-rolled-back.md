@@ -1,6 +1,7 @@
 # streams-2: new rules came in on a fleet that was rolled back
 
 **How it showed.** A bad release stalled the fleet with the motion for its rules pending. Every node was rolled back. The motion was then granted, and no node could go on.
+The review of d77cf73 found it.
 
 **Cause.** The motion was judged by announcements, which a roll-back makes false and which are corrected only after it.
 

@@ -1,7 +1,7 @@
 # streams-3: old readings after a broker's crash
 
 **How it showed.** Mosquitto crashed, came back with an old queue, and the bridge saved it again: a register went back, and a live
-alarm was cleared.
+alarm was cleared. The review of d77cf73 found it.
 
 **Cause.** The bridge saved whatever came.
 

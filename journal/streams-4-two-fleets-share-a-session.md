@@ -1,6 +1,6 @@
 # streams-4: two fleets share a session
 
-**How it showed.** A trial fleet's bridge took and dropped half of a real platform's messages.
+**How it showed.** A trial fleet's bridge took and dropped half of a real platform's messages. The review of d77cf73 found it.
 
 **Cause.** The lock on a bridge's name had the fleet in it, and its id at the broker did not.
 

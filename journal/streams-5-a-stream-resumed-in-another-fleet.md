@@ -1,7 +1,7 @@
 # streams-5: after a refounding, the bridge skipped a final lockout
 
 **How it showed.** A running bridge resumed at its old position, which the new order had given to another decision. That one was never published, and the chain of
-`previous` looked whole. `tidewatch watch` and any client with a `Last-Event-ID` skipped it too.
+`previous` looked whole. `tidewatch watch` and any client with a `Last-Event-ID` skipped it too. The review of d77cf73 found it.
 
 **Cause.** A position means something only in one fleet's order, and a request to resume did not say which.
 

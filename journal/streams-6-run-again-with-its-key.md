@@ -1,6 +1,7 @@
 # streams-6: run again with its key, and "nothing was proposed"
 
 **How it showed.** A release was saved. Run again with `--idempotency-key`, the command said that nothing was proposed, and the turbine was freed.
+The review of d77cf73 found it.
 
 **Cause.** It looked the turbine up before it sent the key, and that fails once the first run has ended the grant, or while the node is not current.
 

@@ -1,7 +1,7 @@
 # streams-7: the record left out what an audit looks for
 
 **How it showed.** A turbine's record lacked refusals that cited an ended grant, and a crew's lacked a rival's dispatch. No filter found a change of the register.
-In the CSV, "isolated" and "NOT isolated" looked alike.
+In the CSV, "isolated" and "NOT isolated" looked alike. The review of d77cf73 found it.
 
 **Cause.** Filters read only the turbine, crew and people that a record had as its subject, and the CSV had only its kind.
 

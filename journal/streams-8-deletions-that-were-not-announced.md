@@ -1,6 +1,6 @@
 # streams-8: a subscriber was never told of 10,001 deletions
 
-**How it showed.** An author on an old disk deleted keys and compacted them away. Subscribers elsewhere kept them.
+**How it showed.** An author on an old disk deleted keys and compacted them away. Subscribers elsewhere kept them. The review of d77cf73 found it.
 
 **Cause.** Only the keys of the branch that came were announced, and it no longer had these.
 

@@ -1,6 +1,6 @@
 # streams-9: messages dropped for want of room
 
-**How it showed.** With its share full, the MQTT bridge acknowledged and dropped an alarm, and could not count that either.
+**How it showed.** With its share full, the MQTT bridge acknowledged and dropped an alarm, and could not count that either. The review of d77cf73 found it.
 
 **Cause.** 409 `full` was taken for the message's fault.
 

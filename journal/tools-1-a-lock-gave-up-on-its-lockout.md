@@ -1,5 +1,7 @@
 # tools-1: a lock gave up on its lockout, a moment before that came
 
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of this fix.
+
 **How it showed.** A tester of the operator's tools found it, on real processes. A lockout was final, though its node never heard so, and a person locked on elsewhere. A refounding left both out, and all survivors started
 within six seconds. The lock was ordered first and refused, and the turbine could be released with its owner aboard.
 

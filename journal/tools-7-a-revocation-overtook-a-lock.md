@@ -1,5 +1,7 @@
 # tools-7: after a refounding, a revocation overtook its person's lock
 
+The design of [refounding-1](refounding-1-the-order-is-kept.md) has since taken the place of this fix.
+
 **How it showed.** A tester of the operator's tools found it, on real processes. A person locked on and then lost her phone, and her key was revoked. A refounding left both out.
 The new fleet ordered the revocation first, and refused the lock as `bad_signature`. She had no key with which to put it on again.
 

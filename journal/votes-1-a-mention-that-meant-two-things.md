@@ -2,6 +2,7 @@
 
 **How it showed.** A liar sent everyone an everyday proposal, and then carried a bulky forgery under the same origin. Half of the fleet was only ever
 sent a mention, filled it in with the wrong proposal, and could read nothing that cited the event. Neither half was a quorum, at 7, 64 and 480.
+The review of d77cf73 found it.
 
 **Cause.** Nobody signs a mention. A body that had been misread was asked for by `Parents`, and that answer mentioned bulky items again.
 

@@ -1,7 +1,7 @@
 # votes-10: half of the fleet could not raise its floor
 
 **How it showed.** Half of the fleet held a certificate that was older than any checkpoint which the rest still kept. A liar planted an event in the first
-half's floor round, and the rest could never read what descended from it.
+half's floor round, and the rest could never read what descended from it. The review of d77cf73 found it.
 
 **Cause.** Only a new certificate could bring them to one floor, and attestations travelled only with new events.
 

@@ -1,7 +1,7 @@
 # votes-2: a newcomer's signature spoilt the certificate that admitted it
 
 **How it showed.** A liar added a newcomer's signature to its attestation. Every node adopted a certificate that nobody could verify, so the chain of
-rosters ended: no later proof, and no return for a dark vessel.
+rosters ended: no later proof, and no return for a dark vessel. The review of d77cf73 found it.
 
 **Cause.** Attestations to the end of an epoch were checked with the next roster. The total was never verified, and a failed `follow` was ignored.
 

@@ -1,7 +1,7 @@
 # votes-3: a false hint hid a fork, and halted the fleet
 
 **How it showed.** A liar showed each half of the fleet one branch, and passed on the next round's honest bodies with a hint that named a branch which
-did not exist. Nothing was final again, and nobody was accused.
+did not exist. Nothing was final again, and nobody was accused. The review of d77cf73 found it.
 
 **Cause.** A body had one fault, drawn from all its drafts, and one draft's "waiting" hid every other's "misread". So nobody asked for its parents' prints.
 

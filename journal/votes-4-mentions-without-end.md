@@ -1,6 +1,6 @@
 # votes-4: one draft of mentions took gigabytes
 
-**How it showed.** A draft that mentioned a 78 kB expulsion 32,000 times made its receiver allocate 2.4 GB.
+**How it showed.** A draft that mentioned a 78 kB expulsion 32,000 times made its receiver allocate 2.4 GB. The review of d77cf73 found it.
 
 **Cause.** A draft was unpacked, encoded and hashed before its size was looked at.
 

@@ -1,7 +1,7 @@
 # votes-5: a true event under a former key kept a new machine from voting
 
 **How it showed.** A liar replayed to a member's new machine an event that its old one had signed. The node took its disk for an old one, so could take no
-part in a roll call, and a fleet that needed its vote never decided again.
+part in a roll call, and a fleet that needed its vote never decided again. The review of d77cf73 found it.
 
 **Cause.** Any sum that listed the member counted as this node's own, under whichever key.
 

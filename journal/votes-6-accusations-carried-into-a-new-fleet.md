@@ -1,6 +1,6 @@
 # votes-6, disks-4: accusations that were carried into a new fleet discredited the honest
 
-**How it showed.** After a fork in the stall that led to a refounding, nobody could be expelled again.
+**How it showed.** After a fork in the stall that led to a refounding, nobody could be expelled again. The review of d77cf73 found it.
 
 **Cause.** `migrate` kept every pending proposal. Evidence holds only in its own fleet, so the new ledger took each accuser for a forger.
 

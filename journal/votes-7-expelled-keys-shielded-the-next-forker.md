@@ -1,6 +1,7 @@
 # votes-7: expelled members' keys shielded the next forker
 
 **How it showed.** A liar showed forks under the keys of two members that had been expelled, and then forked itself. Every honest node held the proof, and it kept its vote.
+The review of d77cf73 found it.
 
 **Cause.** Nodes listed those two as forkers, though nobody can accuse them. An expulsion was carried only once the pending ones covered half of the list, with no last moment.
 

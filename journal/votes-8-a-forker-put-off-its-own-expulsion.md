@@ -1,6 +1,7 @@
 # votes-8: a forker put off its own expulsion
 
 **How it showed.** A forker proposed its own expulsion every 20 s, among enough other proposals that nobody carried it. It kept its vote.
+The review of d77cf73 found it.
 
 **Cause.** Honest nodes stay quiet while an accusation is pending. Pools dropped this one after 20 s, so the next counted as news, and renewed everyone's patience without limit.
 
