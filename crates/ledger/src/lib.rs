@@ -55,7 +55,7 @@ pub use proposal::{
     EXPULSION_BYTES_MAX, Invalid, Origin, PROPOSAL_BYTES_MAX, Proposal, REASON_BYTES_MAX, Request,
 };
 pub use readiness::{Call, Readiness};
-pub use recalls::{Question, RECALLED_MAX, Recall};
+pub use recalls::{FINDINGS_MAX, Finding, Question, RECALLED_MAX, Recall};
 pub use refounding::{Refounding, RefoundingError};
 pub use refusal::Refusal;
 pub use register::{Amendment, Crew, Flaw, Person, Register, Role, Turbine};

@@ -12,7 +12,7 @@ use crate::consent::SIGNATURES_MAX;
 use crate::lockouts::LOCKS_MAX;
 use crate::names::{self, NAME_BYTES_MAX};
 use crate::{
-    CLOCK_ERROR_MAX, Consent, Decision, KeyHash, Once, Owner, PersonalSignature, Recall, Retracted,
+    CLOCK_ERROR_MAX, Consent, Decision, FINDINGS_MAX, KeyHash, Once, Owner, PersonalSignature, Recall, Retracted,
     VOUCHED_SNAPSHOTS_MAX,
 };
 
@@ -152,6 +152,9 @@ impl Request {
                     }
                     Owner::Token(..) => {}
                 }
+            }
+            Decision::Recall(Recall::Others(findings)) if findings.len() > FINDINGS_MAX => {
+                return Err(Invalid::TooLarge);
             }
             Decision::Vouch(vouch) if vouch.snapshots.len() > VOUCHED_SNAPSHOTS_MAX => {
                 return Err(Invalid::TooLarge);

@@ -82,6 +82,11 @@ impl Repeats {
         self.forgotten.get(&author).copied().unwrap_or(0)
     }
 
+    /// The position of a member's last, which is 0 if there is none.
+    pub fn last(&self, author: MemberId) -> u64 {
+        self.judged.iter().rfind(|it| it.author == author).map_or(0, |it| it.position)
+    }
+
     /// Its key, if the first under that may be one that neither its author nor the ledger knows.
     pub fn unsearched(&self, proposal: &Proposal) -> Option<KeyHash> {
         proposal.key().filter(|_| proposal.searched() < self.forgotten(proposal.author()))
@@ -94,10 +99,10 @@ impl Repeats {
         self.under(author, key).find(bars).map(|it| it.position)
     }
 
-    /// For one that is no repeat. Gives the position of its author's last, which is 0 if there is none.
+    /// For one that is no repeat. Gives what was its author's [`Repeats::last`].
     pub fn insert(&mut self, proposal: &Proposal, position: u64, bars: Bars) -> Option<u64> {
         let (author, key) = (proposal.author(), proposal.key()?);
-        let earlier = self.judged.iter().rfind(|it| it.author == author).map(|it| it.position);
+        let earlier = self.last(author);
         self.judged.push(Judged { author, key: digest(&key), position, bars });
         if let Some(last) = self.judged.len().checked_sub(RECENT_KEYS_MAX + 1) {
             let author = self.judged[last].author;
@@ -106,7 +111,7 @@ impl Repeats {
                 self.forgotten.insert(author, self.judged.remove(oldest).position);
             }
         }
-        Some(earlier.unwrap_or(0))
+        Some(earlier)
     }
 
     fn under(&self, author: MemberId, key: KeyHash) -> impl Iterator<Item = &Judged> {

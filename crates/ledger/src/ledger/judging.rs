@@ -132,8 +132,7 @@ impl Ledger {
         }
         match proposal.decision() {
             Decision::Forward(forward) => {
-                let opened = forward.open(crypto, before, self.former_fleets());
-                if let Some(it) = opened.or_else(|| self.open_unrecalled(crypto, forward)) {
+                if let Some(it) = forward.open(crypto, before, self.former_fleets()) {
                     let via = (proposal.author(), forward.key);
                     self.judge_forwarded(crypto, before, &it, via, false, entries);
                 }
@@ -206,6 +205,8 @@ impl Ledger {
             for (id, member) in self.membership.roster.iter() {
                 if before.get(id).is_some_and(|was| was.key != member.key) {
                     self.watermarks.rekey(id, member);
+                    // Or the words of one thief after another would add up.
+                    self.work.recalls.remove(id, Question::Others);
                 }
             }
         }
@@ -228,8 +229,8 @@ impl Ledger {
             ..self.case(crypto, before, proposal)
         };
         let mut verdict = self.judge(&case, proposal);
-        // Nobody is left to recall its key. But a guard is safe to grant twice, and what a former
-        // fleet's key signed may have been in force.
+        // Nobody is left to recall its key, unless it is a guard. What a former fleet's key signed
+        // may have been in force.
         let may_repeat = |key| {
             !proposal.decision().is_guard()
                 && self.must_wait(proposal)

@@ -1,15 +1,20 @@
 //! Which proposals wait for a recall, and what it then says of them (see `recalls`).
 
-use tidewatch_fleet::{Crypto, MemberId};
+use tidewatch_fleet::MemberId;
 
 use super::Ledger;
 use crate::repeats::Bars;
-use crate::{Decision, Entry, Forward, Proposal, Question, Recall, Refusal, Retracted};
+use crate::{Decision, Entry, KeyHash, Proposal, Question, Recall, Refusal, Retracted};
 
 impl Ledger {
     /// The position of the last of a member's idempotency keys that only the order still has.
     pub fn keys_forgotten(&self, author: MemberId) -> u64 {
         self.work.repeats.forgotten(author)
+    }
+
+    /// The position of a member's last keyed entry, which leads to all the others.
+    pub fn last_keyed(&self, author: MemberId) -> u64 {
+        self.work.repeats.last(author)
     }
 
     /// What its author must recall, before a proposal can be judged.
@@ -38,30 +43,40 @@ impl Ledger {
         })
     }
 
-    /// For a guard that waits. To grant that twice is safe, and to have it wait for ever is not.
-    pub fn forward_unrecalled(&self, proposal: &Proposal) -> Option<Forward> {
-        let waits =
-            proposal.decision().is_guard() && proposal.key().is_some() && self.must_wait(proposal);
-        let author = self.roster().active(proposal.author()).filter(|_| waits)?;
-        Forward::of(proposal, author.key)
-    }
-
-    pub(super) fn open_unrecalled(&self, crypto: &Crypto, forward: &Forward) -> Option<Proposal> {
-        let proposal = forward.proposal.open()?;
-        let is_due = self.forward_unrecalled(&proposal).as_ref() == Some(forward);
-        (is_due && proposal.is_by(crypto, forward.key)).then_some(proposal)
+    /// Whose key it waits for, if it is a guard, or forwards one for a replaced key. Others recall
+    /// those. What a refounding has left out under a present key does not wait: it may have been in force.
+    pub fn awaited_key(&self, proposal: &Proposal) -> Option<(MemberId, KeyHash)> {
+        let of = |it: &Proposal| {
+            let key = it.key().filter(|_| it.decision().is_guard() && self.must_wait(it))?;
+            (!self.is_spent(it)).then_some((it.author(), key))
+        };
+        let Decision::Forward(forward) = proposal.decision() else { return of(proposal) };
+        let enclosed = forward.proposal.open()?;
+        let author = self.roster().get(enclosed.author())?;
+        author.former_keys.contains(&forward.key).then(|| of(&enclosed))?
     }
 
     /// Whether ordering this proposal would do nothing yet.
     pub fn must_wait(&self, proposal: &Proposal) -> bool {
-        self.question(proposal).is_some_and(|it| !self.has_recalled(proposal.author(), it))
+        match proposal.decision() {
+            Decision::Forward(_) => self.awaited_key(proposal).is_some(),
+            _ => self.question(proposal).is_some_and(|it| !self.has_recalled(proposal.author(), it)),
+        }
     }
 
     /// A search counts only if it reached all that has been forgotten by now.
     pub(super) fn hear_recall(&mut self, author: MemberId, recall: Recall) {
         let forgotten = self.keys_forgotten(author);
         if !matches!(recall, Recall::Key { searched, .. } if searched < forgotten) {
-            self.work.recalls.insert(author, recall);
+            self.work.recalls.insert(author, recall.clone());
+        }
+        let Recall::Others(findings) = recall else { return };
+        for finding in findings {
+            if !self.has_recalled(finding.author, Question::Key(finding.key))
+                && let Some(recall) = self.work.recalls.borne_out(finding, self.roster())
+            {
+                self.hear_recall(finding.author, recall);
+            }
         }
     }
 
@@ -94,7 +109,7 @@ impl Ledger {
             Some(Question::Lockout(id)) => {
                 Recall::Lockout { id, turbine: scope.retracted.last().cloned() }
             }
-            None => return,
+            Some(Question::Others) | None => return,
         };
         self.hear_recall(proposal.author(), recall);
     }

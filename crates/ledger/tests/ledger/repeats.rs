@@ -2,7 +2,7 @@
 
 use tidewatch_fleet::{MemberId, codec, trial};
 use tidewatch_ledger::{
-    Act, Decision, Enclosed, Forward, KeyHash, Once, Proposal, Recall, Refusal,
+    Act, Decision, Enclosed, Finding, Forward, KeyHash, Once, Proposal, Recall, Refusal,
 };
 
 use crate::fleet::{Fleet, dispatch, keys, lockout, retraction};
@@ -78,6 +78,15 @@ fn recall(fleet: &mut Fleet, author: u16, key: &str, searched: u64, first: Optio
     assert_eq!(fleet.order(&[&proposal]), []);
 }
 
+/// What `witnesses` say of a key of member 0.
+fn find(fleet: &mut Fleet, witnesses: &[u16], key: &str, searched: u64, first: Option<u64>) {
+    let finding = Finding { author: MemberId(0), key: KeyHash::of(key), searched, first };
+    for &witness in witnesses {
+        let proposal = fleet.sign(witness, Decision::Recall(Recall::Others(vec![finding; 2])));
+        assert_eq!(fleet.order(&[&proposal]), []);
+    }
+}
+
 #[test]
 fn a_repeat_is_not_granted_again_however_many_keys_came_between() {
     let (mut fleet, _) = long_after_a_lockout();
@@ -121,16 +130,59 @@ fn a_recall_that_came_after_its_proposals_verdict_answers_no_later_repeat() {
 }
 
 #[test]
-fn of_what_waits_only_a_guard_that_its_author_signed_can_be_forwarded() {
+fn what_waits_is_judged_on_the_word_of_over_a_third_and_of_no_fewer() {
+    let (mut fleet, _) = long_after_a_lockout();
+    let [repeat, new] = [("K", "T1"), ("N", "T2")].map(|it| fleet.sign_once(0, it.0, lockout(it.1)));
+    let (mut replayed, end) = (fleet.ledger.clone(), fleet.ledger.position());
+    find(&mut fleet, &[1, 1], "K", end, None);
+    find(&mut fleet, &[2], "K", end, Some(1));
+    assert_eq!(fleet.order(&[&repeat]), []);
+    find(&mut fleet, &[3], "K", end, Some(1));
+    assert_eq!(fleet.order(&[&repeat]), [Err(Refusal::Repeated { position: 1 })]);
+
+    find(&mut fleet, &[1, 1], "N", end, Some(1));
+    find(&mut fleet, &[2], "N", end, None);
+    assert_eq!(fleet.order(&[&new]), []);
+    find(&mut fleet, &[3], "N", end, None);
+    assert_eq!(fleet.order(&[&new]), [Ok(new.id())]);
+    replayed.replay(&fleet.crypto, fleet.time, &fleet.entries[end as usize..]);
+    assert_eq!(replayed.order_hash(), fleet.ledger.order_hash());
+}
+
+#[test]
+fn a_liar_neither_lengthens_nor_shortens_an_honest_search() {
+    let (mut fleet, _) = long_after_a_lockout();
+    let new = fleet.sign_once(0, "N", lockout("T2"));
+    let forgotten = fleet.ledger.keys_forgotten(MemberId(0));
+    find(&mut fleet, &[1], "N", u64::MAX, None);
+    find(&mut fleet, &[2], "N", forgotten - 1, None);
+    assert_eq!(fleet.order(&[&new]), []);
+    find(&mut fleet, &[1], "N", 0, None);
+    find(&mut fleet, &[2, 3], "N", forgotten, None);
+    assert_eq!(fleet.order(&[&new]), [Ok(new.id())]);
+}
+
+#[test]
+fn what_a_thief_has_said_of_anothers_key_goes_with_the_key_that_it_stole() {
+    let (mut fleet, _) = long_after_a_lockout();
+    let (new, end) = (fleet.sign_once(0, "N", lockout("T2")), fleet.ledger.position());
+    find(&mut fleet, &[1], "N", end, Some(1));
+    fleet.enact(Act::Rotate { member: "p002".into(), keys: keys(9), stolen: true }).unwrap();
+    find(&mut fleet, &[2], "N", end, Some(1));
+    assert_eq!(fleet.order(&[&new]), []);
+}
+
+#[test]
+fn nothing_that_waits_under_a_present_key_can_be_forwarded() {
     let (mut fleet, _) = long_after_a_lockout();
     let held = fleet.decide(0, lockout("T2")).unwrap();
     let [locks, frees] = [lockout("T3"), Decision::Release { lockout: held }]
         .map(|it| fleet.sign_once(0, it.kind(), it));
     let forged = locks.clone().signed_with(&fleet.crypto, &trial::member_key(2));
-    for (proposal, verdicts) in [(&forged, 0), (&frees, 0), (&locks, 1), (&locks, 0)] {
+    for proposal in [&forged, &frees, &locks] {
         let forward = Forward::of(proposal, trial::member_key(0).public()).unwrap();
         let forward = fleet.sign(2, Decision::Forward(forward.into()));
-        assert_eq!(fleet.order(&[&forward]), vec![Ok(locks.id()); verdicts]);
+        assert_eq!(fleet.order(&[&forward]), []);
     }
 }
 
@@ -150,19 +202,23 @@ fn a_withdrawal_waits_only_with_its_nodes_own_try_at_what_does_not_protect() {
 #[test]
 fn of_what_waits_under_a_retired_key_only_a_guard_is_granted_by_way_of_a_forward() {
     let (mut fleet, first) = long_after_a_lockout();
-    let locks = fleet.sign_once(0, "N", lockout("T1"));
+    let [locks, repeat] = ["N", "K"].map(|key| fleet.sign_once(0, key, lockout("T1")));
     let frees = fleet.sign_once(0, "R", Decision::Release { lockout: first.id() });
     let withdraws = fleet.sign(0, Decision::Withdraw(Enclosed::of(&frees)));
     fleet.enact(Act::Rotate { member: "p001".into(), keys: keys(9), stolen: true }).unwrap();
-    let refused = || Err(Refusal::KeyReplaced);
-    for (proposal, verdict) in [(&withdraws, refused()), (&locks, Ok(locks.id()))] {
+    let [withdraws, forward, repeat] = [&withdraws, &locks, &repeat].map(|proposal| {
         let forward = Forward::of(proposal, trial::member_key(0).public()).unwrap();
-        assert_eq!(fleet.decide(2, Decision::Forward(forward.into())), verdict);
-    }
+        fleet.sign(2, Decision::Forward(forward.into()))
+    });
+    assert_eq!(fleet.order(&[&withdraws, &forward, &repeat]), [Err(Refusal::KeyReplaced)]);
+    let end = fleet.ledger.position();
+    find(&mut fleet, &[1, 2], "K", end, Some(1));
+    find(&mut fleet, &[1, 2], "N", end, None);
+    let verdicts = [Err(Refusal::Repeated { position: 1 }), Ok(locks.id())];
+    assert_eq!(fleet.order(&[&repeat, &forward]), verdicts);
 }
 
 #[test]
-#[should_panic(expected = "it is granted twice")] // Open: order-4
 fn a_repeat_that_waits_is_not_granted_by_way_of_a_forward() {
     let (mut fleet, _) = long_after_a_lockout();
     let repeat = fleet.sign_once(0, "K", lockout("T1"));

@@ -3,7 +3,7 @@
 //! The archive reads a disk, so it has a thread of its own. It is given the node's tasks in order,
 //! and the node never waits for a report.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, SignedClaim, Sum, codec};
 use tidewatch_ledger::merkle::Peaks;
-use tidewatch_ledger::{Certificate, Chain, Entry, KeyHash, Proposal, Question, Recall};
+use tidewatch_ledger::{Certificate, Chain, Entry, Finding, KeyHash, Proposal, Question, Recall};
 use tidewatch_mesh::fetch::{Receipt, Request, Verdict};
 
 use super::tables::Key;
@@ -38,6 +38,8 @@ pub enum Task {
         questions: BTreeSet<Question>,
         forgotten: u64,
     },
+    /// Twice a second: keys to look for, by author, with the position of that one's last keyed entry.
+    Search(BTreeMap<MemberId, (u64, BTreeSet<KeyHash>)>),
     /// Proposals whose origins are spent, to be compared with what the order holds there.
     Compare(Vec<Arc<Proposal>>),
     /// Sums that the node is about to forget, with those of one height together.
@@ -64,6 +66,7 @@ pub enum Report {
     Found(Vec<Hash>),
     Remembered(String),
     Recalled(Vec<Recall>),
+    Searched(Vec<Finding>),
     /// Pairs of proposals under one origin.
     Rivals(Vec<[SignedClaim; 2]>),
     /// Sums of that neighbour, each before a kept one that it conflicts with. None has been checked.
@@ -127,8 +130,13 @@ impl Archive {
                         let turbine = entry.and_then(|entry| entry.scope.turbine);
                         Some(Recall::Lockout { id, turbine })
                     }
+                    Question::Others => None,
                 });
                 return Some(Report::Recalled(found.collect()));
+            }
+            Task::Search(sought) => {
+                let findings = self.walk_on(sought);
+                return (!findings.is_empty()).then_some(Report::Searched(findings));
             }
             Task::Compare(proposals) => proposals.iter().for_each(|it| self.compare(it)),
             Task::KeepSums(sums) => self.keep_sums(&sums),

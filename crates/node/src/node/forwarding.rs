@@ -4,9 +4,6 @@
 //! it signs them again, and then they need nothing more. One whose disk is lost can't, so this node
 //! forwards them (see the ledger's `forwarded`). It may be one holder of hundreds, so it waits its
 //! turn, and stays quiet while another's forward is pending.
-//!
-//! So it does with a lockout or a lock that waits too long for its author's recall, since that bars
-//! its turbine to everyone else.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +19,7 @@ use crate::witness::{PATIENCE, wait_for_turn};
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A forward gets most kinds refused, so their author first has as long as any node may take to return.
 const AUTHORS_TURN: Duration = Duration::from_secs(120);
-/// For an author to recall a key. With [`PATIENCE`], it still leaves a guard final within two minutes.
+/// For an author to recall a key under its new one, which spares the fleet a search.
 const RECALLS_TURN: Duration = Duration::from_secs(60);
 /// At a time. They share this node's way to the order with its own clients.
 const FORWARDS_PENDING_MAX: usize = 64;
@@ -31,8 +28,6 @@ const FORWARDS_PENDING_MAX: usize = 64;
 pub(super) struct Forwarding {
     stranded: BTreeMap<Hash, Stranded>,
     look_at: Duration,
-    /// Since when this node has been current. A recall can't come through a cut.
-    current_since: Option<Duration>,
     /// The restores that this node started with, each with the proposal that it encloses.
     restores: Vec<(Arc<Proposal>, Option<Proposal>)>,
 }
@@ -124,24 +119,6 @@ impl Node {
         self.pool.remove_proposals(is_stranded);
     }
 
-    fn strand_unrecalled(&mut self, now: Now) {
-        let (ledger, Forwarding { stranded, current_since, .. }) =
-            (&self.agreement.ledger, &mut self.forwarding);
-        let is_current = self.freshness.is_current(now.uptime);
-        *current_since = current_since.or(Some(now.uptime)).filter(|_| is_current);
-        let Some(current_since) = *current_since else { return };
-        for (held, since) in self.pool.proposals() {
-            if now.uptime >= since.max(current_since) + RECALLS_TURN
-                && let Some(forward) = ledger.forward_unrecalled(held)
-            {
-                stranded.entry(held.id()).or_insert_with(|| {
-                    let wait = wait_for_turn(ledger.roster().members.len(), &mut self.rng);
-                    Stranded { proposal: held.clone(), forward, turn: Some(now.uptime + wait) }
-                });
-            }
-        }
-    }
-
     pub(super) fn forward(&mut self, now: Now, out: &mut Vec<Effect>) {
         self.forwarding.stranded.retain(|_, it| !self.agreement.ledger.is_spent(&it.proposal));
         self.forwarding.restores.retain(|(it, _)| !self.agreement.ledger.is_spent(it));
@@ -149,7 +126,6 @@ impl Node {
             return;
         }
         self.forwarding.look_at = now.uptime + LOOK_EVERY;
-        self.strand_unrecalled(now);
         if self.forwarding.stranded.is_empty() {
             return;
         }

@@ -77,6 +77,7 @@ impl Node {
             pool: Default::default(),
             proposals: Proposals::new(start_under(StartId(rng.random()), key.public())),
             forwarding: Default::default(),
+            searching: Default::default(),
             voter: Default::default(),
             returning: Default::default(),
             resting: Default::default(),

@@ -260,6 +260,24 @@ fn a_lockout_that_waits_for_its_authors_recall_is_granted_though_that_goes_dark(
 }
 
 #[test]
+fn an_old_repeat_is_refused_though_its_author_goes_dark_and_whether_or_not_its_key_is_replaced()
+-> Result<(), Violation> {
+    for (turbine, is_replaced, refusal) in
+        [("A0", false, Some("repeated")), ("A0", true, Some("repeated")), ("T1", true, None)]
+    {
+        let ((mut fleet, id), mut stewards) = (await_a_recall(turbine)?, Stewards::default());
+        if is_replaced {
+            let act = stewards.rotation(AUTHOR, SecretKey::from_seed([7; 32]));
+            assert!(stewards.propose(&mut fleet, 1, act));
+        }
+        fleet.run(PROMISED)?;
+        let entry = fleet.audit().entry_of(&id).expect("it is ordered");
+        assert_eq!(entry.refusal.as_ref().map(Refusal::code), refusal);
+    }
+    Ok(())
+}
+
+#[test]
 fn an_author_that_is_given_a_new_key_meanwhile_still_recalls_it() -> Result<(), Violation> {
     for (turbine, refusal) in [("T1", None), ("A0", Some("repeated"))] {
         let ((mut fleet, id), mut stewards) = (await_a_recall(turbine)?, Stewards::default());
