@@ -59,6 +59,11 @@ pub fn start_under(drawn: StartId, key: PublicKey) -> StartId {
     StartId(drawn.0 & !TAG_BITS | u64::from(Tag::of(key).0) << TAG_SHIFT)
 }
 
+/// Whether the start bears the tag of a key that the member has had, and so stays under its marks.
+pub(crate) fn has_its_marks(start: StartId, member: &Member) -> bool {
+    member.former_keys.iter().chain([&member.key]).any(|&it| Tag::of(it) == Tag::on(start))
+}
+
 /// Whether the first of a member's keys whose tag the start bears came after `key`.
 pub(crate) fn began_after(start: StartId, member: &Member, key: PublicKey) -> bool {
     let keys = || member.former_keys.iter().chain([&member.key]);

@@ -15,7 +15,7 @@ use tidewatch_fleet::{
 
 use crate::membership::{Expulsion, Membership};
 use crate::merkle::Peaks;
-use crate::watermarks::Watermarks;
+use crate::watermarks::{Watermarks, has_its_marks};
 use crate::work::Work;
 use crate::{Checkpoint, KeyHash, Lockout, Offer, Origin, Proposal, Readiness, Register, Vouches};
 
@@ -208,6 +208,14 @@ impl Ledger {
             || Some(proposal.made()) <= self.watermarks.horizon(&proposal.origin())
             || self.work.withdrawn.contains(proposal)
             || self.work.forwarded.contains(proposal)
+    }
+
+    /// Whether it is older than the starts that are remembered. Then it will get no entry that it
+    /// does not have by now.
+    pub fn is_too_old(&self, proposal: &Proposal) -> bool {
+        let origin = proposal.origin();
+        Some(proposal.made()) <= self.watermarks.horizon(&origin)
+            && self.roster().get(origin.author).is_some_and(|it| has_its_marks(origin.start, it))
     }
 
     /// Where a member's proposal with this idempotency key was judged, if that was lately.

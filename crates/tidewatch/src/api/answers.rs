@@ -185,10 +185,10 @@ pub struct Record {
     /// It is refused if the fleet's agreed time has passed this when its turn comes.
     pub expires_at: Option<Time>,
     pub status: Outcome,
-    /// Its place in the order, from 1.
+    /// Its place in the order, from 1. What is refused as `too_old` has none.
     pub position: Option<u64>,
     pub agreed_time: Option<Time>,
-    /// Why it was refused, for programs: as in a 409, or `expired`, `withdrawn`, `key_replaced` or `dated_ahead`.
+    /// Why it was refused, for programs: as in a 409, or `expired`, `withdrawn`, `key_replaced`, `too_old` or `dated_ahead`.
     /// With `repeated`, another proposal under its idempotency key was judged first, and may have been granted.
     /// The last is for a kind that expires unless told, dated over a minute after its `agreed_time`.
     pub code: Option<String>,

@@ -326,9 +326,23 @@ pub(super) async fn known(api: &Api, id: Hash) -> Result<Result<Option<Known>, M
 
 async fn record(api: &Api, id: Hash) -> Result<Result<Option<Record>, Missing>, Problem> {
     let known = known(api, id).await?;
-    let record = |known, ledger: &Ledger| match known {
+    let is_too_old = matches!(known, Ok(Some(Known::Pending(_)))) && is_too_old(api, id).await?;
+    let record = move |known, ledger: &Ledger| match known {
+        Known::Pending(proposal) if is_too_old => Record::too_old(&proposal, ledger),
         Known::Pending(proposal) => Record::pending(&proposal, ledger),
         Known::Ordered(entry) => Record::ordered(&entry, ledger.roster()),
     };
     Ok(api.node.with(move |node, _, _| Ok(known?.map(|it| record(it, node.ledger())))).await?)
+}
+
+/// Whether the ledger will give it no entry, and the order up to that ledger has none.
+async fn is_too_old(api: &Api, id: Hash) -> Result<bool, Problem> {
+    let position = api.node.with(move |node, _, _| {
+        let ledger = node.ledger();
+        node.undecided(&id).is_some_and(|it| ledger.is_too_old(it)).then(|| ledger.position())
+    });
+    let Some(position) = position.await? else { return Ok(false) };
+    let has_none =
+        api.node.archive(move |it| it.missing_of(position) == 0 && it.find(&id) == Ok(None));
+    Ok(has_none.await?)
 }

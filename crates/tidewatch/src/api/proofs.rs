@@ -62,7 +62,9 @@ pub(super) async fn prove(api: &Api, id: Hash, staleness: Staleness) -> Result<P
     let deadline = Instant::now() + CERTIFICATE_WAIT;
     loop {
         let is_pending = api
-            .read(Tense::Past, staleness, move |node, _, _| Ok(node.undecided(&id).is_some()))
+            .read(Tense::Past, staleness, move |node, _, _| {
+                Ok(node.undecided(&id).is_some_and(|it| !node.ledger().is_too_old(it)))
+            })
             .await?;
         match api.node.archive(move |archive| archive.prove_final(&id)).await? {
             Err(Unproven::NotOrdered) if is_pending => {

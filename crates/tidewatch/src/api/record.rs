@@ -15,6 +15,18 @@ impl Record {
         Record::of(proposal, Scope { signed_by, ..ledger.scope(request) }, ledger.roster())
     }
 
+    /// For one that has no entry, and never will.
+    pub fn too_old(proposal: &Proposal, ledger: &Ledger) -> Record {
+        let detail = "it was never granted, and is now older than the fleet can judge. If it is \
+                      still wanted, ask again under a new key";
+        Record {
+            status: Outcome::Refused,
+            code: Some("too_old".into()),
+            detail: Some(detail.into()),
+            ..Record::pending(proposal, ledger)
+        }
+    }
+
     fn of(proposal: &Proposal, scope: Scope, roster: &Roster) -> Record {
         let Request { decision, operator, reason, .. } = proposal.request();
         let stewards_reason = match decision {

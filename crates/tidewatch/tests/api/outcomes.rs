@@ -10,14 +10,16 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewatch::api::{self, Draft, Listener};
+use tidewatch::disk::{DECISION_LOG, Log};
 use tidewatch::folder::Folder;
 use tidewatch::keystore::Key;
 use tidewatch::runtime::{Runtime, Step};
-use tidewatch_fleet::{Crypto, Purpose};
-use tidewatch_node::Input;
+use tidewatch_fleet::{Crypto, MemberId, Purpose, StartId, codec};
+use tidewatch_ledger::{Decision, Memory, Origin, Proposal, Request, start_under};
+use tidewatch_node::{Input, Record};
 
 use crate::commands::run;
-use crate::support::{Fleet, Process, TIDEWATCH, lockout, until};
+use crate::support::{Fleet, Process, TIDEWATCH, eventually, lockout, until};
 
 /// A disk that answers no flush while `is_stuck`.
 fn with_stuck_disk(is_stuck: Arc<AtomicBool>) -> Step {
@@ -151,4 +153,41 @@ fn a_repeat_on_a_new_disk_is_final_and_a_refusal_says_that_an_earlier_run_may_ha
     let unknown = run(&fleet, "lockout T042 --idempotency-key L");
     assert!(unknown.printed.contains("An earlier one with that key may or may not have"));
     unknown.exits(3);
+}
+
+/// A start with a gap of 4,000 takes the room of 63, so these few stand for over a thousand.
+#[test]
+fn what_a_backup_brings_after_a_thousand_starts_is_refused_unless_it_was_granted() {
+    let mut fleet = Fleet::live(4);
+    let folder = Folder::new(fleet.folder(0));
+    let (genesis, key) = (folder.genesis().unwrap(), folder.key().unwrap());
+    let sign = |drawn: u64, sequence| {
+        let start = Memory::Lasting.start(start_under(StartId(drawn), key.public()));
+        let origin = Origin { author: MemberId(0), start, sequence };
+        let request = Request::by("ada", Decision::Lockout { turbine: format!("T{drawn}") });
+        let made = genesis.founded.after(Duration::from_millis(drawn));
+        Proposal::sign(&Crypto::new(genesis.fleet()), &key, origin, made, request)
+    };
+    let mut bring = |proposals: &[Proposal]| {
+        fleet.stop(0);
+        let record = |it: &Proposal| {
+            codec::encode(&Record::Proposed { proposal: it.clone().into(), idempotency_key: None })
+        };
+        let (mut log, _) = Log::open(&folder.data().join(DECISION_LOG)).unwrap();
+        log.append(&Vec::from_iter(proposals.iter().map(record))).unwrap();
+        drop(log);
+        fleet.start(0);
+        fleet.await_state(0, "live");
+        let outcome = |it: &Proposal| {
+            let path = format!("/v1/decisions/{}?wait=20", it.id());
+            let record = eventually("an answer", || fleet.client(0).get::<Value>(&path).ok());
+            json!([record["status"], record["code"]])
+        };
+        Vec::from_iter(proposals.iter().map(outcome))
+    };
+    let (granted, waiting) = (sign(1, 0), sign(2, 0));
+    let later = (3..23).map(|drawn| sign(drawn, 4000));
+    let outcomes = bring(&Vec::from_iter([granted.clone()].into_iter().chain(later)));
+    assert_eq!(outcomes, vec![json!(["final", null]); 21]);
+    assert_eq!(bring(&[granted, waiting]), [json!(["final", null]), json!(["refused", "too_old"])]);
 }
