@@ -250,6 +250,33 @@ fn two_attestations_meet_if_there_is_any_honest_way_between_them() -> Outcome {
     })
 }
 
+/// The holder of the true one is told of an earlier lie, and never of the lie that matters.
+#[test]
+fn two_attestations_meet_though_a_flood_of_lies_keeps_the_false_one_from_its_rival() -> Outcome {
+    let (mut story, holder) = (Story::begin()?, 2);
+    let attest = |story: &mut Story, error, host| {
+        let draft = story.fleet.hosts[holder].node().unwrap().draft_refounding().unwrap().unwrap();
+        let mut checkpoint = draft.certificate.checkpoint;
+        checkpoint.position += error;
+        let sum = checkpoint.attest(&story.fleet.crypto, HIDER, &trial::member_key(HIDER.index()));
+        story.tell(&Message::Attestations(sum.into_inner()), [host]);
+        checkpoint.height
+    };
+    let first = attest(&mut story, 1, MEMBERS - 1);
+    story.work(WHILE * 3)?;
+    assert!(attest(&mut story, 0, holder) > first);
+    attest(&mut story, 1, MEMBERS - 1);
+    story.fleet.hosts[holder].meddler = Some(Box::new(move |node, now, input, out| {
+        let is_withheld = matches!(&input, Input::Received { bytes, .. }
+            if matches!(codec::decode(bytes), Ok(Message::Attestations(sum)) if sum.signers().contains(HIDER)));
+        if !is_withheld {
+            node.step(now, input, out);
+        }
+    }));
+    assert_eq!(story.expelled_in_the_end()?, [HIDER]);
+    Ok(())
+}
+
 #[test]
 fn a_second_branch_for_a_round_below_the_floor_convicts() -> Outcome {
     let mut story = Story::begin()?;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Evidence, Height, MemberId, Purpose, Roster, Round, SecretKey, Sum,
+    CheckedSum, Crypto, Evidence, Height, MemberId, MemberSet, Purpose, Roster, Round, SecretKey, Sum,
 };
 use tidewatch_ledger::{Certificate, Ledger};
 
@@ -118,6 +118,13 @@ impl Checkpoints {
     /// The attestations to pass on, which differ from this node's own.
     pub fn take_dissents(&mut self) -> Vec<(MemberId, Sum)> {
         std::mem::take(&mut self.findings.dissents)
+    }
+
+    /// The attestations of `members` that agree with this node's own, once each.
+    pub fn take_assents(&mut self, crypto: &Crypto, members: &MemberSet) -> Vec<(MemberId, Sum)> {
+        let tallies =
+            self.closed.values_mut().chain(self.open.values_mut().map(|it| &mut it.tally));
+        tallies.flat_map(|it| it.take_assents(crypto, members, &mut self.findings)).collect()
     }
 
     pub fn take_strays(&mut self) -> Vec<(MemberId, Sum)> {

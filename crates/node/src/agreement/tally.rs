@@ -46,6 +46,8 @@ pub(super) struct Tally {
     /// The sums with any of those that the archive has not been given.
     pub unarchived: Vec<Sum>,
     convicted: MemberSet,
+    /// Those whose attestations to this checkpoint have been given out, to be passed on.
+    passed_on: MemberSet,
     unchecked: BTreeMap<MemberId, Sum>,
     terms: Vec<CheckedSum>,
     /// How often each member counts in `terms`.
@@ -63,6 +65,7 @@ impl Tally {
             firsts: BTreeMap::new(),
             unarchived: Vec::new(),
             convicted: MemberSet::new(),
+            passed_on: MemberSet::new(),
             unchecked: BTreeMap::new(),
             terms: Vec::new(),
             counts: BTreeMap::new(),
@@ -107,6 +110,26 @@ impl Tally {
             }
             Heard::Summed(sum) => self.count(sum),
         }
+    }
+
+    /// The attestations of `members` to this checkpoint, once each.
+    pub fn take_assents(
+        &mut self,
+        crypto: &Crypto,
+        members: &MemberSet,
+        findings: &mut Findings,
+    ) -> Vec<(MemberId, Sum)> {
+        let mut assents = Vec::new();
+        for id in members.iter() {
+            if let Some((_, heard)) = self.firsts.get(&id).filter(|it| it.0 == self.digest)
+                && self.passed_on.insert(id)
+                && let Some(sum) = self.check(crypto, heard, findings)
+            {
+                self.passed_on = self.passed_on.union(&sum.signers());
+                assents.push((id, sum.into_inner()));
+            }
+        }
+        assents
     }
 
     pub fn certify(&mut self, crypto: &Crypto, findings: &mut Findings) -> Option<Certificate> {

@@ -58,6 +58,7 @@ impl Node {
             strays: Default::default(),
             early_strays: Default::default(),
             dissents: Default::default(),
+            assents: Default::default(),
             accusations: Default::default(),
             judged: Default::default(),
             vouching: Default::default(),

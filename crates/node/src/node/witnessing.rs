@@ -283,15 +283,27 @@ impl Node {
         if let Some(last_rounds) = &mut self.last_rounds {
             last_rounds.tell(self.mesh.responsive(), &mut self.rng, post);
         }
-        for (member, dissent) in self.agreement.checkpoints.take_dissents() {
-            self.dissents.add(now.uptime, member, dissent);
+        let Agreement { crypto, ledger, checkpoints, .. } = &mut self.agreement;
+        let is_suspect = |id| is_suspect(ledger, self.accusations.accused(), id);
+        let mut marked = self.dissents.signers();
+        for (member, dissent) in checkpoints.take_dissents() {
+            // A first lie may be summed with another's tenth.
+            let signers = dissent.signers();
+            let new = signers.difference(&marked).iter().find(|&id| is_suspect(id));
+            marked = marked.union(&signers);
+            self.dissents.add(now.uptime, new.unwrap_or(member), dissent);
         }
-        let is_suspect = |id| is_suspect(&self.agreement.ledger, self.accusations.accused(), id);
-        if post.has_room(Class::History)
-            && let Some((peers, dissent)) =
-                self.dissents.next(now.uptime, self.mesh.responsive(), is_suspect, &mut self.rng)
-        {
-            post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(dissent));
+        let marked = marked.iter().filter(|&id| is_suspect(id)).collect();
+        for (member, assent) in checkpoints.take_assents(crypto, &marked) {
+            self.assents.add(now.uptime, member, assent);
+        }
+        for rumours in [&mut self.dissents, &mut self.assents] {
+            if post.has_room(Class::History)
+                && let Some((peers, sum)) =
+                    rumours.next(now.uptime, self.mesh.responsive(), is_suspect, &mut self.rng)
+            {
+                post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(sum));
+            }
         }
         let listeners = self.neighbours.responsive(&self.mesh).filter(|it| !it.1.following);
         let listeners = listeners.map(|(peer, _)| peer).collect();

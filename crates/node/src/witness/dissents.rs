@@ -4,6 +4,9 @@
 //! cause to pass that on. So a dissent must reach them all: each node tells every neighbour, a few
 //! at once and the rest by and by.
 //!
+//! Liars can sign more than can be told to all. So each one's first lie goes ahead of its others, and
+//! marks it everywhere. Whoever then holds its attestation to a true checkpoint passes that on too.
+//!
 //! Signatures for a round far ahead, which no honest member gives, are passed on in the same way.
 
 use std::collections::BTreeMap;
@@ -17,7 +20,7 @@ use crate::gossip::RUMOUR_FAN_OUT;
 
 /// Between one few and the next, of all dissents together.
 const RETELL_EVERY: Duration = Duration::from_millis(250);
-/// Of each member, the latest. It is as many as there are checkpoints with a tally.
+/// Of each member, the first and the latest. It is as many as there are checkpoints with a tally.
 const HELD_MAX: usize = 14;
 const HELD_FOR: Duration = Duration::from_secs(600);
 
@@ -32,16 +35,24 @@ struct Dissent {
     sum: Sum,
     told: MemberSet,
     until: Duration,
+    is_first: bool,
 }
 
 impl Dissents {
     pub fn add(&mut self, now: Duration, member: MemberId, sum: Sum) {
         let held = self.held.entry(member).or_default();
-        held.insert(sum.height, Dissent { sum, told: MemberSet::new(), until: now + HELD_FOR });
+        let (is_first, until) = (held.values().all(|it| !it.is_first), now + HELD_FOR);
+        held.entry(sum.height).or_insert(Dissent { sum, told: MemberSet::new(), until, is_first });
         if held.len() > HELD_MAX {
-            held.pop_first();
+            held.extract_if(.., |_, it| !it.is_first).next();
         }
         self.has_untold = true;
+    }
+
+    /// Of all that is held.
+    pub fn signers(&self) -> MemberSet {
+        let held = self.held.values().flat_map(BTreeMap::values);
+        held.fold(MemberSet::new(), |all, it| all.union(&it.sum.signers()))
     }
 
     /// Whether it can be added and push out none. Nothing else ends the round of a stray.
@@ -49,7 +60,7 @@ impl Dissents {
         self.held.get(&member).is_none_or(|it| it.len() < HELD_MAX && !it.contains_key(&height))
     }
 
-    /// The dissent that the fewest have been told of, and whom to tell next.
+    /// A dissent, and whom to tell next. Once six know of each, first ones go to the rest.
     pub fn next(
         &mut self,
         now: Duration,
@@ -71,7 +82,8 @@ impl Dissents {
         let held = self.held.values_mut().flat_map(BTreeMap::values_mut);
         let due =
             held.filter(|it| !neighbours.is_subset(&it.told) && (may_retell || it.told.is_empty()));
-        let Dissent { sum, told, .. } = due.min_by_key(|it| it.told.len())?;
+        let rank = |it: &&mut Dissent| (!it.told.is_empty(), !it.is_first, it.told.len());
+        let Dissent { sum, told, .. } = due.min_by_key(rank)?;
         self.has_untold = told.is_empty();
         let peers = neighbours.difference(told).iter().choose_multiple(rng, RUMOUR_FAN_OUT);
         told.extend(peers.iter().copied());
@@ -115,7 +127,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "not every neighbour is told")] // Open: a33
     fn so_it_is_though_a_hundred_do() {
         assert_all_are_told_of_the_first_lie(100);
     }
