@@ -48,6 +48,8 @@ pub enum Key<'a> {
     Signed(Height, Purpose),
     /// How much of those is here.
     SignedExtent,
+    /// The time of alarms, and what the wall clock said then.
+    AlarmClock,
 }
 
 impl Key<'_> {
@@ -71,6 +73,7 @@ impl Key<'_> {
             Key::SignedExtent => vec![SIGNED_EXTENT],
             Key::First(key) => [b"f".as_slice(), &key.0].concat(),
             Key::Searched => b"g".into(),
+            Key::AlarmClock => b"t".into(),
             Key::Held => b"r".into(),
             Key::Unfiled => b"u".into(),
             Key::Certificate => b"c".into(),

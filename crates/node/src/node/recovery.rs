@@ -9,6 +9,7 @@ use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 
 use super::lag::Progress;
+use super::alarm_clock::AlarmClock;
 use super::proposing::Proposals;
 use super::{Config, Node};
 use crate::agreement::Agreement;
@@ -86,6 +87,7 @@ impl Node {
             clearance: Clearance::at_start(Fence::default()),
             freshness: Freshness::new(now.uptime),
             clock: Default::default(),
+            alarm_clock: AlarmClock::load(&archive, now),
             roll_call: RollCall::new(me, rng.random(), first_serial(now.wall, &mut rng)),
             mesh: Mesh::new(me, roster, tuning.mesh, rng.random()),
             budget: Budget::default(),

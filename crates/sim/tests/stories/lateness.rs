@@ -84,8 +84,38 @@ fn a_slow_clock_does_not_put_the_time_of_alarms_back_in_a_cut() -> Outcome {
     fleet.cut(&BTreeSet::from([HERE]));
     fleet.run(seconds(100))?;
     let host = &fleet.hosts[HERE];
-    let time = host.node().unwrap().fleet_time(host.clock(fleet.now()));
+    let time = host.node().unwrap().alarm_time(host.clock(fleet.now()));
     assert!(fleet.genesis.founded.after(fleet.now()).since(time) < seconds(10));
+    Ok(())
+}
+
+#[test]
+fn nor_does_a_restart_in_that_cut() -> Outcome {
+    // One that is slow all along, one that a restart sets back, and a fast one that it puts right.
+    for (skew_before, down, skew_after) in [(-3600, 300, -3600), (0, 0, -86_400), (3600, 300, 0)] {
+        let (mut fleet, _) = at_work(1)?;
+        let error = |fleet: &Fleet| {
+            let (host, truth) = (&fleet.hosts[HERE], fleet.genesis.founded.after(fleet.now()));
+            let time = host.node().unwrap().alarm_time(host.clock(fleet.now()));
+            truth.since(time).max(time.since(truth))
+        };
+        fleet.hosts[HERE].clock_skew_ms = skew_before * 1000;
+        fleet.cut(&BTreeSet::from([HERE]));
+        for restarts in 1..3 {
+            fleet.run(seconds(200))?;
+            fleet.hosts[HERE].crash();
+            fleet.run(seconds(down))?;
+            fleet.hosts[HERE].clock_skew_ms = skew_after * 1000;
+            fleet.start(HERE);
+            assert!(error(&fleet) < seconds(30), "{:?} after {restarts}", error(&fleet));
+        }
+        fleet.hosts[HERE].crash();
+        fleet.hosts[HERE].clock_skew_ms = 0;
+        fleet.start(HERE);
+        fleet.heal();
+        fleet.run(seconds(120))?;
+        assert!(error(&fleet) < seconds(10), "a clock that was put right has left it ahead");
+    }
     Ok(())
 }
 

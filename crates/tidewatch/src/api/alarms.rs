@@ -129,7 +129,7 @@ pub async fn alarms(
 }
 
 pub(super) fn standing(node: &Node, hearing: &LastHeard, now: Now) -> Vec<Alarm> {
-    let (ledger, time) = (node.ledger(), node.fleet_time(now));
+    let (ledger, time) = (node.ledger(), node.alarm_time(now));
     let retracted = node.being_retracted();
     let raised = |it: &Lockout| raised(ledger, (it, retracted.contains(&it.id)), hearing, time);
     ledger.lockouts().flat_map(raised).collect()

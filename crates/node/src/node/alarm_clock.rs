@@ -1,0 +1,53 @@
+//! The time by which work is overdue, across a restart in a cut.
+//!
+//! A wall clock that is slow still measures how long the node was down. So the time is kept beside
+//! what that clock said. One that is put right meanwhile makes alarms early until the node is live,
+//! which is why nothing is dated by this.
+
+use std::time::Duration;
+
+use tidewatch_fleet::{Now, Timestamp};
+
+use super::Node;
+use crate::Effect;
+use crate::archive::{Archive, Key, Task};
+
+/// As much is lost at a start, if the wall clock has gone back.
+const KEEP_EVERY: Duration = Duration::from_secs(10);
+
+pub(super) struct AlarmClock {
+    /// The time at this start, and the uptime then.
+    started: (Timestamp, Duration),
+    keep_at: Duration,
+}
+
+impl AlarmClock {
+    pub fn load(archive: &Archive, now: Now) -> AlarmClock {
+        let kept: Option<(Timestamp, Timestamp)> = archive.kept(Key::AlarmClock);
+        let time = kept.map(|(time, wall)| time.after(now.wall.since(wall))).unwrap_or_default();
+        AlarmClock { started: (time, now.uptime), keep_at: now.uptime + KEEP_EVERY }
+    }
+}
+
+impl Node {
+    pub fn alarm_time(&self, now: Now) -> Timestamp {
+        self.fleet_time(now).max(self.time_counted(now))
+    }
+
+    /// It owes nothing to what the wall clock says now, so a fast one is not remembered.
+    fn time_counted(&self, now: Now) -> Timestamp {
+        let (time, at) = self.alarm_clock.started;
+        match self.has_been_live() {
+            true => self.time_reached(now),
+            false => self.time_reached(now).max(time.after(now.uptime.saturating_sub(at))),
+        }
+    }
+
+    pub(super) fn keep_alarm_time(&mut self, now: Now, out: &mut Vec<Effect>) {
+        if now.uptime >= self.alarm_clock.keep_at {
+            self.alarm_clock.keep_at = now.uptime + KEEP_EVERY;
+            let times = (self.time_counted(now), now.wall);
+            out.push(Effect::Archive(Task::keep(Key::AlarmClock, &times)));
+        }
+    }
+}
