@@ -231,8 +231,8 @@ fn found(genesis: Option<&Genesis>) -> Fleet {
     fleet
 }
 
-/// Four of ten are lost, and the survivors refound. The one liar forks in the new fleet.
-fn a_liar_forks_after_a_refounding(also_in_the_stall: bool) -> Outcome {
+/// Four of ten are lost, and the survivors refound.
+fn refounded(has_a_fork_in_the_stall: bool) -> Result<Fleet, Violation> {
     const SURVIVORS: Range<usize> = 0..6;
     let mut old = found(None);
     (0..10).for_each(|host| old.start(host));
@@ -240,7 +240,7 @@ fn a_liar_forks_after_a_refounding(also_in_the_stall: bool) -> Outcome {
     old.run(PROMISED / 2)?;
     (SURVIVORS.end..10).for_each(|host| old.hosts[host].crash());
     old.run(WHILE)?;
-    if also_in_the_stall {
+    if has_a_fork_in_the_stall {
         let sums = fork(&old, FORKER, lately(&old, 1));
         show(&mut old, FORKER, sums);
     }
@@ -273,7 +273,17 @@ fn a_liar_forks_after_a_refounding(also_in_the_stall: bool) -> Outcome {
     }
     new.run(PROMISED)?;
     assert!(new.hosts[0].status(new.now()).is_some_and(|it| it.voting && it.round > 20));
+    Ok(new)
+}
 
+#[test]
+#[should_panic(expected = "the forker still has weight 1")] // Open: votes-6
+fn a_fork_in_the_stall_before_a_refounding_costs_the_vote_in_the_new_fleet() {
+    assert_expelled(&refounded(true).unwrap(), FORKER);
+}
+
+fn a_liar_forks_after_a_refounding(also_in_the_stall: bool) -> Outcome {
+    let mut new = refounded(also_in_the_stall)?;
     let sums = fork(&new, FORKER, lately(&new, 3));
     show(&mut new, FORKER, sums);
     new.run(LONG)?;
