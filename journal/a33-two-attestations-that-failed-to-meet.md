@@ -10,8 +10,10 @@
 
 **Cost.** Up to 24 more short messages a second from each node, as its link has room, while some member attests falsely and is not yet convicted.
 
-**Limits.** What the fewest have been told goes first. So dozens of liars that attest falsely at every checkpoint can keep each lie to its first six, and the odds at what they were.
-`so_it_is_though_a_hundred_do` shows it, and is expected to fail. To tell 48 neighbours of every lie of 159 liars would take some 500 messages a second from each node.
+**A second fix.** What the fewest had been told went first. So dozens of liars that attested falsely at every checkpoint kept each lie to its first six, and the odds at what they were.
+To tell 48 neighbours of every lie of 159 liars would take some 500 messages a second from each node. Now each member's first lie in ten minutes goes ahead of its others, and all of those fit in five minutes.
+A node that knows of one passes on that member's attestations to true checkpoints too, so the halves come from both sides. That costs up to 24 more messages a second.
+`so_it_is_though_a_hundred_do` was expected to fail, and passes. `two_attestations_meet_though_a_flood_of_lies_keeps_the_false_one_from_its_rival` tests the other half.
 
 A node also looks up only 16 rivals of old proposals in a tick. That loses nothing which an honest node holds: one that has a rival pending compares it itself, when the other is ordered or it jumps.
 A liar that hides its rival among replays has as good as not sent it.

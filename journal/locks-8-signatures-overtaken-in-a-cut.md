@@ -10,3 +10,6 @@ The review of d77cf73 found it.
 **Tests.** `lockouts_that_wait_out_…` (two), `a_lock_made_in_a_cut_is_granted_though_its_owner_has_worked_on_elsewhere`, `a_lock_made_in_a_cut_outlasts_any_number_of_signatures_at_other_nodes`.
 
 **Cost.** A new form of the ledger, with about 22 bytes for each signature of a key's last day, up to 256, and 8 for each node at which it has signed. One that is overtaken at its own node by over a day, or by 256 others, is still refused.
+
+**What is left.** That refusal, which takes a lost disk and a dark holder, or a very long backlog. `and_at_its_own_node_on_a_later_disk` is expected to fail. To grant it would let a node have a forgotten signature ordered again.
+As with [a15](a15-a-proposal-older-than-a-thousand-starts.md), no bounded ledger can tell the two apart. No search of the order has been tried.

@@ -14,6 +14,4 @@ A draft's own key can repeat nothing, so it does not wait at all.
 **Cost.** A change of the rules. The turbine is barred for up to two minutes. If that lockout repeats one whose key the ledger has forgotten, and its new disk has not found so by then, it is judged anew, as D7 allows on a lost disk.
 A liar can forward it sooner. Other members' archives could answer in the author's place, but none keeps an index of others' keys.
 
-**What is left.** That second grant. `a_repeat_that_waits_is_not_granted_by_way_of_a_forward` is expected to fail.
-Three cures were weighed, and none was built. If the forwarder searched the order, one liar could have a true lockout refused as a repeat, which is worse. If a third of the weight had to, the lockout would wait
-for hundreds of archives. And a filter of forgotten keys in the ledger fills up, after which every such lockout waits for its dark author again.
+**Since.** That second grant was a wrong answer, so the forward under a present key has been [replaced by a search](order-10-a-repeat-granted-for-a-dark-author.md), and the two tests in the ledger with it.

@@ -12,8 +12,8 @@ use crate::consent::SIGNATURES_MAX;
 use crate::lockouts::LOCKS_MAX;
 use crate::names::{self, NAME_BYTES_MAX};
 use crate::{
-    CLOCK_ERROR_MAX, Consent, Decision, FINDINGS_MAX, KeyHash, Once, Owner, PersonalSignature, Recall, Retracted,
-    VOUCHED_SNAPSHOTS_MAX,
+    CLOCK_ERROR_MAX, Consent, Decision, FINDINGS_MAX, KeyHash, Once, Owner, PersonalSignature,
+    Recall, Retracted, VOUCHED_SNAPSHOTS_MAX,
 };
 
 /// An everyday proposal takes about 120 bytes, and 90 to 150 more with a person's signature.

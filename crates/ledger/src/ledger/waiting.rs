@@ -60,7 +60,9 @@ impl Ledger {
     pub fn must_wait(&self, proposal: &Proposal) -> bool {
         match proposal.decision() {
             Decision::Forward(_) => self.awaited_key(proposal).is_some(),
-            _ => self.question(proposal).is_some_and(|it| !self.has_recalled(proposal.author(), it)),
+            _ => {
+                self.question(proposal).is_some_and(|it| !self.has_recalled(proposal.author(), it))
+            }
         }
     }
 

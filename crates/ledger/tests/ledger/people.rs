@@ -133,7 +133,8 @@ fn a_lock_made_in_a_cut_outlasts_any_number_of_signatures_at_other_nodes() {
 #[should_panic(expected = "SignatureUsed")] // Open: locks-8
 fn and_at_its_own_node_on_a_later_disk() {
     let (mut fleet, id, _) = Fleet::at_work();
-    let lost_with_its_disk = fleet.signed(2, &["sam"], LockOn { lockout: id, person: "sam".into() });
+    let lost_with_its_disk =
+        fleet.signed(2, &["sam"], LockOn { lockout: id, person: "sam".into() });
     for _ in 0..6 {
         fleet.wait(DAY);
         assert!(fleet.ask(2, &["sam"], lockout("T002")).is_err());

@@ -132,7 +132,8 @@ fn a_recall_that_came_after_its_proposals_verdict_answers_no_later_repeat() {
 #[test]
 fn what_waits_is_judged_on_the_word_of_over_a_third_and_of_no_fewer() {
     let (mut fleet, _) = long_after_a_lockout();
-    let [repeat, new] = [("K", "T1"), ("N", "T2")].map(|it| fleet.sign_once(0, it.0, lockout(it.1)));
+    let [repeat, new] =
+        [("K", "T1"), ("N", "T2")].map(|it| fleet.sign_once(0, it.0, lockout(it.1)));
     let (mut replayed, end) = (fleet.ledger.clone(), fleet.ledger.position());
     find(&mut fleet, &[1, 1], "K", end, None);
     find(&mut fleet, &[2], "K", end, Some(1));

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Evidence, Height, MemberId, MemberSet, Purpose, Roster, Round, SecretKey, Sum,
+    CheckedSum, Crypto, Evidence, Height, MemberId, MemberSet, Purpose, Roster, Round, SecretKey,
+    Sum,
 };
 use tidewatch_ledger::{Certificate, Ledger};
 

@@ -244,3 +244,10 @@ fn a_search_waits_a_minute_for_an_entry_that_nobody_brings() {
         assert_eq!(search().or_else(search), found_at(first));
     }
 }
+
+#[test]
+#[should_panic(expected = "it is taken for new")] // Open: order-4
+fn nor_is_a_key_beyond_that_entry_taken_for_new() {
+    let mut search = searches_without(2000);
+    assert!((0..1000).all(|_| search() != found_at(None)), "it is taken for new");
+}

@@ -8,8 +8,8 @@ use tidewatch_fleet::{Now, StartId};
 use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 
-use super::lag::Progress;
 use super::alarm_clock::AlarmClock;
+use super::lag::Progress;
 use super::proposing::Proposals;
 use super::{Config, Node};
 use crate::agreement::Agreement;

@@ -49,7 +49,8 @@ impl Node {
         let awaited = self.awaited_keys(pause);
         let Searching { found, turn, quiet_until } = &mut self.searching;
         let all = BTreeSet::from_iter(awaited.iter().map(|&(sought, _)| sought));
-        found.retain(|key, it| all.contains(key) && it.searched >= ledger.keys_forgotten(it.author));
+        found
+            .retain(|key, it| all.contains(key) && it.searched >= ledger.keys_forgotten(it.author));
         let mut sought = BTreeMap::new();
         for (author, key) in all.into_iter().filter(|it| !found.contains_key(it)) {
             let start = || (ledger.last_keyed(author), BTreeSet::new());
