@@ -9,6 +9,6 @@
 **Tests.** `a_slow_clock_does_not_put_the_time_of_alarms_back_in_a_cut`, and the case `overdue_in_a_cut`.
 
 **A second fix.** A node with a slow clock that was also restarted in the cut counted on from the last agreed time on its disk, and so raised alarms late. Every 10 s it now keeps the time that it has reached, beside what its wall clock said.
-A start adds what that clock has run since. Only alarms go by this. The test is `nor_does_a_restart_in_that_cut`.
+A start adds what that clock has run since. Only alarms go by this. The store was never flushed in a cut, and now is. The test is `nor_does_a_restart_in_that_cut`.
 
-**Cost.** A new key in the store. A slow clock that is put right while the node is down makes alarms early until it is live. One that goes back while the node is down hides how long that was, and nothing on the machine can tell.
+**Cost.** A new key in the store, and a flush every 10 s while the node is not current. A slow clock that is put right while the node is down makes alarms early until it is live. One that goes back while the node is down hides how long that was, and nothing on the machine can tell.

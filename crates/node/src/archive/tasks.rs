@@ -50,6 +50,8 @@ pub enum Task {
     Absorb(Receipt<Want>, Packed),
     Read(Request<Want>),
     Keep(Kept),
+    /// For whoever runs the archive: begin to flush its store. Nothing waits for that.
+    Flush,
     /// A few times a second, with the wants that no neighbour could meet.
     Tick(Now, Vec<Want>),
 }
@@ -112,6 +114,7 @@ impl Archive {
                 return Some(Report::Remembered(key));
             }
             Task::Keep(Kept { key, value }) => self.tables.put_bytes(&key, &value),
+            Task::Flush => {}
             Task::Find(mut ids) => {
                 ids.retain(|id| matches!(self.find(id), Ok(Some(_))));
                 return Some(Report::Found(ids));

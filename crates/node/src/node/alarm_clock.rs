@@ -48,6 +48,10 @@ impl Node {
             self.alarm_clock.keep_at = now.uptime + KEEP_EVERY;
             let times = (self.time_counted(now), now.wall);
             out.push(Effect::Archive(Task::keep(Key::AlarmClock, &times)));
+            // The store is flushed when the log is rewritten, which in a cut may be never.
+            if !self.freshness.is_current(now.uptime) {
+                out.push(Effect::Archive(Task::Flush));
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidewatch_fleet::{Hash, codec};
 use tidewatch_ledger::Request;
+use tidewatch_node::archive::Task;
 use tidewatch_node::sync::Want;
 use tidewatch_node::wire::{Message, Response};
 use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, Ticket};
@@ -174,6 +175,7 @@ impl Host {
                     self.log.write(Write::Rewrite(records));
                 }
                 Effect::SaveChain(chain) => self.config.successions = chain.successions().to_vec(),
+                Effect::Archive(Task::Flush) => self.store.flush(),
                 Effect::Archive(task) => archived.extend(archive.run(task)),
                 Effect::Flush(ticket) => {
                     let takes = world.flush_time.mul_f64(self.rng.random_range(0.5..1.5));

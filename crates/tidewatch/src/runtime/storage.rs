@@ -30,9 +30,17 @@ impl Storage {
     ) -> (Storage, JoinHandle<()>) {
         let (post, jobs) = mpsc::channel();
         let work = move || {
+            let mut flushing: Option<JoinHandle<_>> = None;
             for job in jobs {
                 let had_gaps = archive.missing() > 0;
                 match job {
+                    // One at a time, in case the disk hangs.
+                    Job::Task(Task::Flush) => {
+                        if flushing.as_ref().is_none_or(JoinHandle::is_finished) {
+                            let databases = databases.clone();
+                            flushing = Some(thread::spawn(move || databases.flush()));
+                        }
+                    }
                     Job::Task(task) => archive.run(task).into_iter().for_each(&tell),
                     Job::Call(call) => call(&mut archive),
                     Job::Stop => return,
