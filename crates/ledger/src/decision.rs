@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Evidence, Hash, Rules, codec};
 
 use crate::{
-    Act, Amendment, Approved, Forward, Hold, PersonalKey, Proposal, Recall, Restore, Void, Vouch,
-    is_same_name,
+    Act, Amendment, Approved, Doubt, Forward, Hold, PersonalKey, Proposal, Recall, Restore, Void,
+    Vouch, is_same_name,
 };
 
 /// Whoever asked to free a turbine is still at the screen for about this long.
@@ -94,6 +94,8 @@ pub enum Decision {
         /// Two controllers sign, in place of its owner.
         overrides: bool,
     },
+    /// A part of the register that was changed at its author, by a decision that a refounding left out.
+    Doubt(Box<Doubt>),
 }
 
 /// Which turbine a retraction is about.
@@ -166,6 +168,7 @@ impl Decision {
             Decision::Recall(_) => "recall",
             Decision::Restore(_) => "restore",
             Decision::Void(_) => "void_key",
+            Decision::Doubt(_) => "doubt",
             Decision::EndHold { .. } => "end_hold",
             Decision::LockOn { .. } => "lock_on",
             Decision::LockOff { .. } => "lock_off",
@@ -189,15 +192,13 @@ impl Decision {
     /// A node proposes it with no client asking, and it may leave no entry.
     pub fn is_unasked(&self) -> bool {
         use Decision::*;
-        matches!(
-            self,
-            Expel(_) | Vouch(_) | Announce(_) | Forward(_) | Recall(_) | Restore(_) | Void(_)
-        )
+        matches!(self, Expel(_) | Vouch(_) | Announce(_) | Forward(_) | Recall(_))
+            || self.is_brought()
     }
 
     /// It tells of a former fleet, and is as good from any member.
     pub fn is_brought(&self) -> bool {
-        matches!(self, Decision::Restore(_) | Decision::Void(_))
+        matches!(self, Decision::Restore(_) | Decision::Void(_) | Decision::Doubt(_))
     }
 
     /// Granting it can put nobody in danger, whoever asked.
@@ -257,7 +258,8 @@ impl Decision {
             | Forward(_)
             | Recall(_)
             | Restore(_)
-            | Void(_) => None,
+            | Void(_)
+            | Doubt(_) => None,
         }
     }
 
@@ -295,6 +297,9 @@ impl Decision {
             LockOn { person, .. } | Handover { to: person, .. } | Revoke { person } => vec![person],
             OfferKey { person, .. } | Enrol { person, .. } => vec![person],
             Void(it) => vec![&it.person],
+            Doubt(it) if matches!(**it, crate::Doubt::Key { .. } | crate::Doubt::Role { .. }) => {
+                vec![it.name()]
+            }
             Override(it) => it.remove.iter().chain(&it.to).collect(),
             _ => Vec::new(),
         }

@@ -216,7 +216,7 @@ impl Lockout {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Stored")]
 pub(crate) struct Lockouts {
-    /// By the canonical name.
+    /// By the canonical name. One that came for a hold adds its own, if that was taken.
     by_turbine: BTreeMap<String, Lockout>,
     /// The name of each turbine whose last word is a retraction. It outlasts a lockout.
     retracted: BTreeSet<String>,
@@ -243,7 +243,7 @@ struct Stored {
 impl From<Stored> for Lockouts {
     fn from(Stored { by_turbine, retracted }: Stored) -> Lockouts {
         let mut lockouts = Lockouts::default();
-        by_turbine.values().for_each(|lockout| lockouts.index(lockout));
+        by_turbine.iter().for_each(|(key, lockout)| lockouts.index(key, lockout));
         retracted.iter().for_each(|name| _ = lockouts.retracted_as.insert(name, name.clone()));
         Lockouts { by_turbine, retracted, ..lockouts }
     }
@@ -263,7 +263,11 @@ impl Lockouts {
     }
 
     pub fn on(&self, turbine: &str) -> Option<&Lockout> {
-        self.by_turbine.get(&canonical(turbine)).or_else(|| self.all_on(turbine).next())
+        self.by_turbine.get(&self.key(turbine)).or_else(|| self.all_on(turbine).next())
+    }
+
+    fn key(&self, turbine: &str) -> String {
+        self.turbines.exactly(turbine).cloned().unwrap_or_else(|| canonical(turbine))
     }
 
     /// There may be several: `A01-02` is both `A12` and `A102`.
@@ -284,9 +288,12 @@ impl Lockouts {
         match change {
             Change::Put(lockout) => {
                 self.free(&lockout.turbine);
-                self.index(&lockout);
-                let turbine = canonical(&lockout.turbine);
-                self.by_turbine.insert(turbine, Lockout { changed_at: position, ..*lockout });
+                let mut key = canonical(&lockout.turbine);
+                if self.by_turbine.contains_key(&key) {
+                    key = format!("{key} {}", lockout.turbine);
+                }
+                self.index(&key, &lockout);
+                self.by_turbine.insert(key, Lockout { changed_at: position, ..*lockout });
             }
             Change::Free { turbine } => self.free(&turbine),
             Change::Word { turbines, word } => {
@@ -295,9 +302,9 @@ impl Lockouts {
         }
     }
 
-    fn index(&mut self, lockout @ Lockout { turbine, holder, .. }: &Lockout) {
+    fn index(&mut self, key: &str, lockout @ Lockout { turbine, holder, .. }: &Lockout) {
         *self.held.entry(holder.member()).or_default() += 1;
-        self.turbines.insert(turbine, canonical(turbine));
+        self.turbines.insert(turbine, key.into());
         for (id, crew) in lockout.crews() {
             let mut all = self.crews.remove(crew).unwrap_or_default();
             all.insert(id);
@@ -306,10 +313,10 @@ impl Lockouts {
     }
 
     fn free(&mut self, turbine: &str) {
-        let Some(lockout) = self.by_turbine.remove(&canonical(turbine)) else { return };
+        let Some(key) = self.turbines.remove(turbine) else { return };
+        let Some(lockout) = self.by_turbine.remove(&key) else { return };
         self.held.entry(lockout.holder.member()).and_modify(|held| *held -= 1);
         self.held.retain(|_, held| *held > 0);
-        self.turbines.remove(&lockout.turbine);
         for (id, crew) in lockout.crews() {
             let mut others = self.crews.remove(crew).unwrap_or_default();
             others.remove(&id);
@@ -320,7 +327,7 @@ impl Lockouts {
     }
 
     fn note(&mut self, turbine: &str, word: Isolation, position: u64) {
-        if let Some(lockout) = self.by_turbine.get_mut(&canonical(turbine)) {
+        if let Some(lockout) = self.by_turbine.get_mut(&self.key(turbine)) {
             (lockout.isolation, lockout.changed_at) = (Some(word), position);
             if !word.isolated {
                 lockout.retract_at(position);
@@ -374,6 +381,10 @@ impl Lockouts {
 
     fn send(&self, lockout: &Lockout, dispatch: Dispatch) -> Verdict {
         lockout.ensure_no_hold(|_| true)?;
+        // Only a hold can have brought a second that may be of the same turbine.
+        if let Some(other) = self.all_on(&lockout.turbine).find(|it| it.id != lockout.id) {
+            return Err(Refusal::TurbineLocked { lockout: other.id });
+        }
         match self.crews.get(&dispatch.crew).and_then(BTreeSet::first) {
             Some(&elsewhere) => Err(Refusal::CrewBusy { dispatch: elsewhere }),
             None => lockout.with_arrival(|it| it.dispatch = Some(dispatch)),

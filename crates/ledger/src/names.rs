@@ -112,6 +112,11 @@ impl<T> Index<T> {
         self.all(name).next()
     }
 
+    /// Under a spelling with the very same readings.
+    pub fn exactly(&self, name: &str) -> Option<&T> {
+        self.0.get(&key(name))
+    }
+
     /// Of each name that it could mean.
     pub fn all(&self, name: &str) -> impl Iterator<Item = &T> + use<'_, T> {
         let (skeleton, gaps) = key(name);

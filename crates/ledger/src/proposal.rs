@@ -156,6 +156,7 @@ impl Request {
             Decision::Recall(Recall::Others(findings)) if findings.len() > FINDINGS_MAX => {
                 return Err(Invalid::TooLarge);
             }
+            Decision::Doubt(doubt) => check_name("name", doubt.name())?,
             Decision::Vouch(vouch) if vouch.snapshots.len() > VOUCHED_SNAPSHOTS_MAX => {
                 return Err(Invalid::TooLarge);
             }

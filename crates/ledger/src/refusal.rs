@@ -146,6 +146,11 @@ pub enum Refusal {
     Held { hold: Hash },
     #[error("no turbine has that hold")]
     NoSuchHold,
+    #[error(
+        "{what} is in doubt: a survivor says that the fleet before a refounding had changed it. \
+         Enrol the right key, or write the right row into the register, even if it is the same"
+    )]
+    InDoubt { what: String },
 }
 
 impl Refusal {
@@ -209,6 +214,7 @@ impl Refusal {
             Refusal::Repeated { .. } => "repeated",
             Refusal::Held { .. } => "held",
             Refusal::NoSuchHold => "no_such_hold",
+            Refusal::InDoubt { .. } => "in_doubt",
         }
     }
 

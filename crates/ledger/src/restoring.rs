@@ -10,13 +10,14 @@
 //! does not matter who comes first, or how late. A liar can stop work, on a bounded number of turbines.
 //!
 //! So it is with people's keys. None is enrolled on its word, but one that had been ended is made *void*.
+//! That takes proof. With none, it is put in doubt, as are rows that had changed (see `doubt`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
 
-use crate::{Enclosed, Forward, Owner, PersonalKey};
+use crate::{Doubt, Enclosed, Forward, Owner, PersonalKey};
 
 /// Past this many since a refounding, which is several for each turbine, a member is kept to its share.
 const CROWDED: usize = 4096;
@@ -89,7 +90,7 @@ pub struct Void {
 /// What has been brought, lest the next survivor bring back what a person has ended since.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Restored {
-    /// The ids of holds, and what has served to make a key void.
+    /// The ids of holds and of standing doubts, and what has served to make a key void or to doubt.
     known: BTreeSet<Hash>,
     /// When the order of the first fleet ends. Whatever is left out had not expired by then.
     pub since: Option<Timestamp>,
@@ -109,6 +110,18 @@ impl Restored {
     pub fn insert(&mut self, id: Hash, via: MemberId) {
         self.known.insert(id);
         *self.counts.entry(via).or_default() += 1;
+    }
+
+    pub fn doubts(&self, doubt: &Doubt) -> bool {
+        self.contains(doubt.id())
+    }
+
+    pub fn doubt(&mut self, doubt: &Doubt) {
+        self.known.insert(doubt.id());
+    }
+
+    pub fn end_doubt(&mut self, doubt: &Doubt) {
+        self.known.remove(&doubt.id());
     }
 
     /// For the next fleet.

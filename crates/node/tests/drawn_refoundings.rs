@@ -297,7 +297,7 @@ fn play(seed: u64) -> usize {
     new.time = old.time.after(Duration::from_secs(*[1, 100_000].choose(&mut rng).unwrap()));
 
     let (mut brought, mut owed) = (Vec::new(), BTreeMap::new());
-    let mut void = Vec::new();
+    let (mut void, mut doubted) = (Vec::new(), Vec::new());
     for (member, ((node, archive), seen)) in (0..).zip(&mut survivors) {
         node.check_refounding(archive, &draft, &new.genesis).unwrap();
         let log = node.migrate(archive, &draft, &new.genesis, Box::new(BTreeMap::new()));
@@ -308,7 +308,8 @@ fn play(seed: u64) -> usize {
         let ended = keys(kept).into_iter().filter(|it| is_late && !later_keys.contains(it));
         let (ended, told) = (Vec::from_iter(ended), node.left_out(archive, kept));
         assert_eq!(told.unkeyed.len(), ended.len());
-        // What lies in a gap can only be listed.
+        // What lies in a gap has no proof.
+        doubted.extend(ended.iter().cloned());
         void.extend(ended.into_iter().filter(|_| told.gaps.is_empty()));
         let later = history[*seen].1.iter().filter(|(id, it)| is_late && model.get(id) != Some(it));
         owed.insert(member, Vec::from_iter(later.map(|(_, place)| place.clone())));
@@ -358,13 +359,22 @@ fn play(seed: u64) -> usize {
     assert_eq!(replayed.order(), new.ledger.order());
     assert!(replayed.lockouts().eq(new.ledger.lockouts()));
 
-    // No hold is for ever, if its owner still has a key.
+    let is_ended = |key: &PersonalKey| doubted.contains(key) && !is_enrolled(key);
+    let people = new.ledger.register().unwrap().people();
+    let ended = people.filter(|it| it.key.as_ref().is_some_and(is_ended));
+    let ended = Vec::from_iter(ended.map(|it| it.name.clone()));
+    for (id, place) in shown(&new.ledger).iter().filter(|(_, it)| ended.contains(&it.2)) {
+        assert_eq!(new.ask(&[&place.2], new.ending(*id, place)), None, "an ended key frees");
+    }
+
+    // No hold is for ever, if its owner still has a key that was not ended.
     for lockout in Vec::from_iter(new.ledger.lockouts().cloned()) {
         for hold @ Hold { id, owner, .. } in &lockout.holds {
             let Owner::Person(name) = owner else { panic!("{owner:?}") };
             let has_key = new.ledger.register().unwrap().person(name).unwrap().key.is_some();
             let ending = new.ending(*id, &place(&lockout.turbine, hold));
-            assert_eq!(new.ask(&[name], ending).is_some(), has_key, "{hold:?}");
+            let may_end = has_key && !ended.contains(name);
+            assert_eq!(new.ask(&[name], ending).is_some(), may_end, "{hold:?}");
         }
     }
     holds.len()

@@ -9,8 +9,8 @@ use crate::membership::Membership;
 use crate::repeats::Bars;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
 use crate::{
-    Act, Decision, Entry, Forward, Owner, Proposal, Question, Recall, Refusal, Request, Restore,
-    Retracted, UnverifiedProposal, Vouch,
+    Act, Decision, Doubt, Entry, Forward, Owner, Proposal, Question, Recall, Refusal, Request,
+    Restore, Retracted, UnverifiedProposal, Vouch,
 };
 
 /// What granting a decision would do.
@@ -143,6 +143,14 @@ impl Ledger {
                     && self.roster().active(proposal.author()).is_some()
                 {
                     self.work.restored.insert(proof, proposal.author());
+                    self.decide(crypto, before, proposal, None, false, entries);
+                }
+            }
+            Decision::Doubt(doubt) => {
+                if let Some(once) = self.work.first_of(doubt, &self.case(crypto, before, proposal))
+                    && self.roster().active(proposal.author()).is_some()
+                {
+                    self.work.restored.insert(once, proposal.author());
                     self.decide(crypto, before, proposal, None, false, entries);
                 }
             }
@@ -369,7 +377,12 @@ impl Ledger {
             scope.retracted.truncate(LISTED_TURBINES_MAX);
         }
         match verdict {
-            Ok(Effect::Work(change)) => self.work.make(change, position, case.time),
+            Ok(Effect::Work(change)) => {
+                self.work.make(change, position, case.time);
+                Doubt::ended_by(proposal.decision())
+                    .iter()
+                    .for_each(|it| self.work.restored.end_doubt(it));
+            }
             Ok(Effect::Membership(next)) => {
                 let expulsions = next.expulsions.iter().skip(self.expulsions().len());
                 scope.expelled = expulsions.flat_map(|it| it.members.iter()).collect();

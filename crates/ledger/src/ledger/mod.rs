@@ -17,7 +17,9 @@ use crate::membership::{Expulsion, Membership};
 use crate::merkle::Peaks;
 use crate::watermarks::{Watermarks, has_its_marks};
 use crate::work::Work;
-use crate::{Checkpoint, KeyHash, Lockout, Offer, Origin, Proposal, Readiness, Register, Vouches};
+use crate::{
+    Checkpoint, Doubt, KeyHash, Lockout, Offer, Origin, Proposal, Readiness, Register, Vouches,
+};
 
 /// A winner's time is that of the round before it, so its proposals are a little later. Agreed
 /// time goes up to meet those that are no later than this. Any other is from a wrong clock.
@@ -115,6 +117,18 @@ impl Ledger {
     /// None in a trial fleet.
     pub fn register(&self) -> Option<&Arc<Register>> {
         self.work.register.as_ref()
+    }
+
+    /// What a fleet that inherits an `earlier` ledger should not go by.
+    pub fn doubts_of(&self, earlier: &Ledger) -> Vec<Doubt> {
+        let Some((ours, theirs)) = self.register().zip(earlier.register()) else {
+            return Vec::new();
+        };
+        let is_due = |it: &Doubt| {
+            (it.is_outdated_by(ours) || self.work.restored.doubts(it))
+                && !earlier.work.restored.doubts(it)
+        };
+        Doubt::all(theirs).filter(is_due).collect()
     }
 
     pub fn lockout_on(&self, turbine: &str) -> Option<&Lockout> {

@@ -111,9 +111,10 @@ impl Ledger {
         turbines.iter().flatten().filter_map(|turbine| self.lockout_on(turbine)).collect()
     }
 
-    /// The lockout that a proposal may yet put a hold on, if it is a restore that would be granted.
-    pub fn would_hold(&self, proposal: &Proposal) -> Option<&Lockout> {
-        self.lockout_on(&self.would_restore(proposal)?.turbine)
+    /// The lockouts that a proposal may yet put a hold on, if it is a restore that would be granted.
+    pub fn would_hold(&self, proposal: &Proposal) -> impl Iterator<Item = &Lockout> {
+        let restore = self.would_restore(proposal);
+        restore.map(|it| self.work.lockouts.all_on(&it.turbine)).into_iter().flatten()
     }
 
     fn would_restore<'a>(&self, proposal: &'a Proposal) -> Option<&'a Restore> {
@@ -253,7 +254,10 @@ impl Ledger {
                 | Motion(_)
                 | Decision::Override(_),
                 Decision::Restore(_),
-            ) if is_on(self.would_hold(rival)?.id, decision.cites()?) => {
+            ) if decision
+                .cites()
+                .is_some_and(|ours| self.would_hold(rival).any(|it| is_on(it.id, ours))) =>
+            {
                 Refusal::AlreadyPending { proposal: rival.id() }
             }
             (Motion(ours), Motion(theirs)) if ours.motion == theirs.motion => {

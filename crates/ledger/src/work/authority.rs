@@ -9,7 +9,9 @@ use super::retakes::Asker;
 use super::{Case, Work};
 use crate::consent::Signatory;
 use crate::spent::Signed;
-use crate::{Approval, Decision, Owner, Person, Proposal, Refusal, Request, Role, Signer, Void};
+use crate::{
+    Approval, Decision, Doubt, Owner, Person, Proposal, Refusal, Request, Role, Signer, Void,
+};
 
 enum Authority {
     AnyToken,
@@ -148,6 +150,9 @@ impl Work {
             let signatory = signatory?;
             if signatory.is_spent {
                 return Err(Refusal::SignatureUsed);
+            }
+            if !signatory.has_new_key && !decision.protects() {
+                self.ensure_no_doubt(Doubt::of(signatory.person))?;
             }
             if counted.contains(&signatory) {
                 return Err(Refusal::SamePerson);

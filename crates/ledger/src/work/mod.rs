@@ -22,9 +22,9 @@ use crate::restoring::Restored;
 use crate::spent::Spent;
 use crate::withdrawn::Withdrawn;
 use crate::{
-    Act, Amendment, Boarding, Decision, Dispatch, Flaw, Grant, Held, Hold, Isolation, Lock,
+    Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold, Isolation, Lock,
     Lockout, Owner, PersonalKey, Proposal, Question, REFOUNDING_STEP, Recall, Refusal, Register,
-    Request, Restore, Retracted, Role, Scope, is_same_name,
+    Request, Restore, Retracted, Role, Scope, has_same_readings, is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -33,6 +33,8 @@ const SHIFT: Duration = Duration::from_secs(12 * 3600);
 const TAG_BYTES_MAX: usize = 100;
 /// An entry must fit a message. It is more than all the turbines of the largest fleet that we plan for.
 pub(crate) const LISTED_TURBINES_MAX: usize = 1024;
+/// The lockouts of other names that one restore holds. A liar can make up thousands that would do.
+const NAMESAKES_MAX: usize = 8;
 const OFFER_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// From each member: a crew. A further one takes the place of its oldest.
 const OFFERS_MAX: usize = 12;
@@ -102,6 +104,8 @@ pub(crate) enum Change {
     Lockouts(lockouts::Change),
     Register(Register),
     Offer(Offer),
+    /// With the retraction that it counts as, if it is of a turbine.
+    Doubt(Doubt, Isolation),
 }
 
 impl Work {
@@ -150,6 +154,13 @@ impl Work {
     pub fn make(&mut self, change: Change, position: u64, time: Timestamp) {
         match change {
             Change::Lockouts(change) => return self.lockouts.make(change, position),
+            Change::Doubt(doubt, word) => {
+                self.restored.doubt(&doubt);
+                if let Doubt::Turbine(row) = doubt {
+                    let turbines = vec![row.name];
+                    self.lockouts.make(lockouts::Change::Word { turbines, word }, position);
+                }
+            }
             Change::Register(register) => {
                 let waits = |it: &Offer| {
                     register
@@ -218,7 +229,9 @@ impl Work {
             Ok::<_, Refusal>(Dispatch { id, crew: crew.clone(), dispatcher, since: time, due })
         };
         let word = |isolated| Isolation { isolated, by: author, said: time };
+        self.ensure_rows_hold(&request.decision)?;
         let change = match &request.decision {
+            Decision::Doubt(it) => return Ok(Change::Doubt(Doubt::clone(it), word(false))),
             Decision::EndHold { hold, .. } => lockouts.end_hold(hold),
             // It was final, and it still does what a lockout is for.
             Decision::Lockout { turbine }
@@ -279,6 +292,35 @@ impl Work {
         change.map(Change::Lockouts)
     }
 
+    /// No crew goes to work, and no word counts, by a row that is in doubt.
+    fn ensure_rows_hold(&self, decision: &Decision) -> Result<(), Refusal> {
+        let opens = decision.crew().is_some() || matches!(decision, Decision::Isolation { .. });
+        let Some(register) = self.register.as_ref().filter(|_| opens && self.step() > 0) else {
+            return Ok(());
+        };
+        let lockout = decision.cites().and_then(|grant| self.lockouts.around(grant));
+        let turbine = lockout.and_then(|it| register.turbine(&it.turbine).ok()).cloned();
+        let crew = decision.crew().and_then(|it| register.crew(it).ok()).cloned();
+        self.ensure_no_doubt(turbine.map(Doubt::Turbine).into_iter().chain(crew.map(Doubt::Crew)))
+    }
+
+    fn ensure_no_doubt(&self, mut about: impl Iterator<Item = Doubt>) -> Result<(), Refusal> {
+        let doubt = about.find(|it| self.restored.doubts(it));
+        doubt.map_or(Ok(()), |it| Err(Refusal::InDoubt { what: it.in_words() }))
+    }
+
+    /// What to remember it by, if it counts. Each does once in a fleet, lest the next survivor bring
+    /// back one that people have ended.
+    pub fn first_of(&self, doubt: &Doubt, case: &Case) -> Option<Hash> {
+        let once = Hash::of("doubted", &(case.crypto.fleet(), doubt.id()));
+        let counts = self.step() > 0
+            && doubt.is_in(self.register().ok()?)
+            && self.restored.has_room(case.author)
+            && !self.restored.doubts(doubt)
+            && !self.restored.contains(once);
+        counts.then_some(once)
+    }
+
     fn lockout(&self, turbine: &String, case: &Case) -> Result<Lockout, Refusal> {
         let listed = self.register.as_ref().map(|it| it.turbine(turbine)).transpose()?;
         let tag = |reason: &String| match reason.floor_char_boundary(TAG_BYTES_MAX) {
@@ -314,35 +356,40 @@ impl Work {
         })
     }
 
-    /// Unless a grant that is restored stands by now, it holds its turbine. If that is free, the member
-    /// that brought it gets a lockout for the hold to hang on.
+    /// Unless a grant that is restored stands by now, it holds each lockout that may be of its turbine.
+    /// If none has that very name, the member that brought it gets one for the hold to hang on: a
+    /// lockout of `A12` leaves `A102` free, and `A01-02` is both.
     pub fn uphold(&mut self, restore: &Restore, case: &Case, position: u64) {
         let (Restore { turbine, grant, .. }, hold) = (restore, restore.hold());
-        let change = match self.lockouts.on(turbine) {
-            Some(live) if live.as_holds().any(|it| it.is_like(grant) || it == hold) => return,
-            Some(live) => live.held_by(hold),
-            None => {
-                let listed = self.register().and_then(|it| it.turbine(turbine));
-                let lockout = Lockout {
-                    id: case.id,
-                    turbine: listed.map_or(turbine, |it| &it.name).clone(),
-                    holder: Owner::Token(case.author, None),
-                    reason: Some("held after a refounding".into()),
-                    since: case.time,
-                    due: None,
-                    dispatch: None,
-                    locks: Vec::new(),
-                    holds: Vec::new(),
-                    arrivals: 0,
-                    needs_isolation: true,
-                    isolation: None,
-                    retraction: Some(self.step()),
-                    changed_at: 0,
-                };
-                lockout.held_by(hold)
+        let listed = self.register().and_then(|it| it.turbine(turbine));
+        let name = listed.map_or(turbine, |it| &it.name).clone();
+        let named =
+            |name: &str| self.lockouts.on(name).filter(|it| has_same_readings(&it.turbine, name));
+        let own = named(turbine).or_else(|| named(&name)).cloned().unwrap_or_else(|| Lockout {
+            id: case.id,
+            turbine: name.clone(),
+            holder: Owner::Token(case.author, None),
+            reason: Some("held after a refounding".into()),
+            since: case.time,
+            due: None,
+            dispatch: None,
+            locks: Vec::new(),
+            holds: Vec::new(),
+            arrivals: 0,
+            needs_isolation: true,
+            isolation: None,
+            retraction: Some(self.step()),
+            changed_at: 0,
+        });
+        let others = self.lockouts.all_on(&own.turbine).filter(|it| it.id != own.id);
+        let others = others.take(NAMESAKES_MAX).map(|it| {
+            (it.clone(), Hold { id: Hash::of("hold", &(hold.id, it.id)), ..hold.clone() })
+        });
+        for (live, hold) in Vec::from_iter(others).into_iter().chain([(own, hold)]) {
+            if !live.as_holds().any(|it| it.is_like(grant) || it == hold) {
+                self.lockouts.make(live.held_by(hold), position);
             }
-        };
-        self.lockouts.make(change, position);
+        }
     }
 
     /// A refounding can leave a lockout out and give its turbine to another. A lock then goes to that
@@ -512,6 +559,7 @@ impl Work {
                 self.retracted(it).ok().or(Some(name))
             }
             Decision::Restore(it) => Some(&it.turbine),
+            Decision::Doubt(it) if matches!(**it, Doubt::Turbine(_)) => Some(it.name()),
             _ => cited.map(|lockout| &lockout.turbine),
         };
         let crew = cited.and_then(|lockout| Some(&lockout.dispatch.as_ref()?.crew));

@@ -2,13 +2,13 @@
 
 use tidewatch_fleet::{Hash, MemberId, codec, trial};
 use tidewatch_ledger::{
-    Act, Amendment, Decision, Enclosed, Forward, Held, Hold, Owner, Proposal, Refusal, Restore,
-    Void,
+    Act, Amendment, Crew, Decision, Doubt, Enclosed, Forward, Held, Hold, Ledger, Owner, Proposal,
+    Refusal, Restore, Role, Turbine, Void,
 };
 
 use crate::fleet::{DAY, Fleet, dispatch, lockout};
 use crate::refounding::draft;
-use crate::site::{founding, public};
+use crate::site::{PLATFORM, founding, person, public, turbine};
 
 const SURVIVOR: u16 = 1;
 const LOST: u16 = 3;
@@ -237,6 +237,126 @@ fn so_is_one_that_enough_stewards_replaced() {
     }
 }
 
+fn is_in_doubt(verdict: Result<Hash, Refusal>) -> bool {
+    matches!(verdict, Err(Refusal::InDoubt { .. }))
+}
+
+/// Says whether it got an entry.
+fn doubt(fleet: &mut Fleet, doubt: &Doubt) -> bool {
+    let proposal = fleet.sign(SURVIVOR, Decision::Doubt(doubt.clone().into()));
+    !fleet.order(&[&proposal]).is_empty()
+}
+
+/// With Sam's lockout of T001, and all that a survivor doubts which alone saw the stewards change these rows.
+fn left_out(rows: &Amendment) -> (Fleet, Hash) {
+    let (mut dark, mut old) = (Fleet::with(&founding()), Fleet::with(&founding()));
+    let id = old.ask(0, &["sam"], lockout("T001")).unwrap();
+    dark.enact(Act::Register(rows.clone().into())).unwrap();
+    let doubts = dark.ledger.doubts_of(&old.ledger);
+    let mut new = refounded(old);
+    assert!(doubts.iter().all(|it| doubt(&mut new, it)));
+    (new, id)
+}
+
+#[test]
+fn a_key_in_doubt_signs_only_what_protects_until_it_is_enrolled_again() {
+    let sams = Doubt::Key { person: "sam".into(), key: public("sam") };
+    let (mut old, id) = locked_out();
+    assert!(!doubt(&mut old, &sams), "there has been no refounding");
+    let mut new = refounded(old);
+    assert!(!doubt(&mut new, &Doubt::Key { person: "sam".into(), key: public("sue") }));
+    assert!(doubt(&mut new, &sams) && !doubt(&mut new, &sams));
+    let release = Decision::Release { lockout: id };
+    for decision in [release.clone(), dispatch(id, "C1")] {
+        assert!(is_in_doubt(new.ask(0, &["sam"], decision)));
+    }
+    let other = new.ask(0, &["sam"], lockout("T001")).unwrap();
+    let lock = new.lock_on(other, "sam");
+    assert!(is_in_doubt(new.ask(0, &["sam"], Decision::LockOff { lock })));
+
+    let row = Amendment { people: founding().people, ..Amendment::default() };
+    let keyless = row.people.iter().map(|it| tidewatch_ledger::Person { key: None, ..it.clone() });
+    let keyless = Amendment { people: keyless.collect(), ..row };
+    new.ask(0, &["cat", "cy"], Decision::Register(keyless.into())).unwrap();
+    assert!(is_in_doubt(new.ask(0, &["sam"], release.clone())));
+    new.decide(1, Decision::OfferKey { person: "sam".into(), key: public("sam") }).unwrap();
+    let enrol = Decision::Enrol { person: "sam".into(), key: public("sam") };
+    new.ask(0, &["sam", "cat", "cy"], enrol).unwrap();
+    assert!(!doubt(&mut new, &sams), "the next survivor has brought it back");
+    new.ask(0, &["sam"], release).unwrap();
+}
+
+#[test]
+fn a_liar_that_doubts_every_key_stops_no_protection_and_the_stewards_undo_it() {
+    let (old, id) = locked_out();
+    let mut new = refounded(old);
+    for it in founding().people {
+        assert!(doubt(&mut new, &Doubt::Key { person: it.name, key: it.key.unwrap() }));
+    }
+    new.ask(0, &["sue"], lockout("T001")).unwrap();
+    let lock = new.lock_on(id, "ada");
+    new.ask(0, &["cat"], Decision::Revoke { person: "bo".into() }).unwrap();
+    new.enact(Act::Register(founding_people().into())).unwrap();
+    new.ask(0, &["ada"], Decision::LockOff { lock }).unwrap();
+}
+
+#[test]
+fn a_controller_who_was_demoted_at_a_dark_survivor_overrides_nothing() {
+    let demoted = Amendment { people: vec![person("cy", Role::Supervisor)], ..Default::default() };
+    let (mut new, _) = left_out(&demoted);
+    let release = new.overriding(&[], None, true);
+    assert!(is_in_doubt(new.ask(0, &["cat", "cy"], release)));
+    new.enact(Act::Register(demoted.into())).unwrap();
+    let own = new.ask(0, &["cy"], lockout("T002")).unwrap();
+    new.ask(0, &["cy"], Decision::Release { lockout: own }).unwrap();
+}
+
+#[test]
+fn no_crew_goes_to_work_by_a_row_that_a_dark_survivor_saw_changed() {
+    let moved = Turbine { platform: Some("p002".into()), ..turbine("T001", true) };
+    let (mut new, id) = left_out(&Amendment { turbines: vec![moved], ..Amendment::default() });
+    let word = Decision::Isolation { lockout: id, after: new.live().retraction };
+    assert!(is_in_doubt(new.decide(PLATFORM, word.clone())));
+    assert!(is_in_doubt(new.ask(0, &["sam"], dispatch(id, "C1"))));
+    let same = Amendment { turbines: founding().turbines, ..Amendment::default() };
+    new.ask(0, &["cat", "cy"], Decision::Register(same.into())).unwrap();
+    new.decide(PLATFORM, word).unwrap();
+    new.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
+    assert!(new.live().is_safe_to_board());
+    assert!(!doubt(&mut new, &Doubt::Turbine(turbine("T001", true))));
+
+    let crews = vec![Crew { name: "C1".into(), vessel: Some("p002".into()) }];
+    let (mut new, id) = left_out(&Amendment { crews, ..Amendment::default() });
+    assert!(is_in_doubt(new.ask(0, &["sam"], dispatch(id, "C1"))));
+    new.ask(0, &["sam"], dispatch(id, "C2")).unwrap();
+}
+
+#[test]
+fn a_crewed_turbine_whose_row_comes_into_doubt_is_not_safe_to_board() {
+    let (mut old, id) = locked_out();
+    old.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
+    let mut new = refounded(old);
+    assert!(new.live().is_safe_to_board());
+    assert!(doubt(&mut new, &Doubt::Turbine(Turbine { platform: None, ..turbine("T002", false) })));
+    assert!(!new.live().is_safe_to_board());
+}
+
+#[test]
+fn a_change_that_allows_only_more_is_no_doubt_and_one_that_stands_is_brought_on() {
+    let turbines =
+        vec![Turbine { position: (0, 0), ..turbine("T001", false) }, turbine("T3", true)];
+    let people = vec![person("ada", Role::Controller)];
+    let (mut new, _) = left_out(&Amendment { turbines, people, ..Amendment::default() });
+    assert_eq!(new.ledger.position(), 1);
+    let (before, sams) =
+        (new.ledger.clone(), Doubt::Key { person: "sam".into(), key: public("sam") });
+    doubt(&mut new, &sams);
+    assert_eq!(
+        (new.ledger.doubts_of(&before), new.ledger.doubts_of(&new.ledger)),
+        (vec![sams], vec![])
+    );
+}
+
 fn founding_people() -> Amendment {
     Amendment { people: founding().people, ..Amendment::default() }
 }
@@ -275,4 +395,48 @@ fn a_liar_gives_no_hold_anothers_id_and_crowds_out_no_other_survivor() {
     assert_eq!(flood(&mut new, 1, 4200), 4095);
     assert!(codec::encoded_len(&new.ledger) < 1 << 20);
     assert_eq!(flood(&mut new, 0, 40), 32);
+}
+
+/// In a trial fleet that has these lockouts, a survivor brings crew C2 on `A01-02`.
+fn held_under_another_name(live: &[&str]) -> Fleet {
+    let mut new = refounded({
+        let mut old = Fleet::of(4);
+        old.decide(0, lockout("T1")).unwrap();
+        old
+    });
+    live.iter().for_each(|it| _ = new.decide(0, lockout(it)).unwrap());
+    let owner = Owner::Token(MemberId(0), None);
+    let grant = Hold { id: Hash::ZERO, of: Held::Crew("C2".into()), owner, due: None };
+    let restore = Restore { turbine: "A01-02".into(), grant, forward: None };
+    new.decide(SURVIVOR, Decision::Restore(restore.into())).unwrap();
+    new
+}
+
+#[test]
+fn a_hold_is_on_every_turbine_that_its_name_could_mean() {
+    for live in [&[][..], &["A12"], &["A102"], &["A12", "A102"], &["A1-2"], &["a1-02"]] {
+        let new = held_under_another_name(live);
+        let stored: Ledger = codec::decode(&codec::encode(&new.ledger)).unwrap();
+        assert!(stored == new.ledger);
+        for name in ["A01-02", "A12", "A102", "A001002"] {
+            let is_held = stored.lockout_on(name).is_some_and(|it| !it.holds.is_empty());
+            assert!(is_held, "{name}, beside {live:?}");
+        }
+        assert!(live.iter().all(|it| stored.lockout_on(it).unwrap().reason.is_none()));
+    }
+}
+
+#[test]
+fn two_lockouts_that_a_hold_has_left_on_one_turbine_take_no_crew_until_one_is_released() {
+    let mut new = held_under_another_name(&["A12"]);
+    for hold in Vec::from_iter(new.ledger.lockouts().flat_map(|it| it.holds.clone())) {
+        new.decide(0, Decision::EndHold { hold: hold.into(), overrides: false }).unwrap();
+    }
+    let [own, other] = ["A12", "A01-02"].map(|it| new.ledger.lockout_on(it).unwrap().id);
+    assert_eq!(new.decide(0, dispatch(own, "C1")), Err(Refusal::TurbineLocked { lockout: other }));
+    assert_eq!(new.decide(0, dispatch(other, "C1")), Err(Refusal::TurbineLocked { lockout: own }));
+    new.decide(0, Decision::Release { lockout: own }).unwrap();
+    new.decide(0, dispatch(other, "C2")).unwrap();
+    assert_eq!(new.ledger.lockouts().count(), 2);
+    assert_eq!(new.ledger.lockout_on("A12").unwrap().id, other);
 }

@@ -65,7 +65,7 @@ impl Node {
         let open = |it: &Forward| it.open_restored(ledger.roster(), ledger.former_fleets());
         self.forwarding.restores.extend(own.iter().filter_map(|own| match own.decision() {
             Decision::Restore(it) => Some((own.clone(), it.forward.as_ref().and_then(open))),
-            Decision::Void(_) => Some((own.clone(), None)),
+            it if it.is_brought() => Some((own.clone(), None)),
             _ => None,
         }));
     }

@@ -43,8 +43,9 @@ pub enum ProposeError {
     #[error("this idempotency key was used for a different request, decision {0}")]
     KeyReused(Hash),
     #[error(
-        "this idempotency key is of decision {0}, which a refounding left out. It has no effect in \
-         this fleet. Check who is aboard before you ask again, under a new key"
+        "this idempotency key is of decision {0}, which a refounding left out. It may have been \
+         final. If it was a lockout, a crew, a lock or a revocation, a survivor that was dark may yet \
+         bring it back. Check who is aboard before you ask again, under a new key"
     )]
     LeftOut(Hash),
     #[error(

@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, MemberId, MemberSet, Standing, codec};
 use tidewatch_ledger::{
-    Approval, Certificate, Decision, Enclosed, Entry, Forward, Hold, Ledger, Lockout, Memory,
-    Origin, Owner, Proposal, Refounding, Request, Restore, Succession, Void, is_same_name,
+    Approval, Certificate, Decision, Doubt, Enclosed, Entry, Forward, Hold, Ledger, Lockout,
+    Memory, Origin, Owner, Proposal, Refounding, Request, Restore, Succession, Void, is_same_name,
 };
 
 use super::Node;
@@ -51,6 +51,8 @@ pub struct LeftOut {
     pub lockouts: Vec<Lockout>,
     /// The people whose key in the new fleet has been revoked, replaced or removed here.
     pub unkeyed: Vec<String>,
+    /// Those keys, and the rows that allow more in the new fleet than here.
+    pub doubts: Vec<Doubt>,
     /// This node's own that have no verdict here, and will not be proposed again.
     pub pending: Vec<Proposal>,
 }
@@ -225,7 +227,8 @@ impl Node {
         let heard = self.pending().filter(|it| it.author() == self.me && self.must_hold(it));
         let heard = heard.filter(|it| !last.is_spent(it) && !it.decision().is_guard());
         pending.extend(heard.filter(|it| seen.insert(it.id())).cloned());
-        (LeftOut { entries, gaps, lockouts, unkeyed, pending }, last)
+        let doubts = last.doubts_of(base);
+        (LeftOut { entries, gaps, lockouts, unkeyed, doubts, pending }, last)
     }
 
     /// Some may come twice, and some may have been ordered.
@@ -273,7 +276,7 @@ impl Node {
         store: Box<dyn Store>,
     ) -> Vec<Vec<u8>> {
         let base = &refounding.base().expect("its genesis was worked out from it");
-        let (LeftOut { entries, unkeyed, .. }, last) = self.look_back(archive, base);
+        let (LeftOut { entries, unkeyed, doubts, .. }, last) = self.look_back(archive, base);
         let (crypto, founded) = (Crypto::new(genesis.fleet()), Ledger::found(genesis));
         let ordered = entries.iter().map(|it| (it.proposal.clone(), Some(it.refusal.is_none())));
         let own = self.own_proposals(archive).map(|it| (it, None));
@@ -329,8 +332,11 @@ impl Node {
         let mut voids = Vec::from_iter(unkeyed.iter().filter_map(|it| void_of(it, base, &entries)));
         voids.sort_by_key(|&(position, _)| position);
         let voids = voids.into_iter().map(|(_, request)| request);
-        let requests = restores.into_iter().map(asking).chain(voids).chain(self.heard_of(&last));
-        for (sequence, request) in (0..).zip(requests) {
+        // A proof may not hold there. If it does, the doubt of its key leaves no entry.
+        let doubts =
+            doubts.into_iter().map(|it| Request::by("tidewatch", Decision::Doubt(it.into())));
+        let requests = restores.into_iter().map(asking).chain(voids).chain(doubts);
+        for (sequence, request) in (0..).zip(requests.chain(self.heard_of(&last))) {
             let origin = Origin { author: self.me, start, sequence };
             again.push(Proposal::sign(&crypto, &self.key, origin, base.agreed_time(), request));
         }
@@ -343,7 +349,10 @@ impl Node {
 
         let proposed = |it| Record::Proposed { proposal: Arc::new(it), idempotency_key: None };
         let records = again.into_iter().map(proposed).chain(held).map(|it| codec::encode(&it));
-        [first_record(genesis, &self.key.public())].into_iter().chain(records).collect()
+        // Its own key may be left out, and it then starts under a later one.
+        let member = founded.roster().get(self.me).filter(|it| !it.has_held(&self.key.public()));
+        let key = member.map_or(self.key.public(), |it| it.key);
+        [first_record(genesis, &key)].into_iter().chain(records).collect()
     }
 
     /// What others were bringing from an earlier fleet still. They may be lost, so this node does.

@@ -131,7 +131,8 @@ impl Node {
     /// Tells whether a lockout is safe to board: by the order, and with no retraction or hold pending here.
     pub fn boardable(&self) -> impl Fn(&Lockout) -> bool {
         let mut retracted = self.being_retracted();
-        retracted.extend(self.pending().filter_map(|it| Some(self.ledger().would_hold(it)?.id)));
+        retracted
+            .extend(self.pending().flat_map(|it| self.ledger().would_hold(it)).map(|it| it.id));
         move |lockout| lockout.is_safe_to_board() && !retracted.contains(&lockout.id)
     }
 

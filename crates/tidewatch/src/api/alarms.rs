@@ -4,7 +4,7 @@
 //! An alarm is worked out from the ledger and from whom this node hears, each time that it is asked
 //! for. So every node raises it, with no word from the one that is dark, and it changes nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -152,41 +152,62 @@ fn raised(
     let Lockout { turbine, isolation, retraction, .. } = lockout;
     // Those for whom it is held may be aboard too.
     let grants = Vec::from_iter(lockout.as_holds());
-    let crew = grants.iter().find_map(Hold::crew);
+    let crews = Vec::from_iter(grants.iter().filter(|it| it.crew().is_some()));
     let people = Vec::from_iter(grants.iter().filter_map(Hold::person).cloned());
     let alarm = |kind, since, vessel, detail| {
-        let (turbine, crew, people) = (turbine.clone(), crew.cloned(), people.clone());
-        Alarm { kind, turbine, lockout: lockout.id, crew, people, vessel, since, detail }
+        let (turbine, people) = (turbine.clone(), people.clone());
+        Alarm { kind, turbine, lockout: lockout.id, crew: None, people, vessel, since, detail }
+    };
+    // If it is about no crew of its own, it is about all.
+    let about = |is_cause: &dyn Fn(&Hold) -> bool| {
+        let has_cause = crews.iter().any(|it| is_cause(it));
+        Vec::from_iter(crews.iter().copied().filter(|it| !has_cause || is_cause(it)))
     };
     let mut alarms = Vec::new();
     let is_awaited = isolation.is_none() && lockout.needs_isolation;
     // A removal or a refounding takes a word back, and leaves none in its place.
     let is_taken_back = is_being_retracted
         || isolation.map_or(is_awaited && retraction.is_some(), |word| !word.isolated);
-    if is_taken_back && crew.is_some() || (is_taken_back || is_awaited) && !people.is_empty() {
+    if is_taken_back && !crews.is_empty() || (is_taken_back || is_awaited) && !people.is_empty() {
         let detail = format!("People may be on {turbine}, and it is not known to be isolated.");
         let since = isolation.filter(|word| !word.isolated).map(|word| word.said.into());
-        alarms.push(alarm(AlarmKind::NotIsolated, since, None, detail));
+        alarms.extend(for_each_crew(alarm(AlarmKind::NotIsolated, since, None, detail), &grants));
     }
     if !lockout.holds.is_empty() {
         let detail = format!(
             "People may be on {turbine} since before a refounding. Find out, and end each hold."
         );
         let mut held = alarm(AlarmKind::Held, None, None, detail);
-        held.crew = lockout.holds.iter().find_map(Hold::crew).cloned();
         held.people = lockout.holds.iter().filter_map(Hold::person).cloned().collect();
-        alarms.push(held);
+        alarms.extend(for_each_crew(held, &lockout.holds));
     }
-    let contacts =
-        vessels_of(ledger, lockout).into_iter().map(|it| hearing.contact(ledger.roster(), it));
-    for Contact { name, last_heard, .. } in contacts.filter(|vessel| vessel.dark) {
-        let detail = format!("People are recorded on {turbine}, and their vessel {name} is dark.");
-        alarms.push(alarm(AlarmKind::VesselDark, last_heard, Some(name), detail));
+    for vessel in vessels_of(ledger, lockout) {
+        let Contact { name, last_heard, dark } = hearing.contact(ledger.roster(), vessel);
+        if dark {
+            let detail =
+                format!("People are recorded on {turbine}, and their vessel {name} is dark.");
+            let is_its = |it: &Hold| {
+                [it.crew().and_then(|crew| ledger.vessel_of(crew)), it.owner.member()]
+                    .contains(&Some(vessel))
+            };
+            let dark = alarm(AlarmKind::VesselDark, last_heard, Some(name), detail);
+            alarms.extend(for_each_crew(dark, about(&is_its)));
+        }
     }
     let due = grants.iter().filter_map(|it| it.due).min();
     if let Some(due) = due.filter(|&due| due < time) {
         let detail = format!("The work on {turbine} is overdue.");
-        alarms.push(alarm(AlarmKind::Overdue, Some(due.into()), None, detail));
+        let overdue = alarm(AlarmKind::Overdue, Some(due.into()), None, detail);
+        alarms.extend(for_each_crew(overdue, about(&|it| it.due.is_some_and(|due| due < time))));
     }
     alarms
+}
+
+/// A turbine that is held can have several. With none, it is raised once.
+fn for_each_crew<'a>(alarm: Alarm, grants: impl IntoIterator<Item = &'a Hold>) -> Vec<Alarm> {
+    let crews = BTreeSet::from_iter(grants.into_iter().filter_map(Hold::crew));
+    if crews.is_empty() {
+        return vec![alarm];
+    }
+    crews.into_iter().map(|crew| Alarm { crew: Some(crew.clone()), ..alarm.clone() }).collect()
 }

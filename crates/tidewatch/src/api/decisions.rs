@@ -135,7 +135,7 @@ pub(super) async fn unless_forgotten<T>(
         Err(problem) if may_repeat && [404, 409, 422].contains(&problem.status) => problem,
         answer => return answer,
     };
-    let is_known = ["idempotency_key_reused", "left_out"].contains(&problem.code.as_str());
+    let is_known = problem.code == "idempotency_key_reused";
     if is_known || !(lacked_keys || may_lack_keys(api).await?) {
         return Err(problem);
     }
@@ -180,7 +180,8 @@ impl From<WriteError> for Problem {
                 ..Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused", error)
             },
             WriteError::Refused(ProposeError::LeftOut(_)) => {
-                Problem::new(StatusCode::CONFLICT, "left_out", error)
+                // A conflict would say that it never enters the order.
+                Problem::new(StatusCode::GONE, "left_out", error)
             }
             WriteError::Refused(ProposeError::Fetching(_)) => {
                 Problem::unavailable("history_missing", error)

@@ -2,7 +2,7 @@
 
 use tidewatch_fleet::{Evidence, MemberId, MemberSet, Roster};
 use tidewatch_ledger::{
-    Act, Amendment, Decision, Entry, Ledger, Proposal, Refusal, Request, Scope,
+    Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Scope,
 };
 
 use super::{Outcome, Record, Rows, Subject};
@@ -130,6 +130,17 @@ fn subject(
         Decision::Void(void) => {
             let (person, key) = (Some(void.person), Some(void.key.to_string()));
             Subject { person, key, decision: void.by.id(), ..none }
+        }
+        Decision::Doubt(doubt) => {
+            let (changes, name) = (vec![doubt.in_words()], Some(doubt.name().clone()));
+            match *doubt {
+                Doubt::Key { key, .. } => {
+                    Subject { changes, person: name, key: Some(key.to_string()), ..none }
+                }
+                Doubt::Role { .. } => Subject { changes, person: name, ..none },
+                Doubt::Turbine(_) => Subject { changes, ..none },
+                Doubt::Crew(_) => Subject { changes, crew: name, ..none },
+            }
         }
         Decision::Vouch(vouch) => Subject { member: Some(name(roster, vouch.member)), ..none },
         Decision::Motion(approved) => {

@@ -199,16 +199,17 @@ impl Terms {
             "it may or may not have been proposed. Run this again with --idempotency-key {key}"
         );
 
-        let is_restore = |id| {
-            let rival = client.get::<Record>(&format!("/v1/decisions/{id}?stale=true"));
-            rival.is_ok_and(|it| it.kind == "restore")
-        };
         let settle = |failure| match failure {
-            // A motion has one verdict, and this is not it.
-            Failure::Refused(Problem { code, conflicts_with: Some(first), .. })
-                if code == "already_pending" && body["kind"] == "motion" && !is_restore(first) =>
+            // A motion has one verdict, and this is not it, unless what is pending is a restore.
+            Failure::Refused(problem @ Problem { conflicts_with: Some(first), .. })
+                if problem.code == "already_pending" && body["kind"] == "motion" =>
             {
-                waiter.follow_id(&client, first, &[])
+                let rival = client.get::<Record>(&format!("/v1/decisions/{first}?stale=true"));
+                let unknown = "it may or may not have been proposed before. Run this again";
+                match rival.context(unknown)? {
+                    rival if rival.kind == "restore" => Ok(waiter.refused(&problem)),
+                    rival => waiter.follow(&client, rival),
+                }
             }
             Failure::Refused(problem) => {
                 // A node that has lost its disk refuses the repeat of what it had proposed.

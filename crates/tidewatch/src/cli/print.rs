@@ -51,7 +51,7 @@ pub fn short(id: Hash) -> String {
 }
 
 pub fn is_start_of(given: &str, id: Hash) -> bool {
-    given.len() >= ID_DIGITS_MIN && id.to_string().starts_with(given)
+    given.len() >= ID_DIGITS_MIN && id.to_string().starts_with(&given.to_ascii_lowercase())
 }
 
 /// As one part of a URL's path.

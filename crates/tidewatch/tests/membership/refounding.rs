@@ -322,7 +322,7 @@ fn a_repeat_of_a_decision_that_was_left_out_is_told_so_and_does_nothing() {
     let asked = client.get::<Value>("/v1/decisions?key=once").map(drop);
     for answer in [client.propose(&release, "once").map(drop), asked] {
         let Err(ClientError::Problem(problem)) = answer else { panic!("{answer:?}") };
-        assert_eq!((problem.status, &*problem.code), (409, "left_out"));
+        assert_eq!((problem.status, &*problem.code), (410, "left_out"));
     }
     office.grant("a", lockout("T2"));
     assert_eq!(office.get("a", "/v1/lockouts")["lockouts"][0]["id"], first);

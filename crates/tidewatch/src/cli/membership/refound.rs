@@ -10,7 +10,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tidewatch_fleet::{Genesis, Member, Roster};
-use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger, Lockout, Refounding};
+use tidewatch_ledger::{CLOCK_ERROR_MAX, Held, Hold, Ledger, Lockout, Refounding};
 use tidewatch_node::{LeftOut, Node};
 
 use super::motion::Steward;
@@ -190,13 +190,22 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
         it.former_keys.contains(&key) && next.as_ref().is_some_and(|next| next.public() == it.key)
     };
     let (node, mut archive, ..) = runtime::recover(folder, clock::Clock::start().now())?;
-    let verdict = match roster.all_active().any(|(_, it)| it.key == key || is_next(it)) {
-        true => node.check_refounding(&archive, refounding, &new).context("nothing was changed"),
-        false => Err(anyhow!(
+    let left_out = node.left_out(&archive, &refounding.base()?);
+    let is_in = roster.all_active().any(|(_, it)| it.key == key || is_next(it));
+    // It was named as lost, or its new key is left out. What it has can wait for the stewards.
+    let name = &node.latest_roster().members[node.me().index()].name;
+    let may_return = roster.by_name(name) == Some(node.me()) && left_out.decisions() > 0;
+    let verdict = match (is_in, may_return) {
+        (false, false) => Err(anyhow!(
             "this node is not in the new fleet. Its stewards can readmit it under a new key"
         )),
+        (false, true) if !abandon => Err(anyhow!(
+            "this node is not in the new fleet. If no survivor has adopted yet, run `tidewatch refound \
+             extend` here. Otherwise add --abandon-later-decisions, and it brings what it has once the \
+             stewards have given it a new key"
+        )),
+        _ => node.check_refounding(&archive, refounding, &new).context("nothing was changed"),
     };
-    let left_out = node.left_out(&archive, &refounding.base()?);
     // It can bring nothing, and may be the only one that knows of a crew.
     if verdict.is_err() && left_out.decisions() > 0 {
         list(&left_out, node.latest_roster());
@@ -235,6 +244,13 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     drop((databases, archive));
     Log::create(&data.join(disk::DECISION_LOG), &records)?;
     files::write_json(&swap.genesis, &new)?;
+    if !is_in {
+        let act = if roster.active(node.me()).is_some() { "rotate" } else { "readmit" };
+        print::line(format!(
+            "THE NEW FLEET WILL NOT HEAR THIS NODE YET, nor learn what is listed. Before you start it, run \
+             `tidewatch new key`, have the stewards {act} {name} with that, and run `tidewatch join --via IP:PORT`."
+        ));
+    }
     swap.finish(&new)
 }
 
@@ -248,7 +264,7 @@ fn name_accused(node: &Node, new: &Roster) {
     }
 }
 
-fn list(LeftOut { entries, gaps, lockouts, unkeyed, .. }: &LeftOut, roster: &Roster) {
+fn list(LeftOut { entries, gaps, lockouts, unkeyed, doubts, .. }: &LeftOut, roster: &Roster) {
     print::line("These are final here, and are not in the new order:");
     print::log_header();
     entries.iter().for_each(|entry| print::log_entry(&Record::ordered(entry, roster)));
@@ -266,9 +282,10 @@ fn list(LeftOut { entries, gaps, lockouts, unkeyed, .. }: &LeftOut, roster: &Ros
         let crew = aboard.crew.iter().map(|crew| format!(", crew {crew}"));
         let word = lockout.isolation.filter(|it| !it.isolated).map(|_| ", NOT isolated".into());
         let locks = aboard.people.iter().map(|person| format!(", the lock of {person}"));
+        let holds = lockout.holds.iter().map(|it| format!(", held for {}", held_for(it)));
         print::line(format!(
             "  lockout {turbine}{}",
-            crew.chain(locks).chain(word).collect::<String>()
+            crew.chain(locks).chain(holds).chain(word).collect::<String>()
         ));
     }
     if !unkeyed.is_empty() {
@@ -276,6 +293,21 @@ fn list(LeftOut { entries, gaps, lockouts, unkeyed, .. }: &LeftOut, roster: &Ros
             "The new fleet has keys that are VOID here. Once this node is live, see that those of {} are gone.",
             unkeyed.join(", ")
         ));
+    }
+    if !doubts.is_empty() {
+        print::line(
+            "These have been changed here. The new fleet is to doubt each until it is put right:",
+        );
+    }
+    doubts.iter().for_each(|it| print::line(format!("  {}", it.in_words())));
+}
+
+fn held_for(hold: &Hold) -> String {
+    let owner = hold.owner.person().map_or("a token", String::as_str);
+    match &hold.of {
+        Held::Lockout => format!("a lockout of {owner}"),
+        Held::Crew(crew) => format!("crew {crew}"),
+        Held::Lock => format!("the lock of {owner}"),
     }
 }
 
