@@ -35,8 +35,22 @@ The ledger's `restoring.rs` is written anew, since it tested the grace.
 
 **Cost.** A change of the rules, the ledger, the log and a draft's file. There is one more step before the stewards approve, and they approve again if it comes later.
 A liar in a refounded fleet can hold turbines, 4,096 times among all liars and 32 each beyond that, until the stewards remove it and end the holds.
-
-**What is left.** While the only survivor that knows of a crew is dark, the fleet can't know either. Its other decisions, such as a release, a new row or an enrolment, are listed by `adopt` and must be made again.
-The former design restored rows and enrolments for ten minutes, and three rounds of fixes to that ended in [last-2](last-2-a-removed-key-for-a-namesake.md). One member's word would give a key the right to free turbines.
-`a_key_that_only_a_dark_survivor_saw_enrolled_signs` is expected to fail.
 A restored dispatch or lock that the rules refuse has that verdict in the new order, and its hold has another id.
+
+## What a dark survivor has besides
+
+**Mended since.** A key, a role or a row that it saw ended or made stricter is [put in doubt](tail-7-what-can-not-be-proven-is-doubted.md).
+And one that was named as lost, or whose own new key is left out, could not adopt, so its crews were only listed. It now adopts, and brings them once the stewards have given it a key.
+The cases are `a_dark_survivor_whose_own_new_key_is_left_out_brings_its_crew` and the next. One that saw the stewards replaced adopts once those approve too.
+
+**What is left, and why no fix is possible.** A release, a clear, an enrolment, a new row or a motion is listed by `adopt`, and must be made again. Take two histories that are the same up to such a decision.
+In the first, the order ends there. In the second it goes on: the turbine is locked out again and boarded, the new key is revoked as stolen, the row is corrected, or the motion is undone. Only the lost members and one survivor see that, and the survivor lies by silence.
+It can bring the very bytes that an honest one brings in the first, certificate and all, since no proof shows that nothing followed. So a fleet that restores the decision in the first also does in the second, where one liar then frees a turbine with a crew aboard,
+gives a thief's key the right to, or has the wrong platform speak for it. Nor would it take a liar: an honest survivor may just have gone dark in between. To leave the decision out costs asking again.
+The draft's tail has the same end, but there the stewards are shown it, and account for every crew before they approve. Their word, or that of those who signed, is what a late decision lacks, and to give it is to make the decision again.
+
+It was also tried. The former design restored rows and enrolments for ten minutes, and three rounds of fixes to that ended in [last-2](last-2-a-removed-key-for-a-namesake.md), which is the second history.
+`a_key_that_only_a_dark_survivor_saw_enrolled_signs` is expected to fail.
+
+A survivor that saw too many of the draft's attesters replaced still can't adopt. To it, that draft is just what [retired keys could forge](rosters-1-a-refounding-forged-with-retired-keys.md).
+And while the only survivor that knows of a crew is dark, the fleet can't know either.

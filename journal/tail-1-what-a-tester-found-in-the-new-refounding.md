@@ -17,7 +17,4 @@
 
 **Cost.** A change of the rules, and of a motion's file.
 
-**What is left.** A dark survivor still can't adopt if its own key or the stewards have been replaced since the draft, or too many of the draft's attesters. What it lists must then be made good by hand.
-
-A key is not made void if no controller who signed for that has the same key in the new fleet (tail-7, open). To believe the keys that the fleet inherited was weighed: one that has since been revoked as stolen could then void everyone's.
-A chain of enrolments would prove it, and was not built. `and_though_they_were_replaced_before_it` is expected to fail.
+**What was left** is now in [tail-7](tail-7-what-can-not-be-proven-is-doubted.md), and at the end of [refounding-1](refounding-1-the-order-is-kept.md).

@@ -10,6 +10,6 @@
 
 **Cause.** Each looked at dispatches and locks, or at some kinds of decision, and holds were new.
 
-**Fix.** Each goes over all of a lockout's grants, holds included. The console shows whereabouts for `end_hold` as for an override, which no test covers.
+**Fix.** Each goes over all of a lockout's grants, holds included. The console shows whereabouts for `end_hold` as for an override, which `whereabouts_at_the_end_of_a_hold` tests.
 
 **Cost.** A change of the rules.
