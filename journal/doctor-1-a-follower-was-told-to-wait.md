@@ -6,4 +6,4 @@
 
 **Fix.** `tidewatch_following` says so, and `doctor` names the link.
 
-**Test.** `a_follower_is_not_told_to_wait_until_it_has_caught_up`, on made-up metrics.
+**Test.** `a_follower_is_not_told_to_wait_until_it_has_caught_up`, on made-up metrics. `a_node_serves_every_metric_that_the_alerts_and_the_dashboard_use` asks for the metric. Each fails without its half of the fix.

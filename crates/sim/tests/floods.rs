@@ -167,9 +167,9 @@ fn the_backlog_of_a_few_is_ordered_though_the_rounds_can_do_without_them() -> Re
     fleet.settle(PROMISED).map(drop)
 }
 
-#[test]
-fn changes_of_roster_that_waited_among_a_backlog_end_one_epoch() -> Result<(), Violation> {
-    let (mut fleet, stewards) = (live_fleet(10, 0)?, Stewards::default());
+/// Three members each gain a weight of one, by motions that wait out a cut.
+fn after_motions_among_a_backlog(nodes: usize) -> Result<Fleet, Violation> {
+    let (mut fleet, stewards) = (live_fleet(nodes, 0)?, Stewards::default());
     fleet.cut(&[0].into());
     for member in ["p002", "p003", "p004"] {
         (0..60).for_each(|number| lock_out(&mut fleet, 0, format!("T{member}x{number}")));
@@ -180,6 +180,21 @@ fn changes_of_roster_that_waited_among_a_backlog_end_one_epoch() -> Result<(), V
     fleet.run(25 * SECOND)?;
     fleet.heal();
     fleet.settle(PROMISED)?;
+    Ok(fleet)
+}
+
+#[test]
+fn changes_of_roster_that_waited_among_a_backlog_end_one_epoch() -> Result<(), Violation> {
+    let fleet = after_motions_among_a_backlog(10)?;
     assert_eq!((fleet.audit().roster().epoch, fleet.audit().roster().total_weight()), (1, 13));
+    Ok(())
+}
+
+#[test]
+fn among_four_only_those_that_would_move_over_a_third_are_refused() -> Result<(), Violation> {
+    let fleet = after_motions_among_a_backlog(4)?;
+    let refused = fleet.audit().order().filter_map(|it| Some(it.refusal.as_ref()?.code()));
+    assert_eq!(Vec::from_iter(refused), ["too_much_weight"; 2]);
+    assert_eq!((fleet.audit().roster().epoch, fleet.audit().roster().total_weight()), (1, 5));
     Ok(())
 }

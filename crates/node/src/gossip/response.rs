@@ -170,9 +170,33 @@ pub(super) fn proofs_of(
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_fleet::{Crypto, Height, MemberId, Purpose, trial};
+    use tidewatch_fleet::{Crypto, Height, MemberId, Purpose, Timestamp, trial};
 
     use super::*;
+
+    /// An epoch may have ended by any of them, and the asker can't say which.
+    #[test]
+    fn whoever_asks_for_the_branches_of_a_slot_is_sent_every_one() {
+        let (crypto, mut inbox) = (Crypto::simulated(Hash::ZERO), Inbox::default());
+        let mut dag = Dag::new(trial::genesis(&[1; 4]).roster().into(), 0);
+        let (forker, key, height) = (MemberId(3), trial::member_key(3), dag.at(0));
+        let mut branches = BTreeSet::new();
+        for time in 0..200 {
+            let body = dag.compose(0, Timestamp(time), Payload::new());
+            let sum = crypto.sign_sum(&key, forker, Purpose::Event, height, body.hash());
+            branches.insert(body.hash());
+            dag.admit(&body.into(), &sum, |_| true);
+            inbox.signatures.add(sum.into());
+        }
+        let (wanted, known) = (Wanted::Branches([forker].into_iter().collect()), MemberSet::new());
+        let want = Want { height, wanted, known, is_thorough: false, is_wary: false };
+        let answers = responses(&want, &dag, &inbox);
+        let bundles = || answers.iter().map(|it| &it.bundle);
+        let signed = bundles().flat_map(|it| &it.sums).flat_map(|it| &it.parts).map(|it| it.0);
+        let drafted = bundles().flat_map(|it| &it.drafts).map(|it| it.hash);
+        assert_eq!(BTreeSet::from_iter(signed), branches);
+        assert_eq!(BTreeSet::from_iter(drafted), branches);
+    }
 
     #[test]
     fn an_answer_of_many_sums_does_not_expand_each_to_a_whole_round() {

@@ -1,6 +1,7 @@
 //! Past updates, from a node's own log and from their author.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -792,16 +793,24 @@ fn what_came_before_the_oldest_segment_is_a_gap_though_its_authors_clock_went_ba
 /// of each add that the counter has in the end.
 #[test]
 fn history_has_each_update_once_or_a_gap_for_it_whatever_happens() {
-    (0..200).for_each(drawn_history);
+    (0..200).for_each(|seed| drawn_history(seed, false));
 }
 
-fn drawn_history(seed: u64) {
+/// Each add goes to a second counter too, which is the one that is deleted and asked about.
+#[test]
+fn so_it_has_through_deletions_and_new_keys() {
+    (0..200).for_each(|seed| drawn_history(seed, true));
+}
+
+fn drawn_history(seed: u64, has_more: bool) {
     let (mut rng, mut network) = (ChaCha8Rng::seed_from_u64(seed), Network::ring(3, &[1]));
     let (links, mut backup, mut added) = (network.links(), Disk::default(), Vec::new());
     let (mut has_lost, mut lost_disks) = (false, 0);
+    let counters = if has_more { &["p001/d", "p001/n"][..] } else { &["p001/n"] };
+    network.vouches_at_once |= has_more;
     for _ in 0..50 {
         let node = rng.random_range(0..3);
-        match rng.random_range(0..16) {
+        match rng.random_range(0..if has_more { 19 } else { 16 }) {
             0 => network.link(links.iter().copied().filter(|_| rng.random()).collect()),
             1 => network.link(links.clone()),
             2 => network.restart(node),
@@ -824,11 +833,17 @@ fn drawn_history(seed: u64) {
                 let segment = history.values_mut().nth(at).filter(|it| !it.is_empty());
                 segment.map(|it| it.remove(rng.random_range(0..it.len())));
             }
+            16 => {
+                super::rotation::give_a_new_key(&mut network);
+                Arc::make_mut(&mut network.roster).epoch += 1;
+                network.restart(0);
+            }
+            17 | 18 => network.write(0, &[delete("p001/d")]),
             _ => {
                 // A bit of its own, so that the counter shows which adds have survived.
                 let amount = 1 << added.len();
                 added.push((amount, network.now().wall.after(network.nodes[0].clock_ahead)));
-                network.write(0, &[add("p001/n", amount)]);
+                network.write(0, &Vec::from_iter(counters.iter().map(|key| add(key, amount))));
             }
         }
         network.run(rng.random_range(0.1..4.0));
@@ -842,7 +857,7 @@ fn drawn_history(seed: u64) {
     let moments = added.iter().map(|&(_, time)| (time, time)).step_by(4);
     let spans = Vec::from_iter(moments.chain([(Timestamp(0), Timestamp(u64::MAX))]));
     for (node, &(from, to)) in (0..3).flat_map(|node| spans.iter().map(move |it| (node, it))) {
-        let query = Query { from, to, author: Some(id(0)), ..all_of("p001/n") };
+        let query = Query { from, to, author: Some(id(0)), ..all_of(counters[0]) };
         let fill = |item| match item {
             Item::Gap(gap) => local(&network, 0, &gap),
             update => vec![update],
@@ -851,7 +866,7 @@ fn drawn_history(seed: u64) {
         let story = format!("seed {seed}, node {node}, {from:?} to {to:?}: {found:?}");
         assert!(has_lost || !found.iter().any(|it| matches!(it, Item::Gap(_))), "a gap, {story}");
         for &(amount, time) in &added {
-            let is_it = |item: &&Item| !matches!(item, Item::Gap(_)) && value(item) == amount;
+            let is_it = |item: &&Item| matches!(item, Item::Update { action: Action::Add(it), .. } if *it == amount);
             let is_over_it =
                 |item: &Item| matches!(item, Item::Gap(it) if (it.from..=it.to).contains(&time));
             match (found.iter().filter(is_it).count(), (from..=to).contains(&time)) {

@@ -114,6 +114,7 @@ fn a_node_serves_every_metric_that_the_alerts_and_the_dashboard_use() {
         let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.parse().ok());
         assert_eq!(value, Some(1.0), "{name}");
     }
+    assert!(metrics.contains("\ntidewatch_following 0"), "the doctor reads it");
     let file = fleet.dir.path().join("metrics.txt");
     fs::write(&file, &metrics).unwrap();
     output_of(promtool().args(["check", "metrics"]).stdin(File::open(file).unwrap()));

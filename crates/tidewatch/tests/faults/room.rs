@@ -181,6 +181,17 @@ fn a_disk_that_is_full_to_the_last_byte_is_cleared_without_writing_to_it() {
     assert_eq!(decide(&fleet.client(0), lockout("T1"))["status"], "final");
 }
 
+/// Only copies can go. It would get there by failing and starting afresh too, but would refuse writes meanwhile.
+#[test]
+fn a_start_on_a_full_disk_makes_room_before_it_writes() {
+    let (mut fleet, disk, _) = keeper_of(10);
+    disk.fill("by-another");
+    disk.start(&mut fleet, 0);
+    fleet.await_state(0, "live");
+    assert_eq!(decide(&fleet.client(0), lockout("T1"))["status"], "final");
+    assert_eq!(fleet.process(0).lines_with("disk is full"), [""; 0]);
+}
+
 #[test]
 fn history_is_given_up_until_a_start_has_room() {
     let (_fleet, disk) = stopped_with_history();
