@@ -1036,5 +1036,76 @@ def and_one_that_writes_after_such_a_disk(site):
     return both_take_it_out(site, True, 120, writes=True)
 
 
+@case
+def a_crew_outlives_a_power_cut_at_a_survivor_with_no_vote(site):
+    vessel, lost = "p005", ["p002", "p003", "p004"]
+    site.found(5), site.must("motion", "draft", "m.json", "weight", vessel, 0, "--via", "p001")
+    site.approve("motion", "m.json"), site.must("motion", "propose", "m.json", node="p001")
+    lockout = site.grant(vessel, kind="lockout", turbine="T1")
+    time.sleep(8), site.await_live(*site.nodes), site.end("p001", how=signal.SIGTERM)
+    dispatch = site.verdict(site.propose(vessel, kind="dispatch", lockout=lockout, crew="C1"), vessel)
+    until("a certificate", lambda: site.status(vessel)["certified_position"] >= dispatch["position"])
+    until("a permit", lambda: site.call("GET", "/v1/lockouts/T1/permit", node=vessel)[0] == 200)
+    site.end(*lost), time.sleep(30), site.end(vessel, how=signal.SIGKILL)
+
+    site.start("p001", vessel), time.sleep(10)
+    site.must("refound", "draft", "new.json", "--genesis", "fleet/genesis.json", "--lost", *lost, node=vessel)
+    site.end("p001", vessel, how=signal.SIGTERM)
+    for name in "p001", vessel:
+        site.must("refound", "extend", "new.json", "--dir", site.folder(name))
+    site.approve("refound", "new.json", "--accept-risk")
+    said = [site.must("refound", "adopt", "new.json", "--dir", site.folder(name)) for name in ("p001", vessel)][-1]
+    site.start("p001", vessel), site.await_live("p001", vessel), time.sleep(3)
+    [live] = site.get("/v1/lockouts")["lockouts"]
+    asked = site.call("GET", f"/v1/decisions/{dispatch['id']}", node=vessel)[0]
+    status, release = site.call("POST", "/v1/decisions", {"kind": "release", "lockout": lockout}, vessel)
+    release = site.verdict(release["id"], vessel)["status"] if status == 202 else release["code"]
+    listed = [it for it in said.splitlines() if "C1" in it or it.startswith("These")]
+    return bool(live["dispatch"] or live.get("holds")), (
+        f"{vessel} had called C1's dispatch {dispatch['status']} and given its permit, 30 s before it went down. In the new fleet T1 has "
+        f"the crew {live['dispatch'] and live['dispatch']['crew']}, the dispatch gets {asked}, and a release is {release}. adopt said {listed}")
+
+
+@case
+def a_node_keeps_its_key_when_its_next_is_given_to_another_member(site):
+    site.found(4), site.grant(kind="lockout", turbine="T1")
+    keys = {}
+    for name in "p003", "p004":
+        site.must("new", "key", "--dir", site.folder(name))
+        keys[name] = (site.folder(name) / "node.key").read_text()
+    site.must("motion", "draft", "m.json", "rotate", "p004", site.folder("p003") / "next.key.pub", "--via", "p001")
+    site.approve("motion", "m.json"), site.must("motion", "propose", "m.json", node="p001")
+    time.sleep(20), site.end("p003"), site.start("p003"), time.sleep(10)
+    has_key = any(it.is_file() and it.read_bytes() == keys["p003"].encode() for it in site.folder("p003").iterdir())
+    lockout = site.propose(kind="lockout", turbine="T2")
+    is_final = within(60, lambda: site.get(f"/v1/decisions/{lockout}?stale=true")["status"] == "final")
+    return has_key and bool(is_final), (
+        f"no motion named p003. It {'has' if has_key else 'has DESTROYED'} its key, its exit code is {site.running['p003'].poll()}, and a lockout at p001 is "
+        f"{'final' if is_final else 'still pending after a minute'}. Its log ends {site.log('p003').strip().splitlines()[-2:]}")
+
+
+def rotate_behind_a_filter(site):
+    site.found(4)
+    table = f"table ip wall {{ chain in {{ type filter hook input priority 0; ip daddr {site.block}.4 udp dport != 7400 drop; }}; }}\n"
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=table)
+    site.make_key(), site.grant(AUTHOR, kind="lockout", turbine="T1"), site.rotate()
+    return lambda: (site.folder(AUTHOR) / "node.key").read_bytes() == site.new_key
+
+
+@case
+def a_node_joins_with_one_udp_port_open(site):
+    has_switched = rotate_behind_a_filter(site)
+    time.sleep(5), site.end(AUTHOR)
+    code, *said = site.command("join", "--dir", site.folder(AUTHOR), "--via", f"{site.block}.1:7400", "--wait", 10)
+    site.start(AUTHOR)
+    return code == 0 and bool(within(30, has_switched)), f"join exits {code}: {said}"
+
+
+@case
+def a_key_is_switched_with_one_udp_port_open(site):
+    has_switched = within(120, rotate_behind_a_filter(site))
+    return bool(has_switched), f"p004 has {'' if has_switched else 'not '}switched"
+
+
 if __name__ == "__main__":
     sys.exit(streams.main(*sys.argv[1:], cases=CASES, new_site=Site) if sys.argv[1:] else __doc__)

@@ -151,6 +151,8 @@ pub(crate) struct Log {
     /// The last epoch that this start has entered in the log, and the flush that followed.
     entered: (Epoch, Ticket),
     flush_due: Option<Duration>,
+    /// The last position that a flush was asked for, or that the log began with.
+    pub position: u64,
     base_bytes: usize,
     added_bytes: usize,
     /// Why a flush failed. From then on nothing is acknowledged or signed.
@@ -175,6 +177,14 @@ impl Log {
         self.issued.0 += 1;
         out.push(Effect::Flush(self.issued));
         self.issued
+    }
+
+    /// Sees that what has become final is soon flushed. A node that signs no event has no other cause to,
+    /// and may be all that a refounding has.
+    pub fn reach(&mut self, now: Duration, position: u64) {
+        if position > std::mem::replace(&mut self.position, position) && self.failure.is_none() {
+            self.flush_due.get_or_insert(now + UNFLUSHED_MAX);
+        }
     }
 
     /// Appends others' proposals, and sees that they are soon flushed. To be called every tick.

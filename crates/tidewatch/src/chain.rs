@@ -35,10 +35,15 @@ pub fn fetch(
     via: SocketAddr,
     patience: Duration,
 ) -> Result<()> {
-    let (address, fleet) = (SocketAddr::new(config.peer.ip(), 0), crypto.fleet());
-    let station = Station { address, answers: false, fleet, key, caps: config.caps() };
-    let mut transport = Transport::bind(&station, Default::default())
-        .with_context(|| format!("can't send from {}", address.ip()))?;
+    let bind = |port| {
+        let (address, fleet) = (SocketAddr::new(config.peer.ip(), port), crypto.fleet());
+        let station = Station { address, answers: false, fleet, key, caps: config.caps() };
+        Transport::bind(&station, Default::default())
+    };
+    // A filter may let answers through only to the node's own port, which is free unless it runs.
+    let mut transport = bind(config.peer.port())
+        .or_else(|_| bind(0))
+        .with_context(|| format!("can't send from {}", config.peer.ip()))?;
     let (mut give_up_at, mut try_at) = (Instant::now() + patience, Some(Instant::now()));
     loop {
         let now = Instant::now();

@@ -90,6 +90,7 @@ impl Node {
     pub(super) fn log_arrivals(&mut self, now: Now, out: &mut Vec<Effect>) {
         let mut arrivals = self.pool.take_arrivals();
         arrivals.retain(|it| self.must_hold(it) && self.log.failure.is_none());
+        self.log.reach(now.uptime, self.agreement.ledger.position());
         self.log.hold(now.uptime, arrivals.into_iter(), out);
     }
 

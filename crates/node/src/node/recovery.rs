@@ -103,6 +103,7 @@ impl Node {
         node.clearance = Clearance::at_start(Fence { suspect: fence.suspect || suspect, ..fence });
         node.mesh.set_roster(now, node.latest_roster().clone());
         node.progress.frontier = node.agreement.frontier();
+        node.log.position = node.ledger().position();
         Ok((node, archive))
     }
 

@@ -2,17 +2,18 @@
 //!
 //! A node can't count on seeing its own rotation ordered: peers that see it first hang up on the
 //! old key. A readmitted node was shut out long before. So a node that has a next key and is not
-//! live dials with it, and switches only when a certified roster names it.
+//! live dials with it, and switches only when a certified roster names it. No file says whose key it is, so
+//! a motion may give it to another member by a slip. The node then keeps its own.
 
 use std::fs;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
-use tidewatch_fleet::{Crypto, PublicKey};
+use tidewatch_fleet::{Crypto, PublicKey, Roster, SecretKey};
 use tidewatch_node::{Node, State};
-use tracing::{debug, info};
+use tracing::{debug, error, info};
 
 use crate::chain;
 use crate::files;
@@ -40,7 +41,12 @@ pub async fn await_next_key(folder: &Folder, node: &Handle) {
             let genesis = folder.genesis()?;
             let (mut chain, crypto) = (folder.chain(&genesis)?, Crypto::new(genesis.fleet()));
             chain::fetch(&mut chain, &crypto, &folder.config()?, &next, via, DIAL_TIME_MAX)?;
-            folder.save_chain(&chain)
+            folder.save_chain(&chain)?;
+            ensure!(
+                !is_anothers(chain.roster(), &folder.key()?.public(), &public),
+                "it is another's"
+            );
+            Ok(())
         };
         match tokio::task::spawn_blocking(fetch_chain).await {
             Ok(Ok(())) => return,
@@ -52,7 +58,7 @@ pub async fn await_next_key(folder: &Folder, node: &Handle) {
 /// Where to dial, if there is any reason to.
 fn addresses(node: &Node, state: State, next: &PublicKey) -> Vec<SocketAddr> {
     let roster = node.latest_roster();
-    if state == State::Live && roster.by_key(next).is_none() {
+    if roster.by_key(next).map_or(state == State::Live, |id| id != node.me()) {
         return Vec::new();
     }
     let others = roster.all_active().filter(|&(id, _)| id != node.me());
@@ -62,10 +68,23 @@ fn addresses(node: &Node, state: State, next: &PublicKey) -> Vec<SocketAddr> {
 /// Finishes a switch that a kill or a power cut came into, after the chain was saved.
 pub fn resume(folder: &Folder) -> Result<()> {
     let Ok(next) = folder::read_key(&folder.next_key_path()) else { return Ok(()) };
-    match folder.chain(&folder.genesis()?)?.roster().by_key(&next.public()) {
-        Some(_) => switch(folder),
-        None => Ok(()),
+    let (chain, next) = (folder.chain(&folder.genesis()?)?, next.public());
+    let is_anothers = |key: SecretKey| is_anothers(chain.roster(), &key.public(), &next);
+    match chain.roster().by_key(&next) {
+        Some(_) if !folder.key().is_ok_and(is_anothers) => switch(folder),
+        _ => Ok(()),
     }
+}
+
+fn is_anothers(roster: &Roster, key: &PublicKey, next: &PublicKey) -> bool {
+    let own = roster.iter().find(|(_, it)| it.has_held(key));
+    let is_anothers = own.zip(roster.by_key(next)).is_some_and(|((own, _), its)| own != its);
+    if is_anothers {
+        error!(
+            "the fleet has given this node's next key to another member. Delete next.key, and make a new one"
+        );
+    }
+    is_anothers
 }
 
 /// The old key is destroyed, since the fleet's promises count on retired keys too.
