@@ -22,3 +22,7 @@ That only moves the limit, and `nor_can_those_who_stay_through_more` is marked a
 A quota for each voucher would lose what only one honest member holds: a liar's say looks just like a dark vessel's ([a5](a5-a-thief-of-a-retired-key.md)), so each must leave something.
 The cure is to give vouches entries, chained like [keyed ones](outside-23-an-old-repeat-on-a-new-disk.md), and keep only the says in the ledger. A node could then not tell whether a retired key's snapshot counts until it
 had fetched them all, so its reads of observed state would wait for the same bytes, and in the meantime it must neither vouch nor discard. That has not been built.
+
+**A quota was tried, and not kept.** With 4,096 snapshots for each voucher, the open test's ledger stays at 12.2 MB, and the test passes. But with an honest member's quota used up,
+`a_removed_members_last_update_survives_on_the_one_dark_node_that_holds_it` fails: a saved update never leaves that node. Liars can use it up, by handing it eight branches before each retirement of a key that they hold.
+That trades a late return for lost data. Nor would either cure bound the ledger, since each of a liar's own keys adds marks and [forwarded ids](../crates/ledger/src/forwarded.rs), which can't be forgotten without silencing what an honest key left pending.

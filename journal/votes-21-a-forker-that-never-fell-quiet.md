@@ -13,3 +13,4 @@ and for as long as it wrote they showed different values and had no proof (simul
 
 **Limits.** Each probe tries one author, so among 480 a branch that only one node is shown takes some hundreds of probes to meet the other. Branches that are by then far apart converge, and [have no proof](a34-a-stream-fork-with-no-batches-between.md).
 `so_it_is_though_a_hundred_others_are_writing_too` shows the delay, and is expected to fail.
+Five seals with each probe, which is all that a neighbour takes, were tried. That test still fails, at five times the cost, so it was not kept.

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Stories of a node's readings through backups, lost disks and new keys. It is run as streams.py is, and needs nft."""
 
+import contextlib
+import json
 import os
 import shutil
 import signal
@@ -8,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+from datetime import datetime
 
 import streams
 from streams import OTHERS, TROUBLE, until, within
@@ -1105,6 +1108,55 @@ def a_node_joins_with_one_udp_port_open(site):
 def a_key_is_switched_with_one_udp_port_open(site):
     has_switched = within(120, rotate_behind_a_filter(site))
     return bool(has_switched), f"p004 has {'' if has_switched else 'not '}switched"
+
+
+def crew_out(site):
+    (site.dir / "register").mkdir()
+    for name, text in (streams.REGISTER | {"crews.csv": "name,vessel\nC3,v001\n"}).items():
+        (site.dir / "register" / name).write_text(text)
+    site.must("fleet", "init", "fleet", "--nodes", 7, "--vessels", 1, "--register", "register", "--domain", "localhost")
+    site.nodes = {it["name"]: it for it in json.loads((site.dir / "fleet/fleet.json").read_text())["nodes"]}
+    site.start(*site.nodes), site.await_live(*site.nodes)
+    for *words, person in ("lockout", "T043", "sam"), ("dispatch", "T043", "C3", "sam"), ("lock-on", "T043", "ada"):
+        site.must(*words, "--key", f"fleet/people/{person}.key", node="p001")
+
+
+def watch_alarms(site, died):
+    """For 25 s: when p001 is current and raises no alarm, and what it shows a controller."""
+    began, silent = time.monotonic(), []
+    while time.monotonic() < began + 25:
+        with contextlib.suppress(*TROUBLE):
+            alarms = site.get("/v1/alarms")
+            if alarms["current"] and not alarms["alarms"]:
+                silent.append(round(time.monotonic() - began, 1))
+        time.sleep(0.25)
+    vessel = site.get("/v1/lockouts/T043")["people"][0]["vessel"]
+    heard = vessel["last_heard"] and datetime.fromisoformat(vessel["last_heard"]).timestamp() - died
+    holds = not silent and (heard or 0) < 10 and alarms["current"] and alarms["alarms"] != []
+    return holds, f"current, with no alarm, at {silent} s. The vessel was last heard {heard and round(heard)} s after it died, by {alarms}"
+
+
+def lose_vessel(site):
+    site.end("v001")
+    died = time.time()
+    until("the alarm", lambda: site.get("/v1/alarms", "p002")["alarms"]), time.sleep(30)
+    return died
+
+
+@case
+def vessel_dark_after_a_start(site):
+    crew_out(site)
+    died = lose_vessel(site)
+    site.end("p001"), site.start("p001")
+    return watch_alarms(site, died)
+
+
+@case
+def vessel_that_died_during_a_pause(site):
+    crew_out(site), site.signal(signal.SIGSTOP, "p001"), time.sleep(1)
+    died = lose_vessel(site)
+    site.signal(signal.SIGCONT, "p001")
+    return watch_alarms(site, died)
 
 
 if __name__ == "__main__":

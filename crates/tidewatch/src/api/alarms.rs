@@ -22,6 +22,8 @@ use super::{Api, HEARTBEAT, Problem, Time};
 
 /// A vessel that misses a round, or one look, is not yet dark.
 const DARK_AFTER: Duration = HEARTBEAT.saturating_mul(2);
+/// A longer gap between two looks is a pause.
+const LOOKS_APART_MAX: Duration = HEARTBEAT.saturating_add(Duration::from_secs(3));
 
 /// When this node last heard each member, since it started.
 #[derive(Default)]
@@ -32,6 +34,7 @@ struct Heard {
     /// The first look and the latest.
     looks: Option<(Now, Now)>,
     last: BTreeMap<MemberId, Now>,
+    has_skipped: bool,
 }
 
 /// Whether this node hears a member. Unlike the ledger, this differs from node to node.
@@ -43,13 +46,39 @@ pub struct Contact {
     pub last_heard: Option<Time>,
 }
 
+impl Heard {
+    fn is_stale(&self, now: Now) -> bool {
+        self.looks.is_some_and(|(_, latest)| now.uptime > latest.uptime + LOOKS_APART_MAX)
+    }
+}
+
 impl LastHeard {
+    /// Whether it is too soon after a start or a pause to tell that some crew's vessel is dark.
+    fn is_unsure(&self, node: &Node, now: Now) -> bool {
+        let (heard, ledger) = (self.heard(), node.ledger());
+        let is_new =
+            heard.looks.is_none_or(|(first, last)| last.uptime < first.uptime + DARK_AFTER);
+        let mut vessels = ledger.lockouts().flat_map(|it| vessels_of(ledger, it));
+        if heard.is_stale(now) {
+            return vessels.next().is_some();
+        }
+        is_new && {
+            let present = node.heard(now);
+            vessels.any(|it| !present.contains(it) && !heard.last.contains_key(&it))
+        }
+    }
+
     fn heard(&self) -> MutexGuard<'_, Heard> {
         self.0.lock().expect("no holder of this lock panics")
     }
 
     fn note(&self, now: Now, in_reach: &MemberSet) {
         let mut heard = self.heard();
+        // What waited in the socket during a pause would pass for news.
+        heard.has_skipped = !heard.has_skipped && heard.is_stale(now);
+        if heard.has_skipped {
+            return;
+        }
         heard.looks = Some((heard.looks.map_or(now, |(first, _)| first), now));
         heard.last.extend(in_reach.iter().map(|member| (member, now)));
     }
@@ -76,6 +105,7 @@ pub async fn listen(api: Api) -> Result<(), Problem> {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Alarms {
     /// Unless it is true, some may be missing, and a vessel may seem dark because this node is.
+    /// For ten seconds after a start or a pause, even a live node may not know who is dark.
     pub current: bool,
     pub as_of: Time,
     pub alarms: Vec<Alarm>,
@@ -118,7 +148,7 @@ pub async fn alarms(
 ) -> Result<Json<Alarms>, Problem> {
     let hearing = api.hearing.clone();
     api.read(Tense::Past, staleness, move |node, status, now| {
-        let current = status.state == tidewatch_node::State::Live;
+        let current = status.state == tidewatch_node::State::Live && !hearing.is_unsure(node, now);
         Ok(Json(Alarms {
             current,
             as_of: status.as_of.into(),
