@@ -14,4 +14,4 @@ A draft's own key can repeat nothing, so it does not wait at all.
 **Cost.** A change of the rules. The turbine is barred for up to two minutes. If that lockout repeats one whose key the ledger has forgotten, and its new disk has not found so by then, it is judged anew, as D7 allows on a lost disk.
 A liar can forward it sooner. Other members' archives could answer in the author's place, but none keeps an index of others' keys.
 
-**Since.** That second grant was a wrong answer, so the forward under a present key has been [replaced by a search](order-10-a-repeat-granted-for-a-dark-author.md), and the two tests in the ledger with it.
+**Since.** That second grant was a wrong answer, so the forward under a present key has been [replaced by a search](order-11-a-repeat-granted-for-a-dark-author.md), and the two tests in the ledger with it.

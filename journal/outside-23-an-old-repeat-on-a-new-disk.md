@@ -15,7 +15,7 @@ fetches the order. Both took a key that they could not find for a new one.
 - While there is such a stretch, a request with an unknown key that would be refused gets 503 `history_missing`.
 - The ledger finds a forwarded proposal by its key alone, though that still bars only the same decision.
 
-A retraction never waits. A withdrawal does so only with its own node's try at what does not protect, lest it say that nothing was freed. If a proposal that waits is forwarded for a retired key, it is refused as `key_replaced`. But for a lockout or a lock [other members search](order-10-a-repeat-granted-for-a-dark-author.md), and it is then judged. What a refounding brings of another member does not wait, since it protects, and may have been in force.
+A retraction never waits. A withdrawal does so only with its own node's try at what does not protect, lest it say that nothing was freed. If a proposal that waits is forwarded for a retired key, it is refused as `key_replaced`. But for a lockout or a lock [other members search](order-11-a-repeat-granted-for-a-dark-author.md), and it is then judged. What a refounding brings of another member does not wait, since it protects, and may have been in force.
 To hold proposals in the node would not have done: it can't always tell that its disk is old, and its island must hear of them.
 
 **Tests.** `a_repeat_is_not_granted_again_however_many_keys_came_between` and the three after it, `what_a_retired_key_signed_bars_only_what_it_was_granted`, and on real processes

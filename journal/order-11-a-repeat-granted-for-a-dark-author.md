@@ -1,4 +1,4 @@
-# order-10: an old repeat was granted again when its author went dark
+# order-11: an old repeat was granted again when its author went dark
 
 **How it showed.** It was the known cost of [order-4](order-4-a-lockout-waited-for-a-dark-author.md). A new disk took a repeat of a lockout whose key the ledger had forgotten, and went dark. A minute later the lockout was granted a second time. One liar could have that done at once.
 
