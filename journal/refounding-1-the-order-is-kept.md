@@ -41,7 +41,7 @@ A restored dispatch or lock that the rules refuse has that verdict in the new or
 
 **Mended since.** A key, a role or a row that it saw ended or made stricter is [put in doubt](tail-7-what-can-not-be-proven-is-doubted.md).
 And one that was named as lost, or whose own new key is left out, could not adopt, so its crews were only listed. It now adopts, and brings them once the stewards have given it a key.
-The cases are `a_dark_survivor_whose_own_new_key_is_left_out_brings_its_crew` and the next. One that saw the stewards replaced adopts once those approve too.
+The cases are `a_dark_survivor_whose_own_new_key_is_left_out_brings_its_crew` and the next. By the checks above, one that saw the stewards replaced adopts once those approve too.
 
 **What is left, and why no fix is possible.** A release, a clear, an enrolment, a new row or a motion is listed by `adopt`, and must be made again. Take two histories that are the same up to such a decision.
 In the first, the order ends there. In the second it goes on: the turbine is locked out again and boarded, the new key is revoked as stolen, the row is corrected, or the motion is undone. Only the lost members and one survivor see that, and the survivor lies by silence.
