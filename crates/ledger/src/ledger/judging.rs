@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster, Rules, Timestamp};
 
-use super::{LEAD_MAX, Ledger};
+use super::{LEAD_MAX, Ledger, STANDSTILL};
 use crate::membership::Membership;
 use crate::repeats::Bars;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
@@ -47,6 +47,7 @@ impl Ledger {
         });
         let dates = proposals.iter().filter(|it| !self.is_spent(it)).flat_map(|it| dates(it));
         let time = dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max);
+        self.has_time_stopped = self.agreed_time > time.after(STANDSTILL);
         let (before, mut entries) = (self.begin_head(time), Vec::new());
         proposals.iter().for_each(|it| self.judge_one(crypto, &before, it, &mut entries));
         self.end_head(&before);
@@ -71,6 +72,8 @@ impl Ledger {
                 continue;
             }
             self.infer_recall(entry);
+            // Nor does it show its winner's own time.
+            self.has_time_stopped = *refusal == Some(Refusal::DatedAhead);
             self.judge_one(crypto, &before, proposal, &mut Vec::new());
         }
         self.end_head(&before);
@@ -208,6 +211,7 @@ impl Ledger {
     }
 
     fn end_head(&mut self, before: &Arc<Roster>) {
+        self.has_time_stopped = false;
         if self.roster() != before {
             Arc::make_mut(&mut self.membership.roster).epoch += 1;
             for (id, member) in self.membership.roster.iter() {
@@ -320,7 +324,9 @@ impl Ledger {
         if proposal.has_expired(case.time) && !self.is_a_former_fleets_revocation(proposal) {
             return Err(Refusal::Expired);
         }
-        if Some(case.time) < proposal.earliest() {
+        let is_ageless =
+            self.has_time_stopped && proposal.decision().goes_stale() && !case.is_restored;
+        if is_ageless || Some(case.time) < proposal.earliest() {
             return Err(Refusal::DatedAhead);
         }
         self.ensure_signed(case)?;

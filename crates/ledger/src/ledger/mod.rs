@@ -25,6 +25,10 @@ use crate::{
 /// time goes up to meet those that are no later than this. Any other is from a wrong clock.
 pub(crate) const LEAD_MAX: Duration = Duration::from_secs(5);
 
+/// Agreed time never falls. If it is further ahead of a winner's time than this, many clocks were
+/// fast and have been put right. It then stands still, and can tell the age of nothing.
+const STANDSTILL: Duration = Duration::from_secs(300);
+
 /// What must expire is refused if it is dated further ahead than this.
 pub const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 
@@ -37,6 +41,9 @@ pub struct Ledger {
     membership: Membership,
     vouches: Vouches,
     watermarks: Watermarks,
+    /// Only while a head is judged: see [`STANDSTILL`].
+    #[serde(skip)]
+    has_time_stopped: bool,
 }
 
 impl Ledger {
@@ -60,6 +67,7 @@ impl Ledger {
             membership: Membership::new(genesis.roster()),
             vouches: Vouches::default(),
             watermarks,
+            has_time_stopped: false,
         })
     }
 
@@ -96,7 +104,16 @@ impl Ledger {
     }
 
     pub(crate) fn bytes_after_register(&self) -> Vec<u8> {
-        let Ledger { work, fleet, order, agreed_time, membership, vouches, watermarks } = self;
+        let Ledger {
+            work,
+            fleet,
+            order,
+            agreed_time,
+            membership,
+            vouches,
+            watermarks,
+            has_time_stopped: _,
+        } = self;
         let rest = (fleet, order, agreed_time, membership, vouches, watermarks);
         match work.register {
             Some(_) => codec::encode(&(work.after_register(), rest)),
