@@ -1159,5 +1159,32 @@ def vessel_that_died_during_a_pause(site):
     return watch_alarms(site, died)
 
 
+def set_clocks(site, names, ahead):
+    for name in names:
+        (site.dir / "draft").write_text(f"{ahead:+}")
+        (site.dir / "draft").replace(site.dir / f"{name}.clock")
+
+
+@case
+def two_clocks_of_four_were_a_day_fast_for_15_s(site):
+    names, library = ["p002", "p003"], next(streams.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    site.write_fleet(4), set_clocks(site, site.nodes, 0)
+    for name in site.nodes:
+        site.spawn(name, [streams.BIN / "tidewatch", "run", "--dir", f"fleet/{name}"], {
+            "LD_PRELOAD": str(library), "FAKETIME_TIMESTAMP_FILE": str(site.dir / f"{name}.clock"),
+            "FAKETIME_CACHE_DURATION": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
+    site.await_live(*site.nodes)
+    old, other = site.grant("p004", kind="lockout", turbine="T1"), site.grant(kind="lockout", turbine="T2")
+    set_clocks(site, names, 86400), time.sleep(15), set_clocks(site, names, 0), time.sleep(5)
+    site.await_live(*site.nodes), site.cut(["p004"]), time.sleep(1)
+    asked, stale = time.monotonic(), site.propose("p004", kind="release", lockout=old)
+    time.sleep(200), site.heal()
+    stale, waited = site.verdict(stale, "p004"), time.monotonic() - asked
+    fresh = site.verdict(site.propose(kind="release", lockout=other))
+    return (stale["code"], fresh["status"]) == ("expired", "final"), (
+        f"every clock is right again. A release that had waited {waited:.0f} s in a cut is {stale['code'] or stale['status']}, "
+        f"and a fresh one at a live node is {fresh['code'] or fresh['status']}")
+
+
 if __name__ == "__main__":
     sys.exit(streams.main(*sys.argv[1:], cases=CASES, new_site=Site) if sys.argv[1:] else __doc__)
