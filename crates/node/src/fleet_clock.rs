@@ -3,14 +3,19 @@
 //! An agreed time has passed by when a node sees it, and uptime measures what has passed since. So
 //! their sum may be behind, by the time to finality and by any time for which the node was down,
 //! but it is not ahead. What is dated by it may expire too soon, and can't be granted too late.
+//!
+//! A current node can also tell what is ahead, but not by the agreed time: the first heads after a
+//! stall bear times from before it. It goes by the round that proved it current, a quorum of which
+//! signed after its evidence was made.
 
 use std::time::Duration;
 
-use tidewatch_fleet::Timestamp;
+use tidewatch_fleet::{Now, Timestamp};
+use tidewatch_ledger::CLOCK_ERROR_MAX;
 
 /// Uptime is taken to gain up to one part in this many, which is twice a poor crystal's error.
 const DRIFT_PARTS: u32 = 10_000;
-/// The order of a current node is no older than this. A reading that is further ahead of it comes
+/// The proof of a current node is no older than this. A reading that is further ahead of it comes
 /// from an uptime that has raced, or from before the fleet's clocks were put back.
 const LAG_MAX: Duration = Duration::from_secs(25);
 
@@ -19,9 +24,18 @@ pub(crate) struct FleetClock {
     agreed: Timestamp,
     /// The best reading so far, and the uptime at which it held.
     set: (Timestamp, Duration),
+    /// The median clock of the round that gave the last proof,
+    median: Timestamp,
+    /// and one that no liars can have put before the making of its evidence.
+    upper: Timestamp,
 }
 
 impl FleetClock {
+    /// To be called with each new proof that the node is current.
+    pub fn see_round(&mut self, (median, upper): (Timestamp, Timestamp)) {
+        (self.median, self.upper) = (median, upper);
+    }
+
     /// To be called whenever the ledger may have moved on.
     pub fn see(&mut self, now: Duration, agreed: Timestamp, is_current: bool) {
         if agreed <= self.agreed {
@@ -29,7 +43,7 @@ impl FleetClock {
         }
         self.agreed = agreed;
         let reading = self.read(now);
-        if reading < agreed || is_current && reading > agreed.after(LAG_MAX) {
+        if reading < agreed || is_current && reading > agreed.max(self.upper).after(LAG_MAX) {
             self.set = (agreed, now);
         }
     }
@@ -38,6 +52,15 @@ impl FleetClock {
         let (time, at) = self.set;
         let elapsed = now.saturating_sub(at);
         time.after(elapsed - elapsed / DRIFT_PARTS)
+    }
+
+    /// The wall clock, unless that can be seen to be wrong.
+    pub fn guess(&self, now: Now, is_current: bool) -> Timestamp {
+        let reading = self.read(now.uptime);
+        // It is that far behind only at a node that was restarted in a stall.
+        let least = if self.median > reading.after(LAG_MAX) { self.median } else { reading };
+        let is_fast = is_current && now.wall > least.max(self.upper).after(CLOCK_ERROR_MAX);
+        if is_fast { least } else { now.wall.max(least) }
     }
 }
 

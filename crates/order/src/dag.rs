@@ -232,6 +232,21 @@ impl<P> Dag<P> {
         self.median_time(self.layer(round)?.events.iter())
     }
 
+    /// The clocks in the last round that has a quorum: their median, and the latest that over a third
+    /// of the weight had reached. So some honest clock of every quorum there is no later than the second.
+    pub fn last_clocks(&self) -> Option<(Timestamp, Timestamp)> {
+        let round = self.frontier().checked_sub(1).filter(|&it| it >= self.oldest)?;
+        let one_each = self.authors(round).iter().filter_map(|it| self.slot(round, it).next());
+        let mut events = Vec::from_iter(one_each);
+        events.sort_unstable_by_key(|event| event.time);
+        let mut above = 0;
+        let upper = events.iter().rfind(|event| {
+            above += self.roster.weight(event.author);
+            above >= self.roster.honest_minimum()
+        })?;
+        Some((self.median_time(events.iter().copied())?, upper.time))
+    }
+
     /// The weighted median of an event's parents' clocks. The event must be above the floor.
     pub(crate) fn time_below(&self, round: Round, index: usize) -> Timestamp {
         let layers = self.layer(round).zip(self.layer(round - 1));

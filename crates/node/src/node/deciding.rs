@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewatch_fleet::{Height, Now, Roster, Round};
 use tidewatch_ledger::{Certificate, Succession};
-use tidewatch_order::{Body, Winner};
+use tidewatch_order::{Body, Dag, Winner};
 
 use super::Node;
 use super::lag::Progress;
@@ -143,6 +144,7 @@ impl Node {
 
     /// `known` is a head that this node had reached before it was restarted.
     pub(super) fn decide_knowing(&mut self, now: Now, known: Height, out: &mut Vec<Effect>) {
+        let proven = self.freshness.proven();
         while self.agreement.roster().rules <= self.rules
             && let Some(Decided { winner, entries }) =
                 self.agreement.decide(self.sync.trust.chain(), known)
@@ -170,13 +172,24 @@ impl Node {
                 out.push(Effect::Ordered(entry));
             }
         }
+        self.time_proof(proven);
         let is_current = self.freshness.is_current(now.uptime);
         self.clock.see(now.uptime, self.agreement.ledger.agreed_time(), is_current);
+    }
+
+    /// Shows the clock the round that has renewed the proof, if one has. It may have closed its epoch.
+    fn time_proof(&mut self, before: Option<Duration>) {
+        if self.freshness.proven() != before
+            && let Some(clocks) = self.agreement.dags().filter_map(Dag::last_clocks).last()
+        {
+            self.clock.see_round(clocks);
+        }
     }
 
     /// As with a head, an epoch that is known to have closed proves nothing.
     fn look_ahead(&mut self, now: Now, out: &mut Vec<Effect>) {
         let (dag, head) = (&self.agreement.dag, self.agreement.head());
+        let proven = self.freshness.proven();
         if head.epoch >= self.sync.trust.roster().epoch
             && self.agreement.roster().rules <= self.rules
             && let Some(round) = self.freshness.look_ahead(now.uptime, self.me, (dag, head.round))
@@ -185,6 +198,7 @@ impl Node {
             self.clearance.clear(dag.at(round + 1));
             self.save_fence(out);
         }
+        self.time_proof(proven);
     }
 
     /// Takes a verified certificate for a height that this node has passed.

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Now, StartId, Timestamp};
 use tidewatch_ledger::{
-    CLOCK_ERROR_MAX, Decision, Entry, Invalid, KeyHash, Ledger, Memory, Once, Origin, Proposal,
-    Refusal, Request, SEQUENCE_WINDOW, Signer,
+    Decision, Entry, Invalid, KeyHash, Ledger, Memory, Once, Origin, Proposal, Refusal, Request,
+    SEQUENCE_WINDOW, Signer,
 };
 
 use super::Node;
@@ -327,10 +327,7 @@ impl Node {
     /// The best guess, for where late is worse than early: this node's clock, unless it can see that
     /// to be wrong. Only a current node can see that it is fast.
     pub fn fleet_time(&self, now: Now) -> Timestamp {
-        let reached = self.time_reached(now);
-        let is_fast =
-            now.wall > reached.after(CLOCK_ERROR_MAX) && self.freshness.is_current(now.uptime);
-        if is_fast { reached } else { now.wall.max(reached) }
+        self.clock.guess(now, self.freshness.is_current(now.uptime))
     }
 
     /// Uses up an origin, and gives the date that goes with it.

@@ -119,6 +119,60 @@ fn nor_does_a_restart_in_that_cut() -> Outcome {
     Ok(())
 }
 
+/// Every flush takes seven seconds, and no side of a cut has a quorum for over two minutes.
+/// Gives the most by which a live node's clocks were then behind: that of alarms, and that of releases.
+fn behind_after_a_stall(seed: u64, trouble: fn(&mut Fleet)) -> Result<[Duration; 2], Violation> {
+    let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), seed);
+    fleet.settle(PROMISED)?;
+    fleet.hosts.iter_mut().for_each(|host| host.disk_lag = seconds(7));
+    fleet.run(seconds(20 + seed))?;
+    fleet.cut(&BTreeSet::from([0, 1]));
+    fleet.run(seconds(100))?;
+    trouble(&mut fleet);
+    fleet.run(seconds(30))?;
+    fleet.heal();
+    let (mut behind, mut live) = ([Duration::ZERO; 2], 0);
+    for _ in 0..90 {
+        fleet.run(seconds(1))?;
+        let time = fleet.genesis.founded.after(fleet.now());
+        for host in fleet.hosts.iter().filter(|it| status(&fleet, it.index).state == State::Live) {
+            let (node, now) = (host.node().unwrap(), host.clock(fleet.now()));
+            behind[0] = behind[0].max(time.since(node.fleet_time(now)));
+            behind[1] = behind[1].max(time.since(node.time_reached(now)));
+            live += 1;
+        }
+    }
+    assert!(live > 40);
+    Ok(behind)
+}
+
+#[test]
+fn no_live_node_puts_its_clock_back_though_rounds_are_slow_after_a_stall() -> Outcome {
+    (0..8).into_par_iter().try_for_each(|seed| {
+        let behind = behind_after_a_stall(seed, |_| ())?;
+        assert!(behind[0] < seconds(1) && behind[1] < seconds(25), "seed {seed}: {behind:?}");
+        Ok(())
+    })
+}
+
+/// Such a node has only the time from before the stall to count on from.
+#[test]
+fn nor_are_its_alarms_late_by_the_stall_if_it_was_restarted_in_it_whatever_its_clock() -> Outcome {
+    fn restarted<const SKEW_S: i64>(fleet: &mut Fleet) {
+        fleet.hosts[0].clock_skew_ms = SKEW_S * 1000;
+        restart(fleet, 0);
+    }
+    (0..8).into_par_iter().try_for_each(|seed| {
+        for (trouble, most) in
+            [(restarted::<0> as fn(&mut Fleet), 1), (restarted::<600>, 50), (restarted::<-600>, 50)]
+        {
+            let [behind, _] = behind_after_a_stall(seed, trouble)?;
+            assert!(behind < seconds(most), "seed {seed}: {behind:?}");
+        }
+        Ok(())
+    })
+}
+
 /// Some time passes, in which the clock may step and the node be restarted or suspended.
 fn draw_trouble(fleet: &mut Fleet, old: Option<&Backup>, rng: &mut impl Rng) -> Outcome {
     let skews = [0, 0, 20, 55, 150, 300, 86_400, -20, -600];
