@@ -4,7 +4,7 @@
 //! random tag, by way of the routes, and the vessel signs it. The answer comes back the way that the
 //! tag went. A liar on the way can make a vessel seem dark, and can't make one seem to be there.
 //!
-//! Any node that has just started hails a vessel whose [sign of life](super::signs_of_life) it can't tell to be recent.
+//! Any other node hails a vessel whose [sign of life](super::signs_of_life) it can't tell to be recent.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -87,7 +87,7 @@ impl Node {
         }
     }
 
-    /// By way of a `peer` that has passed on one of its signs, and so is linked to it.
+    /// A `peer` that has passed on one of its signs is likely to be linked to it.
     pub(super) fn hail(
         &mut self,
         now: Now,
@@ -130,7 +130,7 @@ impl Node {
                 is_linked.then_some(hail.vessel).or(self.mesh.feed(hail.vessel))
             }
             Some(_) if !hail.way_back.is_empty() => hail.way_back.pop(),
-            Some(answer) => return self.take_answer(hail.vessel, hail.tag, answer),
+            Some(answer) => return self.take_answer(now, hail.vessel, hail.tag, answer),
         };
         if let Some(next) = next.filter(|&it| self.mesh.responsive().contains(it)) {
             let (budget, informed) = (&mut self.budget, self.mesh.informed());
@@ -140,6 +140,7 @@ impl Node {
 
     fn take_answer(
         &mut self,
+        now: Now,
         vessel: MemberId,
         tag: u64,
         (date, signature): (Timestamp, Signature),
@@ -151,7 +152,7 @@ impl Node {
         {
             let answered = self.hailing.answered.entry(vessel).or_default();
             *answered = drawn_at.max(*answered);
-            self.signs_of_life.hear_answer(drawn_at, vessel, date);
+            self.signs_of_life.hear_answer(now.uptime, drawn_at, (vessel, date));
         }
     }
 

@@ -7,8 +7,11 @@
 //!
 //! Clocks may differ by minutes, so a date alone can't say how recent. But a sign was made no longer
 //! after the one before it than their dates are apart, so a liar gains nothing by doling out old ones.
-//! And no author dates a sign before the time that it has seen agreed. That is a loose bound, so a node
-//! that has just started takes a first sign only from its author's own link, or as the answer to a hail.
+//! Signs that have fallen behind their dates count again only if their author answers a hail.
+//!
+//! A first sign is taken to be as old as its date says, and no author dates one before the time that it
+//! has seen agreed. That is a loose bound, so a node that has just started takes a first sign only from
+//! its author's own link, or as the answer to a hail.
 //!
 //! A follower has no room for rounds or signs. Its neighbours tell it whom they hear, and it
 //! [hails](super::hailing) those that an alarm turns on.
@@ -16,6 +19,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::Rng;
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Purpose, Signature, Statement, Timestamp};
 use tidewatch_ledger::CLOCK_ERROR_MAX;
@@ -27,13 +32,19 @@ use crate::{Effect, Lane};
 const INTERVAL: Duration = Duration::from_secs(3);
 /// So that one may be late, or lost.
 const COUNTS_FOR: Duration = Duration::from_secs(7);
+/// A sign that was no longer than this on its way counts from when it came.
+const DELAY_MAX: Duration = Duration::from_secs(3);
+/// A whole fleet may find the same signs late. So each waits up to this long for each member to hail,
+const HAIL_SPREAD: Duration = Duration::from_millis(20);
+/// or this long if the vessel's link is thin.
+const REMOTE_HAIL_SPREAD: Duration = Duration::from_millis(200);
 /// A neighbour has no more of one member's signs checked, or passed on, than one in this time.
 const GAP_MIN: Duration = Duration::from_secs(2);
 /// Either clock may be wrong by half of it.
 const DATE_ERROR_MAX: Duration = CLOCK_ERROR_MAX.saturating_mul(2);
 /// Behind the agreed time. An author whose clock is slow goes by that, and may see it late.
 const LAG_MAX: Duration = Duration::from_secs(20);
-/// By then no sign from before the start counts. To hail later could have a whole fleet call at once on a thin link.
+/// By then no sign from before the start counts.
 const JUST_STARTED: Duration = LAG_MAX.saturating_add(DATE_ERROR_MAX);
 /// Alarms look no more often.
 const TELL_EVERY: Duration = Duration::from_secs(5);
@@ -55,8 +66,9 @@ pub(super) struct SignsOfLife {
     due_at: Duration,
     /// The date of this node's latest, and when it was made.
     given: Option<(Timestamp, Duration)>,
-    /// The date of each member's latest, and the last moment at which it can have been made.
-    heard: BTreeMap<MemberId, (Timestamp, Duration)>,
+    heard: BTreeMap<MemberId, Latest>,
+    /// For each member whose signs are late, when it is to be hailed if they stay so.
+    hail_at: BTreeMap<MemberId, Duration>,
     /// By neighbour and author.
     checked_at: BTreeMap<(MemberId, MemberId), Duration>,
     tell_at: Duration,
@@ -66,14 +78,24 @@ pub(super) struct SignsOfLife {
     told: BTreeMap<MemberId, (MemberSet, Duration)>,
 }
 
+/// A member's latest sign or answer.
+#[derive(Clone, Copy)]
+struct Latest {
+    date: Timestamp,
+    /// When it was made, going by the dates since the quickest that has come.
+    made_by: Duration,
+    counts_from: Duration,
+}
+
 impl SignsOfLife {
     pub fn unlink(&mut self, peer: MemberId) {
         self.telling.remove(&peer);
     }
 
     /// When the clock is set back, dates only slow down until it has caught up with them.
+    /// That makes signs seem late, and so costs hails, so it is by very little.
     pub fn next_date(&mut self, now: Duration, time: Timestamp) -> Timestamp {
-        let run_on = self.given.map(|(date, at)| date.after((now - at) * 15 / 16));
+        let run_on = self.given.map(|(date, at)| date.after((now - at) * 255 / 256));
         let date = run_on.unwrap_or(time).clamp(time, time.after(CLOCK_ERROR_MAX));
         self.given = Some((date, now));
         date
@@ -87,23 +109,31 @@ impl SignsOfLife {
         is_due
     }
 
-    /// Whether its latest will have ceased to count by the time of the next.
+    /// Whether its latest is over four seconds late.
     fn is_slow(&self, now: Duration, author: MemberId) -> bool {
-        self.heard.get(&author).is_none_or(|&(_, made_by)| made_by + COUNTS_FOR < now + INTERVAL)
+        self.heard.get(&author).is_none_or(|it| it.made_by + COUNTS_FOR < now + INTERVAL)
     }
 
     /// It was made after a tag was drawn. One that a liar has held back is bettered by the next.
-    pub fn hear_answer(&mut self, drawn_at: Duration, author: MemberId, date: Timestamp) {
-        if self.heard.get(&author).is_none_or(|&(_, made_by)| made_by < drawn_at) {
-            self.heard.insert(author, (date, drawn_at));
-        }
+    pub fn hear_answer(&mut self, now: Duration, drawn_at: Duration, from: (MemberId, Timestamp)) {
+        let (author, date) = from;
+        let answer = Latest { date, made_by: drawn_at, counts_from: drawn_at };
+        let latest = self.heard.entry(author).or_insert(answer);
+        // Signs may have overtaken it, and it tells when they were made too.
+        let by_answer = drawn_at + latest.date.since(date);
+        let by_signs = latest.made_by + date.since(latest.date);
+        latest.made_by = by_answer.max(by_signs).min(now);
+        latest.date = latest.date.max(date);
+        latest.counts_from = latest.counts_from.max(by_answer.min(now));
     }
 
-    /// An eighth is allowed for dates that run slow.
-    fn hear(&mut self, now: Duration, author: MemberId, date: Timestamp) {
-        let last = self.heard.get(&author);
-        let made_by = last.map_or(now, |&(last, made_by)| made_by + date.since(last) * 9 / 8);
-        self.heard.insert(author, (date, made_by.min(now)));
+    fn hear(&mut self, now: Duration, author: MemberId, date: Timestamp, age_if_first: Duration) {
+        let made_by = match self.heard.get(&author) {
+            Some(last) => now.min(last.made_by + date.since(last.date)),
+            None => now.saturating_sub(age_if_first),
+        };
+        let counts_from = now.min(made_by + DELAY_MAX);
+        self.heard.insert(author, Latest { date, made_by, counts_from });
     }
 }
 
@@ -144,7 +174,7 @@ impl Node {
         let (SignOfLife { author, date, is_remote, signature }, time) =
             (sign, self.fleet_time(now));
         let member = self.agreement.roster().active(author);
-        let is_new = self.signs_of_life.heard.get(&author).is_none_or(|&(last, _)| date > last);
+        let is_new = self.signs_of_life.heard.get(&author).is_none_or(|last| date > last.date);
         let statement = |key| Statement {
             key,
             purpose: Purpose::Word,
@@ -164,13 +194,32 @@ impl Node {
             let has_just_started = signs.started_at.is_none_or(|at| now.uptime < at + JUST_STARTED);
             if is_new && (from == author || !has_just_started || signs.heard.contains_key(&author))
             {
-                signs.hear(now.uptime, author, date);
+                let age = if from == author { Duration::ZERO } else { time.since(date) };
+                signs.hear(now.uptime, author, date, age);
             }
-            // It may have none to go by, or only an answer that was slow to come.
-            if has_just_started && !self.following.is_on() && signs.is_slow(now.uptime, author) {
+            if self.following.is_on() || !signs.is_slow(now.uptime, author) {
+                signs.hail_at.remove(&author);
+            } else if has_just_started {
+                // It may have none to go by, or only an answer that was slow to come.
                 self.hail(now, from, author, out);
+            } else {
+                self.hail_in_turn(now, from, sign, out);
             }
             self.gossip.spread_sign(from, sign, &self.mesh);
+        }
+    }
+
+    /// Signs fall behind if a liar holds them, or if their author's clock is slow or was set back.
+    fn hail_in_turn(&mut self, now: Now, from: MemberId, late: SignOfLife, out: &mut Vec<Effect>) {
+        let each = if late.is_remote { REMOTE_HAIL_SPREAD } else { HAIL_SPREAD };
+        let spread = each * self.agreement.roster().members.len() as u32;
+        let turn = || now.uptime + self.rng.random_range(Duration::ZERO..spread);
+        if now.uptime >= *self.signs_of_life.hail_at.entry(late.author).or_insert_with(turn) {
+            self.signs_of_life.hail_at.remove(&late.author);
+            // A liar may always be the first to pass a sign on.
+            let other = self.mesh.responsive().iter().choose(&mut self.rng);
+            let peer = other.filter(|_| self.rng.random()).unwrap_or(from);
+            self.hail(now, peer, late.author, out);
         }
     }
 
@@ -210,9 +259,11 @@ impl Node {
 
     /// Those whose latest signs still count.
     pub(super) fn heard_by_signs(&self, now: Now) -> MemberSet {
-        let recent = self.signs_of_life.heard.iter().filter(|&(_, &(date, made_by))| {
-            self.time_reached(now).since(date) <= LAG_MAX && now.uptime < made_by + COUNTS_FOR
-        });
+        let recent =
+            self.signs_of_life.heard.iter().filter(|&(_, &Latest { date, counts_from, .. })| {
+                self.time_reached(now).since(date) <= LAG_MAX
+                    && now.uptime < counts_from + COUNTS_FOR
+            });
         recent.map(|(&id, _)| id).collect()
     }
 

@@ -97,7 +97,6 @@ fn signs_of_life_that_a_liar_doles_out_keep_no_dead_vessel_heard() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "it is still heard")] // Open: console-9
 fn nor_do_those_that_it_lets_fall_behind_little_by_little() {
     signs_are_doled_out(Duration::from_millis(3300), seconds(130)).unwrap();
 }
@@ -129,6 +128,63 @@ fn signs_are_doled_out(every: Duration, span: Duration) -> Outcome {
     fleet.run(seconds(10))?;
     for _ in 0..30 {
         assert_eq!(hearing(&fleet), 0, "it is still heard");
+        fleet.run(seconds(2))?;
+    }
+    Ok(())
+}
+
+/// The vessel first starts when the others have long been running.
+fn all_its_signs_come_late(its_clock_is_fast_by_ms: i64) -> Outcome {
+    let mut fleet = started_with_a_liar();
+    fleet.hosts[VESSEL].crash();
+    fleet.run(seconds(145))?;
+    for host in &mut fleet.hosts[1..VESSEL] {
+        let mut held = VecDeque::new();
+        host.meddler = Some(Box::new(move |node, now, input, out| {
+            match sign_in(&input) {
+                Some((peer, sign)) if peer != sign.author => {
+                    held.push_back((now.uptime + seconds(12), input))
+                }
+                _ if is_hail(&input) => {}
+                _ => node.step(now, input, out),
+            }
+            while let Some((_, late)) = held.pop_front_if(|(at, _)| *at <= now.uptime) {
+                node.step(now, late, out);
+            }
+        }));
+    }
+    fleet.hosts[VESSEL].clock_skew_ms = its_clock_is_fast_by_ms;
+    fleet.start(VESSEL);
+    fleet.run(seconds(40))?;
+    fleet.hosts[VESSEL].crash();
+    fleet.run(seconds(10))?;
+    assert_eq!(hearing(&fleet), 0, "it is still heard");
+    Ok(())
+}
+
+#[test]
+fn nor_do_those_that_it_holds_back_from_the_very_first() -> Outcome {
+    all_its_signs_come_late(0)
+}
+
+#[test]
+#[should_panic(expected = "it is still heard")] // Open: console-9
+fn nor_do_they_if_the_vessels_clock_is_fast() {
+    all_its_signs_come_late(12_000).unwrap();
+}
+
+/// Its dates go back by half a minute, so all its later signs seem that late.
+#[test]
+fn a_vessel_whose_signs_only_seem_late_is_hailed_and_heard_again() -> Outcome {
+    let mut fleet = started_with_a_liar();
+    fleet.hosts[VESSEL].clock_skew_ms = 30_000;
+    fleet.run(seconds(145))?;
+    fleet.hosts[VESSEL].crash();
+    fleet.hosts[VESSEL].clock_skew_ms = 0;
+    fleet.start(VESSEL);
+    fleet.run(seconds(60))?;
+    for _ in 0..10 {
+        assert_eq!(hearing(&fleet), VESSEL - 1);
         fleet.run(seconds(2))?;
     }
     Ok(())
