@@ -59,6 +59,18 @@ signs it. One that has signed no tag of the last 16 s is dark. Of other members,
 
 **Cost.** A date in an answer, and about two hails of each distant vessel at each start. If a whole fleet starts at once, a vessel on a thin link may seem dark for those 140 s.
 
-**What is left.** Liars that alone pass a vessel's signs to a node can use the eighth that is allowed, and in three minutes fall 20 s behind, or more by a fast clock's error. The alarm is then that late
-(`nor_do_those_that_it_lets_fall_behind_little_by_little`, which is expected to fail). A smaller allowance only takes them longer. Only hails that never stop would end it, and by their size
-480 nodes hailing twice a minute would take 13 kbit/s of a thin vessel's 32, so that was not tried.
+## Signs that fall behind little by little
+
+**How it showed.** Liars that alone passed a vessel's signs to a node could use the eighth that was allowed, and in three minutes fall 20 s behind. They could also hold back all its signs from the first, at a node that had long been running.
+
+**Fix.** The eighth is gone. A sign counts from no later than 3 s after it was made, going by the dates since the quickest that has come. A first sign is as old as its date says. Signs that stay over 4 s late
+have the node hail the vessel, and only an answer makes them count again. Each node waits a drawn time first, of up to 10 s at 480, or 96 s if the vessel's link is thin. Dates now slow down by one part in 256, so a clock that was set back costs few hails.
+
+**Tests.** `nor_do_those_that_it_lets_fall_behind_little_by_little`, `nor_do_those_that_it_holds_back_from_the_very_first` and `a_vessel_whose_signs_only_seem_late_is_hailed_and_heard_again`.
+
+**Cost.** A vessel whose signs are held up for over 7 s is dark, though it be by its own link. One whose clock is that far behind a node's at its first sign is dark there until it has been hailed.
+While its signs stay late, 480 nodes' hails take about 8 kbit/s of a thin link, by their size, and 75 of another.
+
+**What is left.** A date that is ahead looks like a sign that came quickly. So such liars still gain what the vessel's clock is ahead at its first sign, or is later put forward (`nor_do_they_if_the_vessels_clock_is_fast`, which is expected to fail).
+To count no first sign until a hail is answered would call each vessel that begins to follow dark for over a minute, and would not cure a later step. Only hails that never stop would, and
+480 nodes hailing twice a minute would take 13 kbit/s of a thin vessel's 32. Neither was tried.
