@@ -151,6 +151,11 @@ impl<W: Want> Fetcher<W> {
         self.wants.iter().filter(|(_, it)| it.rest_until.is_some()).map(|(want, _)| want)
     }
 
+    /// Whether it has had holders, and all of them have failed it.
+    pub fn was_failed(&self, want: &W) -> bool {
+        self.wants.get(want).is_some_and(|it| it.passes > 0)
+    }
+
     /// The requests whose answers are on their way, and not yet late.
     pub fn in_flight(&self) -> impl Iterator<Item = &Request<W>> {
         self.unanswered.iter().filter(|it| !it.is_late).map(|it| &it.request)

@@ -156,7 +156,8 @@ impl LedgerDownload {
             return self.certificate_wanted(now, context).into_iter().collect();
         };
         let next = goal.replay.as_ref().and_then(|replay| replay.wants().next());
-        if next != self.awaited.0 {
+        // Time in which there is nobody to ask says nothing against the entries.
+        if next != self.awaited.0 || context.neighbours.is_empty() {
             self.awaited = (next, now);
         }
         let is_patient = now < self.awaited.1 + ENTRIES_PATIENCE;

@@ -272,6 +272,7 @@ impl Syncer {
         let may_yet_come = |want: Want| {
             context.certified(|it| it > context.agreement.certified_height()).is_empty()
                 || self.fetcher.unanswered().any(|it| it.want == want)
+                || !self.fetcher.was_failed(&want)
         };
         let mut wants = self.ledger.wants(now, context, &self.trust, &exhausted, may_yet_come);
         wants.extend(self.offers.wants());

@@ -205,6 +205,33 @@ fn a_follower_whose_entries_come_late_does_not_turn_to_the_ledgers_pieces() -> O
     Ok(())
 }
 
+/// The pieces are far longer than the entries, and by then few neighbours still have them.
+#[test]
+fn nor_does_one_that_is_cut_off_while_they_come() -> Outcome {
+    [6, 30].into_par_iter().try_for_each(|cut_s| {
+        let (mut fleet, mut crews) = settled(10)?;
+        for turbine in 0..400 {
+            lock_out(&mut fleet, turbine % 9, &format!("T{turbine}-far")).unwrap();
+        }
+        crews.work(&mut fleet, seconds(20))?;
+        fleet.hosts[9].crash();
+        fleet.hosts[9].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });
+        crews.work(&mut fleet, seconds(60))?;
+        let (before, due) = (ledger_bytes_sent(&fleet), fleet.audit().position());
+        fleet.start(9);
+        while status(&fleet, 9).fetching.is_none() {
+            crews.work(&mut fleet, Duration::from_millis(100))?;
+        }
+        fleet.cut(&BTreeSet::from([9]));
+        crews.work(&mut fleet, seconds(cut_s))?;
+        fleet.heal();
+        crews.work(&mut fleet, seconds(60))?;
+        assert_eq!(ledger_bytes_sent(&fleet), before, "after a cut of {cut_s} s");
+        assert!(status(&fleet, 9).position >= due);
+        Ok(())
+    })
+}
+
 /// The others can read none of its events, since each cites the one before and one was lost. Once
 /// the floor has risen past the hole, they need only the digest of a body that they were sent before.
 #[test]

@@ -412,6 +412,45 @@ fn nodes_that_return_while_rounds_are_slow_are_live_and_vote_within_two_minutes(
     })
 }
 
+/// As in a large fleet that is short of processor. Evidence lapses in less than two such rounds.
+#[test]
+#[should_panic(expected = "it has not been live")] // Open: returns-21
+fn a_node_that_returns_while_rounds_take_a_quarter_of_a_minute_is_live_within_two() {
+    let (mut fleet, mut crews) = (settled(7, Profile::GEO, 1).unwrap(), Crews::new(60, 40, 1));
+    fleet.hosts.iter_mut().for_each(|host| host.disk_lag = seconds(15));
+    fleet.cut(&BTreeSet::from([0]));
+    crews.work(&mut fleet, seconds(60)).unwrap();
+    fleet.heal();
+    let due = fleet.now() + PROMISED;
+    while status(&fleet, 0).state != State::Live {
+        assert!(fleet.now() < due, "it has not been live, and is {:.0?} behind", lag(&fleet, 0));
+        crews.work(&mut fleet, seconds(1)).unwrap();
+    }
+}
+
+/// At 480 members the readings are shorter and there are more of them: 4 MB or so in all.
+#[test]
+#[should_panic(expected = "five minutes after the last write")] // Open: returns-23
+fn a_thin_links_observed_state_agrees_within_five_minutes_of_the_last_write() {
+    let (mut fleet, vessel) = (settled(4, Profile::GEO, 1).unwrap(), 3);
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    fleet.hosts[vessel].crash();
+    fleet.hosts[vessel].set_capacity(Capacity { up_bits_s: 64_000, down_bits_s: 128_000 });
+    fleet.start(vessel);
+    for (step, host) in (0..120).zip((0..vessel).cycle()) {
+        let name = fleet.genesis.members[host].name.clone();
+        let set = |key| {
+            let noise = String::from_iter((0..200).map(|_| rng.random_range('#'..'~')));
+            Update { key: format!("{name}/{step}/{key}"), action: Action::Set(Value::Text(noise)) }
+        };
+        assert!(fleet.write_uncounted(host, &Vec::from_iter((0..200).map(set))));
+        fleet.run(Duration::from_millis(250)).unwrap();
+    }
+    fleet.run(seconds(300)).unwrap();
+    let [all, held] = [0, vessel].map(|host| fleet.hosts[host].replica().unwrap().view().cells());
+    assert!(held == all, "it has {held} of {all}, five minutes after the last write");
+}
+
 /// The longest, in seconds, that a faded node's saved update stays on its disk alone.
 fn time_on_one_disk(seed: u64) -> Result<u64, Violation> {
     let members = 32;
