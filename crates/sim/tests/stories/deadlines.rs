@@ -428,7 +428,26 @@ fn a_node_that_returns_while_rounds_take_a_quarter_of_a_minute_is_live_within_tw
     }
 }
 
-/// At 480 members the readings are shorter and there are more of them: 4 MB or so in all.
+/// A certificate comes every twelve rounds, and those of a large fleet slow down in trouble.
+#[test]
+#[should_panic(expected = "the follower is over a minute behind")] // Open: a22
+fn a_follower_keeps_its_minute_though_rounds_take_six_seconds() {
+    let (mut fleet, vessel) = (settled(16, Profile::GEO, 1).unwrap(), 15);
+    let mut crews = Crews::new(200, 40, 1);
+    fleet.hosts[vessel].crash();
+    fleet.hosts[vessel].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 48_000 });
+    crews.work(&mut fleet, seconds(20)).unwrap();
+    fleet.start(vessel);
+    crews.work(&mut fleet, seconds(40)).unwrap();
+    assert!(lag(&fleet, vessel) < seconds(30));
+    fleet.hosts[..vessel].iter_mut().for_each(|host| host.disk_lag = seconds(6));
+    for _ in 0..200 {
+        crews.work(&mut fleet, seconds(1)).unwrap();
+        assert!(lag(&fleet, vessel) <= seconds(60), "the follower is over a minute behind");
+    }
+}
+
+/// At 480 members the readings are shorter, and there are more of them.
 #[test]
 #[should_panic(expected = "five minutes after the last write")] // Open: returns-23
 fn a_thin_links_observed_state_agrees_within_five_minutes_of_the_last_write() {
