@@ -7,4 +7,6 @@ In a simulated fleet of 100, about 75 kbit/s of such a link was observed state. 
 
 **What was tried.** Only that trace, in which the vessel agreed 30 s after a fifth of the load stopped. Nothing was changed, and nor was the lab's wait.
 
-**Test.** None that CI can bear shows it.
+At da85c0f0 both vessels missed it, with seed 886708348, in a run that was short of processor.
+
+**Test.** `a_thin_links_observed_state_agrees_within_five_minutes_of_the_last_write`, which is expected to fail. It has four members, and fewer and longer readings.

@@ -1,10 +1,13 @@
-# returns-24: a follower's return took 127 s (open)
+# returns-24: a follower's return took 127 s
 
 **How it showed.** In the simulator, with the first form of the fix of [returns-22](returns-22-a-proposal-that-never-left.md), in which every node repeated its overdue proposals. `control_a_follower_is_back_within_two_minutes_under_one_roster`
 took 127 s, where it had taken 72, and its twin took 122.
 
-**Cause.** It has not been traced. The run took 65 s with no repeats, 72 s if only followers repeated, and 77 s if only voters did. So the repeats may only have led it by chance into a slow way of catching up that is still there.
+**Cause.** The repeats only moved the cut to a moment at which the follower was fetching 17 entries. With nobody to ask, it gave them up after 20 s, and turned to that ledger's pieces. Those were 24, and few neighbours still had them.
+So it spent the first 64 s of its return on a checkpoint that was 17 entries ahead.
 
-**What was done.** That fix was cut back to followers, in which its bug had shown. The tests are unchanged. Twelve other seeds then took 61 to 95 s. That is no fix of the cause.
+**Fix.** That patience does not run while the node has no neighbour. And entries that had no holder are asked for once they have one, before they count as failed. The same run then takes 82 s, and fetches no piece.
 
-**Test.** None shows it now. The two above do at 342ab723.
+**Test.** `nor_does_one_that_is_cut_off_while_they_come`.
+
+**Cost.** None that was seen. **Limits.** A node that is cut off with others still gives up after 20 s. Voters still do not repeat their proposals.
