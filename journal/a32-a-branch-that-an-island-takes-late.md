@@ -24,3 +24,4 @@ of its links go within 30 s, and a node that jumps recalls up to 64 sums of such
 The recall has the same room as before, and a node that returns repeats up to 30 s of offers, as history.
 
 **Limits.** Both are bounded, so liars that sign over 64 newer orphans can crowd one out, and a node on a narrow link recalls none. That is [votes-11](votes-11-forks-that-go-unproven.md) again: neither branch was ever counted.
+`so_they_do_though_the_island_is_on_a_narrow_link` shows the narrow link, and is expected to fail. At 400 kbit/s none of its four forks was proven, and at 2 Mbit/s all were (simulated). No test shows the 64.

@@ -12,3 +12,4 @@
 A start adds what that clock has run since. Only alarms go by this. The store was never flushed in a cut, and now is. The test is `nor_does_a_restart_in_that_cut`.
 
 **Cost.** A new key in the store, and a flush every 10 s while the node is not current. A slow clock that is put right while the node is down makes alarms early until it is live. One that goes back while the node is down hides how long that was, and nothing on the machine can tell.
+`nor_does_a_clock_that_goes_back_while_the_node_is_down` shows that, and is expected to fail.

@@ -20,3 +20,4 @@ and `a_date_is_passed_up_to_a_quorum_only_by_the_branches_that_are_cited`. The s
 **Cost.** After a slow round, a node that is cut off beside a liar may say `catching_up` for 20 s before it says `isolated`. Neither state calls a turbine free. Slow rounds have more bodies that are one of a kind.
 
 **Limits.** No node is live while a round takes over about 12 s, or while a close election has held up the order for over 25 s. It could not then know that nothing is final elsewhere.
+`a_node_that_returns_while_rounds_take_a_quarter_of_a_minute_is_live_within_two` shows the first, and is expected to fail. No test shows the second.

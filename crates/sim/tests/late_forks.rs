@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use tidewatch_fleet::{Hash, Height, MemberId, Purpose, Round, Standing, Timestamp, codec, trial};
 use tidewatch_ledger::Proof;
 use tidewatch_node::wire::{Bundle, Draft, Message};
-use tidewatch_node::{Input, Payload};
+use tidewatch_node::{Capacity, Input, Payload};
 use tidewatch_order::{Body, Hint, parents_digest};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation, events_logged};
 
@@ -24,6 +24,7 @@ const FORKER: MemberId = MemberId(0);
 const HIDER: MemberId = MemberId(1);
 /// Neither is a quorum, even with both liars.
 const HALVES: [Range<usize>; 2] = [2..9, 9..MEMBERS];
+const ISLAND: usize = MEMBERS - 1;
 const WHILE: Duration = Duration::from_secs(30);
 
 struct Story {
@@ -167,20 +168,45 @@ fn two_late_branches_that_nobody_cites_meet_though_each_was_shown_to_one_node() 
 #[test]
 fn two_late_branches_meet_though_one_was_shown_to_an_island_that_went_on_hearing() -> Outcome {
     [(8, 60), (12, 0), (40, 0)].into_par_iter().try_for_each(|(mute_s, cut_s)| {
-        let (mut story, island) = (Story::begin()?, MEMBERS - 1);
-        story.fleet.cut(&[island].into());
-        story.fleet.hosts[island].deaf_to.clear();
-        let round = story.frontier() - 6;
-        for (branch, host) in [(0, HALVES[0].start), (1, island)] {
-            story.show(&story.sign(HIDER, round, None, branch), [host]);
-        }
-        story.work(Duration::from_secs(mute_s))?;
-        story.fleet.cut(&[island].into());
-        story.work(Duration::from_secs(cut_s))?;
-        story.fleet.heal();
-        assert_eq!(story.expelled_in_the_end()?, [HIDER], "unheard for {mute_s} s");
+        let expelled = after_a_fork_at_an_island(Story::begin()?, mute_s, cut_s)?;
+        assert_eq!(expelled, [HIDER], "unheard for {mute_s} s");
         Ok(())
     })
+}
+
+/// Such a node recalls no orphans when it returns.
+#[test]
+#[should_panic(expected = "the forker keeps its vote")] // Open: a32
+fn so_they_do_though_the_island_is_on_a_narrow_link() {
+    for mute_s in 8..12 {
+        let mut story = Story::begin().unwrap();
+        story.fleet.hosts[ISLAND].crash();
+        let narrow = Capacity { up_bits_s: 400_000, down_bits_s: 400_000 };
+        story.fleet.hosts[ISLAND].set_capacity(narrow);
+        story.fleet.start(ISLAND);
+        story.work(WHILE * 2).unwrap();
+        let expelled = after_a_fork_at_an_island(story, mute_s, 60).unwrap();
+        assert_eq!(expelled, [HIDER], "the forker keeps its vote");
+    }
+}
+
+/// Gives those that are expelled in the end.
+fn after_a_fork_at_an_island(
+    mut story: Story,
+    mute_s: u64,
+    cut_s: u64,
+) -> Result<Vec<MemberId>, Violation> {
+    story.fleet.cut(&[ISLAND].into());
+    story.fleet.hosts[ISLAND].deaf_to.clear();
+    let round = story.frontier() - 6;
+    for (branch, host) in [(0, HALVES[0].start), (1, ISLAND)] {
+        story.show(&story.sign(HIDER, round, None, branch), [host]);
+    }
+    story.work(Duration::from_secs(mute_s))?;
+    story.fleet.cut(&[ISLAND].into());
+    story.work(Duration::from_secs(cut_s))?;
+    story.fleet.heal();
+    story.expelled_in_the_end()
 }
 
 /// Each node is led to think that all the others have its branch too.

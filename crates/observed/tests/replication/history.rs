@@ -865,6 +865,12 @@ fn drawn_history(seed: u64, has_more: bool) {
         let found = Vec::from_iter(local(&network, node, &query).into_iter().flat_map(fill));
         let story = format!("seed {seed}, node {node}, {from:?} to {to:?}: {found:?}");
         assert!(has_lost || !found.iter().any(|it| matches!(it, Item::Gap(_))), "a gap, {story}");
+        let was_written = |item: &Item| match item {
+            Item::Update { action: Action::Delete, .. } => has_more,
+            Item::Update { action, .. } => matches!(action, Action::Add(_)),
+            Item::Gap(_) => true,
+        };
+        assert!(found.iter().all(was_written), "what nobody wrote, {story}");
         for &(amount, time) in &added {
             let is_it = |item: &&Item| matches!(item, Item::Update { action: Action::Add(it), .. } if *it == amount);
             let is_over_it =

@@ -171,6 +171,25 @@ fn a_rollback_that_the_disk_does_not_show_is_harmless_while_the_fleet_runs() -> 
     fleet.settle(seconds(60)).map(drop)
 }
 
+/// Only host 3 has heard the last event of host 0, and is dark when that is needed to end the stall.
+#[test]
+#[should_panic(expected = "SignedTwice { host: 0")] // Open: a36
+fn so_is_one_in_a_stall() {
+    for seed in 0..8 {
+        let (mut fleet, mut crews) = settled(4).unwrap();
+        crews.work(&mut fleet, seconds(10) + Duration::from_millis(130 * seed)).unwrap();
+        let mut snapshot = fleet.hosts[0].back_up();
+        snapshot.is_undetectable = true;
+        fleet.hosts[1..3].iter_mut().for_each(|host| host.deaf_to.extend([0, 3]));
+        crews.work(&mut fleet, seconds(20)).unwrap();
+        fleet.replace_disk(0, snapshot);
+        fleet.heal();
+        fleet.cut(&BTreeSet::from([3]));
+        fleet.start(0);
+        crews.work(&mut fleet, seconds(60)).unwrap();
+    }
+}
+
 /// It may not sign that round again, and the fleet can't go on without it.
 #[test]
 fn an_unsent_event_whose_parents_the_log_has_lost_is_sent_once_they_are_back() -> Outcome {

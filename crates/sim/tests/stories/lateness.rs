@@ -84,8 +84,10 @@ fn a_slow_clock_does_not_put_the_time_of_alarms_back_in_a_cut() -> Outcome {
     fleet.cut(&BTreeSet::from([HERE]));
     fleet.run(seconds(100))?;
     let host = &fleet.hosts[HERE];
-    let time = host.node().unwrap().alarm_time(host.clock(fleet.now()));
-    assert!(fleet.genesis.founded.after(fleet.now()).since(time) < seconds(10));
+    let (node, now) = (host.node().unwrap(), host.clock(fleet.now()));
+    for time in [node.alarm_time(now), node.fleet_time(now)] {
+        assert!(fleet.genesis.founded.after(fleet.now()).since(time) < seconds(10));
+    }
     Ok(())
 }
 
@@ -117,6 +119,23 @@ fn nor_does_a_restart_in_that_cut() -> Outcome {
         assert!(error(&fleet) < seconds(10), "a clock that was put right has left it ahead");
     }
     Ok(())
+}
+
+/// The clock goes back by as long as the node was down, so it seems that no time has passed.
+#[test]
+#[should_panic(expected = "its alarms are late")] // Open: console-7
+fn nor_does_a_clock_that_goes_back_while_the_node_is_down() {
+    let (mut fleet, _) = at_work(1).unwrap();
+    fleet.cut(&BTreeSet::from([HERE]));
+    fleet.run(seconds(60)).unwrap();
+    fleet.hosts[HERE].crash();
+    fleet.run(seconds(300)).unwrap();
+    fleet.hosts[HERE].clock_skew_ms = -300_000;
+    fleet.start(HERE);
+    let host = &fleet.hosts[HERE];
+    let time = host.node().unwrap().alarm_time(host.clock(fleet.now()));
+    let late = fleet.genesis.founded.after(fleet.now()).since(time);
+    assert!(late < seconds(30), "its alarms are late by {late:.0?}");
 }
 
 /// Every flush takes seven seconds, and no side of a cut has a quorum for over two minutes.
@@ -171,6 +190,46 @@ fn nor_are_its_alarms_late_by_the_stall_if_it_was_restarted_in_it_whatever_its_c
         }
         Ok(())
     })
+}
+
+/// A stall like those above. A release is asked for in the first second in which its node is live.
+fn release_after_a_stall(seed: u64, trouble: fn(&mut Fleet)) -> Result<Option<Refusal>, Violation> {
+    let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), seed);
+    fleet.settle(PROMISED)?;
+    let lockout = lock_out(&mut fleet, 0, "T1").unwrap();
+    settle(&mut fleet)?;
+    fleet.hosts.iter_mut().for_each(|host| host.disk_lag = seconds(7));
+    fleet.run(seconds(20 + seed))?;
+    fleet.cut(&BTreeSet::from([0, 1]));
+    fleet.run(seconds(100))?;
+    trouble(&mut fleet);
+    fleet.run(seconds(30))?;
+    fleet.heal();
+    let due = fleet.now() + PROMISED;
+    while status(&fleet, 0).state != State::Live {
+        assert!(fleet.now() < due, "seed {seed}: it has not been live");
+        fleet.run(seconds(1))?;
+    }
+    let release = Request::by("ada", Decision::Release { lockout });
+    let release = fleet.propose(0, release).unwrap().unwrap();
+    fleet.run(PROMISED)?;
+    Ok(refusal(&fleet, release))
+}
+
+fn assert_releases_are_granted_after(trouble: fn(&mut Fleet)) {
+    let verdict = |seed| release_after_a_stall(seed, trouble).unwrap();
+    assert_eq!(Vec::from_iter((0..4).filter_map(verdict)), []);
+}
+
+#[test]
+fn a_release_that_is_asked_for_just_after_a_stall_is_granted() {
+    assert_releases_are_granted_after(|_| ());
+}
+
+#[test]
+#[should_panic(expected = "Expired")] // Open: proof-3
+fn so_is_one_at_a_node_that_was_restarted_in_the_stall() {
+    assert_releases_are_granted_after(|fleet| restart(fleet, 0));
 }
 
 /// Some time passes, in which the clock may step and the node be restarted or suspended.
