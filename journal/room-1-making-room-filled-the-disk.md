@@ -8,4 +8,4 @@
 
 **Cost.** With between once and twice that part free, thinning used to succeed. Later segments are not tried, so the node's own shared history may go first.
 
-**Test.** That case, which meets it only by a race. No test fails every time without the fix.
+**Test.** `thinning_does_not_take_the_last_of_a_disk`, and that case, which meets it only by a race.

@@ -2375,6 +2375,27 @@ def opcua_70_kb_of_text(site):
 
 
 @case
+def opcua_text_that_has_grown_too_long_is_not_good(site):
+    odd_story(site, "text", 5000)
+    it = reading(site, "p001/T042/F/Odd")
+    return it["quality"] == "bad", f"the source's text has changed, and the node shows {it}"
+
+
+@case
+def sparkplug_text_that_has_grown_too_long_is_not_good(site):
+    follow_wind(site)
+    state = lambda text, *more: field(2, b"".join([field(1, b"State"), field(4, 12), *more, field(15, text)]))
+    send_metrics(site, "NBIRTH", 0, state(b"running"), metric(b"Count", value=0))
+    send_metrics(site, "NDATA", 1, state(b"x" * 5000, field(5, 1)), metric(b"Count", value=1))
+    until("1", lambda: metric_shown(site, "Count").get("value") == 1)
+    assert metric_shown(site, "State")["quality"] == "good", "a historical value has marked the live one"
+    send_metrics(site, "NDATA", 2, state(b"x" * 5000), metric(b"Count", value=2))
+    until("2", lambda: metric_shown(site, "Count").get("value") == 2)
+    it = metric_shown(site, "State")
+    return it["quality"] == "bad", f"the edge node's text has changed, and the node shows {it}"
+
+
+@case
 def opcua_one_long_path(site):
     return odd_story(site, "path", 260)
 

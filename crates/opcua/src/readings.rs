@@ -216,7 +216,14 @@ fn take(last: &mut Update, data: &DataValue, changes: &mut Vec<Change>) {
     let value = match data.value.as_ref().map_or(Ok(None), value) {
         Ok(value) => value,
         Err(_) if status.is_bad() => None,
-        Err(why) => return changes.push(Change::dropped(&last.key, why)),
+        Err(why) => {
+            changes.push(Change::dropped(&last.key, why));
+            // The value that it replaces must not pass for the present one.
+            if last.set.is_none() || last.quality == Some(Quality::Bad) {
+                return;
+            }
+            None
+        }
     };
     last.quality = Some(match value {
         Some(_) if status.is_good() => Quality::Good,

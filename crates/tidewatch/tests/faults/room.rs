@@ -167,6 +167,22 @@ fn the_fleets_history_goes_before_a_nodes_own() {
 }
 
 #[test]
+fn thinning_does_not_take_the_last_of_a_disk() {
+    let (_fleet, disk) = stopped_with_history();
+    // None of it may go, so all that can be done is to thin it, and it is all this node's own.
+    let history = disk.data.join("observed-history");
+    fs::remove_file(history.join(format!("{}.shared", u64::MAX))).unwrap();
+    let files = || fs::read_dir(&history).unwrap().flatten();
+    let largest = files().map(|it| it.metadata().unwrap().len()).max().unwrap();
+    let room = Room::at(&disk.data);
+    let (free, _) = room.bytes().unwrap();
+    fs::write(disk.data.join("other"), vec![1; (free - largest - (64 << 10)) as usize]).unwrap();
+    assert!(room.is_short());
+    let outcome = room.make(MemberId(0));
+    assert!(outcome.is_err() && disk.segments("own") == 0, "it left the logs no room");
+}
+
+#[test]
 fn a_disk_that_is_full_to_the_last_byte_is_cleared_without_writing_to_it() {
     let (mut fleet, disk) = stopped_with_history();
     disk.fill("before-retention");
@@ -261,7 +277,7 @@ fn a_full_disk_gives_up_copies_only_if_that_lets_the_node_start() {
 }
 
 #[test]
-#[should_panic(expected = "no disk has it")]
+#[should_panic(expected = "no disk has it")] // Open: upkeep-3
 fn history_outlasts_disks_that_fill_to_the_last_byte_one_at_a_time() {
     let ((_fleet, author, own_room), (_other, keeper, room)) = (keeper_of(0), keeper_of(1));
     fs::write(author.data.join("observed-history/0.own"), vec![1; 1 << 20]).unwrap();

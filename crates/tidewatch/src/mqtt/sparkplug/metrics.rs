@@ -114,8 +114,14 @@ impl Metrics {
             if let Some(alias) = metric.alias.filter(|_| pass.is_birth) {
                 self.aliases.insert(alias, name.clone());
             }
-            if let Err(why) = self.take_one(&name, metric, Terms::of(metric, outer), pass) {
+            let terms = Terms::of(metric, outer);
+            if let Err(why) = self.take_one(&name, metric, terms, pass) {
                 pass.changes.push(Change::dropped(&format!("{}{name}", self.keys), why));
+                // The value that it replaces must not pass for the present one.
+                let live = self.declared.get_mut(&name).and_then(|it| it.live.as_mut());
+                if let Some(live) = live.filter(|_| !terms.is_historical) {
+                    lower(live, Quality::Bad, terms, pass);
+                }
             }
         }
     }
@@ -129,11 +135,7 @@ impl Metrics {
         let from = self.declared.range_mut(folder.to_owned()..);
         let members = from.take_while(|(name, _)| name.starts_with(folder));
         for live in members.filter_map(|(_, member)| member.live.as_mut()) {
-            let lowered = live.quality.map(|own| worse(own, quality));
-            if lowered != live.quality {
-                (live.quality, live.source_time) = (lowered, terms.source_time());
-                pass.changes.push(Change::Update(live.clone()));
-            }
+            lower(live, quality, terms, pass);
         }
     }
 
@@ -242,6 +244,14 @@ fn quality(metric: &Metric) -> Quality {
         Some(property_value::Value::IntValue(0)) => Quality::Bad,
         Some(property_value::Value::IntValue(500)) => Quality::Stale,
         Some(_) => Quality::Uncertain,
+    }
+}
+
+fn lower(live: &mut Update, quality: Quality, terms: Terms, pass: &mut Pass) {
+    let lowered = live.quality.map(|own| worse(own, quality));
+    if lowered != live.quality {
+        (live.quality, live.source_time) = (lowered, terms.source_time());
+        pass.changes.push(Change::Update(live.clone()));
     }
 }
 
