@@ -194,7 +194,7 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     let is_in = roster.all_active().any(|(_, it)| it.key == key || is_next(it));
     // It was named as lost, or its new key is left out. What it has can wait for the stewards.
     let name = &node.latest_roster().members[node.me().index()].name;
-    let may_return = roster.by_name(name) == Some(node.me()) && left_out.decisions() > 0;
+    let may_return = roster.by_name(name) == Some(node.me());
     let verdict = match (is_in, may_return) {
         (false, false) => Err(anyhow!(
             "this node is not in the new fleet. Its stewards can readmit it under a new key"
