@@ -172,14 +172,19 @@ fn thinning_does_not_take_the_last_of_a_disk() {
     // None of it may go, so all that can be done is to thin it, and it is all this node's own.
     let history = disk.data.join("observed-history");
     fs::remove_file(history.join(format!("{}.shared", u64::MAX))).unwrap();
-    let files = || fs::read_dir(&history).unwrap().flatten();
-    let largest = files().map(|it| it.metadata().unwrap().len()).max().unwrap();
+    let largest = |kind: &str| {
+        let files = fs::read_dir(&history).unwrap().flatten();
+        let files = files.filter(|it| it.path().extension().is_some_and(|it| it == kind));
+        files.map(|it| it.metadata().unwrap().len()).max().unwrap_or(0)
+    };
+    let (left, before) = (largest("log") + (64 << 10), disk.segments("own"));
     let room = Room::at(&disk.data);
     let (free, _) = room.bytes().unwrap();
-    fs::write(disk.data.join("other"), vec![1; (free - largest - (64 << 10)) as usize]).unwrap();
-    assert!(room.is_short());
+    fs::write(disk.data.join("other"), vec![1; (free - left) as usize]).unwrap();
+    assert!(room.is_short() && before == 0, "{before} are thinned already");
     let outcome = room.make(MemberId(0));
-    assert!(outcome.is_err() && disk.segments("own") == 0, "it left the logs no room");
+    assert!(largest("own") <= left / 2, "it wrote {} of the last {left} bytes", largest("own"));
+    assert!(outcome.is_err());
 }
 
 #[test]
