@@ -16,9 +16,9 @@ pub type Weight = u64;
 pub type Rules = u16;
 
 /// The newest that this code has.
-pub const RULES: Rules = 4;
+pub const RULES: Rules = 5;
 /// Earlier rules gave wrong verdicts, and were not kept.
-pub const RULES_OLDEST: Rules = 4;
+pub const RULES_OLDEST: Rules = 5;
 
 /// A member's place in the roster. It is for life, and never reused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -52,8 +52,8 @@ pub enum Item<'a> {
 
 pub const THIS: Release = Release {
     name: env!("CARGO_PKG_VERSION"),
-    wire: &[Format { version: 7, translation: None }],
-    disk: &[Format { version: 7, translation: None }],
+    wire: &[Format { version: 8, translation: None }],
+    disk: &[Format { version: 8, translation: None }],
     rules: RULES,
     previous: None,
 };

@@ -176,6 +176,11 @@ fn a_folder_in_disk_format_6_is_refused_untouched() {
     is_refused_untouched(6, 3);
 }
 
+#[test]
+fn a_folder_in_disk_format_7_is_refused_untouched() {
+    is_refused_untouched(7, 4);
+}
+
 /// Its data under a new fleet's node, and then the whole folder, with its data and without.
 fn is_refused_untouched(format: u8, rules: u8) {
     let mut office = Office::found(&["a"]);
