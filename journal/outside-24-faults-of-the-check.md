@@ -43,3 +43,9 @@ The near misses are `a_repeat_is_refused_and_its_first_granted`, `a_repeat_is_ju
 
 Seed 660684567, on 600c916c, reported a withdrawal that was refused as `key_replaced`. It was of a lockout, and was forwarded after its machine was replaced. The ledger refuses that on purpose, or a thief of the old key could
 take a lockout back: see `a_thief_neither_silences_the_new_key_nor_withdraws_a_lockout`. The check now allows it for what protects, and `the_withdrawal_of_a_release_is_refused_for_its_key` is its near miss.
+
+## And once more
+
+Seed 991090057, with a register, reported a renewal that nobody had asked for (D6). A client had. In a cut, one held retraction had stood for seven, each with its own key. Ten minutes later the fourth was
+repeated, and its node was paused before it answered. The check looked for such a repeat only under the first key. It now looks under each key that was answered with that retraction, and a repeat still accounts for one renewal at most.
+The near misses are `a_renewal_for_the_repeat_of_another_retraction` and `two_renewals_for_one_repeat`. The seed was not played again. Its record was judged again, and every check held.

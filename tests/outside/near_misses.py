@@ -281,6 +281,26 @@ def a_renewal_with_no_repeat(story):
     story.decide(retraction | {"id": "renewal", "reason": RENEWAL + retraction["id"]})
 
 
+def renew_after_a_silent_repeat(story, is_merged, renewals):
+    """A second retraction is repeated, and gets no answer. The first may have stood for it."""
+    about = {"kind": "isolation", "turbine": "forged", "isolated": False, "signed_by": []}
+    first = story.decide(story.ask(**about))
+    second = story.ask(**about, id=first["id"] if is_merged else "another")
+    story.call("POST", "/v1/decisions", None, None, second)
+    for number in range(renewals):
+        story.decide(first | {"id": f"renewal {number}", "reason": RENEWAL + first["id"]})
+
+
+@near_miss(order.only_what_was_asked)
+def a_renewal_for_the_repeat_of_another_retraction(story):
+    renew_after_a_silent_repeat(story, is_merged=False, renewals=1)
+
+
+@near_miss(order.only_what_was_asked)
+def two_renewals_for_one_repeat(story):
+    renew_after_a_silent_repeat(story, is_merged=True, renewals=2)
+
+
 @near_miss(order.once_across_disks)
 def a_retraction_is_taken_anew_after_catching_up(story):
     first = story.decide(story.ask(kind="isolation", turbine="forged", isolated=False))

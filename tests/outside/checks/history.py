@@ -150,21 +150,22 @@ class History:
     @cached_property
     def renewals(self):
         """A repeat of a retraction gets the first's record, and is said again. By the id of each such entry, the repeat
-        that made it: one whose 202 named it, or else one of its own that got no 202."""
-        calls, found = defaultdict(list), {}
+        that made it: one whose 202 named it, or else one of its own that got no 202. A retraction that was held
+        stands for others, so its own are those under any key that was answered with it."""
+        calls, keys, found = defaultdict(list), defaultdict(set), {}
         for call in (call for call in self.proposals if call.body.get("isolated") is False):
             if calls[call.body["reason"]] and call.status == 202 and call.answer.get("renewal"):
                 found.setdefault(call.answer["renewal"], call)
             calls[call.body["reason"]].append(call)
+            if call.status == 202:
+                keys[call.answer["id"]].add(call.body["reason"])
         unanswered = {key: [call for call in made[1:] if call.status != 202] for key, made in calls.items()}
         for _, entry in sorted(self.order.items()):
             if entry["id"] not in found and (reason := entry["reason"] or "").startswith(RENEWAL):
                 id = reason.removeprefix(RENEWAL)
-                key = (
-                    self.saved_ids[id].body["reason"] if id in self.saved_ids else self.by_id.get(id, {}).get("reason")
-                )
-                if unanswered.get(key):
-                    found[entry["id"]] = unanswered[key].pop(0)
+                own = keys[id] or [self.by_id.get(id, {}).get("reason")]
+                if repeats := [unanswered[key] for key in own if unanswered.get(key)]:
+                    found[entry["id"]] = min(repeats, key=lambda made: made[0].sent).pop(0)
         return found
 
     @cached_property
