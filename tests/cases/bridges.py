@@ -2685,6 +2685,83 @@ def opcua_bad_after_a_long_text(site):
     return odd_text_story(site, "long")
 
 
+# A name that could mean two turbines
+
+TWO_ROWS = ("A0102", "C3"), ("A1002", "C4")
+
+
+def two_rows(site):
+    site.found(4, register=True)
+    add_turbines(site, *(f"{turbine},54.3,6.5,p001,false" for turbine, _ in TWO_ROWS))
+    until("the rows", lambda: len(site.get("/v1/register")["turbines"]) == 5)
+
+
+def both_turn_unsafe(site, after):
+    safe = lambda: [turbine for turbine, _ in TWO_ROWS if site.is_safe(turbine, "p002")]
+    return bool(within(30, lambda: not safe())), f"{after}, and safe to board are {safe()}"
+
+
+def two_rows_story(site, *named):
+    two_rows(site)
+    site.start_broker()
+    site.start_bridge(*WORDS, *named)
+    for turbine, crew in TWO_ROWS:
+        site.crew_sent(turbine, crew)
+    until("both to be safe", lambda: all(site.is_safe(turbine, "p002") for turbine, _ in TWO_ROWS))
+    site.say("A01-02", None, False)
+    return both_turn_unsafe(site, "the plant has said that A01-02 is NOT isolated")
+
+
+@case
+def false_for_a_name_of_two_rows(site):
+    return two_rows_story(site)
+
+
+@case
+def false_for_a_name_of_two_rows_that_the_bridge_was_given(site):
+    return two_rows_story(site, "--turbine", "A01-02")
+
+
+@case
+def false_for_a_name_of_two_rows_of_which_the_bridge_has_one(site):
+    return two_rows_story(site, "--turbine", "A0102")
+
+
+@case
+def opcua_false_for_a_name_of_two_rows(site):
+    """The source goes on saying false, and an operator says true of one."""
+    two_rows(site)
+    for turbine, crew in TWO_ROWS:
+        site.crew_sent(turbine, crew)
+    start_opcua(site, start_turbine(site).replace("T042", "A01-02") + "isolated = 'nsu=urn:example:wind;s=Isolated'")
+    trust_the_refused(site)
+    until("the plant's word", lambda: not site.is_safe("A0102"))
+    time.sleep(3)
+    site.command("isolated", "A0102", "--after", site.get("/v1/lockouts/A0102")["lockout"]["retraction"], node="p001")
+    return both_turn_unsafe(site, "the plant still says that A01-02 is NOT isolated")
+
+
+@case
+def no_longer_for_a_name_of_two_rows_before_their_lockouts(site):
+    two_rows(site)
+    code, _ = site.command("isolated", "A01-02", "--no-longer", node="p001")
+    for turbine, crew in TWO_ROWS:
+        site.crew_sent(turbine, crew)
+    return both_turn_unsafe(site, f"`isolated A01-02 --no-longer` gave {code}")
+
+
+@case
+def control_no_longer_for_an_id_in_upper_case(site):
+    site.found(1)
+    for turbine, digits in ("T1", 8), ("T2", 64):
+        site.must("lockout", turbine, node="p001")
+        site.must("dispatch", turbine, "C" + turbine, node="p001")
+        given = site.get(f"/v1/lockouts/{turbine}")["lockout"]["id"][:digits].upper()
+        site.must("isolated", given, "--no-longer", node="p001")
+    safe = site.get("/v1/lockouts")["safe_to_board"]
+    return not safe, f"safe to board are {safe}"
+
+
 if __name__ == "__main__":
     edges.CASES = CASES
     sys.exit(edges.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)

@@ -436,6 +436,12 @@ impl Work {
                 let live = self.lockouts.all_on(name).map(|lockout| &lockout.turbine);
                 live.chain([name]).collect()
             }
+            // It could be several rows, which are added below.
+            (Err(Refusal::UnknownTurbine { name }), Some(register))
+                if register.turbines_in_doubt(&name).next().is_some() =>
+            {
+                Vec::new()
+            }
             (first, _) => vec![first?],
         };
         match retracted {

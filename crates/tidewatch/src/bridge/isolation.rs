@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde_json::{Value, json};
 use tidewatch_fleet::Hash;
+use tidewatch_ledger::has_same_readings;
 
 use super::{Backoff, View, Watch};
 use crate::api::{HEARD_BY, Lockout, OrderPage, Outcome, Record};
@@ -56,6 +57,8 @@ pub struct IsolationWord {
     owes_retraction: bool,
     /// It is the plant's own word that is owed or being saved, and not just a doubt.
     is_said: bool,
+    /// The plant's name for it in its last such word, if that has other readings than the node's.
+    said_as: Option<String>,
     /// The node's answers to come, by whether they are to "isolated". Its disk may hang, and the plant
     /// must be heard meanwhile.
     answers: BTreeMap<bool, Receiver<Answer>>,
@@ -91,6 +94,7 @@ impl IsolationWord {
             is_old: false,
             owes_retraction: false,
             is_said: false,
+            said_as: None,
             answers: BTreeMap::new(),
             refused: None,
             asked_at: None,
@@ -121,6 +125,25 @@ impl IsolationWord {
         }
         (self.is_silent, self.is_old) = (false, false);
         is_change
+    }
+
+    /// As [`IsolationWord::hear`]. A retraction is proposed under the plant's own `name`, since only the
+    /// order knows all that it could mean.
+    pub fn hear_as(&mut self, name: &str, word: Word) -> bool {
+        let is_like = |it: &String| has_same_readings(it, name);
+        if word == Word::NotIsolated && !is_like(&self.turbine) {
+            // Under another name it may have been said of fewer.
+            if !self.said_as.replace(name.into()).as_ref().is_some_and(is_like) {
+                self.heard = None;
+            }
+        } else if !self.owes_retraction() {
+            self.said_as = None;
+        }
+        self.hear(word)
+    }
+
+    pub fn says_not_isolated(&self) -> bool {
+        self.heard == Some(Word::NotIsolated)
     }
 
     /// What was last heard may not be the plant's last word. If it is "isolated", that is taken back in
@@ -209,7 +232,7 @@ impl IsolationWord {
         let Some(view) = view.filter(|_| self.answers.is_empty()) else { return Ok(()) };
         self.follow(node, view)?;
         if self.is_in_doubt {
-            let stands = view.lockout_on(&self.turbine).is_some_and(|live| {
+            let stands = view.lockouts_on(&self.turbine).into_iter().any(|live| {
                 live.isolation.as_ref().is_some_and(|word| word.isolated)
                     || view.is_being_isolated(live)
             });
@@ -217,10 +240,12 @@ impl IsolationWord {
             self.is_in_doubt = !stands && !view.is_current();
         }
         let lockout = view.lockout_on(&self.turbine).filter(|_| self.awaited.is_empty());
+        let is_believed = |live| is_believed_isolated(live) || view.is_being_isolated(live);
         match (self.heard, lockout) {
             // Someone else has said that it is, and the plant has not.
-            (Some(Word::NotIsolated), Some(live))
-                if is_believed_isolated(live) || view.is_being_isolated(live) =>
+            (Some(Word::NotIsolated), _)
+                if self.awaited.is_empty()
+                    && view.lockouts_on(&self.turbine).into_iter().any(is_believed) =>
             {
                 (self.owes_retraction, self.is_said) = (true, true);
             }
@@ -259,9 +284,18 @@ impl IsolationWord {
     }
 
     fn propose(&mut self, node: &Client, word: Value) -> Result<()> {
-        let path = format!("/v1/turbines/{}/isolation", segment(&self.turbine));
         let (node, isolated) = (node.clone(), word["isolated"] == true);
-        self.answers.insert(isolated, ask(move || node.post(&path, &word)));
+        let (turbine, said_as) = (self.turbine.clone(), self.said_as.clone());
+        let said_as = said_as.filter(|_| !isolated && self.is_said);
+        let post = move |name: &str| {
+            node.post(&format!("/v1/turbines/{}/isolation", segment(name)), &word)
+        };
+        // The plant's name may be one that no node takes.
+        let answer = ask(move || match said_as.map(|name| post(&name)) {
+            None | Some(Err(ClientError::Problem(_))) => post(&turbine),
+            Some(answer) => answer,
+        });
+        self.answers.insert(isolated, answer);
         self.asked_at = Some(Instant::now());
         self.take_answer(isolated, if self.has_failed { Duration::ZERO } else { self.patience() })
     }

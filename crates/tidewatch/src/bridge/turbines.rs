@@ -10,10 +10,10 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::is_same_name;
+use tidewatch_ledger::{has_same_readings, is_same_name};
 
 use crate::api::{LISTENING_EVERY, Listened, Listening, Lockout, Lockouts, Register, Turbine};
 use crate::client::{Client, ClientError};
@@ -29,7 +29,7 @@ const ATTEMPT_MAX: Duration = Duration::from_secs(15);
 /// Half the time in which a node gives up on a bridge.
 const HEEDED_FOR: Duration = LISTENING_EVERY.saturating_mul(5);
 
-/// The turbines that a bridge speaks for: those named, or else those of its platform.
+/// The turbines that a bridge speaks for: all that those named could mean, or else those of its platform.
 pub fn turbines(node: &Client, platform: &str, named: &[String]) -> Result<Vec<String>> {
     let known = match node.get::<Register>("/v1/register?stale=true") {
         Err(ClientError::Problem(problem)) if problem.status == 404 => {
@@ -44,12 +44,16 @@ pub fn turbines(node: &Client, platform: &str, named: &[String]) -> Result<Vec<S
         ensure!(!ours.is_empty(), "the register gives {platform} no turbine, so name a --turbine");
         return Ok(ours);
     }
-    // A mistyped name would be unknown for ever.
-    let spelled = |name: &String| {
-        let turbine = known.iter().find(|it| is_same_name(&it.name, name));
-        turbine.map(|it| it.name.clone()).with_context(|| format!("{name} is not in the register"))
-    };
-    named.iter().map(spelled).collect()
+    let mut all = Vec::new();
+    for name in named {
+        let rows = Vec::from_iter(known.iter().filter(|it| is_same_name(&it.name, name)));
+        // A mistyped name would be unknown for ever.
+        ensure!(!rows.is_empty(), "{name} is not in the register");
+        for Turbine { name, .. } in rows {
+            all.extend((!all.contains(name)).then(|| name.clone()));
+        }
+    }
+    Ok(all)
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
@@ -93,27 +97,35 @@ impl View {
         self.answer.position
     }
 
-    /// As far as the node knew, whether or not it is current.
+    /// As far as the node knew, whether or not it is current. Of several, only one that is spelt so.
     pub fn lockout_on(&self, turbine: &str) -> Option<&Lockout> {
-        self.answer.lockouts.iter().find(|it| is_same_name(&it.turbine, turbine))
+        match self.lockouts_on(turbine)[..] {
+            [only] => Some(only),
+            ref all => all.iter().copied().find(|it| has_same_readings(&it.turbine, turbine)),
+        }
+    }
+
+    /// All that the name could mean.
+    pub fn lockouts_on(&self, turbine: &str) -> Vec<&Lockout> {
+        self.answer.lockouts.iter().filter(|it| is_same_name(&it.turbine, turbine)).collect()
     }
 
     pub fn is_being_isolated(&self, lockout: &Lockout) -> bool {
         self.answer.being_isolated.contains(&lockout.turbine)
     }
 
-    /// With no register, any name is one.
-    fn is_a_turbine(&self, name: &str) -> bool {
-        let all = self.answer.registered.as_ref();
-        all.is_none_or(|all| all.contains(name) || all.iter().any(|it| is_same_name(it, name)))
+    /// How many turbines a name could mean. With no register, any name is one.
+    fn rows(&self, name: &str) -> usize {
+        let all = self.answer.registered.as_ref().filter(|all| !all.contains(name));
+        all.map_or(1, |all| all.iter().filter(|it| is_same_name(it, name)).count())
     }
 
     fn state(&self, turbine: &str) -> TurbineState {
         let unknown = TurbineState::unknown(turbine);
         match self.lockout_on(turbine) {
-            _ if !self.is_current() => unknown,
-            // It may be locked out under a new name.
-            None if !self.is_a_turbine(turbine) => unknown,
+            _ if !self.is_current() || self.rows(turbine) > 1 => unknown,
+            // It may be locked out under a new name, or be any of several that are.
+            None if self.rows(turbine) == 0 || !self.lockouts_on(turbine).is_empty() => unknown,
             None => TurbineState { state: State::Free, ..unknown },
             Some(lockout) => TurbineState {
                 state: State::Locked,

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{canonical, is_same_name};
+use tidewatch_ledger::{canonical, has_same_readings, is_same_name};
 
 use super::broker::{Broker, Delivery, KEEP_ALIVE, Message, OnDisconnect};
 use crate::api::{ANY_TURBINE, Time};
@@ -103,13 +103,19 @@ impl Ours {
     }
 
     fn has(&self, turbine: &str) -> bool {
-        self.names.lock().expect("no holder panics").iter().any(|it| is_same_name(it, turbine))
+        self.names.lock().expect("no holder panics").iter().any(|it| has_same_readings(it, turbine))
     }
 
-    /// Says whether it is new.
+    /// There may be several: `A01-02` is both `A12` and `A102`.
+    fn meant_by(&self, name: &str) -> Vec<String> {
+        let names = self.names.lock().expect("no holder panics");
+        names.iter().filter(|it| is_same_name(it, name)).cloned().collect()
+    }
+
+    /// Says whether it is new, and no other spelling of one that was there.
     pub fn add(&self, turbine: &str) -> bool {
-        let is_new = !self.has(turbine);
-        self.names.lock().expect("no holder panics").extend(is_new.then(|| turbine.into()));
+        let (is_new, is_lacking) = (self.meant_by(turbine).is_empty(), !self.has(turbine));
+        self.names.lock().expect("no holder panics").extend(is_lacking.then(|| turbine.into()));
         is_new
     }
 }
@@ -131,11 +137,17 @@ impl<'a> Isolations<'a> {
     }
 
     fn word_on(&mut self, turbine: &str) -> (&String, &mut IsolationWord) {
-        if !self.words.keys().any(|it| is_same_name(it, turbine)) {
+        let is_it = |it: &str| has_same_readings(it, turbine);
+        if !self.words.keys().any(|it| is_it(it)) {
             // Nothing tells what the broker has been through while the bridge was away.
-            self.words.insert(turbine.into(), IsolationWord::on(turbine, self.watch).in_doubt());
+            let mut word = IsolationWord::on(turbine, self.watch).in_doubt();
+            let mut alike = self.words.iter().filter(|(it, _)| is_same_name(it, turbine));
+            if self.ours.has(turbine) && alike.any(|(_, other)| other.says_not_isolated()) {
+                word.hear(Word::NotIsolated);
+            }
+            self.words.insert(turbine.into(), word);
         }
-        self.words.iter_mut().find(|(it, _)| is_same_name(it, turbine)).expect("it was put there")
+        self.words.iter_mut().find(|(it, _)| is_it(it)).expect("it was put there")
     }
 
     /// Proposes what is due, by the view that `view` gives for each turbine.
@@ -240,14 +252,25 @@ impl<'a> Isolations<'a> {
             self.words.retain(|turbine, word| self.ours.has(turbine) || word.owes_retraction());
         }
         let may_be_ours = self.ours.may_gain(named) && self.words.len() < WORDS_MAX;
-        ensure!(may_be_ours || self.ours.has(named), "that is not one of this bridge's turbines");
-        let (turbine, word) = self.word_on(named);
-        let said = word_in(message);
-        if word.hear(*said.as_ref().unwrap_or(&Word::NotIsolated)) {
-            changed.insert(turbine.clone());
+        let mut meant = self.ours.meant_by(named);
+        ensure!(may_be_ours || !meant.is_empty(), "that is not one of this bridge's turbines");
+        let said = word_in(message).and_then(|said| {
+            let is_plain = said == Word::NotIsolated || meant.len() < 2 || self.ours.has(named);
+            ensure!(is_plain, "it could mean {}", meant.join(" or "));
+            Ok(said)
+        });
+        let heard = *said.as_ref().unwrap_or(&Word::NotIsolated);
+        if meant.is_empty() || heard != Word::NotIsolated && meant.len() > 1 {
+            meant = vec![named.into()];
         }
-        if is_old {
-            word.doubt_what_was_heard();
+        for turbine in &meant {
+            let (turbine, word) = self.word_on(turbine);
+            if word.hear_as(named, heard) {
+                changed.insert(turbine.clone());
+            }
+            if is_old {
+                word.doubt_what_was_heard();
+            }
         }
         said.map(drop).context("it is taken for NOT isolated")
     }
