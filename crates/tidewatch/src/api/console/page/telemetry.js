@@ -10,6 +10,8 @@ const VALUES_SHOWN = 12;
 const TREND_POINTS_MAX = 60;
 /** Older than this, a value that has no limit of its own is marked as old. */
 const FRESH_MS = 30_000;
+/** A node holds back a plain read until it can vouch for it. */
+const VOUCH_MS_MAX = 3000;
 
 /** `trends` holds, for each key, the numbers seen since this member was chosen. */
 let watched = null;
@@ -21,8 +23,12 @@ export function watch(name) {
 
 export async function refreshTelemetry() {
   const asked = watched;
-  const { values } = await read("observed", { prefix: asked.prefix });
-  asked.values = values;
+  const { prefix } = asked;
+  // A node is live before its telemetry has caught up, and may have an old disk's until then.
+  const vouched = view.status.observed_caught_up
+    && await read("observed", { prefix, stale: false }, VOUCH_MS_MAX).catch(console.info);
+  const { values } = vouched || await read("observed", { prefix });
+  Object.assign(asked, { values, isBehind: !vouched });
   for (const { key, value, time } of values.slice(0, VALUES_SHOWN)) {
     const trend = asked.trends.get(key) ?? [];
     if (typeof value !== "number" || trend.at(-1)?.time === time) continue;
@@ -43,6 +49,7 @@ export function showTelemetry() {
     return { key, value, unit, plotted, age: span(age), doubt: doubt(reading, age), trend: watched.trends.get(key) ?? [] };
   });
   showRows("telemetry", [
+    watched.isBehind && "This node has not caught up with these values. There may be later ones.",
     ...tiles,
     values.length > VALUES_SHOWN && `Only the first ${VALUES_SHOWN} keys are shown. Type the start of another.`,
     watched.values?.length === 0 && `This node holds nothing under ${watched.prefix}`,
@@ -52,6 +59,7 @@ export function showTelemetry() {
 /** Why not to rely on a value, if there is a reason. It turns stale even if the node has gone quiet. */
 function doubt({ type, quality, stale, stale_at: staleAt, conflicts }, age) {
   const reasons = [
+    watched.isBehind && "last known",
     ["bad", "uncertain"].includes(quality) && quality,
     (stale || Date.parse(staleAt) <= now()) && "stale",
     conflicts && `also a ${conflicts.map((other) => other.type).join(" and a ")}`,

@@ -79,14 +79,19 @@ export async function refreshMembers() {
   view.equivocations = (await readAll("equivocations", "equivocations")).equivocations;
 }
 
-let registerRead = { at: -Infinity, change: 0 };
+/** When it was read, and up to which position it is known to hold. */
+let registerRead = { at: -Infinity, upTo: 0 };
 
-/** It is large and seldom changes, so it is read when the order shows a change, and now and then. */
+/** It is large and seldom changes, so it is read when the order shows a change or may hide one, and now and then. */
 export async function refreshRegister() {
-  const change = view.order.findLast(({ kind }) => REGISTER_KINDS.includes(kind))?.position ?? 0;
-  if (change > registerRead.change || performance.now() - registerRead.at > REGISTER_MS_MAX) {
+  for (const { position, kind } of view.order) {
+    if (position === registerRead.upTo + 1 && !REGISTER_KINDS.includes(kind)) registerRead.upTo = position;
+  }
+  const upTo = view.status?.position ?? 0;
+  const mayDiffer = view.order.at(-1)?.position > registerRead.upTo || upTo > registerRead.upTo + ORDER_SHOWN;
+  if (mayDiffer || performance.now() - registerRead.at > REGISTER_MS_MAX) {
     view.register = await read("register").catch((error) => (error.status === 404 ? null : Promise.reject(error)));
-    registerRead = { at: performance.now(), change };
+    registerRead = { at: performance.now(), upTo };
   }
   if (view.register) view.drafts = (await read("drafts")).drafts;
 }
