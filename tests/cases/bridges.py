@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 import edges
+import streams
 from edges import ADA, SAM, WORDS, field, start_opcua, trust_the_refused, until, within
 
 CASES = {}
@@ -2760,6 +2761,151 @@ def control_no_longer_for_an_id_in_upper_case(site):
         site.must("isolated", given, "--no-longer", node="p001")
     safe = site.get("/v1/lockouts")["safe_to_board"]
     return not safe, f"safe to board are {safe}"
+
+
+# What leaves an old value good
+
+
+def large_data_story(site, kind, device):
+    follow_wind(site)
+    send = lambda kind, device, seq, body: site.publish(f"spBv1.0/wind/{kind}/gw{device}", body + field(3, seq))
+    site.spawn("commands", ["mosquitto_sub", "-h", site.broker_at[0], "-t", "spBv1.0/wind/NCMD/gw", "-F", "%t"])
+    time.sleep(1)
+    send("NBIRTH", "", 0, metric(b"Gas", 1, 0))
+    send("DBIRTH", "/T042", 1, metric(b"Gas", 2, 0))
+    key = f"p001/wind/gw{device}/Gas"
+    until("the births", lambda: shown(site, "p001/wind/gw/T042/Gas") == (0, "good"))
+    send(kind, device, 2, metric(alias=2 if device else 1, value=90) * 150_000)
+    is_asked = lambda: "NCMD" in site.log("commands")
+    holds = within(20, lambda: shown(site, key) == (0, "stale") and is_asked())
+    return bool(holds), f"Gas rose to 90 in over 1 MiB of {kind}. The node shows {shown(site, key)}, and a rebirth was {'' if is_asked() else 'NOT '}asked for"
+
+
+@case
+def sparkplug_data_over_1_mib(site):
+    return large_data_story(site, "NDATA", "")
+
+
+@case
+def sparkplug_device_data_over_1_mib(site):
+    return large_data_story(site, "DDATA", "/T042")
+
+
+@case
+def null_above_a_picked_field(site):
+    site.found(1)
+    site.start_broker()
+    site.start_bridge("--map", "scada/=p001/;field=/rotor/rpm;field=/kw")
+    scada(site, "T1", {"rotor": {"rpm": 11}, "kw": 900, "quality": "good"}, {"rotor": None, "quality": "bad"})
+    both = lambda: [shown(site, f"p001/T1/{it}") for it in ("rotor/rpm", "kw")]
+    return bool(within(20, lambda: both() == [(11, "bad"), (900, "good")])), f"the rotor's sensor is down, and the node shows {both()}"
+
+
+def outliving_story(site, protocol, harm):
+    """The rotor starts during a cut. The node comes back without that, and the bridge and the plant go on."""
+    site.found(4)
+    if protocol == "opcua":
+        key, say = "p001/T042/WROT/RotSpd", lambda it: tell(site, "turbine", f"RotSpd {it}")
+        start_opcua(site, start_turbine(site) + "nodes = ['nsu=urn:example:wind;s=WROT']")
+        trust_the_refused(site)
+    elif protocol == "sparkplug":
+        key, say = "p001/wind/gateway/T042/RotSpd", lambda it: tell(site, "turbine", str(it))
+        site.start_broker()
+        site.start_bridge("--sparkplug", "wind")
+        site.spawn("turbine", [sys.executable, PLANT + "/edge_node.py", *site.broker_at])
+    else:
+        key, say = "p001/RotSpd", lambda it: scada(site, "RotSpd", timed(it))
+        site.start_broker()
+        site.start_bridge(*MAP)
+        say(11.4)
+    until("a reading", lambda: site.value(key))
+    say(0.0)
+    until("0 everywhere", lambda: all(shown(site, key, it) == (0, "good") for it in site.nodes))
+    back_up(site)
+    cut(site)
+    say(14.5)
+    until("14.5", lambda: site.value(key) == 14.5)
+    if protocol == "map":
+        scada(site, "alarms", {"insert": "GAS"})
+        until("the alarm", lambda: site.value("p001/alarms"))
+    site.end("p001")
+    restore(site) if harm == "restored" else shutil.rmtree(site.dir / "fleet/p001/data")
+    heal()
+    site.start("p001")
+    site.await_live("p001")
+    seen = lambda: (shown(site, key, "p002"), reading(site, "p001/alarms", "p002").get("value"))
+    holds = within(60, lambda: seen() == ((14.5, "good"), ["GAS"] if protocol == "map" else None))
+    return bool(holds), f"the rotor turns at 14.5. Of that and the alarms, p002 shows {seen()}"
+
+
+@case
+def bridge_outlives_a_restore(site):
+    return outliving_story(site, "map", "restored")
+
+
+@case
+def sparkplug_outlives_its_nodes_disk(site):
+    return outliving_story(site, "sparkplug", "empty")
+
+
+@case
+def opcua_outlives_a_restore(site):
+    return outliving_story(site, "opcua", "restored")
+
+
+@case
+def control_a_restart_brings_back_nothing_that_others_have_changed(site):
+    site.found(1)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    for topic, payload in ("alarms", {"insert": "GAS"}), ("kept", 1), ("changed", 1), ("deleted", 1):
+        scada(site, topic, payload)
+    until("them", lambda: site.value("p001/deleted"))
+    time.sleep(5)
+    changes = [{"key": "p001/alarms", "remove": "GAS"}, {"key": "p001/changed", "set": 2}, {"key": "p001/deleted", "delete": True}]
+    assert site.call("POST", "/v1/observed", {"updates": changes})[0] == 200
+    all_values = lambda: site.get("/v1/observed?prefix=p001/")["values"]
+    before = all_values()
+    site.end("p001")
+    site.start("p001")
+    until("it to catch up", lambda: site.get("/v1/status")["observed_caught_up"])
+    time.sleep(5)
+    mark(site, 1)
+    after = [it for it in all_values() if it["key"] != "p001/mark"]
+    return after == before, f"before the restart it had {before}, and after it {after}"
+
+
+def waiting_text_story(site, protocol):
+    site.found(1)
+    site.start_broker()
+    if protocol == "sparkplug":
+        site.start_bridge("--sparkplug", "wind")
+        key, kinds = "p001/wind/gw/State", enumerate(["NBIRTH", "NDATA"])
+        text = lambda it: field(2, field(1, b"State") + field(4, 12) + field(15, it.encode()))
+        say = lambda it: send_metrics(site, *reversed(next(kinds)), text(it))
+    else:
+        site.start_bridge(*MAP)
+        key, say = "p001/State", lambda it: scada(site, "State", timed(it))
+    say("Stopped")
+    until("its state", lambda: site.value(key))
+    made = streams.fill_the_bridges_share(site)
+    running = "Running " + os.urandom(1000).hex()
+    say(running)
+    within(20, lambda: shown(site, key) != ("Stopped", "good"))
+    waiting = shown(site, key)
+    site.call("POST", "/v1/observed", {"updates": [{"key": f"p001/{it}", "delete": True} for it in range(made)]})
+    is_saved = bool(within(30, lambda: shown(site, key) == (running, "good")))
+    return waiting == ("Stopped", "stale") and is_saved, f"while a later text waited, the node showed {waiting}. With room, it was {'' if is_saved else 'NOT '}saved"
+
+
+@case
+def text_that_waits_for_room(site):
+    return waiting_text_story(site, "map")
+
+
+@case
+def sparkplug_text_that_waits_for_room(site):
+    return waiting_text_story(site, "sparkplug")
 
 
 if __name__ == "__main__":

@@ -38,6 +38,9 @@ pub struct Status {
     /// `active`, or `removed` or `expelled` if it has heard so. Then nobody answers it.
     #[schema(value_type = String)]
     pub standing: Standing,
+    /// Drawn afresh at each start, which may be on an old disk.
+    #[serde(default)]
+    pub start: u32,
     /// Whether it has been live since it started.
     pub has_been_live: bool,
     /// When its view was last known to be current.

@@ -95,6 +95,7 @@ pub struct Api {
     drafts: Arc<drafts::Drafts>,
     hearing: Arc<alarms::LastHeard>,
     listeners: Arc<listening::Listeners>,
+    start: u32,
 }
 
 /// Answers clients `until` that has come, and then those whose calls are under way.
@@ -122,6 +123,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         limits: Arc::default(),
         drafts: Arc::default(),
         hearing: Arc::default(),
+        start: rand::random(),
     };
     tokio::spawn(vitals::follow(api.clone()));
     tokio::spawn(history::answer_questions(api.clone()));

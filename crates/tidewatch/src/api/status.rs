@@ -35,6 +35,7 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
         state: status.state.into(),
         standing: status.standing,
         first_fleet: status.first_fleet,
+        start: api.start,
         has_been_live: status.has_been_live,
         as_of: status.as_of.into(),
         time: now.wall.into(),

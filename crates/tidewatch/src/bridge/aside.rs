@@ -2,7 +2,7 @@
 //!
 //! They are not on a disk. That is for sources that give every value again to a bridge that starts.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use super::writer::texts;
@@ -17,6 +17,8 @@ pub struct Aside {
     updates: VecDeque<Update>,
     /// How many each key has.
     keys: BTreeMap<String, usize>,
+    /// Those of which the node has a value that it does not know to be overtaken.
+    unmarked: BTreeSet<String>,
     bytes: usize,
     next_try: Option<Instant>,
 }
@@ -45,6 +47,7 @@ impl Aside {
     pub fn extend(&mut self, updates: &[Update]) {
         for update in updates {
             self.bytes += bytes(update);
+            self.unmarked.extend((!self.has(&update.key)).then(|| update.key.clone()));
             *self.keys.entry(update.key.clone()).or_default() += 1;
             self.updates.push_back(update.clone());
         }
@@ -58,10 +61,20 @@ impl Aside {
         for update in self.updates.drain(..count) {
             self.bytes -= bytes(&update);
             match self.keys.get_mut(&update.key) {
-                Some(left @ 2..) => *left -= 1,
-                _ => _ = self.keys.remove(&update.key),
+                Some(left @ 2..) => {
+                    *left -= 1;
+                    self.unmarked.insert(update.key);
+                }
+                _ => {
+                    self.keys.remove(&update.key);
+                    self.unmarked.remove(&update.key);
+                }
             }
         }
+    }
+
+    pub fn take_unmarked(&mut self) -> Vec<String> {
+        Vec::from_iter(std::mem::take(&mut self.unmarked))
     }
 
     /// The last reading of each key under a prefix, made stale, unless it is so already.
@@ -74,6 +87,6 @@ impl Aside {
     }
 }
 
-fn bytes(update: &Update) -> usize {
+pub(super) fn bytes(update: &Update) -> usize {
     size_of::<Update>() + texts(update).map(String::len).sum::<usize>()
 }

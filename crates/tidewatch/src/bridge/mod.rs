@@ -8,6 +8,7 @@ mod down;
 mod gone;
 mod isolation;
 mod overflow;
+mod sent;
 mod turbines;
 mod writer;
 

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
+use std::time::Instant;
 
 use anyhow::ensure;
 use serde_json::json;
@@ -14,6 +15,7 @@ use tidewatch_observed::{STALE_AFTER, Value, WriteError};
 use super::aside::Aside;
 use super::down::Down;
 use super::gone::Gone;
+use super::sent::Sent;
 use super::{Backoff, LOOK_EVERY, Overflow, RETRY};
 use crate::api::{Problem, Quality, Reading, Readings, Scalar, Status, Update};
 use crate::client::{Client, ClientError};
@@ -97,6 +99,7 @@ pub struct Writer {
     when_full: WhenFull,
     gone: Arc<Mutex<Gone>>,
     down: Arc<Mutex<Down>>,
+    sent: Arc<Mutex<Sent>>,
     /// In place of the node's default.
     stale_after_s: Option<u32>,
 }
@@ -104,15 +107,15 @@ pub struct Writer {
 impl Writer {
     pub fn new(node: &Client, dropped_key: String, stale_after_s: Option<u32>) -> Writer {
         let (node, uncounted, gone) = (node.clone(), Arc::default(), Arc::default());
-        let (down, when_full) = (Arc::default(), WhenFull::GiveUp);
-        Writer { node, dropped_key, uncounted, gone, down, when_full, stale_after_s }
+        let (down, sent, when_full) = (Arc::default(), Arc::default(), WhenFull::GiveUp);
+        Writer { node, dropped_key, uncounted, gone, down, sent, when_full, stale_after_s }
     }
 
     /// For a source that keeps what is not yet saved. Call [`Writer::apply`] now and then, if only
     /// with nothing.
     pub fn waiting_for_room(&self, overflow: Overflow, down: Down) -> Writer {
         let when_full = WhenFull::Wait(Arc::new(Mutex::new(overflow)));
-        Writer { when_full, down: Arc::new(Mutex::new(down)), ..self.clone() }
+        Writer { when_full, down: Arc::new(Mutex::new(down)), sent: Arc::default(), ..self.clone() }
     }
 
     /// For one that keeps nothing, and would lose all its readings while one of them waited for room.
@@ -122,6 +125,7 @@ impl Writer {
             when_full: WhenFull::SetAside(Arc::default()),
             gone: Arc::default(),
             down: Arc::default(),
+            sent: Arc::default(),
             ..self.clone()
         }
     }
@@ -142,6 +146,10 @@ impl Writer {
 
     fn down(&self) -> MutexGuard<'_, Down> {
         self.down.lock().expect("no holder panics")
+    }
+
+    fn sent(&self) -> MutexGuard<'_, Sent> {
+        self.sent.lock().expect("no holder panics")
     }
 
     fn aside(&self) -> Option<MutexGuard<'_, Aside>> {
@@ -187,12 +195,15 @@ impl Writer {
                     aside.remove(1);
                     1
                 }
-                (Err(Unsaved::NoRoom(_)), [_]) if aside.is_full() => {
-                    thread::sleep(RETRY);
-                    1
-                }
                 (Err(Unsaved::NoRoom(_)), [_]) => {
-                    aside.put_off(RETRY);
+                    let unmarked = aside.take_unmarked();
+                    unmarked
+                        .chunks(ASIDE_UPDATES_MAX)
+                        .for_each(|keys| _ = self.mark_overtaken(keys));
+                    match aside.is_full() {
+                        true => thread::sleep(RETRY),
+                        false => aside.put_off(RETRY),
+                    }
                     1
                 }
                 (Err(_), _) => 1,
@@ -201,8 +212,41 @@ impl Writer {
         self.uncounted.fetch_add(dropped, Ordering::Relaxed);
     }
 
+    /// The node's values of these keys are not the latest, which wait for room. Says whether all were marked.
+    fn mark_overtaken(&self, keys: &[String]) -> bool {
+        let marks = Vec::from_iter(keys.iter().map(|key| marked(key.clone(), Quality::Stale)));
+        self.giving_up().post(&marks).is_ok()
+            || keys.len() > 1 && keys.chunks(1).filter(|it| !self.mark_overtaken(it)).count() == 0
+    }
+
+    /// Sends again what the node has lost with its disk. [`Writer::apply`] does so too.
+    pub fn resend_lost(&self) {
+        if !self.sent().is_due() {
+            return;
+        }
+        let asked = Instant::now();
+        let Ok(status) = self.node.get::<Status>("/v1/status") else { return };
+        if !self.sent().follow(&status, asked) {
+            return;
+        }
+        let prefixes = self.sent().prefixes();
+        let held = Vec::from_iter(prefixes.iter().flat_map(|it| self.read(it)));
+        let is_whole = matches!(self.when_full, WhenFull::SetAside(_));
+        let mut lost = self.sent().lost(&status.name, &held, is_whole);
+        // A later word waits.
+        lost.retain(|it| !self.is_aside(it));
+        lost.retain(|it| !it.remove.as_ref().is_some_and(|text| self.keeps_insert(&it.key, text)));
+        if !lost.is_empty() {
+            tracing::warn!(updates = lost.len(), "the node has lost updates, which are sent again");
+        }
+        let mut batch = Batch::default();
+        let dropped = lost.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
+        self.uncounted.fetch_add(dropped + self.save(&batch.updates), Ordering::Relaxed);
+    }
+
     /// Returns once each change is saved, set aside or dropped, however long the node is away.
     pub fn apply(&self, changes: impl IntoIterator<Item = Change>) {
+        self.resend_lost();
         let (mut batch, mut dropped) = (Batch::default(), 0);
         for change in changes {
             match change {
@@ -219,6 +263,7 @@ impl Writer {
                 }
                 Change::Gone(prefix) => {
                     dropped += self.save(&std::mem::take(&mut batch).updates);
+                    self.sent().forget_under(&prefix);
                     let unsaved = self.aside().map_or(Vec::new(), |it| it.as_stale(&prefix));
                     let mut written = self.gone().add(prefix);
                     written.retain(|it| !self.is_aside(it));
@@ -265,6 +310,7 @@ impl Writer {
 
     /// Marks its value, or has it wait. Returns how many updates were dropped.
     fn take_null(&self, key: String, batch: &mut Batch) -> i64 {
+        self.sent().forget(&key);
         let (now, has_caught_up) = self.read_status();
         match self.last_written(&key) {
             Some(_) if has_caught_up => self.add(batch, marked(key, Quality::Bad)),
@@ -433,13 +479,19 @@ impl Writer {
     fn post(&self, updates: &[Update]) -> Result<(), Unsaved> {
         // With one key for every attempt, one that timed out can't land on top of later readings.
         let (batch, key) = (json!({"updates": updates}), hex::encode(rand::random::<[u8; 16]>()));
+        let mut is_marked = false;
         persist(|| match self.node.write(&batch, &key) {
             Err(ClientError::Problem(problem)) if is_for_a_full_set(updates, &problem) => {
                 Ok(Err(Unsaved::SetIsFull(problem.to_string())))
             }
             Err(ClientError::Problem(problem)) if updates.len() == 1 && problem.code == "full" => {
                 match self.when_full {
-                    WhenFull::Wait(_) => Err(ClientError::Problem(problem)),
+                    WhenFull::Wait(_) => {
+                        let Update { key, set, .. } = &updates[0];
+                        is_marked = is_marked
+                            || set.is_some() && self.mark_overtaken(std::slice::from_ref(key));
+                        Err(ClientError::Problem(problem))
+                    }
                     _ => Ok(Err(Unsaved::NoRoom(problem.to_string()))),
                 }
             }
@@ -448,6 +500,7 @@ impl Writer {
             }
             answer => answer.map(|_| Ok(())),
         })
+        .inspect(|()| self.sent().note(updates))
     }
 }
 

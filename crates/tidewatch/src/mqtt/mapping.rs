@@ -156,10 +156,16 @@ pub fn down(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Vec<Null> {
     let key = format!("{}{}", mapping.keys, &topic[mapping.topics.len()..]);
     let fields = mapping.fields.iter().map(|pointer| (pointer, format!("{key}{pointer}")));
     let keys = [(&mapping.value, key.clone())].into_iter().chain(fields);
-    let nulls = keys.filter(|(pointer, _)| object.pointer(pointer).is_some_and(Value::is_null));
+    let nulls = keys.filter(|(pointer, _)| is_null(&object, pointer));
     let is_timed = object.pointer(&mapping.time).is_some_and(|it| time(it).is_ok());
     let nulls = nulls.filter(|_| said.is_some_and(|it| it != Quality::Good));
     nulls.map(|(_, key)| Null { key, is_timed }).collect()
+}
+
+/// Or it is part of something that is.
+fn is_null(object: &Value, pointer: &str) -> bool {
+    let ends = pointer.match_indices('/').map(|(at, _)| at).chain([pointer.len()]);
+    ends.filter_map(|end| object.pointer(&pointer[..end])).any(Value::is_null)
 }
 
 /// JSON, or else a number as a controller prints it, or else text.

@@ -74,6 +74,13 @@ impl Metrics {
         self.take(data, false, changes)
     }
 
+    /// So that no history brings one of them back as good.
+    pub fn make_stale(&mut self) {
+        for live in self.declared.values_mut().filter_map(|it| it.live.as_mut()) {
+            live.quality = live.quality.map(|own| worse(own, Quality::Stale));
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.declared.len()
     }

@@ -60,11 +60,16 @@ impl Edge {
         Change::Gone(keys)
     }
 
-    /// A birth or a death ends the life before it, even if it can't be read.
+    /// A birth or a death ends the life before it, even if it can't be read. Data moves no alias, but
+    /// may have changed any value, and won't be sent again.
     fn pass_over(&mut self, kind: &str, device: &Option<String>, keys: String) -> Option<Change> {
         self.unread = self.unread.saturating_add(1);
         match device {
-            _ if kind.ends_with("DATA") => None,
+            _ if kind.ends_with("DATA") => {
+                self.wants_birth = true;
+                self.born.get_mut(device)?.make_stale();
+                Some(Change::Gone(keys))
+            }
             None => Some(self.lose_track(keys)),
             Some(_) => self.born.remove(device).map(|_| Change::Gone(keys)),
         }
