@@ -11,5 +11,5 @@
 **A second fix.** A node with a slow clock that was also restarted in the cut counted on from the last agreed time on its disk, and so raised alarms late. Every 10 s it now keeps the time that it has reached, beside what its wall clock said.
 A start adds what that clock has run since. Only alarms go by this. The store was never flushed in a cut, and now is. The test is `nor_does_a_restart_in_that_cut`.
 
-**Cost.** A new key in the store, and a flush every 10 s while the node is not current. A slow clock that is put right while the node is down makes alarms early until it is live. One that goes back while the node is down hides how long that was, and nothing on the machine can tell.
+**Cost.** A new key in the store, and a flush every 10 s while the node is not current. A slow clock that is put right while the node is down makes alarms early until it sees the fleet go on. One that goes back while the node is down hides how long that was, and nothing on the machine can tell.
 `nor_does_a_clock_that_goes_back_while_the_node_is_down` shows that, and is expected to fail.

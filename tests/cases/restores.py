@@ -1165,14 +1165,18 @@ def set_clocks(site, names, ahead):
         (site.dir / "draft").replace(site.dir / f"{name}.clock")
 
 
-@case
-def two_clocks_of_four_were_a_day_fast_for_15_s(site):
-    names, library = ["p002", "p003"], next(streams.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    site.write_fleet(4), set_clocks(site, site.nodes, 0)
-    for name in site.nodes:
+def start_with_clock(site, *names):
+    library = next(streams.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    for name in names:
         site.spawn(name, [streams.BIN / "tidewatch", "run", "--dir", f"fleet/{name}"], {
             "LD_PRELOAD": str(library), "FAKETIME_TIMESTAMP_FILE": str(site.dir / f"{name}.clock"),
             "FAKETIME_CACHE_DURATION": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
+
+
+@case
+def two_clocks_of_four_were_a_day_fast_for_15_s(site):
+    names = ["p002", "p003"]
+    site.write_fleet(4), set_clocks(site, site.nodes, 0), start_with_clock(site, *site.nodes)
     site.await_live(*site.nodes)
     old, other = site.grant("p004", kind="lockout", turbine="T1"), site.grant(kind="lockout", turbine="T2")
     set_clocks(site, names, 86400), time.sleep(15), set_clocks(site, names, 0), time.sleep(5)
@@ -1184,6 +1188,112 @@ def two_clocks_of_four_were_a_day_fast_for_15_s(site):
     return (stale["code"], fresh["status"]) == ("expired", "final"), (
         f"every clock is right again. A release that had waited {waited:.0f} s in a cut is {stale['code'] or stale['status']}, "
         f"and a fresh one at a live node is {fresh['code'] or fresh['status']}")
+
+
+def dies_in_a_second_pause(site, awake_s):
+    crew_out(site), site.signal(signal.SIGSTOP, "p001"), time.sleep(10), site.signal(signal.SIGCONT, "p001"), time.sleep(awake_s)
+    site.signal(signal.SIGSTOP, "p001"), time.sleep(1)
+    died = lose_vessel(site)
+    site.signal(signal.SIGCONT, "p001")
+    return watch_alarms(site, died)
+
+
+@case
+def vessel_that_died_during_a_second_pause(site):
+    return dies_in_a_second_pause(site, 3)
+
+
+def follower_started_with(site, ahead):
+    site.write_fleet(5), set_clocks(site, site.nodes, 0)
+    config = site.folder("p005") / "config.toml"
+    config.write_text("down_kbit = 24\nup_kbit = 24\n" + config.read_text())
+    site.start("p001", "p002", "p003", "p004"), site.await_live("p001")
+    site.grant(kind="dispatch", lockout=site.grant(kind="lockout", turbine="T1"), crew="C1"), time.sleep(45)
+    start_with_clock(site, "p005"), time.sleep(45), site.end("p005")
+    set_clocks(site, ["p005"], ahead), start_with_clock(site, "p005"), time.sleep(3), set_clocks(site, ["p005"], 0)
+    time.sleep(60), site.end("p005"), start_with_clock(site, "p005"), time.sleep(60)
+    if not site.status("p005")["following"]:
+        raise streams.Unplayable("it does not follow")
+    alarms = [it["detail"] for it in site.get("/v1/alarms?stale=true", "p005")["alarms"]]
+    return not alarms, f"two minutes and a restart after its clock was put right, the follower says {alarms} of a crew with 12 h to go"
+
+
+@case
+def a_follower_whose_clock_was_fast_for_three_seconds(site):
+    return follower_started_with(site, 86400)
+
+
+def signed_lockout_on_an_empty_disk(site, clock, may_refuse=False):
+    """Sam has worked at p004, and two days pass for the whole fleet. Then p004 gets a new disk."""
+    founded = time.time()
+    site.write_fleet(4, register=True), set_clocks(site, site.nodes, 0), start_with_clock(site, *site.nodes), site.await_live(*site.nodes)
+    sam, later = ("--key", "fleet/people/sam.key"), 2 * 86400
+
+    def job():
+        site.must("lockout", "T043", *sam, node="p004"), site.must("release", "T043", *sam, node="p004")
+
+    time.sleep(20), job(), job(), job()
+    library = next(streams.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    os.environ.update(LD_PRELOAD=str(library), FAKETIME_TIMESTAMP_FILE=str(site.dir / "p001.clock"), FAKETIME_DONT_FAKE_MONOTONIC="1")  # Sam's own
+    set_clocks(site, site.nodes, later), time.sleep(15), site.await_live(*site.nodes), job()
+    site.end("p004"), shutil.rmtree(site.folder("p004") / "data"), site.cut(["p004"])
+    set_clocks(site, ["p004"], round(clock(founded, later) - time.time())), start_with_clock(site, "p004"), until("an answer", lambda: site.status("p004"))
+    code, printed = site.command("lockout", "T042", *sam, "--wait", 1, node="p004")
+    del os.environ["LD_PRELOAD"]
+    if "its clock is not set" in printed and may_refuse:
+        return site.get("/v1/pending?stale=true", "p004")["pending"] == [], printed
+    if code != 4:
+        raise streams.Unplayable(printed)
+    [pending] = site.get("/v1/pending?stale=true", "p004")["pending"]
+    set_clocks(site, ["p004"], later), site.heal()
+    record = site.verdict(pending["id"], "p004")
+    return record["status"] == "final", f"the saved lockout is {record['status']}: {record['code']}, {record['detail']}"
+
+
+@case
+def a_signed_lockout_on_an_empty_disk_with_an_unset_clock(site):
+    return signed_lockout_on_an_empty_disk(site, lambda founded, _: founded - 5 * 365 * 86400, may_refuse=True)
+
+
+@case
+def control_a_signed_lockout_on_an_empty_disk_with_a_true_clock(site):
+    return signed_lockout_on_an_empty_disk(site, lambda _, later: time.time() + later)
+
+
+@case
+def a_signed_lockout_on_an_empty_disk_with_a_clock_two_days_slow(site):
+    return signed_lockout_on_an_empty_disk(site, lambda founded, _: founded - 20)
+
+
+def dated_ahead_in_slow_rounds(site, ahead):
+    """p004's clock is wrong for one start. Every flush in the fleet takes six seconds."""
+    site.write_fleet(4), set_clocks(site, site.nodes, 0), start_with_clock(site, *site.nodes), site.await_live(*site.nodes)
+    lockout = site.grant(kind="lockout", turbine="T1")
+    site.grant(kind="dispatch", lockout=lockout, crew="C1")
+    site.end("p004"), site.cut(["p004"]), set_clocks(site, ["p004"], ahead), start_with_clock(site, "p004")
+    until("an answer", lambda: site.status("p004"))
+    own = [site.propose("p004", kind="lockout", turbine="T2"), site.propose("p004", kind="isolation", isolated=False, turbine="T1")]
+    set_clocks(site, ["p004"], 0)
+    for name in site.nodes:
+        slow_down(site, name, 6)
+    time.sleep(30), site.heal()
+    healed, others = time.monotonic(), []
+    while time.monotonic() < healed + 200:
+        began = time.monotonic()
+        site.verdict(site.propose(kind="lockout", turbine=f"U{len(others)}"))
+        others.append(round(time.monotonic() - began))
+    status = [site.get(f"/v1/decisions/{it}?stale=true", "p004")["status"] for it in own]
+    states, waited = [site.status(it)["state"] for it in site.nodes], time.monotonic() - healed
+    heard = [site.get(f"/v1/decisions/{it}?stale=true").get("status") for it in own]
+    site.end(*(f"strace-{it}" for it in site.nodes))
+    after = [site.verdict(it, "p004")["status"] for it in own]
+    return status == ["final"] * 2, (f"{waited:.0f} s after the cut, the lockout and the retraction are {status}, and at p001 {heard}. Nodes are {states}, "
+                                     f"and p001's lockouts took {others} s. With quick disks again they are {after}")
+
+
+@case
+def a_fast_clocks_lockout_in_slow_rounds(site):
+    return dated_ahead_in_slow_rounds(site, 3600)
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Evidence, Roster, SignedClaim, Sum, Timestamp};
 
-use crate::ledger::LEAD_MAX;
+use crate::ledger::{CLOCK_ERROR_MAX, LEAD_MAX};
 use crate::{Decision, Origin, Proposal};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,14 +89,17 @@ impl UnverifiedProposal {
     /// parents, so after a stall it is from before the stall. If the winner `missed` its deadline, that time
     /// could pass a stale clear for fresh. If its own `clock` is well past that time, it could date a
     /// decision before its proposal; a false clock only delays what it need not have carried at all.
+    /// A date that is well past that clock too shows nothing, and would be left by every winner of a slow round.
     pub fn awaits_later_time(
         &self,
         time: Timestamp,
         clock: Timestamp,
         missed: Option<Timestamp>,
     ) -> bool {
+        let made = self.0.made();
+        let is_misdated = !self.0.decision().goes_stale() && made > clock.after(CLOCK_ERROR_MAX);
         self.deadline(time).is_some_and(|ours| Some(ours) <= missed)
-            || self.0.made().min(clock) > time.after(LEAD_MAX)
+            || made.min(clock) > time.after(LEAD_MAX) && !is_misdated
     }
 }
 

@@ -124,6 +124,16 @@ fn the_first_winner_after_a_stall_leaves_what_its_old_time_would_misjudge() {
 }
 
 #[test]
+fn the_winner_of_a_slow_round_takes_a_lockout_that_a_fast_clock_dated() {
+    let (mut fleet, clear) = crewed();
+    let (time, clock) = (fleet.time, fleet.time.after(SECOND * 10));
+    fleet.wait(MINUTE * 60);
+    let [lockout, clear] = [lockout("T2"), clear].map(|it| fleet.sign(0, it));
+    let waits = |it| UnverifiedProposal::from(it).awaits_later_time(time, clock, None);
+    assert_eq!([&lockout, &clear].map(waits), [false, true]);
+}
+
+#[test]
 fn no_entry_is_dated_before_its_proposal() {
     let mut fleet = Fleet::of(4);
     let parents_time = fleet.time;

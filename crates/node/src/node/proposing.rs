@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Now, StartId, Timestamp};
 use tidewatch_ledger::{
-    Decision, Entry, Invalid, KeyHash, Ledger, Memory, Once, Origin, Proposal, Refusal, Request,
-    SEQUENCE_WINDOW, Signer,
+    CLOCK_ERROR_MAX, Decision, Entry, Invalid, KeyHash, Ledger, Memory, Once, Origin, Proposal,
+    Refusal, Request, SEQUENCE_WINDOW, Signer,
 };
 
 use super::Node;
@@ -40,6 +40,8 @@ pub enum ProposeError {
          retraction, but has not saved it. Check the name, and ask again"
     )]
     SentUnsaved(Refusal),
+    #[error("this node has yet to catch up, and its clock is not set. Set it, and ask again")]
+    NoDate,
     #[error("this idempotency key was used for a different request, decision {0}")]
     KeyReused(Hash),
     #[error(
@@ -61,6 +63,8 @@ pub enum ProposeError {
 
 pub(super) struct Proposals {
     drawn: StartId,
+    /// When the fleet was. A clock that says earlier is not set.
+    founded: Timestamp,
     /// How many this process has signed under each of its two start ids, one for each [`Memory`].
     signed: BTreeMap<Memory, u64>,
     /// Kept until the archive has the entry: a jump to a checkpoint can skip the verdict.
@@ -88,9 +92,10 @@ struct Own {
 }
 
 impl Proposals {
-    pub fn new(drawn: StartId) -> Proposals {
+    pub fn new(drawn: StartId, founded: Timestamp) -> Proposals {
         Proposals {
             drawn,
+            founded,
             signed: BTreeMap::new(),
             open: BTreeMap::new(),
             keys: BTreeMap::new(),
@@ -281,7 +286,20 @@ impl Node {
             }
             signers => signers,
         };
-        signers.map_err(|refusal| self.refusing(refusal))
+        let signers = signers.map_err(|refusal| self.refusing(refusal))?;
+        let is_unsigned = request.signatures().is_empty() && !signers.is_empty();
+        match is_unsigned && request.decision.is_guard() && self.has_no_date(now) {
+            true => Err(ProposeError::NoDate),
+            false => Ok(signers),
+        }
+    }
+
+    /// Its disk is empty and its clock unset. A signature that is dated by that would be
+    /// taken for one that was used long ago, once it had waited out the cut.
+    fn has_no_date(&self, now: Now) -> bool {
+        !self.has_been_live()
+            && self.ledger().position() == 0
+            && now.wall.after(CLOCK_ERROR_MAX) < self.proposals.founded
     }
 
     /// A newcomer's ledger has then yet to reach its own admission.

@@ -77,7 +77,10 @@ impl Node {
             adrift_at: None,
             agreement,
             pool: Default::default(),
-            proposals: Proposals::new(start_under(StartId(rng.random()), key.public())),
+            proposals: Proposals::new(
+                start_under(StartId(rng.random()), key.public()),
+                genesis.founded,
+            ),
             forwarding: Default::default(),
             searching: Default::default(),
             voter: Default::default(),

@@ -273,6 +273,22 @@ fn fleet_with_a_follower() -> Result<(Fleet, Crews), Violation> {
 }
 
 #[test]
+fn a_follower_forgets_that_its_clock_was_fast_at_a_start() -> Outcome {
+    let (mut fleet, mut crews) = fleet_with_a_follower()?;
+    fleet.hosts[VESSEL].crash();
+    fleet.hosts[VESSEL].clock_skew_ms = 86_400_000;
+    fleet.start(VESSEL);
+    fleet.hosts[VESSEL].clock_skew_ms = 0;
+    crews.work(&mut fleet, seconds(90))?;
+    let (host, truth) = (&fleet.hosts[VESSEL], fleet.genesis.founded.after(fleet.now()));
+    let node = host.node().unwrap();
+    assert!(!node.has_been_live(), "it does not follow");
+    let early = node.alarm_time(host.clock(fleet.now())).since(truth);
+    assert!(early < seconds(10), "its alarms are early by {early:.0?}");
+    Ok(())
+}
+
+#[test]
 fn a_vessel_on_a_thin_link_is_heard_beyond_its_few_neighbours() -> Outcome {
     let (mut fleet, mut crews) = fleet_with_a_follower()?;
     assert!(status(&fleet, VESSEL).peers < 8);

@@ -34,7 +34,8 @@ struct Heard {
     /// The first look and the latest.
     looks: Option<(Now, Now)>,
     last: BTreeMap<MemberId, Now>,
-    has_skipped: bool,
+    /// The uptime of the latest look, even if it was skipped.
+    tried: Option<Duration>,
 }
 
 /// Whether this node hears a member. Unlike the ledger, this differs from node to node.
@@ -75,8 +76,7 @@ impl LastHeard {
     fn note(&self, now: Now, in_reach: &MemberSet) {
         let mut heard = self.heard();
         // What waited in the socket during a pause would pass for news.
-        heard.has_skipped = !heard.has_skipped && heard.is_stale(now);
-        if heard.has_skipped {
+        if heard.tried.replace(now.uptime).is_some_and(|it| now.uptime > it + LOOKS_APART_MAX) {
             return;
         }
         heard.looks = Some((heard.looks.map_or(now, |(first, _)| first), now));

@@ -169,7 +169,7 @@ impl From<WriteError> for Problem {
         match error {
             WriteError::Refused(ProposeError::Invalid(invalid)) => Problem::invalid(invalid),
             WriteError::Refused(ProposeError::Refused(refusal)) => explain(refusal, None),
-            WriteError::Refused(ProposeError::NotCurrent(_)) => {
+            WriteError::Refused(ProposeError::NotCurrent(_) | ProposeError::NoDate) => {
                 Problem::unavailable("not_current", error)
             }
             WriteError::Refused(ProposeError::SentUnsaved(_)) => {
