@@ -2868,7 +2868,7 @@ def control_a_restart_brings_back_nothing_that_others_have_changed(site):
     before = all_values()
     site.end("p001")
     site.start("p001")
-    until("it to catch up", lambda: site.get("/v1/status")["observed_caught_up"])
+    site.await_live("p001")
     time.sleep(5)
     mark(site, 1)
     after = [it for it in all_values() if it["key"] != "p001/mark"]
@@ -2906,6 +2906,39 @@ def text_that_waits_for_room(site):
 @case
 def sparkplug_text_that_waits_for_room(site):
     return waiting_text_story(site, "sparkplug")
+
+
+@case
+def reading_behind_a_text_that_waits_for_room(site):
+    site.found(1)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    scada(site, "gas", timed(0))
+    until("0", lambda: site.value("p001/gas") == 0)
+    streams.fill_the_bridges_share(site)
+    scada(site, "State", os.urandom(1000).hex())
+    scada(site, "gas", timed(90))
+    holds = within(10, lambda: shown(site, "p001/gas") != (0, "good"))
+    return bool(holds), f"gas is 90, and the node shows {shown(site, 'p001/gas')}"
+
+
+@case
+def first_alarm_is_all_that_a_lost_disk_had(site):
+    site.found(4)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    until("p001 to catch up", lambda: site.get("/v1/status")["observed_caught_up"])
+    back_up(site)
+    cut(site)
+    scada(site, "alarms", {"insert": "GAS"})
+    until("the alarm", lambda: site.value("p001/alarms"))
+    site.end("p001")
+    restore(site)
+    heal()
+    site.start("p001")
+    site.await_live("p001")
+    until("p001 to catch up", lambda: site.get("/v1/status")["observed_caught_up"])
+    return bool(within(10, lambda: site.value("p001/alarms"))), f"the alarms are {site.value('p001/alarms')}"
 
 
 if __name__ == "__main__":
