@@ -11,10 +11,12 @@
 | 6 | Another member's removal was undone. | It relied on the repeat's tombstones, which were dropped. | They stay. |
 
 **Tests.** The cases `a_repeat_takes_the_unit_that_it_had_kept`, `a_repeated_deletion_and_a_branch_in_two_parts`, `marks_put_an_older_value_back`, `a_backup_that_writes_brings_back_what_was_taken_after_the_repeat`,
-`so_does_one_that_writes_nothing` and `another_members_removal_goes_with_the_repeat`. The drawn stories of a backup no longer remove after a repeat, since that now rightly differs from the story without it.
+`so_does_one_that_writes_nothing` and `another_members_removal_goes_with_the_repeat`. A removal after a repeat now rightly differs from the story without it. So `so_it_does_though_the_disk_that_took_the_repeat_then_removes_and_deletes` holds each value, add and element to that story or to one with no fault.
 
 **Cost.** None.
 
-**What is left.** One element that a repeat inserts again keeps all of that batch's insertions (eras-5). The fingerprint says only that some was replaced. It could name each, which has not been tried.
-`an_element_of_another_set_keeps_the_repeats_insertion` is expected to fail. By reading, 4 remains where no log has the first, or where a repeated batch itself removes that element or deletes that key.
+**eras-5.** One element that a repeat inserted again kept all of that batch's insertions, since its fingerprint said only that some was replaced. It now names each by a hash, in about 16 bytes, which changes its format.
+The case is `an_element_of_another_set_keeps_the_repeats_insertion`.
+
+**What is left.** Past 64 such elements in one batch it is as before, or 320 fingerprints could outgrow their author's room. That has no test. By reading, 4 remains where no log has the first, or where a repeated batch itself removes that element or deletes that key.
 And under a clock that is ahead, a mark replaces its node's own value as it did in third-6.

@@ -15,6 +15,10 @@ The disk that took a repeat knows that it was the second, and a backup has only 
 
 **Cost.** None.
 
-**What is left.** The unit of 8 is still lost, and no fix of that has been tried: `a_repeat_of_the_new_keys_batch_on_an_earlier_backup` is expected to fail.
-So is `and_one_that_writes_after_such_a_disk`: if the backup of 9 takes a write, the batch is lost as it always was. By reading, it is now lost too if the slow disk's own backup, or a third disk, meets the first alone while the slow disk's join is on a dark node.
-That needs a wrong clock and a dark holder beside the faults of third-7, so that fix stays. A join that saw both of a pair gone could put one back. That has not been built.
+**The unit of 8** had been joined to the repeat's cell, and went with it. [Joins are now made again](replay-5-repeats-from-both-sides-of-a-new-key.md). The case is `a_repeat_of_the_new_keys_batch_on_an_earlier_backup`.
+
+**The rest of 9.** If the backup took a write, the batch was still lost. No rule can make the two disks agree, since only one knows the order. But their join can see that each has the fingerprint of a batch which the other
+has taken out. It now keeps one of the two (`pairs::uncross`), and a disk that has taken no write joins such branches too. The tests are the case `and_one_that_writes_after_such_a_disk`, and
+`a_batch_stands_though_one_disk_took_out_its_repeat_and_another_its_first`, of whose stories 51 in 60 ended wrongly, and none of 300 does now.
+
+**What is left.** By reading, a reader that joins the two branches itself shows neither batch until their author has joined them. And a total that has grown since can be wrong by the batch's add, if that batch added to over 64 keys.

@@ -20,7 +20,7 @@ outlived it, and two corrections of one total could cancel each other. Two of 6,
 **Cost.** The search runs on the thread of observed state, so writes wait for it, once for each lost branch. It reads every segment since the disks parted, which for a branch that was dark for days can be all
 of the node's history. A node whose clients use keys logs 8 bytes for each removal, deletion, unit and age limit, in a new record. It keeps 8 MB less in memory.
 
-**What is left.** A repeat stays in a cell that another member has deleted since, or where [another lost branch](replay-5-repeats-from-both-sides-of-a-new-key.md) has been joined to it since, and wherever [the history is gone](readings-4-a-keyed-add-counted-twice.md).
+**What is left.** A repeat stays in a cell that another member has deleted since, and wherever [the history is gone](readings-4-a-keyed-add-counted-twice.md).
 A thinned segment does not show a repeated deletion that found nothing.
 
 **An element that came back.** An insertion that a repeat had replaced was put back under a new tag. A backup from before that, restored under a new key, did so again, and a removal of the first did not take the second.

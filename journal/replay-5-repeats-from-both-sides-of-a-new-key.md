@@ -13,7 +13,10 @@ once they lost a second disk.
 
 A set is now followed through a join, as far as the repeats' insertions go: `so_they_are_out_of_a_set_that_the_first_branch_has_joined`.
 
-**What is left.** If two disks are lost, and the later one's branch comes back first, a repeat of the earlier one's batch is joined over it as a new write. What it replaces, removes or deletes there does not come back with its first.
-A quarter of the drawn stories with two such dark holders end so: `a_repeat_replaces_nothing_of_another_lost_disks_that_comes_back_before_its_first` is expected to fail. By reading, a second repeat can also stay if the node restarts between the two branches.
+**Two lost disks.** If the later one's branch came back first, a repeat of the earlier one's batch was joined over it as a new write. What it replaced, removed or deleted there did not come back with its first.
+To log which repeats had been taken out was tried first, and undone: 108 of 400 stories were wrong, against 100.
 
-**Tried.** To log which repeats have been taken out, so that a restart does not forget. Of 400 such stories 108 were then wrong, against 100 without it: an earlier repeat that is forgotten often stands in for the lost value that it had repeated. So that was undone.
+The log has each branch as it came, so the second fold now makes those joins again, without the repeats' intents (`Search::follow_joins`). It is used only if the same joins bring the first fold to the real cell.
+A repeated deletion that found nothing is followed from its intent. A repeat that an earlier start took out is known by its first's fingerprint. And a lost branch's own removal no longer passes for this disk's, which had kept a repeat's intent alive.
+
+`a_repeat_replaces_nothing_of_another_lost_disks_that_comes_back_before_its_first` ended wrongly in 56 of 200 stories, and now in none of 1,600. The search holds those branches in memory while it runs.

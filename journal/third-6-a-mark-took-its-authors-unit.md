@@ -18,5 +18,8 @@ Drawn stories then showed that a mark of a replaced value outlived the deletion 
 
 `a_mark_keeps_its_own_authors_value_from_a_deletion_that_had_not_seen_that` shows the first. `marks_in_cuts_change_no_value_and_no_word` tells drawn stories with their marks and without: 7 of 400 ended differently, and none does now.
 
-**Open.** With lost disks and new keys among them, 2 of 400 end with another unit or age limit, where 6 ended wrongly. `nor_do_they_around_lost_disks` is expected to fail, and no fix of those has been tried.
+**A third fix.** With lost disks among them, 2 of 400 ended with another unit or age limit. In one, a mark's cell kept the age limit of a deleted value through its next write, since no op can take one away.
+Such a write now clears the cell first. The test is `nor_do_they_around_lost_disks`.
+
+**Open.** In the other, two disks are lost before any join, and the reading has a deleted value's unit with the marks or without. They change only which. No fix of that has been built: `nor_around_two_that_are_lost_before_any_join` is expected to fail.
 The second fix also had [a fault under a fast clock](eras-1-faults-of-taking-a-repeat-out-by-its-place.md).

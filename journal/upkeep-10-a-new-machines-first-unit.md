@@ -1,4 +1,4 @@
-# upkeep-10: a replaced machine saved `fleet/` readings under its first key's unit (open)
+# upkeep-10: a replaced machine saved `fleet/` readings under its first key's unit (in part)
 
 **How it showed.** A member gave kW under one key and MW under the next, and its machine was replaced. For some seconds its bare readings were in kW, and history kept them so (O19, O17). A tester found it, on real processes.
 
@@ -8,4 +8,10 @@
 But a deleted age limit then came back in the drawn stories of backups, since the late copy could not tell a lost branch's tombstone from its own. Two ways to tell them apart each lost a unit for good in plainer stories, one of them in 5 of 700 that had been right.
 A wrong unit for some seconds is the lesser harm, so it was undone.
 
-**Test.** `a_new_machines_readings_never_have_its_first_keys_unit` is expected to fail.
+**Fix.** Readers see to it. A reading buries what it has seen, so a former key's cell that is still live was not seen. If that was given a word last of all, the copy gives way (`view::as_a_former_key_gave`).
+
+**Test.** `a_new_machines_readings_never_have_its_first_keys_unit`.
+
+**Cost.** None.
+
+**What is left.** History gives each update as it was signed, and so with the copy: `nor_does_their_history` is expected to fail. Only the attempt above would have mended that.

@@ -15,5 +15,9 @@ At first it did that as each branch came. Ten of 4,500 stories that had been rig
 
 **Cost.** None.
 
-**What is left.** The first is open: [a fix was tried and undone](upkeep-10-a-new-machines-first-unit.md). `a_restart_on_a_new_disk_brings_back_no_deleted_unit` is expected to fail. Of 1,300 drawn stories that write every pattern, 24 still leave some reading a wrong unit.
-So does one of those 4,500, where 16 were wrong: `so_it_has_after_a_restore_and_three_more_keys_in_one_cut` is expected to fail.
+**The first.** A join trusts a lost branch's words only if all else that it has is this disk's own writes. After a restart, the step that copied the unit was in a stream which no client had written in, and so passed for
+a third disk's. Such streams are now noted (`Precedence::note_mending`). The test is `a_restart_on_a_new_disk_brings_back_no_deleted_unit`. Of 1,300 drawn stories that write every pattern, 28 left some reading a wrong unit, and 8 of those still do.
+
+**Tried.** To note countersigned streams too. That mended two more of them, but lost a unit in one that had been right, so it was undone.
+
+**What is left.** Those 8, which have a new key and mostly two restores or lost disks, and one of the 4,500. `so_it_does_after_two_restores` and `so_it_has_after_a_restore_and_three_more_keys_in_one_cut` are expected to fail.

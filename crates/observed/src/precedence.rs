@@ -4,7 +4,7 @@
 //! disk is later than any branch that comes back without having heard of it, whatever its clock said.
 //! It therefore notes the streams in which clients wrote on this disk. It also notes their
 //! *intents*, the updates that leave no trace in a cell when they find nothing to change: a removal,
-//! a deletion, a unit or an age limit. A branch that comes back is joined as if it had been here
+//! a deletion, a mark, a unit or an age limit. A branch that comes back is joined as if it had been here
 //! when they were made.
 //!
 //! That fails if this disk was away while another was used. A branch may be that other's if it has opened
@@ -22,7 +22,8 @@ use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
 
 use crate::state::batch::Op;
 use crate::state::cell::{Body, Cell, Side};
-use crate::state::source::Source;
+use crate::state::dictionary::SHARED;
+use crate::state::source::{Quality, Source};
 use crate::state::tag::{Dot, Tag, Word};
 use crate::state::vector::{KeyId, Place, STARTS_MAX, VersionVector};
 use crate::update::{Action, Update};
@@ -32,6 +33,9 @@ use crate::update::{Action, Update};
 const INTENTS_MAX: usize = 1 << 18;
 /// From then on, for a branch that only a dark node holds.
 const INTENTS_KEPT: usize = 1 << 16;
+
+/// What a mark can say, the worst first.
+pub const MARKS: [Quality; 2] = [Quality::Bad, Quality::Stale];
 
 #[derive(Serialize)]
 enum Intent<'a> {
@@ -43,6 +47,11 @@ enum Intent<'a> {
     Inherit(&'a str),
     /// A write found that another member had replaced or deleted the last.
     Meet(&'a str),
+    Mark(&'a str, Quality),
+    /// A shared key was marked in this stream before the node had caught up.
+    Early(StartId),
+    /// No client had written in this stream when it mended what they had.
+    Mend(StartId),
 }
 
 pub type Digest = [u8; 8];
@@ -58,6 +67,10 @@ pub fn taking(key: &str, op: &Op) -> Option<Digest> {
         Op::Remove(element) => Some(Intent::Remove(key, element).digest()),
         _ => None,
     }
+}
+
+pub fn marking(key: &str, quality: Quality) -> Digest {
+    Intent::Mark(key, quality).digest()
 }
 
 pub fn giving(key: &str, word: Word) -> Digest {
@@ -76,7 +89,8 @@ impl Intent<'_> {
                 source.unit.as_ref().map(|_| Intent::Unit(key)),
                 source.stale_after_s.map(|_| Intent::AgeLimit(key)),
             ],
-            Action::Set(_) | Action::Add(_) | Action::Insert(_) | Action::Mark(_) => [None, None],
+            Action::Mark(quality) => [Some(Intent::Mark(key, *quality)), None],
+            Action::Set(_) | Action::Add(_) | Action::Insert(_) => [None, None],
         }
     }
 
@@ -91,6 +105,7 @@ pub struct Note {
     pub(crate) place: Place,
     pub(crate) time: Timestamp,
     intents: Vec<Digest>,
+    marks: Vec<Digest>,
 }
 
 /// All the intents of one batch, of which a [`Note`] has only those that are news.
@@ -109,7 +124,7 @@ impl Intended {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Precedence {
     /// The first batch that was noted of each stream, the oldest first.
     streams: Vec<Place>,
@@ -118,6 +133,8 @@ pub struct Precedence {
     /// Each with its serial number, and the last stream in which it was made.
     intents: BTreeMap<Digest, (u64, StartId)>,
     oldest_first: BTreeMap<u64, Digest>,
+    /// Marks have as much room again, so that they push out no removal.
+    oldest_marks_first: BTreeMap<u64, Digest>,
     serial: u64,
 }
 
@@ -129,21 +146,32 @@ impl Precedence {
         place: Place,
         time: Timestamp,
         (updates, met): (&[Update], &[(&str, bool)]),
+        has_caught_up: bool,
     ) -> Option<Note> {
         let met = met.iter().flat_map(|&(key, inherits)| {
             [Intent::Meet(key)].into_iter().chain(inherits.then_some(Intent::Inherit(key)))
         });
-        let intents = updates.iter().flat_map(intents).chain(met.map(|it| it.digest()));
+        let is_mark = |it: &&Update| matches!(it.action, Action::Mark(_));
+        let marks = updates.iter().filter(is_mark);
+        let is_early = !has_caught_up && marks.clone().any(|it| it.key.starts_with(SHARED));
+        let marks =
+            marks.flat_map(intents).chain(is_early.then(|| Intent::Early(place.start).digest()));
+        let others = updates.iter().filter(|it| !is_mark(it));
+        let intents = others.flat_map(intents).chain(met.map(|it| it.digest()));
         let is_news = |it: &Digest| self.intents.get(it).is_none_or(|it| it.1 != place.start);
-        let note = Note { place, time, intents: intents.filter(is_news).collect() };
-        if note.intents.is_empty() && self.last_stream() == Some(place.start) {
+        let (intents, marks) = (intents.filter(is_news).collect(), marks.filter(is_news).collect());
+        let note = Note { place, time, intents, marks };
+        if note.intents.is_empty()
+            && note.marks.is_empty()
+            && self.last_stream() == Some(place.start)
+        {
             return None;
         }
         self.insert(&note);
         Some(note)
     }
 
-    pub fn insert(&mut self, Note { place, time, intents }: &Note) {
+    pub fn insert(&mut self, Note { place, time, intents, marks }: &Note) {
         if self.last_stream() != Some(place.start) {
             self.streams.push(*place);
             self.times.insert(place.start, *time);
@@ -151,14 +179,29 @@ impl Precedence {
                 self.times.remove(&oldest.start);
             }
         }
-        for &digest in intents {
-            self.serial += 1;
-            self.oldest_first.insert(self.serial, digest);
-            if let Some((earlier, _)) = self.intents.insert(digest, (self.serial, place.start)) {
-                self.oldest_first.remove(&earlier);
+        for (digests, queue) in
+            [(intents, &mut self.oldest_first), (marks, &mut self.oldest_marks_first)]
+        {
+            for &digest in digests {
+                self.serial += 1;
+                queue.insert(self.serial, digest);
+                if let Some((earlier, _)) = self.intents.insert(digest, (self.serial, place.start))
+                {
+                    queue.remove(&earlier);
+                }
             }
         }
         self.keep_only(INTENTS_MAX);
+    }
+
+    /// For a step in the stream `start` that no client asked for. Gives what must be logged of it.
+    pub fn note_mending(&mut self, start: StartId) -> Option<Note> {
+        let place = *self.streams.last().filter(|it| it.start != start)?;
+        let mend =
+            Some(Intent::Mend(start).digest()).filter(|it| !self.intents.contains_key(it))?;
+        let note = Note { place, time: Timestamp(0), intents: Vec::new(), marks: vec![mend] };
+        self.insert(&note);
+        Some(note)
     }
 
     /// For a batch that is yet to be noted. None if it has no intents.
@@ -184,8 +227,26 @@ impl Precedence {
         };
         match before {
             Some(start) => _ = self.intents.insert(intent, (serial, start)),
-            None => _ = self.oldest_first.remove(&serial),
+            None => {
+                _ = self.oldest_first.remove(&serial).or(self.oldest_marks_first.remove(&serial))
+            }
         }
+    }
+
+    /// The streams in which a shared key was marked before the node had caught up, which is then forgotten.
+    pub fn take_early(&mut self) -> BTreeSet<StartId> {
+        let early = self.streams().map(|it| (it, Intent::Early(it).digest()));
+        let early = early.take_while(|_| !self.oldest_marks_first.is_empty());
+        let early = BTreeMap::from_iter(early.filter(|it| self.intents.contains_key(&it.1)));
+        early.iter().for_each(|(&start, &it)| self.take_back(it, KeyId::of_stream(start), None));
+        early.into_keys().collect()
+    }
+
+    /// What was written in these `streams`.
+    pub fn during(&self, streams: BTreeSet<StartId>) -> Since<'_> {
+        let has_marks = !self.oldest_marks_first.is_empty();
+        let has_room = self.oldest_first.len() < INTENTS_KEPT;
+        Since { intents: &self.intents, times: &self.times, has_marks, has_room, streams }
     }
 
     /// Every lost branch that the neighbours hold has been joined.
@@ -195,14 +256,19 @@ impl Precedence {
 
     /// All of it, as a segment opens with it.
     pub fn notes(&self) -> Vec<Note> {
-        let mut by_stream = BTreeMap::<_, Vec<_>>::new();
-        for digest in self.oldest_first.values() {
-            by_stream.entry(self.intents[digest].1).or_default().push(*digest);
-        }
+        let [mut intents, mut marks] =
+            [&self.oldest_first, &self.oldest_marks_first].map(|queue| {
+                let mut by_stream = BTreeMap::<_, Vec<_>>::new();
+                for digest in queue.values() {
+                    by_stream.entry(self.intents[digest].1).or_default().push(*digest);
+                }
+                by_stream
+            });
         let note = |&place: &Place| Note {
             place,
             time: self.times.get(&place.start).copied().unwrap_or_default(),
-            intents: by_stream.remove(&place.start).unwrap_or_default(),
+            intents: intents.remove(&place.start).unwrap_or_default(),
+            marks: marks.remove(&place.start).unwrap_or_default(),
         };
         self.streams.iter().map(note).collect()
     }
@@ -225,15 +291,16 @@ impl Precedence {
     /// has heard of a stream may have been written after it.
     pub fn since(&self, branch: &VersionVector, keys: &[KeyId]) -> Since<'_> {
         let unheard = self.streams.iter().rev().take_while(|it| branch.reached(it.start) == 0);
-        let streams = unheard.filter(|it| keys.contains(&it.key())).map(|it| it.start).collect();
-        Since { intents: &self.intents, times: &self.times, streams }
+        self.during(unheard.filter(|it| keys.contains(&it.key())).map(|it| it.start).collect())
     }
 
     fn keep_only(&mut self, count: usize) {
-        while self.intents.len() > count
-            && let Some((_, oldest)) = self.oldest_first.pop_first()
-        {
-            self.intents.remove(&oldest);
+        for queue in [&mut self.oldest_first, &mut self.oldest_marks_first] {
+            while queue.len() > count
+                && let Some((_, oldest)) = queue.pop_first()
+            {
+                self.intents.remove(&oldest);
+            }
         }
     }
 }
@@ -243,6 +310,9 @@ impl Precedence {
 pub struct Since<'a> {
     intents: &'a BTreeMap<Digest, (u64, StartId)>,
     times: &'a BTreeMap<StartId, Timestamp>,
+    has_marks: bool,
+    /// No intent but a mark can have been forgotten.
+    has_room: bool,
     streams: BTreeSet<StartId>,
 }
 
@@ -259,6 +329,15 @@ impl Since<'_> {
 
     pub fn gave(&self, key: &str, word: Word) -> bool {
         self.words(key).any(|it| it == word)
+    }
+
+    /// The worst that `key` has been marked as.
+    pub fn marked(&self, key: &str) -> Option<Quality> {
+        MARKS.into_iter().find(|&it| self.has(Intent::Mark(key, it)))
+    }
+
+    pub fn has_marks(&self) -> bool {
+        !self.is_empty() && self.has_marks
     }
 
     pub fn met_another(&self, key: &str) -> bool {
@@ -432,8 +511,12 @@ impl Since<'_> {
 
     /// Whether these writes are all that `ours` has and a `lost` branch lacks, with no intent forgotten.
     fn is_all_besides(&self, lost: &VersionVector, ours: &VersionVector) -> bool {
-        self.intents.len() < INTENTS_KEPT
-            && ours.places().iter().all(|&it| self.streams.contains(&it.start) || lost.covers(it))
+        self.has_room
+            && ours.places().iter().all(|&it| {
+                self.streams.contains(&it.start)
+                    || lost.covers(it)
+                    || self.has(Intent::Mend(it.start))
+            })
     }
 
     fn has(&self, intent: Intent) -> bool {

@@ -36,6 +36,17 @@ impl Replica {
                 }
             }
         }
+        // A join has replaced the branches that it took in, and is new in its turn.
+        for branch in self.writer.formers_in(self.me, &self.store) {
+            let ours = Ours { me: self.me, tip: &branch.contribution, start: self.writer.start };
+            if !met.contains(&branch.seal.content)
+                && !self.held_at_start.contains(&branch.seal.content)
+                && let Some(tip) = ours.mark_again(&branch, self.writer.keys(), &self.store)
+            {
+                let start = self.writer.stream_of(branch.key());
+                has_signed |= self.countersign(now, Ours { tip: &tip, start, ..ours });
+            }
+        }
         // What it has signed has this disk's last write, and may hide what has to be carried over.
         if has_signed {
             self.writer.take_back(self.me, &mut self.store);
@@ -111,7 +122,7 @@ impl Replica {
         let keys = &self.writer.keys()[..=seniority(own.key()).unwrap_or(0)];
         let next = match lost.key() == own.key() {
             true => ours.join(lost, undone, store).map(|joined| {
-                Ours { tip: &joined, ..ours }.take_again(lost, keys, store).unwrap_or(joined)
+                Ours { tip: &joined, ..ours }.after_joining(lost, keys, store).unwrap_or(joined)
             }),
             false => {
                 let is_earlier = keys.contains(&lost.key());

@@ -5,7 +5,7 @@
 //! each value and insertion, and those of the adds in each total. So what the repeat left can be taken out of
 //! its branch before the two are joined, and the first stands with all that followed it.
 //!
-//! What a repeat replaced is gone. So its insertions stay if it replaced any that the other branch never had.
+//! What a repeat replaced is gone. So an insertion of its stays if it replaced one that the other branch never had.
 //! Its tombstones stay too, since other members rely on them. And what was removed or deleted of the repeat
 //! afterwards is taken from the first.
 
@@ -21,17 +21,17 @@ use crate::state::dictionary::SHARED;
 use crate::state::fingerprints::{self, Adds, Register};
 use crate::state::snapshot::Snapshot;
 use crate::state::source::Source;
-use crate::state::vector::Place;
+use crate::state::tag::Dot;
+use crate::state::vector::{Place, VersionVector};
 
 /// A batch to take out of a branch.
-struct Repeat {
+struct Repeat<'a> {
     place: Place,
+    register: &'a Register,
     /// In the other branch.
     first: Place,
     /// None if nothing says.
     adds: Option<Adds>,
-    /// It replaced an insertion that the other branch never had.
-    stands_for_news: bool,
 }
 
 impl Ours<'_> {
@@ -63,10 +63,8 @@ impl Ours<'_> {
                 _ => adds,
             };
             let side = usize::from(!is_ours);
-            let (repeat, other) = (&pair[side].cell, &branches[1 - side].vector);
-            let stands_for_news = repeat.overrides.iter().any(|it| !other.covers(it.dot.place));
-            let (place, first) = (repeat.dot.place, pair[1 - side].cell.dot.place);
-            repeats[side].push(Repeat { place, first, adds, stands_for_news });
+            let [place, first] = [side, 1 - side].map(|it| pair[it].cell.dot.place);
+            repeats[side].push(Repeat { place, register: &pair[side], first, adds });
         }
         [0, 1].map(|side| {
             let (branch, [own, others]) = (branches[side], [&repeats[side], &repeats[1 - side]]);
@@ -74,10 +72,15 @@ impl Ours<'_> {
             let mut cells = BTreeMap::new();
             for (key, packed) in branch.entries() {
                 let Ok(old) = Cell::unpack(packed, &branch.vector) else { continue };
-                let mut cell = without((key, old.clone()), own);
+                let mut cell = without((key, old.clone()), own, &branches[1 - side].vector);
                 if !others.is_empty() && !fingerprints::is_register(key) {
                     let theirs = branches[1 - side].cell(key);
                     inherit_words(&mut cell, theirs.as_ref(), others);
+                    let is_new =
+                        |it: &Cell| others.iter().all(|repeat| repeat.place != it.dot.place);
+                    let mark =
+                        theirs.as_ref().filter(|it| marks_a_repeat(it, others) && is_new(it));
+                    cell.worsen(mark.and_then(|it| it.source()?.quality));
                     if let Some(intents) = intents {
                         let theirs = theirs.map(|it| self.unburied((key, it), store));
                         cell = as_taken_since((key, cell), theirs, others, intents);
@@ -101,24 +104,107 @@ impl Ours<'_> {
     }
 }
 
-/// A `cell` of the branch that has the `repeats`.
-fn without((key, mut cell): (&str, Cell), repeats: &[Repeat]) -> Cell {
+/// Two disks can disagree on which of a pair is the repeat, since only the one that took it knows that without the
+/// clocks. A join would then drop both. So `theirs` is given our batch of each `crossed` pair, wherever it still
+/// has its own.
+pub fn uncross(
+    (key, theirs): (&str, &mut Cell),
+    (ours, knows): (&Cell, &VersionVector),
+    crossed: &[[Register; 2]],
+) {
+    let before = theirs.clone();
+    for pair in crossed {
+        let [kept, dropped] = pair.each_ref().map(|it| it.cell.dot.place);
+        match (&mut theirs.body, &ours.body) {
+            (Body::Register(..), Body::Register(..))
+                if before.dot.place == dropped && ours.dot.place == kept =>
+            {
+                *theirs = Cell { tombstones: before.tombstones.clone(), ..ours.clone() };
+            }
+            (Body::Set(set), Body::Set(own)) => {
+                let held = BTreeSet::from_iter(
+                    before.insertions().filter(|it| it.1.place == dropped).map(|it| it.0),
+                );
+                let again = own.iter().filter(|it| it.1.place == kept && held.contains(it.0));
+                *set = set.iter().chain(again).collect();
+            }
+            (Body::Counter(totals), Body::Counter(own))
+                if before.counts(dropped) && ours.counts(kept) =>
+            {
+                let amount = match pair.iter().find_map(|it| it.adds.as_ref()) {
+                    Some(adds) => adds.to(key),
+                    None => Some(0),
+                };
+                let stream = |from: Place| from..=Place { sequence: u64::MAX, ..from };
+                let Some((amount, (&last, total))) = amount.zip(own.range(stream(kept)).next())
+                else {
+                    continue;
+                };
+                let had_one = matches!(&before.body, Body::Counter(it) if it.range(stream(last)).next().is_some());
+                match totals.range_mut(stream(last)).next() {
+                    Some((&place, later)) if had_one && (place > last || amount != 0) => {
+                        later.amount = later.amount.saturating_add(amount);
+                        later.first = later.first.min(total.first);
+                        later.corrections = later.corrections.saturating_add(1);
+                    }
+                    _ => _ = totals.insert(last, *total),
+                }
+                // Their own batch's total gives way to ours, unless it is news, or began with a deletion that ours
+                // has taken back.
+                let rival = own.range(stream(dropped)).next().map(|it| it.1);
+                if let Some((&place, total)) = totals.range_mut(stream(dropped)).next()
+                    && (!knows.covers(place) || rival.is_some_and(|it| it.first < total.first))
+                {
+                    total.corrections = total.corrections.max(rival.map_or(0, |it| it.corrections));
+                    theirs.take_off(dropped, amount);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A `cell` of the branch that has the `repeats`, beside one with the vector `other`.
+fn without((key, mut cell): (&str, Cell), repeats: &[Repeat], other: &VersionVector) -> Cell {
     let at = |place| repeats.iter().find(|it| it.place == place);
+    // A repeat may have replaced another's insertion, which then stands for what that replaced.
+    let stands_for_news = |element: &str, repeat: &Repeat| {
+        let (mut ahead, mut seen) =
+            (Vec::from_iter(repeat.register.replaced(key, element)), BTreeSet::new());
+        while let Some(place) = ahead.pop() {
+            match at(place) {
+                Some(it) if seen.insert(place) => ahead.extend(it.register.replaced(key, element)),
+                None if !other.covers(place) => return true,
+                _ => {}
+            }
+        }
+        false
+    };
     if let Body::Set(set) = &mut cell.body {
-        *set = set.iter().filter(|it| at(it.1.place).is_none_or(|it| it.stands_for_news)).collect();
+        let stays = |&(element, dot): &(&str, Dot)| {
+            at(dot.place).is_none_or(|it| stands_for_news(element, it))
+        };
+        *set = set.iter().filter(stays).collect();
     }
     take_out((key, &mut cell), repeats.iter().map(|it| (it, it.place)));
     // A mark may copy a value that the first never found.
-    if at(cell.dot.place).is_some() && cell.marked().is_none() && cell.parts().next().is_none() {
+    if at(cell.dot.place).is_some() && cell.marked().is_none() && cell.parts().next().is_none()
+        || marks_a_repeat(&cell, repeats)
+    {
         (cell.body, cell.overrides) = Default::default();
     }
     cell
 }
 
+/// Such a mark goes with the repeat, and is of whatever value stands instead, unless it was a repeat itself.
+fn marks_a_repeat(cell: &Cell, repeats: &[Repeat]) -> bool {
+    cell.marked().is_some() && repeats.iter().any(|it| it.place == cell.given_in())
+}
+
 /// Takes off what each of these `batches` added, at its place. A total that had nothing else goes.
 fn take_out<'a>(
     (key, cell): (&str, &mut Cell),
-    batches: impl Iterator<Item = (&'a Repeat, Place)>,
+    batches: impl Iterator<Item = (&'a Repeat<'a>, Place)>,
 ) {
     let mut places = BTreeSet::new();
     for (it, place) in batches {
@@ -141,7 +227,7 @@ fn take_out<'a>(
 fn inherit_words(cell: &mut Cell, theirs: Option<&Cell>, repeats: &[Repeat]) {
     if let Body::Register(_, source) = &mut cell.body
         && let Some((theirs, Some(words))) = theirs.map(|it| (it, it.source()))
-        && let Some(repeat) = repeats.iter().find(|it| it.place == theirs.dot.place)
+        && let Some(repeat) = repeats.iter().find(|it| it.place == theirs.given_in())
     {
         let words = Source {
             unit: words.unit.clone(),

@@ -5,16 +5,20 @@
 //! for that branch's fingerprints. The cells that those batches touched are folded again from there, with
 //! and without them.
 //!
+//! The log also has each lost branch that was joined meanwhile, so those joins are made again too.
+//!
 //! The second fold is used only if the first comes to the cell as it now is. So a log with a piece missing
 //! changes nothing, and no repeat is taken out twice.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
+use std::sync::Arc;
 
 use tidewatch_fleet::{MemberId, StartId, Timestamp};
 
 use crate::idempotency::{Entry, Remembered};
-use crate::precedence::{self, Digest, Intended};
+use crate::precedence::{self, Digest, Intended, MARKS, Precedence};
 use crate::record::{self, Record};
 use crate::state::batch::{Batch, Op, Step};
 use crate::state::cell::{Body, Cell, Total};
@@ -24,8 +28,10 @@ use crate::state::fingerprints::{self, Adds, Fingerprint};
 use crate::state::holding::Holding;
 use crate::state::pack::Unpack;
 use crate::state::run::Run;
+use crate::state::snapshot::Snapshot;
+use crate::state::source::{Quality, Source};
 use crate::state::tag::{Dot, Tag, Word};
-use crate::state::vector::{KeyId, Place};
+use crate::state::vector::{KeyId, Place, VersionVector};
 
 /// The log as the disk has it. What can't be read is empty.
 pub trait Past: Debug + Send {
@@ -65,7 +71,8 @@ impl<'a> Written<'a> {
     pub fn logged(&self, me: MemberId, places: &BTreeSet<Place>) -> Logged {
         let (mut found, mut intents) = (BTreeMap::new(), BTreeSet::new());
         for at in (0..=self.closed.len()).rev() {
-            replay(me, &self.read(at), |run, [_, next], intended| {
+            replay(me, &self.read(at), |next, run, intended| {
+                let (Some((run, _)), next) = (run, &next.contribution) else { return };
                 for (place, batch) in batches(run).filter(|it| places.contains(&it.0)) {
                     let mut adds = Adds::default();
                     intents.extend(
@@ -90,11 +97,11 @@ impl<'a> Written<'a> {
     }
 }
 
-/// Shows each run of ours in a `segment`, with the contributions before and after it, and the intents so far.
+/// Shows each snapshot of ours in a `segment`, with any run that led to it and that run's base, and the intents so far.
 fn replay(
     me: MemberId,
     segment: &[Vec<u8>],
-    mut show: impl FnMut(&Run, [&Contribution; 2], &BTreeMap<Place, Intended>),
+    mut show: impl FnMut(&Arc<Snapshot>, Option<(&Run, &Contribution)>, &BTreeMap<Place, Intended>),
 ) {
     let (mut holding, mut intended) = (Holding::default(), BTreeMap::new());
     for bytes in segment.iter().filter(|it| record::author(it).is_none_or(|it| it == me)) {
@@ -102,11 +109,8 @@ fn replay(
         if let Record::Intended(it) = record {
             intended.insert(it.place, it);
         } else if let Some(snapshot) = record.replay(pages, &holding) {
-            if let Some(run) = record.as_run()
-                && let Some(base) = holding.base_of(run)
-            {
-                show(run, [base, &snapshot.contribution], &intended);
-            }
+            let run = record.as_run().and_then(|run| Some((&**run, holding.base_of(run)?)));
+            show(&snapshot, run, &intended);
             holding.admit(&snapshot, None);
         }
     }
@@ -132,8 +136,11 @@ pub struct Search<'a> {
     pub places: BTreeSet<Place>,
     /// The repeats of other lost branches, which have been taken out since this start.
     pub earlier: &'a BTreeSet<Place>,
+    /// The tip's, of other disks' batches. A join has taken out any repeat of those, perhaps in an earlier start.
+    pub firsts: BTreeSet<Fingerprint>,
     /// This disk's streams, each with how much of it the lost branch has.
     pub streams: BTreeMap<StartId, u64>,
+    pub precedence: &'a Precedence,
 }
 
 /// What the batches since the first repeat have done.
@@ -141,9 +148,15 @@ pub struct Search<'a> {
 struct Traces {
     by_key: BTreeMap<String, Trace>,
     /// The repeats', each with the stream in which it had last been made before. None if another batch
-    /// has made it since.
+    /// of this disk's has made it since.
     intents: BTreeMap<Digest, Option<Option<StartId>>>,
     places: BTreeSet<Place>,
+    /// Other disks' branches that came since, and that the tip has joined.
+    joined: Vec<Arc<Snapshot>>,
+    /// What this disk's last run led to.
+    last: Option<Contribution>,
+    /// By their intents, the marks of those keys.
+    marks: BTreeMap<Digest, (String, Quality)>,
     /// A segment may be read twice.
     followed: BTreeMap<StartId, u64>,
 }
@@ -156,6 +169,8 @@ struct Trace {
     since: Place,
     /// None if it can't be followed.
     folds: Option<Folds>,
+    /// That of the contribution in which they were last followed.
+    vector: Arc<VersionVector>,
     has_new_repeats: bool,
     has_other_writes: bool,
     /// The tombstones for former keys that other batches, and that repeats, may have left.
@@ -188,12 +203,23 @@ impl Search<'_> {
         }
         let mut traces = Traces::default();
         for at in first.into_iter().flat_map(|first| first..=log.closed.len()) {
-            replay(self.me, &log.read(at), |run, ends, intended| {
-                if self.tip.vector.covers(run.end()) {
-                    self.follow_run(run, ends, intended, &mut traces);
+            replay(self.me, &log.read(at), |next, run, intended| {
+                if self.tip.vector.covers_all(next.vector())
+                    && !traces.places.is_empty()
+                    && !traces.places.iter().any(|&it| next.vector().covers(it))
+                    && !traces.joined.iter().any(|it| it.vector().covers_all(next.vector()))
+                {
+                    traces.joined.retain(|it| !next.vector().covers_all(it.vector()));
+                    traces.joined.push(next.clone());
+                    traces.trace_deletions(next);
+                }
+                if let Some((run, base)) = run.filter(|it| self.tip.vector.covers(it.0.end())) {
+                    self.follow_run(run, [base, &next.contribution], intended, &mut traces);
                 }
             });
         }
+        let keys = Vec::from_iter(traces.by_key.keys().cloned());
+        self.follow_joins(keys.iter().map(String::as_str), self.tip, &mut traces);
         traces.places.extend(self.places);
         traces.undone(self.tip, is_met)
     }
@@ -218,10 +244,15 @@ impl Search<'_> {
         self.streams.get(&place.start).is_some_and(|&heard| place.sequence > heard)
     }
 
-    fn is_repeat(&self, (place, batch): &(Place, Batch)) -> bool {
+    fn is_earlier(&self, (place, batch): &(Place, Batch)) -> bool {
+        self.earlier.contains(place)
+            || batch.fingerprint().is_some_and(|it| self.firsts.contains(&it))
+    }
+
+    fn is_repeat(&self, it @ (place, batch): &(Place, Batch)) -> bool {
         self.is_unheard(*place)
             && self.tip.vector.covers(*place)
-            && (self.earlier.contains(place)
+            && (self.is_earlier(it)
                 || match place.key() == self.key {
                     true => batch.fingerprint().is_some_and(|it| self.fingerprints.contains(&it)),
                     false => self.places.contains(place),
@@ -242,6 +273,55 @@ impl Search<'_> {
         record::opening_of(segment).and(opening).is_some_and(|it| !self.own(it).any(is_after))
     }
 
+    /// Joins to the folds of these `keys` the branches that `real` has taken in since they were last followed.
+    /// The repeats' intents have no part in that.
+    fn follow_joins<'k>(
+        &self,
+        keys: impl Iterator<Item = &'k str>,
+        real: &Contribution,
+        traces: &mut Traces,
+    ) {
+        let Traces { by_key, joined, intents, .. } = traces;
+        let (mut without_repeats, vector) = (None, LazyCell::new(|| Arc::new(real.vector.clone())));
+        for key in keys.take_while(|_| !joined.is_empty()) {
+            let Some(trace) = by_key.get_mut(key).filter(|it| real.vector.covers(it.since)) else {
+                continue;
+            };
+            let is_new = |it: &&Arc<Snapshot>| {
+                real.vector.covers_all(it.vector()) && !trace.vector.covers_all(it.vector())
+            };
+            let branches = Vec::from_iter(joined.iter().filter(is_new));
+            let (Some([_, corrected, rest]), Some(first)) = (&trace.folds, branches.first()) else {
+                continue;
+            };
+            let without_repeats = without_repeats.get_or_insert_with(|| {
+                let mut precedence = self.precedence.clone();
+                for (&intent, before) in intents.iter() {
+                    before.inspect(|&it| precedence.take_back(intent, first.key(), it));
+                }
+                precedence
+            });
+            let join = |cell: &Option<Cell>, precedence: &Precedence| {
+                let (mut cell, mut knows) = (cell.clone(), VersionVector::clone(&trace.vector));
+                for branch in &branches {
+                    let since = precedence.since(branch.vector(), &[branch.key()]);
+                    let theirs = branch.contribution.cell(key).map(spelt_out);
+                    cell = since.join(self.me, key, (cell, &knows), (theirs, branch.vector()));
+                    cell.iter_mut()
+                        .filter(|it| !since.wrote(it))
+                        .for_each(|it| it.worsen(since.marked(key)));
+                    knows.absorb(branch.vector());
+                }
+                cell
+            };
+            let cell = real.cell(key).map(spelt_out);
+            if are_alike(&join(corrected, self.precedence), &cell) {
+                let rest = join(rest, without_repeats);
+                (trace.folds, trace.vector) = (Some([cell.clone(), cell, rest]), vector.clone());
+            }
+        }
+    }
+
     fn follow_run(
         &self,
         run: &Run,
@@ -256,24 +336,31 @@ impl Search<'_> {
         *followed = run.end().sequence;
         let batches = Vec::from_iter(batches(run).filter(|it| !base.vector.covers(it.0)));
         let mut touched = BTreeSet::new();
+        let vector = LazyCell::new(|| Arc::new(next.vector.clone()));
         for batch in &batches {
             let is_repeat = self.is_repeat(batch);
             for (_, key, _) in ops(&batch.1, next) {
                 if is_repeat && !traces.by_key.contains_key(key) {
-                    traces.by_key.insert(key.into(), Trace::new(batch.0, base.cell(key)));
+                    traces
+                        .by_key
+                        .insert(key.into(), Trace::new(batch.0, base.cell(key), vector.clone()));
+                    traces
+                        .marks
+                        .extend(MARKS.map(|it| (precedence::marking(key, it), (key.into(), it))));
                 }
                 touched.insert(key);
             }
         }
         // The tip may have joined another disk's runs, which say nothing of this one's cells.
+        self.follow_joins(touched.iter().copied(), base, traces);
         touched.retain(|&key| {
             let trace = traces.by_key.get_mut(key).filter(|it| next.vector.covers(it.since));
-            trace.map(|it| it.meet(&base.cell(key))).is_some()
+            trace.map(|it| (it.meet(&base.cell(key)), it.vector = vector.clone())).is_some()
         });
         let mut time = base.time;
         for it @ (place, batch) in &batches {
             let (is_repeat, intended) = (self.is_repeat(it), intended.get(place));
-            let is_earlier = is_repeat && self.earlier.contains(place);
+            let is_earlier = is_repeat && self.is_earlier(it);
             traces.places.extend(is_repeat.then_some(*place));
             time = batch.time(time);
             // Once a segment is thinned, its ops are all that is known.
@@ -293,18 +380,50 @@ impl Search<'_> {
                     fold(it, (op.clone(), at, time), [is_earlier, is_repeat], is_given)
                 });
             }
+            // A mark that found no value would have found one that a repeat had deleted.
+            let marks =
+                intents.keys().filter(|_| !is_earlier).filter_map(|it| traces.marks.get(it));
+            for (key, quality) in marks {
+                if let Some(trace) = traces.by_key.get_mut(key)
+                    && let Some([all, corrected, rest]) = &mut trace.folds
+                    && all.as_ref().and_then(Cell::source).is_none()
+                {
+                    let rest = rest.as_mut().filter(|_| !is_repeat);
+                    corrected.iter_mut().chain(rest).for_each(|it| it.worsen(Some(*quality)));
+                    trace.has_new_repeats |= is_repeat;
+                }
+            }
             for (intent, before) in intents {
                 if is_repeat {
                     traces.intents.entry(intent).or_insert(Some(before));
-                } else if let Some(made) = traces.intents.get_mut(&intent) {
+                } else if let Some(made) = traces.intents.get_mut(&intent)
+                    && self.streams.contains_key(&place.start)
+                {
                     *made = None;
                 }
             }
+        }
+        if traces.places.first().is_some_and(|&it| next.vector.covers(it)) {
+            traces.last = Some(next.clone());
         }
     }
 }
 
 impl Traces {
+    /// A repeated deletion that found nothing is in no batch, but has taken its key from a `branch` that was joined.
+    fn trace_deletions(&mut self, branch: &Snapshot) {
+        let Some((last, &since)) = self.last.as_ref().zip(self.places.first()) else { return };
+        let vector = Arc::new(last.vector.clone());
+        for (key, _) in branch.contribution.entries().take_while(|_| !self.intents.is_empty()) {
+            let deletion =
+                precedence::taking(key, &Op::Delete).and_then(|it| self.intents.get(&it));
+            if deletion.is_some_and(Option::is_some) {
+                let new = || Trace::new(since, last.cell(key), vector.clone());
+                self.by_key.entry(key.into()).or_insert_with(new).has_new_repeats = true;
+            }
+        }
+    }
+
     fn undone(mut self, tip: &Contribution, is_met: impl Fn(&str, &Cell) -> bool) -> Undone {
         let mut cells = BTreeMap::new();
         for (key, mut trace) in self.by_key {
@@ -334,13 +453,14 @@ impl Traces {
 }
 
 impl Trace {
-    fn new(since: Place, before: Option<Cell>) -> Trace {
+    fn new(since: Place, before: Option<Cell>, vector: Arc<VersionVector>) -> Trace {
         let before = before.map(spelt_out);
         let (folds, (for_former_keys, intents)) =
             (Some([before.clone(), before.clone(), before]), Default::default());
         Trace {
             since,
             folds,
+            vector,
             has_new_repeats: false,
             has_other_writes: false,
             for_former_keys,
@@ -364,8 +484,8 @@ impl Trace {
         }
     }
 
-    /// Holds the first fold to what the cell really was. That may be without the earlier repeats by now. No
-    /// register is followed through a join.
+    /// Holds the first fold to what the cell really was. That may be without the earlier repeats by now, or have
+    /// been through a join that could not be made again.
     fn meet(&mut self, real: &Option<Cell>) {
         fn said(cell: &Option<Cell>) -> Option<(Dot, &Body)> {
             cell.as_ref().filter(|it| it.body.kind().is_some()).map(|it| (it.dot, &it.body))
@@ -462,6 +582,16 @@ fn fold(
         }
         _ => {}
     }
+    let copied = match &op {
+        Op::Set(_, Source { marks: Some(it), .. }) => Some(it.tag),
+        _ => None,
+    };
+    let has_that = |cell: &Option<Cell>| {
+        cell.as_ref()
+            .zip(copied)
+            .is_some_and(|(cell, it)| cell.origin(it.author).is_some_and(|origin| origin.tag == it))
+    };
+    let marks_its_own = has_that(&all);
     let all = Cell::after(all, op.clone(), at, time).ok()?;
     // It says only what had changed, perhaps since a repeat.
     if let (Op::Set(_, said), Some(source)) = (&mut op, all.source()) {
@@ -473,6 +603,21 @@ fn fold(
         }
     }
     let after = |mut cell: Option<Cell>, is_left_out: bool| {
+        // Without the repeat, a mark would have found what that replaced.
+        if let Some(Tag { author, .. }) = copied
+            && marks_its_own
+            && !is_left_out
+            && !has_that(&cell)
+        {
+            let Some(marks) = cell.as_ref().and_then(|it| it.origin(author)) else {
+                return Some(cell);
+            };
+            let mut mark = Cell { dot: at.0, time, overrides: all.overrides.clone(), ..cell? };
+            if let Body::Register(_, source) = &mut mark.body {
+                (source.quality, source.marks) = (all.source()?.quality, Some(marks));
+            }
+            return Some(Some(mark));
+        }
         if !is_left_out {
             return Cell::after(cell, op.clone(), at, time).ok().map(Some);
         }
@@ -482,7 +627,8 @@ fn fold(
         }
         Some(cell)
     };
-    Some([Some(all), after(corrected, is_earlier)?, after(rest, is_repeat)?])
+    let [corrected, rest] = [after(corrected, is_earlier)?, after(rest, is_repeat)?];
+    Some([Some(all), corrected, rest])
 }
 
 /// The `rest`, less what another member has taken from the whole cell, which that left as it is `after`.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_fleet::{MemberId, StartId};
 
+use super::pairs;
 use super::refold::Undone;
 use super::store::Store;
 use crate::idempotency::Added;
@@ -15,11 +16,11 @@ use crate::state::batch::Batch;
 use crate::state::cell::{Body, Cell};
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED};
-use crate::state::fingerprints::Fingerprint;
+use crate::state::fingerprints::{self, Fingerprint};
 use crate::state::snapshot::Snapshot;
 use crate::state::tag::{Dot, Tag};
 use crate::state::usage::QUOTA;
-use crate::state::vector::{KeyId, Place};
+use crate::state::vector::{KeyId, Place, VersionVector};
 
 /// One of this member's contributions, with the stream in which it takes its next step.
 #[derive(Clone, Copy)]
@@ -101,13 +102,20 @@ impl Ours<'_> {
             BTreeMap::from_iter(dropped.filter_map(|(key, it)| Some((key.as_str(), it.clone()?))));
         let ours = if dropped.is_empty() { ours } else { ours.with_cells(&dropped).ok()? };
         let twice = self.tip.put_back_by_both(&lost.contribution);
-        let joined = ours.join(&lost.contribution, |key, (ours, knows), (lost, knew)| {
+        let crossed = self.tip.crossed_with(&lost.contribution);
+        let joined = ours.join(&lost.contribution, |key, (ours, knows), (mut lost, knew)| {
             let ours = cells.get(key).cloned().unwrap_or(ours).map(|mut cell| {
                 if let Body::Set(set) = &mut cell.body {
                     *set = set.iter().filter(|it| !twice.contains(&it.1.place)).collect();
                 }
                 cell
             });
+            if let Some((ours, lost)) = ours.as_ref().zip(lost.as_mut())
+                && !crossed.is_empty()
+                && !fingerprints::is_register(key)
+            {
+                pairs::uncross((key, lost), (ours, knows), &crossed);
+            }
             let [ours, lost] = without_deleted_totals(self.me, store, key, [ours, lost]);
             since.join(self.me, key, (ours, knows), (lost, knew))
         });
@@ -118,14 +126,52 @@ impl Ours<'_> {
         joined.ok().filter(|it| !it.outgrows(self.tip, QUOTA))
     }
 
-    /// Takes from a `branch` that has just been joined what this disk has removed or deleted under a former
-    /// key. The `keys` end with ours. None if no cell changes.
-    pub fn take_again(
+    /// Does to a `branch` that has just been joined what the join does not. The `keys` end with ours. None if no
+    /// cell changes.
+    pub fn after_joining(
         self,
         branch: &Snapshot,
         keys: &[KeyId],
         store: &Store,
     ) -> Option<Contribution> {
+        let taken = self.take_again(branch, keys, store);
+        Ours { tip: taken.as_ref().unwrap_or(self.tip), ..self }
+            .mark_again(branch, keys, store)
+            .or(taken)
+    }
+
+    /// Gives the values that the tip has of another disk's `branch` the quality of the marks that this disk has
+    /// made since, under any of `keys`. Those under earlier keys than the branch's go by the clock.
+    pub fn mark_again(
+        self,
+        branch: &Snapshot,
+        keys: &[KeyId],
+        store: &Store,
+    ) -> Option<Contribution> {
+        let (earlier, later) = keys.split_at(keys.iter().position(|&it| it == branch.key())?);
+        let [then, now] = [earlier, later].map(|it| store.precedence.since(branch.vector(), it));
+        let here = store.precedence.since(&VersionVector::default(), keys);
+        let entries = branch.contribution.entries();
+        let mut cells = BTreeMap::new();
+        for (key, packed) in entries.take_while(|_| then.has_marks() || now.has_marks()) {
+            if let Ok(lost) = Cell::unpack(packed, branch.vector())
+                && let Some(quality) = now.marked(key).or_else(|| {
+                    then.marked(key)
+                        .filter(|_| !here.wrote(&lost))
+                        .and_then(|_| then.after(lost.time).marked(key))
+                })
+                && let Some(own) = self.tip.cell(key).filter(|it| it.dot == lost.dot)
+            {
+                let mut marked = own.clone();
+                marked.worsen(Some(quality));
+                cells.extend((marked != own).then_some((key, marked)));
+            }
+        }
+        (!cells.is_empty()).then(|| self.tip.with_cells(&cells).ok())?
+    }
+
+    /// Takes from it what this disk has removed or deleted under a former key.
+    fn take_again(self, branch: &Snapshot, keys: &[KeyId], store: &Store) -> Option<Contribution> {
         let then = store.precedence.since(branch.vector(), &keys[..keys.len() - 1]);
         let mut cells = BTreeMap::new();
         for (key, packed) in branch.contribution.entries().take_while(|_| then.has_intents()) {

@@ -372,7 +372,9 @@ impl Store {
             fingerprints,
             places: BTreeSet::new(),
             earlier: &self.undone,
+            firsts: self.firsts_in(tip),
             streams,
+            precedence: &self.precedence,
         };
         search.undo(|| self.written(), &self.remembered, is_met)
     }
@@ -382,9 +384,23 @@ impl Store {
         let (tip, key) = (&branch.contribution, branch.key());
         let streams = self.streams().into_iter().filter(|&it| tip.vector.reached(it) > 0);
         let (streams, places) = (streams.map(|it| (it, 0)).collect(), BTreeSet::new());
-        let search =
-            Search { me: self.me, tip, key, fingerprints, places, earlier: &self.undone, streams };
+        let search = Search {
+            me: self.me,
+            tip,
+            key,
+            fingerprints,
+            places,
+            earlier: &self.undone,
+            firsts: self.firsts_in(tip),
+            streams,
+            precedence: &self.precedence,
+        };
         search.undo(|| self.written(), &self.remembered, |_, _| false)
+    }
+
+    fn firsts_in(&self, tip: &Contribution) -> BTreeSet<Fingerprint> {
+        let here = self.streams();
+        tip.fingerprints().filter(|it| !here.contains(&it.1.start)).map(|it| it.0).collect()
     }
 
     /// Of our batches at these `places`.
@@ -406,13 +422,19 @@ impl Store {
     }
 
     /// For a client's batch that is yet to be logged, and whose key has been remembered.
-    pub fn note(&mut self, place: Place, time: Timestamp, batch: (&[Update], &[(&str, bool)])) {
+    pub fn note(
+        &mut self,
+        place: Place,
+        time: Timestamp,
+        batch: (&[Update], &[(&str, bool)]),
+        has_caught_up: bool,
+    ) {
         if !self.remembered.is_empty()
             && let Some(intended) = self.precedence.intended(place, batch.0)
         {
             self.log(record::intended(intended));
         }
-        if let Some(note) = self.precedence.note(place, time, batch) {
+        if let Some(note) = self.precedence.note(place, time, batch, has_caught_up) {
             self.log(record::noted(vec![note]));
         }
     }
@@ -421,8 +443,20 @@ impl Store {
     pub fn take_back(&mut self, key: KeyId, intents: Vec<(Digest, Option<StartId>)>) {
         if !intents.is_empty() {
             intents.into_iter().for_each(|(it, before)| self.precedence.take_back(it, key, before));
-            self.log(record::renoted(self.precedence.notes()));
+            self.renote();
         }
+    }
+
+    /// As [`Precedence::note_mending`].
+    pub fn note_mending(&mut self, start: StartId) {
+        if let Some(note) = self.precedence.note_mending(start) {
+            self.log(record::noted(vec![note]));
+        }
+    }
+
+    /// Logs what has been forgotten of the intents.
+    pub fn renote(&mut self) {
+        self.log(record::renoted(self.precedence.notes()));
     }
 
     pub fn restored(&mut self) {

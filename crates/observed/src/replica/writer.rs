@@ -21,6 +21,7 @@ use super::store::Store;
 use super::words::Words;
 use super::{Client, carry, marks};
 use crate::idempotency::{Added, Entry};
+use crate::precedence::MARKS;
 use crate::record;
 use crate::shares::{Change, Shares};
 use crate::state::Flaw;
@@ -49,6 +50,9 @@ const FULL_BRANCHES_MAX: usize = BRANCHES_MAX - 3;
 /// A new disk's first batches, which may repeat those that only a dark node holds.
 const DOUBTED: u64 = 256;
 
+/// In one batch. Each copies a value, of up to 4 kB.
+const MARKED_AGAIN_MAX: usize = 200;
+
 /// A signed snapshot of ours. One that joins two branches, or compacts, is reached by no run.
 pub type Commit = (Arc<Snapshot>, Option<Arc<Run>>);
 
@@ -75,6 +79,8 @@ pub struct Writer {
     uncarried: BTreeMap<Hash, BTreeMap<String, Option<Cell>>>,
     /// This start's last batch for a client.
     written: Option<Place>,
+    /// Its last batch of marks that were made again.
+    marked_again: Option<Place>,
     /// The registers for fingerprints, the next to be used first.
     turns: BTreeMap<Ring, VecDeque<String>>,
     /// The sweep under way has found garbage.
@@ -120,6 +126,7 @@ impl Writer {
             has_inherited: false,
             uncarried: BTreeMap::new(),
             written: None,
+            marked_again: None,
             turns: BTreeMap::new(),
             has_swept: false,
             base: None,
@@ -159,6 +166,47 @@ impl Writer {
             }
             outcome => outcome,
         }
+    }
+
+    /// For a node that has all that its neighbours claimed. Makes again the marks that it made too early to find
+    /// other members' values, where by the clocks those had been written before.
+    pub fn mark_again(
+        &mut self,
+        author @ (me, roster): (MemberId, &Arc<Roster>),
+        time: Timestamp,
+        store: &mut Store,
+    ) {
+        let early = store.precedence.take_early();
+        if early.is_empty() {
+            return;
+        }
+        self.take_back(me, store);
+        let view =
+            View::of(roster.clone(), store.holdings()).without(me, |it| store.is_withheld(it));
+        let early = store.precedence.during(early);
+        let again = |key: &str| {
+            early.marked(key)?;
+            let (reading, origin) = view.read(key, view::cells(view.snapshots(), key))?;
+            let origin = origin.filter(|it| it.tag.author != me && reading.conflicts.is_empty())?;
+            let action = Action::Mark(early.after(reading.time.max(origin.time)).marked(key)?);
+            let is_marked = MARKS.iter().any(|&it| reading.source.quality == Some(it));
+            (!is_marked).then(|| Update { key: key.into(), action })
+        };
+        let marks = Vec::from_iter(view.keys(SHARED, "", usize::MAX).into_iter().filter_map(again));
+        for batch in marks.chunks(MARKED_AGAIN_MAX) {
+            self.commit(store);
+            // A node with no room even for a bare mark would have refused the client's.
+            self.marked_again =
+                self.write(author, time, (batch, None), store).ok().or(self.marked_again);
+        }
+        self.commit(store);
+        // Those were early too.
+        store.precedence.take_early();
+        store.renote();
+    }
+
+    pub fn is_marking_again(&self) -> bool {
+        self.marked_again.is_some_and(|it| self.is_unsaved(it))
     }
 
     /// The value that a mark of `key` copies, with its origin in `marks`.
@@ -269,7 +317,7 @@ impl Writer {
             }
         }
         let met = meeting_others(me, &batch).map(|(slot, it)| (self.tip.keys.key(slot), it));
-        store.note(place, time, (updates, &Vec::from_iter(met)));
+        store.note(place, time, (updates, &Vec::from_iter(met)), self.has_caught_up);
         if updates.iter().any(|update| update.action.takes_away()) {
             self.apart.clear();
         }
@@ -441,7 +489,7 @@ impl Writer {
     /// Joins a lost branch as soon as it is back, since until then readers go by the clock. One that
     /// has our last write waits for the next, so that two nodes with one key fall quiet in the end.
     /// A disk that has taken no write leaves the branches to readers, unless both have one batch, and the
-    /// clock says that another disk's is the repeat.
+    /// clock says that another disk's is the repeat, or each has taken out the other's.
     pub fn welcome(&mut self, me: MemberId, store: &mut Store) {
         if self.has_a_branch_to_welcome(me, store) {
             self.take_back(me, store);
@@ -465,6 +513,7 @@ impl Writer {
                 let mut later =
                     pairs.iter().filter_map(|it| it.iter().max_by_key(|it| it.cell.time));
                 later.any(|it| !here.contains(&it.cell.dot.place.start))
+                    || !it.contribution.crossed_with(&branch.contribution).is_empty()
             })
         };
         branches.iter().any(|it| {
@@ -527,7 +576,7 @@ impl Writer {
                 && !self.apart.contains(&content)
                 && self.join(&branch, undone, store)
             {
-                if let Some(next) = self.ours(me).take_again(&branch, &self.keys, store) {
+                if let Some(next) = self.ours(me).after_joining(&branch, &self.keys, store) {
                     self.leap(me, next, store);
                 }
                 self.reword(me, store, |words, store| words.given_since(&branch, store));
@@ -777,6 +826,7 @@ impl Writer {
             return false;
         };
         self.commit(store);
+        store.note_mending(self.start);
         self.tip = next;
         let snapshot = self.sign(me);
         store.log(record::snapshot(&snapshot, &BTreeMap::new()));

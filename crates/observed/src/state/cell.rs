@@ -348,6 +348,9 @@ impl Cell {
                 let is_known = |it: Tag| it.author == author && knows.covers(it.dot.place);
                 joined.move_mark((author, &other), |it| is_known(it).then_some(true));
             }
+            if joined.dot == other.dot {
+                joined.worsen(other.source().and_then(|it| it.quality));
+            }
             for (tag, time) in other.tombstones {
                 joined.tombstones.entry(tag).and_modify(|it| *it = time.max(*it)).or_insert(time);
             }

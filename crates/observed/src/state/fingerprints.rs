@@ -25,6 +25,11 @@ pub type Fingerprint = i64;
 /// So many take about a kilobyte of a register.
 const NOTED_ADDS_MAX: usize = 64;
 
+/// And so many of the insertions that a batch replaced. Past that, it has only the last of each stream, which
+/// stands for any element.
+const NAMED_INSERTIONS_MAX: usize = 64;
+const ANY_ELEMENT: u32 = 0;
+
 /// What a batch added to each key since it last deleted that, by a hash of the key.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Adds(BTreeMap<u64, i64>);
@@ -101,10 +106,28 @@ impl Ring {
     }
 }
 
-/// One that has a fingerprint. Its cell overrides the last insertion of each stream that its batch replaced.
+/// One that has a fingerprint. Its cell overrides the insertions that its batch replaced.
 pub(crate) struct Register {
     pub cell: Cell,
     pub adds: Option<Adds>,
+}
+
+impl Register {
+    /// Where the insertions of an `element` were made that its batch may have replaced.
+    pub fn replaced(&self, key: &str, element: &str) -> impl Iterator<Item = Place> {
+        let names = [ANY_ELEMENT, name_of(key, element)];
+        self.cell
+            .overrides
+            .iter()
+            .filter(move |it| names.contains(&it.dot.nonce))
+            .map(|it| it.dot.place)
+    }
+}
+
+/// What a register has for the nonce of an insertion that was replaced.
+fn name_of(key: &str, element: &str) -> u32 {
+    let hash = Hash::of("observed replaced element", &(key, element));
+    u32::from_le_bytes(*hash.0.first_chunk().expect("a hash is 32 bytes")) >> 4
 }
 
 pub fn is_register(key: &str) -> bool {
@@ -153,14 +176,34 @@ impl Contribution {
 
     /// The batches that this and an `other` branch have each taken without having heard of the other's.
     pub(crate) fn pairs_with(&self, other: &Contribution) -> Vec<[Register; 2]> {
-        let unheard = |of: &Contribution, by: &Contribution| {
+        self.pairs_by(other, |by, place| !by.vector.covers(place))
+    }
+
+    /// Those where each has heard of the other's, and has taken that out.
+    pub(crate) fn crossed_with(&self, other: &Contribution) -> Vec<[Register; 2]> {
+        let mut pairs = self.pairs_by(other, |by, place| by.vector.covers(place));
+        pairs.retain(|[ours, theirs]| {
+            ours.cell.dot.place != theirs.cell.dot.place
+                && [(other, ours), (self, theirs)].iter().all(|(branch, register)| {
+                    branch.fingerprints().all(|it| it.1 != register.cell.dot.place)
+                })
+        });
+        pairs
+    }
+
+    fn pairs_by(
+        &self,
+        other: &Contribution,
+        is_chosen: impl Fn(&Contribution, Place) -> bool,
+    ) -> Vec<[Register; 2]> {
+        let chosen = |of: &Contribution, by: &Contribution| {
             BTreeMap::from_iter(Ring::Adding.keys().chain(Ring::Other.keys()).filter_map(|key| {
-                let cell = of.cell(&key).filter(|it| !by.vector.covers(it.dot.place))?;
+                let cell = of.cell(&key).filter(|it| is_chosen(by, it.dot.place))?;
                 let (fingerprint, adds) = held_in(&cell)?;
                 Some((fingerprint, Register { cell, adds }))
             }))
         };
-        let (ours, mut theirs) = (unheard(self, other), unheard(other, self));
+        let (ours, mut theirs) = (chosen(self, other), chosen(other, self));
         ours.into_iter().filter_map(|(it, ours)| Some([ours, theirs.remove(&it)?])).collect()
     }
 
@@ -266,7 +309,7 @@ impl Batch {
         })
     }
 
-    /// Of the insertions in `own` whose elements it inserts again, the last of each stream.
+    /// The insertions in `own` whose elements it inserts again, as its register names them.
     fn replaces(&self, own: &Contribution) -> impl Iterator<Item = Dot> + use<> {
         let mut inserted = BTreeMap::<_, BTreeSet<_>>::new();
         for step in &self.steps {
@@ -277,12 +320,16 @@ impl Batch {
                 inserted.entry(own.keys.key(*slot)).or_default().insert(element.as_str());
             }
         }
-        let mut last = BTreeMap::new();
-        for (cell, elements) in inserted.iter().filter_map(|(key, it)| Some((own.cell(key)?, it))) {
-            for (_, dot) in cell.insertions().filter(|it| elements.contains(it.0)) {
-                last.entry(dot.place.start).and_modify(|it| *it = dot.max(*it)).or_insert(dot);
-            }
+        let mut replaced = BTreeSet::new();
+        for (key, elements) in inserted {
+            let cell = own.cell(key);
+            let again = cell.iter().flat_map(Cell::insertions).filter(|it| elements.contains(it.0));
+            replaced.extend(again.map(|(it, dot)| Dot { nonce: name_of(key, it), ..dot }));
         }
-        last.into_values()
+        if replaced.len() > NAMED_INSERTIONS_MAX {
+            let last = BTreeMap::from_iter(replaced.iter().map(|it| (it.place.start, it.place)));
+            replaced = last.into_values().map(|place| Dot { place, nonce: ANY_ELEMENT }).collect();
+        }
+        replaced.into_iter()
     }
 }

@@ -15,8 +15,9 @@ use tidewatch_fleet::{MemberId, Timestamp};
 use super::Flaw;
 use super::cell::{Body, Cell};
 use super::pack::{Pack, Unpack};
-use super::source::Source;
+use super::source::{Quality, Source};
 use super::tag::{Tag, Word};
+use super::vector::Place;
 
 /// The write that gave a register its value, and when by its author's clock.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -58,6 +59,22 @@ impl Cell {
     /// The write that it copies, if it is a mark.
     pub(crate) fn marked(&self) -> Option<Tag> {
         Some(self.source()?.marks?.tag)
+    }
+
+    /// The write that gave it its value, if that is the author's own.
+    pub(crate) fn given_in(&self) -> Place {
+        self.marked().map_or(self.dot, |it| it.dot).place
+    }
+
+    /// Gives a register the quality of a mark that did not find it, unless it has a worse. It stays the same
+    /// write, so this can neither hide a value nor bring one back.
+    pub(crate) fn worsen(&mut self, to: Option<Quality>) {
+        let rank = |it| [Some(Quality::Stale), Some(Quality::Bad)].iter().position(|&of| of == it);
+        if let Body::Register(_, source) = &mut self.body
+            && rank(to) > rank(source.quality)
+        {
+            source.quality = to;
+        }
     }
 
     /// If this is a mark, and `other` has a later value than it marks, it takes that. `follows` tells

@@ -47,6 +47,8 @@ pub struct Context<'a> {
     is_written: bool,
     is_deleted: bool,
     is_replaced: bool,
+    /// It is a mark with the age limit of a value that has gone, and no op can take one away.
+    is_outlived: bool,
     buried: BTreeSet<Tag>,
     total: i128,
     described: Source,
@@ -69,6 +71,7 @@ impl<'a> Context<'a> {
             is_written: false,
             is_deleted: false,
             is_replaced: false,
+            is_outlived: false,
             buried: BTreeSet::new(),
             total: 0,
             described: Source::default(),
@@ -162,6 +165,10 @@ impl<'a> Context<'a> {
                 .all(|(it, _)| it.author != self.me || self.is_former(&it, former));
         if !self.is_replaced && !self.is_deleted && !is_same {
             let kept = self.kept(former);
+            if !self.is_written && source.stale_after_s.or(kept.stale_after_s).is_none() {
+                self.is_outlived = self.described.stale_after_s.is_some();
+                self.is_outlived.then(|| self.described = Source::default());
+            }
             let taken_away = self.described.unit.as_ref().map(|_| String::new());
             source.unit = source.unit.or(kept.unit).or(taken_away);
             source.stale_after_s = source.stale_after_s.or(kept.stale_after_s);
@@ -208,10 +215,11 @@ impl<'a> Context<'a> {
         let kept = live.clone().fold(Source::default(), |earlier, (author, cell)| {
             cell.source().cloned().unwrap_or_default().after(cell.spares(author, earlier))
         });
-        match ranked.last() {
-            Some(&((.., winner), _)) => view::as_last_given(kept, winner, (cells, live)),
-            None => kept,
-        }
+        let Some((&((.., winner), ref latest), rest)) = ranked.split_last() else { return kept };
+        let former = rest.iter().filter(|it| it.0.3 == winner && winner != self.me);
+        let former = Vec::from_iter(former.map(|it| &*it.1));
+        let kept = view::as_a_former_key_gave(kept, (winner, latest), (cells.clone(), &former));
+        view::as_last_given(kept, winner, (cells, live))
     }
 
     fn garbage(&self, now: Timestamp) -> Option<Garbage> {
@@ -219,7 +227,7 @@ impl<'a> Context<'a> {
         let mut writes = BTreeMap::new();
         let is_buried = |dot| self.is_own_buried(dot);
         let garbage = Garbage {
-            is_deleted: own.body != Body::Deleted && !own.is_live(is_buried),
+            is_deleted: own.body != Body::Deleted && !own.is_live(is_buried) || self.is_outlived,
             parts: positions(own.parts(), is_buried),
             tombstones: positions(&own.tombstones, |(tag, buried)| {
                 now.since(*buried).max(buried.since(now)) >= TOMBSTONE_AGE_MIN

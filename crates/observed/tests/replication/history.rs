@@ -18,7 +18,7 @@ use tidewatch_observed::{Enquiry, Label, Message, Parcel, Quality, Source, recor
 use super::network::{Disk, Network, VESSEL, id};
 use super::*;
 
-fn all_of(key: &str) -> Query {
+pub fn all_of(key: &str) -> Query {
     let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
     Query { key: key.into(), author: None, from, to, after: None, through: None, begun: Vec::new() }
 }
@@ -29,7 +29,7 @@ fn items(mut page: impl FnMut(Option<Bookmark>) -> Page) -> Vec<Item> {
     pages.flat_map(|page| page.items).collect()
 }
 
-fn local(network: &Network, node: usize, query: &Query) -> Vec<Item> {
+pub fn local(network: &Network, node: usize, query: &Query) -> Vec<Item> {
     let (eras, _) = history::Eras::of(&network.nodes[node].replica.view(), query, &mut None);
     items(|bookmark| network.nodes[node].disk.page_by((&network.roster, &eras), query, bookmark))
 }

@@ -409,7 +409,6 @@ fn send(network: &mut Network, update: Update) {
 }
 
 #[test]
-#[should_panic(expected = "Some(Bad)")] // Open: record-4
 fn a_mark_that_finds_no_value_on_an_empty_disk_marks_the_one_that_comes_back() {
     for key in KEYS {
         for next in [|_: &mut Network| (), |it: &mut Network| it.restart(0), switch_key] {
@@ -438,4 +437,92 @@ fn but_not_a_later_one_and_not_if_it_is_a_repeat() {
             assert_eq!(network.nodes[1].replica.view().get(key).unwrap().source.quality, None);
         }
     }
+}
+
+#[test]
+fn so_it_does_another_members_value_once_and_before_its_reads_open() {
+    for restarts in [false, true] {
+        let mut network = Network::ring(3, &[1]);
+        network.write(1, &[set("fleet/r", 5)]);
+        rest(&mut network);
+        let links = network.links();
+        network.cut_off(|node| node == 0);
+        network.restart_on(0, Disk::default());
+        network.write(0, &[mark("fleet/r"), mark("fleet/later")]);
+        restarts.then(|| network.restart(0));
+        network.link(links);
+        while !network.nodes[0].replica.progress().has_caught_up {
+            network.tick();
+        }
+        let reading = network.nodes[0].replica.view().get("fleet/r").unwrap();
+        assert_eq!(reading.source.quality, Some(Quality::Bad));
+        rest(&mut network);
+        assert_all_show(&network, "fleet/r", 5);
+
+        network.nodes[1].clock_behind = YEAR;
+        network.write(1, &[set("fleet/r", 6), set("fleet/later", 6)]);
+        network.restart(0);
+        rest(&mut network);
+        for key in ["fleet/r", "fleet/later"] {
+            assert_eq!(network.nodes[2].replica.view().get(key).unwrap().source.quality, None);
+        }
+    }
+}
+
+#[test]
+fn and_one_that_only_a_dark_member_held_whatever_the_clock_did() {
+    for (key, has_new_key) in KEYS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut network = Network::ring(3, &[1]);
+        network.vouches_at_once = true;
+        let links = network.links();
+        network.link(vec![(0, 1)]);
+        network.nodes[0].clock_ahead = YEAR;
+        network.write(0, &[set(key, 5)]);
+        network.run(10.0);
+        network.link(vec![(0, 2)]);
+        has_new_key.then(|| switch_key(&mut network));
+        network.restart_on(0, Disk::default());
+        network.run(120.0);
+        network.write(0, &[mark(key)]);
+        network.restart(0);
+        network.link(links);
+        rest(&mut network);
+        assert_all_show(&network, key, 5);
+    }
+}
+
+#[test]
+fn a_removal_outlasts_any_number_of_marks() {
+    let mut network = Network::ring(3, &[1]);
+    let links = network.links();
+    network.link(vec![(0, 1)]);
+    network.write(0, &[insert("p001/alarms", "GAS")]);
+    network.run(10.0);
+    network.link(vec![(0, 2)]);
+    network.restart_on(0, Disk::default());
+    network.run(120.0);
+    network.write(0, &[remove("p001/alarms", "GAS")]);
+    for batch in 0..7 {
+        network
+            .write(0, &Vec::from_iter((0..10_000).map(|it| mark(&format!("p001/{batch}/{it}")))));
+    }
+    network.link(links);
+    rest(&mut network);
+    assert_eq!(network.read(1, "p001/alarms"), elements(&[]));
+}
+
+#[test]
+#[should_panic(expected = "Some(Bad)")] // Open: record-4
+fn nor_is_it_lost_with_its_own_disk() {
+    let mut network = Network::ring(3, &[]);
+    for (holder, update) in [(1, set("p001/r", 5)), (2, mark("p001/r"))] {
+        network.link(vec![(0, holder)]);
+        network.write(0, &[update]);
+        network.run(10.0);
+        network.link(Vec::new());
+        network.restart_on(0, Disk::default());
+    }
+    network.link(vec![(0, 1), (0, 2)]);
+    rest(&mut network);
+    assert_all_show(&network, "p001/r", 5);
 }

@@ -116,7 +116,6 @@ fn what_a_backup_saved_stands_though_it_gets_a_third_key_before_it_has_caught_up
 }
 
 #[test]
-#[should_panic(expected = "fleet/r/udb-")] // Open: upkeep-9
 fn a_restart_on_a_new_disk_brings_back_no_deleted_unit() {
     assert_right_after("W rotate W heal wipe W restart heal W");
 }
@@ -153,13 +152,17 @@ fn draw(seed: u64) -> String {
     story.join(" ")
 }
 
-/// The units of some `fleet/` readings do not: see above.
 #[test]
-fn every_other_pattern_ends_rightly_through_drawn_disks_and_keys() {
-    let wrong = seeds(0..100).map(draw).map(|story| {
-        let mut keys = wrong_after(&story);
-        keys.retain(|it| !it.strip_prefix("fleet/r/").is_some_and(|it| it.contains('u')));
-        (keys, story)
-    });
-    assert_eq!(Vec::from_iter(wrong.filter(|it| !it.0.is_empty())), []);
+fn every_pattern_ends_rightly_through_drawn_disks_and_keys() {
+    let wrong = seeds(0..100).chain([850]).map(|seed| (seed, wrong_after(&draw(seed))));
+    let wrong = wrong.filter(|it| !it.1.is_empty());
+    let wrong =
+        wrong.inspect(|&(seed, ref keys)| println!("seed {seed}: {keys:?}, {}", draw(seed)));
+    assert_eq!(Vec::from_iter(wrong.map(|it| it.0)), [0u64; 0]);
+}
+
+#[test]
+#[should_panic(expected = "r/ud-b")] // Open: upkeep-9
+fn so_it_does_after_two_restores() {
+    assert_right_after(&draw(631));
 }

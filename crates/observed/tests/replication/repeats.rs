@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewatch_mesh::Capacity;
-use tidewatch_observed::{IdempotencyKey, Source, record};
+use tidewatch_observed::{IdempotencyKey, Quality, Source, record};
 
 use super::network::{Disk, Network, VESSEL, id};
 use super::rotation::give_a_new_key;
@@ -646,6 +646,8 @@ struct Drawn {
     rng: ChaCha8Rng,
     batches: Vec<Vec<Update>>,
     values: BTreeMap<String, Content>,
+    /// The registers whose values are marked, if marks are drawn.
+    marked: Option<BTreeSet<String>>,
     told: Vec<String>,
 }
 
@@ -663,6 +665,10 @@ impl Drawn {
             };
             let (update, value) = match (at % 3, self.rng.random_range(0..7)) {
                 (_, 0) => (delete(key), None),
+                (0, 1..4) if self.marked.is_some() => {
+                    let mark = Update { key: key.into(), action: Action::Mark(Quality::Bad) };
+                    (mark, self.values.get(key).cloned())
+                }
                 (0, _) => (set(key, number as i64), register(number as i64)),
                 (1, _) => {
                     let sum =
@@ -678,6 +684,11 @@ impl Drawn {
                     (remove(key, element), elements(&Vec::from_iter(set_of)))
                 }
             };
+            if let Some(marked) = &mut self.marked {
+                let is_marked = matches!(update.action, Action::Mark(_)) && value.is_some();
+                marked.remove(key);
+                marked.extend(is_marked.then(|| key.into()));
+            }
             self.values.remove(key);
             self.values.extend(value.map(|it| (key.into(), it)));
             batch.push(update);
@@ -696,15 +707,24 @@ impl Drawn {
             if read != right {
                 return Err(format!("{key} is {read:?}, not {right:?}:\n{}", self.told.join("\n")));
             }
+            let quality = network.nodes[1].replica.view().get(key).and_then(|it| it.source.quality);
+            if quality.is_some() != self.marked.iter().any(|it| it.contains(key)) {
+                return Err(format!(
+                    "{key} has the quality {quality:?}:\n{}",
+                    self.told.join("\n")
+                ));
+            }
         }
         Ok(())
     }
 }
 
 /// An old or empty disk takes repeats among new batches, in a cut. A backup from then is put back later.
-fn applies_each_batch_once(seed: u64) -> Result<(), String> {
+fn applies_each_batch_once(seed: u64, has_marks: bool) -> Result<(), String> {
+    let marked = has_marks.then(BTreeSet::new);
     let (rng, (batches, values, told)) = (ChaCha8Rng::seed_from_u64(seed), Default::default());
-    let (mut drawn, mut network) = (Drawn { rng, batches, values, told }, Network::ring(3, &[1]));
+    let (mut drawn, mut network) =
+        (Drawn { rng, batches, values, marked, told }, Network::ring(3, &[1]));
     let (mut disk, mut backup) = (Disk::default(), None);
     for _ in 0..6 {
         drawn.write(&mut network);
@@ -775,13 +795,22 @@ const PUT_BACK_TWICE: [u64; 2] = [850, 1002];
 
 #[test]
 fn a_backup_that_takes_a_repeat_out_again_under_a_new_key_brings_back_no_element() {
-    PUT_BACK_TWICE.into_iter().for_each(|seed| applies_each_batch_once(seed).unwrap());
+    PUT_BACK_TWICE.into_iter().for_each(|seed| applies_each_batch_once(seed, false).unwrap());
 }
 
 #[test]
 fn drawn_batches_apply_once_whatever_repeats_a_new_disk_takes_among_them() {
-    let wrong =
-        seeds(0..1500).filter_map(|seed| Some((seed, applies_each_batch_once(seed).err()?)));
+    assert_drawn_batches_apply_once(0..1500, false);
+}
+
+#[test]
+fn so_do_drawn_marks() {
+    assert_drawn_batches_apply_once(0..500, true);
+}
+
+fn assert_drawn_batches_apply_once(usual: std::ops::Range<u64>, has_marks: bool) {
+    let wrong = seeds(usual)
+        .filter_map(|seed| Some((seed, applies_each_batch_once(seed, has_marks).err()?)));
     let wrong = wrong.inspect(|(seed, story)| println!("seed {seed}: {story}\n"));
     assert_eq!(Vec::from_iter(wrong.map(|it| it.0)), [0u64; 0]);
 }

@@ -1,6 +1,9 @@
 //! Drawn stories that are told twice: with their repeats or marks, and without. Neither may change a value,
 //! a unit or an age limit.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use tidewatch_observed::{IdempotencyKey, Quality, Source};
 
 use super::network::{Disk, Network, ring};
@@ -19,6 +22,8 @@ enum Event {
     Repeat(usize, Vec<Update>),
     Mark(usize),
     Restart,
+    /// Until its next start.
+    SlowClock,
     NewKey,
     Lose,
     BackUp(usize),
@@ -57,6 +62,7 @@ fn tell(story: &[Event], is_whole: bool) -> Shown {
                 network.write(*node, &Vec::from_iter(updates));
             }
             Restart => network.restart(0),
+            SlowClock => network.nodes[0].clock_behind = Duration::from_secs(3600),
             NewKey => {
                 give_a_new_key(&mut network);
                 (0..NODES).for_each(|node| network.restart(node));
@@ -89,12 +95,56 @@ fn tell(story: &[Event], is_whole: bool) -> Shown {
 
 /// The seeds of those that end differently.
 fn wrong_among(usual: std::ops::Range<u64>, draw: impl Fn(&mut Teller)) -> Vec<u64> {
+    wrong_by(usual, draw, |_, ends| (0..KEYS.len()).find(|&at| ends[0][at] != ends[1][at]))
+}
+
+/// A removal after a repeat rightly takes the first too, which without the repeat it had not seen. So each value,
+/// add and element may end as it does without the repeats, or as it would have with no fault at all.
+fn astray_among(usual: std::ops::Range<u64>, draw: impl Fn(&mut Teller)) -> Vec<u64> {
+    let parts = |shown: &Shown, at: usize| match shown[at].as_ref().map(|it| &it.0) {
+        None => BTreeSet::new(),
+        Some(Content::Counter(sum)) => {
+            (0..128).filter(|bit| sum >> bit & 1 == 1).map(|it| it.to_string()).collect()
+        }
+        Some(Content::Set(set)) => set.iter().cloned().collect(),
+        Some(value) => BTreeSet::from([format!("{value:?}")]),
+    };
+    // Two adds in one batch would carry into another's bit.
+    let draw = |teller: &mut Teller| {
+        draw(teller);
+        for event in &mut teller.story {
+            if let First(_, updates) | Repeat(_, updates) = event {
+                let mut added = BTreeSet::new();
+                updates.retain(|it| {
+                    !matches!(it.action, Action::Add(_)) || added.insert(it.key.clone())
+                });
+            }
+        }
+    };
+    wrong_by(usual, draw, |story, [whole, without]| {
+        let firsts = story.iter().filter(|it| matches!(it, First(..))).cloned();
+        let faultless = tell(&Vec::from_iter(firsts), true);
+        (0..KEYS.len()).find(|&at| {
+            let [whole, a, b] = [whole, without, &faultless].map(|it| parts(it, at));
+            !whole.is_superset(&(&a & &b))
+                || !whole.is_subset(&(&a | &b))
+                || at % 3 == 0 && whole != a && whole != b
+        })
+    })
+}
+
+/// The seeds of those in whose ends a `judge` finds a key wrong.
+fn wrong_by(
+    usual: std::ops::Range<u64>,
+    draw: impl Fn(&mut Teller),
+    judge: impl Fn(&[Event], &[Shown; 2]) -> Option<usize>,
+) -> Vec<u64> {
     let is_wrong = |&seed: &u64| {
         let rng = ChaCha8Rng::seed_from_u64(seed);
         let mut teller = Teller { rng, story: Vec::new(), firsts: Vec::new() };
         draw(&mut teller);
         let ends = [true, false].map(|it| tell(&teller.story, it));
-        let Some(at) = (0..KEYS.len()).find(|&at| ends[0][at] != ends[1][at]) else { return false };
+        let Some(at) = judge(&teller.story, &ends) else { return false };
         println!("seed {seed}: {} is {:?}, not {:?}", KEYS[at], ends[0][at], ends[1][at]);
         for mut event in teller.story {
             if let Write(_, updates) | First(_, updates) | Repeat(_, updates) = &mut event {
@@ -157,7 +207,7 @@ impl Teller {
     }
 
     /// A new disk repeats what only a backup has, and is lost in turn.
-    fn backup_alone(&mut self, writes_before: bool) {
+    fn backup_alone(&mut self, writes_before: bool, removes_after: bool) {
         self.firsts(2);
         self.may_say([BackUp(1)]);
         self.say([CutOff(0)]);
@@ -177,12 +227,13 @@ impl Teller {
         writes_before.then(|| new(self));
         self.repeats(3);
         self.may_say([Restart]);
-        // A removal after a repeat rightly takes the first too, which without the repeat it had not seen.
         let from = self.story.len();
         new(self);
         for event in &mut self.story[from..] {
             if let First(_, updates) = event {
-                updates.retain(|it| !matches!(it.action, Action::Delete | Action::Remove(_)));
+                updates.retain(|it| {
+                    removes_after || !matches!(it.action, Action::Delete | Action::Remove(_))
+                });
                 updates.push(set("p001/other", 3));
             }
         }
@@ -210,6 +261,25 @@ impl Teller {
             self.say([Reach(vec![2])]);
             self.may_say([Restart]);
         }
+    }
+
+    /// A disk with a slow clock takes out its repeats, and only member 1 hears of that. A backup then takes out
+    /// their firsts, which by the clock are the later.
+    fn slow_disk(&mut self) {
+        self.firsts(2);
+        self.say([Reach(vec![1])]);
+        self.firsts.clear();
+        let earlier = self.story.iter_mut().filter_map(|it| match it {
+            First(number, _) => Some(number),
+            _ => None,
+        });
+        earlier.for_each(|it| *it += 100);
+        self.firsts(2);
+        self.say([BackUp(0), Reach(vec![]), Lose, SlowClock]);
+        self.say(self.firsts.clone().into_iter().enumerate().map(|(at, it)| Repeat(at, it)));
+        self.say([Reach(vec![2]), Reach(vec![1]), Reach(vec![]), PutBack(0)]);
+        self.say([Write(0, vec![set("p001/other", 2)]), Reach(vec![2]), Reach(vec![])]);
+        self.may_say([Lose]);
     }
 
     /// Three members write one shared reading, and never hear all of each other until the end.
@@ -240,13 +310,23 @@ impl Teller {
 
 #[test]
 fn a_batch_applies_once_though_only_a_backup_had_it_when_it_was_repeated() {
-    assert_eq!(wrong_among(0..60, |it| it.backup_alone(false)), [0u64; 0]);
+    assert_eq!(wrong_among(0..60, |it| it.backup_alone(false, false)), [0u64; 0]);
+}
+
+#[test]
+fn so_it_does_though_the_disk_that_took_the_repeat_then_removes_and_deletes() {
+    assert_eq!(astray_among(0..60, |it| it.backup_alone(false, true)), [0u64; 0]);
+}
+
+#[test]
+fn a_batch_stands_though_one_disk_took_out_its_repeat_and_another_its_first() {
+    assert_eq!(wrong_among(0..60, Teller::slow_disk), [0u64; 0]);
 }
 
 #[test]
 #[should_panic(expected = "a repeat has replaced a write")] // Open: third-7
 fn so_it_does_though_the_repeat_replaced_a_write_of_the_disk_that_took_it() {
-    let wrong = wrong_among(0..12, |it| it.backup_alone(true));
+    let wrong = wrong_among(0..12, |it| it.backup_alone(true, false));
     assert_eq!(wrong, [0u64; 0], "a repeat has replaced a write");
 }
 
@@ -256,9 +336,8 @@ fn a_batch_applies_once_though_the_disks_of_the_first_and_of_the_repeat_are_both
 }
 
 #[test]
-#[should_panic(expected = "a repeat has replaced a write")] // Open: replay-5
 fn a_repeat_replaces_nothing_of_another_lost_disks_that_comes_back_before_its_first() {
-    let wrong = wrong_among(0..20, |it| it.dark_holders(&[1, 2], false));
+    let wrong = wrong_among(0..200, |it| it.dark_holders(&[1, 2], false));
     assert_eq!(wrong, [0u64; 0], "a repeat has replaced a write");
 }
 
@@ -268,8 +347,13 @@ fn marks_in_cuts_change_no_value_and_no_word() {
 }
 
 #[test]
-#[should_panic(expected = "a mark has changed a word")] // Open: third-6
 fn nor_do_they_around_lost_disks() {
-    let wrong = [290, 372].map(|seed| wrong_among(seed..seed + 1, |it| it.marks(true)));
-    assert_eq!(wrong.concat(), [0u64; 0], "a mark has changed a word");
+    assert_eq!(wrong_among(200..300, |it| it.marks(true)), [0u64; 0]);
+}
+
+#[test]
+#[should_panic(expected = "a mark has changed a word")] // Open: third-6
+fn nor_around_two_that_are_lost_before_any_join() {
+    let wrong = wrong_among(372..373, |it| it.marks(true));
+    assert_eq!(wrong, [0u64; 0], "a mark has changed a word");
 }

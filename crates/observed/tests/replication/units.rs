@@ -1,5 +1,6 @@
 //! A unit and an age limit, where a reading was written by a node that did not have the last.
 
+use tidewatch_observed::history::Item;
 use tidewatch_observed::{IdempotencyKey, Source};
 
 use super::network::{Disk, Network};
@@ -278,8 +279,22 @@ fn a_unit_that_is_given_on_a_backup_stands_over_a_later_keys_deletion() {
 
 /// The first key's branch is back long before the second's, which is large.
 #[test]
-#[should_panic(expected = "kW")] // Open: upkeep-10
 fn a_new_machines_readings_never_have_its_first_keys_unit() {
+    after_a_new_machines_readings();
+}
+
+#[test]
+#[should_panic(expected = "history has the first key's unit")] // Open: upkeep-10
+fn nor_does_their_history() {
+    let items = history::local(&after_a_new_machines_readings(), 0, &history::all_of("fleet/r"));
+    let in_kilowatts = items.iter().filter(|it| match it {
+        Item::Update { action: Action::Measure(_, it), .. } => it.unit.as_deref() == Some("kW"),
+        _ => false,
+    });
+    assert!(in_kilowatts.count() <= 1, "history has the first key's unit");
+}
+
+fn after_a_new_machines_readings() -> Network {
     let (mut network, key) = (fleet(3), "fleet/r");
     network.write(0, &[measure(key, "kW", 0)]);
     switch_key(&mut network);
@@ -294,6 +309,7 @@ fn a_new_machines_readings_never_have_its_first_keys_unit() {
         let unit = network.nodes[1].replica.view().get(key).unwrap().source.unit;
         assert_eq!(unit.as_deref(), Some("MW"), "at tick {tick}");
     }
+    network
 }
 
 /// Member 1 has only its own reading.
