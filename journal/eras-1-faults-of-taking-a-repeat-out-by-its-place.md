@@ -18,5 +18,11 @@
 **eras-5.** One element that a repeat inserted again kept all of that batch's insertions, since its fingerprint said only that some was replaced. It now names each by a hash, in about 16 bytes, which changes its format.
 The case is `an_element_of_another_set_keeps_the_repeats_insertion`.
 
-**What is left.** Past 64 such elements in one batch it is as before, or 320 fingerprints could outgrow their author's room. That has no test. By reading, 4 remains where no log has the first, or where a repeated batch itself removes that element or deletes that key.
-And under a clock that is ahead, a mark replaces its node's own value as it did in third-6.
+**What is left.** Each of these has a test that is expected to fail.
+
+| | Remains | Test |
+|---|---|---|
+| eras-5 | past 64 such elements in one batch, or 320 fingerprints could outgrow their author's room | `a_repeat_that_inserts_many_elements_again_brings_back_no_other` |
+| eras-4 | where a repeated batch itself removes that element or deletes that key, since its intents do not say in which order | `a_removal_after_a_repeat_takes_the_first_too_though_that_batch_itself_removed_the_element` |
+| eras-4 | where no log has the first, and so its intents | `and_though_no_log_has_the_first` |
+| eras-3 | in that a mark replaces its node's own value under a clock that is ahead, as it did in third-6 | `a_mark_keeps_its_own_authors_value_from_a_deletion_though_the_marked_ones_clock_is_fast` |

@@ -21,4 +21,7 @@ The disk that took a repeat knows that it was the second, and a backup has only 
 has taken out. It now keeps one of the two (`pairs::uncross`), and a disk that has taken no write joins such branches too. The tests are the case `and_one_that_writes_after_such_a_disk`, and
 `a_batch_stands_though_one_disk_took_out_its_repeat_and_another_its_first`, of whose stories 51 in 60 ended wrongly, and none of 300 does now.
 
-**What is left.** By reading, a reader that joins the two branches itself shows neither batch until their author has joined them. And a total that has grown since can be wrong by the batch's add, if that batch added to over 64 keys.
+A total that had grown since could then lack the batch's add, if that batch added to over 64 keys and its fingerprint so had no amounts. They are now read from this disk's log too: `it_counts_once_however_many_keys_it_adds_to`.
+
+**What is left.** No disk has those amounts if the backup is lost as well: `so_it_does_though_the_backup_is_lost_too` is expected to fail. And a reader that joins the two branches itself shows neither batch until their author has joined them:
+so is `a_batch_that_each_of_two_disks_took_for_a_repeat_shows_while_its_author_is_away`. Readers join cell by cell, and would have to compare both branches' fingerprints for each read. That has not been built.

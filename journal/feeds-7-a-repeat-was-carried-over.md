@@ -17,4 +17,8 @@ The repeat itself stays under the old key until its first has come, since that m
 
 That costs up to 16 kB of state for each new key of a node whose clients use idempotency keys.
 
-**What is left.** By reading, the same if the new key wrote before it had the first itself, or if the backup is two keys behind and both their branches are late. Neither has a test.
+**A third fix.** A backup that was two keys behind did the same if both their branches were late, since the present key carried only the fingerprints of the key before. It now carries those of all former keys, the latest
+first, up to 2,560 in 128 kB. The test is `a_repeat_on_a_backup_that_is_several_keys_behind_replaces_no_later_reading`.
+
+**What is left.** The same if the new key wrote before it had the first itself: `nor_does_it_if_that_was_written_before_the_first_was_back` is expected to fail. Its branch then says nothing of the first, so the backup
+could only wait for a branch that may never come. By reading, so it is too past those 2,560.

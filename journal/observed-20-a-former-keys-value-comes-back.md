@@ -17,3 +17,6 @@ any write does that a deletion had not seen.
 `a_deletion_on_a_disk_that_is_lost_in_turn_does_not_bring_back_a_former_keys_value` and `a_deleted_counter_stays_deleted_though_its_last_add_is_lost`.
 
 **Cost.** A second tombstone, of about 13 bytes, for each key or element of a former key's that is taken away. It adds to [observed-9](observed-9-deleting-freed-no-room.md).
+
+**What is left.** That case: `a_deletion_takes_a_former_keys_value_that_only_a_dark_node_held` is expected to fail. A tombstone for every deletion would mend it, and would take up to half the room of any node that has
+had a new key, for good. That is the greater harm, so it was not built.

@@ -20,3 +20,6 @@ holds writes that the disk between had never heard of.
 the drawn stories of `replication/model.rs`, and the cases `fast_clock_then_lost_disk` and `lost_disk_no_cut`.
 
 **Cost.** Two new records in the observed log. A join is one more flush, and reaches other nodes as pages.
+
+**What is left.** Two lost disks and a wrong clock: `the_later_of_two_lost_disks_readings_stands_whatever_the_clock_said` is expected to fail. The same two writes in the other order, under a right clock, leave every node
+the same bytes. So no fix is possible without a count of disks that outlasts them, and a machine may lose all but its key.

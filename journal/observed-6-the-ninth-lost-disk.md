@@ -9,3 +9,6 @@
 **Tests.** `every_saved_add_counts_however_many_disks_are_lost`.
 
 **Cost.** None beyond that.
+
+**What is left.** The ninth such disk: `every_add_counts_though_nine_disks_are_lost_before_any_is_back` is expected to fail. Only the author can join branches, and their holders can meet while it is away. They can't tell
+its branches from a liar's, so with any bound on what a liar can make them keep, some number of disks is too many.

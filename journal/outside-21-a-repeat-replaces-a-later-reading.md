@@ -22,6 +22,8 @@ of the node's history. A node whose clients use keys logs 8 bytes for each remov
 
 **What is left.** A repeat stays in a cell that another member has deleted since, and wherever [the history is gone](readings-4-a-keyed-add-counted-twice.md).
 A thinned segment does not show a repeated deletion that found nothing.
+In the first case the deletion also takes the lost disk's later reading, as it would have with no fault at all: `a_deletion_of_a_repeat_takes_no_later_reading_of_the_lost_disks` is expected to fail.
+To take the repeat out there would bring back the very value that was deleted wherever no later one follows it, so that was not built.
 
 **An element that came back.** An insertion that a repeat had replaced was put back under a new tag. A backup from before that, restored under a new key, did so again, and a removal of the first did not take the second.
 Where the repeat inserted the element again, its own tag now stands for the one that it replaced, so every disk comes to the same. Where it removed the element, its emptied register names the step that put that back.

@@ -16,3 +16,6 @@ when it comes back. Adds and insertions are carried over from every such start, 
 
 **Cost.** After a join, a node that has had another key looks through that key's cells. Neither write has seen the other, so the later time wins, and a clock that is wrong by more than
 the time between them ranks them wrongly.
+
+**What is left.** That wrong clock: `so_does_a_backups_over_a_later_keys` is expected to fail. A disk that knows that it was put back could rank its later starts without the clock. But a carried write's time is also what
+keeps it from being carried twice, and from counting an add twice, so that was not built.

@@ -13,7 +13,7 @@
 | final-4 | A repeated mark made a later good reading bad. | `a_repeated_mark_spares_a_later_value_after_a_new_key` |
 
 **Fix.** A mark is an intent again, with room of its own. But no value is written for it. A value that comes back from the node's other disk is given the quality in place, and stays the same write (`Ours::mark_again`).
-So nothing can be hidden or brought back. A former key's branch is countersigned for that. A repeat's intent is taken back like any other. Another member's value can't be changed in place. So a node marks those again, once, when it has caught up under its present key and before its reads open.
+So nothing can be hidden or brought back. A former key's branch is countersigned for that. A repeat's intent is taken back like any other. Another member's value can't be changed in place. So a node marks those again, once, when it has caught up under its present key and before its reads open. That had [faults of its own](gauge-1-an-early-mark-was-misdated.md).
 
 **final-5.** The same tester found that a mark which follows a repeat copies the repeat's value, and that copy stood when the repeat was taken out. It is now folded again as a mark of whatever the repeat had replaced.
 

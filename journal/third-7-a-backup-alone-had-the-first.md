@@ -22,4 +22,5 @@ A tester then found [faults of that](eras-1-faults-of-taking-a-repeat-out-by-its
 **What is left.** If the new disk had itself written a key before the repeat replaced or removed that, the write is gone. No branch has it, and its disk is lost. To keep it, each of an author's last 320 keyed batches would have to keep all that it replaced, which can be the whole state.
 No fix within an author's room can do so: a disk can't tell which of its batches is a repeat, and 320 states do not fit the room of one. One for small batches alone has not been built.
 22 of 100 stories that begin so ended wrongly, where half had: `so_it_does_though_the_repeat_replaced_a_write_of_the_disk_that_took_it` is expected to fail. One of them had been right and is now wrong: the new disk's own backup came later, and could have put such a write back had the two not been joined.
-By reading, the repeat also stands as before if the two are under different signing keys, or a retired one.
+The repeat also stands as before if the two are under different signing keys, since [their fingerprints then differ](observed-35-a-thief-copied-fingerprints.md), and by reading under a retired one.
+`a_batch_that_only_a_backup_had_counts_once_though_its_repeat_is_under_a_new_key` is expected to fail. The backup could make the other key's fingerprint from its own log, but that has not been built.

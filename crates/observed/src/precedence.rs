@@ -16,6 +16,7 @@
 //! before its batch, and counts after a crash only if the batch is there too.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
@@ -48,8 +49,6 @@ enum Intent<'a> {
     /// A write found that another member had replaced or deleted the last.
     Meet(&'a str),
     Mark(&'a str, Quality),
-    /// A shared key was marked in this stream before the node had caught up.
-    Early(StartId),
     /// No client had written in this stream when it mended what they had.
     Mend(StartId),
 }
@@ -106,6 +105,7 @@ pub struct Note {
     pub(crate) time: Timestamp,
     intents: Vec<Digest>,
     marks: Vec<Digest>,
+    early: Vec<(Digest, Timestamp)>,
 }
 
 /// All the intents of one batch, of which a [`Note`] has only those that are news.
@@ -135,34 +135,37 @@ pub struct Precedence {
     oldest_first: BTreeMap<u64, Digest>,
     /// Marks have as much room again, so that they push out no removal.
     oldest_marks_first: BTreeMap<u64, Digest>,
+    /// The marks that found no value in a shared key before the node had caught up, each with its time.
+    early: BTreeMap<Digest, Timestamp>,
     serial: u64,
 }
 
 impl Precedence {
     /// Takes in a batch, with the keys in which it has `met` another member's write and whether it
-    /// inherits from that, and gives what must be logged of it.
+    /// inherits from that, and gives what must be logged of it. Until the node has caught up, `early` is
+    /// the batch as it was spelt out, which leaves a mark only where it found no value.
     pub fn note(
         &mut self,
         place: Place,
         time: Timestamp,
         (updates, met): (&[Update], &[(&str, bool)]),
-        has_caught_up: bool,
+        early: &[Update],
     ) -> Option<Note> {
         let met = met.iter().flat_map(|&(key, inherits)| {
             [Intent::Meet(key)].into_iter().chain(inherits.then_some(Intent::Inherit(key)))
         });
         let is_mark = |it: &&Update| matches!(it.action, Action::Mark(_));
-        let marks = updates.iter().filter(is_mark);
-        let is_early = !has_caught_up && marks.clone().any(|it| it.key.starts_with(SHARED));
-        let marks =
-            marks.flat_map(intents).chain(is_early.then(|| Intent::Early(place.start).digest()));
+        let marks = updates.iter().filter(is_mark).flat_map(intents);
+        let early = early.iter().filter(|it| is_mark(it) && it.key.starts_with(SHARED));
+        let early = early.flat_map(intents).map(|it| (it, time)).collect();
         let others = updates.iter().filter(|it| !is_mark(it));
         let intents = others.flat_map(intents).chain(met.map(|it| it.digest()));
         let is_news = |it: &Digest| self.intents.get(it).is_none_or(|it| it.1 != place.start);
         let (intents, marks) = (intents.filter(is_news).collect(), marks.filter(is_news).collect());
-        let note = Note { place, time, intents, marks };
+        let note = Note { place, time, intents, marks, early };
         if note.intents.is_empty()
             && note.marks.is_empty()
+            && note.early.is_empty()
             && self.last_stream() == Some(place.start)
         {
             return None;
@@ -171,7 +174,7 @@ impl Precedence {
         Some(note)
     }
 
-    pub fn insert(&mut self, Note { place, time, intents, marks }: &Note) {
+    pub fn insert(&mut self, Note { place, time, intents, marks, early }: &Note) {
         if self.last_stream() != Some(place.start) {
             self.streams.push(*place);
             self.times.insert(place.start, *time);
@@ -191,6 +194,7 @@ impl Precedence {
                 }
             }
         }
+        self.early.extend(early.iter().copied());
         self.keep_only(INTENTS_MAX);
     }
 
@@ -199,7 +203,8 @@ impl Precedence {
         let place = *self.streams.last().filter(|it| it.start != start)?;
         let mend =
             Some(Intent::Mend(start).digest()).filter(|it| !self.intents.contains_key(it))?;
-        let note = Note { place, time: Timestamp(0), intents: Vec::new(), marks: vec![mend] };
+        let (time, intents, early) = Default::default();
+        let note = Note { place, time, intents, marks: vec![mend], early };
         self.insert(&note);
         Some(note)
     }
@@ -221,10 +226,14 @@ impl Precedence {
     /// ever. If it has been made under a later key too, that stands.
     pub fn take_back(&mut self, intent: Digest, key: KeyId, before: Option<StartId>) {
         let is_under_key = |_: &Digest, it: &mut (u64, StartId)| KeyId::of_stream(it.1) == key;
-        let Some((_, (serial, _))) = self.intents.extract_if(intent..=intent, is_under_key).next()
+        let Some((_, (serial, last))) =
+            self.intents.extract_if(intent..=intent, is_under_key).next()
         else {
             return;
         };
+        if before != Some(last) {
+            self.early.remove(&intent);
+        }
         match before {
             Some(start) => _ = self.intents.insert(intent, (serial, start)),
             None => {
@@ -233,20 +242,13 @@ impl Precedence {
         }
     }
 
-    /// The streams in which a shared key was marked before the node had caught up, which is then forgotten.
-    pub fn take_early(&mut self) -> BTreeSet<StartId> {
-        let early = self.streams().map(|it| (it, Intent::Early(it).digest()));
-        let early = early.take_while(|_| !self.oldest_marks_first.is_empty());
-        let early = BTreeMap::from_iter(early.filter(|it| self.intents.contains_key(&it.1)));
-        early.iter().for_each(|(&start, &it)| self.take_back(it, KeyId::of_stream(start), None));
-        early.into_keys().collect()
+    pub fn has_early_marks(&self) -> bool {
+        !self.early.is_empty()
     }
 
-    /// What was written in these `streams`.
-    pub fn during(&self, streams: BTreeSet<StartId>) -> Since<'_> {
-        let has_marks = !self.oldest_marks_first.is_empty();
-        let has_room = self.oldest_first.len() < INTENTS_KEPT;
-        Since { intents: &self.intents, times: &self.times, has_marks, has_room, streams }
+    /// Those are then forgotten.
+    pub fn take_early_marks(&mut self) -> BTreeMap<Digest, Timestamp> {
+        mem::take(&mut self.early)
     }
 
     /// Every lost branch that the neighbours hold has been joined.
@@ -264,11 +266,13 @@ impl Precedence {
                 }
                 by_stream
             });
+        let mut early = Vec::from_iter(self.early.clone());
         let note = |&place: &Place| Note {
             place,
             time: self.times.get(&place.start).copied().unwrap_or_default(),
             intents: intents.remove(&place.start).unwrap_or_default(),
             marks: marks.remove(&place.start).unwrap_or_default(),
+            early: mem::take(&mut early),
         };
         self.streams.iter().map(note).collect()
     }
@@ -291,7 +295,10 @@ impl Precedence {
     /// has heard of a stream may have been written after it.
     pub fn since(&self, branch: &VersionVector, keys: &[KeyId]) -> Since<'_> {
         let unheard = self.streams.iter().rev().take_while(|it| branch.reached(it.start) == 0);
-        self.during(unheard.filter(|it| keys.contains(&it.key())).map(|it| it.start).collect())
+        let streams = unheard.filter(|it| keys.contains(&it.key())).map(|it| it.start).collect();
+        let has_marks = !self.oldest_marks_first.is_empty();
+        let has_room = self.oldest_first.len() < INTENTS_KEPT;
+        Since { intents: &self.intents, times: &self.times, has_marks, has_room, streams }
     }
 
     fn keep_only(&mut self, count: usize) {
@@ -300,6 +307,7 @@ impl Precedence {
                 && let Some((_, oldest)) = queue.pop_first()
             {
                 self.intents.remove(&oldest);
+                self.early.remove(&oldest);
             }
         }
     }

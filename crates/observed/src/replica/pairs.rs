@@ -92,6 +92,19 @@ impl Ours<'_> {
         })
     }
 
+    /// The pairs to [`uncross`], with what they added if that is in this disk's log.
+    pub fn crossed_with(self, lost: &Snapshot, store: &Store) -> Vec<[Register; 2]> {
+        let mut crossed = self.tip.crossed_with(&lost.contribution);
+        let here = if crossed.is_empty() { BTreeSet::new() } else { store.streams() };
+        let unsaid = crossed.iter().filter(|it| it.iter().all(|it| it.adds.is_none()));
+        let places = unsaid.flatten().map(|it| it.cell.dot.place);
+        let (mut logged, _) = store.logged(&places.filter(|it| here.contains(&it.start)).collect());
+        for it in crossed.iter_mut().flatten() {
+            it.adds = it.adds.take().or(logged.remove(&it.cell.dot.place));
+        }
+        crossed
+    }
+
     /// One of our cells, less what other members have taken from it.
     fn unburied(self, (key, cell): (&str, Cell), store: &Store) -> Cell {
         let others =

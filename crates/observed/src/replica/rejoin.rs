@@ -102,7 +102,7 @@ impl Ours<'_> {
             BTreeMap::from_iter(dropped.filter_map(|(key, it)| Some((key.as_str(), it.clone()?))));
         let ours = if dropped.is_empty() { ours } else { ours.with_cells(&dropped).ok()? };
         let twice = self.tip.put_back_by_both(&lost.contribution);
-        let crossed = self.tip.crossed_with(&lost.contribution);
+        let crossed = self.crossed_with(lost, store);
         let joined = ours.join(&lost.contribution, |key, (ours, knows), (mut lost, knew)| {
             let ours = cells.get(key).cloned().unwrap_or(ours).map(|mut cell| {
                 if let Body::Set(set) = &mut cell.body {

@@ -427,14 +427,14 @@ impl Store {
         place: Place,
         time: Timestamp,
         batch: (&[Update], &[(&str, bool)]),
-        has_caught_up: bool,
+        early: &[Update],
     ) {
         if !self.remembered.is_empty()
             && let Some(intended) = self.precedence.intended(place, batch.0)
         {
             self.log(record::intended(intended));
         }
-        if let Some(note) = self.precedence.note(place, time, batch, has_caught_up) {
+        if let Some(note) = self.precedence.note(place, time, batch, early) {
             self.log(record::noted(vec![note]));
         }
     }

@@ -21,7 +21,7 @@ use super::store::Store;
 use super::words::Words;
 use super::{Client, carry, marks};
 use crate::idempotency::{Added, Entry};
-use crate::precedence::MARKS;
+use crate::precedence::{self, MARKS};
 use crate::record;
 use crate::shares::{Change, Shares};
 use crate::state::Flaw;
@@ -49,6 +49,9 @@ const FULL_BRANCHES_MAX: usize = BRANCHES_MAX - 3;
 
 /// A new disk's first batches, which may repeat those that only a dark node holds.
 const DOUBTED: u64 = 256;
+
+/// Fingerprints of former keys', the latest key's first: as many as one key's branches can hold, in 128 kB.
+const INHERITED_MAX: usize = 320 * BRANCHES_MAX;
 
 /// In one batch. Each copies a value, of up to 4 kB.
 const MARKED_AGAIN_MAX: usize = 200;
@@ -169,39 +172,45 @@ impl Writer {
     }
 
     /// For a node that has all that its neighbours claimed. Makes again the marks that it made too early to find
-    /// other members' values, where by the clocks those had been written before.
+    /// other members' values, where by the clocks those had been written before. Each has the time at which its
+    /// client made it, so that it gives way to whatever has been written since.
     pub fn mark_again(
         &mut self,
         author @ (me, roster): (MemberId, &Arc<Roster>),
-        time: Timestamp,
         store: &mut Store,
     ) {
-        let early = store.precedence.take_early();
-        if early.is_empty() {
+        if !store.precedence.has_early_marks() {
             return;
         }
         self.take_back(me, store);
+        let early = store.precedence.take_early_marks();
         let view =
             View::of(roster.clone(), store.holdings()).without(me, |it| store.is_withheld(it));
-        let early = store.precedence.during(early);
         let again = |key: &str| {
-            early.marked(key)?;
+            let made = MARKS.map(|it| early.get(&precedence::marking(key, it)).copied());
+            made.iter().flatten().next()?;
             let (reading, origin) = view.read(key, view::cells(view.snapshots(), key))?;
             let origin = origin.filter(|it| it.tag.author != me && reading.conflicts.is_empty())?;
-            let action = Action::Mark(early.after(reading.time.max(origin.time)).marked(key)?);
-            let is_marked = MARKS.iter().any(|&it| reading.source.quality == Some(it));
-            (!is_marked).then(|| Update { key: key.into(), action })
+            let written =
+                self.tip.cell(key).map(|it| it.time).max(Some(reading.time.max(origin.time)));
+            let mut worse =
+                MARKS.into_iter().zip(made).take_while(|it| reading.source.quality != Some(it.0));
+            let (quality, time) = worse.find(|it| it.1 > written)?;
+            Some((time?, Update { key: key.into(), action: Action::Mark(quality) }))
         };
-        let marks = Vec::from_iter(view.keys(SHARED, "", usize::MAX).into_iter().filter_map(again));
-        for batch in marks.chunks(MARKED_AGAIN_MAX) {
-            self.commit(store);
-            // A node with no room even for a bare mark would have refused the client's.
-            self.marked_again =
-                self.write(author, time, (batch, None), store).ok().or(self.marked_again);
+        let mut marks = BTreeMap::<_, Vec<_>>::new();
+        for (time, mark) in view.keys(SHARED, "", usize::MAX).into_iter().filter_map(again) {
+            marks.entry(time).or_default().push(mark);
+        }
+        for (&time, marks) in &marks {
+            for batch in marks.chunks(MARKED_AGAIN_MAX) {
+                self.is_overloaded().then(|| self.commit(store));
+                // A node with no room even for a bare mark would have refused the client's.
+                self.marked_again =
+                    self.write(author, time, (batch, None), store).ok().or(self.marked_again);
+            }
         }
         self.commit(store);
-        // Those were early too.
-        store.precedence.take_early();
         store.renote();
     }
 
@@ -317,7 +326,8 @@ impl Writer {
             }
         }
         let met = meeting_others(me, &batch).map(|(slot, it)| (self.tip.keys.key(slot), it));
-        store.note(place, time, (updates, &Vec::from_iter(met)), self.has_caught_up);
+        let early = if self.has_caught_up { &[] } else { spelt };
+        store.note(place, time, (updates, &Vec::from_iter(met)), early);
         if updates.iter().any(|update| update.action.takes_away()) {
             self.apart.clear();
         }
@@ -603,15 +613,15 @@ impl Writer {
         }
     }
 
-    /// A backup from before this key may repeat a batch of the key before, and meet what we write now
-    /// before it meets that batch. So what we write comes with that key's last fingerprints.
+    /// A backup from before this key may repeat a batch of a former key's, and meet what we write now
+    /// before it meets that batch. So what we write comes with those keys' last fingerprints.
     fn inheritance(&self, me: MemberId, store: &Store) -> Option<BTreeSet<(Fingerprint, Place)>> {
         let under = |&key: &KeyId| {
             let branches = store.snapshots(Some(me)).filter(|it| it.key() == key);
             BTreeSet::from_iter(branches.flat_map(|it| it.contribution.fingerprints()))
         };
         let keys = self.keys.iter().rev().skip(1).take_while(|_| !self.has_inherited);
-        let last = keys.map(under).find(|it| !it.is_empty())?;
+        let last = BTreeSet::from_iter(keys.flat_map(under).take(INHERITED_MAX));
         (!last.is_subset(&self.tip.inherited())).then_some(last)
     }
 

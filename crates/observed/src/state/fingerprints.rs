@@ -88,7 +88,7 @@ fn held_in(cell: &Cell) -> Option<(Fingerprint, Option<Adds>)> {
 /// No member's name begins so.
 const PREFIX: &str = "#";
 
-/// A set of the last fingerprints of the signing key before, each with its place.
+/// A set of the last fingerprints of former signing keys, each with its place.
 const INHERITED: &str = "#inherited";
 
 /// Batches that add are the worst to repeat, so others can't push them out.

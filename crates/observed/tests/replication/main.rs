@@ -1,5 +1,6 @@
 //! Replicas among neighbours, through cuts, crashes, lost disks and lies.
 
+mod coincidences;
 mod faults;
 mod freshness;
 mod history;

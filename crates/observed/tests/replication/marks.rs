@@ -469,8 +469,98 @@ fn so_it_does_another_members_value_once_and_before_its_reads_open() {
     }
 }
 
+/// Member 0 has lost its disk, and nobody has a link.
+fn apart_on_an_empty_disk() -> Network {
+    let mut network = Network::ring(3, &[]);
+    network.restart_on(0, Disk::default());
+    network
+}
+
+fn quality_once_healed(network: &mut Network, value: i64) -> Option<Quality> {
+    network.link(vec![(0, 1), (0, 2), (1, 2)]);
+    rest(network);
+    assert_eq!(network.read(2, "fleet/r"), register(value));
+    network.nodes[2].replica.view().get("fleet/r").unwrap().source.quality
+}
+
+fn catch_up_with_member_1(network: &mut Network) {
+    network.link(vec![(0, 1)]);
+    network.run(120.0);
+    assert!(network.nodes[0].replica.progress().has_caught_up);
+}
+
 #[test]
-fn and_one_that_only_a_dark_member_held_whatever_the_clock_did() {
+fn an_early_mark_spares_a_dark_members_later_reading() {
+    let mut network = apart_on_an_empty_disk();
+    for (node, update) in [(1, set("fleet/r", 1)), (0, mark("fleet/r")), (2, set("fleet/r", 2))] {
+        network.write(node, &[update]);
+        network.run(1.0);
+    }
+    catch_up_with_member_1(&mut network);
+    assert_eq!(quality_once_healed(&mut network, 2), None);
+}
+
+#[test]
+fn and_one_that_had_seen_it_or_a_later_write_whatever_the_clock_said() {
+    for (finds_a_value, later) in [(true, None), (false, Some(set("fleet/r", 3)))] {
+        let mut network = apart_on_an_empty_disk();
+        network.nodes[0].is_isolated = true;
+        network.nodes[1].clock_behind = YEAR;
+        network.link(vec![(0, 1)]);
+        finds_a_value.then(|| network.write(1, &[set("fleet/r", 1)]));
+        network.run(5.0);
+        network.write(0, &[mark("fleet/r")]);
+        later.inspect(|it| network.write(0, std::slice::from_ref(it)));
+        network.run(5.0);
+        network.write(1, &[set("fleet/r", 2)]);
+        network.run(5.0);
+        assert!(!network.nodes[0].replica.progress().has_caught_up);
+        network.nodes[0].is_isolated = false;
+        assert_eq!(quality_once_healed(&mut network, 2), None);
+    }
+}
+
+#[test]
+fn an_early_mark_finds_a_value_from_after_its_starts_first_write_though_that_is_stale() {
+    for quality in [None, Some(Quality::Stale)] {
+        let mut network = apart_on_an_empty_disk();
+        let reading = measure("fleet/r", 1, Source { quality, ..Source::default() });
+        for (node, update) in [(0, set("p001/other", 1)), (1, reading), (0, mark("fleet/r"))] {
+            network.write(node, &[update]);
+            network.run(1.0);
+        }
+        assert_eq!(quality_once_healed(&mut network, 1), Some(Quality::Bad));
+    }
+}
+
+/// Member 2 alone has the first.
+fn quality_after_an_early_repeat(is_first_late: bool) -> Option<Quality> {
+    let mut network = apart_on_an_empty_disk();
+    network.link(vec![(0, 2)]);
+    send(&mut network, mark("fleet/r"));
+    network.run(10.0);
+    network.link(Vec::new());
+    network.write(1, &[set("fleet/r", 2)]);
+    network.restart_on(0, Disk::default());
+    network.run(1.0);
+    send(&mut network, mark("fleet/r"));
+    is_first_late.then(|| catch_up_with_member_1(&mut network));
+    quality_once_healed(&mut network, 2)
+}
+
+#[test]
+fn an_early_mark_that_is_a_repeat_is_not_made_again() {
+    assert_eq!(quality_after_an_early_repeat(false), None);
+}
+
+#[test]
+#[should_panic(expected = "the repeat stands")] // Open: gauge-1
+fn nor_does_it_stand_if_its_first_comes_only_afterwards() {
+    assert_eq!(quality_after_an_early_repeat(true), None, "the repeat stands");
+}
+
+#[test]
+fn a_mark_finds_a_value_that_only_a_dark_member_held_whatever_the_clock_did() {
     for (key, has_new_key) in KEYS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut network = Network::ring(3, &[1]);
         network.vouches_at_once = true;

@@ -10,7 +10,7 @@ use super::network::{Disk, Network, VESSEL, id};
 use super::rotation::give_a_new_key;
 use super::*;
 
-fn send(network: &mut Network, key: &str, updates: &[Update]) {
+pub fn send(network: &mut Network, key: &str, updates: &[Update]) {
     let receipt = network.try_write_once(0, updates, Some(IdempotencyKey::new("plant", key)));
     while network.nodes[0].saved < Some(receipt.clone().unwrap()) {
         network.tick();
@@ -404,7 +404,7 @@ fn stories(key: &str) -> [(Update, Update, Update, [Option<Content>; 2]); 10] {
     ]
 }
 
-fn switch_key(network: &mut Network) {
+pub fn switch_key(network: &mut Network) {
     network.vouches_at_once = true;
     give_a_new_key(network);
     (0..network.nodes.len()).for_each(|node| network.restart(node));

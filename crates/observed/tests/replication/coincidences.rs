@@ -1,0 +1,362 @@
+//! What goes wrong only if several faults meet. Each story is told first without one of them, and must then
+//! end rightly.
+
+use std::time::Duration;
+
+use tidewatch_observed::state::holding::BRANCHES_MAX;
+use tidewatch_observed::{IdempotencyKey, Quality, record};
+
+use super::network::{Disk, Network, id, ring};
+use super::repeats::{send, switch_key};
+use super::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn fleet() -> Network {
+    let mut network = Network::ring(3, &[]);
+    network.vouches_at_once = true;
+    network
+}
+
+/// For a while member 0 has a link to this one, and then nobody has any.
+fn meet(network: &mut Network, holder: usize) {
+    network.link(vec![(0, holder)]);
+    network.run(10.0);
+    network.link(Vec::new());
+}
+
+fn lose_the_disk(network: &mut Network) {
+    network.restart_on(0, Disk::default());
+}
+
+fn put_back(network: &mut Network, backup: Disk) {
+    network.restart_on(0, backup);
+    network.nodes[0].replica.restored();
+}
+
+fn back_up(network: &mut Network) -> Disk {
+    network.run(1.0);
+    network.nodes[0].disk.clone()
+}
+
+fn read_once_healed(network: &mut Network, key: &str) -> Option<Content> {
+    network.link(ring(network.nodes.len(), &[1]));
+    network.run(30.0);
+    network.settle(all, 60);
+    network.read(1, key)
+}
+
+/// The `story` must end in what is `right`, without its last fault and with it.
+#[track_caller]
+fn assert_ends_in(right: Option<Content>, story: impl Fn(bool) -> Option<Content>, wrong: &str) {
+    assert_eq!(story(false), right, "the control");
+    assert_eq!(story(true), right, "{wrong}");
+}
+
+#[test]
+#[should_panic(expected = "the older reading stands")] // Open: observed-3
+fn the_later_of_two_lost_disks_readings_stands_whatever_the_clock_said() {
+    let story = |is_lost_too: bool| {
+        let mut network = fleet();
+        network.nodes[0].clock_ahead = HOUR;
+        network.write(0, &[set("p001/r", 1)]);
+        meet(&mut network, 1);
+        lose_the_disk(&mut network);
+        network.write(0, &[set("p001/r", 2)]);
+        meet(&mut network, 2);
+        is_lost_too.then(|| lose_the_disk(&mut network));
+        read_once_healed(&mut network, "p001/r")
+    };
+    assert_ends_in(register(2), story, "the older reading stands");
+}
+
+#[test]
+#[should_panic(expected = "the older reading stands")] // Open: readings-1
+fn so_does_a_backups_over_a_later_keys() {
+    let story = |is_fast: bool| {
+        let mut network = fleet();
+        let backup = back_up(&mut network);
+        switch_key(&mut network);
+        network.nodes[0].clock_ahead = HOUR * u32::from(is_fast);
+        network.write(0, &[set("p001/r", 1)]);
+        meet(&mut network, 1);
+        let new_keys = std::mem::take(&mut network.keys);
+        put_back(&mut network, backup);
+        network.write(0, &[set("p001/r", 2)]);
+        network.keys = new_keys;
+        network.restart(0);
+        read_once_healed(&mut network, "p001/r")
+    };
+    assert_ends_in(register(2), story, "the older reading stands");
+}
+
+#[test]
+#[should_panic(expected = "a saved add is lost")] // Open: observed-6
+fn every_add_counts_though_nine_disks_are_lost_before_any_is_back() {
+    let story = |is_one_more: bool| {
+        let disks = BRANCHES_MAX + usize::from(is_one_more);
+        let mut network = Network::ring(disks + 1, &[]);
+        for holder in 1..=disks {
+            network.write(0, &[add("p001/n", if holder == 1 { 100 - disks as i64 } else { 1 })]);
+            meet(&mut network, holder);
+            lose_the_disk(&mut network);
+        }
+        read_once_healed(&mut network, "p001/n")
+    };
+    assert_ends_in(counter(99), story, "a saved add is lost");
+}
+
+#[test]
+#[should_panic(expected = "the deleted value is back")] // Open: observed-20
+fn a_deletion_takes_a_former_keys_value_that_only_a_dark_node_held() {
+    let story = |is_lost_too: bool| {
+        let mut network = fleet();
+        network.write(0, &[set("p001/other", 1)]);
+        meet(&mut network, 2);
+        network.write(0, &[set("p001/r", 1)]);
+        meet(&mut network, 1);
+        lose_the_disk(&mut network);
+        switch_key(&mut network);
+        network.link(vec![(0, 2)]);
+        network.run(300.0);
+        network.write(0, &[delete("p001/r")]);
+        meet(&mut network, 2);
+        is_lost_too.then(|| lose_the_disk(&mut network));
+        read_once_healed(&mut network, "p001/r")
+    };
+    assert_ends_in(None, story, "the deleted value is back");
+}
+
+/// Member 1 alone has a batch from so many `keys` ago, and member 2 a later reading under the present key. A disk
+/// that is still under the first key repeats that batch, and then hears from member 2 first.
+fn after_a_repeat_from_keys_ago(keys: usize, had_the_first: bool) -> Option<Content> {
+    let (mut network, first) = (fleet(), [set("p001/r", 1)]);
+    send(&mut network, "first", &first);
+    meet(&mut network, 1);
+    (!had_the_first).then(|| lose_the_disk(&mut network));
+    for between in 1..keys {
+        switch_key(&mut network);
+        send(&mut network, &format!("between {between}"), &[set("p001/other", 1)]);
+        meet(&mut network, 1);
+    }
+    switch_key(&mut network);
+    network.write(0, &[set("p001/r", 2)]);
+    // What the former keys wrote is not taken without a vouch.
+    (network.vouches_at_once, network.vouched) = Default::default();
+    meet(&mut network, 2);
+    let new_keys = std::mem::take(&mut network.keys);
+    lose_the_disk(&mut network);
+    send(&mut network, "first", &first);
+    network.keys = new_keys;
+    network.restart(0);
+    meet(&mut network, 2);
+    network.vouches_at_once = true;
+    read_once_healed(&mut network, "p001/r")
+}
+
+#[test]
+fn a_repeat_on_a_backup_that_is_several_keys_behind_replaces_no_later_reading() {
+    let read = [1, 2, 4].map(|keys| after_a_repeat_from_keys_ago(keys, true));
+    assert_eq!(read, [register(2), register(2), register(2)]);
+}
+
+#[test]
+#[should_panic(expected = "the repeat stands")] // Open: feeds-7
+fn nor_does_it_if_that_was_written_before_the_first_was_back() {
+    let story = |is_early: bool| after_a_repeat_from_keys_ago(1, !is_early);
+    assert_ends_in(register(2), story, "the repeat stands");
+}
+
+#[test]
+#[should_panic(expected = "a write that the deletion had not seen is gone")] // Open: outside-21
+fn a_deletion_of_a_repeat_takes_no_later_reading_of_the_lost_disks() {
+    let story = |is_repeated: bool| {
+        let (mut network, first) = (fleet(), [set("fleet/r", 1)]);
+        send(&mut network, "first", &first);
+        network.write(0, &[set("fleet/r", 2)]);
+        meet(&mut network, 1);
+        lose_the_disk(&mut network);
+        is_repeated.then(|| send(&mut network, "first", &first));
+        meet(&mut network, 2);
+        network.write(2, &[delete("fleet/r")]);
+        meet(&mut network, 2);
+        read_once_healed(&mut network, "fleet/r")
+    };
+    assert_ends_in(register(2), story, "a write that the deletion had not seen is gone");
+}
+
+/// A backup alone has what was written `before`. Member 1 has what the next disk wrote `after`.
+fn beside_a_backup(before: impl FnOnce(&mut Network), after: impl FnOnce(&mut Network)) -> Network {
+    let mut network = fleet();
+    before(&mut network);
+    let backup = back_up(&mut network);
+    lose_the_disk(&mut network);
+    after(&mut network);
+    meet(&mut network, 1);
+    put_back(&mut network, backup);
+    network
+}
+
+#[test]
+#[should_panic(expected = "the repeat has counted twice")] // Open: third-7
+fn a_batch_that_only_a_backup_had_counts_once_though_its_repeat_is_under_a_new_key() {
+    let story = |has_new_key: bool| {
+        let first = |network: &mut Network| send(network, "first", &[add("p001/n", 5)]);
+        let mut network = beside_a_backup(first, |network| {
+            has_new_key.then(|| switch_key(network));
+            first(network);
+        });
+        read_once_healed(&mut network, "p001/n")
+    };
+    assert_ends_in(counter(5), story, "the repeat has counted twice");
+}
+
+#[test]
+#[should_panic(expected = "the cleared alarm is back")] // Open: eras-5
+fn a_repeat_that_inserts_many_elements_again_brings_back_no_other() {
+    let story = |is_one_more: bool| {
+        let many = (0..64 + usize::from(is_one_more)).map(|it| insert("p001/t", &it.to_string()));
+        let many = Vec::from_iter(many);
+        let first = [&many[..], &[insert("p001/alarms", "GAS")]].concat();
+        let before = |network: &mut Network| {
+            send(network, "first", &first);
+            network.write(0, &[remove("p001/alarms", "GAS")]);
+        };
+        let mut network = beside_a_backup(before, |network| {
+            network.write(0, &many);
+            send(network, "first", &first);
+        });
+        read_once_healed(&mut network, "p001/alarms")
+    };
+    assert_ends_in(elements(&[]), story, "the cleared alarm is back");
+}
+
+#[test]
+#[should_panic(expected = "the cleared alarm is back")] // Open: eras-4
+fn a_removal_after_a_repeat_takes_the_first_too_though_that_batch_itself_removed_the_element() {
+    let story = |removes: bool| {
+        let first = [remove("p001/alarms", "GAS"), insert("p001/alarms", "GAS")];
+        let first = |network: &mut Network| send(network, "first", &first[usize::from(!removes)..]);
+        let mut network = beside_a_backup(first, |network| {
+            first(network);
+            network.write(0, &[remove("p001/alarms", "GAS")]);
+        });
+        read_once_healed(&mut network, "p001/alarms")
+    };
+    assert_ends_in(elements(&[]), story, "the cleared alarm is back");
+}
+
+#[test]
+#[should_panic(expected = "the cleared alarm is back")] // Open: eras-4
+fn and_though_no_log_has_the_first() {
+    let story = |is_lost_too: bool| {
+        let first = |network: &mut Network| send(network, "first", &[insert("p001/alarms", "GAS")]);
+        let mut network = beside_a_backup(first, |network| {
+            first(network);
+            network.write(0, &[remove("p001/alarms", "GAS")]);
+        });
+        meet(&mut network, 2);
+        is_lost_too.then(|| lose_the_disk(&mut network));
+        read_once_healed(&mut network, "p001/alarms")
+    };
+    assert_ends_in(elements(&[]), story, "the cleared alarm is back");
+}
+
+#[test]
+#[should_panic(expected = "a write that the deletion had not seen is gone")] // Open: eras-3
+fn a_mark_keeps_its_own_authors_value_from_a_deletion_though_the_marked_ones_clock_is_fast() {
+    let story = |is_fast: bool| {
+        let mut network = fleet();
+        network.write(0, &[set("fleet/r", 1)]);
+        network.nodes[1].clock_ahead = HOUR * u32::from(is_fast);
+        network.run(1.0);
+        network.write(1, &[set("fleet/r", 2)]);
+        for links in [vec![(1, 2)], vec![(0, 1)]] {
+            network.link(links);
+            network.run(10.0);
+        }
+        network.link(Vec::new());
+        network.write(0, &[Update { key: "fleet/r".into(), action: Action::Mark(Quality::Bad) }]);
+        network.write(2, &[delete("fleet/r")]);
+        read_once_healed(&mut network, "fleet/r")
+    };
+    assert_ends_in(register(1), story, "a write that the deletion had not seen is gone");
+}
+
+/// A disk with a slow clock takes out its repeat of the `first` batch, and only member 1 hears of that. A backup
+/// then takes out the first, which by the clock is the later, and only member 2 hears of that. Each has made the
+/// `later` batch too, which the other has not heard of.
+fn crossed(first: &[Update], later: &[Update]) -> Network {
+    let mut network = fleet();
+    send(&mut network, "first", first);
+    meet(&mut network, 1);
+    network.write(0, later);
+    let backup = back_up(&mut network);
+    lose_the_disk(&mut network);
+    network.nodes[0].clock_behind = HOUR;
+    send(&mut network, "first", first);
+    meet(&mut network, 2);
+    network.write(0, later);
+    meet(&mut network, 1);
+    put_back(&mut network, backup);
+    network.write(0, &[set("p001/other", 2)]);
+    meet(&mut network, 2);
+    network
+}
+
+#[test]
+#[should_panic(expected = "the batch is hidden")] // Open: eras-9
+fn a_batch_that_each_of_two_disks_took_for_a_repeat_shows_while_its_author_is_away() {
+    let story = |is_away: bool| {
+        let mut network = crossed(&[insert("p001/alarms", "GAS")], &[set("p001/other", 1)]);
+        network.link(if is_away { vec![(1, 2)] } else { ring(3, &[1]) });
+        network.run(300.0);
+        network.read(1, "p001/alarms")
+    };
+    assert_ends_in(elements(&["GAS"]), story, "the batch is hidden");
+}
+
+fn total_after_a_crossed_batch_of(adds: usize, is_lost_too: bool) -> Option<Content> {
+    let first = Vec::from_iter((0..adds).map(|it| add(&format!("p001/{it}"), 5)));
+    let mut network = crossed(&first, &[add("p001/0", 100)]);
+    is_lost_too.then(|| lose_the_disk(&mut network));
+    read_once_healed(&mut network, "p001/0")
+}
+
+#[test]
+fn it_counts_once_however_many_keys_it_adds_to() {
+    assert_eq!(total_after_a_crossed_batch_of(65, false), counter(205));
+}
+
+#[test]
+#[should_panic(expected = "the total is wrong")] // Open: eras-9
+fn so_it_does_though_the_backup_is_lost_too() {
+    let story = |is_one_more| total_after_a_crossed_batch_of(64 + usize::from(is_one_more), true);
+    assert_ends_in(counter(205), story, "the total is wrong");
+}
+
+#[test]
+#[should_panic(expected = "the repeat has counted twice")] // Open: observed-35
+fn a_repeat_across_a_new_key_counts_once_though_its_idempotency_key_is_forgotten() {
+    let story = |is_thinned: bool| {
+        let (mut network, first) = (fleet(), [add("p001/n", 5)]);
+        send(&mut network, "first", &first);
+        meet(&mut network, 1);
+        lose_the_disk(&mut network);
+        switch_key(&mut network);
+        send(&mut network, "first", &first);
+        for later in 0..16_384 {
+            let key = IdempotencyKey::new("plant", &later.to_string());
+            network.try_write_once(0, &[set("p001/other", later)], Some(key)).unwrap();
+        }
+        network.run(1.0);
+        network.uptime += record::SEGMENT_AGE_MAX * 2;
+        network.write(0, &[set("p001/other", 1)]);
+        network.run(1.0);
+        for segment in network.nodes[0].disk.history.values_mut().filter(|_| is_thinned) {
+            *segment = record::thin(std::mem::take(segment), id(0));
+        }
+        read_once_healed(&mut network, "p001/n")
+    };
+    assert_ends_in(counter(5), story, "the repeat has counted twice");
+}
