@@ -31,4 +31,5 @@ which is over twelve minutes at 2 Mbit/s, where its reads must open in five. So 
 
 **The disk that took the repeat is lost too.** Until a node has caught up, and for a new disk's first 256 batches, a fingerprint now has its batch's adds beside it, if they are to 64 keys or fewer.
 Any later disk that finds one batch in two branches then [takes the second out](third-7-a-backup-alone-had-the-first.md). `a_repeat_counts_once_though_the_disk_that_took_it_is_lost_too` passes, and so does
-`a_batch_applies_once_though_the_disks_of_the_first_and_of_the_repeat_are_both_lost`, on 400 drawn stories. It costs about 16 bytes for each such add, until the register is used again. The adds of a larger or later repeat still count twice.
+`a_batch_applies_once_though_the_disks_of_the_first_and_of_the_repeat_are_both_lost`, on 400 drawn stories. It costs about 16 bytes for each such add, until the register is used again. The adds of a larger or later repeat still count twice:
+`a_large_repeat_counts_once_though_the_disk_that_took_it_is_lost_too` is expected to fail.

@@ -23,7 +23,6 @@ use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
 
 use crate::state::batch::Op;
 use crate::state::cell::{Body, Cell, Side};
-use crate::state::dictionary::SHARED;
 use crate::state::source::{Quality, Source};
 use crate::state::tag::{Dot, Tag, Word};
 use crate::state::vector::{KeyId, Place, STARTS_MAX, VersionVector};
@@ -135,7 +134,7 @@ pub struct Precedence {
     oldest_first: BTreeMap<u64, Digest>,
     /// Marks have as much room again, so that they push out no removal.
     oldest_marks_first: BTreeMap<u64, Digest>,
-    /// The marks that found no value in a shared key before the node had caught up, each with its time.
+    /// The marks that found no value before the node had caught up, each with its time.
     early: BTreeMap<Digest, Timestamp>,
     serial: u64,
 }
@@ -156,8 +155,7 @@ impl Precedence {
         });
         let is_mark = |it: &&Update| matches!(it.action, Action::Mark(_));
         let marks = updates.iter().filter(is_mark).flat_map(intents);
-        let early = early.iter().filter(|it| is_mark(it) && it.key.starts_with(SHARED));
-        let early = early.flat_map(intents).map(|it| (it, time)).collect();
+        let early = early.iter().filter(is_mark).flat_map(intents).map(|it| (it, time)).collect();
         let others = updates.iter().filter(|it| !is_mark(it));
         let intents = others.flat_map(intents).chain(met.map(|it| it.digest()));
         let is_news = |it: &Digest| self.intents.get(it).is_none_or(|it| it.1 != place.start);

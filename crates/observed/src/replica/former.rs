@@ -36,18 +36,28 @@ impl Replica {
                 }
             }
         }
-        // A join has replaced the branches that it took in, and is new in its turn.
-        for branch in self.writer.formers_in(self.me, &self.store) {
+        // What it has signed has this disk's last write, and may hide what has to be carried over.
+        if has_signed {
+            self.writer.take_back(self.me, &mut self.store);
+        }
+        // That can't be undone, and a mark that came too early may yet prove to be a repeat.
+        if !self.store.precedence.has_early_marks() {
+            self.mark_former_keys(now);
+        }
+    }
+
+    /// Gives each new branch of a former key's the marks that did not find its values.
+    pub(super) fn mark_former_keys(&mut self, now: Duration) {
+        let formers = self.writer.formers_in(self.me, &self.store);
+        let held = formers.iter().map(|it| it.seal.content).collect();
+        let (marked, mut has_signed) = (std::mem::replace(&mut self.marked, held), false);
+        for branch in formers.iter().filter(|it| !marked.contains(&it.seal.content)) {
             let ours = Ours { me: self.me, tip: &branch.contribution, start: self.writer.start };
-            if !met.contains(&branch.seal.content)
-                && !self.held_at_start.contains(&branch.seal.content)
-                && let Some(tip) = ours.mark_again(&branch, self.writer.keys(), &self.store)
-            {
+            if let Some(tip) = ours.mark_again(branch, self.writer.keys(), &self.store) {
                 let start = self.writer.stream_of(branch.key());
                 has_signed |= self.countersign(now, Ours { tip: &tip, start, ..ours });
             }
         }
-        // What it has signed has this disk's last write, and may hide what has to be carried over.
         if has_signed {
             self.writer.take_back(self.me, &mut self.store);
         }

@@ -150,6 +150,8 @@ struct Traces {
     /// The repeats', each with the stream in which it had last been made before. None if another batch
     /// of this disk's has made it since.
     intents: BTreeMap<Digest, Option<Option<StartId>>>,
+    /// Those of repeats that have yet to be taken out.
+    new_intents: BTreeSet<Digest>,
     places: BTreeSet<Place>,
     /// Other disks' branches that came since, and that the tip has joined.
     joined: Vec<Arc<Snapshot>>,
@@ -211,7 +213,7 @@ impl Search<'_> {
                 {
                     traces.joined.retain(|it| !next.vector().covers_all(it.vector()));
                     traces.joined.push(next.clone());
-                    traces.trace_deletions(next);
+                    traces.trace_intents(next);
                 }
                 if let Some((run, base)) = run.filter(|it| self.tip.vector.covers(it.0.end())) {
                     self.follow_run(run, [base, &next.contribution], intended, &mut traces);
@@ -315,8 +317,10 @@ impl Search<'_> {
                 cell
             };
             let cell = real.cell(key).map(spelt_out);
-            if are_alike(&join(corrected, self.precedence), &cell) {
-                let rest = join(rest, without_repeats);
+            let corrected = join(corrected, self.precedence);
+            if are_alike(&corrected, &cell) {
+                // A restore forgets the intents with which that join was made.
+                let rest = remarked(join(rest, without_repeats), [&corrected, &cell]);
                 (trace.folds, trace.vector) = (Some([cell.clone(), cell, rest]), vector.clone());
             }
         }
@@ -396,6 +400,7 @@ impl Search<'_> {
             for (intent, before) in intents {
                 if is_repeat {
                     traces.intents.entry(intent).or_insert(Some(before));
+                    traces.new_intents.extend((!is_earlier).then_some(intent));
                 } else if let Some(made) = traces.intents.get_mut(&intent)
                     && self.streams.contains_key(&place.start)
                 {
@@ -410,14 +415,14 @@ impl Search<'_> {
 }
 
 impl Traces {
-    /// A repeated deletion that found nothing is in no batch, but has taken its key from a `branch` that was joined.
-    fn trace_deletions(&mut self, branch: &Snapshot) {
+    /// A repeated deletion or mark that found nothing is in no batch, but has met its key in a `branch` that was joined.
+    fn trace_intents(&mut self, branch: &Snapshot) {
         let Some((last, &since)) = self.last.as_ref().zip(self.places.first()) else { return };
         let vector = Arc::new(last.vector.clone());
-        for (key, _) in branch.contribution.entries().take_while(|_| !self.intents.is_empty()) {
-            let deletion =
-                precedence::taking(key, &Op::Delete).and_then(|it| self.intents.get(&it));
-            if deletion.is_some_and(Option::is_some) {
+        for (key, _) in branch.contribution.entries().take_while(|_| !self.new_intents.is_empty()) {
+            let marks = MARKS.map(|it| precedence::marking(key, it));
+            let mut intents = marks.into_iter().chain(precedence::taking(key, &Op::Delete));
+            if intents.any(|it| self.new_intents.contains(&it) && self.intents[&it].is_some()) {
                 let new = || Trace::new(since, last.cell(key), vector.clone());
                 self.by_key.entry(key.into()).or_insert_with(new).has_new_repeats = true;
             }
@@ -527,6 +532,18 @@ fn reworded(mut rest: Option<Cell>, change: [&Option<Cell>; 2]) -> Option<Cell> 
     {
         let changed = [Word::Unit, Word::AgeLimit].into_iter().filter(|&it| !old.agrees(it, new));
         changed.for_each(|word| source.copy(word, new));
+    }
+    rest
+}
+
+/// The `rest`, with any quality that its value has been given in a cell's change.
+fn remarked(mut rest: Option<Cell>, [old, new]: [&Option<Cell>; 2]) -> Option<Cell> {
+    let quality = |cell: &Option<Cell>| cell.as_ref()?.source()?.quality;
+    if let Some((rest, real)) = rest.as_mut().zip(new.as_ref())
+        && rest.dot == real.dot
+        && quality(old) != quality(new)
+    {
+        rest.worsen(quality(new));
     }
     rest
 }

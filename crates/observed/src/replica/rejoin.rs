@@ -237,7 +237,11 @@ impl Ours<'_> {
         Undone { mut cells, intents, places }: Undone,
         store: &mut Store,
     ) -> (Contribution, BTreeMap<String, Option<Cell>>) {
+        let taken = self.taken_from_other_keys(&cells, store);
         store.take_back(self.next_place().key(), intents);
+        for (key, tag) in taken.difference(&self.taken_from_other_keys(&cells, store)) {
+            cells.get_mut(key).into_iter().flatten().for_each(|it| _ = it.tombstones.remove(tag));
+        }
         store.note_undone(places.clone());
         let Some(Ok((base, place))) = (!cells.is_empty()).then(|| self.next_step()) else {
             return (self.tip.clone(), cells);
@@ -263,6 +267,26 @@ impl Ours<'_> {
             });
         }
         (base, cells)
+    }
+
+    /// The writes in these `cells`' keys that this key's intents take from other keys' branches. Their tombstones are
+    /// in no batch, if those came late. A shared register's may also stand for a value that replaced it.
+    fn taken_from_other_keys(
+        self,
+        cells: &BTreeMap<String, Option<Cell>>,
+        store: &Store,
+    ) -> BTreeSet<(String, Tag)> {
+        let (own, mut taken) = (self.next_place().key(), BTreeSet::new());
+        for branch in store.snapshots(Some(self.me)).filter(|it| it.key() != own) {
+            let since = store.precedence.since(branch.vector(), &[own]);
+            for key in cells.keys() {
+                let cell = branch.contribution.cell(key);
+                let cell = cell.filter(|it| it.source().is_none() || !key.starts_with(SHARED));
+                let dots = cell.iter().flat_map(|it| since.takes(key, it));
+                taken.extend(dots.map(|dot| (key.clone(), Tag { author: self.me, dot })));
+            }
+        }
+        taken
     }
 
     /// Of the `lost` branch's last keyed batches, those that the tip lacks.

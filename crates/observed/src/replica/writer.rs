@@ -871,16 +871,24 @@ fn only_frees(updates: &[Update], batch: &Batch) -> bool {
 }
 
 /// The keys in which a write finds that another member has replaced or deleted what was there, each with
-/// whether it is a reading that then says a unit or an age limit.
+/// whether it is a reading that then says a unit or an age limit. A mark may copy those, and the next
+/// reading then need not say them.
 fn meeting_others(me: MemberId, batch: &Batch) -> impl Iterator<Item = (Slot, bool)> {
-    batch.steps.windows(2).filter_map(move |steps| match steps {
+    let is_described = |it: &Source| it.unit.is_some() || it.stale_after_s.is_some();
+    let marks = batch.steps.iter().filter_map(move |step| match step {
+        Step::Apply(slot, Op::Set(_, source)) if is_described(source) => {
+            (source.marks?.tag.author != me).then_some((*slot, true))
+        }
+        _ => None,
+    });
+    let writes = batch.steps.windows(2).filter_map(move |steps| match steps {
         [Step::Apply(slot, Op::Set(_, source)), Step::Apply(_, Op::Bury(tags))] => {
-            let is_described = source.unit.is_some() || source.stale_after_s.is_some();
-            tags.iter().any(|it| it.author != me).then_some((*slot, is_described))
+            tags.iter().any(|it| it.author != me).then_some((*slot, is_described(source)))
         }
         [Step::Apply(slot, Op::Prune(garbage)), _] => garbage.is_deleted.then_some((*slot, false)),
         _ => None,
-    })
+    });
+    marks.chain(writes)
 }
 
 /// The snapshots that may have a cell for `key`, and that our `tip` has not taken in.

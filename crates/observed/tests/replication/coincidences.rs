@@ -1,16 +1,21 @@
-//! What goes wrong only if several faults meet. Each story is told first without one of them, and must then
-//! end rightly.
+//! What goes wrong only if several faults meet. A story that is expected to fail is mostly told first without one
+//! of them, and must then end rightly.
 
+use std::fmt::Debug;
 use std::time::Duration;
 
 use tidewatch_observed::state::holding::BRANCHES_MAX;
-use tidewatch_observed::{IdempotencyKey, Quality, record};
+use tidewatch_observed::{IdempotencyKey, Quality, Source, record};
 
 use super::network::{Disk, Network, id, ring};
 use super::repeats::{send, switch_key};
 use super::*;
 
 const HOUR: Duration = Duration::from_secs(3600);
+
+fn mark(key: &str) -> Update {
+    Update { key: key.into(), action: Action::Mark(Quality::Bad) }
+}
 
 fn fleet() -> Network {
     let mut network = Network::ring(3, &[]);
@@ -48,7 +53,7 @@ fn read_once_healed(network: &mut Network, key: &str) -> Option<Content> {
 
 /// The `story` must end in what is `right`, without its last fault and with it.
 #[track_caller]
-fn assert_ends_in(right: Option<Content>, story: impl Fn(bool) -> Option<Content>, wrong: &str) {
+fn assert_ends_in<T: PartialEq + Debug>(right: T, story: impl Fn(bool) -> T, wrong: &str) {
     assert_eq!(story(false), right, "the control");
     assert_eq!(story(true), right, "{wrong}");
 }
@@ -276,7 +281,7 @@ fn a_mark_keeps_its_own_authors_value_from_a_deletion_though_the_marked_ones_clo
             network.run(10.0);
         }
         network.link(Vec::new());
-        network.write(0, &[Update { key: "fleet/r".into(), action: Action::Mark(Quality::Bad) }]);
+        network.write(0, &[mark("fleet/r")]);
         network.write(2, &[delete("fleet/r")]);
         read_once_healed(&mut network, "fleet/r")
     };
@@ -359,4 +364,200 @@ fn a_repeat_across_a_new_key_counts_once_though_its_idempotency_key_is_forgotten
         read_once_healed(&mut network, "p001/n")
     };
     assert_ends_in(counter(5), story, "the repeat has counted twice");
+}
+
+fn source_once_healed(network: &mut Network, key: &str) -> Source {
+    read_once_healed(network, key);
+    network.nodes[1].replica.view().get(key).unwrap().source
+}
+
+/// Member 0 makes the `first` batch under a new key, and a `later` one on a backup from before that key. It then
+/// loses its disk, and has no link.
+fn after_a_backups_write(first: &[Update], later: &[Update]) -> Network {
+    let mut network = fleet();
+    network.write(0, &[set("p001/other", 1)]);
+    let backup = back_up(&mut network);
+    switch_key(&mut network);
+    network.link(ring(3, &[1]));
+    network.run(300.0);
+    network.link(Vec::new());
+    send(&mut network, "first", first);
+    meet(&mut network, 1);
+    let new_keys = std::mem::take(&mut network.keys);
+    put_back(&mut network, backup);
+    network.write(0, later);
+    meet(&mut network, 2);
+    network.keys = new_keys;
+    lose_the_disk(&mut network);
+    network
+}
+
+/// The backup's branch comes first, and the node restarts before it has caught up.
+fn hear_member_2_and_restart(network: &mut Network) {
+    network.nodes[0].is_isolated = true;
+    meet(network, 2);
+    network.restart(0);
+}
+
+#[test]
+fn a_mark_is_given_to_what_a_backup_wrote_under_a_former_key_unless_it_is_a_repeat() {
+    for (name, quality) in [("first", None), ("another", Some(Quality::Bad))] {
+        let mut network = after_a_backups_write(&[mark("p001/r")], &[set("p001/r", 5)]);
+        send(&mut network, name, &[mark("p001/r")]);
+        hear_member_2_and_restart(&mut network);
+        assert_eq!(source_once_healed(&mut network, "p001/r").quality, quality);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the repeat stands")] // Open: gauge-3
+fn nor_does_that_repeat_stand_if_its_first_comes_after_the_node_has_caught_up() {
+    let mut network = after_a_backups_write(&[mark("p001/r")], &[set("p001/r", 5)]);
+    send(&mut network, "first", &[mark("p001/r")]);
+    network.link(vec![(0, 2)]);
+    network.run(120.0);
+    assert_eq!(source_once_healed(&mut network, "p001/r").quality, None, "the repeat stands");
+}
+
+#[test]
+fn a_repeated_mark_spares_a_later_disks_reading_that_comes_back_before_its_first() {
+    for (name, quality) in [("first", None), ("another", Some(Quality::Bad))] {
+        let mut network = fleet();
+        network.write(0, &[set("p001/r", 1)]);
+        send(&mut network, "first", &[mark("p001/r")]);
+        meet(&mut network, 1);
+        lose_the_disk(&mut network);
+        network.write(0, &[set("p001/r", 2)]);
+        meet(&mut network, 2);
+        lose_the_disk(&mut network);
+        send(&mut network, name, &[mark("p001/r")]);
+        meet(&mut network, 2);
+        assert_eq!(source_once_healed(&mut network, "p001/r").quality, quality);
+        assert_eq!(network.read(1, "p001/r"), register(2));
+    }
+}
+
+#[test]
+fn a_repeated_removal_or_deletion_spares_what_a_backup_wrote_under_a_former_key() {
+    for (owner, name) in
+        ["p001", "fleet"].into_iter().flat_map(|it| [(it, "first"), (it, "another")])
+    {
+        let keys = ["n", "s", "t"].map(|it| format!("{owner}/{it}"));
+        let [n, s, t] = &keys;
+        let first = [delete(n), delete(s), remove(t, "GAS")];
+        let later = [add(n, 5), insert(s, "GAS"), insert(t, "GAS"), insert(t, "FIRE")];
+        let mut network = after_a_backups_write(&first, &later);
+        send(&mut network, name, &first);
+        network.write(0, &[add(n, 1000), insert(s, "ICE"), insert(t, "ICE"), remove(t, "FIRE")]);
+        hear_member_2_and_restart(&mut network);
+        let (sum, set) =
+            if name == "first" { (1005, &["GAS", "ICE"][..]) } else { (1000, &["ICE"][..]) };
+        for _ in 0..2 {
+            let shown = keys.each_ref().map(|key| read_once_healed(&mut network, key));
+            assert_eq!(shown, [counter(sum), elements(set), elements(set)], "{owner}, {name}");
+            network.restart(0);
+        }
+    }
+}
+
+fn in_megawatts() -> [Update; 1] {
+    let source = Source { unit: Some("MW".into()), stale_after_s: Some(600), ..Source::default() };
+    [Update { key: "fleet/r".into(), action: Action::Measure(Value::Int(5), source) }]
+}
+
+#[test]
+fn a_reading_after_a_mark_on_a_backup_keeps_another_members_unit() {
+    let mut network = fleet();
+    network.write(1, &in_megawatts());
+    meet(&mut network, 1);
+    let backup = back_up(&mut network);
+    network.write(0, &[set("p001/other", 1)]);
+    meet(&mut network, 1);
+    put_back(&mut network, backup);
+    network.write(0, &[mark("fleet/r")]);
+    network.write(0, &[set("fleet/r", 6)]);
+    let source = source_once_healed(&mut network, "fleet/r");
+    assert_eq!((source.unit.as_deref(), source.stale_after_s), (Some("MW"), Some(600)));
+}
+
+#[test]
+#[should_panic(expected = "the deleted unit is back")] // Open: gauge-6
+fn a_reading_on_an_empty_disk_has_no_unit_that_another_member_had_deleted() {
+    let story = |is_lost: bool| {
+        let mut network = fleet();
+        network.write(0, &in_megawatts());
+        meet(&mut network, 1);
+        network.write(1, &[delete("fleet/r")]);
+        meet(&mut network, 1);
+        is_lost.then(|| lose_the_disk(&mut network));
+        network.write(0, &[set("fleet/r", 6)]);
+        source_once_healed(&mut network, "fleet/r").unit
+    };
+    assert_ends_in(None, story, "the deleted unit is back");
+}
+
+#[test]
+#[should_panic(expected = "the repeat has counted twice")] // Open: outside-13
+fn a_large_repeat_counts_once_though_the_disk_that_took_it_is_lost_too() {
+    let story = |is_one_more: bool| {
+        let keys = 0..64 + usize::from(is_one_more);
+        let first = Vec::from_iter(keys.map(|it| add(&format!("p001/{it}"), 5)));
+        let mut network = fleet();
+        for holder in [1, 2] {
+            send(&mut network, "first", &first);
+            meet(&mut network, holder);
+            lose_the_disk(&mut network);
+        }
+        read_once_healed(&mut network, "p001/0")
+    };
+    assert_ends_in(counter(5), story, "the repeat has counted twice");
+}
+
+#[test]
+fn a_mark_does_not_give_a_backups_value_to_a_later_keys_older_deletion() {
+    for key in ["p001/r", "fleet/r"] {
+        let mut network = fleet();
+        network.write(0, &[set(key, 1)]);
+        let backup = back_up(&mut network);
+        switch_key(&mut network);
+        network.write(0, &[delete(key)]);
+        meet(&mut network, 1);
+        let new_keys = std::mem::take(&mut network.keys);
+        put_back(&mut network, backup);
+        network.write(0, &[set(key, 5)]);
+        network.keys = new_keys;
+        network.restart(0);
+        meet(&mut network, 2);
+        network.write(0, &[mark(key)]);
+        for _ in 0..2 {
+            assert_eq!(read_once_healed(&mut network, key), register(5));
+            assert_eq!(source_once_healed(&mut network, key).quality, Some(Quality::Bad));
+            network.restart(0);
+        }
+        network.write(0, &[delete(key)]);
+        network.restart(0);
+        assert_eq!(read_once_healed(&mut network, key), None);
+    }
+}
+
+#[test]
+fn a_mark_that_waited_after_a_repeat_outlasts_a_later_restore() {
+    let (mut network, first) = (fleet(), [delete("p001/r")]);
+    send(&mut network, "first", &first);
+    network.write(0, &[set("p001/r", 5)]);
+    meet(&mut network, 1);
+    lose_the_disk(&mut network);
+    send(&mut network, "first", &first);
+    network.write(0, &[mark("p001/r")]);
+    assert_eq!(source_once_healed(&mut network, "p001/r").quality, Some(Quality::Bad));
+    let backup = back_up(&mut network);
+    switch_key(&mut network);
+    send(&mut network, "second", &[add("p001/n", 1)]);
+    meet(&mut network, 1);
+    let new_keys = std::mem::take(&mut network.keys);
+    put_back(&mut network, backup);
+    network.write(0, &[add("p001/n", 1)]);
+    network.keys = new_keys;
+    network.restart(0);
+    assert_eq!(source_once_healed(&mut network, "p001/r").quality, Some(Quality::Bad));
 }
