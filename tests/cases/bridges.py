@@ -558,6 +558,61 @@ def control_opcua_that_never_read_false(site):
     return readmission_story(site, False)
 
 
+# A retraction from before the lockout
+
+
+def stuck_story(site, saw_false=True, earlier_lockout=False, retracts=True):
+    site.found(4, register=True)
+    settings = start_turbine(site) + "isolated = 'nsu=urn:example:wind;s=Isolated'"
+    if not saw_false:
+        tell(site, "turbine", "Isolated true")
+    start_opcua(site, settings)
+    trust_the_refused(site)
+    until("the bridge to listen", lambda: site.value("p001/bridges"))
+    if saw_false:
+        until("its first false", lambda: site.plants_retractions("T042"))
+        tell(site, "turbine", "Isolated true")
+    time.sleep(5)
+    if earlier_lockout:
+        site.must("lockout", "T042", *SAM, node="p001")
+        until("the plant's word", lambda: site.get("/v1/lockouts/T042")["lockout"]["isolation"])
+    if retracts:
+        site.must("isolated", "T042", "--no-longer", node="p001")
+    if earlier_lockout:
+        site.must("release", "T042", *SAM, node="p001")
+    site.crew_sent("T042", "C3")
+    if retracts:
+        holds, words = edges.stays_unsafe(site, "an operator said NOT isolated before the lockout, and the boolean has not changed. Then")
+        if not holds:
+            return holds, words
+        before = len(site.plants_retractions("T042"))
+        tell(site, "turbine", "Isolated false")
+        until("its false", lambda: len(site.plants_retractions("T042")) > before)
+        tell(site, "turbine", "Isolated true")
+    is_safe = bool(within(60, lambda: site.is_safe("T042", "p002")))
+    return is_safe, f"the boolean has turned true since the last retraction, and T042 is {'' if is_safe else 'not '}safe to board"
+
+
+@case
+def opcua_stuck_true_and_a_retraction_before_the_lockout(site):
+    return stuck_story(site)
+
+
+@case
+def opcua_true_from_the_start_and_a_retraction_before_the_lockout(site):
+    return stuck_story(site, saw_false=False)
+
+
+@case
+def opcua_stuck_true_and_a_retraction_under_the_last_lockout(site):
+    return stuck_story(site, earlier_lockout=True)
+
+
+@case
+def control_opcua_turns_true_before_two_lockouts(site):
+    return stuck_story(site, earlier_lockout=True, retracts=False)
+
+
 # NOT isolated at a node whose disk is full
 
 
@@ -995,13 +1050,14 @@ def opcua_retraction_while_the_archive_is_slow(site):
     site.found(4, register=True)
     settings = start_turbine(site) + "isolated = 'nsu=urn:example:wind;s=Isolated'"
     site.bridge_env()
-    asked = []
-    start_opcua(site, settings, {"TIDEWATCH_URL": Meddler(site, lambda path: path.startswith("/v1/order") and not asked.append(path)).url})
+    asked, meddler = [], Meddler(site, lambda path: False)
+    start_opcua(site, settings, {"TIDEWATCH_URL": meddler.url})
     trust_the_refused(site)
     until("its first false", lambda: site.plants_retractions("T042"))
     site.crew_sent("T042", "C3")
     tell(site, "turbine", "Isolated true")
     until("the plant's word", lambda: site.is_safe("T042", "p002"))
+    meddler.holds = lambda path: path.startswith("/v1/order") and not asked.append(path)
     site.must("isolated", "T042", "--no-longer", node="p001")
     until("the bridge to ask whose that was", lambda: asked)
     before = len(site.plants_retractions("T042"))

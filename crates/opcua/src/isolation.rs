@@ -4,7 +4,8 @@
 //! queue: the word is then that the turbine was isolated while that lockout stood.
 //!
 //! Nor does it name a retraction, and one that stays true says nothing new. It answers a retraction
-//! only if it was read to be false after that, and has turned true since.
+//! only if it was read to be false after that, and has turned true since. That goes for one from
+//! before the lockout too, which only the order shows.
 
 use std::convert::Infallible;
 use std::time::Instant;
@@ -14,6 +15,7 @@ use opcua::client::Session;
 use opcua::types::{AttributeId, Variant};
 use tidewatch::bridge::{IsolationWord, LOOK_EVERY, View, Watch, Word};
 use tidewatch::client::Client;
+use tidewatch_fleet::Hash;
 use tidewatch_ledger::REFOUNDING_STEP;
 
 use crate::browse;
@@ -26,6 +28,8 @@ pub struct Follower<'a> {
     variable: &'a Address,
     word: IsolationWord,
     answered: Option<Answered>,
+    /// A lockout, and whether the turbine has answered every retraction from before it.
+    earlier: Option<(Hash, bool)>,
     was_isolated: bool,
 }
 
@@ -59,6 +63,7 @@ impl<'a> Follower<'a> {
             variable,
             word: IsolationWord::on(turbine, watch),
             answered: None,
+            earlier: None,
             was_isolated: false,
         }
     }
@@ -66,7 +71,7 @@ impl<'a> Follower<'a> {
     /// After each session that ends, or does not begin. Silence is a fault like any other.
     pub fn lose_source(&mut self) {
         if std::mem::take(&mut self.was_isolated) {
-            self.answered = None;
+            (self.answered, self.earlier) = (None, None);
         }
         self.word.lose_plant();
         self.word.give(self.node, self.watch.view().as_deref(), Instant::now() + LOOK_EVERY);
@@ -84,18 +89,25 @@ impl<'a> Follower<'a> {
             }
             // A turbine that can't tell is not isolated.
             let isolated = status.is_good() && data.value == Some(Variant::Boolean(true));
-            let retraction = view.as_ref().and_then(|it| it.lockout_on(self.turbine)?.retraction);
+            let lockout = view.as_ref().and_then(|it| it.lockout_on(self.turbine));
+            let retraction = lockout.and_then(|it| it.retraction);
             if status.is_good() && data.value == Some(Variant::Boolean(false)) {
                 self.answered =
                     view.as_ref().map(|it| Answered { position: it.position(), retraction });
+                self.earlier = lockout.map(|it| (it.id, true));
             } else if self.was_isolated && !isolated {
                 // To come back from a fault is no change of the turbine's.
-                self.answered = None;
+                (self.answered, self.earlier) = (None, None);
             }
+            // Only a refounding shortens the order, and it gives those positions out again.
+            let end = view.as_ref().filter(|it| it.is_current()).map(|it| it.position());
+            self.answered.take_if(|it| end.is_some_and(|end| end < it.position));
             self.was_isolated = isolated;
             let word = self.meaning(isolated, view.as_deref());
-            let is_stale =
-                matches!(word, Some(Word::Isolated { after, .. }) if after != retraction);
+            let is_stale = match word {
+                Some(word) => matches!(word, Word::Isolated { after, .. } if after != retraction),
+                None => lockout.is_some_and(|it| self.earlier == Some((it.id, false))),
+            };
             if !std::mem::replace(&mut was_stale, is_stale) && is_stale {
                 let remedy = "It must turn false and true again, or an operator give the word";
                 tracing::warn!(
@@ -118,6 +130,9 @@ impl<'a> Follower<'a> {
             return Some(Word::NotIsolated);
         }
         let lockout = view?.lockout_on(self.turbine)?;
+        if lockout.retraction.is_none() && !self.has_answered_before(lockout.id)? {
+            return None;
+        }
         // The retraction of its own last `false` is ordered after that was read.
         if let Some((answered, last)) = self.answered.zip(lockout.retraction)
             && answered.retraction != Some(last)
@@ -131,6 +146,14 @@ impl<'a> Follower<'a> {
         }
         let after = lockout.retraction.filter(|_| self.answered.is_some());
         Some(Word::Isolated { lockout: lockout.id, after })
+    }
+
+    fn has_answered_before(&mut self, lockout: Hash) -> Option<bool> {
+        if self.earlier.is_none_or(|(id, _)| id != lockout) {
+            let after = self.answered.map(|it| it.position);
+            self.earlier = Some((lockout, self.word.are_own_before(self.node, after, lockout)?));
+        }
+        self.earlier.map(|(_, has_answered)| has_answered)
     }
 }
 

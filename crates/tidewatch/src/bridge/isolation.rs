@@ -46,6 +46,13 @@ pub enum Word {
     NotIsolated,
 }
 
+/// A part of the order: from after a position, or from its start, to an entry or further.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Span {
+    ToRetraction(u64, u64),
+    ToLockout(Option<u64>, Hash),
+}
+
 /// Speaks for one turbine.
 pub struct IsolationWord {
     turbine: String,
@@ -78,8 +85,8 @@ pub struct IsolationWord {
     awaited: Vec<Record>,
     /// The node's answers to come on those, for which it may have to read that disk.
     looks: Option<Receiver<Vec<(Hash, Answer)>>>,
-    /// Its answer to come on the retractions between two positions.
-    retractions: Option<((u64, u64), Receiver<Retractions>)>,
+    /// Its answer to come on the retractions in a span of the order.
+    retractions: Option<(Span, Receiver<Retractions>)>,
     /// The latest that it has proposed.
     own: VecDeque<Hash>,
     backoff: Backoff<'static>,
@@ -176,15 +183,34 @@ impl IsolationWord {
     /// no word of isolation at all, such as a platform's removal, is not. It never waits for the node,
     /// which must read its disk, so ask again until it can tell.
     pub fn are_own(&mut self, node: &Client, after: u64, last: u64) -> Option<bool> {
-        let (asked, answer) = self.retractions.get_or_insert_with(|| {
-            let (node, turbine) = (node.clone(), segment(&self.turbine));
-            ((after, last), ask(move || retractions(&node, &turbine, after)))
-        });
-        let (is_it, answer) = (*asked == (after, last), answer.try_recv().ok()?);
-        self.retractions = None;
-        let all = answer.ok().filter(|_| is_it)?;
+        let all = self.retractions_in(node, Span::ToRetraction(after, last))?;
         let has_last = all.iter().any(|it| it.position == Some(last));
         Some(has_last && all.iter().all(|it| self.own.contains(&it.id)))
+    }
+
+    /// The same for those from before a lockout, which that does not show. With no position to start
+    /// after, whether the turbine has never had one.
+    pub fn are_own_before(
+        &mut self,
+        node: &Client,
+        after: Option<u64>,
+        lockout: Hash,
+    ) -> Option<bool> {
+        let all = self.retractions_in(node, Span::ToLockout(after, lockout))?;
+        Some(all.iter().all(|it| after.is_some() && self.own.contains(&it.id)))
+    }
+
+    fn retractions_in(&mut self, node: &Client, span: Span) -> Option<Vec<Record>> {
+        let (asked, answer) = self.retractions.get_or_insert_with(|| {
+            let (node, turbine) = (node.clone(), segment(&self.turbine));
+            let (Span::ToRetraction(after, _) | Span::ToLockout(Some(after), _)) = span else {
+                return (span, ask(move || retractions(&node, &turbine, 0, 0)));
+            };
+            (span, ask(move || retractions(&node, &turbine, after, OWN_MAX)))
+        });
+        let (is_it, answer) = (*asked == span, answer.try_recv().ok()?);
+        self.retractions = None;
+        answer.ok().filter(|_| is_it)
     }
 
     /// Proposes what is due, and with no view only a retraction. Call it again and again. It never
@@ -355,12 +381,12 @@ impl IsolationWord {
     }
 }
 
-/// Those that were granted.
-fn retractions(node: &Client, turbine: &str, after: u64) -> Retractions {
+/// Those that were granted. It reads no further once they are too many to be the bridge's own. A node
+/// that has started again, perhaps on an old disk, does not answer until it has caught up.
+fn retractions(node: &Client, turbine: &str, after: u64, own_max: usize) -> Retractions {
     let (mut all, mut next) = (Vec::new(), Some(after));
-    while let Some(after) = next {
-        let page: OrderPage =
-            node.get(&format!("/v1/order?stale=true&turbine={turbine}&after={after}"))?;
+    while let Some(after) = next.filter(|_| all.len() <= own_max) {
+        let page: OrderPage = node.get(&format!("/v1/order?turbine={turbine}&after={after}"))?;
         let granted = page.entries.into_iter().filter(|it| it.status == Outcome::Final);
         all.extend(granted.filter(|it| it.subject.isolated == Some(false)));
         next = page.next;
