@@ -1,6 +1,6 @@
 """A turbine's OPC UA server to try the bridge with: python3 turbine.py FOLDER HOST PORT [--unencrypted] [--login] [--rush]
 
-It keeps its key in FOLDER. Type `RotSpd 12.1`, `RotSpd bad` or `Isolated true`.
+It keeps its key in FOLDER. Type `RotSpd 12.1`, `RotSpd bad`, `Isolated true` or `State Failed`.
 With --rush it has a thousand more variables, and `rush N SECONDS` makes N changes a second.
 """
 
@@ -70,6 +70,8 @@ async def main(folder, host, port, *flags):
                 case ["rush", rate, seconds]:
                     await rush(server, signals, int(rate), int(seconds))
                     print("rushed", flush=True)
+                case ["State", state]:
+                    await server.get_node(ua.NodeId(ua.ObjectIds.Server_ServerStatus_State)).write_value(ua.ServerState[state], ua.VariantType.Int32)
                 case [name, "bad"]:
                     await server.write_attribute_value(variables[name].nodeid, reading(None, ua.VariantType.Null, ua.StatusCodes.BadSensorFailure))
                 case [name, value]:

@@ -558,6 +558,69 @@ def control_opcua_that_never_read_false(site):
     return readmission_story(site, False)
 
 
+# An OPC UA session that has been held up, and a server that is not running
+
+ROTOR_KEY = "p001/T042/WROT/RotSpd"
+
+
+# It keeps a session for longer than it is asked to, and a subscription for so many publishing intervals at most.
+PATIENT = POWER.split("        await asyncio.to_thread")[0] + """
+        server.iserver.min_session_timeout_ms, server.iserver.max_lifetime_count = 600_000, int(flags[0])
+        print("patient", flush=True)
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            await give(float(line))
+asyncio.run(main(*sys.argv[2:]))
+"""
+
+
+def held_up_story(site, seconds, lifetime):
+    site.found(1)
+    site.spawn("turbine", [sys.executable, "-c", PATIENT, PLANT, f"{site.block}.202", lifetime])
+    until("the turbine", lambda: "patient" in site.log("turbine"))
+    start_opcua(site, f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{site.block}.202:4841/'\nnodes = ['nsu=urn:example:wind;s=Power']")
+    trust_the_refused(site)
+    until("a reading", lambda: site.value(POWER_KEY))
+    site.end("p001")
+    tell(site, "turbine", "1")
+    until("the bridge to wait", lambda: "saving is held up" in site.log("opcua"))
+    tell(site, "turbine", "2")
+    time.sleep(seconds)
+    site.start("p001")
+    for power in 2, 3:
+        if not within(30, lambda: [reading(site, POWER_KEY).get(it) for it in ("value", "quality")] == [power, "good"]):
+            return False, f"the node was away for {seconds} s. The turbine says {power}, and the node {reading(site, POWER_KEY)}"
+        tell(site, "turbine", "3")
+    return True, "the node shows the change from while it was away, and the next"
+
+
+@case
+def opcua_node_is_away_for_70_s(site):
+    return held_up_story(site, 70, 1000)
+
+
+@case
+def control_opcua_source_ends_a_short_subscription(site):
+    return held_up_story(site, 20, 12)
+
+
+@case
+def opcua_server_says_that_it_has_failed(site):
+    site.found(4, register=True)
+    start_opcua(site, start_turbine(site) + "nodes = ['nsu=urn:example:wind;s=WROT']\nisolated = 'nsu=urn:example:wind;s=Isolated'")
+    trust_the_refused(site)
+    until("its first false", lambda: site.plants_retractions("T042"))
+    site.crew_sent("T042", "C3")
+    tell(site, "turbine", "Isolated true")
+    shown = lambda: (site.is_safe("T042", "p002"), reading(site, ROTOR_KEY).get("quality"))
+    until("its word and its reading", lambda: shown() == (True, "good"))
+    tell(site, "turbine", "State Failed")
+    if not within(30, lambda: shown() == (False, "stale")):
+        return False, f"its server's state is Failed. Whether T042 is safe to board, and its reading's quality: {shown()}"
+    tell(site, "turbine", "State Running")
+    until("its reading again", lambda: shown()[1] == "good")
+    return edges.stays_unsafe(site, "its server runs again, with its old word. Then")
+
+
 # A retraction from before the lockout
 
 
@@ -1043,6 +1106,30 @@ def word_before_the_node_has_heard_of_its_bridge(site):
     within(10, lambda: site.is_safe("T042", "p002"))
     site.end("bridge")
     return turns_unsafe(site, "T042", "its bridge has died, and had never said that it listens. Then", 30)
+
+
+@case
+def true_at_the_end_of_a_long_queue(site):
+    """The queue takes over 10 s to read. The broker may have lost a false behind it."""
+    site.found(4, register=True)
+    site.start_broker(settings="max_inflight_messages 1\n")
+    site.start_bridge(*WORDS, *V3)
+    lockout = site.crew_sent("T042", "C3")
+    site.end("bridge")
+    said = lambda it: json.dumps({"lockout": lockout, "isolated": it}).encode()
+    for isolated in [True, False] * 50:
+        site.publish("isolated/T043", said(isolated), "-q", "1")
+    site.publish("isolated/T042", said(True), "-q", "1")
+    slowly = Meddler(site, lambda path: path == "/v1/turbines/T043/isolation" and time.sleep(0.3))
+    site.spawn("bridge", site.bridge_command, {**site.bridge_env(), "TIDEWATCH_URL": slowly.url})
+    word = until("a word", lambda: site.get("/v1/lockouts/T042")["lockout"]["isolation"])
+    if word["isolated"]:
+        return False, "a true that had waited in the broker was passed on"
+    time.sleep(3)
+    retraction = site.get("/v1/lockouts/T042")["lockout"]["retraction"]
+    site.publish("isolated/T042", json.dumps({"lockout": lockout, "after": retraction, "isolated": True}).encode(), "-q", "1")
+    is_heard = bool(within(30, lambda: site.is_safe("T042")))
+    return is_heard, f"the plant was asked again, and its answer was {'' if is_heard else 'not '}passed on"
 
 
 @case
@@ -2162,6 +2249,73 @@ def control_opcua_subscriber_with_no_limit(site):
 @case
 def control_opcua_subscriber_of_30_turbines(site):
     return subscriber_story(site, 30, 10, -1)
+
+
+# A subscriber that alters its monitored items
+
+ALTERING_SCADA = SCADA.split("        wanted =")[0].replace("per_publish, sampling, *turbines", "sampling") + """
+        subscription = await client.create_subscription(200, Keeper())
+        free = client.get_node(ua.NodeId("T042.Free", space))
+        item = await subscription.subscribe_data_change(free, queuesize=5, sampling_interval=float(sampling))
+        async def tell():
+            while True:
+                await asyncio.sleep(0.2)
+                print("has", *last.get("T042.Free", []), flush=True)
+        telling = asyncio.create_task(tell())
+        while order := (await asyncio.to_thread(sys.stdin.readline)).strip():
+            if order == "shrink":
+                await subscription.modify_monitored_item(item, float(sampling), 1)
+            elif order in ("on", "off"):
+                await subscription.set_publishing_mode(order == "on")
+            else:
+                await subscription.set_monitoring_mode(ua.MonitoringMode[order])
+            print("did", order, flush=True)
+asyncio.run(main(*sys.argv[2:]))
+"""
+
+
+def altering_story(site, before, after, sampling=100):
+    """T042 is locked out while SCADA's item does not report."""
+    site.found(1)
+    host, _ = edges.serve_opcua(site)
+    command = [sys.executable, "-c", ALTERING_SCADA, PLANT, f"opc.tcp://{host}:4840/", sampling]
+    refused = site.spawn("refused", command)
+    trust_the_refused(site)
+    refused.wait()
+    site.spawn("scada", command)
+    has = lambda: ["", *(it for it in site.log("scada").splitlines() if it.startswith("has "))][-1]
+
+    def alter(*orders):
+        for order in orders:
+            tell(site, "scada", order)
+            until(order, lambda: f"did {order}" in site.log("scada"))
+
+    until("SCADA to be told", lambda: has() == "has True Good")
+    if "shrink" in after:
+        site.must("lockout", "T042", node="p001")
+        until("SCADA to be told again", lambda: has() == "has False Good")
+    alter(before)
+    for act in ["release", "lockout"] if "shrink" in after else ["lockout"]:
+        site.must(act, "T042", node="p001")
+        time.sleep(3)
+    alter(*after)
+    time.sleep(3)
+    return bool(within(20, lambda: has() == "has False Good")), f"T042 is locked out. After {before}, and {' and '.join(after)}, SCADA {has()} for Free"
+
+
+@case
+def opcua_item_goes_from_sampling_to_reporting(site):
+    return altering_story(site, "Sampling", ["Reporting"])
+
+
+@case
+def opcua_slow_item_goes_from_disabled_to_reporting(site):
+    return altering_story(site, "Disabled", ["Reporting"], 600_000)
+
+
+@case
+def opcua_items_queue_is_made_shorter(site):
+    return altering_story(site, "off", ["shrink", "on"])
 
 
 # A turbine that is renamed

@@ -7,7 +7,7 @@ use opcua::client::Session;
 use opcua::types::{
     AttributeId, BrowseDescription, BrowseDirection, BrowseResultMask, DataTypeId, DataValue,
     EUInformation, NodeClass, NodeId, ReadValueId, ReferenceDescription, ReferenceTypeId,
-    StatusCode, TimestampsToReturn, Variant,
+    ServerState, StatusCode, TimestampsToReturn, VariableId, Variant,
 };
 
 use crate::config::Address;
@@ -140,6 +140,16 @@ fn tell_apart(variables: &mut [Variable], name: fn(&NodeId) -> String) {
 pub async fn read(session: &Session, id: &NodeId, attribute: AttributeId) -> Result<DataValue> {
     let wanted = [ReadValueId::new(id.clone(), attribute)];
     session.read(&wanted, TimestampsToReturn::Source, 0.0).await?.pop().context("an empty answer")
+}
+
+/// Not if it says that it has failed, or is suspended or under test: its values may then stand still
+/// with good quality. One that has lost a device of its own marks that device's values.
+pub async fn is_running(session: &Session) -> Result<bool> {
+    let id = VariableId::Server_ServerStatus_State.into();
+    let state = read(session, &id, AttributeId::Value).await?.value;
+    let state = state.and_then(|it| it.try_cast_to::<i32>().ok());
+    let running = [ServerState::Running, ServerState::CommunicationFault].map(|it| it as i32);
+    Ok(state.is_none_or(|it| running.contains(&it)))
 }
 
 /// The inner error is of this node alone.

@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use opcua::client::Session;
-use opcua::types::{AttributeId, Variant};
+use opcua::types::{AttributeId, StatusCode, Variant};
 use tidewatch::bridge::{IsolationWord, LOOK_EVERY, View, Watch, Word};
 use tidewatch::client::Client;
 use tidewatch_fleet::Hash;
@@ -82,8 +82,9 @@ impl<'a> Follower<'a> {
         let (mut last_status, mut was_stale) = (None, false);
         loop {
             let view = self.watch.view();
-            let data = browse::read(session, &id, AttributeId::Value).await?;
-            let status = data.status();
+            let read = browse::read(session, &id, AttributeId::Value);
+            let (data, is_running) = tokio::try_join!(read, browse::is_running(session))?;
+            let status = if is_running { data.status() } else { StatusCode::BadOutOfService };
             if last_status.replace(status) != Some(status) && !status.is_good() {
                 tracing::warn!(turbine = self.turbine, %status, "its isolation can't be read");
             }

@@ -12,6 +12,7 @@ mod readings;
 mod server;
 mod session;
 mod undecodable;
+mod values;
 
 use std::path::PathBuf;
 use std::thread;

@@ -6,14 +6,14 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use opcua::client::{MonitoredItemMap, OnSubscriptionNotificationCore, Session};
 use opcua::types::{
-    AttributeId, DataChangeNotification, DataValue, MonitoredItemCreateRequest, MonitoringMode,
+    DataChangeNotification, DataValue, MonitoredItemCreateRequest, MonitoringMode,
     MonitoringParameters, NodeId, NotificationMessage, StatusChangeNotification, StatusCode,
-    TimestampsToReturn, VariableId, Variant,
+    TimestampsToReturn, Variant,
 };
 use tidewatch::api::{Quality, Scalar, Time, Update};
 use tidewatch::bridge::{Change, Writer};
@@ -38,6 +38,7 @@ const LIFETIME_COUNT: u32 = 120;
 /// Controllers limit the items in one request.
 const REQUEST_ITEMS_MAX: usize = 100;
 const NOTIFICATION_CHANGES_MAX: u32 = 1000;
+const NOT_RUNNING: &str = "its server says that it is not running";
 
 /// A subscription begins with every value, so all are stale from the end of one until the next.
 pub async fn follow(
@@ -52,7 +53,8 @@ pub async fn follow(
     writer.own(files::read_json::<Vec<String>>(list, "a list of keys").unwrap_or_default());
     writer.apply([Change::Gone(keys.into())]);
     let mut has_subscribed = false;
-    let job = async |session: &Session| {
+    let mut job = async |session: &Session| {
+        ensure!(browse::is_running(session).await?, NOT_RUNNING);
         let mut found = browse::variables(session, &source.nodes, undecodable).await?;
         undecodable.leave_out(session, &mut found).await?;
         let Found { variables, left_out, shut } = found;
@@ -69,12 +71,30 @@ pub async fn follow(
         has_subscribed = true;
         watch_over(session, &ending, &shut, writer).await
     };
+    let job = async |session: &Session| {
+        tokio::select! {
+            biased;
+            failure = until_held_up() => failure,
+            failure = job(session) => failure,
+        }
+    };
     let Err(failure) = session::run(source, identity, job).await;
     undecodable.learn(&failure);
     writer.apply(
         has_subscribed.then(|| Change::dropped(keys, "whatever changes until the next session")),
     );
     Err(failure)
+}
+
+/// Nothing runs on this thread while the node is away. A source keeps its changes only for so long, and
+/// need not say that it has dropped them, or the subscription.
+async fn until_held_up() -> Result<Infallible> {
+    loop {
+        let began = Instant::now();
+        tokio::time::sleep(PUBLISH_EVERY).await;
+        let is_kept = began.elapsed() < Duration::from_millis(session::SESSION_LIFE_MS.into());
+        ensure!(is_kept, "it was held up for longer than the source keeps its changes");
+    }
 }
 
 /// What it returns tells if the source ends the subscription.
@@ -128,8 +148,7 @@ async fn watch_over(
     loop {
         tokio::time::sleep(PUBLISH_EVERY).await;
         writer.apply([]);
-        browse::read(session, &VariableId::Server_ServerStatus_State.into(), AttributeId::Value)
-            .await?;
+        ensure!(browse::is_running(session).await?, NOT_RUNNING);
         if let Ok(status) = ending.try_recv() {
             bail!("it ended the subscription, or changed what a variable means: {status}");
         }

@@ -6,22 +6,27 @@
 use std::convert::Infallible;
 
 use anyhow::{Context, Error, Result, bail};
-use opcua::server::address_space::VariableBuilder;
+use opcua::server::address_space::{AddressSpace, VariableBuilder};
 use opcua::server::diagnostics::NamespaceMetadata;
-use opcua::server::node_manager::memory::{SimpleNodeManager, simple_node_manager};
+use opcua::server::node_manager::memory::{
+    InMemoryNodeManager, InMemoryNodeManagerBuilder, InMemoryNodeManagerImplBuilder,
+    SimpleNodeManagerBuilder,
+};
 use opcua::server::{ANONYMOUS_USER_TOKEN_ID, ServerBuilder};
 use opcua::types::{
-    DataTypeId, DataValue, MessageSecurityMode, NodeId, ObjectId, QualifiedName, StatusCode,
-    VariableTypeId, Variant,
+    DataTypeId, DataValue, DateTime, MessageSecurityMode, NodeId, ObjectId, QualifiedName,
+    StatusCode, VariableTypeId, Variant,
 };
 use tidewatch::bridge::{State, TurbineState, Watch};
 
 use crate::config::Serve;
 use crate::identity::{APPLICATION, Identity};
 use crate::session::POLICIES;
+use crate::values::Values;
 
 const NAMESPACE: &str = "urn:tidewatch:lockouts";
 
+type Nodes = InMemoryNodeManager<Values>;
 type Field = (&'static str, DataTypeId, fn(&TurbineState) -> Variant);
 
 /// Each boolean is a permission, so a client that takes no value for false errs on the safe side.
@@ -42,6 +47,9 @@ pub async fn run(
     turbines: &[String],
 ) -> Result<Infallible> {
     let namespace = NamespaceMetadata { namespace_uri: NAMESPACE.into(), ..Default::default() };
+    let values = |context, space: &mut AddressSpace| {
+        Values::around(SimpleNodeManagerBuilder::new(namespace, "lockouts").build(context, space))
+    };
     let mut builder = ServerBuilder::new()
         .application_name(APPLICATION)
         .application_uri(&identity.uri)
@@ -49,7 +57,7 @@ pub async fn run(
         .host(&serve.host)
         .port(serve.port)
         .discovery_urls(vec![format!("opc.tcp://{}:{}/", serve.host, serve.port)])
-        .with_node_manager(simple_node_manager(namespace, "lockouts"));
+        .with_node_manager(InMemoryNodeManagerBuilder::new(values));
     // All values change at once when the node goes, and a client may take them one to a message. The
     // library drops the messages that it has no room for, and never sends their values again.
     let limits = &mut builder.limits_mut().subscriptions;
@@ -64,7 +72,7 @@ pub async fn run(
         );
     }
     let (server, handle) = builder.build().map_err(Error::msg)?;
-    let nodes = handle.node_managers().get_of_type::<SimpleNodeManager>().expect("it was added");
+    let nodes = handle.node_managers().get_of_type::<Nodes>().expect("it was added");
     let namespace = handle.get_namespace_index(NAMESPACE).expect("it was added");
     add_turbines(&nodes, namespace, watch, turbines);
 
@@ -76,7 +84,7 @@ pub async fn run(
     bail!("the server stopped")
 }
 
-fn add_turbines(nodes: &SimpleNodeManager, namespace: u16, watch: &Watch, turbines: &[String]) {
+fn add_turbines(nodes: &Nodes, namespace: u16, watch: &Watch, turbines: &[String]) {
     let mut space = nodes.address_space().write();
     let named = |name: &str| QualifiedName::new(namespace, name);
     let all = NodeId::new(namespace, 1);
@@ -93,19 +101,24 @@ fn add_turbines(nodes: &SimpleNodeManager, namespace: u16, watch: &Watch, turbin
                 .organized_by(&folder)
                 .insert(&mut *space);
             let (watch, turbine) = (watch.clone(), turbine.clone());
-            nodes.inner().add_read_callback(id, move |_, _, _| {
+            nodes.inner().add(id, move || {
                 let state = watch.state(&turbine);
                 match state.state {
                     // With no value, as the standard asks. Were the old one kept, the library would
-                    // not tell a subscriber that its quality had changed.
-                    State::Unknown => Err(StatusCode::BadNoCommunication),
+                    // not tell a subscriber that its quality had changed. Without its time, it
+                    // would take an earlier one in a queue for this, and not send this again.
+                    State::Unknown => DataValue {
+                        status: Some(StatusCode::BadNoCommunication),
+                        server_timestamp: Some(DateTime::now()),
+                        ..DataValue::default()
+                    },
                     // With no source time: the library holds back a change that is dated before the
                     // last one, as all are after a clock is put back.
-                    State::Locked | State::Free => Ok(DataValue {
+                    State::Locked | State::Free => DataValue {
                         source_timestamp: None,
                         source_picoseconds: None,
                         ..DataValue::new_now(field(&state))
-                    }),
+                    },
                 }
             });
         }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures_util::{Stream, TryStreamExt};
-use opcua::client::{ClientBuilder, IdentityToken, Session, SessionPollResult};
+use opcua::client::{
+    ClientBuilder, IdentityToken, Session, SessionPollResult, SubscriptionActivity,
+};
 use opcua::crypto::{CertificateStore, SecurityPolicy, X509};
 use opcua::types::{EndpointDescription, MessageSecurityMode, StatusCode, UAString};
 use tokio::time::timeout;
@@ -24,7 +26,7 @@ pub const POLICIES: [SecurityPolicy; 3] = [
 /// A source is on the platform's own network, so one that is silent for this long has gone.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// A controller has few sessions to give, so one that was abandoned should end soon.
-const SESSION_LIFE_MS: u32 = 30_000;
+pub const SESSION_LIFE_MS: u32 = 30_000;
 /// One answer may list all of a source's nodes, each by its id and two names.
 const MESSAGE_BYTES_MAX: usize = 16 << 20;
 /// A value that is over a limit ends the session. Room for an array is taken before it is read.
@@ -87,6 +89,10 @@ async fn until_lost(
     loop {
         match events.try_next().await {
             Ok(Some(SessionPollResult::ConnectionLost(status))) | Err(status) => return status,
+            // The library goes on without the changes that were in the answer, or asks for no more.
+            Ok(Some(SessionPollResult::Subscription(SubscriptionActivity::PublishFailed(
+                status,
+            )))) if status != StatusCode::BadTooManyPublishRequests => return status,
             Ok(None) => return StatusCode::Good,
             Ok(Some(_)) => {}
         }

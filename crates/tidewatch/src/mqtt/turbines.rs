@@ -197,21 +197,27 @@ impl<'a> Isolations<'a> {
         self.words.values_mut().for_each(IsolationWord::forget);
         let (connected, mut subscribed, mut owed_since) = (Instant::now(), None, None);
         let (mut unacknowledged, mut heard, connection) = (Vec::new(), connected, rand::random());
+        let mut is_queue_read = false;
         loop {
             self.listen_for_any(Some(connection));
+            let awaited = Instant::now();
             let messages = session.messages(LOOK_EVERY)?;
             if !messages.is_empty() {
                 heard = Instant::now();
             }
             let (mut changed, mut dropped) = (BTreeSet::new(), Vec::new());
             for message in &messages {
-                let is_old = message.is_retained || subscribed.is_none();
+                // What is retained comes behind the queue, unless it is sent at QoS 0.
+                is_queue_read |= subscribed.is_some() && message.is_retained && message.id != 0;
+                let is_old = message.is_retained || !is_queue_read;
                 if let Err(why) = self.hear(message, is_old, prefix, &mut changed) {
                     dropped.push((message.topic.as_str(), format!("{why:#}")));
                 }
             }
             // Only behind the queue, since a broker drops what is retained too if that is full.
             let is_quiet = messages.is_empty() && unacknowledged.is_empty();
+            // The answer to the subscription ends a wait too, and may overtake the queue.
+            is_queue_read |= is_quiet && awaited.elapsed() >= LOOK_EVERY;
             if subscribed.is_none() && (is_quiet || connected.elapsed() >= BACKLOG_MAX) {
                 session.requests.subscribe(vec![format!("{prefix}#")])?;
                 subscribed = Some(Instant::now());
