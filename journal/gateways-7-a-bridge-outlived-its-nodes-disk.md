@@ -11,6 +11,6 @@ So a plain restart writes nothing, and nothing that another client has written s
 For `--map`, a missing key looks like a deleted one, and a set that has been written since hides its loss. A missing key or element is sent only if an earlier update is seen to be lost.
 That is open, and `first_alarm_is_all_that_a_lost_disk_had` is expected to fail. To send all that is missing would bring back, at each plain restart, what an operator had deleted.
 
-**Test.** The cases `bridge_outlives_a_restore`, `sparkplug_outlives_its_nodes_disk` and `opcua_outlives_a_restore`, and `control_a_restart_brings_back_nothing_that_others_have_changed`.
+**Test.** The cases `bridge_outlives_a_restore`, `sparkplug_outlives_its_nodes_disk`, `opcua_outlives_a_restore` and `opcua_outlives_its_nodes_disk`, and `control_a_restart_brings_back_nothing_that_others_have_changed`.
 
 **Cost.** For each source, up to 64 MB, a status a second, and a read of its keys after each start of the node. A deleted key of a living Sparkplug or OPC UA source comes back at such a start, as it does in a new session.

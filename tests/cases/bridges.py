@@ -3064,6 +3064,11 @@ def opcua_outlives_a_restore(site):
 
 
 @case
+def opcua_outlives_its_nodes_disk(site):
+    return outliving_story(site, "opcua", "empty")
+
+
+@case
 def control_a_restart_brings_back_nothing_that_others_have_changed(site):
     site.found(1)
     site.start_broker()
@@ -3085,6 +3090,17 @@ def control_a_restart_brings_back_nothing_that_others_have_changed(site):
     return after == before, f"before the restart it had {before}, and after it {after}"
 
 
+TEXTS = POWER.split("    named =")[0] + """
+    named = ua.NodeId("State", space), ua.QualifiedName("State", space)
+    text = lambda it: ua.DataValue(ua.Variant(it, ua.VariantType.String), SourceTimestamp=datetime.now(timezone.utc))
+    state = await server.nodes.objects.add_variable_with_id(*named, ua.Variant("Stopped", ua.VariantType.String))
+    async with server:
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            await server.write_attribute_value(state.nodeid, text(line.strip()))
+asyncio.run(main(*sys.argv[2:]))
+"""
+
+
 def waiting_text_story(site, protocol):
     site.found(1)
     site.start_broker()
@@ -3093,6 +3109,11 @@ def waiting_text_story(site, protocol):
         key, kinds = "p001/wind/gw/State", enumerate(["NBIRTH", "NDATA"])
         text = lambda it: field(2, field(1, b"State") + field(4, 12) + field(15, it.encode()))
         say = lambda it: send_metrics(site, *reversed(next(kinds)), text(it))
+    elif protocol == "opcua":
+        site.spawn("turbine", [sys.executable, "-c", TEXTS, PLANT, f"{site.block}.202"])
+        start_opcua(site, f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{site.block}.202:4841/'\nnodes = ['nsu=urn:example:wind;s=State']")
+        trust_the_refused(site)
+        key, say = "p001/T042/State", lambda it: tell(site, "turbine", it)
     else:
         site.start_bridge(*MAP)
         key, say = "p001/State", lambda it: scada(site, "State", timed(it))
@@ -3116,6 +3137,11 @@ def text_that_waits_for_room(site):
 @case
 def sparkplug_text_that_waits_for_room(site):
     return waiting_text_story(site, "sparkplug")
+
+
+@case
+def opcua_text_that_waits_for_room(site):
+    return waiting_text_story(site, "opcua")
 
 
 @case
