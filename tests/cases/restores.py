@@ -6,10 +6,12 @@ import json
 import os
 import shutil
 import signal
+import struct
 import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 
 import streams
@@ -361,6 +363,165 @@ def retraction_after_repeats(site, repeats):
 @case
 def retraction_after_eight_repeats_on_a_hung_disk(site):
     return retraction_after_repeats(site, 8)
+
+
+def tamper(site, calls, how, *paths):
+    """With p001's calls from now on, or only with those on `paths`."""
+    only = [word for path in paths for word in ("-P", path)]
+    site.spawn("strace", ["strace", "-f", "-o", "/dev/null", *only, "-e", f"trace={calls}", "-e", f"inject={calls}:{how}", "-p", site.running["p001"].pid])
+    until("strace", lambda: "attached" in site.log("strace"))
+    site.started.insert(0, site.started.pop())
+
+
+def ask_and_leave(site, path, body=None, key=None):
+    """Gives the open call, whose answer may never come."""
+    call = streams.http.client.HTTPConnection(site.nodes["p001"]["api"], timeout=30)
+    headers = {"Authorization": f"Bearer {site.nodes['p001']['token']}"} | ({"Idempotency-Key": key} if key else {})
+    call.request("POST" if body else "GET", path, body and json.dumps(body), headers)
+    return call
+
+
+def retractions_of_every_form(site, spoil):
+    site.found(4), site.level()
+    lockouts = {it: site.grant("p002", kind="lockout", turbine=it) for it in ("T1", "T2", "T3", "T4", "T5")}
+    for turbine, lockout in lockouts.items():
+        site.grant("p002", kind="dispatch", lockout=lockout, crew=f"C{turbine}")
+    safe = lambda: sorted(site.get("/v1/lockouts?stale=true", "p002")["safe_to_board"])
+    until("all to be safe", lambda: safe() == list(lockouts))
+    calls, word = spoil(site), dict(kind="isolation", isolated=False)
+    if site.running["p001"].poll() is not None:
+        return False, f"p001 has ended: {site.log('p001').splitlines()[-1]}"
+    calls += [ask_and_leave(site, "/v1/turbines/T1/isolation", dict(isolated=False), key="one"),
+              ask_and_leave(site, "/v1/decisions", word | dict(lockout=lockouts["T2"])),
+              ask_and_leave(site, "/v1/drafts", word | dict(lockout=lockouts["T3"][:8]), key="two"),
+              ask_and_leave(site, "/v1/turbines/T4/isolation", dict(isolated=False))]
+    node = site.nodes["p001"]
+    site.spawn("command", [streams.BIN / "tidewatch", "isolated", "T5", "--no-longer", "--idempotency-key", "three"],
+               dict(TIDEWATCH_URL=f"http://{node['api']}", TIDEWATCH_TOKEN=node["token"]))
+    within(40, lambda: not safe())
+    status = ask_briefly(site, "GET", "/v1/status", None, 20)
+    return not safe() and status == 200, f"after NOT isolated for all five, p002 calls {safe()} safe to board. p001's status is {status}"
+
+
+def hang_the_archive(site):
+    """Each lookup takes a lock on its file. More callers then wait for it than the node has turns."""
+    tamper(site, "fcntl,pread64", HANG, *(site.folder("p001") / "data").glob("*.sqlite*"))
+    calls = [ask_and_leave(site, f"/v1/decisions?key={it}") for it in range(300)]
+    time.sleep(5)
+    return calls
+
+
+@case
+def retractions_while_the_archive_hangs(site):
+    return retractions_of_every_form(site, hang_the_archive)
+
+
+def hang_the_folder(site):
+    folder = site.folder("p001")
+    names = ["tokens.json", "next.key", "data"]
+    tamper(site, "openat,statfs", HANG, *[it / name for it in (folder, folder.relative_to(site.dir)) for name in names])
+    time.sleep(5)
+    return [ask_and_leave(site, "/metrics")]
+
+
+@case
+def retractions_while_the_folder_hangs(site):
+    return retractions_of_every_form(site, hang_the_folder)
+
+
+def delete_the_folder(site):
+    site.folder("p001").rename(site.dir / "aside"), site.grant("p002", kind="lockout", turbine="T6")
+    until("the failure", lambda: "deleted or moved" in site.log("p001")), time.sleep(12)
+    return []
+
+
+@case
+def retractions_after_the_folder_is_deleted(site):
+    return retractions_of_every_form(site, delete_the_folder)
+
+
+def fill_the_archives_memory(site):
+    spoil_flushes(site, HANG)
+
+    def work(node):
+        def decide(bodies):
+            ids = [site.propose(node, reason=os.urandom(250).hex(), **it) for it in bodies]
+            return [site.verdict(it, node)["id"] for it in ids]
+
+        for _ in range(40):
+            lockouts = decide(dict(kind="lockout", turbine=f"{node}-{it}") for it in range(100))
+            decide(dict(kind="release", lockout=it) for it in lockouts)
+
+    with ThreadPoolExecutor() as workers:
+        list(workers.map(work, OTHERS))
+    return []
+
+
+@case
+def retractions_after_thousands_of_decisions_on_a_hung_disk(site):
+    return retractions_of_every_form(site, fill_the_archives_memory)
+
+
+def start_on_a_bad_disk(site, spoil, mend):
+    """`spoil` gives the command to start p001 under."""
+    crew_aboard(site), site.end("p001")
+    site.spawn("p001", [*spoil(), streams.BIN / "tidewatch", "run", "--dir", site.folder("p001")])
+    is_heard = within(60, lambda: retract_t1(site, 5) and not is_t1_safe(site))
+    if not is_heard:
+        return False, f"T1 is still safe to board, and p001 last said: {site.log('p001').splitlines()[-1]}"
+    time.sleep(12)
+    answer, failure = site.call("POST", "/v1/decisions", dict(kind="lockout", turbine="T2")), site.status("p001")["disk_failure"]
+    starts = site.log("p001").count("started, with peers")
+    mend()
+    is_back = within(90, lambda: (it := site.status("p001"))["voting"] and not it["disk_failure"])
+    return (answer[1].get("code"), starts, bool(failure), bool(is_back)) == ("disk_failed", 2, True, True), (
+        f"p001 started {starts} times, answered a lockout with {answer[0]}, and said: {failure}. Once mended, it {'votes' if is_back else 'does not vote'}")
+
+
+@case
+def a_start_on_a_read_only_disk(site):
+    data = site.folder("p001") / "data"
+    mount = lambda *words: subprocess.run(["mount", *words, data], check=True)
+
+    def spoil():
+        mount("--bind", data), site.mounted.append(data), mount("-o", "remount,bind,ro")
+        return []
+
+    return start_on_a_bad_disk(site, spoil, lambda: mount("-o", "remount,bind,rw"))
+
+
+def start_with_errors(site, calls, *names):
+    def spoil():
+        only = [word for name in names for word in ("-P", site.folder("p001") / name)]
+        return ["strace", "-D", "-I1", "-f", "-o", "/dev/null", *only, "-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO"]
+
+    def mend():
+        status = streams.Path(f"/proc/{site.running['p001'].pid}/status").read_text()
+        tracer = int(status.split("TracerPid:")[1].split()[0])
+        tracer and os.kill(tracer, signal.SIGTERM)
+
+    return start_on_a_bad_disk(site, spoil, mend)
+
+
+@case
+def a_start_on_a_disk_whose_flushes_fail(site):
+    return start_with_errors(site, "fsync,fdatasync")
+
+
+@case
+def a_start_on_a_disk_that_can_not_be_opened(site):
+    return start_with_errors(site, "openat,statx,statfs", "data", *[f"data/{it}" for it in (
+        "format", "decisions.log", "observed.log", "archive.sqlite", "spare.sqlite")])
+
+
+@case
+def a_disk_that_hangs_and_then_fails_once_is_used_again(site):
+    site.found(4), site.level(), tamper(site, "fsync,fdatasync", "error=ENOSPC:delay_enter=2000s")
+    site.grant("p002", kind="lockout", turbine="T1")
+    until("the alarm", lambda: "hangs" in (site.status("p001")["disk_failure"] or ""), 150)
+    site.end("strace")
+    is_back = within(90, lambda: (it := site.status("p001"))["voting"] and not it["disk_failure"])
+    return bool(is_back), f"the disk is sound again, and p001 says: {site.status('p001')['disk_failure']}"
 
 
 def slow_down(site, name, seconds):
@@ -1067,6 +1228,54 @@ def a_crew_outlives_a_power_cut_at_a_survivor_with_no_vote(site):
     return bool(live["dispatch"] or live.get("holds")), (
         f"{vessel} had called C1's dispatch {dispatch['status']} and given its permit, 30 s before it went down. In the new fleet T1 has "
         f"the crew {live['dispatch'] and live['dispatch']['crew']}, the dispatch gets {asked}, and a release is {release}. adopt said {listed}")
+
+
+def refound_beside_a_failed_disk(site, drafter):
+    survivors, lost = ["p001", "p005"], ["p002", "p003", "p004"]
+    site.found(5), site.must("motion", "draft", "m.json", "weight", "p001", 0, "--via", "p002")
+    site.approve("motion", "m.json"), site.must("motion", "propose", "m.json", node="p002")
+    lockout = site.grant("p002", kind="lockout", turbine="T1")
+    time.sleep(8), site.await_live(*site.nodes), site.end("p005", how=signal.SIGTERM)
+    tamper(site, "pwrite64", "error=EIO")
+    until("the failure", lambda: site.call("POST", "/v1/decisions", dict(kind="lockout", turbine="T2"))[1].get("code") == "disk_failed")
+    site.grant("p002", kind="dispatch", lockout=lockout, crew="C1")
+    until("the crew", lambda: "T1" in site.get("/v1/lockouts")["safe_to_board"])
+    site.end(*lost), site.start("p005"), until("p005", lambda: site.status("p005"))
+    site.must("refound", "draft", "new.json", "--genesis", "fleet/genesis.json", "--lost", *lost, node=drafter)
+    site.end(*survivors), site.end("strace")
+    for name in survivors:
+        site.must("refound", "extend", "new.json", "--dir", site.folder(name))
+    site.approve("refound", "new.json", "--accept-risk")
+    for name in survivors:
+        site.must("refound", "adopt", "new.json", "--dir", site.folder(name))
+    site.start(*survivors), site.await_live(*survivors)
+    live = site.get("/v1/lockouts/T1")
+    return "C1" in json.dumps(live), f"p001 had called T1 safe for C1 to board, and the new fleet has {'that' if 'C1' in json.dumps(live) else 'no'} crew there"
+
+
+@case
+def a_crew_that_only_a_survivor_with_a_failed_disk_knows_of(site):
+    return refound_beside_a_failed_disk(site, drafter="p005")
+
+
+@case
+def a_refounding_is_drafted_at_a_survivor_with_a_failed_disk(site):
+    return refound_beside_a_failed_disk(site, drafter="p001")
+
+
+@case
+def doctor_fails_while_telemetry_is_refused_for_want_of_room(site):
+    """The disk is said to have 1.5 GiB free of 100, and history that is not shared takes 3."""
+    site.found(1)
+    history = site.folder("p001") / "data/observed-history"
+    history.mkdir(exist_ok=True), site.end("p001")
+    with open(history / "1.log", "wb") as segment:
+        segment.truncate(3 << 30)
+    disk = struct.pack("10q", 0xEF53, 4096, 100 << 18, 3 << 17, 3 << 17, 1000, 1000, 0, 255, 4096).hex()
+    under = ["strace", "-f", "-o", "/dev/null", "-e", "trace=statfs", "-e", f"inject=statfs:poke_exit=@arg2={disk}"]
+    said = subprocess.run([*under, streams.BIN / "tidewatch", "doctor", "--dir", site.folder("p001")], capture_output=True, text=True).stdout
+    [line] = [it for it in said.splitlines() if it.split()[1] == "disk"]
+    return line.startswith("FAIL") and "1.6 GB" in line, line
 
 
 @case

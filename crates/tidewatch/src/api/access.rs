@@ -7,15 +7,17 @@ use std::time::{Duration, Instant};
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::{Extension, RequestPartsExt};
 
 use super::body::{self, BODY_BYTES_MAX};
 use super::connections::Connection;
-use super::{Api, Problem};
-use crate::folder::tokens::{Bearer, Role, Tokens};
+use super::gate::{Gate, Need};
+use super::isolation::Word;
+use super::{Api, Asked, Problem};
+use crate::folder::tokens::{Bearer, Role};
 use crate::share::Claim;
 
 /// A read that takes longer has waited, and its token may have been revoked meanwhile.
@@ -28,7 +30,11 @@ pub async fn guard(
 ) -> Result<Response, Problem> {
     let ((mut head, sent), began) = (request.into_parts(), Instant::now());
     let needs_token = head.uri.path().split('/').nth(1) == Some("v1");
-    let bearer = needs_token.then(|| authenticate(&api.tokens, &head.headers)).transpose();
+    let need = need_of(&head, None);
+    let bearer = match needs_token {
+        true => bearer_of(&api.tokens, &head.headers, need).await.map(Some),
+        false => Ok(None),
+    };
     let token = bearer.iter().flatten().next().map(|bearer| bearer.name.clone());
     let token = token.as_deref();
     let admitted = admit(&api, &head, token, &sent);
@@ -37,10 +43,12 @@ pub async fn guard(
             head.extensions.insert(bearer);
             let body = body::read(sent, BODY_BYTES_MAX).await?;
             // The sender may have held the body back until after its token was revoked.
-            if !body.is_end_stream() {
-                head.extensions.insert(authenticate(&api.tokens, &head.headers)?);
+            let known_need = need_of(&head, Some(&body));
+            if !body.is_empty() || known_need != need {
+                let bearer = bearer_of(&api.tokens, &head.headers, known_need).await?;
+                head.extensions.insert(bearer);
             }
-            (body, Some(claim))
+            (Body::from(body), Some(claim))
         }
         // Nobody gets memory without a token.
         outsider => {
@@ -56,7 +64,7 @@ pub async fn guard(
         Some(name) => {
             let answer = api.limits.in_turn(token, answer).await;
             if began.elapsed() > HELD_BACK {
-                authenticate(&api.tokens, &headers)?;
+                bearer_of(&api.tokens, &headers, need).await?;
             }
             api.limits.charge(name, answer).await?
         }
@@ -81,17 +89,32 @@ fn admit(
     token.map(|token| api.limits.claim(token, length as usize)).transpose()
 }
 
-pub fn authenticate(tokens: &Tokens, headers: &HeaderMap) -> Result<Bearer, Problem> {
+/// Until its body has come, whatever may be a retraction is taken for one.
+fn need_of(head: &Parts, body: Option<&[u8]>) -> Need {
+    let retracts = |body| serde_json::from_slice::<Asked>(body).is_ok_and(|it| it.retracts());
+    let is_vital = match (&head.method, &Vec::from_iter(head.uri.path().split('/').take(6))[..]) {
+        (&Method::GET, ["", "v1", "status" | "whoami"]) => true,
+        (&Method::POST, ["", "v1", "decisions" | "drafts"]) => body.is_none_or(retracts),
+        (&Method::POST, ["", "v1", "turbines", _, "isolation"]) => {
+            body.is_none_or(|body| !Word::read(body).isolated)
+        }
+        _ => false,
+    };
+    if is_vital { Need::Vital } else { Need::Ordinary }
+}
+
+pub(super) async fn authenticate(tokens: &Gate, headers: &HeaderMap) -> Result<Bearer, Problem> {
+    bearer_of(tokens, headers, Need::Ordinary).await
+}
+
+async fn bearer_of(tokens: &Gate, headers: &HeaderMap, need: Need) -> Result<Bearer, Problem> {
     let unauthorized = |detail| Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", detail);
     let (_, secret) = headers
         .get(header::AUTHORIZATION)
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .ok_or_else(|| unauthorized("send a token, as `Authorization: Bearer TOKEN`"))?;
-    let bearer = tokens.bearer(secret.trim()).map_err(|failure| {
-        tracing::error!(%failure, "nobody can use the API");
-        Problem::unavailable("tokens_unreadable", "this node can't read its tokens: see its log")
-    })?;
+    let bearer = tokens.bearer(secret.trim(), need).await?;
     bearer.ok_or_else(|| unauthorized("this node has no such token, or it was revoked"))
 }
 

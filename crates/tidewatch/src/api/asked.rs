@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 use super::decisions::{idempotency_key, known};
 use super::isolation::Word;
 use super::register::{Changes, explain};
+use super::retracting::look_up;
 use super::short_id::ShortId;
 use super::{Api, Problem};
 
@@ -148,6 +149,29 @@ impl Asked {
     /// With whole ids, and names as the register spells them. A repeat is read as it was the first
     /// time, since the decision that it repeats may have ended the grant that it names.
     pub async fn resolve(
+        self,
+        api: &Api,
+        operator: &str,
+        idempotency_key: Option<String>,
+    ) -> Result<Request, Problem> {
+        let retracted = match &self.kind {
+            Kind::Isolation { isolated: false, turbine: Some(name), .. }
+                if idempotency_key.is_some() =>
+            {
+                let name = name.clone();
+                api.node.with(move |node, _, _| retraction(node, name)).await?
+            }
+            Kind::Isolation { isolated: false, turbine: None, lockout: Some(id), .. } => {
+                let id = id.clone();
+                api.node.with(move |node, _, _| retraction_by_id(node, &id)).await?
+            }
+            _ => return self.resolve_by_archive(api, operator, idempotency_key).await,
+        };
+        let plain = retracting(operator, retracted, self.reason.as_deref());
+        look_up(api, plain, self.resolve_by_archive(api, operator, idempotency_key)).await?
+    }
+
+    async fn resolve_by_archive(
         mut self,
         api: &Api,
         operator: &str,
@@ -200,11 +224,8 @@ impl Asked {
         let decision = decision.await?;
         let decision =
             decision.map_err(|it| out_of_reach.unwrap_or(it.unless_behind(has_been_live)))?;
-        // No term of it is worth refusing a retraction for.
         if let Decision::Retraction(_) = decision {
-            let reason =
-                self.reason.map(|it| it[..it.floor_char_boundary(REASON_BYTES_MAX)].into());
-            return Ok(Request { reason, ..Request::by(operator, decision) });
+            return Ok(retracting(operator, decision, self.reason.as_deref()));
         }
         Ok(Request {
             reason: self.reason,
@@ -357,6 +378,22 @@ impl Kind {
 fn retraction(node: &Node, given: String) -> Decision {
     let name = node.ledger().own_spelling(&given).cloned();
     Decision::Retraction(Retracted::Turbine(name.unwrap_or(given)))
+}
+
+/// As far as the node can tell without its archive. The order will tell the rest.
+fn retraction_by_id(node: &Node, id: &ShortId) -> Decision {
+    let id = id.live(node).unwrap_or(*id.range().start());
+    let pending = node.undecided(&id).cloned().map(Known::Pending);
+    match locked_out(node, pending, Some(id)) {
+        Some(name) => retraction(node, name),
+        None => Decision::Retraction(Retracted::Lockout(id)),
+    }
+}
+
+/// No term of it is worth refusing a retraction for.
+fn retracting(operator: &str, decision: Decision, reason: Option<&str>) -> Request {
+    let reason = reason.map(|it| it[..it.floor_char_boundary(REASON_BYTES_MAX)].into());
+    Request { reason, ..Request::by(operator, decision) }
 }
 
 /// The turbine of a lockout that is live, pending or long over.

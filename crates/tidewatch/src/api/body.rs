@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::http::StatusCode;
 use futures_util::StreamExt;
 use tokio::time::timeout;
@@ -18,7 +18,7 @@ const READ_BYTES_MAX: usize = 64 << 20;
 const READ_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// Never holds more than `bytes_max`, whatever is sent.
-pub async fn read(body: Body, bytes_max: usize) -> Result<Body, Problem> {
+pub async fn read(body: Body, bytes_max: usize) -> Result<Bytes, Problem> {
     let (mut chunks, mut kept, mut length) = (body.into_data_stream(), Vec::new(), 0);
     let reading = async {
         while length <= READ_BYTES_MAX

@@ -16,6 +16,7 @@ use super::access::Operator;
 use super::extract::{Json, Path, Query};
 use super::freshness::{Staleness, Tense};
 use super::register::explain;
+use super::retracting::retract;
 use super::short_id::ShortId;
 use super::{Api, Asked, Outcome, PAGE_RECORDS_MAX, PendingPage, Problem, RECHECK, Record};
 use crate::runtime::WriteError;
@@ -66,7 +67,7 @@ pub(super) async fn save(
     // A task of its own goes on though the client hangs up.
     let task = tokio::spawn(retract(api.clone(), request.clone(), key.clone()));
     let saved = task.await.unwrap_or(Err(WriteError::Stopped));
-    let first = match key {
+    let first = match key.filter(|_| !matches!(saved, Err(WriteError::Disk(_)))) {
         Some(key) => api.node.repeated(key, request).await.map_err(|_| WriteError::Stopped)?,
         None => None,
     };
@@ -78,17 +79,6 @@ pub(super) async fn save(
         // The turbine is no longer this node's to speak for.
         (Some(first), Err(WriteError::Refused(ProposeError::Refused(_)))) => Ok((first, None)),
         (_, saved) => Ok((saved?, None)),
-    }
-}
-
-/// A cut may have begun unnoticed, so a refusal stands only once the node has tried to prove itself.
-async fn retract(api: Api, request: Request, key: Option<String>) -> Result<Hash, WriteError> {
-    match api.node.propose(request.clone(), key.clone()).await {
-        Err(WriteError::Refused(ProposeError::Refused(_))) => {
-            let _ = api.prove_latest().await;
-            api.node.propose(request, key).await
-        }
-        outcome => outcome,
     }
 }
 

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Roster, Timestamp, codec};
 use tidewatch_observed::history::{self, Bookmark, Eras, Item, PAGE_BYTES_MAX, Page, Plan};
 use tidewatch_observed::{Enquiry, Update};
-use tokio::sync::Mutex;
 use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::warn;
@@ -51,6 +51,8 @@ pub struct Shared {
     allowance: AtomicU64,
     /// What that was at the last measurement, if there has been one.
     whole_allowance: AtomicU64,
+    /// The disk's free space and size, as last measured.
+    disk_bytes: watch::Sender<Option<(u64, u64)>>,
 }
 
 impl Shared {
@@ -77,9 +79,14 @@ impl Shared {
         }
     }
 
+    pub fn disk_bytes(&self) -> Option<(u64, u64)> {
+        *self.disk_bytes.borrow()
+    }
+
     /// A quarter of what is free, since an update is in the log and may be in a snapshot too.
     fn allow(&self, room: &Room) {
-        let free = room.bytes().map_or(u64::MAX, |(free, _)| free);
+        self.disk_bytes.send_replace(room.bytes().ok());
+        let free = self.disk_bytes().map_or(u64::MAX, |(free, _)| free);
         let whole = (free / 4).max(ALLOWANCE_MIN);
         self.whole_allowance.store(whole, Ordering::Release);
         self.allowance.store(whole, Ordering::Release);
@@ -418,10 +425,16 @@ pub async fn answer_questions(api: Api) -> Result<(), Problem> {
 /// Applies the retention limits and keeps room on the disk, for as long as the node runs.
 pub async fn expire(api: Api, retention: Retention) -> Result<(), Problem> {
     let (room, mut due) = (api.folder.room(), Instant::now());
-    api.history.allow(&room);
+    // Even asking after a disk can hang, and this thread takes retractions.
+    let measure = || {
+        let (room, history) = (room.clone(), api.history.clone());
+        spawn_blocking(move || history.allow(&room))
+    };
+    let _ = measure().await;
     loop {
-        let is_due = Instant::now() >= due;
-        if is_due || room.is_short() || api.history.is_closed() {
+        let (is_due, disk) = (Instant::now() >= due, room.clone());
+        let is_short = spawn_blocking(move || disk.is_short()).await.unwrap_or_default();
+        if is_due || is_short || api.history.is_closed() {
             let (me, segments) = (api.node.with(|node, _, _| node.me()).await?, segments(&api));
             let (room, history) = (room.clone(), api.history.clone());
             let expiry = spawn_blocking(move || {
@@ -441,7 +454,7 @@ pub async fn expire(api: Api, retention: Retention) -> Result<(), Problem> {
         if is_due {
             due = Instant::now() + EXPIRE_EVERY;
         }
-        api.history.allow(&room);
+        let _ = measure().await;
         sleep(MEASURE_DISK_EVERY).await;
     }
 }

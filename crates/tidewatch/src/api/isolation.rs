@@ -33,7 +33,7 @@ pub struct Word {
 
 impl Word {
     /// Whatever is not a sound `true` is `false`: a plant that can't be understood is not believed.
-    fn read(body: &[u8]) -> Word {
+    pub(super) fn read(body: &[u8]) -> Word {
         let sent: Value = serde_json::from_slice(body).unwrap_or_default();
         let reason = match serde_json::from_slice::<Word>(body) {
             Ok(word @ Word { isolated: true, lockout: Some(_), .. }) => return word,

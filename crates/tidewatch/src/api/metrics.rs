@@ -70,7 +70,7 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     }
     scrape.add_observed(progress, view.map_or(0, |view| view.cells()));
     scrape.add_meters(api.node.meters());
-    if let Ok((free, size)) = api.folder.room().bytes() {
+    if let Some((free, size)) = api.history.disk_bytes() {
         scrape.gauge("disk_free_bytes", "Space left for the node's data", free as f64);
         scrape.gauge("disk_size_bytes", "The size of the disk that holds the data", size as f64);
     }

@@ -14,6 +14,7 @@ mod decisions;
 mod drafts;
 pub mod extract;
 pub mod freshness;
+mod gate;
 mod history;
 mod isolation;
 mod keeping;
@@ -29,6 +30,7 @@ mod problem;
 mod proofs;
 mod record;
 mod register;
+mod retracting;
 mod search;
 mod short_id;
 mod status;
@@ -87,7 +89,7 @@ const RECHECK: Duration = Duration::from_secs(1);
 pub struct Api {
     node: Handle,
     folder: Folder,
-    tokens: Tokens,
+    tokens: gate::Gate,
     time_to_order: Histogram,
     vitals: Arc<vitals::Last>,
     history: Arc<history::Shared>,
@@ -110,7 +112,7 @@ pub async fn serve(
 
 /// Spawns the API's chores, and gives what answers its requests.
 pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
-    let tokens = Tokens::at(folder.path());
+    let tokens = gate::Gate::open(Tokens::at(folder.path()))?;
     let retention = folder.config().map_err(io::Error::other)?.history;
     let api = Api {
         node,

@@ -237,7 +237,7 @@ pub async fn stream(
         let (api, headers, prefix) = (api.clone(), headers.clone(), prefix.clone());
         async move {
             loop {
-                authenticate(&api.tokens, &headers).ok()?;
+                authenticate(&api.tokens, &headers).await.ok()?;
                 check_disk(&api, staleness, &prefix).await.ok()?;
                 let (events, next) = changes(&api, &prefix, Some(cursor)).await.ok()?;
                 if !events.is_empty() {

@@ -150,7 +150,7 @@ async fn more(
     loop {
         let mut ordered = api.node.ordered();
         let entries = page(api, after, staleness).await?.entries;
-        authenticate(&api.tokens, headers)?;
+        authenticate(&api.tokens, headers).await?;
         if !entries.is_empty() {
             return Ok(entries);
         }

@@ -144,7 +144,7 @@ pub async fn order_csv(
         async move {
             let Some(after) = next else { return Ok::<_, Problem>(None) };
             let page = filter.page(&api, after, staleness).await?;
-            authenticate(&api.tokens, &headers)?;
+            authenticate(&api.tokens, &headers).await?;
             Ok(Some((rows(&page), page.next)))
         }
     });

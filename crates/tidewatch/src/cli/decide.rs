@@ -159,21 +159,22 @@ impl Terms {
         &self,
         ask: impl FnOnce(&Lookup, Option<&str>) -> Result<Ask>,
     ) -> Result<ExitCode> {
-        self.propose_with(&self.keys, ask)
+        self.propose_with(&self.keys, self.idempotency_key.as_deref(), ask)
     }
 
-    /// For what nobody signs, and no trouble with a key may hold up.
+    /// For what nobody signs, and no trouble with a key or with the node's disk may hold up.
     pub fn propose_unsigned(&self, ask: impl FnOnce(&Lookup) -> Value) -> Result<ExitCode> {
-        self.propose_with(&Keys::default(), |lookup, _| Ok(ask(lookup).into()))
+        self.propose_with(&Keys::default(), None, |lookup, _| Ok(ask(lookup).into()))
     }
 
     fn propose_with(
         &self,
         keys: &Keys,
+        key_to_look_up: Option<&str>,
         ask: impl FnOnce(&Lookup, Option<&str>) -> Result<Ask>,
     ) -> Result<ExitCode> {
         let (waiter, client) = (&self.waiter, self.waiter.common.connection.client()?);
-        let earlier = self.idempotency_key.as_deref().and_then(|key| made_under(&client, key));
+        let earlier = key_to_look_up.and_then(|key| made_under(&client, key));
         let nothing = match (&earlier, &self.idempotency_key) {
             (Some(Record { id, .. }), _) => format!(
                 "nothing was proposed by this run, but that key has made a decision (see `tidewatch wait {id}`)"

@@ -120,6 +120,11 @@ fn space(folder: &Folder) -> Result<Finding> {
     let (free, size) = folder.room().bytes().context("can't measure the disk")?;
     let text = format!("{:.1} GB free of {:.1}", free as f64 / 1e9, size as f64 / 1e9);
     ensure!(free >= FREE_BYTES_MIN, "only {text}. Make room: a full disk takes no proposals");
+    ensure!(
+        !folder.room().is_closed_to_telemetry(),
+        "only {text}, which is kept for decisions. Telemetry is refused until other nodes have this \
+         one's history. Make room, or check the link"
+    );
     Ok(if free < size / 10 { Note(text) } else { Sound(text) })
 }
 

@@ -11,7 +11,8 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::time::Duration;
 use std::{fs, io, mem, thread};
 
 use rusqlite::config::DbConfig;
@@ -27,6 +28,8 @@ use crate::release::{self, Format, Item};
 const UNFLUSHED_BYTES_SOFT: usize = 1 << 20;
 /// Past this much, it waits for one.
 const UNFLUSHED_BYTES_MAX: usize = 8 << 20;
+/// But no longer, since the disk may hang. What the node orders meanwhile is in memory either way.
+const FLUSH_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// SQLite's default.
 const PAGE_BYTES: u64 = 4096;
@@ -101,7 +104,7 @@ impl Database {
         Ok(Database::over(path, (writer, reader), false))
     }
 
-    /// For a disk too full for the files that SQLite keeps beside a store. Every flush fails.
+    /// For a disk that is broken, or too full for the files that SQLite keeps beside a store. Every flush fails.
     pub fn open_to_read(path: &Path) -> Result<Database, DiskError> {
         let connect = || {
             let escaped = path.as_os_str().as_encoded_bytes().iter().map(|it| format!("%{it:02X}"));
@@ -212,7 +215,9 @@ impl Database {
         drop(view);
         // A flush that fails keeps its values, so the next one that matters reports the failure.
         if passed.contains(&UNFLUSHED_BYTES_MAX) {
-            let _ = self.flush();
+            let (database, (tell, flushed)) = (self.clone(), mpsc::channel());
+            thread::spawn(move || tell.send(database.flush().is_ok()));
+            let _ = flushed.recv_timeout(FLUSH_WAIT_MAX);
         } else if passed.contains(&UNFLUSHED_BYTES_SOFT) {
             let database = self.clone();
             thread::spawn(move || database.flush());
@@ -421,6 +426,18 @@ mod tests {
         assert!(database.free_bytes() > 0);
         drop(database);
         assert!(fs::read(&path).unwrap().len() < 3 * whole.len());
+    }
+
+    #[test]
+    fn puts_and_reads_go_on_behind_a_flush_that_hangs() {
+        let (_dir, path, _) = filled();
+        let (database, (tell, read)) = (Database::open(&path).unwrap(), mpsc::channel());
+        let (archive, _hung) = (database.clone(), locked(&database.0.writer));
+        thread::spawn(move || {
+            (0..20).for_each(|key| archive.put(&[key], &vec![1; UNFLUSHED_BYTES_MAX / 8]));
+            tell.send(archive.get(&[255]))
+        });
+        assert_eq!(read.recv_timeout(FLUSH_WAIT_MAX * 12), Ok(Some(vec![255; 100])));
     }
 
     #[test]

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use rustix::io::Errno;
 use tidewatch_fleet::MemberId;
 use tidewatch_observed::{Label, Part};
 
@@ -90,7 +91,7 @@ impl Room {
         loop {
             let written = self.probe(needed).and_then(|file| file.sync_data());
             if !(is_full(&written) && self.give_up_some(needed).unwrap_or(false)) {
-                return written.is_ok() || !self.data.exists();
+                return written.is_ok() || self.data.try_exists().is_ok_and(|exists| !exists);
             }
         }
     }
@@ -120,6 +121,19 @@ impl Room {
 
     pub fn is_full(&self) -> bool {
         is_full(&self.probe(SPARE_BYTES))
+    }
+
+    /// What the disk has that would make a start fail: it is full, read-only or broken.
+    pub fn fault(&self) -> Option<Errno> {
+        let read = |log| fs::read(self.data.join(log)).err();
+        let written = self.probe(SPARE_BYTES).and_then(|file| file.sync_data());
+        let errors = [written.err(), read(DECISION_LOG), read(OBSERVED_LOG)];
+        errors.iter().flatten().find_map(fault_in)
+    }
+
+    /// The same, if the folder can't even be opened.
+    pub fn fault_of_folder(&self) -> Option<Errno> {
+        fault_in(&fs::File::open(&self.data).err()?)
     }
 
     /// Finds out by writing, since a quota or a limit on file size does not show in the free space.
@@ -187,6 +201,20 @@ impl Keeper {
 
 fn kept_free(disk_bytes: u64) -> u64 {
     KEPT_FREE_BYTES.min(disk_bytes / 5)
+}
+
+/// A file that is missing or forbidden is not the disk's fault.
+fn fault_in(error: &io::Error) -> Option<Errno> {
+    use Errno as E;
+    // A probe's error may have lost its number.
+    let fault = match error.kind() {
+        ErrorKind::StorageFull => E::NOSPC,
+        ErrorKind::QuotaExceeded => E::DQUOT,
+        ErrorKind::ReadOnlyFilesystem => E::ROFS,
+        _ => E::from_io_error(error)?,
+    };
+    let faults = [E::NOSPC, E::DQUOT, E::ROFS, E::IO, E::UCLEAN, E::BADMSG, E::STALE, E::NOTCONN];
+    faults.contains(&fault).then_some(fault)
 }
 
 fn is_full<T>(written: &io::Result<T>) -> bool {

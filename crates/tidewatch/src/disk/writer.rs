@@ -67,7 +67,7 @@ pub struct Writer<T> {
 
 impl<T: Send + 'static> Writer<T> {
     /// `report` is called with each ticket in turn, or once with an error. `resumed` is called if a
-    /// disk that was given up for hanging answers after all.
+    /// disk that was given up for hanging answers after all, if only with an error.
     pub fn spawn(
         name: &str,
         log: Log,
@@ -78,8 +78,8 @@ impl<T: Send + 'static> Writer<T> {
         let watch = Arc::new(Mutex::new(Watch { report: Some(Box::new(report)), busy_for: None }));
         let (path, shared) = (log.path().into(), watch.clone());
         let work = move || match work(log, &queue, &shared) {
+            _ if lock(&shared).report.is_none() => resumed(),
             Err(error) => lock(&shared).fail(error),
-            Ok(()) if lock(&shared).report.is_none() => resumed(),
             Ok(()) => {}
         };
         let thread = thread::Builder::new().name(name.into()).spawn(work).expect("a thread starts");
@@ -221,6 +221,21 @@ mod tests {
         let reports: Vec<_> = reports.iter().collect();
         assert!(matches!(&reports[..], [Ok(1), Err(why)] if why.contains("The disk is full")));
         assert_eq!(Log::open(&path).unwrap().1.records, [[1]]);
+    }
+
+    #[test]
+    fn a_disk_that_hangs_and_then_is_full_has_answered() {
+        let dir = tempfile::tempdir().unwrap();
+        let log = Log::open(&dir.path().join("log")).unwrap().0;
+        let ((resume, resumed), (answer, answered)) = (channel(), channel());
+        let mut writer = Writer::<()>::spawn("log", log, drop, move || resume.send(()).unwrap());
+        writer.replace(Vec::new(), move || Err(answered.recv().unwrap()));
+        let mut now = Instant::now();
+        while writer.look(now) {
+            now += LOOK_GAP_MAX;
+        }
+        answer.send(DiskError::full(dir.path())).unwrap();
+        assert_eq!(resumed.recv(), Ok(()));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use crate::files::flush_folder_of;
 
 /// Held until dropped, or until the process ends, however it ends.
 pub struct Lock {
-    _folders: [File; 2],
+    _folders: Vec<File>,
 }
 
 impl Lock {
@@ -23,7 +23,12 @@ impl Lock {
                 .and_then(|()| flush_folder_of(&data))
                 .with_context(|| format!("can't create {}", data.display()))?;
         }
-        Ok(Lock { _folders: [outer, lock(&data)?] })
+        Ok(Lock { _folders: vec![outer, lock(&data)?] })
+    }
+
+    /// For a node that will write nothing in `data/`.
+    pub fn take_without_data(folder: &Folder) -> Result<Lock> {
+        Ok(Lock { _folders: vec![lock(folder.path())?] })
     }
 }
 

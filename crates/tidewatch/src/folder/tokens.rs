@@ -1,7 +1,7 @@
 //! Who may use this node's API, and for what.
 //!
 //! The file holds only hashes, so reading it gives nobody a way in. The node reads it afresh for
-//! each request: with no cache to go stale, a revoked token is dead as soon as the command returns.
+//! each request, so a revoked token is dead as soon as the command returns.
 //! It lives beside `data/`, not in it, so that restoring an old disk revives no token.
 
 use std::fs::{self, File};
@@ -55,6 +55,22 @@ struct Token {
     #[serde(flatten)]
     bearer: Bearer,
     hash: Hash,
+}
+
+/// The file, as it was read at one moment.
+#[derive(Default)]
+pub struct Issued(Vec<Token>);
+
+impl Issued {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Hashes are compared, so the time taken says nothing about any secret.
+    pub fn bearer(&self, secret: &str) -> Option<Bearer> {
+        let shown = hash(secret);
+        self.0.iter().find(|token| token.hash == shown).map(|token| token.bearer.clone())
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -131,21 +147,24 @@ impl Tokens {
         Ok(self.read()?.into_iter().map(|token| token.bearer).collect())
     }
 
-    /// Hashes are compared, so the time taken says nothing about any secret.
     pub fn bearer(&self, secret: &str) -> Result<Option<Bearer>, TokenError> {
-        let shown = hash(secret);
-        Ok(self.read()?.into_iter().find(|token| token.hash == shown).map(|token| token.bearer))
+        Ok(self.issued()?.and_then(|issued| issued.bearer(secret)))
     }
 
     fn read(&self) -> Result<Vec<Token>, TokenError> {
+        Ok(self.issued()?.unwrap_or_default().0)
+    }
+
+    /// None if there is no file, or nothing in it.
+    pub fn issued(&self) -> Result<Option<Issued>, TokenError> {
         let mut tokens: Vec<Token> = match fs::read(self.path()) {
-            Ok(bytes) if bytes.is_empty() => Ok(Vec::new()),
+            Ok(bytes) if bytes.is_empty() => return Ok(None),
             Ok(bytes) => serde_json::from_slice(&bytes).map_err(|bad| self.failed(bad.into())),
-            Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            Err(absent) if absent.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(cause) => Err(self.failed(cause)),
         }?;
         tokens.retain(|token| token.hash != Hash::ZERO);
-        Ok(tokens)
+        Ok(Some(Issued(tokens)))
     }
 
     /// Or an issue that raced a revocation could put the revoked token back.

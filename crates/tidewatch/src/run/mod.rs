@@ -24,7 +24,7 @@ use tracing::info;
 use crate::api::{self, Listener};
 use crate::disk::DiskError;
 use crate::folder::{Folder, Lock};
-use crate::runtime::{Handle, Runtime, Step};
+use crate::runtime::{Handle, Runtime, Step, node_config};
 use crate::{disk, logging};
 
 const ROOM_CHECK_EVERY: Duration = Duration::from_secs(5);
@@ -44,7 +44,8 @@ pub fn command(args: &Args) -> Result<ExitCode> {
 pub fn node(folder: &Folder, step: Step) -> Result<()> {
     logging::start()?;
     let (config, _) = (folder.config()?, folder.genesis()?);
-    let _lock = Lock::take(folder)?;
+    let fault = folder.room().fault_of_folder();
+    let _lock = if fault.is_some() { Lock::take_without_data(folder) } else { Lock::take(folder) }?;
     let listener = Listener::open(folder, &config)?;
     let socket = listener.socket()?;
     disk::version::check(&folder.data())?;
@@ -52,7 +53,7 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     if folder.room().is_full() {
         folder.room().reclaim();
     }
-    let runtime = match Runtime::start(folder, &config, step) {
+    let runtime = match Runtime::start_on(folder, &config, step, fault) {
         Err(error) if folder.room().is_full() => {
             tracing::error!(
                 "the disk is full, and this node will start once it has room: {error:#}"
@@ -83,10 +84,10 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     let outcome = runtime.run();
     drop(running);
     let ending = clients.join().expect("the API's thread does not panic");
-    // What found no room is no more missed than after a crash, and a start copes with a full disk.
-    let is_full = |error: &anyhow::Error| error.downcast_ref().is_some_and(DiskError::is_full);
+    // What was not written is no more missed than after a crash, and a start copes with a bad disk.
     let goes_on = matches!(ending, Ok(Ending::NextKey | Ending::RoomOnDisk));
-    outcome.or_else(|error| if goes_on && is_full(&error) { Ok(()) } else { Err(error) })?;
+    outcome
+        .or_else(|error| if goes_on && error.is::<DiskError>() { Ok(()) } else { Err(error) })?;
     let ending = ending?;
     if matches!(ending, Ending::NextKey) {
         rotation::switch(folder)?;
@@ -153,11 +154,21 @@ async fn await_room(folder: &Folder, handle: &Handle) {
     handle.disk_full_or_gone().await;
     loop {
         tokio::time::sleep(ROOM_CHECK_EVERY).await;
-        let room = folder.room();
-        if spawn_blocking(move || room.reclaim()).await.unwrap_or(false) {
+        let folder = folder.clone();
+        if spawn_blocking(move || could_start(&folder)).await.unwrap_or(false) {
             return;
         }
     }
+}
+
+/// A node that can save nothing still sends retractions, which one that has failed to start does not.
+fn could_start(folder: &Folder) -> bool {
+    let room = folder.room();
+    room.reclaim()
+        && room.fault().is_none()
+        && folder.config().is_ok()
+        && node_config(folder).is_ok()
+        && (folder.data().exists() || tempfile::tempfile_in(folder.path()).is_ok())
 }
 
 /// Answers clients until a signal comes or the node ends.

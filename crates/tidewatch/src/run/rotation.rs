@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
 use tidewatch_fleet::{Crypto, PublicKey, Roster, SecretKey};
 use tidewatch_node::{Node, State};
+use tokio::task::spawn_blocking;
 use tracing::{debug, error, info};
 
 use crate::chain;
@@ -28,7 +29,8 @@ const DIAL_TIME_MAX: Duration = Duration::from_secs(8);
 pub async fn await_next_key(folder: &Folder, node: &Handle) {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        let Ok(next) = folder::read_key(&folder.next_key_path()) else { continue };
+        let path = folder.next_key_path();
+        let Ok(Ok(next)) = spawn_blocking(move || folder::read_key(&path)).await else { continue };
         let public = next.public();
         let addresses = node.with(move |node, now, _| {
             node.expect_next_key();
@@ -48,7 +50,7 @@ pub async fn await_next_key(folder: &Folder, node: &Handle) {
             );
             Ok(())
         };
-        match tokio::task::spawn_blocking(fetch_chain).await {
+        match spawn_blocking(fetch_chain).await {
             Ok(Ok(())) => return,
             outcome => debug!("the next key is not in use yet: {outcome:?}"),
         }

@@ -45,6 +45,8 @@ pub struct Handle {
     pub(super) meters: Arc<Meters>,
     pub(super) disk_full_or_gone: Arc<Notify>,
     turns: Arc<Semaphore>,
+    /// For calls that go by way of the archive, so that no other waits for its disk.
+    keyed_turns: Arc<Semaphore>,
     reads: Arc<Semaphore>,
 }
 
@@ -66,6 +68,7 @@ impl Handle {
             meters,
             disk_full_or_gone,
             turns: Semaphore::new(CALLS_MAX).into(),
+            keyed_turns: Semaphore::new(CALLS_MAX).into(),
             reads: Semaphore::new(READS_MAX).into(),
         }
     }
@@ -117,6 +120,15 @@ impl Handle {
         request: Request,
         idempotency_key: Option<String>,
     ) -> Result<Hash, WriteError> {
+        self.sign(request, idempotency_key).await?.await
+    }
+
+    /// The first half of `propose`. What it returns is the second, which waits for the flush.
+    pub async fn sign(
+        &self,
+        request: Request,
+        idempotency_key: Option<String>,
+    ) -> Result<impl Future<Output = Result<Hash, WriteError>> + use<>, WriteError> {
         let proposed = self.call(idempotency_key, |runtime, now, idempotency| {
             let id = runtime.node.propose(now, request, idempotency, &mut runtime.effects);
             let id = id.map_err(|error| match error {
@@ -128,7 +140,7 @@ impl Handle {
             Ok((id, saved))
         });
         let (id, saved) = proposed.await.unwrap_or(Err(WriteError::Stopped))?;
-        saved.await.unwrap_or(Err(WriteError::Stopped)).map(|()| id)
+        Ok(async move { saved.await.unwrap_or(Err(WriteError::Stopped)).map(|()| id) })
     }
 
     /// Entries as the node orders them. It skips those that the node passes over by a checkpoint.
@@ -165,7 +177,8 @@ impl Handle {
         idempotency_key: Option<String>,
         call: impl FnOnce(&mut Runtime, Now, Option<Idempotency>) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        let turn = self.turns.clone().acquire_owned().await.map_err(|_| Stopped)?;
+        let turns = if idempotency_key.is_some() { &self.keyed_turns } else { &self.turns };
+        let turn = turns.clone().acquire_owned().await.map_err(|_| Stopped)?;
         let ((tell, answer), inbox) = (oneshot::channel(), self.inbox.clone());
         let post = move |idempotency| {
             let call: Call = Box::new(move |runtime, now| {

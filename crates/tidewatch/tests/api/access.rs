@@ -3,13 +3,14 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::Command;
 
 use serde_json::{Value, json};
 
 use crate::commands::{Run, run};
 use crate::http::{Caller, described_routes};
-use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout};
+use crate::support::{Fleet, Process, TIDEWATCH, decide, lockout, until};
 
 fn token(fleet: &Fleet, words: &str) -> Run {
     run(fleet, &format!("token {words} --dir p001"))
@@ -72,7 +73,66 @@ fn tokens_have_roles_and_come_and_go_while_the_node_runs() {
     assert_eq!(watching.next(), None, "a stream outlived its token");
 
     fs::write(fleet.folder(0).join("tokens.json"), "[{").unwrap();
-    operator.get("/v1/status").problem(503, "tokens_unreadable");
+    operator.get("/v1/lockouts").problem(503, "tokens_unreadable");
+    viewer.get("/v1/status").problem(503, "tokens_unreadable");
+}
+
+/// `spoil` is given the path of the tokens, once they have been moved from there.
+fn only_what_is_vital_is_admitted_after(spoil: impl Fn(&Path)) {
+    let fleet = Fleet::live(2);
+    let issue = |words| Caller::outsider(&fleet, 0).bearing(token(&fleet, words).exits(0).trim());
+    let (plant, viewer) =
+        (issue("issue scada --role telemetry"), issue("issue vera --role viewer"));
+    let (leaver, operator) = (issue("issue leo --role operator"), Caller::operator(&fleet, 0));
+    let id = operator.grant(lockout("T1"))["id"].clone();
+    token(&fleet, "revoke leo").exits(0);
+    leaver.get("/v1/status").problem(401, "unauthorized");
+    let (path, aside) = (fleet.folder(0).join("tokens.json"), fleet.dir.path().join("aside"));
+    fs::rename(&path, &aside).unwrap();
+    spoil(&path);
+
+    let say = |caller: &Caller, word: Value| {
+        caller.send("POST", "/v1/turbines/T1/isolation", &word.to_string())
+    };
+    let retraction = json!({"kind": "isolation", "isolated": false, "turbine": "T1"});
+    for said in [say(&plant, json!({"isolated": false})), operator.propose(&retraction)] {
+        assert_eq!(Caller::operator(&fleet, 1).outcome(&said.expect(202))["status"], "final");
+    }
+    operator.send("POST", "/v1/drafts", &retraction.to_string()).expect(201);
+    viewer.get("/v1/status").expect(200);
+    viewer.get("/v1/whoami").expect(200);
+    say(&viewer, json!({"isolated": false})).problem(403, "forbidden");
+    for refused in [
+        say(&leaver, json!({"isolated": false})),
+        say(&plant, json!({"isolated": true, "lockout": id})),
+        operator.propose(&json!({"kind": "release", "lockout": id})),
+        operator.send("POST", "/v1/drafts", &lockout("T2").to_string()),
+        viewer.get("/v1/lockouts"),
+    ] {
+        refused.problem(503, "tokens_unreadable");
+    }
+
+    // Opening a pipe releases whoever waits at its other end.
+    let pipe = fs::File::options().read(true).write(true).open(&path);
+    fs::rename(&aside, &path).unwrap();
+    drop(pipe);
+    until("the tokens to be read", || viewer.get("/v1/lockouts").status == 200);
+}
+
+#[test]
+fn retractions_and_status_outlast_tokens_that_are_gone() {
+    only_what_is_vital_is_admitted_after(|_| {});
+}
+
+#[test]
+fn retractions_and_status_outlast_tokens_that_are_damaged() {
+    only_what_is_vital_is_admitted_after(|path| fs::write(path, "[{").unwrap());
+}
+
+#[test]
+fn retractions_and_status_outlast_tokens_whose_reading_hangs() {
+    let make_pipe = |path: &Path| Command::new("mkfifo").arg(path).status().unwrap();
+    only_what_is_vital_is_admitted_after(|path| assert!(make_pipe(path).success()));
 }
 
 #[test]
