@@ -32,7 +32,10 @@ pub async fn guard(
     let needs_token = head.uri.path().split('/').nth(1) == Some("v1");
     let need = need_of(&head, None);
     let bearer = match needs_token {
-        true => bearer_of(&api.tokens, &head.headers, need).await.map(Some),
+        true => {
+            shelter(&api.tokens, &head);
+            bearer_of(&api.tokens, &head.headers, need).await.map(Some)
+        }
         false => Ok(None),
     };
     let token = bearer.iter().flatten().next().map(|bearer| bearer.name.clone());
@@ -75,6 +78,15 @@ pub async fn guard(
     Ok(response)
 }
 
+/// Or a flood of strangers could evict the connection while its token is being read.
+fn shelter(tokens: &Gate, head: &Parts) {
+    if let Some(bearer) = secret(&head.headers).and_then(|it| tokens.last_bearer(it))
+        && let Some(connection) = head.extensions.get::<Arc<Connection>>()
+    {
+        connection.assign(Some(&bearer.name));
+    }
+}
+
 /// Charges the connection, and the memory that the body may need, to `token`.
 fn admit(
     api: &Api,
@@ -109,13 +121,15 @@ pub(super) async fn authenticate(tokens: &Gate, headers: &HeaderMap) -> Result<B
 
 async fn bearer_of(tokens: &Gate, headers: &HeaderMap, need: Need) -> Result<Bearer, Problem> {
     let unauthorized = |detail| Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", detail);
-    let (_, secret) = headers
-        .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+    let secret = secret(headers)
         .ok_or_else(|| unauthorized("send a token, as `Authorization: Bearer TOKEN`"))?;
-    let bearer = tokens.bearer(secret.trim(), need).await?;
+    let bearer = tokens.bearer(secret, need).await?;
     bearer.ok_or_else(|| unauthorized("this node has no such token, or it was revoked"))
+}
+
+fn secret(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, secret) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| secret.trim())
 }
 
 /// A caller who may propose decisions, by the name that they will be recorded under.

@@ -52,6 +52,11 @@ impl Gate {
         Ok(Gate { wake, readings })
     }
 
+    /// Whose it was when last read. That admits nobody.
+    pub fn last_bearer(&self, secret: &str) -> Option<Bearer> {
+        self.readings.borrow().last_sound.bearer(secret)
+    }
+
     pub async fn bearer(&self, secret: &str, need: Need) -> Result<Option<Bearer>, Problem> {
         let (asked, mut readings) = (Instant::now(), self.readings.clone());
         let _ = self.wake.try_send(());
