@@ -43,7 +43,7 @@ pub fn run(input: &[u8]) {
         "config.toml" => drop(folder.config().map(|config| config.caps())),
         "genesis.json" => drop(folder.genesis().map(|it| decide(&it, lockout()))),
         "successions.json" => drop(folder.chain(genesis)),
-        "node.key" => drop((folder.key(), files::read(&path).map(|text| member_keys(&text)))),
+        "node.key" => drop((folder.key(), files::read(&path).map(|text| member_keys("p1", &text)))),
         "tokens.json" => drop(Tokens::at(dir.path()).bearer("tw_secret")),
         "card.json" => drop(
             read_card(&path)

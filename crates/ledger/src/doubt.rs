@@ -50,10 +50,13 @@ impl Doubt {
         rows.people.iter().flat_map(Doubt::of).chain(turbines).chain(crews).collect()
     }
 
-    /// A key is the same under any spelling of its owner's name.
+    /// A key is the same under any spelling of its owner's name. Where a turbine stands is never in doubt.
     pub(crate) fn id(&self) -> Hash {
         match self {
             Doubt::Key { key, .. } => Hash::of("key in doubt", key),
+            Doubt::Turbine(Turbine { name, platform, needs_isolation, position: _ }) => {
+                Hash::of("turbine in doubt", &(name, platform, needs_isolation))
+            }
             other => Hash::of("doubt", other),
         }
     }
@@ -83,7 +86,9 @@ impl Doubt {
             Doubt::Key { person, .. } | Doubt::Role { person, .. } => {
                 register.person(person).is_ok_and(|it| Doubt::of(it).any(|it| it == *self))
             }
-            Doubt::Turbine(row) => register.turbine(&row.name) == Ok(row),
+            Doubt::Turbine(row) => register
+                .turbine(&row.name)
+                .is_ok_and(|it| Doubt::Turbine(it.clone()).id() == self.id()),
             Doubt::Crew(row) => register.crew(&row.name) == Ok(row),
         }
     }

@@ -43,6 +43,11 @@ pub enum RefoundingError {
     NoSuchMember(String),
     #[error("the remaining members are a supermajority, and can remove the lost ones by motion")]
     NotNeeded,
+    #[error(
+        "only vessels would remain, and they can't dial each other. Name all but one as lost, give \
+         that one an address by motion in the new fleet, and readmit the rest"
+    )]
+    NoPlatform,
     #[error(transparent)]
     Roster(#[from] GenesisError),
     #[error(transparent)]
@@ -99,9 +104,13 @@ impl Refounding {
             }
         }
         // A change of roster in the tail may have left too few to certify it.
-        let remaining = roster.all_active().map(|(id, _)| id).collect();
+        let remaining: MemberSet = roster.all_active().map(|(id, _)| id).collect();
         if [certified, base.roster()].iter().all(|it| it.weight_of(&remaining) >= it.quorum()) {
             return Err(RefoundingError::NotNeeded);
+        }
+        // It could never order the motion that gives one of them an address.
+        if remaining.len() > 1 && roster.all_active().all(|(_, it)| it.address.is_none()) {
+            return Err(RefoundingError::NoPlatform);
         }
         // The new fleet counts its epochs from 0 again.
         roster.members.iter_mut().for_each(|member| member.former_sum_keys.clear());

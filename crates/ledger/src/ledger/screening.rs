@@ -56,7 +56,8 @@ impl Ledger {
         }
         let conflict = rivals.find_map(|rival| {
             let defeat = || self.defeat(lockout?, (author, request, now), rival);
-            let refusal = self.clash(decision, rival).or_else(defeat)?;
+            let doubt = || self.doubt((author, request, now), rival);
+            let refusal = self.clash(decision, rival).or_else(defeat).or_else(doubt)?;
             let unsigned = self.would_grant(rival.author(), rival.request(), now).ok()?;
             unsigned.is_empty().then_some(refusal)
         });
@@ -206,6 +207,20 @@ impl Ledger {
         let case = Case { time, id, author, made, request, ..self.case(crypto, roster, rival) };
         let verdict = work.still_to_sign(&case).and_then(|_| work.rule(&case));
         verdict.is_err().then(|| Refusal::AlreadyPending { proposal: rival.id() })
+    }
+
+    /// As `clash`, for a rival that is a doubt. Whoever has a key made void doubts it too.
+    fn doubt(
+        &self,
+        (author, request, made): (MemberId, &Request, Timestamp),
+        rival: &Proposal,
+    ) -> Option<Refusal> {
+        let Decision::Doubt(doubt) = rival.decision() else { return None };
+        let crypto = &Crypto::new(self.fleet);
+        let theirs = self.case(crypto, self.roster(), rival);
+        let ours = Case { author, made, request, ..theirs };
+        (self.work.first_of(doubt, &theirs).is_some() && self.work.rests_on(doubt, &ours))
+            .then(|| Refusal::InDoubt { what: doubt.in_words() })
     }
 
     /// Why `decision` would be refused if `rival` were granted first.

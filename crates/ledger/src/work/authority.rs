@@ -236,6 +236,16 @@ impl Work {
         self.signatories(case).flatten().filter(|it| !it.has_new_key).collect()
     }
 
+    /// This person's key and role, if it has their signature and does not only protect.
+    pub(super) fn signers_behind(&self, name: &str, case: &Case) -> Vec<Doubt> {
+        let is_named = case.request.signatures().iter().any(|(it, _)| it == name);
+        if !is_named || case.request.decision.protects() {
+            return Vec::new();
+        }
+        let signed = self.enrolled_signatories(case).into_iter();
+        signed.filter(|it| it.person.name == name).flat_map(|it| Doubt::of(it.person)).collect()
+    }
+
     /// What shows that the key was ended, if it does and has not served before. Its signature may be
     /// spent, since this fleet may have refused it as pending.
     pub fn proof_of(&self, Void { person, key, by }: &Void, case: &Case) -> Option<Hash> {

@@ -294,14 +294,25 @@ impl Work {
 
     /// No crew goes to work, and no word counts, by a row that is in doubt.
     fn ensure_rows_hold(&self, decision: &Decision) -> Result<(), Refusal> {
+        self.ensure_no_doubt(self.rows_behind(decision).into_iter())
+    }
+
+    fn rows_behind(&self, decision: &Decision) -> Vec<Doubt> {
         let opens = decision.crew().is_some() || matches!(decision, Decision::Isolation { .. });
         let Some(register) = self.register.as_ref().filter(|_| opens && self.step() > 0) else {
-            return Ok(());
+            return Vec::new();
         };
         let lockout = decision.cites().and_then(|grant| self.lockouts.around(grant));
         let turbine = lockout.and_then(|it| register.turbine(&it.turbine).ok()).cloned();
         let crew = decision.crew().and_then(|it| register.crew(it).ok()).cloned();
-        self.ensure_no_doubt(turbine.map(Doubt::Turbine).into_iter().chain(crew.map(Doubt::Crew)))
+        turbine.map(Doubt::Turbine).into_iter().chain(crew.map(Doubt::Crew)).collect()
+    }
+
+    /// Whether a request would be refused if this doubt stood.
+    pub fn rests_on(&self, doubt: &Doubt, case: &Case) -> bool {
+        let is_it = |it: Doubt| it.id() == doubt.id();
+        self.rows_behind(&case.request.decision).into_iter().any(is_it)
+            || self.signers_behind(doubt.name(), case).into_iter().any(is_it)
     }
 
     fn ensure_no_doubt(&self, mut about: impl Iterator<Item = Doubt>) -> Result<(), Refusal> {

@@ -287,6 +287,41 @@ fn a_key_in_doubt_signs_only_what_protects_until_it_is_enrolled_again() {
 }
 
 #[test]
+fn a_node_that_has_heard_of_a_doubt_signs_nothing_that_rests_on_it() {
+    let (old, id) = locked_out();
+    let mut new = refounded(old);
+    let screened = |fleet: &mut Fleet, doubt: &Doubt, people: &[&str], decision| {
+        let doubt = fleet.sign(SURVIVOR, Decision::Doubt(doubt.clone().into()));
+        let request = fleet.signed(0, people, decision);
+        let verdict = fleet.ledger.screen(MemberId(0), &request, fleet.time, [&doubt].into_iter());
+        assert!(matches!(verdict, Ok(()) | Err(Refusal::InDoubt { .. })), "{verdict:?}");
+        verdict.is_ok()
+    };
+    let (key, release) = (
+        |of| Doubt::Key { person: "sam".into(), key: public(of) },
+        || Decision::Release { lockout: id },
+    );
+    assert!(!screened(&mut new, &key("sam"), &["sam"], release()));
+    assert!(screened(&mut new, &key("sam"), &["sam"], lockout("T001")));
+    assert!(screened(&mut new, &key("sam"), &["sue"], dispatch(id, "C1")));
+    assert!(screened(&mut new, &key("sue"), &["sam"], release()), "that is not his key");
+
+    let role = Doubt::Role { person: "cy".into(), role: Role::Controller };
+    let whole = new.overriding(&[], None, true);
+    assert!(!screened(&mut new, &role, &["cat", "cy"], whole));
+    let row = Doubt::Turbine(Turbine { platform: None, ..turbine("T002", false) });
+    assert!(!screened(&mut new, &row, &["sam"], dispatch(id, "C1")));
+    assert!(screened(&mut new, &row, &["sam"], release()));
+    let crew = Doubt::Crew(founding().crews[0].clone());
+    assert!(!screened(&mut new, &crew, &["sam"], dispatch(id, "C1")));
+    assert!(screened(&mut new, &crew, &["sam"], dispatch(id, "C2")));
+
+    assert!(doubt(&mut new, &key("sam")));
+    new.enact(Act::Register(founding_people().into())).unwrap();
+    assert!(screened(&mut new, &key("sam"), &["sam"], release()), "people have ended that one");
+}
+
+#[test]
 fn a_liar_that_doubts_every_key_stops_no_protection_and_the_stewards_undo_it() {
     let (old, id) = locked_out();
     let mut new = refounded(old);

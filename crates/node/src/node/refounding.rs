@@ -55,6 +55,8 @@ pub struct LeftOut {
     pub doubts: Vec<Doubt>,
     /// This node's own that have no verdict here, and will not be proposed again.
     pub pending: Vec<Proposal>,
+    /// What protects people and has no verdict here, whoever asked. It waits until this node is heard.
+    pub guards: Vec<Proposal>,
 }
 
 impl LeftOut {
@@ -228,7 +230,13 @@ impl Node {
         let heard = heard.filter(|it| !last.is_spent(it) && !it.decision().is_guard());
         pending.extend(heard.filter(|it| seen.insert(it.id())).cloned());
         let doubts = last.doubts_of(base);
-        (LeftOut { entries, gaps, lockouts, unkeyed, doubts, pending }, last)
+        let mut seen: BTreeSet<_> = entries.iter().map(|it| it.proposal.id()).collect();
+        let mut guards = Vec::from_iter(self.own_proposals(archive).chain(self.pending().cloned()));
+        guards.retain(|it| {
+            let protects = it.decision().is_guard() || it.decision().is_brought();
+            protects && !last.is_spent(it) && seen.insert(it.id())
+        });
+        (LeftOut { entries, gaps, lockouts, unkeyed, doubts, pending, guards }, last)
     }
 
     /// Some may come twice, and some may have been ordered.

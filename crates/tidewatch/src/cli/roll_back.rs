@@ -11,6 +11,7 @@ use super::print;
 use crate::clock::Clock;
 use crate::disk::version;
 use crate::folder::{Folder, Lock};
+use crate::run::rotation;
 use crate::{release, runtime};
 
 #[derive(Debug, clap::Args)]
@@ -41,6 +42,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
          way back. Nothing was changed"
     );
     if !args.despite_confirmation {
+        rotation::resume(&folder)?;
         let (node, .., databases) = runtime::recover(&folder, Clock::start().now())
             .context("can't tell whether it has confirmed new rules; see --despite-confirmation")?;
         databases.flush()?;

@@ -1,6 +1,6 @@
 //! `tidewatch run`: one node in the foreground, until it is told to stop.
 
-mod rotation;
+pub(crate) mod rotation;
 
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;

@@ -67,7 +67,8 @@ fn addresses(node: &Node, state: State, next: &PublicKey) -> Vec<SocketAddr> {
     others.filter_map(|(_, member)| member.address).collect()
 }
 
-/// Finishes a switch that a kill or a power cut came into, after the chain was saved.
+/// Finishes a switch whose chain was saved by `join`, or before a kill or a power cut. Until then no
+/// node can be read from the folder, whose lock the caller must hold.
 pub fn resume(folder: &Folder) -> Result<()> {
     let Ok(next) = folder::read_key(&folder.next_key_path()) else { return Ok(()) };
     let (chain, next) = (folder.chain(&folder.genesis()?)?, next.public());

@@ -110,10 +110,14 @@ fn steward_key(given: &str) -> Result<PublicKey> {
     text.trim().parse().ok().context("give 64 hex digits, or a steward's .pub file")
 }
 
-/// From a card, or from the .pub file of a node's next key.
-pub fn member_keys(given: &str) -> Result<Box<PublicKeys>> {
+/// From that member's card, or from the .pub file of a node's next key.
+pub fn member_keys(member: &str, given: &str) -> Result<Box<PublicKeys>> {
     let keys = match Path::new(given) {
-        card if given.ends_with(".json") => Some(read_card(card)?.keys()),
+        file if given.ends_with(".json") => {
+            let card = read_card(file)?;
+            ensure!(card.name == member, "{given} is the card of {}, not of {member}", card.name);
+            Some(card.keys())
+        }
         file if given.ends_with(".pub") => files::read(file)?.trim().parse().ok(),
         _ => None,
     };

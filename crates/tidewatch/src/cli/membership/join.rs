@@ -9,9 +9,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tidewatch_fleet::Crypto;
+use tidewatch_fleet::{Crypto, Roster};
 use tidewatch_node::first_record;
 
+use super::founding::read_card;
 use crate::chain;
 use crate::cli::print;
 use crate::disk::{self, Log};
@@ -60,6 +61,9 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             "genesis does not name this node's key. Once a motion does, add --via IP:PORT"
         ),
     }
+    if !folder.genesis_path().exists() {
+        ensure_own_name(&folder, chain.roster())?;
+    }
     folder.save_chain(&chain)?;
     files::write_json(&folder.genesis_path(), &genesis)?;
     // The mark goes first, so that no crash can leave it beside a log that has been used.
@@ -71,4 +75,21 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     print::line(format!("Joined fleet {}, at epoch {}.", genesis.fleet(), chain.roster().epoch));
     print::line(format!("Start the node with: {}", folder.start_command()));
     Ok(ExitCode::SUCCESS)
+}
+
+/// Under another's name it would answer for the wrong turbines, and could not speak for its own.
+fn ensure_own_name(folder: &Folder, roster: &Roster) -> Result<()> {
+    let Ok(card) = read_card(&folder.card_path()) else { return Ok(()) };
+    let Some(member) = roster.by_key(&card.key).and_then(|id| roster.get(id)) else {
+        return Ok(());
+    };
+    ensure!(
+        member.name == card.name,
+        "this node was made as {}, and the fleet has given its key to {}. Nothing was changed. Tell \
+         the stewards, or if that is meant, correct the name in {}",
+        card.name,
+        member.name,
+        folder.card_path().display()
+    );
+    Ok(())
 }

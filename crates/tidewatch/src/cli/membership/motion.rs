@@ -79,8 +79,8 @@ pub enum Drafted {
     Rotate {
         member: String,
         /// The .pub file from `tidewatch new key`, or the card from `tidewatch new node`.
-        #[arg(value_name = "KEY", value_parser = member_keys)]
-        keys: Box<PublicKeys>,
+        #[arg(value_name = "KEY")]
+        keys: String,
         /// The old key may be in other hands. Otherwise a fork by it expels for ten minutes more.
         // Off, since it forgives a fork in the old key's last moments. It denies a thief those ten
         // minutes in which to have the member expelled, so give it whenever theft is suspected. The
@@ -92,8 +92,8 @@ pub enum Drafted {
     Readmit {
         member: String,
         /// The .pub file from `tidewatch new key`, or the card from `tidewatch new node`.
-        #[arg(value_name = "KEY", value_parser = member_keys)]
-        keys: Box<PublicKeys>,
+        #[arg(value_name = "KEY")]
+        keys: String,
         #[arg(long, default_value_t = 1)]
         weight: u32,
     },
@@ -263,10 +263,10 @@ impl Drafted {
                 Act::Address { member: member.clone(), address }
             }
             Drafted::Rotate { ref member, ref keys, stolen } => {
-                Act::Rotate { member: member.clone(), keys: keys.clone(), stolen }
+                Act::Rotate { member: member.clone(), keys: member_keys(member, keys)?, stolen }
             }
             Drafted::Readmit { ref member, ref keys, weight } => {
-                Act::Readmit { member: member.clone(), keys: keys.clone(), weight }
+                Act::Readmit { member: member.clone(), keys: member_keys(member, keys)?, weight }
             }
             Drafted::Rules { version } => Act::Rules { version },
             Drafted::Stewards(ref panel) => Act::Stewards(panel.stewards()),

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tidewatch_fleet::{Genesis, Member, Roster};
-use tidewatch_ledger::{CLOCK_ERROR_MAX, Held, Hold, Ledger, Lockout, Refounding};
+use tidewatch_ledger::{CLOCK_ERROR_MAX, Held, Hold, Ledger, Lockout, Proposal, Refounding};
 use tidewatch_node::{LeftOut, Node};
 
 use super::motion::Steward;
@@ -20,6 +20,7 @@ use crate::client::Connection;
 use crate::disk::{self, Databases, Log};
 use crate::files;
 use crate::folder::{self, Folder, Lock};
+use crate::run::rotation;
 use crate::{clock, runtime};
 
 const ASIDE: &str = "fleet-";
@@ -127,6 +128,7 @@ fn extend(file: &Path, folder: &Folder) -> Result<()> {
     let draft: Refounding = files::read_json(file, "a refounding")?;
     let (_lock, old) = (Lock::take(folder)?, folder.genesis()?);
     draft.draft(&old).context("nothing was changed")?;
+    rotation::resume(folder)?;
     let (node, archive, ..) = runtime::recover(folder, clock::Clock::start().now())?;
     let longer = node.extend_refounding(&archive, &draft).context("nothing was changed")?;
     let base = match longer {
@@ -184,6 +186,7 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     }
     let new = refounding.approved(&folder.genesis()?).context("nothing was changed")?;
     let roster = new.roster();
+    rotation::resume(folder)?;
     // A node whose key was replaced while it was away takes up the next as it starts.
     let (key, next) = (folder.key()?.public(), folder::read_key(&folder.next_key_path()).ok());
     let is_next = |it: &Member| {
@@ -210,6 +213,10 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     if verdict.is_err() && left_out.decisions() > 0 {
         list(&left_out, node.latest_roster());
     }
+    if verdict.is_err() || !is_in {
+        let heading = "These protect people and are pending here. The new fleet may lack them:";
+        list_pending(heading, &left_out.guards, &node);
+    }
     verdict?;
     let base = &show(refounding, &new)?;
     name_accused(&node, &roster);
@@ -223,13 +230,8 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
              crews and locks then hold their turbines. See that the rest of these {later} are made good by hand"
         );
     }
-    if !left_out.pending.is_empty() {
-        print::line("These are pending here, and will not be proposed again. Ask anew if need be:");
-        print::log_header();
-        for proposal in &left_out.pending {
-            print::log_entry(&Record::pending(proposal, node.ledger()));
-        }
-    }
+    let heading = "These are pending here, and will not be proposed again. Ask anew if need be:";
+    list_pending(heading, &left_out.pending, &node);
     if let lacking @ 1.. = archive.missing_of(base.position()) {
         print::line(format!(
             "This node lacks {lacking} of the {} entries that are kept, and will ask the others.",
@@ -300,6 +302,14 @@ fn list(LeftOut { entries, gaps, lockouts, unkeyed, doubts, .. }: &LeftOut, rost
         );
     }
     doubts.iter().for_each(|it| print::line(format!("  {}", it.in_words())));
+}
+
+fn list_pending(heading: &str, proposals: &[Proposal], node: &Node) {
+    if !proposals.is_empty() {
+        print::line(heading);
+        print::log_header();
+        proposals.iter().for_each(|it| print::log_entry(&Record::pending(it, node.ledger())));
+    }
 }
 
 fn held_for(hold: &Hold) -> String {
