@@ -15,3 +15,4 @@ an event in it might not outlast a power cut, and must not be sent. Any answer f
 **Cost.** On such a disk the node fetches the ledger again, and does not send what is pending in its log until the disk is sound.
 
 **What is left.** A start needs the key, the configuration and the genesis. It waits for a disk that hangs, and so does a change of key, with the links closed.
+The case `a_start_on_a_disk_that_hangs` is expected to fail. To give such a start up would leave a thread that may yet write beside the node, and has not been tried.

@@ -490,10 +490,10 @@ def a_start_on_a_read_only_disk(site):
     return start_on_a_bad_disk(site, spoil, lambda: mount("-o", "remount,bind,rw"))
 
 
-def start_with_errors(site, calls, *names):
+def start_with_errors(site, calls, *names, how="error=EIO"):
     def spoil():
         only = [word for name in names for word in ("-P", site.folder("p001") / name)]
-        return ["strace", "-D", "-I1", "-f", "-o", "/dev/null", *only, "-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO"]
+        return ["strace", "-D", "-I1", "-f", "-o", "/dev/null", *only, "-e", f"trace={calls}", "-e", f"inject={calls}:{how}"]
 
     def mend():
         status = streams.Path(f"/proc/{site.running['p001'].pid}/status").read_text()
@@ -506,6 +506,11 @@ def start_with_errors(site, calls, *names):
 @case
 def a_start_on_a_disk_whose_flushes_fail(site):
     return start_with_errors(site, "fsync,fdatasync")
+
+
+@case
+def a_start_on_a_disk_that_hangs(site):
+    return start_with_errors(site, "fsync,fdatasync", how="delay_enter=80s")
 
 
 @case
