@@ -137,7 +137,7 @@ pub struct Search<'a> {
     /// The repeats of other lost branches, which have been taken out since this start.
     pub earlier: &'a BTreeSet<Place>,
     /// The tip's, of other disks' batches. A join has taken out any repeat of those, perhaps in an earlier start.
-    pub firsts: BTreeSet<Fingerprint>,
+    pub firsts: BTreeMap<Fingerprint, Place>,
     /// This disk's streams, each with how much of it the lost branch has.
     pub streams: BTreeMap<StartId, u64>,
     pub precedence: &'a Precedence,
@@ -248,7 +248,7 @@ impl Search<'_> {
 
     fn is_earlier(&self, (place, batch): &(Place, Batch)) -> bool {
         self.earlier.contains(place)
-            || batch.fingerprint().is_some_and(|it| self.firsts.contains(&it))
+            || batch.fingerprint().and_then(|it| self.firsts.get(&it)).is_some_and(|it| it != place)
     }
 
     fn is_repeat(&self, it @ (place, batch): &(Place, Batch)) -> bool {

@@ -104,12 +104,17 @@ impl Ours<'_> {
         let twice = self.tip.put_back_by_both(&lost.contribution);
         let crossed = self.crossed_with(lost, store);
         let joined = ours.join(&lost.contribution, |key, (ours, knows), (mut lost, knew)| {
-            let ours = cells.get(key).cloned().unwrap_or(ours).map(|mut cell| {
+            let mut ours = cells.get(key).cloned().unwrap_or(ours).map(|mut cell| {
                 if let Body::Set(set) = &mut cell.body {
                     *set = set.iter().filter(|it| !twice.contains(&it.1.place)).collect();
                 }
                 cell
             });
+            if let Some((ours, lost)) = ours.as_mut().zip(lost.as_ref())
+                && !knows.covers(lost.dot.place)
+            {
+                self.mark_the_first((key, ours), lost, store);
+            }
             if let Some((ours, lost)) = ours.as_ref().zip(lost.as_mut())
                 && !crossed.is_empty()
                 && !fingerprints::is_register(key)
@@ -124,6 +129,22 @@ impl Ours<'_> {
         let joined = joined
             .and_then(|it| it.with_eras_of([self.tip, &lost.contribution], self.start, later));
         joined.ok().filter(|it| !it.outgrows(self.tip, QUOTA))
+    }
+
+    /// Our `own` mark of a former key's repeat, which has been taken out, moves to the `lost` value unless that key
+    /// still has a later one. By the clock it would not, since a first is older than its repeat.
+    fn mark_the_first(self, (key, own): (&str, &mut Cell), lost: &Cell, store: &Store) {
+        let is_gone = |it: &Tag| {
+            it.author == self.me
+                && !it.is_under_the_key_of(self.me, own)
+                && store.is_undone(it.dot.place)
+        };
+        let Some(marked) = own.marked().filter(is_gone) else { return };
+        let formers = store.holding(self.me).branches_near(marked.dot.place);
+        let mut left = formers.filter_map(|it| it.contribution.cell(key));
+        if !left.any(|it| it.source().is_some() && it.given_at() > lost.given_at()) {
+            own.move_mark((self.me, lost), |_| Some(true));
+        }
     }
 
     /// Does to a `branch` that has just been joined what the join does not. The `keys` end with ours. None if no

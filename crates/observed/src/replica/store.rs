@@ -398,9 +398,11 @@ impl Store {
         search.undo(|| self.written(), &self.remembered, |_, _| false)
     }
 
-    fn firsts_in(&self, tip: &Contribution) -> BTreeSet<Fingerprint> {
+    /// A backup has the beginning of a stream that another disk went on with.
+    fn firsts_in(&self, tip: &Contribution) -> BTreeMap<Fingerprint, Place> {
         let here = self.streams();
-        tip.fingerprints().filter(|it| !here.contains(&it.1.start)).map(|it| it.0).collect()
+        let is_anothers = |it: &(_, Place)| !here.contains(&it.1.start) || self.has_returned(it.0);
+        tip.fingerprints().filter(is_anothers).collect()
     }
 
     /// Of our batches at these `places`.
@@ -415,6 +417,11 @@ impl Store {
 
     fn written(&self) -> Written<'_> {
         Written::of(self.past.as_deref(), self.saving_own.iter().chain(&self.unsaved).cloned())
+    }
+
+    /// Whether the batch at `place` has been taken out as a repeat since this start.
+    pub fn is_undone(&self, place: Place) -> bool {
+        self.undone.contains(&place)
     }
 
     pub fn note_undone(&mut self, repeats: BTreeSet<Place>) {

@@ -561,3 +561,73 @@ fn a_mark_that_waited_after_a_repeat_outlasts_a_later_restore() {
     network.restart(0);
     assert_eq!(source_once_healed(&mut network, "p001/r").quality, Some(Quality::Bad));
 }
+
+#[test]
+fn a_restart_between_two_branches_brings_back_no_repeat_on_a_backup() {
+    let mut network = fleet();
+    let [one, two] = [(1, 1), (3, 10)].map(|it| [set("p001/r", it.0), add("p001/n", it.1)]);
+    send(&mut network, "earlier", &[set("p001/other", 1)]);
+    let backup = back_up(&mut network);
+    send(&mut network, "one", &one);
+    network.write(0, &[set("p001/r", 2)]);
+    meet(&mut network, 1);
+    send(&mut network, "two", &two);
+    meet(&mut network, 2);
+    put_back(&mut network, backup);
+    send(&mut network, "one", &one);
+    send(&mut network, "two", &two);
+    meet(&mut network, 1);
+    network.restart(0);
+    let shown = ["p001/r", "p001/n"].map(|key| read_once_healed(&mut network, key));
+    assert_eq!(shown, [register(3), counter(11)]);
+}
+
+#[test]
+fn a_mark_of_a_former_keys_repeat_is_of_the_first_or_of_what_the_repeat_had_replaced() {
+    for (key, last) in ["p001/r", "fleet/r"].into_iter().flat_map(|it| [(it, 5), (it, 7)]) {
+        let mut network = fleet();
+        let backup = back_up(&mut network);
+        switch_key(&mut network);
+        send(&mut network, "first", &[set(key, 5)]);
+        meet(&mut network, 1);
+        let new_keys = std::mem::take(&mut network.keys);
+        put_back(&mut network, backup);
+        (last != 5).then(|| network.write(0, &[set(key, last)]));
+        send(&mut network, "first", &[set(key, 5)]);
+        network.keys = new_keys;
+        network.restart(0);
+        meet(&mut network, 2);
+        network.write(0, &[mark(key)]);
+        for _ in 0..2 {
+            assert_eq!(read_once_healed(&mut network, key), register(last), "{key}");
+            assert_eq!(source_once_healed(&mut network, key).quality, Some(Quality::Bad));
+            network.restart(0);
+        }
+    }
+}
+
+/// The backup has the older part of the new key's branch by the time that the first comes.
+#[test]
+fn a_removal_that_is_repeated_on_a_backup_spares_a_later_keys_insertion() {
+    for restarts in [false, true] {
+        let (mut network, first) = (fleet(), [remove("p001/s", "A")]);
+        network.write(0, &first);
+        let backup = back_up(&mut network);
+        switch_key(&mut network);
+        send(&mut network, "earlier", &[insert("p001/s", "C")]);
+        meet(&mut network, 1);
+        send(&mut network, "first", &first);
+        network.write(0, &[insert("p001/s", "A")]);
+        meet(&mut network, 1);
+        network.write(0, &[remove("p001/s", "C")]);
+        meet(&mut network, 2);
+        let new_keys = std::mem::take(&mut network.keys);
+        put_back(&mut network, backup);
+        send(&mut network, "first", &first);
+        network.keys = new_keys;
+        network.restart(0);
+        meet(&mut network, 1);
+        restarts.then(|| network.restart(0));
+        assert_eq!(read_once_healed(&mut network, "p001/s"), elements(&["A"]));
+    }
+}
