@@ -1617,6 +1617,34 @@ def waiting_null_marks_another_clients_later_reading(site):
 
 
 @case
+def waiting_null_marks_a_dark_members_later_reading(site):
+    key = "fleet/limit"
+    write = lambda it: site.call("POST", "/v1/observed", {"updates": [{"key": key, "set": it, "quality": "good"}]}, node="p003")
+    site.found(4)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    write(1)
+    until("every node to have it", lambda: all(shown(site, key, it) == (1, "good") for it in site.nodes))
+    time.sleep(3)
+    restart_in_a_cut(site)
+    cut(site, "p003")
+    scada(site, "shared/limit", NULL)
+    await_the_bridge(site)
+    time.sleep(1)
+    write(7)
+    for _ in range(2):  # p001's two rules, which are the first
+        subprocess.run(["iptables", "-D", "INPUT", "1"], check=True)
+    until("p001 to catch up", lambda: site.get("/v1/status")["observed_caught_up"], 120)
+    await_the_bridge(site)
+    until("the mark", lambda: shown(site, key, "p002") == (1, "bad"))
+    time.sleep(3)
+    heal()
+    until("p003's reading", lambda: shown(site, key, "p002")[0] == 7, 120)
+    within(5, lambda: shown(site, key, "p002") == (7, "bad"))
+    return shown(site, key, "p002") == (7, "good"), f"7 was written as good after the null, and p002 shows {shown(site, key, 'p002')}"
+
+
+@case
 def refused_reading_cancels_a_waiting_null(site):
     site.found(4)
     site.start_broker()

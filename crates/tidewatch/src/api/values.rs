@@ -45,7 +45,8 @@ pub struct Update {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub delete: bool,
     /// Gives a register's last value the quality `bad` or `stale`, even one that this node has yet to
-    /// learn of. It does nothing if the node has no value at all.
+    /// learn of. If the node has no value at all, the mark waits for an older one: its own from a lost disk,
+    /// or another member's that it finds as it catches up.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mark: Option<Quality>,
     /// When the reading was measured, by its source's clock.

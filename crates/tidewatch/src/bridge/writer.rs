@@ -9,6 +9,7 @@ use anyhow::ensure;
 use serde_json::json;
 use tidewatch_fleet::Timestamp;
 use tidewatch_observed::state::Flaw;
+use tidewatch_observed::state::dictionary::SHARED;
 use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
 use tidewatch_observed::{STALE_AFTER, Value, WriteError};
 
@@ -312,7 +313,13 @@ impl Writer {
     fn take_null(&self, key: String, batch: &mut Batch) -> i64 {
         self.sent().forget(&key);
         let (now, has_caught_up) = self.read_status();
-        match self.last_written(&key) {
+        let written = self.last_written(&key);
+        // A mark that is dated later would move to what a dark member writes meanwhile.
+        let is_early = !has_caught_up && key.starts_with(SHARED);
+        if is_early && self.save(&[marked(key.clone(), Quality::Bad)]) > 0 {
+            return 1;
+        }
+        match written {
             Some(_) if has_caught_up => self.add(batch, marked(key, Quality::Bad)),
             // A clock may have been put back since that was written.
             written if self.down().add(&key, written.unwrap_or(now).max(now)) => 0,
@@ -329,9 +336,11 @@ impl Writer {
         let (_, true) = self.read_status() else { return dropped };
         let due = self.down().take_due();
         for (key, said) in due {
+            // The mark that a shared key was given at once may have the null's very time.
+            let is_later = |it: Timestamp| it > said || it == said && key.starts_with(SHARED);
             dropped += match self.last_written(&key) {
                 // A time that has yet to come proves nothing.
-                Some(written) if written > said && written <= self.read_status().0 => 0,
+                Some(written) if is_later(written) && written <= self.read_status().0 => 0,
                 Some(_) => self.add(batch, marked(key, Quality::Bad)),
                 None if self.down().await_value(&key, said) => 0,
                 None => log_drop(&key, "too many nulls are of keys that have no value"),
