@@ -45,13 +45,18 @@ pub fn over(
     let ops: Vec<_> = match &former.body {
         Body::Register(value, source) => {
             let words = [Word::Unit, Word::AgeLimit].map(|it| Tag::of_former_words(me, it));
-            let tags = words.into_iter().chain([Tag::of_former_keys(me, None)]);
             // A mark of this very value does not hide it, and would go with it.
             let origin = former.origin(me).map(|it| it.tag);
-            let mark = later.iter().find(|it| it.marked() == origin).and_then(|it| it.source());
+            let mark = later.iter().find(|it| it.marked() == origin);
+            // Nor do the words that the mark has been given of it, which have the mark's time.
+            let words = words
+                .into_iter()
+                .filter_map(last)
+                .filter(|&it| mark.is_none_or(|mark| mark.time != it));
+            let tags = words.chain(last(Tag::of_former_keys(me, None)));
             let live =
                 || later.iter().filter(|it| it.body != Body::Deleted && it.marked() != origin);
-            let hidden = live().map(|it| it.time).chain(tags.filter_map(last)).max()?;
+            let hidden = live().map(|it| it.time).chain(tags).max()?;
             let is_lost = |it: Tag| it.author != me || !then.has_stream(it.dot.place.start);
             let is_void = live().next().is_none() && former.marked().is_some_and(is_lost);
             if hidden >= former.time || is_void || live().any(|it| now.wrote(it)) {
@@ -60,7 +65,8 @@ pub fn over(
             // It says only what it was given. Readers find the rest, under whichever key.
             let kept = own.as_ref().and_then(Cell::source).cloned().unwrap_or_default();
             let mut source = then.describe(key, &then.given(key, source), &kept);
-            source.quality = mark.map_or(source.quality, |it| it.quality);
+            source.quality =
+                mark.and_then(|it| it.source()).map_or(source.quality, |it| it.quality);
             // What it marks is carried with it.
             source.marks = source.marks.filter(|it| is_lost(it.tag));
             let mut tombstones =

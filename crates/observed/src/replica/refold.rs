@@ -153,7 +153,7 @@ struct Traces {
     /// Those of repeats that have yet to be taken out.
     new_intents: BTreeSet<Digest>,
     places: BTreeSet<Place>,
-    /// Other disks' branches that came since, and that the tip has joined.
+    /// Other disks' branches that came since, and that the tip has joined. They may have heard of earlier repeats.
     joined: Vec<Arc<Snapshot>>,
     /// What this disk's last run led to.
     last: Option<Contribution>,
@@ -207,8 +207,7 @@ impl Search<'_> {
         for at in first.into_iter().flat_map(|first| first..=log.closed.len()) {
             replay(self.me, &log.read(at), |next, run, intended| {
                 if self.tip.vector.covers_all(next.vector())
-                    && !traces.places.is_empty()
-                    && !traces.places.iter().any(|&it| next.vector().covers(it))
+                    && traces.places.iter().any(|&it| !next.vector().covers(it))
                     && !traces.joined.iter().any(|it| it.vector().covers_all(next.vector()))
                 {
                     traces.joined.retain(|it| !next.vector().covers_all(it.vector()));

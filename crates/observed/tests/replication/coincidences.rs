@@ -515,7 +515,11 @@ fn a_large_repeat_counts_once_though_the_disk_that_took_it_is_lost_too() {
 
 #[test]
 fn a_mark_does_not_give_a_backups_value_to_a_later_keys_older_deletion() {
-    for key in ["p001/r", "fleet/r"] {
+    let [described] = in_megawatts();
+    for (value, unit) in
+        [(set("p001/r", 5), None), (set("fleet/r", 5), None), (described, Some("MW"))]
+    {
+        let key = &value.key;
         let mut network = fleet();
         network.write(0, &[set(key, 1)]);
         let backup = back_up(&mut network);
@@ -524,14 +528,15 @@ fn a_mark_does_not_give_a_backups_value_to_a_later_keys_older_deletion() {
         meet(&mut network, 1);
         let new_keys = std::mem::take(&mut network.keys);
         put_back(&mut network, backup);
-        network.write(0, &[set(key, 5)]);
+        network.write(0, std::slice::from_ref(&value));
         network.keys = new_keys;
         network.restart(0);
         meet(&mut network, 2);
         network.write(0, &[mark(key)]);
         for _ in 0..2 {
             assert_eq!(read_once_healed(&mut network, key), register(5));
-            assert_eq!(source_once_healed(&mut network, key).quality, Some(Quality::Bad));
+            let source = source_once_healed(&mut network, key);
+            assert_eq!((source.quality, source.unit.as_deref()), (Some(Quality::Bad), unit));
             network.restart(0);
         }
         network.write(0, &[delete(key)]);
@@ -606,28 +611,26 @@ fn a_mark_of_a_former_keys_repeat_is_of_the_first_or_of_what_the_repeat_had_repl
     }
 }
 
-/// The backup has the older part of the new key's branch by the time that the first comes.
 #[test]
-fn a_removal_that_is_repeated_on_a_backup_spares_a_later_keys_insertion() {
-    for restarts in [false, true] {
-        let (mut network, first) = (fleet(), [remove("p001/s", "A")]);
-        network.write(0, &first);
-        let backup = back_up(&mut network);
-        switch_key(&mut network);
-        send(&mut network, "earlier", &[insert("p001/s", "C")]);
-        meet(&mut network, 1);
-        send(&mut network, "first", &first);
-        network.write(0, &[insert("p001/s", "A")]);
-        meet(&mut network, 1);
-        network.write(0, &[remove("p001/s", "C")]);
-        meet(&mut network, 2);
-        let new_keys = std::mem::take(&mut network.keys);
-        put_back(&mut network, backup);
-        send(&mut network, "first", &first);
-        network.keys = new_keys;
-        network.restart(0);
-        meet(&mut network, 1);
-        restarts.then(|| network.restart(0));
-        assert_eq!(read_once_healed(&mut network, "p001/s"), elements(&["A"]));
-    }
+fn a_removal_that_is_repeated_on_a_backup_spares_a_later_insertion_though_its_log_has_an_older_repeat()
+ {
+    let (mut network, key) = (fleet(), "p001/alarms");
+    send(&mut network, "older", &[insert(key, "ICE")]);
+    meet(&mut network, 1);
+    lose_the_disk(&mut network);
+    send(&mut network, "older", &[insert(key, "ICE")]);
+    meet(&mut network, 1);
+    let backup = back_up(&mut network);
+    network.write(0, &[remove(key, "ICE")]);
+    meet(&mut network, 1);
+    switch_key(&mut network);
+    send(&mut network, "first", &[remove(key, "GAS")]);
+    network.write(0, &[insert(key, "GAS")]);
+    meet(&mut network, 1);
+    let new_keys = std::mem::take(&mut network.keys);
+    put_back(&mut network, backup);
+    send(&mut network, "first", &[remove(key, "GAS")]);
+    network.keys = new_keys;
+    network.restart(0);
+    assert_eq!(read_once_healed(&mut network, key), elements(&["GAS"]));
 }
