@@ -21,3 +21,5 @@ a third disk's. Such streams are now noted (`Precedence::note_mending`). The tes
 **Tried.** To note countersigned streams too. That mended two more of them, but lost a unit in one that had been right, so it was undone.
 
 **What is left.** Those 8, which have a new key and mostly two restores or lost disks, and one of the 4,500. `so_it_does_after_two_restores` and `so_it_has_after_a_restore_and_three_more_keys_in_one_cut` are expected to fail.
+
+So is `and_after_one_from_three_keys_ago`, from 400 fresh stories of which 4 ended wrongly.

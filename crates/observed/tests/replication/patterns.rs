@@ -166,3 +166,9 @@ fn every_pattern_ends_rightly_through_drawn_disks_and_keys() {
 fn so_it_does_after_two_restores() {
     assert_right_after(&draw(631));
 }
+
+#[test]
+#[should_panic(expected = "r/u-u-")] // Open: upkeep-9
+fn and_after_one_from_three_keys_ago() {
+    assert_right_after("rotate W rotate rotate W heal restore W switch W heal");
+}

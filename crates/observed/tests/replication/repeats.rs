@@ -799,6 +799,12 @@ fn a_backup_that_takes_a_repeat_out_again_under_a_new_key_brings_back_no_element
 }
 
 #[test]
+#[should_panic(expected = "fleet/s is Some(Set(")] // Open: drawn-2
+fn nor_one_that_was_deleted_after_a_repeated_deletion() {
+    applies_each_batch_once(6306, false).unwrap();
+}
+
+#[test]
 fn drawn_batches_apply_once_whatever_repeats_a_new_disk_takes_among_them() {
     assert_drawn_batches_apply_once(0..1500, false);
 }

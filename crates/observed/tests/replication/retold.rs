@@ -314,6 +314,13 @@ fn a_batch_applies_once_though_only_a_backup_had_it_when_it_was_repeated() {
 }
 
 #[test]
+#[should_panic(expected = "a removed element is back")] // Open: drawn-1
+fn so_it_does_though_a_repeated_deletion_follows_its_repeat() {
+    let wrong = wrong_among(5222..5223, |it| it.backup_alone(false, false));
+    assert_eq!(wrong, [0u64; 0], "a removed element is back");
+}
+
+#[test]
 fn so_it_does_though_the_disk_that_took_the_repeat_then_removes_and_deletes() {
     assert_eq!(astray_among(0..60, |it| it.backup_alone(false, true)), [0u64; 0]);
 }
