@@ -10,3 +10,5 @@ That the real run was the same has not been shown.
 **Test.** `a_node_with_much_of_everything_to_fetch_stays_within_its_budget_of_traffic`.
 
 **Cost.** Old entries of the order come later, even those that a client waits for, while the link is that full.
+
+**Since.** [A run at 48](../docs/performance.md#three-days-dark-at-48), under the load of 480, went over the budget again, by up to 14%. That was not traced, and no test shows it.
