@@ -136,8 +136,10 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [a33: two attestations failed to meet one time in fifty](a33-two-attestations-that-failed-to-meet.md)
 - [a34: a forked stream with no batches between its halves](a34-a-stream-fork-with-no-batches-between.md)
 - [a35: a retired key convicts a forker and a thief's victim, or neither](a35-a-retired-key-convicts-both-or-neither.md)
+- [a36: a rollback that nothing shows (open)](a36-a-rollback-that-nothing-shows.md)
 - [a39: the OPC UA bridge's RSA leaked timing](a39-rsa-that-leaks-timing.md)
 - [a43: two planted bugs that no test caught](a43-two-planted-bugs-that-no-test-caught.md)
+- [A new key signs for the old](a-new-key-signs-for-the-old.md)
 - [audit-1: a bare value of a shared key brought back the unit of a value that had lost](audit-1-the-unit-of-a-value-that-lost.md)
 - [audit-2: after a new key, history lost a reading's unit, and a trend mixed two under one name](audit-2-history-lost-a-unit.md)
 - [audit-3: a repeat got 422 once the register had dropped a name in it](audit-3-a-repeat-after-a-name-was-dropped.md)
@@ -158,6 +160,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [bridges-11: the console dated a touch by when the finger lifted](bridges-11-a-touch-dated-by-its-lift.md)
 - [bridges-12: nobody was paged for a retraction that only a cut-off platform knew of](bridges-12-no-page-for-a-retraction-in-a-cut.md)
 - [bridges-13: `tidewatch sign` exited as refused while its draft stayed open](bridges-13-sign-said-refused-of-an-open-draft.md)
+- [bridges-14: a value that a bridge dropped left the one before it `good`](bridges-14-a-dropped-value-left-the-old-one-good.md)
 - [check-1: a replaced machine held its old key's proposals for ever](check-1-a-replaced-machine-held-its-own-for-ever.md)
 - [check-4: a flood of telemetry filled the disk, and lockouts stopped with it](check-4-a-flood-outran-the-measuring.md)
 - [check-5: an expulsion names members that it did not expel](check-5-an-expulsion-names-too-many.md)
@@ -220,7 +223,10 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [disks-17: an author that came back on another disk had its keepers destroy what it had lost](disks-17-copies-that-their-author-destroyed.md)
 - [disks-18: a retired key reached the next key's proposals](disks-18-a-retired-key-reached-the-next-keys-proposals.md)
 - [disks-19: a removed member's proposal stayed pending for ever](disks-19-a-removed-members-proposal-stayed-pending.md)
+- [disks-20: a refounding misses what a survivor with a failed disk had called final (open)](disks-20-a-survivor-that-could-not-save.md)
+- [disks-21: `doctor` passed a disk that refused telemetry](disks-21-doctor-passed-a-disk-that-refused-telemetry.md)
 - [doctor-1: a follower was told to wait](doctor-1-a-follower-was-told-to-wait.md)
+- [drawn-1 and drawn-2: an element came back after a repeated deletion and a restore (open)](drawn-1-an-element-came-back-after-a-repeated-deletion.md)
 - [edges-1: a broker brings back an old word](edges-1-a-broker-brings-back-an-old-word.md)
 - [edges-2: a restarted bridge overrules an operator](edges-2-a-restarted-bridge-overrules-an-operator.md)
 - [edges-3: subscribers frozen by a clock](edges-3-subscribers-frozen-by-a-clock.md)
@@ -265,6 +271,27 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [feeds-6: history listed no gap behind a backlog, or once a dark author was removed](feeds-6-no-gap-behind-a-backlog.md)
 - [feeds-7: a repeat on a backup from before a new key was carried over](feeds-7-a-repeat-was-carried-over.md)
 - [feeds-8: after a lost disk, a repeat of a former key's batch replaced a later reading](feeds-8-a-former-keys-batch-was-repeated.md)
+- [gateways-1: a stuck `true` undid a retraction from before the lockout](gateways-1-a-stuck-true-undid-an-earlier-retraction.md)
+- [gateways-2: a plant's NOT isolated reached one of the two turbines that its name could mean](gateways-2-a-false-reached-one-of-two-turbines.md)
+- [gateways-3: a monitored item that was altered kept an old `Free`](gateways-3-an-altered-item-kept-an-old-free.md)
+- [gateways-4: the OPC UA bridge lost a change while its node was away](gateways-4-a-change-lost-while-the-node-was-away.md)
+- [gateways-5: Sparkplug data that was dropped, and a null above a field, left the old value good](gateways-5-what-was-dropped-left-the-old-value-good.md)
+- [gateways-6: the console showed an old disk's telemetry as if it were current](gateways-6-the-console-showed-an-old-disks-telemetry.md)
+- [gateways-7: a bridge that outlived its node's disk left old values good (open)](gateways-7-a-bridge-outlived-its-nodes-disk.md)
+- [gateways-8: a text that waited for room left the old value good](gateways-8-a-text-that-waited-for-room.md)
+- [gateways-9: a server that said that it had failed was believed](gateways-9-a-failed-server-was-believed.md)
+- [gateways-10: a `true` at the end of a long queue passed for new](gateways-10-a-true-at-the-end-of-a-long-queue.md)
+- [gauge-1 and gauge-2: a mark that was made again had the wrong time (in part)](gauge-1-an-early-mark-was-misdated.md)
+- [gauge-3: a repeated mark that had found no value stayed on a later reading (in part)](gauge-3-a-repeated-mark-stayed.md)
+- [gauge-4: a repeated deletion took what a backup had saved under a former key](gauge-4-a-repeated-deletion-buried-a-former-keys-writes.md)
+- [gauge-5: a reading after a mark on a backup lost another member's unit](gauge-5-a-mark-hid-whose-unit-it-was.md)
+- [gauge-6: a unit that another member had deleted came back after a lost disk (open)](gauge-6-a-deleted-unit-came-back.md)
+- [gauge-7: a mark gave a backup's reading to an older deletion](gauge-7-a-mark-kept-a-value-from-being-carried.md)
+- [gauge-8: a later restore undid a mark that had waited](gauge-8-a-restore-undid-a-mark.md)
+- [gauge-9: a waiting null marked a dark member's later reading](gauge-9-a-waiting-null-was-misdated.md)
+- [gauge-10: on a backup, a restart between two lost branches brought back an old repeat](gauge-10-a-backup-forgot-a-repeat.md)
+- [gauge-11: a mark of a former key's repeat took the reading with it](gauge-11-a-mark-of-a-former-keys-repeat.md)
+- [gauge-12: an older repeat in a backup's log kept a newer one from being taken out](gauge-12-an-older-repeat-hid-a-join.md)
 - [keeper-1: after a refounding, a follower never sent a lockout](keeper-1-a-follower-after-a-refounding.md)
 - [keeper-2 and keeper-3: a refounding changed the order of what had been granted](keeper-2-a-refounding-changed-the-order-of-keys.md)
 - [keeper-4: what had been granted expired during a refounding](keeper-4-grants-expired-during-a-refounding.md)
@@ -364,6 +391,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [order-6: a node that had started on a full disk exited when room was made](order-6-no-start-after-a-read-only-start.md)
 - [order-8: permits were given while a retraction by id waited](order-8-a-retraction-by-id-that-waited.md)
 - [order-9 and order-10: two refusals that said what was not so](order-9-one-repeat-refused-another.md)
+- [order-11: an old repeat was granted again when its author went dark](order-11-a-repeat-granted-for-a-dark-author.md)
 - [outside-4: a false 409 from an old disk](outside-4-a-false-409-from-an-old-disk.md)
 - [outside-6: an old view given as current](outside-6-an-old-view-given-as-current.md)
 - [outside-8: a saved removal or deletion did nothing after a lost disk](outside-8-a-removal-on-a-lost-disk.md)
@@ -395,7 +423,8 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [plant-9: a stale mark hid a reading that came back late](plant-9-a-mark-hid-a-lost-reading.md)
 - [plant-10: a bridge went deaf while it waited for a read](plant-10-a-bridge-went-deaf-behind-a-read.md)
 - [plant-11: a turbine that an old register lacked stopped a bridge](plant-11-a-named-turbine-stopped-the-bridge.md)
-- [proof-3: after a stall, a live node put its clock back (open)](proof-3-the-clock-went-back-after-a-stall.md)
+- [probe-1: after a plain restart, a bridge undid others' later writes](probe-1-a-bridge-undid-later-writes.md)
+- [proof-3: after a stall, a live node put its clock back](proof-3-the-clock-went-back-after-a-stall.md)
 - [readings-1: what a backup saved under a retired key was hidden by the new key's older writes](readings-1-a-backups-writes-under-a-later-key.md)
 - [readings-2: after damage and a restore, history passed over updates in silence](readings-2-damage-before-a-restore.md)
 - [readings-3: after a second new key, a retired key's unit still came back](readings-3-a-unit-came-back-after-a-second-new-key.md)
@@ -404,8 +433,10 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [readings-6: a backup brought back the unit of a deleted key that a join had dropped](readings-6-a-unit-of-a-key-that-a-join-dropped.md)
 - [record-1: a name that could mean two rows was taken for the one that was locked out](record-1-a-name-of-two-rows.md)
 - [record-3: a turbine's record left out a withdrawal that came too late](record-3-a-late-withdrawal-was-not-listed.md)
-- [record-4: a mark that was saved on an empty disk never took effect (open)](record-4-a-mark-on-an-empty-disk.md)
+- [record-4 and final-5: a mark on an empty disk never took effect, or kept a repeat's value (in part)](record-4-a-mark-on-an-empty-disk.md)
 - [refounding-1: a refounding keeps the old order, and a late survivor only adds protection](refounding-1-the-order-is-kept.md)
+- [refounding-2: a hold for `A01-02` left `A102` free](refounding-2-a-hold-left-a-turbine-free.md)
+- [refounding-3 to refounding-7: five wrong answers around a restore](refounding-3-five-wrong-answers-around-a-restore.md)
 - [relay-1: a named turbine was registered after its bridge had died](relay-1-a-named-turbine-registered-after-its-bridge-died.md)
 - [relay-2: an OPC UA source with thousands of bad variables was not followed](relay-2-thousands-of-bad-variables.md)
 - [relay-3: a node that kept restarting never gave up on a dead bridge](relay-3-a-node-that-keeps-restarting.md)
@@ -435,7 +466,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [returns-21: returns missed their two minutes in the worst weather](returns-21-latecomers-counted-as-votes-to-spare.md)
 - [returns-22: a vessel's proposal took 48 s to leave it](returns-22-a-proposal-that-never-left.md)
 - [returns-23: a thin link's observed state takes five minutes to agree (open)](returns-23-five-minutes-for-a-thin-link.md)
-- [returns-24: a follower's return took 127 s (open)](returns-24-a-followers-return-took-127-s.md)
+- [returns-24: a follower's return took 127 s](returns-24-a-followers-return-took-127-s.md)
 - [room-1: making room filled the disk](room-1-making-room-filled-the-disk.md)
 - [rosters-1, rosters-2: a refounding forged with retired keys, or approved by former stewards](rosters-1-a-refounding-forged-with-retired-keys.md)
 - [rosters-2: former stewards could refound a node](rosters-2-former-stewards-could-refound.md)
@@ -456,6 +487,14 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [scada-5: an old null made a live reading bad](scada-5-an-old-null-made-a-reading-bad.md)
 - [scada-6: a retraction early in a cut was still refused](scada-6-a-retraction-early-in-a-cut.md)
 - [second-1 to second-9: what overtook or undid a restore](second-1-what-overtook-a-restore.md)
+- [sentry-1: no `vessel_dark` after a second pause](sentry-1-no-alarm-after-a-second-pause.md)
+- [sentry-2: a follower remembered a fast clock for ever](sentry-2-a-follower-remembered-a-fast-clock.md)
+- [sentry-3: a saved lockout was refused as `signature_used` (partly mended)](sentry-3-a-lockout-dated-by-an-unset-clock.md)
+- [sentry-4: a fast clock's lockout and retraction starved in slow rounds](sentry-4-a-fast-clocks-lockout-starved.md)
+- [sentry-5: a follower with a fast clock is called dark (open)](sentry-5-a-fast-follower-is-called-dark.md)
+- [steward-2: a survivor with no vote had not saved what it called final](steward-2-a-survivor-with-no-vote-saved-nothing.md)
+- [steward-3: a node destroyed its key for one that was given to another member](steward-3-a-node-took-up-anothers-key.md)
+- [steward-4a, steward-4b: a start on a broken disk ended the node, and a disk that hung and failed stayed unused](steward-4a-a-start-on-a-broken-disk.md)
 - [streams-1: when a cut ended, a node deleted the only copy of what it had recorded in it](streams-1-the-only-copy-of-a-cut.md)
 - [streams-2: new rules came in on a fleet that was rolled back](streams-2-new-rules-on-a-fleet-that-was-rolled-back.md)
 - [streams-3: old readings after a broker's crash](streams-3-old-readings-after-a-brokers-crash.md)
@@ -470,6 +509,8 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [streams-12: history stands as the present](streams-12-history-stands-as-the-present.md)
 - [streams-13: an insert into a full set was acknowledged and dropped](streams-13-an-insert-into-a-full-set.md)
 - [tail-1 to tail-9: what a dark survivor could not bring, and what a hold hid](tail-1-what-a-tester-found-in-the-new-refounding.md)
+- [tail-6: the formats had changed and their numbers had not](tail-6-new-formats-under-old-numbers.md)
+- [tail-7: what a dark survivor can't prove is put in doubt](tail-7-what-can-not-be-proven-is-doubted.md)
 - [Rules of boarding that no seed was held to](tests-1-rules-that-no-seed-was-held-to.md)
 - [third-1 to third-5: one change of the register voided every restore](third-1-one-change-voided-every-restore.md)
 - [third-3 and third-5: a stale dispatch took a crew off its turbine](third-3-a-stale-dispatch-took-a-crew-off.md)
@@ -487,6 +528,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [tools-8: a backup and a second refounding that stopped with an error](tools-8-a-backup-and-a-refounding-that-stuck.md)
 - [tools-9: a refounding brought back a former lockout, and a person's lock was refused](tools-9-a-former-lockout-came-back.md)
 - [upkeep-1, upkeep-2b: a disk that hung raised no alarm, and in the end stopped retractions](upkeep-1-a-disk-that-hangs.md)
+- [upkeep-2a: a node whose disk had failed or hung gave frozen readings as current](upkeep-2a-frozen-readings-beside-a-bad-disk.md)
 - [upkeep-3: disks that ran short in turn deleted every copy of history](upkeep-3-short-disks-deleted-every-copy.md)
 - [upkeep-4: a backup filled the node's disk](upkeep-4-a-backup-filled-the-disk.md)
 - [upkeep-5: after damage, a fast clock deleted a node's history](upkeep-5-damage-and-a-fast-clock.md)
@@ -494,7 +536,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [upkeep-7: a unit that a backup gave was lost if two new keys came before the lost branch](upkeep-7-a-unit-given-two-keys-ago.md)
 - [upkeep-8: what a backup saved was undone if it got one more key before it had caught up](upkeep-8-a-backup-and-a-third-key.md)
 - [upkeep-9: three more ways to a wrong unit (in part)](upkeep-9-more-wrong-units.md)
-- [upkeep-10: a replaced machine saved `fleet/` readings under its first key's unit (open)](upkeep-10-a-new-machines-first-unit.md)
+- [upkeep-10: a replaced machine saved `fleet/` readings under its first key's unit (in part)](upkeep-10-a-new-machines-first-unit.md)
 - [upkeep-11: a stop amid a change of key was swallowed](upkeep-11-a-stop-amid-a-change-of-key.md)
 - [upkeep-12: a full disk at a change of key ended the node](upkeep-12-a-full-disk-at-a-change-of-key.md)
 - [upkeep-13: a token could not be revoked on a full disk](upkeep-13-no-revocation-on-a-full-disk.md)
@@ -529,5 +571,16 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [votes-21: a forker of its stream that never fell quiet](votes-21-a-forker-that-never-fell-quiet.md)
 - [votes-22: a story of a fork that had none](votes-22-a-story-of-a-fork-that-had-none.md)
 - [votes-23: a damaged archive started 25 s late](votes-23-salvage-copied-the-signatures.md)
+- [warden-1: a member that was named as lost could not bring what it had saved](warden-1-one-named-as-lost-could-not-adopt.md)
+- [warden-2: a turbine's doubt was dropped if its position had been corrected](warden-2-a-corrected-position-dropped-a-doubt.md)
+- [warden-3: `refound extend` and `adopt` failed between a node's two keys](warden-3-adopt-failed-between-two-keys.md)
+- [warden-4: one member's card was taken as another's key](warden-4-a-card-taken-as-anothers-key.md)
+- [warden-5: a restorer took a release from a key that it was putting in doubt](warden-5-a-revoked-key-signed-at-its-restorer.md)
+- [warden-6: a refounding of vessels alone could never link](warden-6-a-refounding-of-vessels-alone.md)
+- [What a cell says of a unit](what-a-cell-says-of-a-unit.md)
 - [window-1, -2, -5: three things that overlooked a hold](window-1-what-overlooked-a-hold.md)
 - [window-3, -4 and -6: three regressions of the bridges, and a unit that could not be decoded](window-3-three-regressions-of-the-bridges.md)
+- [witness-1 (steward-1): behind a hung disk, a retraction waited for the archive](witness-1-a-retraction-waited-for-the-archive.md)
+- [witness-2: with its tokens on a dead disk, a node took no retraction](witness-2-tokens-on-a-dead-disk.md)
+- [witness-3: no `vessel_dark` just after a start or a pause](witness-3-no-alarm-just-after-a-start.md)
+- [witness-4: agreed time stood still, and a stale release was granted](witness-4-agreed-time-stood-still.md)

@@ -12,3 +12,5 @@
 
 **What is left.** Nothing is dispatched or freed until the clocks reach agreed time, or are set forward to it. `a_fresh_release_is_granted_once_fast_clocks_are_put_right` is expected to fail, and so is the tester's case, `two_clocks_of_four_were_a_day_fast_for_15_s`, with both of its releases refused.
 To let agreed time fall would revive whatever had expired, and has not been tried. An error of under five minutes can still stretch an expiry by as much.
+
+A second tester twice in some 250 tries saw a sound dispatch refused as `dated_ahead` after a stall of over five minutes, with all clocks stepped to skip the wait. A winner from before the stall had probably followed one from after it, which this fix takes for a standstill. It has no test.

@@ -3097,6 +3097,24 @@ def opcua_outlives_its_nodes_disk(site):
 
 
 @case
+def alarm_raised_at_a_slow_member(site):
+    site.found(4), site.end("p002")
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    site.spawn("p002", [edges.BIN / "tidewatch", "run", "--dir", "fleet/p002"],
+               {"LD_PRELOAD": str(library), "FAKETIME": "-20", "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
+    site.await_live("p002")
+    site.start_broker(), site.start_bridge("--map", "scada/=fleet/")
+    at = lambda node="p003": reading(site, "fleet/alarms", node).get("value")
+    scada(site, "alarms", {"insert": "GAS"}), until("GAS", lambda: at("p002") == ["GAS"])
+    scada(site, "alarms", {"remove": "GAS"}), until("none", lambda: at("p002") == []), time.sleep(1)
+    site.must("observed", "insert", "fleet/alarms", "GAS", node="p002")
+    until("the alarm", lambda: at() == ["GAS"] == at("p001"))
+    site.end("p001"), site.start("p001"), site.await_live("p001")
+    time.sleep(5)
+    return at() == ["GAS"], f"p002 raised GAS, p001 restarted, and p003 shows {at()}"
+
+
+@case
 def control_a_restart_brings_back_nothing_that_others_have_changed(site):
     site.found(1)
     site.start_broker()

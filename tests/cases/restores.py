@@ -1510,5 +1510,39 @@ def a_fast_clocks_lockout_in_slow_rounds(site):
     return dated_ahead_in_slow_rounds(site, 3600)
 
 
+def distant_follower_with_a_clock(site, ahead):
+    """The crew's vessel follows, and has no link of its own to p001, as is usual in a large fleet."""
+    (site.dir / "register").mkdir()
+    for name, text in (streams.REGISTER | {"crews.csv": "name,vessel\nC3,v001\n"}).items():
+        (site.dir / "register" / name).write_text(text)
+    addresses = [{"peer": f"{site.block}.{n}:7400", "api": f"{site.block}.{n}:7401"} for n in range(1, 7)]
+    (site.dir / "addresses.json").write_text(json.dumps(addresses))
+    site.must("fleet", "init", "fleet", "--nodes", 6, "--vessels", 1, "--register", "register", "--domain", "localhost", "--addresses", "addresses.json")
+    site.nodes = {it["name"]: it for it in json.loads((site.dir / "fleet/fleet.json").read_text())["nodes"]}
+    config = site.folder("v001") / "config.toml"
+    config.write_text("down_kbit = 40\nup_kbit = 40\n" + config.read_text())
+    pair = f"{{ {site.block}.1, {site.block}.6 }}"
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=(
+        f"table ip pair {{ chain in {{ type filter hook input priority 0; meta l4proto udp ip saddr {pair} ip daddr {pair} drop; }}; }}\n"))
+    platforms = list(site.nodes)[:5]
+    site.start(*platforms), site.await_live(*platforms)
+    for words in ("lockout", "T043"), ("dispatch", "T043", "C3"):
+        site.must(*words, "--key", "fleet/people/sam.key", node="p001")
+    time.sleep(40), set_clocks(site, ["v001"], ahead), start_with_clock(site, "v001"), time.sleep(80)
+    if not site.status("v001")["following"]:
+        raise streams.Unplayable("it does not follow")
+    dark = {"p001": 0, "p003": 0}
+    for _ in range(60):
+        for name in dark:
+            dark[name] += bool(site.get("/v1/alarms", name)["alarms"])
+        time.sleep(1)
+    return not any(dark.values()), f"of 60 s, the vessel, which is there, was called dark for {dark}"
+
+
+@case
+def a_follower_whose_clock_is_three_minutes_fast(site):
+    return distant_follower_with_a_clock(site, 180)
+
+
 if __name__ == "__main__":
     sys.exit(streams.main(*sys.argv[1:], cases=CASES, new_site=Site) if sys.argv[1:] else __doc__)

@@ -87,6 +87,6 @@ impl Aside {
     }
 }
 
-pub(super) fn bytes(update: &Update) -> usize {
+fn bytes(update: &Update) -> usize {
     size_of::<Update>() + texts(update).map(String::len).sum::<usize>()
 }

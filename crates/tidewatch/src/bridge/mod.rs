@@ -8,7 +8,6 @@ mod down;
 mod gone;
 mod isolation;
 mod overflow;
-mod sent;
 mod turbines;
 mod writer;
 

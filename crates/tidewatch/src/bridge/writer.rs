@@ -3,7 +3,6 @@
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
-use std::time::Instant;
 
 use anyhow::ensure;
 use serde_json::json;
@@ -16,7 +15,6 @@ use tidewatch_observed::{STALE_AFTER, Value, WriteError};
 use super::aside::Aside;
 use super::down::Down;
 use super::gone::Gone;
-use super::sent::Sent;
 use super::{Backoff, LOOK_EVERY, Overflow, RETRY};
 use crate::api::{Problem, Quality, Reading, Readings, Scalar, Status, Update};
 use crate::client::{Client, ClientError};
@@ -100,7 +98,6 @@ pub struct Writer {
     when_full: WhenFull,
     gone: Arc<Mutex<Gone>>,
     down: Arc<Mutex<Down>>,
-    sent: Arc<Mutex<Sent>>,
     /// In place of the node's default.
     stale_after_s: Option<u32>,
 }
@@ -108,15 +105,15 @@ pub struct Writer {
 impl Writer {
     pub fn new(node: &Client, dropped_key: String, stale_after_s: Option<u32>) -> Writer {
         let (node, uncounted, gone) = (node.clone(), Arc::default(), Arc::default());
-        let (down, sent, when_full) = (Arc::default(), Arc::default(), WhenFull::GiveUp);
-        Writer { node, dropped_key, uncounted, gone, down, sent, when_full, stale_after_s }
+        let (down, when_full) = (Arc::default(), WhenFull::GiveUp);
+        Writer { node, dropped_key, uncounted, gone, down, when_full, stale_after_s }
     }
 
     /// For a source that keeps what is not yet saved. Call [`Writer::apply`] now and then, if only
     /// with nothing.
     pub fn waiting_for_room(&self, overflow: Overflow, down: Down) -> Writer {
         let when_full = WhenFull::Wait(Arc::new(Mutex::new(overflow)));
-        Writer { when_full, down: Arc::new(Mutex::new(down)), sent: Arc::default(), ..self.clone() }
+        Writer { when_full, down: Arc::new(Mutex::new(down)), ..self.clone() }
     }
 
     /// For one that keeps nothing, and would lose all its readings while one of them waited for room.
@@ -126,7 +123,6 @@ impl Writer {
             when_full: WhenFull::SetAside(Arc::default()),
             gone: Arc::default(),
             down: Arc::default(),
-            sent: Arc::default(),
             ..self.clone()
         }
     }
@@ -147,10 +143,6 @@ impl Writer {
 
     fn down(&self) -> MutexGuard<'_, Down> {
         self.down.lock().expect("no holder panics")
-    }
-
-    fn sent(&self) -> MutexGuard<'_, Sent> {
-        self.sent.lock().expect("no holder panics")
     }
 
     fn aside(&self) -> Option<MutexGuard<'_, Aside>> {
@@ -220,34 +212,8 @@ impl Writer {
             || keys.len() > 1 && keys.chunks(1).filter(|it| !self.mark_overtaken(it)).count() == 0
     }
 
-    /// Sends again what the node has lost with its disk. [`Writer::apply`] does so too.
-    pub fn resend_lost(&self) {
-        if !self.sent().is_due() {
-            return;
-        }
-        let asked = Instant::now();
-        let Ok(status) = self.node.get::<Status>("/v1/status") else { return };
-        if !self.sent().follow(&status, asked) {
-            return;
-        }
-        let prefixes = self.sent().prefixes();
-        let held = Vec::from_iter(prefixes.iter().flat_map(|it| self.read(it)));
-        let is_whole = matches!(self.when_full, WhenFull::SetAside(_));
-        let mut lost = self.sent().lost(&status.name, &held, is_whole);
-        // A later word waits.
-        lost.retain(|it| !self.is_aside(it));
-        lost.retain(|it| !it.remove.as_ref().is_some_and(|text| self.keeps_insert(&it.key, text)));
-        if !lost.is_empty() {
-            tracing::warn!(updates = lost.len(), "the node has lost updates, which are sent again");
-        }
-        let mut batch = Batch::default();
-        let dropped = lost.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
-        self.uncounted.fetch_add(dropped + self.save(&batch.updates), Ordering::Relaxed);
-    }
-
     /// Returns once each change is saved, set aside or dropped, however long the node is away.
     pub fn apply(&self, changes: impl IntoIterator<Item = Change>) {
-        self.resend_lost();
         let (mut batch, mut dropped) = (Batch::default(), 0);
         for change in changes {
             match change {
@@ -264,7 +230,6 @@ impl Writer {
                 }
                 Change::Gone(prefix) => {
                     dropped += self.save(&std::mem::take(&mut batch).updates);
-                    self.sent().forget_under(&prefix);
                     let unsaved = self.aside().map_or(Vec::new(), |it| it.as_stale(&prefix));
                     let mut written = self.gone().add(prefix);
                     written.retain(|it| !self.is_aside(it));
@@ -311,7 +276,6 @@ impl Writer {
 
     /// Marks its value, or has it wait. Returns how many updates were dropped.
     fn take_null(&self, key: String, batch: &mut Batch) -> i64 {
-        self.sent().forget(&key);
         let (now, has_caught_up) = self.read_status();
         let written = self.last_written(&key);
         // A mark that is dated later would move to what a dark member writes meanwhile.
@@ -509,7 +473,6 @@ impl Writer {
             }
             answer => answer.map(|_| Ok(())),
         })
-        .inspect(|()| self.sent().note(updates))
     }
 }
 

@@ -28,8 +28,6 @@ pub fn save_messages(
     (saved, laps): (&mut Saved, &mut Laps),
     probes: &mut bool,
 ) -> Result<Infallible> {
-    // The broker may be away for long.
-    writer.resend_lost();
     let session = broker.connect("in", OnDisconnect::Queue)?;
     let (own, probe) = (broker.own_topic(), rand::random::<[u8; 16]>());
     let is_probing = std::mem::replace(probes, !*probes);
