@@ -167,6 +167,7 @@ One entry for each bug of the review of d77cf73, and for each that mending them 
 - [check-6: a repeated retraction went unanswered at a change of key](check-6-a-retraction-went-unanswered.md)
 - [check-7: a withdrawal was told that a pending decision was ordered first](check-7-too-late-for-what-was-pending.md)
 - [check-8: planted bugs that no test caught](check-8-planted-bugs-that-no-test-caught.md)
+- [check-9: a node with an empty disk and an unset clock turns a lockout away (open)](check-9-an-unset-clock-turns-a-lockout-away.md)
 - [clients-1: the MQTT bridge dropped NOT isolated for a turbine that it did not know](clients-1-a-retraction-of-a-turbine-that-the-bridge-did-not-know.md)
 - [clients-2: a platform with a full disk turned away NOT isolated](clients-2-a-retraction-on-a-full-disk.md)
 - [clients-3: the bridges wrote a backup's readings over newer ones](clients-3-a-backups-readings-written-back.md)
