@@ -1454,8 +1454,8 @@ def signed_lockout_on_an_empty_disk(site, clock, may_refuse=False):
     set_clocks(site, ["p004"], round(clock(founded, later) - time.time())), start_with_clock(site, "p004"), until("an answer", lambda: site.status("p004"))
     code, printed = site.command("lockout", "T042", *sam, "--wait", 1, node="p004")
     del os.environ["LD_PRELOAD"]
-    if "its clock is not set" in printed and may_refuse:
-        return site.get("/v1/pending?stale=true", "p004")["pending"] == [], printed
+    if "its clock is not set" in printed:
+        return may_refuse and site.get("/v1/pending?stale=true", "p004")["pending"] == [], printed
     if code != 4:
         raise streams.Unplayable(printed)
     [pending] = site.get("/v1/pending?stale=true", "p004")["pending"]
@@ -1467,6 +1467,11 @@ def signed_lockout_on_an_empty_disk(site, clock, may_refuse=False):
 @case
 def a_signed_lockout_on_an_empty_disk_with_an_unset_clock(site):
     return signed_lockout_on_an_empty_disk(site, lambda founded, _: founded - 5 * 365 * 86400, may_refuse=True)
+
+
+@case
+def a_lockout_is_taken_on_an_empty_disk_with_an_unset_clock(site):
+    return signed_lockout_on_an_empty_disk(site, lambda founded, _: founded - 5 * 365 * 86400)
 
 
 @case
