@@ -59,6 +59,12 @@ pub struct Status {
     pub observed_caught_up: bool,
     /// The authors whose observed state it is fetching.
     pub observed_behind: usize,
+    /// For the `Idempotency-Ticket` of a batch. Absent while the node reads its log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub observed_ticket: Option<String>,
+    /// As the `memory` in the answer to a batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub observed_memory: Option<String>,
     /// How much of it a proof of finality can be had for.
     pub certified_position: u64,
     pub epoch: u64,

@@ -84,7 +84,7 @@ pub async fn write(
         let Json(Batch { updates }) = Json::parse(&body)?;
         updates.into_iter().map(TryInto::try_into).collect::<Result<_, Problem>>()
     });
-    Ok(Json(Saved { saved: saved.await? }))
+    Ok(Json(Saved { saved: saved.await?, repeat: false, ticket: None, memory: None }))
 }
 
 /// A mark is short to ask for, and writes its key's whole value again. The body is parsed only when

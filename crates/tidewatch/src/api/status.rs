@@ -44,6 +44,8 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
         observed_digest,
         observed_caught_up: observed.has_caught_up,
         observed_behind: observed.authors_behind,
+        observed_ticket: None,
+        observed_memory: None,
         certified_position: status.certified_position,
         epoch: status.epoch,
         round: status.round,

@@ -78,7 +78,19 @@ pub enum Quality {
 pub struct Saved {
     /// How many updates: all of the batch.
     pub saved: usize,
+    /// It had been saved before under this `Idempotency-Key`, and was not applied again.
+    #[serde(default)]
+    pub repeat: bool,
+    /// For the `Idempotency-Ticket` of later batches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ticket: Option<String>,
+    /// It changes when the node's disk is lost or put back, and saved writes may be gone with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory: Option<String>,
 }
+
+/// Carries the ticket that a client had before the first try of a batch.
+pub const TICKET_HEADER: &str = "Idempotency-Ticket";
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Reading {
@@ -106,6 +118,16 @@ pub struct Reading {
     /// What a `fleet/` key holds in other types than that of its latest write.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub conflicts: Vec<Conflict>,
+    /// A disk was lost or put back, and no signed fact says whether this still stands. A register in
+    /// doubt has the quality `uncertain` at best. Writing it, or the element, again ends the doubt.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub in_doubt: bool,
+    /// The other values that a register in doubt may have.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub others: Vec<Json>,
+    /// Those strings of a set in doubt that may have been removed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub elements_in_doubt: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -257,6 +279,9 @@ impl Reading {
                 .map(|at| at <= clock::wall() || source.quality == Some(observed::Quality::Stale)),
             stale_at: stale_at.map(Into::into),
             conflicts: conflicts.into_iter().map(typed).map(conflict).collect(),
+            in_doubt: false,
+            others: Vec::new(),
+            elements_in_doubt: Vec::new(),
         })
     }
 }
