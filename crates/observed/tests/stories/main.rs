@@ -1,0 +1,24 @@
+//! Drawn stories of lost disks, backups, new keys, wrong clocks, repeats and cuts, each held to an oracle.
+//!
+//! These seeds are the same at every run. `examples/stories.rs` tells fresh ones, and one aloud.
+
+mod machines;
+mod oracle;
+mod story;
+
+use std::ops::Range;
+
+fn assert_all_are_right(seeds: Range<u64>) {
+    let wrong = seeds.filter_map(|seed| Some((seed, story::tell(seed, false).err()?)));
+    assert_eq!(Vec::from_iter(wrong.take(3)), []);
+}
+
+#[test]
+fn every_read_is_what_clients_were_told_or_is_shown_to_be_in_doubt() {
+    assert_all_are_right(0..500);
+}
+
+#[test]
+fn so_it_is_in_as_many_other_stories() {
+    assert_all_are_right(500..1000);
+}
