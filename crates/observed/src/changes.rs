@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::StartId;
 
-use crate::state::fingerprints;
+use crate::state::facts;
 
 /// Thirteen seconds of a whole fleet's changes.
 const KEYS_MAX: usize = 65_536;
@@ -75,7 +75,7 @@ impl Changes {
                 break;
             }
             cursor.changes += 1;
-            if key.starts_with(prefix) && !fingerprints::is_register(key) {
+            if key.starts_with(prefix) && !facts::is_hidden(key) {
                 found.push((cursor, key.to_string()));
             }
         }

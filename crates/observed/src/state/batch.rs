@@ -12,37 +12,80 @@ use tidewatch_fleet::Timestamp;
 
 use super::Flaw;
 use super::dictionary::{Definition, Slot, Spelling};
+use super::entry::{Kind, Takes};
+use super::facts::{Fact, Request};
 use super::limits;
 use super::pack::{Pack, Unpack, unzigzag, zigzag};
-use super::source::Source;
+use super::source::{Quality, Source};
 use super::tag::Tag;
 use super::value::{VALUE_TAGS, Value};
 
-/// The first five are what clients ask for. The rest say how those bear on other cells of the key.
+/// The first six are what clients ask for.
 #[derive(Debug, Clone, PartialEq)]
 pub enum Op {
-    Set(Value, Source),
+    Set(Value, Source, Same),
     Add(i64),
     Insert(String),
-    Remove(String),
-    Delete,
-    /// The writes that its author had seen, and whose clocks were ahead of its own.
-    Override(Vec<Tag>),
+    Remove(String, Trace),
+    Delete(Trace),
+    /// With the values that it has seen, and whose clocks are ahead of its own.
+    Mark(Quality, Vec<Tag>),
     /// Leaves a tombstone for each of these writes.
-    Bury(Vec<Tag>),
-    Prune(Garbage),
+    Bury(Vec<(Tag, Takes)>),
+    /// Drops the entries at these positions in the cell, which are in order.
+    Prune(Vec<u32>),
+    Note(Box<Fact>),
+    /// Notes a receipt, and if it says so, what the steps before it have added.
+    Receipt(Request, bool),
+}
+
+/// What a reading gives just as its start last gave it, and so need not spell out.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Same {
+    pub unit: bool,
+    pub age_limit: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Trace {
+    Left,
+    /// At once, under a horizon of the same start's.
+    Forgotten,
 }
 
 impl Op {
+    pub fn plain(value: Value) -> Op {
+        Op::Set(value, Source::default(), Same::default())
+    }
+
+    pub(super) fn as_plain(&self) -> Option<&Value> {
+        match self {
+            Op::Set(value, source, same) if source.is_empty() && *same == Same::default() => {
+                Some(value)
+            }
+            _ => None,
+        }
+    }
+
+    /// The type that it needs its key to have.
+    pub(crate) fn kind(&self) -> Option<Kind> {
+        match self {
+            Op::Set(..) => Some(Kind::Register),
+            Op::Add(_) => Some(Kind::Counter),
+            Op::Insert(_) | Op::Remove(..) => Some(Kind::Set),
+            _ => None,
+        }
+    }
+
     pub(super) fn is_within_limits(&self) -> bool {
         match self {
-            Op::Set(value, source) => limits::reading(value, source).is_ok(),
-            Op::Insert(element) | Op::Remove(element) => limits::text(element).is_ok(),
+            Op::Set(value, source, _) => limits::reading(value, source).is_ok(),
+            Op::Insert(element) | Op::Remove(element, _) => limits::text(element).is_ok(),
             _ => true,
         }
     }
 
-    /// How many it may add to a cell.
+    /// About how many it may add to a cell.
     pub(super) fn entries(&self) -> usize {
         match self {
             Op::Bury(tags) => tags.len(),
@@ -51,22 +94,13 @@ impl Op {
     }
 }
 
-/// What a cell no longer needs. Entries are named by their positions in it, in order.
-#[derive(Debug, Clone, Default, PartialEq)]
-pub struct Garbage {
-    /// Another member has deleted the key, and had seen all that this cell says.
-    pub is_deleted: bool,
-    /// The insertions or totals that another member has removed.
-    pub parts: Vec<u32>,
-    /// Those of writes that their own authors have dropped.
-    pub tombstones: Vec<u32>,
-}
-
 #[derive(Debug, Clone, PartialEq)]
 pub enum Step {
     /// Gives the next free slot to a key.
     Define(Definition),
     Apply(Slot, Op),
+    /// Ties the registers and sets that the rest of the batch writes to a session.
+    Tie(u32),
 }
 
 const ADD: u8 = VALUE_TAGS;
@@ -76,10 +110,20 @@ const DEFINE: u8 = VALUE_TAGS + 3;
 /// A byte follows: one of those below, or the tag of a value that has a source.
 const EXTENDED: u8 = VALUE_TAGS + 4;
 
-const DELETE: u8 = VALUE_TAGS;
-const OVERRIDE: u8 = VALUE_TAGS + 1;
-const BURY: u8 = VALUE_TAGS + 2;
-const PRUNE: u8 = VALUE_TAGS + 3;
+/// Added to that tag.
+const SAME_UNIT: u8 = 16;
+const SAME_AGE_LIMIT: u8 = 32;
+
+const DELETE: u8 = 64;
+const DELETE_WITH_TRACE: u8 = 65;
+const REMOVE_WITH_TRACE: u8 = 66;
+const MARK: u8 = 67;
+const BURY: u8 = 68;
+const PRUNE: u8 = 69;
+const NOTE: u8 = 70;
+const RECEIPT: u8 = 71;
+const RECEIPT_WITH_ADDS: u8 = 72;
+const TIE: u8 = 73;
 
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Batch {
@@ -113,6 +157,10 @@ impl Batch {
                     to.uint(back << 4 | u64::from(DEFINE));
                     spelling.pack(&mut to);
                 }
+                Step::Tie(session) => {
+                    to.extend([EXTENDED, TIE]);
+                    to.uint((*session).into());
+                }
                 Step::Apply(slot, op) => {
                     let distance = zigzag(i64::from(*slot) - next);
                     next = i64::from(*slot) + 1;
@@ -135,6 +183,10 @@ impl Batch {
             if code == DEFINE {
                 let spelling = Spelling::unpack(from)?;
                 return Ok(Step::Define(Definition { back: head >> 4, spelling }));
+            }
+            if let (EXTENDED, [TIE, rest @ ..]) = (code, from.0) {
+                from.0 = rest;
+                return from.narrow().map(Step::Tie);
             }
             let slot = Slot::try_from(next + unzigzag(head >> 4)).map_err(|_| Flaw::Malformed)?;
             next = i64::from(slot) + 1;
@@ -167,30 +219,49 @@ fn pack_op(op: &Op, to: &mut Vec<u8>, head: impl FnOnce(&mut Vec<u8>, u8) + Copy
         to.push(code);
     };
     match op {
-        Op::Set(value, source) if source.is_empty() => value.pack(to, head),
-        Op::Set(value, source) => {
-            value.pack(to, extended);
+        Op::Set(value, ..) if op.as_plain().is_some() => value.pack(to, head),
+        Op::Set(value, source, same) => {
+            let same = u8::from(same.unit) * SAME_UNIT + u8::from(same.age_limit) * SAME_AGE_LIMIT;
+            value.pack(to, |to, tag| extended(to, tag + same));
             source.pack(Timestamp(0), to);
         }
         Op::Add(amount) => {
             head(to, ADD);
             to.int(*amount);
         }
-        Op::Insert(element) | Op::Remove(element) => {
-            head(to, if matches!(op, Op::Insert(_)) { INSERT } else { REMOVE });
+        Op::Insert(element) | Op::Remove(element, _) => {
+            match op {
+                Op::Remove(_, Trace::Left) => extended(to, REMOVE_WITH_TRACE),
+                Op::Remove(..) => head(to, REMOVE),
+                _ => head(to, INSERT),
+            }
             to.chunk(element.as_bytes());
         }
-        Op::Delete => extended(to, DELETE),
-        Op::Override(tags) | Op::Bury(tags) => {
-            extended(to, if matches!(op, Op::Bury(_)) { BURY } else { OVERRIDE });
-            to.list(tags, Tag::pack);
+        Op::Delete(Trace::Left) => extended(to, DELETE_WITH_TRACE),
+        Op::Delete(Trace::Forgotten) => extended(to, DELETE),
+        Op::Mark(quality, seen) => {
+            extended(to, MARK);
+            quality.pack(to);
+            to.list(seen, Tag::pack);
         }
-        Op::Prune(Garbage { is_deleted, parts, tombstones }) => {
+        Op::Bury(tombstones) => {
+            extended(to, BURY);
+            to.list(tombstones, |(tag, takes), to| {
+                tag.pack(to);
+                takes.pack(to);
+            });
+        }
+        Op::Prune(positions) => {
             extended(to, PRUNE);
-            to.push((*is_deleted).into());
-            for positions in [parts, tombstones] {
-                to.list(positions, |&at, to| to.uint(at.into()));
-            }
+            to.list(positions, |&at, to| to.uint(at.into()));
+        }
+        Op::Note(fact) => {
+            extended(to, NOTE);
+            fact.pack(to);
+        }
+        Op::Receipt(request, has_adds) => {
+            extended(to, if *has_adds { RECEIPT_WITH_ADDS } else { RECEIPT });
+            to.extend(request.to_le_bytes());
         }
     }
 }
@@ -199,18 +270,23 @@ fn unpack_op(code: u8, from: &mut Unpack) -> Result<Op, Flaw> {
     Ok(match code {
         ADD => Op::Add(from.int()?),
         INSERT => Op::Insert(from.text()?),
-        REMOVE => Op::Remove(from.text()?),
+        REMOVE => Op::Remove(from.text()?, Trace::Forgotten),
         EXTENDED => match from.byte()? {
-            DELETE => Op::Delete,
-            OVERRIDE => Op::Override(from.list(Tag::unpack)?),
-            BURY => Op::Bury(from.list(Tag::unpack)?),
-            PRUNE => Op::Prune(Garbage {
-                is_deleted: from.byte()? != 0,
-                parts: from.list(Unpack::narrow)?,
-                tombstones: from.list(Unpack::narrow)?,
-            }),
-            tag => Op::Set(Value::unpack(tag, from)?, Source::unpack(Timestamp(0), from)?),
+            DELETE => Op::Delete(Trace::Forgotten),
+            DELETE_WITH_TRACE => Op::Delete(Trace::Left),
+            REMOVE_WITH_TRACE => Op::Remove(from.text()?, Trace::Left),
+            MARK => Op::Mark(Quality::unpack(from)?, from.list(Tag::unpack)?),
+            BURY => Op::Bury(from.list(|from| Ok((Tag::unpack(from)?, Takes::unpack(from)?)))?),
+            PRUNE => Op::Prune(from.list(Unpack::narrow)?),
+            NOTE => Op::Note(Fact::unpack(from)?.into()),
+            code @ (RECEIPT | RECEIPT_WITH_ADDS) => Op::Receipt(from.word()?, code != RECEIPT),
+            tag @ ..DELETE => {
+                let same = Same { unit: tag & SAME_UNIT != 0, age_limit: tag & SAME_AGE_LIMIT != 0 };
+                let value = Value::unpack(tag % SAME_UNIT, from)?;
+                Op::Set(value, Source::unpack(Timestamp(0), from)?, same)
+            }
+            _ => return Err(Flaw::Malformed),
         },
-        tag => Op::Set(Value::unpack(tag, from)?, Source::default()),
+        tag => Op::plain(Value::unpack(tag, from)?),
     })
 }

@@ -1,523 +1,328 @@
-//! What one author has said about one key: the three CRDTs, from a single author's side.
+//! One author's entries for one key: their packed form, what an op does to them, and the one join.
 //!
-//! Along a stream a cell simply takes each op in turn. Cells meet in two ways. Those of different
-//! authors are never mixed, only read together (see `view`). Those of one author on two branches,
-//! which a lost or restored disk leaves behind, are joined here, by their version vectors.
+//! ```text
+//! cell = stream, sequence and time of its last write, form
+//! form = a reading that is all there is | nothing | entries, in the order of their names
+//! ```
 //!
-//! An author's own writes are removed without a trace, since its version vector shows that it knew
-//! them. Only to remove another's does it leave a *tombstone*, and only until that author has
-//! dropped the write too (see `update`). So a cell's size follows what is live in it, and not its
-//! age.
+//! Any other form is one of format 8. Authors that are gone can't sign again, so those are read as they are.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use serde::Serialize;
-use tidewatch_fleet::{MemberId, Timestamp};
+use tidewatch_fleet::{StartId, Timestamp};
 
 use super::Flaw;
-use super::batch::{Garbage, Op};
-use super::insertions::Insertions;
-use super::limits;
+use super::batch::{Op, Trace};
+use super::contribution::Contribution;
+use super::entry::{self, Body, Entry, Kind, Subject, Total};
+use super::facts::Fact;
+use super::limits::RIVALS_MAX;
 use super::pack::{Pack, Unpack};
-use super::source::Source;
-use super::tag::{Dot, Tag, Word};
+use super::source::Measured;
+use super::tag::Dot;
 use super::value::{VALUE_TAGS, Value};
 use super::vector::{Place, VersionVector};
+use crate::format8;
 
 /// A changed cell is copied and hashed whole on every node, so this bounds what one update costs.
 pub const CELL_BYTES_MAX: usize = 1 << 20;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Kind {
-    Register,
-    Set,
-    Counter,
-}
+const EMPTY: u8 = VALUE_TAGS + 2;
+const ENTRIES: u8 = 32;
 
 #[derive(Debug, Clone, PartialEq)]
-pub struct Cell {
-    /// The last write, and when it was made by its author's clock.
-    pub dot: Dot,
+pub struct Cell<'a> {
+    /// Its last write, by which patches and history tell that it has changed.
+    pub place: Place,
     pub time: Timestamp,
-    pub body: Body,
-    /// The writes that the last one had seen, and whose clocks were ahead of its own.
-    pub overrides: Vec<Tag>,
-    /// Others' writes that were removed or replaced here, each with the time. A cell is deleted
-    /// once all its [dots](Cell::dots) are named.
-    pub tombstones: BTreeMap<Tag, Timestamp>,
+    /// In the order of their names.
+    pub entries: Vec<Entry<'a>>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq)]
-pub enum Body {
-    #[default]
-    Deleted,
-    Register(Value, Source),
-    /// A total for each stream, as of its last add, so that a join counts nothing twice.
-    Counter(BTreeMap<Place, Total>),
-    Set(Insertions),
+impl<'a> Cell<'a> {
+    /// `vector` must take in every stream that the cell names.
+    pub fn pack(&self, vector: &VersionVector, to: &mut Vec<u8>) {
+        let last = (self.place, self.time);
+        pack_head(last, vector, to);
+        match &self.entries[..] {
+            [] => to.push(EMPTY),
+            all @ [Entry { body: Body::Value(it), .. }, ..] if is_one_reading(all, it, last) => {
+                it.pack(self.time, to);
+            }
+            entries => {
+                to.push(ENTRIES);
+                entries.iter().for_each(|entry| entry.pack(last, vector, to));
+            }
+        }
+    }
+
+    pub fn unpack(bytes: &'a [u8], vector: &VersionVector) -> Result<Cell<'a>, Flaw> {
+        if bytes.len() > CELL_BYTES_MAX {
+            return Err(Flaw::Malformed);
+        }
+        let mut from = Unpack(bytes);
+        let last @ (place, time) = (vector.unpack_place(&mut from)?, Timestamp(from.uint()?));
+        let mut entries = Vec::new();
+        if let [ENTRIES, rest @ ..] = from.0 {
+            from.0 = rest;
+            while !from.is_empty() {
+                entries.push(Entry::unpack(last, vector, &mut from)?);
+            }
+        } else if from.0 != [EMPTY] {
+            match Measured::unpack(time, &mut from).ok().filter(|_| from.is_empty()) {
+                Some(measured) => {
+                    let dot = Dot { place, nonce: 0 };
+                    entries.extend(bodies_of(measured).map(|body| Entry { dot, time, body }));
+                }
+                None => {
+                    entries = format8::entries(bytes, vector)?;
+                    entries.sort_by_key(Entry::name);
+                    entries.dedup_by_key(|it| it.name());
+                }
+            }
+        }
+        let cell = Cell { place, time, entries };
+        if cell.is_well_formed() { Ok(cell) } else { Err(Flaw::Malformed) }
+    }
+
+    pub(super) fn is_well_formed(&self) -> bool {
+        let is_crowded = |it: &[Entry]| it[0].subject() == it[RIVALS_MAX].subject();
+        self.entries.is_sorted_by(|a, b| a.name() < b.name())
+            && !self.entries.windows(RIVALS_MAX + 1).any(is_crowded)
+    }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq)]
-pub struct Total {
-    pub amount: i64,
-    /// The sequence of its first add. Any before that were deleted.
-    pub first: u64,
-    /// If a join brought it from another branch, that branch's last write. Whoever deletes the
-    /// cell's own last write may never have seen this.
-    pub joined: Option<Dot>,
-    /// How often a repeat has been taken off it since its last add. A backup may lack some of those.
-    pub corrections: u32,
+fn pack_head((place, time): (Place, Timestamp), vector: &VersionVector, to: &mut Vec<u8>) {
+    vector.pack_place(place, to);
+    to.uint(time.0);
 }
 
-/// One branch's cell for a key, and that branch's version vector.
-pub type Side<'a> = (Option<Cell>, &'a VersionVector);
+/// A reading's unit and age limit also stand beside it, for later readings that give none.
+fn bodies_of(measured: Measured) -> impl Iterator<Item = Body<'static>> {
+    let unit = measured.source.unit.clone().map(Body::Unit);
+    let age_limit = measured.source.stale_after_s.map(Body::AgeLimit);
+    [Body::Value(measured.into())].into_iter().chain(unit).chain(age_limit)
+}
+
+fn is_one_reading(entries: &[Entry], measured: &Measured, last: (Place, Timestamp)) -> bool {
+    let (unit, age_limit) = (measured.source.unit.as_ref(), measured.source.stale_after_s);
+    let is_its_own = |entry: &Entry| match &entry.body {
+        _ if (entry.dot.place, entry.time) != last || entry.dot.nonce != 0 => false,
+        Body::Unit(it) => unit == Some(it),
+        Body::AgeLimit(it) => age_limit == Some(*it),
+        body => matches!(body, Body::Value(_)),
+    };
+    entries.len() == 1 + usize::from(unit.is_some()) + usize::from(age_limit.is_some())
+        && entries.iter().all(is_its_own)
+}
+
+fn form(packed: &[u8]) -> Option<Unpack<'_>> {
+    let mut from = Unpack(packed);
+    (0..3).try_for_each(|_| from.uint().map(drop)).ok().map(|()| from)
+}
+
+/// Whether a packed cell is absent or has no entries.
+pub(crate) fn is_void(packed: &[u8]) -> bool {
+    form(packed).is_none_or(|form| form.0 == [EMPTY])
+}
+
+/// The same, or it has only the trace of its deletion.
+pub(super) fn is_deleted(packed: &[u8], vector: &VersionVector) -> bool {
+    let is_trace = |cell: Cell| cell.entries.iter().all(|it| it.body == Body::Deleted);
+    form(packed).is_none_or(|form| match form.0 {
+        [ENTRIES, rest @ ..] => rest.len() < 32 && Cell::unpack(packed, vector).is_ok_and(is_trace),
+        form => form == [EMPTY],
+    })
+}
+
+/// Whether a packed cell holds a value and nothing else, as nearly all do.
+pub(crate) fn is_plain(packed: &[u8]) -> bool {
+    form(packed).is_some_and(|mut form| {
+        let tag = form.byte().ok().filter(|&it| it < VALUE_TAGS);
+        tag.is_some_and(|tag| Value::unpack(tag, &mut form).is_ok()) && form.is_empty()
+    })
+}
+
+/// What a plain value makes of a plain cell.
+pub(super) fn pack_plain(
+    value: &Value,
+    at: (Place, Timestamp),
+    vector: &VersionVector,
+    to: &mut Vec<u8>,
+) {
+    pack_head(at, vector, to);
+    value.pack(to, Vec::push);
+}
+
+/// One member's entries for a key, over its `branches`. An entry stays unless some branch had it and has
+/// dropped it. This is the join of delta-state CRDTs (Almeida, Shoker and Baquero, 2018).
+pub fn join<'a>(branches: &[&'a Contribution], key: &str) -> Vec<Entry<'a>> {
+    if let [only] = branches {
+        return only.entries_of(key);
+    }
+    let mut all = Vec::from_iter(branches.iter().flat_map(|it| it.entries_of(key)));
+    all.sort_by_key(Entry::name);
+    let mut reached = BTreeMap::<StartId, Vec<u64>>::new();
+    let left = all.chunk_by(|a, b| a.name() == b.name()).filter(|copies| {
+        let Place { start, sequence } = copies[0].place();
+        let reached = reached.entry(start).or_insert_with(|| {
+            let mut reached = Vec::from_iter(branches.iter().map(|it| it.vector.reached(start)));
+            reached.sort_unstable();
+            reached
+        });
+        copies.len() >= reached.len() - reached.partition_point(|&it| it < sequence)
+    });
+    left.map(|copies| copies[0].clone()).collect()
+}
 
 pub enum Misfit {
     TypeClash,
     Overflow,
+    /// It asks for a unit or an age limit that its start has not given.
+    NotGiven,
 }
 
-/// 2^64 over the golden ratio, as in Fibonacci hashing.
-const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
+/// When and how an op is made.
+#[derive(Debug, Clone, Copy)]
+pub struct Occasion {
+    pub dot: Dot,
+    pub time: Timestamp,
+    pub session: Option<u32>,
+}
 
-const COUNTER: u8 = VALUE_TAGS;
-const SET: u8 = VALUE_TAGS + 1;
-const DELETED: u8 = VALUE_TAGS + 2;
-const JOINED_COUNTER: u8 = VALUE_TAGS + 3;
-const CORRECTED_COUNTER: u8 = VALUE_TAGS + 4;
-/// Added to the tag of a register's value.
-const HAS_SOURCE: u8 = 16;
+/// A cell that is taking ops. All that it held is earlier than they are, so each drops what it replaces.
+#[derive(Debug, Default)]
+pub struct Draft<'a> {
+    settled: Vec<Entry<'a>>,
+    /// Kept apart, so that an op costs little however large the cell is.
+    changed: BTreeMap<Subject<'a>, Option<Entry<'a>>>,
+    /// A bit for each type that it holds.
+    kinds: u8,
+}
 
-impl Body {
-    pub fn kind(&self) -> Option<Kind> {
-        match self {
-            Body::Deleted => None,
-            Body::Register(..) => Some(Kind::Register),
-            Body::Counter(_) => Some(Kind::Counter),
-            Body::Set(_) => Some(Kind::Set),
+impl<'a> Draft<'a> {
+    /// `entries` are in the order of their names.
+    pub fn new(entries: Vec<Entry<'a>>) -> Draft<'a> {
+        let kinds = entries.iter().filter_map(|it| it.body.kind());
+        let kinds = kinds.fold(0, |kinds, it| kinds | 1 << it as u8);
+        Draft { settled: entries, changed: BTreeMap::new(), kinds }
+    }
+
+    pub fn apply(&mut self, op: &'a Op, occasion: Occasion) -> Result<(), Misfit> {
+        let Occasion { dot, time, session } = occasion;
+        let place = dot.place;
+        if let Some(bit) = op.kind().map(|it| 1 << it as u8) {
+            if self.kinds != 0 && self.kinds & bit == 0 {
+                return Err(Misfit::TypeClash);
+            }
+            self.kinds |= bit;
         }
-    }
-
-    /// `dot` names the op itself.
-    fn after(self, op: Op, dot: Dot, time: Timestamp) -> Result<Body, Misfit> {
-        Ok(match (self, op) {
-            (_, Op::Delete) => Body::Deleted,
-            (Body::Deleted, Op::Set(value, source)) => {
-                Body::Register(value, source.resolved_at(time).after(Source::default()))
-            }
-            (Body::Register(_, earlier), Op::Set(value, source)) => {
-                Body::Register(value, source.resolved_at(time).after(earlier))
-            }
-            (Body::Deleted, op @ Op::Add(_)) => {
-                Body::Counter(BTreeMap::new()).after(op, dot, time)?
-            }
-            (Body::Counter(mut totals), Op::Add(amount)) => {
-                let stream = Place { sequence: 0, ..dot.place }..=dot.place;
-                let total = totals.extract_if(stream, |_, _| true).last();
-                let (sum, first) =
-                    total.map_or((0, dot.place.sequence), |(_, it)| (it.amount, it.first));
-                let amount = sum.checked_add(amount).ok_or(Misfit::Overflow)?;
-                totals.insert(dot.place, Total { amount, first, joined: None, corrections: 0 });
-                Body::Counter(totals)
-            }
-            (Body::Deleted, op @ (Op::Insert(_) | Op::Remove(_))) => {
-                Body::Set(Insertions::default()).after(op, dot, time)?
-            }
-            (Body::Set(mut insertions), Op::Insert(element)) => {
-                insertions.replace(element, Some(dot));
-                Body::Set(insertions)
-            }
-            (Body::Set(mut insertions), Op::Remove(element)) => {
-                insertions.replace(element, None);
-                Body::Set(insertions)
-            }
-            _ => return Err(Misfit::TypeClash),
-        })
-    }
-}
-
-impl Cell {
-    /// `batch` names the batch, whose op this is at `position`.
-    pub fn after(
-        old: Option<Cell>,
-        op: Op,
-        (batch, position): (Dot, u32),
-        time: Timestamp,
-    ) -> Result<Cell, Misfit> {
-        let (body, overrides, tombstones) = match old {
-            Some(old) if old.dot == batch => (old.body, old.overrides, old.tombstones),
-            Some(old) => (old.body, Vec::new(), old.tombstones),
-            None => Default::default(),
+        let entry = |body: Body<'a>| {
+            // Only content is ever named by a tombstone.
+            let nonce = if body.is_content() { dot.nonce } else { 0 };
+            let time = if matches!(body, Body::Element(_)) { Timestamp(0) } else { time };
+            Entry { dot: Dot { place, nonce }, time, body }
         };
-        let mut cell = Cell { dot: batch, time, body, overrides, tombstones };
         match op {
-            Op::Override(tags) => cell.overrides = tags,
-            Op::Bury(tags) => cell.tombstones.extend(tags.into_iter().map(|tag| (tag, time))),
-            Op::Prune(garbage) => cell.prune(&garbage),
-            op => {
-                if op == Op::Delete {
-                    cell.tombstones.retain(|tag, _| !tag.dot.is_of_words());
+            Op::Set(value, source, same) => {
+                let mut source = source.clone().resolved_at(time);
+                if same.unit {
+                    let Some(Body::Unit(unit)) = self.given(Subject::Unit, place) else {
+                        return Err(Misfit::NotGiven);
+                    };
+                    source.unit = Some(unit.clone());
                 }
-                let dot = Dot { nonce: batch.nonce.wrapping_add(position + 1), ..batch };
-                cell.body = cell.body.after(op, dot, time)?;
-            }
-        }
-        Ok(cell)
-    }
-
-    fn prune(&mut self, garbage: &Garbage) {
-        remove_at(&mut self.tombstones, &garbage.tombstones);
-        match &mut self.body {
-            body if garbage.is_deleted => *body = Body::Deleted,
-            Body::Set(set) if !garbage.parts.is_empty() => set.remove_at(&garbage.parts),
-            Body::Counter(totals) => remove_at(totals, &garbage.parts),
-            _ => {}
-        }
-    }
-
-    /// It says nothing, so it may as well be absent.
-    pub fn is_void(&self) -> bool {
-        self.body == Body::Deleted && self.tombstones.is_empty()
-    }
-
-    /// The writes in it that a tombstone can name.
-    pub fn dots(&self) -> impl Iterator<Item = Dot> {
-        self.parts().chain([self.dot])
-    }
-
-    /// For each insertion of a set or total of a counter, the write that it stands or falls with.
-    pub fn parts(&self) -> impl Iterator<Item = Dot> {
-        self.insertions().map(|(_, dot)| dot).chain(self.totals().map(|(_, dot)| dot))
-    }
-
-    /// Of a counter, leaving out what `is_buried`.
-    pub fn total(&self, is_buried: impl Fn(Dot) -> bool) -> i128 {
-        self.totals().filter(|it| !is_buried(it.1)).map(|(amount, _)| i128::from(amount)).sum()
-    }
-
-    fn totals(&self) -> impl Iterator<Item = (i64, Dot)> {
-        let totals = match &self.body {
-            Body::Counter(totals) => Some(totals.values()),
-            _ => None,
-        };
-        totals.into_iter().flatten().map(|it| (it.amount, it.joined.unwrap_or(self.dot)))
-    }
-
-    /// Undoes an add that was made at `place`.
-    pub fn take_off(&mut self, place: Place, amount: i64) {
-        if let Body::Counter(totals) = &mut self.body
-            && let Some((_, total)) =
-                totals.range_mut(place..=Place { sequence: u64::MAX, ..place }).next()
-        {
-            total.amount = total.amount.saturating_sub(amount);
-            total.corrections = total.corrections.saturating_add(1);
-        }
-    }
-
-    /// The same, unless that add has been deleted.
-    pub fn take_out(&mut self, place: Place, amount: i64) {
-        if self.counts(place) {
-            self.take_off(place, amount);
-        }
-    }
-
-    /// Whether a total takes in whatever was added at `place`.
-    pub fn counts(&self, place: Place) -> bool {
-        let Body::Counter(totals) = &self.body else { return false };
-        let mut later = totals.range(place..=Place { sequence: u64::MAX, ..place });
-        later.next().is_some_and(|it| it.1.first <= place.sequence)
-    }
-
-    /// Leaves out an add that was made at `place`, after all of its stream's that this has.
-    pub fn pass_over(&mut self, place: Place) {
-        if let Body::Counter(totals) = &mut self.body
-            && let Some((_, total)) =
-                totals.extract_if(Place { sequence: 0, ..place }..=place, |_, _| true).last()
-        {
-            totals.insert(place, Total { corrections: 1, ..total });
-        }
-    }
-
-    /// For a cell that is `whole` folded again without some adds. Its totals stand in for that one's.
-    pub fn correct(&mut self, whole: &Cell) {
-        let (Body::Counter(totals), Body::Counter(whole)) = (&mut self.body, &whole.body) else {
-            return;
-        };
-        for (&place, old) in whole {
-            let stream = Place { sequence: 0, ..place }..=place;
-            if let Some((_, total)) = totals.extract_if(stream, |_, _| true).last() {
-                let corrections =
-                    old.corrections.saturating_add((total.amount != old.amount).into());
-                totals.insert(place, Total { corrections, ..total });
-            }
-        }
-    }
-
-    /// Of a register.
-    pub fn source(&self) -> Option<&Source> {
-        match &self.body {
-            Body::Register(_, source) => Some(source),
-            _ => None,
-        }
-    }
-
-    /// What it leaves of a `source` that its `author` gave under an earlier signing key.
-    pub fn spares(&self, author: MemberId, source: Source) -> Source {
-        let is_spared = |word| !self.tombstones.contains_key(&Tag::of_former_words(author, word));
-        let unit = source.unit.filter(|_| is_spared(Word::Unit));
-        let stale_after_s = source.stale_after_s.filter(|_| is_spared(Word::AgeLimit));
-        Source { unit, stale_after_s, ..source }
-    }
-
-    /// Whether anything is left of it beside what `is_buried`.
-    pub fn is_live(&self, is_buried: impl Fn(Dot) -> bool) -> bool {
-        self.body != Body::Deleted && !is_buried(self.whole()) && !self.dots().all(is_buried)
-    }
-
-    /// One name for all its writes together, for a deletion that has no room to name each. Any change
-    /// to the cell changes it, so it takes nothing that its maker had not seen.
-    pub fn whole(&self) -> Dot {
-        let mix = |sum: u64, Dot { place, nonce }| {
-            let words = [place.start.0, place.sequence, nonce.into()];
-            words.into_iter().fold(sum, |sum, it| (sum ^ it).wrapping_mul(MIXER).rotate_left(29))
-        };
-        // The top bit tells it from a private key's writes, whose nonces are small.
-        Dot { nonce: self.dots().fold(0, mix) as u32 | 1 << 31, ..self.dot }
-    }
-
-    /// What is left of it beside what `is_buried`.
-    pub fn without(mut self, is_buried: impl Fn(Dot) -> bool) -> Cell {
-        if !self.is_live(&is_buried) {
-            self.body = Body::Deleted;
-        } else if self.parts().any(&is_buried) {
-            match &mut self.body {
-                Body::Set(set) => *set = set.iter().filter(|it| !is_buried(it.1)).collect(),
-                Body::Counter(totals) => {
-                    totals.retain(|_, it| !is_buried(it.joined.unwrap_or(self.dot)))
+                if same.age_limit {
+                    let Some(Body::AgeLimit(seconds)) = self.given(Subject::AgeLimit, place) else {
+                        return Err(Misfit::NotGiven);
+                    };
+                    source.stale_after_s = Some(*seconds);
                 }
-                _ => {}
+                self.changed.insert(Subject::Mark, None);
+                let measured = Measured { value: value.clone(), source, session };
+                bodies_of(measured).for_each(|body| self.put(entry(body)));
             }
+            Op::Mark(quality, seen) => self.put(entry(Body::Mark(*quality, seen.clone()))),
+            Op::Add(more) => {
+                let (first, amount) = match self.given(Subject::Total(place.start), place) {
+                    Some(Body::Total(total)) => (total.first, total.amount),
+                    _ => (place.sequence, 0),
+                };
+                let amount = amount.checked_add(*more).ok_or(Misfit::Overflow)?;
+                self.put(entry(Body::Total(Total { through: place, first, amount })));
+            }
+            Op::Insert(element) => {
+                self.changed.insert(Subject::Removed(entry::digest(element)), None);
+                self.put(entry(Body::Element(element)));
+                self.put(entry(Body::Set(session)));
+            }
+            Op::Remove(element, trace) => {
+                let digest = entry::digest(element);
+                let trace = (*trace == Trace::Left).then(|| entry(Body::Removed(digest)));
+                self.changed.insert(Subject::Element(element), None);
+                self.changed.insert(Subject::Removed(digest), trace);
+                self.put(entry(Body::Set(session)));
+            }
+            Op::Delete(trace) => {
+                self.retain(|it| matches!(it.body, Body::Tombstone(..)));
+                (*trace == Trace::Left).then(|| self.put(entry(Body::Deleted)));
+            }
+            Op::Bury(tombstones) => {
+                for &(tag, takes) in tombstones {
+                    self.put(entry(Body::Tombstone(tag, takes)));
+                }
+            }
+            Op::Prune(positions) => {
+                let (mut listed, mut at) = (positions.iter().peekable(), 0..);
+                self.retain(|_| at.next().and_then(|at| listed.next_if_eq(&&at)).is_none());
+            }
+            Op::Note(fact) => {
+                // A key for receipts holds only the last.
+                if matches!(**fact, Fact::Receipt(..)) {
+                    *self = Draft::default();
+                }
+                self.put(entry(Body::Fact(fact.clone())));
+            }
+            Op::Receipt(..) => {}
         }
-        self
+        Ok(())
     }
 
-    /// Gives each insertion the dot that `anew` chooses.
-    pub fn retag(&mut self, anew: impl Fn(&str, Dot) -> Dot) {
-        if let Body::Set(set) = &mut self.body {
-            *set = set.iter().map(|(element, dot)| (element, anew(element, dot))).collect();
-        }
-    }
-
-    pub fn insertions(&self) -> impl Iterator<Item = (&str, Dot)> {
-        let insertions = match &self.body {
-            Body::Set(insertions) => Some(insertions.iter()),
-            _ => None,
-        };
-        insertions.into_iter().flatten()
-    }
-
-    /// Joins one author's cells from two branches. Of two writes that had not seen each other, a
-    /// reader can only take that with the later time.
-    pub fn join(author: MemberId, a: Side, b: Side) -> Option<Cell> {
-        Cell::join_by(author, a, b, false)
-    }
-
-    /// For the author, which knows that one is the `later` whatever its clock said.
-    pub fn join_later(author: MemberId, later: Side, earlier: Side) -> Option<Cell> {
-        Cell::join_by(author, later, earlier, true)
-    }
-
-    fn join_by(
-        author: MemberId,
-        (a, knows_a): Side,
-        (b, knows_b): Side,
-        is_a_later: bool,
-    ) -> Option<Cell> {
-        let left_of_a = a.as_ref().map(|a| a.left_by(author, knows_a, (b.as_ref(), knows_b)));
-        let left_of_b = b.as_ref().map(|b| b.left_by(author, knows_b, (a.as_ref(), knows_a)));
-        let mut both: Vec<_> = left_of_a.into_iter().zip([is_a_later]).collect();
-        both.extend(left_of_b.zip(Some(false)));
-        both.sort_by_key(|((is_current, it), is_later)| {
-            (it.body != Body::Deleted, *is_current, *is_later, it.time, it.dot)
+    /// In the order of their names.
+    pub fn entries(self) -> Vec<Entry<'a>> {
+        let Draft { settled: mut entries, changed, .. } = self;
+        let mut subjects = changed.keys().peekable();
+        entries.retain(|entry| {
+            while subjects.next_if(|&&it| it < entry.subject()).is_some() {}
+            subjects.peek() != Some(&&entry.subject())
         });
-        let ((_, mut joined), _) = both.pop()?;
-        if let Some(((is_current, other), _)) = both.pop() {
-            if is_current && !is_a_later {
-                let knows = if knows_a.covers(other.dot.place) { knows_a } else { knows_b };
-                let is_known = |it: Tag| it.author == author && knows.covers(it.dot.place);
-                joined.move_mark((author, &other), |it| is_known(it).then_some(true));
-            }
-            if joined.dot == other.dot {
-                joined.worsen(other.source().and_then(|it| it.quality));
-            }
-            for (tag, time) in other.tombstones {
-                joined.tombstones.entry(tag).and_modify(|it| *it = time.max(*it)).or_insert(time);
-            }
-            match (&mut joined.body, other.body) {
-                (Body::Counter(totals), Body::Counter(more)) => {
-                    for (place, total) in more {
-                        let joined = total.joined.or(Some(other.dot));
-                        let kept = totals.entry(place).or_insert(Total { joined, ..total });
-                        if total.corrections > kept.corrections {
-                            *kept = Total { joined: kept.joined, ..total };
-                        }
-                    }
-                }
-                (Body::Set(set), Body::Set(more)) => *set = set.iter().chain(more.iter()).collect(),
-                (Body::Register(_, source), Body::Register(_, earlier)) if is_current => {
-                    *source = std::mem::take(source).after(earlier);
-                }
-                _ => {}
-            }
-        }
-        // Those of its own writes have done their work, which the joined version vector now does.
-        let is_known = |place| knows_a.covers(place) || knows_b.covers(place);
-        joined.tombstones.retain(|tag, _| tag.author != author || !is_known(tag.dot.place));
-        Some(joined)
+        entries.extend(changed.into_values().flatten());
+        entries.sort_by_key(Entry::name);
+        entries
     }
 
-    /// What the other branch leaves of this cell, and whether that includes its last write. What
-    /// that branch knew of and no longer has was removed there, whatever the clocks say.
-    fn left_by(
-        &self,
-        author: MemberId,
-        ours: &VersionVector,
-        (other, theirs): (Option<&Cell>, &VersionVector),
-    ) -> (bool, Cell) {
-        let is_buried =
-            |dot| other.is_some_and(|it| it.tombstones.contains_key(&Tag { author, dot }));
-        let mut left = self.clone().without(is_buried);
-        let is_replaced = theirs.covers(self.dot.place)
-            && other.is_none_or(|it| it.body == Body::Deleted || !ours.covers(it.dot.place));
-        let is_emptied = match (&mut left.body, other.map(|other| &other.body)) {
-            (Body::Counter(totals), other) => {
-                let has = |it| matches!(other, Some(Body::Counter(more)) if more.contains_key(&it));
-                totals.retain(|&place, _| !theirs.covers(place) || has(place));
-                totals.is_empty()
-            }
-            (Body::Set(insertions), _) => {
-                let also: BTreeSet<_> = other.into_iter().flat_map(Cell::insertions).collect();
-                let is_left = |it: &(&str, Dot)| !theirs.covers(it.1.place) || also.contains(it);
-                *insertions = insertions.iter().filter(is_left).collect();
-                insertions.iter().next().is_none()
-            }
-            _ => true,
+    /// What the stream of `place` has last said on a subject.
+    fn given(&self, subject: Subject<'a>, place: Place) -> Option<&Body<'a>> {
+        let entry = match self.changed.get(&subject) {
+            Some(changed) => changed.as_ref(),
+            None => on(&self.settled, subject).iter().find(|it| it.place().start == place.start),
         };
-        let is_known = |it: Tag| {
-            it.author == author && theirs.covers(it.dot.place)
-                || other.is_some_and(|other| other.tombstones.contains_key(&it))
-        };
-        let is_void = other.and_then(Cell::source).is_none() && self.marked().is_some_and(is_known);
-        if is_replaced && is_emptied || is_void {
-            left.body = Body::Deleted;
-        }
-        (!is_replaced, left)
+        entry.map(|it| &it.body)
     }
 
-    /// `vector` must take in every stream that the cell names.
-    pub fn pack(&self, vector: &VersionVector, to: &mut Vec<u8>) {
-        vector.pack_place(self.dot.place, to);
-        to.uint(self.time.0);
-        match &self.body {
-            Body::Deleted => to.push(DELETED),
-            Body::Register(value, source) if source.is_empty() => value.pack(to, Vec::push),
-            Body::Register(value, source) => {
-                value.pack(to, |to, tag| to.push(tag + HAS_SOURCE));
-                source.pack(self.time, to);
-            }
-            Body::Counter(totals) => {
-                let is_joined = totals.values().any(|it| it.joined.is_some());
-                let tag = match totals.values().any(|it| it.corrections > 0) {
-                    true => CORRECTED_COUNTER,
-                    false if is_joined => JOINED_COUNTER,
-                    false => COUNTER,
-                };
-                to.push(tag);
-                to.list(totals, |(place, total), to| {
-                    vector.pack_place(*place, to);
-                    to.int(total.amount);
-                    to.uint(total.first);
-                    if tag == CORRECTED_COUNTER {
-                        to.uint(total.corrections.into());
-                    }
-                    if tag != COUNTER {
-                        to.list(total.joined, |dot, to| {
-                            vector.pack_place(dot.place, to);
-                            to.uint(dot.nonce.into());
-                        });
-                    }
-                });
-            }
-            Body::Set(insertions) => {
-                to.push(SET);
-                to.chunk(&insertions.pack(vector));
-            }
-        }
-        // A private key's cell nearly always ends here.
-        if self.dot.nonce != 0 || !self.overrides.is_empty() || !self.tombstones.is_empty() {
-            to.uint(self.dot.nonce.into());
-            to.list(&self.overrides, Tag::pack);
-            to.list(&self.tombstones, |(tag, buried), to| {
-                tag.pack(to);
-                to.time(*buried, self.time);
-            });
-        }
+    fn put(&mut self, entry: Entry<'a>) {
+        self.changed.insert(entry.subject(), Some(entry));
     }
 
-    pub fn unpack(bytes: &[u8], vector: &VersionVector) -> Result<Cell, Flaw> {
-        if bytes.len() > CELL_BYTES_MAX {
-            return Err(Flaw::Malformed);
-        }
-        let from = &mut Unpack(bytes);
-        let (place, time) = (vector.unpack_place(from)?, Timestamp(from.uint()?));
-        let body = match from.byte()? {
-            DELETED => Body::Deleted,
-            tag @ (COUNTER | JOINED_COUNTER | CORRECTED_COUNTER) => {
-                let dot = |from: &mut Unpack| {
-                    Ok(Dot { place: vector.unpack_place(from)?, nonce: from.narrow()? })
-                };
-                let totals = from.list(|from| {
-                    let (place, amount) = (vector.unpack_place(from)?, from.int()?);
-                    let first = from.uint()?;
-                    let corrections = if tag == CORRECTED_COUNTER { from.narrow()? } else { 0 };
-                    let joined = if tag == COUNTER { None } else { from.list(dot)?.pop() };
-                    Ok((place, Total { amount, first, joined, corrections }))
-                })?;
-                Body::Counter(totals.into_iter().collect())
-            }
-            SET => Body::Set(Insertions::unpack(from.chunk()?, vector)),
-            tag @ HAS_SOURCE.. => {
-                Body::Register(Value::unpack(tag - HAS_SOURCE, from)?, Source::unpack(time, from)?)
-            }
-            tag => Body::Register(Value::unpack(tag, from)?, Source::default()),
-        };
-        if matches!(&body, Body::Register(value, source) if limits::reading(value, source).is_err())
-        {
-            return Err(Flaw::Malformed);
-        }
-        let (nonce, overrides, tombstones) = match from.is_empty() {
-            true => Default::default(),
-            false => (
-                from.narrow()?,
-                from.list(Tag::unpack)?,
-                BTreeMap::from_iter(from.list(|from| Ok((Tag::unpack(from)?, from.time(time)?)))?),
-            ),
-        };
-        Ok(Cell { dot: Dot { place, nonce }, time, body, overrides, tombstones })
+    fn retain(&mut self, keep: impl FnMut(&Entry<'a>) -> bool) {
+        let mut entries = std::mem::take(self).entries();
+        entries.retain(keep);
+        *self = Draft::new(entries);
     }
 }
 
-/// Takes out the entries at these positions, which are in order.
-fn remove_at<K: Ord, V>(entries: &mut BTreeMap<K, V>, positions: &[u32]) {
-    let (mut listed, mut positions) = (positions.iter().peekable(), 0..);
-    entries.retain(|_, _| positions.next().and_then(|at| listed.next_if_eq(&&at)).is_none());
-}
-
-/// Whether a packed cell is absent or [void](Cell::is_void), without unpacking one that is neither.
-pub(super) fn is_void(packed: &[u8], vector: &VersionVector) -> bool {
-    let mut from = Unpack(packed);
-    let code = (0..3).try_for_each(|_| from.uint().map(drop)).and_then(|()| from.byte());
-    code.is_err()
-        || code == Ok(DELETED) && Cell::unpack(packed, vector).is_ok_and(|it| it.is_void())
+/// Those of some `entries`, which are in order, that are on one subject.
+pub fn on<'e, 'a>(entries: &'e [Entry<'a>], subject: Subject) -> &'e [Entry<'a>] {
+    let rest = &entries[entries.partition_point(|it| it.subject() < subject)..];
+    &rest[..rest.iter().take_while(|it| it.subject() == subject).count()]
 }

@@ -4,16 +4,18 @@
 //! makes a batch all or nothing, and lets a run be folded before its signature has been checked.
 
 use std::collections::BTreeMap;
-use std::iter;
 use std::sync::Arc;
+use std::{iter, mem};
 
 use tidewatch_fleet::{Hash, StartId, Timestamp, hash_chain};
 
 use super::Flaw;
 use super::batch::{Batch, Op, Step};
-use super::cell::{CELL_BYTES_MAX, Cell, Misfit, Side};
+use super::cell::{self, CELL_BYTES_MAX, Cell, Draft, Misfit, Occasion};
 use super::dictionary::{Dictionary, Owner, SHARED, Slot};
 use super::effort::Effort;
+use super::entry::{self, Entry};
+use super::facts::{Adds, Fact};
 use super::pack::{Pack, Unpack};
 use super::page::{self, Page};
 use super::tag::Dot;
@@ -42,10 +44,7 @@ pub struct Contribution {
 struct Write {
     slot: Slot,
     op: Op,
-    /// Its batch, and its position in that.
-    batch: Dot,
-    position: u32,
-    time: Timestamp,
+    occasion: Occasion,
 }
 
 impl Default for Contribution {
@@ -75,8 +74,12 @@ impl Contribution {
     }
 
     /// A cell that its author signed in a malformed state is absent, on every node alike.
-    pub(crate) fn cell(&self, key: &str) -> Option<Cell> {
+    pub(crate) fn cell(&self, key: &str) -> Option<Cell<'_>> {
         Cell::unpack(self.packed_cell(key), &self.vector).ok()
+    }
+
+    pub(crate) fn entries_of(&self, key: &str) -> Vec<Entry<'_>> {
+        self.cell(key).map(|it| it.entries).unwrap_or_default()
     }
 
     pub(crate) fn packed_cell(&self, key: &str) -> &[u8] {
@@ -87,7 +90,7 @@ impl Contribution {
     }
 
     /// Each key with its packed cell, in the order of their slots.
-    pub(crate) fn entries(&self) -> impl Iterator<Item = (&str, &[u8])> {
+    pub(crate) fn packed_cells(&self) -> impl Iterator<Item = (&str, &[u8])> {
         let cells = self.cells.iter().flat_map(|it| packed_cells(Some(it)).take(CELLS_PER_PAGE));
         (0..self.keys.len() as Slot).map(|slot| self.keys.key(slot)).zip(cells)
     }
@@ -95,8 +98,8 @@ impl Contribution {
     /// The keys whose cells are not what they were in `old`.
     pub(crate) fn changes_since<'a>(&'a self, old: &'a Contribution) -> Vec<&'a str> {
         if !self.keys.extends(&old.keys) {
-            let changed = self.entries().filter(|(key, cell)| old.packed_cell(key) != *cell);
-            let gone = old.entries().filter(|(key, _)| self.keys.slot(key).is_none());
+            let changed = self.packed_cells().filter(|(key, cell)| old.packed_cell(key) != *cell);
+            let gone = old.packed_cells().filter(|(key, _)| self.keys.slot(key).is_none());
             return changed.chain(gone).map(|(key, _)| key).collect();
         }
         let mut keys = Vec::new();
@@ -134,18 +137,28 @@ impl Contribution {
             let time = batch.time(next.time);
             next.rewound_ms = next.rewound_ms.saturating_add(next.time.0.saturating_sub(time.0));
             (sequence, next.time) = (sequence + 1, time);
-            let dot = Dot { place: Place { start, sequence }, nonce: batch.nonce };
+            let (place, mut session) = (Place { start, sequence }, None);
+            let mut unreceipted = writes.len();
             next.chain = hash_chain::link(next.chain, Hash::of_bytes(bytes));
-            for (step, position) in batch.steps.into_iter().zip(0..) {
+            for (step, position) in batch.steps.into_iter().zip(1..) {
                 match step {
                     Step::Define(it) => new_keys.push(it.key(&self.keys, &new_keys)?),
+                    Step::Tie(it) => session = Some(it),
                     Step::Apply(_, op)
                         if matches!(owner, Owner::Named(_)) && !op.is_within_limits() =>
                     {
                         return Err(Flaw::Malformed);
                     }
-                    Step::Apply(slot, op) if (slot as usize) < self.keys.len() + new_keys.len() => {
-                        writes.push(Write { slot, op, batch: dot, position, time });
+                    Step::Apply(slot, mut op)
+                        if (slot as usize) < self.keys.len() + new_keys.len() =>
+                    {
+                        if let Op::Receipt(request, has_adds) = op {
+                            let since = &writes[mem::replace(&mut unreceipted, writes.len())..];
+                            let adds = has_adds.then(|| self.adds(since, &new_keys)).flatten();
+                            op = Op::Note(Fact::Receipt(request, adds).into());
+                        }
+                        let dot = Dot { place, nonce: batch.nonce.wrapping_add(position) };
+                        writes.push(Write { slot, op, occasion: Occasion { dot, time, session } });
                     }
                     Step::Apply(..) => return Err(Flaw::Malformed),
                 }
@@ -158,43 +171,55 @@ impl Contribution {
         next.within_bounds()
     }
 
-    /// Takes in another branch of the same author and key. It is up to the caller to make that a
-    /// step of some stream, by folding a batch on top, before it is signed.
+    /// What some `writes` of one batch add.
+    fn adds(&self, writes: &[Write], new_keys: &[String]) -> Adds {
+        let mut sums = BTreeMap::<Slot, i64>::new();
+        for Write { slot, op, .. } in writes {
+            if let Op::Add(amount) = op {
+                sums.insert(*slot, sums.get(slot).unwrap_or(&0).checked_add(*amount)?);
+            } else if let Op::Delete(_) = op {
+                sums.remove(slot);
+            }
+        }
+        let key = |slot: Slot| match (slot as usize).checked_sub(self.keys.len()) {
+            Some(new) => &new_keys[new],
+            None => self.keys.key(slot),
+        };
+        Some(sums.into_iter().map(|(slot, sum)| (entry::digest(key(slot)), sum)).collect())
+    }
+
+    /// Takes in another branch of the same author, and lets `thin` drop entries of each key. It is up to
+    /// the caller to make that a step of some stream, by folding a batch on top, before it is signed.
     pub(crate) fn join(
         &self,
         other: &Contribution,
-        join_cells: impl Fn(&str, Side, Side) -> Option<Cell>,
+        thin: impl Fn(&mut Vec<Entry>),
     ) -> Result<Contribution, Flaw> {
         let mut joined = self.clone();
         joined.vector.absorb(&other.vector);
         // The other's batches were made at any time up to its own, and now come after ours.
         let apart_ms = self.time.0.abs_diff(other.time.0).max(1);
         joined.rewound_ms = self.rewound_ms.max(other.rewound_ms).saturating_add(apart_ms);
-        let theirs = other.entries().filter(|(key, _)| self.keys.slot(key).is_none());
-        let cells = self.entries().chain(theirs).filter_map(|(key, _)| {
-            let [ours, theirs] = [self, other].map(|it| (it.cell(key), &it.vector));
-            let mut packed = Vec::new();
-            join_cells(key, ours, theirs)
-                .filter(|it| !it.is_void())?
-                .pack(&joined.vector, &mut packed);
-            Some((key, packed))
-        });
-        joined.holding_only(cells)
-    }
-
-    /// This, with `cells` in the place of what it has for their keys. Like a join, it is no step of
-    /// a stream.
-    pub(crate) fn with_cells(&self, cells: &BTreeMap<&str, Cell>) -> Result<Contribution, Flaw> {
-        let new = cells.keys().filter(|key| self.keys.slot(key).is_none());
-        let entries = self.entries().chain(new.map(|&key| (key, &[][..]))).map(|(key, old)| {
-            let mut packed = Vec::new();
-            match cells.get(key) {
-                Some(cell) => cell.pack(&self.vector, &mut packed),
-                None => packed.extend(old),
+        let theirs = other.packed_cells().filter(|(key, _)| self.keys.slot(key).is_none());
+        let mut cells = Vec::new();
+        for (key, _) in self.packed_cells().chain(theirs) {
+            let mut entries = cell::join(&[self, other], key);
+            thin(&mut entries);
+            let lasts = [(self, other), (other, self)].into_iter().filter_map(|(ours, theirs)| {
+                let last = ours.cell(key)?;
+                Some((!theirs.vector.covers(last.place), last.time, last.place))
+            });
+            let Some((_, time, place)) = lasts.max().filter(|_| !entries.is_empty()) else {
+                continue;
+            };
+            let (cell, mut packed) = (Cell { place, time, entries }, Vec::new());
+            if !cell.is_well_formed() {
+                return Err(Flaw::CellFull(key.into()));
             }
-            (key, packed)
-        });
-        self.holding_only(entries)
+            cell.pack(&joined.vector, &mut packed);
+            cells.push((key, packed));
+        }
+        joined.holding_only(cells.into_iter())
     }
 
     /// This, with other keys and packed cells in the place of its own.
@@ -227,49 +252,68 @@ impl Contribution {
     /// Rewrites each page once, copying the cells that did not change as the bytes they are.
     fn apply(&mut self, mut writes: Vec<Write>, effort: &mut Effort) -> Result<(), Flaw> {
         writes.sort_by_key(|write| write.slot);
-        let mut writes = writes.into_iter().peekable();
+        let mut writes = writes.chunk_by(|a, b| a.slot == b.slot).peekable();
         let (mut page, mut packed) = (Vec::with_capacity(2048), Vec::with_capacity(64));
-        while let Some(at) = writes.peek().map(|write| write.slot as usize / CELLS_PER_PAGE) {
+        while let Some(at) = writes.peek().map(|it| it[0].slot as usize / CELLS_PER_PAGE) {
             let mut rest = Unpack(self.cells[at].bytes());
             effort.spend(rest.0.len())?;
             let mut next_slot = at * CELLS_PER_PAGE;
             page.clear();
-            while let Some(slot) = writes.peek().map(|write| write.slot)
-                && slot as usize / CELLS_PER_PAGE == at
+            while let Some(writes) = writes.next_if(|it| it[0].slot as usize / CELLS_PER_PAGE == at)
             {
-                copy_cells(&mut rest, slot as usize - next_slot, &mut page);
-                next_slot = slot as usize + 1;
+                let slot = writes[0].slot as usize;
+                copy_cells(&mut rest, slot - next_slot, &mut page);
+                next_slot = slot + 1;
                 let old = next_cell(&mut rest).unwrap_or_default();
                 effort.spend(old.len() * (8 + self.vector.places().len() / 16))?;
-                let mut cell = Cell::unpack(old, &self.vector).ok();
-                let mut grown = 0;
-                let key = || self.keys.key(slot).to_owned();
-                let is_shared = self.keys.key(slot).starts_with(SHARED);
-                while let Some(write) = writes.next_if(|write| write.slot == slot) {
-                    // Only pruning reads the whole cell again, as the ops before it have left it.
-                    grown += write.op.entries();
-                    if matches!(write.op, Op::Prune(_)) {
-                        effort.spend(2 * old.len() + 32 * grown)?;
-                    }
-                    let nonce = if is_shared { write.batch.nonce } else { 0 };
-                    let at = (Dot { nonce, ..write.batch }, write.position);
-                    cell = match Cell::after(cell, write.op, at, write.time) {
-                        Ok(cell) => Some(cell),
-                        Err(Misfit::TypeClash) => return Err(Flaw::TypeClash(key())),
-                        Err(Misfit::Overflow) => return Err(Flaw::Overflow(key())),
-                    };
-                }
                 packed.clear();
-                cell.inspect(|cell| cell.pack(&self.vector, &mut packed));
-                if packed.len() > CELL_BYTES_MAX {
-                    return Err(Flaw::CellFull(key()));
-                }
+                self.rewrite(old, writes, effort, &mut packed)?;
                 page.chunk(&packed);
             }
             page.extend_from_slice(rest.0);
             self.cells[at] = Page::new(&page);
         }
         Ok(())
+    }
+
+    /// Packs what the `writes` to one slot make of its `old` cell.
+    fn rewrite(
+        &self,
+        old: &[u8],
+        writes: &[Write],
+        effort: &mut Effort,
+        to: &mut Vec<u8>,
+    ) -> Result<(), Flaw> {
+        let Write { slot, op, occasion: Occasion { dot, time, .. } } = &writes[writes.len() - 1];
+        let (key, place, time) = (self.keys.key(*slot), dot.place, *time);
+        let is_shared = key.starts_with(SHARED);
+        let is_plain = |it: &Write| it.op.as_plain().is_some() && it.occasion.session.is_none();
+        if let Some(value) = op.as_plain()
+            && !is_shared
+            && writes.iter().all(is_plain)
+            && (old.is_empty() || cell::is_plain(old))
+        {
+            cell::pack_plain(value, (place, time), &self.vector, to);
+            return Ok(());
+        }
+        let entries = Cell::unpack(old, &self.vector).map(|it| it.entries);
+        let (mut draft, mut grown) = (Draft::new(entries.unwrap_or_default()), 0);
+        for Write { op, occasion, .. } in writes {
+            // Only these read the whole cell again, as the ops before them have left it.
+            grown += op.entries();
+            if matches!(op, Op::Prune(_) | Op::Delete(_)) {
+                effort.spend(2 * old.len() + 32 * grown)?;
+            }
+            let mut occasion = *occasion;
+            occasion.dot.nonce *= u32::from(is_shared);
+            draft.apply(op, occasion).map_err(|misfit| match misfit {
+                Misfit::TypeClash => Flaw::TypeClash(key.into()),
+                Misfit::Overflow => Flaw::Overflow(key.into()),
+                Misfit::NotGiven => Flaw::Malformed,
+            })?;
+        }
+        Cell { place, time, entries: draft.entries() }.pack(&self.vector, to);
+        if to.len() > CELL_BYTES_MAX { Err(Flaw::CellFull(key.into())) } else { Ok(()) }
     }
 
     pub(super) fn within_bounds(self) -> Result<Contribution, Flaw> {

@@ -4,12 +4,12 @@
 //! greater hash breaks a tie. That is a partial order whatever the author signs, so the set of
 //! greatest snapshots does not depend on the order in which they came, and a fork needs no special
 //! case. Nearly always there is just one. An author that lost its disk has two *branches* until it
-//! has the lost one back and joins them, and readers join them meanwhile. Each key that the author has signed with
-//! has branches of its own, which those of another key can neither supersede nor crowd out.
+//! has the lost one back and absorbs it, and readers join them meanwhile. Each key that the author has signed
+//! with has branches of its own, which those of an earlier key can neither supersede nor crowd out.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use tidewatch_fleet::{Equivocation, Evidence, Hash, MemberId, PublicKey};
 
@@ -17,12 +17,13 @@ use super::Flaw;
 use super::contribution::Contribution;
 use super::delta::Delta;
 use super::dictionary::Owner;
+use super::facts::{self, Facts};
 use super::page::{Page, PageId};
 use super::patch::Footing;
 use super::run::Run;
 use super::snapshot::{Manifest, Mark, Seal, Snapshot};
 use super::trail::Trail;
-use super::vector::{Place, VersionVector};
+use super::vector::{KeyId, Place, VersionVector};
 
 /// An honest author would have to lose this many disks, each after a write had left it and
 /// before any of the earlier ones had come back. Past it the longest version vectors are kept. It
@@ -46,6 +47,8 @@ pub struct Holding {
     tail: VecDeque<Recent>,
     tail_bytes: usize,
     has_long_tail: bool,
+    /// Worked out when a reader first needs them, and shared with views.
+    pub(crate) facts: Arc<OnceLock<Facts>>,
 }
 
 /// A run with the hashes of the snapshots at its ends. Across a fork, places would mislead.
@@ -66,6 +69,12 @@ impl Holding {
     /// Those that the stream of `place` can have grown from.
     pub fn branches_near(&self, place: Place) -> impl DoubleEndedIterator<Item = &Arc<Snapshot>> {
         self.branches.iter().filter(move |branch| branch.key() == place.key())
+    }
+
+    /// `keys` are all that its author has signed with, the oldest first.
+    pub fn facts(&self, keys: &[KeyId]) -> &Facts {
+        let branches = || Vec::from_iter(self.branches.iter().map(|it| &it.contribution));
+        self.facts.get_or_init(|| Facts::of(&branches(), keys))
     }
 
     pub fn marks(&self) -> Vec<Mark> {
@@ -175,6 +184,12 @@ impl Holding {
         let superseded =
             |old: &mut Arc<Snapshot>| supersedes(snapshot, old.vector(), old.seal.content);
         let mut replaced: Vec<_> = self.branches.extract_if(.., superseded).collect();
+        let is_sole_heir = |old: &[Arc<Snapshot>]| {
+            matches!(old, [old] if self.branches.is_empty() && has_the_facts_of(snapshot, old))
+        };
+        if self.facts.get().is_none() || !is_sole_heir(&replaced) {
+            self.facts = Arc::default();
+        }
         self.branches.push(snapshot.clone());
         self.branches.sort_by_key(|it| (it.key(), Reverse(it.mark().rank())));
         let of_its_key =
@@ -206,7 +221,7 @@ impl Holding {
 
     /// Gives the branch with this hash, which is then no longer held.
     pub fn discard(&mut self, content: Hash) -> Option<Arc<Snapshot>> {
-        (self.tail, self.tail_bytes) = Default::default();
+        (self.tail, self.tail_bytes, self.facts) = Default::default();
         self.branches.extract_if(.., |branch| branch.seal.content == content).next()
     }
 
@@ -230,4 +245,10 @@ impl Holding {
 fn supersedes(snapshot: &Snapshot, vector: &VersionVector, content: Hash) -> bool {
     snapshot.vector().covers_all(vector)
         && (snapshot.seal.content >= content || !vector.covers_all(snapshot.vector()))
+}
+
+fn has_the_facts_of(new: &Snapshot, old: &Snapshot) -> bool {
+    let is_same = |key| new.contribution.packed_cell(key) == old.contribution.packed_cell(key);
+    new.vector().has_the_streams_of(old.vector())
+        && [facts::STARTS, facts::HORIZONS, facts::REPEATS].into_iter().all(is_same)
 }

@@ -7,9 +7,9 @@ use super::value::Value;
 /// For a register's string and for a set's element.
 pub const TEXT_BYTES_MAX: usize = 4096;
 pub const UNIT_BYTES_MAX: usize = 32;
-/// Of one element in one author's cell. An insertion replaces the last, so an honest author has more
-/// than one only from lost disks. To remove an element takes a tombstone for each.
-pub const INSERTIONS_MAX: usize = 32;
+/// Of entries on one subject in one cell. A write replaces them all, so an honest author has more than
+/// one only from lost disks. To take them away takes a tombstone for each.
+pub const RIVALS_MAX: usize = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Excess {

@@ -16,12 +16,11 @@ pub mod contribution;
 pub mod delta;
 pub mod dictionary;
 pub mod effort;
-pub mod eras;
-pub mod fingerprints;
+pub mod entry;
+pub mod facts;
 pub mod holding;
-pub mod insertions;
 pub mod limits;
-pub mod mark;
+pub mod lineage;
 pub mod pack;
 pub mod page;
 pub mod patch;
@@ -55,6 +54,8 @@ pub enum Flaw {
     Full,
     #[error("this node has written in too many starts under one signing key; give it a new key")]
     Starts,
+    #[error("it names a stream of a later key than the one that signed it")]
+    LaterKey,
     #[error("it is less work to fetch the pages that this leads to")]
     Laborious,
 }

@@ -93,10 +93,14 @@ impl<'a> Unpack<'a> {
         self.uint().map(unzigzag)
     }
 
-    pub fn word(&mut self) -> Result<u64, Flaw> {
-        let (word, rest) = self.0.split_first_chunk().ok_or(Flaw::Malformed)?;
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Flaw> {
+        let (array, rest) = self.0.split_first_chunk().ok_or(Flaw::Malformed)?;
         self.0 = rest;
-        Ok(u64::from_le_bytes(*word))
+        Ok(*array)
+    }
+
+    pub fn word(&mut self) -> Result<u64, Flaw> {
+        self.array().map(u64::from_le_bytes)
     }
 
     pub fn chunk(&mut self) -> Result<&'a [u8], Flaw> {
@@ -105,7 +109,12 @@ impl<'a> Unpack<'a> {
     }
 
     pub fn text(&mut self) -> Result<String, Flaw> {
-        str::from_utf8(self.chunk()?).map(String::from).map_err(|_| Flaw::Malformed)
+        self.text_up_to(usize::MAX).map(String::from)
+    }
+
+    pub fn text_up_to(&mut self, bytes_max: usize) -> Result<&'a str, Flaw> {
+        let text = str::from_utf8(self.chunk()?).ok();
+        text.filter(|it| it.len() <= bytes_max).ok_or(Flaw::Malformed)
     }
 
     pub fn time(&mut self, near: Timestamp) -> Result<Timestamp, Flaw> {

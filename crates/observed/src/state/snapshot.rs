@@ -134,6 +134,17 @@ impl Snapshot {
         self.seal.place.key()
     }
 
+    /// A key says nothing of a later one, so a retired key's thief can't reach its successor's writes.
+    pub fn check_keys(&self, member: &Member) -> Result<(), Flaw> {
+        let places = self.vector().places();
+        let is_within_reach = places.iter().all(|it| it.key() == self.key()) || {
+            let keys = KeyId::all_of(member);
+            let known = keys.iter().position(|&it| it == self.key()).map_or(0, |it| it + 1);
+            places.iter().all(|it| keys[..known].contains(&it.key()))
+        };
+        if is_within_reach { Ok(()) } else { Err(Flaw::LaterKey) }
+    }
+
     pub(crate) fn vector(&self) -> &VersionVector {
         &self.contribution.vector
     }

@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Timestamp;
 
 use super::Flaw;
-use super::mark::Origin;
+use super::limits;
 use super::pack::{Pack, Unpack};
-use super::tag::Word;
+use super::value::{VALUE_TAGS, Value};
 
 /// OPC UA's three severities, and Sparkplug's word for the last value of a source that has gone.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub enum Quality {
 }
 
 /// The time and the quality are of one reading. The unit and the limit describe the signal, so a
-/// register keeps them until it is given others, and they are sent only when they change.
+/// register keeps them until it is given others, and a start sends them only when they change.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     /// When it was measured, by the source's clock.
@@ -29,9 +29,15 @@ pub struct Source {
     pub unit: Option<String>,
     /// How long the source may be quiet before its reading is stale. Zero is for ever.
     pub stale_after_s: Option<u32>,
-    /// If it is a [mark](super::mark), the write whose value it has. No client says that, or is told it.
-    #[serde(skip)]
-    pub marks: Option<Origin>,
+}
+
+/// A register's value, and all that came with it.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Measured {
+    pub value: Value,
+    pub source: Source,
+    /// The writer's name for a span in which it has missed nothing of its source.
+    pub session: Option<u32>,
 }
 
 const QUALITIES: [Quality; 4] = [Quality::Good, Quality::Uncertain, Quality::Bad, Quality::Stale];
@@ -39,7 +45,44 @@ const QUALITY_BITS: u8 = 0b111;
 const HAS_TIME: u8 = 1 << 3;
 const HAS_UNIT: u8 = 1 << 4;
 const HAS_LIMIT: u8 = 1 << 5;
-const IS_MARK: u8 = 1 << 6;
+/// Added to the tag of a value.
+const HAS_SOURCE: u8 = 16;
+const HAS_SESSION: u8 = 64;
+
+impl Quality {
+    pub(super) fn pack(self, to: &mut Vec<u8>) {
+        to.push(self as u8);
+    }
+
+    pub(super) fn unpack(from: &mut Unpack) -> Result<Quality, Flaw> {
+        QUALITIES.get(usize::from(from.byte()?)).copied().ok_or(Flaw::Malformed)
+    }
+}
+
+impl Measured {
+    pub(super) fn pack(&self, written: Timestamp, to: &mut Vec<u8>) {
+        let has_source = !self.source.is_empty();
+        let flags = flag(has_source, HAS_SOURCE) | flag(self.session.is_some(), HAS_SESSION);
+        self.value.pack(to, |to, tag| to.push(tag | flags));
+        has_source.then(|| self.source.pack(written, to));
+        self.session.inspect(|&session| to.uint(session.into()));
+    }
+
+    pub(super) fn unpack(written: Timestamp, from: &mut Unpack) -> Result<Measured, Flaw> {
+        let head = from.byte()?;
+        let tag = Some(head & !(HAS_SOURCE | HAS_SESSION)).filter(|&it| it < VALUE_TAGS);
+        let value = Value::unpack(tag.ok_or(Flaw::Malformed)?, from)?;
+        let source = (head & HAS_SOURCE != 0).then(|| Source::unpack(written, from));
+        let source = source.transpose()?.unwrap_or_default();
+        let session = (head & HAS_SESSION != 0).then(|| from.narrow()).transpose()?;
+        limits::reading(&value, &source).map_err(|_| Flaw::Malformed)?;
+        Ok(Measured { value, source, session })
+    }
+}
+
+fn flag(is_there: bool, flag: u8) -> u8 {
+    if is_there { flag } else { 0 }
+}
 
 impl Source {
     pub fn is_empty(&self) -> bool {
@@ -52,51 +95,21 @@ impl Source {
         self.time.map_or(written, |time| time.min(written))
     }
 
-    /// This, with the description that an `earlier` reading left.
-    pub(crate) fn after(self, earlier: Source) -> Source {
-        let unit = self.unit.or(earlier.unit).filter(|unit| !unit.is_empty());
-        Source { unit, stale_after_s: self.stale_after_s.or(earlier.stale_after_s), ..self }
-    }
-
-    pub(crate) fn agrees(&self, on: Word, other: &Source) -> bool {
-        match on {
-            Word::Unit => self.unit == other.unit,
-            Word::AgeLimit => self.stale_after_s == other.stale_after_s,
-        }
-    }
-
-    pub(crate) fn copy(&mut self, word: Word, from: &Source) {
-        match word {
-            Word::Unit => self.unit = from.unit.clone(),
-            Word::AgeLimit => self.stale_after_s = from.stale_after_s,
-        }
-    }
-
-    /// This, without what `after` would take from `earlier` anyway.
-    pub(crate) fn less(self, earlier: &Source) -> Source {
-        let unit = self.unit.filter(|unit| earlier.unit.as_ref() != Some(unit));
-        let stale_after_s = self.stale_after_s.filter(|&it| earlier.stale_after_s != Some(it));
-        Source { unit, stale_after_s, ..self }
-    }
-
     /// Its time is given as a distance from when it was `written`, which is short.
     pub(crate) fn pack(&self, written: Timestamp, to: &mut Vec<u8>) {
-        let flag = |is_there: bool, flag: u8| if is_there { flag } else { 0 };
         to.push(
             self.quality.map_or(0, |quality| quality as u8 + 1)
                 | flag(self.time.is_some(), HAS_TIME)
                 | flag(self.unit.is_some(), HAS_UNIT)
-                | flag(self.stale_after_s.is_some(), HAS_LIMIT)
-                | flag(self.marks.is_some(), IS_MARK),
+                | flag(self.stale_after_s.is_some(), HAS_LIMIT),
         );
         self.time.inspect(|&time| to.time(time, written));
         self.unit.as_ref().inspect(|unit| to.chunk(unit.as_bytes()));
         self.stale_after_s.inspect(|&seconds| to.uint(seconds.into()));
-        self.marks.inspect(|origin| origin.pack(written, to));
     }
 
     pub(crate) fn unpack(written: Timestamp, from: &mut Unpack) -> Result<Source, Flaw> {
-        let flags = from.byte()?;
+        let flags = Some(from.byte()?).filter(|&it| it < 2 * HAS_LIMIT).ok_or(Flaw::Malformed)?;
         let quality = usize::from(flags & QUALITY_BITS).checked_sub(1);
         Ok(Source {
             quality: quality
@@ -105,7 +118,6 @@ impl Source {
             time: (flags & HAS_TIME != 0).then(|| from.time(written)).transpose()?,
             unit: (flags & HAS_UNIT != 0).then(|| from.text()).transpose()?,
             stale_after_s: (flags & HAS_LIMIT != 0).then(|| from.narrow()).transpose()?,
-            marks: (flags & IS_MARK != 0).then(|| Origin::unpack(written, from)).transpose()?,
         })
     }
 }

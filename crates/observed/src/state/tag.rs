@@ -1,4 +1,4 @@
-//! The name of one write, by which another write removes or overrides it.
+//! The name of one write, by which another member's write takes it away.
 //!
 //! This is the unique tag of an observed-remove set (Shapiro et al., 2011). Places are easy to
 //! predict, so a write to a shared key also draws a random nonce. To name a write, even a liar must
@@ -23,61 +23,23 @@ pub struct Tag {
     pub dot: Dot,
 }
 
-/// What a register keeps from one reading to the next.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Word {
-    Unit,
-    AgeLimit,
-}
-
-impl Dot {
-    /// Whether it is that of a tag [for former keys' words](Tag::of_former_words).
-    pub fn is_of_words(&self) -> bool {
-        [Word::Unit, Word::AgeLimit].into_iter().any(|word| *self == Dot::of_word(word))
-    }
-
-    fn of_word(word: Word) -> Dot {
-        let start = StartId(u64::from_le_bytes(*b"its word"));
-        Dot { place: Place { start, sequence: 1 }, nonce: word as u32 }
-    }
-}
-
 impl Tag {
-    /// Stands for the unit or the age limit that its author gave a key under earlier signing keys than
-    /// that of the cell which has it. That cell's key has given another, or has taken it away. For a shared
-    /// key, its time is when that was last done.
-    pub fn of_former_words(author: MemberId, word: Word) -> Tag {
-        Tag { author, dot: Dot::of_word(word) }
-    }
-
-    /// Stands for all that its author wrote to a key under earlier signing keys than that of the cell
-    /// which has it, or for their insertions of one `element`. A later key is always the later, so it
-    /// need not have seen them. The place is a hash, which no version vector reaches.
+    /// In format 8, a tombstone with this tag stands for all that its author wrote to the key under earlier
+    /// signing keys, or for their insertions of one `element`. No version vector reaches its place.
     pub fn of_former_keys(author: MemberId, element: Option<&str>) -> Tag {
-        Tag::of_hash(author, Hash::of("observed former keys", &element))
-    }
-
-    /// Stands for no write. Its time is that of the last which was written again under a later key, though
-    /// the same tag [for former keys](Tag::of_former_keys) stands for it.
-    pub fn of_carried(author: MemberId, element: Option<&str>) -> Tag {
-        Tag::of_hash(author, Hash::of("observed carried over", &element))
-    }
-
-    fn of_hash(author: MemberId, hash: Hash) -> Tag {
+        let hash = Hash::of("observed former keys", &element);
         let start = StartId(u64::from_le_bytes(*hash.0.first_chunk().expect("a hash is 32 bytes")));
         Tag { author, dot: Dot { place: Place { start, sequence: 1 }, nonce: 0 } }
     }
 
-    pub(super) fn pack(&self, to: &mut Vec<u8>) {
+    pub(crate) fn pack(&self, to: &mut Vec<u8>) {
         to.uint(self.author.0.into());
-        to.extend(self.dot.place.start.0.to_le_bytes());
-        to.uint(self.dot.place.sequence);
+        self.dot.place.pack(to);
         to.uint(self.dot.nonce.into());
     }
 
-    pub(super) fn unpack(from: &mut Unpack) -> Result<Tag, Flaw> {
-        let author = MemberId(from.narrow()?);
-        let place = Place { start: StartId(from.word()?), sequence: from.uint()? };
+    pub(crate) fn unpack(from: &mut Unpack) -> Result<Tag, Flaw> {
+        let (author, place) = (MemberId(from.narrow()?), Place::unpack(from)?);
         Ok(Tag { author, dot: Dot { place, nonce: from.narrow()? } })
     }
 }

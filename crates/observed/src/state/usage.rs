@@ -15,7 +15,8 @@ use super::Flaw;
 use super::cell;
 use super::contribution::{CONTRIBUTION_BYTES_MAX, Contribution};
 use super::dictionary::{KEYS_MAX, SHARED};
-use super::fingerprints;
+use super::entry::Body;
+use super::facts;
 
 /// Any one author could hold the 150,000 keys planned for the whole fleet.
 pub const QUOTA: Usage = Usage { keys: 200_000, bytes: 16 << 20 };
@@ -29,7 +30,7 @@ const TOMBSTONES_ROOM: usize = (cell::CELL_BYTES_MAX - SET_BYTES_MAX) / 32;
 /// Of those, these are shared out equally among the members whose writes they name. So one that
 /// never drops its insertions can't use up the room for removing another's.
 const TOMBSTONES_RESERVED: usize = 4096;
-/// The rest. A deletion that would need more names whole cells.
+/// The rest. A deletion that would need more names only the last write of each stream.
 pub(crate) const TOMBSTONES_MAX: usize = TOMBSTONES_ROOM - TOMBSTONES_RESERVED;
 
 /// What pages take beside a key's text and its cell, at most.
@@ -54,13 +55,18 @@ impl Usage {
 impl Contribution {
     /// Of clients' keys that have not been deleted. It reads every cell.
     pub fn usage(&self) -> Usage {
-        Usage::of(self.live_entries().filter(|(key, _)| !fingerprints::is_register(key)))
+        Usage::of(self.packed_cells().filter(|it| self.is_in_use(it)))
     }
 
     /// Of those of `keys` that are live.
     pub(crate) fn usage_of<'a>(&'a self, keys: impl Iterator<Item = &'a str>) -> Usage {
-        let entries = keys.map(|key| (key, self.packed_cell(key)));
-        Usage::of(entries.filter(|(_, cell)| !cell::is_void(cell, &self.vector)))
+        Usage::of(keys.map(|key| (key, self.packed_cell(key))).filter(|it| self.is_in_use(it)))
+    }
+
+    /// Of what it signs about itself.
+    pub(crate) fn hidden_bytes(&self) -> usize {
+        let keys = self.keys.keys_from(facts::HIDDEN).take_while(|key| facts::is_hidden(key));
+        Usage::of(keys.map(|key| (key, self.packed_cell(key)))).bytes
     }
 
     /// With the deleted keys too, which is quick.
@@ -80,18 +86,24 @@ impl Contribution {
     }
 
     pub(crate) fn is_set_overfull(&self, key: &str) -> bool {
-        let bytes = |cell: cell::Cell| -> usize {
-            cell.insertions().map(|(element, _)| element.len() + INSERTION_BYTES).sum()
+        let bytes = |body: &Body| match body {
+            Body::Element(element) => element.len() + INSERTION_BYTES,
+            _ => 0,
         };
-        self.cell(key).map_or(0, bytes) > SET_BYTES_MAX
+        // Each takes several bytes, so most cells need not be read.
+        self.packed_cell(key).len() > SET_BYTES_MAX / INSERTION_BYTES
+            && self.entries_of(key).iter().map(|it| bytes(&it.body)).sum::<usize>() > SET_BYTES_MAX
     }
 
     /// Whether `key` has gained tombstones since `before` that take what is kept for other `members`.
     pub(crate) fn overburies(&self, before: &Contribution, key: &str, members: usize) -> bool {
         let by_author = |of: &Contribution| {
             let mut counts = BTreeMap::<MemberId, usize>::new();
-            let tags = of.cell(key).into_iter().flat_map(|cell| cell.tombstones.into_keys());
-            tags.for_each(|tag| *counts.entry(tag.author).or_default() += 1);
+            for entry in of.entries_of(key) {
+                if let Body::Tombstone(tag, _) = entry.body {
+                    *counts.entry(tag.author).or_default() += 1;
+                }
+            }
             counts
         };
         // Each takes several bytes, so most cells need not be read.
@@ -111,20 +123,21 @@ impl Contribution {
         };
         let all = self.footprint();
         (all.keys > margin.keys || all.bytes > margin.bytes) && {
-            let void = self.entries().filter(|(_, it)| cell::is_void(it, &self.vector));
+            let void = self.packed_cells().filter(|(_, it)| cell::is_void(it));
             let sizes: Vec<_> = void.map(|(key, it)| key.len() + it.len() + ENTRY_BYTES).collect();
             sizes.len() > margin.keys || sizes.iter().sum::<usize>() > margin.bytes
         }
     }
 
     pub(crate) fn compacted(&self) -> Result<Contribution, Flaw> {
-        let drops_shared = (self.entries())
-            .any(|(key, cell)| key.starts_with(SHARED) && cell::is_void(cell, &self.vector));
+        let drops_shared = (self.packed_cells())
+            .any(|(key, cell)| key.starts_with(SHARED) && cell::is_void(cell));
         let rewound_ms = self.rewound_ms.saturating_add(drops_shared.into());
-        Ok(Contribution { rewound_ms, ..self.holding_only(self.live_entries())? })
+        let left = self.packed_cells().filter(|(_, cell)| !cell::is_void(cell));
+        Ok(Contribution { rewound_ms, ..self.holding_only(left)? })
     }
 
-    fn live_entries(&self) -> impl Iterator<Item = (&str, &[u8])> {
-        self.entries().filter(|(_, cell)| !cell::is_void(cell, &self.vector))
+    fn is_in_use(&self, (key, cell): &(&str, &[u8])) -> bool {
+        !facts::is_hidden(key) && !cell::is_deleted(cell, &self.vector)
     }
 }

@@ -4,16 +4,15 @@
 //! without signing a second batch for a place it has forgotten. The price is that an author's
 //! snapshots form a partial order, which a version vector decides.
 //!
-//! A stream's id begins with that of the key which signs it, and a version vector names the streams
-//! of one key only. So a retired key can't claim to know, and thereby replace, what its successor
-//! wrote. A successor may sign for an earlier key, though.
+//! A stream's id begins with that of the key which signs it, and a version vector names no stream of a
+//! later key. So a retired key can't claim to know, and thereby replace, what its successor wrote.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{PublicKey, StartId};
+use tidewatch_fleet::{Member, PublicKey, StartId};
 
 use super::Flaw;
 use super::pack::{Pack, Unpack};
@@ -36,6 +35,11 @@ impl KeyId {
         KeyId(key.prefix())
     }
 
+    /// All that a member has had, the oldest first.
+    pub fn all_of(member: &Member) -> Vec<KeyId> {
+        member.former_keys.iter().chain([&member.key]).map(KeyId::of).collect()
+    }
+
     pub(crate) fn of_stream(start: StartId) -> KeyId {
         KeyId((start.0 >> KeyId::RANDOM_BITS) as u16)
     }
@@ -51,11 +55,6 @@ pub fn stream(key: &PublicKey, random: u64) -> StartId {
     KeyId::of(key).stream(random)
 }
 
-/// The last bit of a stream's id says that no client had written on its disk before it.
-pub(crate) fn marked(start: StartId, opens_disk: bool) -> StartId {
-    StartId(start.0 & !1 | u64::from(opens_disk))
-}
-
 /// One batch of one stream. Sequences begin at 1.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
@@ -64,8 +63,13 @@ pub struct Place {
 }
 
 impl Place {
-    pub(crate) fn opens_disk(&self) -> bool {
-        self.start == marked(self.start, true)
+    pub(super) fn pack(&self, to: &mut Vec<u8>) {
+        to.extend(self.start.0.to_le_bytes());
+        to.uint(self.sequence);
+    }
+
+    pub(super) fn unpack(from: &mut Unpack) -> Result<Place, Flaw> {
+        Ok(Place { start: StartId(from.word()?), sequence: from.uint()? })
     }
 
     pub fn key(&self) -> KeyId {
@@ -189,22 +193,21 @@ impl VersionVector {
         starts.sort_unstable();
         let distinct = starts.is_sorted_by(|a, b| a < b);
         let in_range = self.0.iter().all(|place| (1..=SEQUENCE_MAX).contains(&place.sequence));
-        let one_key = self.0.iter().all(|place| place.key() == self.0[0].key());
-        if distinct && in_range && one_key { Ok(()) } else { Err(Flaw::Malformed) }
+        if distinct && in_range { Ok(()) } else { Err(Flaw::Malformed) }
     }
 
     /// Names the stream by its position here.
-    pub(super) fn pack_place(&self, place: Place, to: &mut Vec<u8>) {
+    pub(crate) fn pack_place(&self, place: Place, to: &mut Vec<u8>) {
         to.uint(self.position(place.start).expect("a cell is within its vector") as u64);
         to.uint(place.sequence);
     }
 
-    pub(super) fn unpack_place(&self, from: &mut Unpack) -> Result<Place, Flaw> {
+    pub(crate) fn unpack_place(&self, from: &mut Unpack) -> Result<Place, Flaw> {
         let stream = self.0.get(from.narrow::<usize>()?).ok_or(Flaw::Malformed)?;
         Ok(Place { start: stream.start, sequence: from.uint()? })
     }
 
-    fn starts(&self) -> impl Iterator<Item = StartId> {
+    pub fn starts(&self) -> impl Iterator<Item = StartId> {
         self.0.iter().map(|place| place.start)
     }
 }

@@ -1,0 +1,274 @@
+//! What a member signs about itself, in keys that no client can name, and what follows from that.
+//!
+//! - Which starts came before each of its own (see `lineage`).
+//! - That it has forgotten some traces. Its *horizon* says what it held then, so an entry that turns up
+//!   later may be one that they had taken, and is in doubt.
+//! - A *receipt* for each batch that had an idempotency key. Two for one request show a *repeat*.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tidewatch_fleet::{StartId, Timestamp};
+
+use super::Flaw;
+use super::cell;
+use super::contribution::Contribution;
+use super::entry::{self, Body, Entry, Total};
+use super::lineage::Lineage;
+use super::pack::{Pack, Unpack};
+use super::vector::{KeyId, Place};
+
+/// No member's name begins so.
+pub const HIDDEN: &str = "#";
+pub const STARTS: &str = "#starts";
+pub const HORIZONS: &str = "#horizons";
+pub const REPEATS: &str = "#repeats";
+
+/// An honest member has a few, and one more for each lost disk that came back too late.
+const HORIZONS_MAX: usize = 64;
+
+pub fn is_hidden(key: &str) -> bool {
+    key.starts_with(HIDDEN)
+}
+
+/// A hash of a batch's token, idempotency key and updates.
+pub type Request = u64;
+
+/// What a batch added to each key since it last deleted that, by the key's digest. None if it had no room to say.
+pub type Adds = Option<Vec<(u64, i64)>>;
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Fact {
+    /// These starts had ended before this one began.
+    After(Vec<StartId>),
+    Horizon(Horizon),
+    Receipt(Request, Adds),
+    /// This batch repeats another. It is noted when the two receipts meet, so as to outlast them.
+    Repeat(Place, Adds),
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Horizon {
+    pub buckets: Buckets,
+    /// The last batch of each stream, in order.
+    pub held: Vec<Place>,
+}
+
+/// Keys fall into 256 buckets, so that one which is deleted leaves nothing of its own.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Buckets([u8; 32]);
+
+impl Buckets {
+    pub const ALL: Buckets = Buckets([u8::MAX; 32]);
+
+    pub fn of(key: &str) -> Buckets {
+        let (mut buckets, at) = (Buckets::default(), entry::digest(key) as u8);
+        buckets.0[usize::from(at / 8)] = 1 << (at % 8);
+        buckets
+    }
+
+    pub fn with(self, other: Buckets) -> Buckets {
+        Buckets(std::array::from_fn(|at| self.0[at] | other.0[at]))
+    }
+
+    pub fn has(self, other: Buckets) -> bool {
+        self.with(other) == self
+    }
+}
+
+/// Receipts take turns in the keys of a ring. Batches that add are the worst to repeat, and a new disk's
+/// first are the likeliest to be repeats, so others can't push either out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ring {
+    First,
+    Adding,
+    Other,
+}
+
+impl Ring {
+    pub const ALL: [Ring; 3] = [Ring::First, Ring::Adding, Ring::Other];
+
+    /// A node that returns from a cut fetches about 20 bytes for each, of every author.
+    pub fn size(self) -> usize {
+        if self == Ring::Adding { 256 } else { 64 }
+    }
+
+    pub fn keys(self) -> impl Iterator<Item = String> {
+        let letter = ['f', 'a', 'o'][self as usize];
+        (0..self.size()).map(move |at| format!("{HIDDEN}{letter}{at}"))
+    }
+}
+
+const AFTER: u8 = 0;
+const HORIZON: u8 = 1;
+const RECEIPT: u8 = 2;
+const REPEAT: u8 = 3;
+
+impl Fact {
+    /// The batch of which it speaks, if it was added at `place`.
+    pub fn about(&self, place: Place) -> Place {
+        if let Fact::Repeat(repeat, _) = self { *repeat } else { place }
+    }
+
+    pub(super) fn pack(&self, to: &mut Vec<u8>) {
+        let pack_adds = |adds: &Adds, to: &mut Vec<u8>| {
+            to.uint(adds.as_ref().map_or(0, |it| it.len() as u64 + 1));
+            for (key, amount) in adds.iter().flatten() {
+                to.extend(key.to_le_bytes());
+                to.int(*amount);
+            }
+        };
+        match self {
+            Fact::After(starts) => {
+                to.push(AFTER);
+                to.list(starts, |start, to| to.extend(start.0.to_le_bytes()));
+            }
+            Fact::Horizon(Horizon { buckets, held }) => {
+                to.push(HORIZON);
+                to.extend(buckets.0);
+                to.list(held, Place::pack);
+            }
+            Fact::Receipt(request, adds) => {
+                to.push(RECEIPT);
+                to.extend(request.to_le_bytes());
+                pack_adds(adds, to);
+            }
+            Fact::Repeat(place, adds) => {
+                to.push(REPEAT);
+                place.pack(to);
+                pack_adds(adds, to);
+            }
+        }
+    }
+
+    pub(super) fn unpack(from: &mut Unpack) -> Result<Fact, Flaw> {
+        let adds = |from: &mut Unpack| {
+            let count = from.uint()?.checked_sub(1);
+            count.map(|it| from.items(it, |from| Ok((from.word()?, from.int()?)))).transpose()
+        };
+        Ok(match from.byte()? {
+            AFTER => Fact::After(from.list(|from| from.word().map(StartId))?),
+            HORIZON => {
+                let (buckets, held) = (Buckets(from.array()?), from.list(Place::unpack)?);
+                let held = Some(held).filter(|it| it.is_sorted()).ok_or(Flaw::Malformed)?;
+                Fact::Horizon(Horizon { buckets, held })
+            }
+            RECEIPT => Fact::Receipt(from.word()?, adds(from)?),
+            REPEAT => Fact::Repeat(Place::unpack(from)?, adds(from)?),
+            _ => return Err(Flaw::Malformed),
+        })
+    }
+}
+
+/// The facts under one key, each with where and when it was added.
+pub fn under(branches: &[&Contribution], key: &str) -> Vec<(Place, Timestamp, Fact)> {
+    let fact = |Entry { dot, time, body }| match body {
+        Body::Fact(fact) => Some((dot.place, time, *fact)),
+        _ => None,
+    };
+    cell::join(branches, key).into_iter().filter_map(fact).collect()
+}
+
+/// By start, those that it has named. One of format 8 is absent.
+pub fn named(branches: &[&Contribution]) -> BTreeMap<StartId, Vec<StartId>> {
+    let mut named = BTreeMap::<_, Vec<_>>::new();
+    for (place, _, fact) in under(branches, STARTS) {
+        if let Fact::After(starts) = fact {
+            named.entry(place.start).or_default().extend(starts);
+        }
+    }
+    named
+}
+
+/// A function of one member's branches, and of nothing else.
+#[derive(Debug, Default)]
+pub struct Facts {
+    pub lineage: Lineage,
+    horizons: Vec<(Place, Horizon)>,
+    /// Each with whether it is known what that added.
+    repeats: BTreeMap<Place, bool>,
+    /// By the key's digest and the repeat.
+    added_again: BTreeMap<(u64, Place), i64>,
+}
+
+impl Facts {
+    /// `keys` are the member's signing keys, the oldest first.
+    pub fn of(branches: &[&Contribution], keys: &[KeyId]) -> Facts {
+        let held = branches.iter().flat_map(|it| it.vector.starts());
+        let lineage = Lineage::of(keys, held, &named(branches));
+        let horizons = under(branches, HORIZONS).into_iter().filter_map(|it| match it {
+            (place, _, Fact::Horizon(horizon)) => Some((place, horizon)),
+            _ => None,
+        });
+        let mut horizons = Vec::from_iter(horizons);
+        horizons.sort_by_key(|it| Reverse(lineage.turn(it.0.start)));
+        horizons.truncate(HORIZONS_MAX);
+
+        let seniority = |place: Place| lineage.seniority(place.start);
+        let noted = under(branches, REPEATS).into_iter().filter_map(|it| match it {
+            (by, _, Fact::Repeat(it, adds)) if seniority(it) <= seniority(by) => Some((it, adds)),
+            _ => None,
+        });
+        // Within one branch they were noted as they met.
+        let met = if branches.len() > 1 { repeats(branches, &lineage) } else { Vec::new() };
+        let (mut repeats, mut added_again) = (BTreeMap::new(), BTreeMap::new());
+        for (place, adds) in noted.chain(met) {
+            *repeats.entry(place).or_default() |= adds.is_some();
+            added_again.extend(adds.into_iter().flatten().map(|it| ((it.0, place), it.1)));
+        }
+        Facts { lineage, horizons, repeats, added_again }
+    }
+
+    pub fn is_repeat(&self, place: Place) -> bool {
+        self.repeats.contains_key(&place)
+    }
+
+    /// What is left of a `total` of `key` without its repeats, and whether that is certain.
+    pub fn amount(&self, key: &str, total: &Total) -> (i128, bool) {
+        let (first, last) = (Place { sequence: total.first, ..total.through }, total.through);
+        if self.repeats.is_empty() || first > last {
+            return (total.amount.into(), true);
+        }
+        let again = self.added_again.range((entry::digest(key), first)..=(entry::digest(key), last));
+        let again: i128 = again.map(|(_, &amount)| i128::from(amount)).sum();
+        (i128::from(total.amount) - again, self.repeats.range(first..=last).all(|it| *it.1))
+    }
+
+    /// Tells of a place whether its member may have taken away what that wrote to `key`, and forgotten.
+    pub fn lateness(&self, key: &str) -> impl Fn(Place) -> bool {
+        let bucket = if self.horizons.is_empty() { Buckets::default() } else { Buckets::of(key) };
+        let horizons = Vec::from_iter(self.horizons.iter().filter(|it| it.1.buckets.has(bucket)));
+        move |place| horizons.iter().any(|(at, horizon)| self.is_late(place, (*at, horizon)))
+    }
+
+    pub fn is_late(&self, place: Place, (at, Horizon { held, .. }): (Place, &Horizon)) -> bool {
+        let next = held.get(held.partition_point(|it| *it < place));
+        at.start != place.start
+            && next.is_none_or(|it| it.start != place.start)
+            && !self.lineage.is_before(at, place)
+    }
+}
+
+/// Each with where and when it was added.
+pub fn receipts(branches: &[&Contribution]) -> Vec<(Place, Timestamp, Fact)> {
+    Ring::ALL.into_iter().flat_map(Ring::keys).flat_map(|key| under(branches, &key)).collect()
+}
+
+/// Of each request's receipts, all but one. That one ranks first wherever it is met, so never are all
+/// taken for repeats. A later key's ranks first, so a thief's copy takes nothing from it.
+pub fn repeats(branches: &[&Contribution], lineage: &Lineage) -> Vec<(Place, Adds)> {
+    let mut by_request = BTreeMap::<Request, BTreeMap<_, Adds>>::new();
+    for (place, time, fact) in receipts(branches) {
+        if let Fact::Receipt(request, adds) = fact {
+            let rank = (Reverse(lineage.seniority(place.start)), time, Reverse(place));
+            by_request.entry(request).or_default().insert(rank, adds);
+        }
+    }
+    let mut repeats = Vec::new();
+    for mut same in by_request.into_values() {
+        // Only one repeat borrows the first's adds, or a liar could have them copied without end.
+        let mut firsts = same.pop_first().and_then(|it| it.1);
+        repeats.extend(same.into_iter().map(|(it, adds)| (it.2.0, adds.or_else(|| firsts.take()))));
+    }
+    repeats
+}
