@@ -1,0 +1,118 @@
+//! What cells and ops of format 8 say in today's terms.
+
+use std::collections::BTreeMap;
+
+use tidewatch_fleet::{StartId, Timestamp};
+
+use super::batch::{Garbage, Op, Step};
+use super::cell::{self, AGE_LIMIT, Cell, UNIT, insertions};
+use crate::state::Flaw;
+use crate::state::contribution::Contribution;
+use crate::state::entry::{Body, Entry, Takes, Total};
+use crate::state::run::Run;
+use crate::state::source::{Measured, Source};
+use crate::state::value::Value;
+use crate::state::vector::{Place, VersionVector};
+use crate::update::Action;
+
+/// A join of two disks set it to a digit for each stream of its version vector.
+const ERAS: &str = "#eras";
+
+/// In any order.
+pub fn entries<'a>(packed: &'a [u8], vector: &VersionVector) -> Result<Vec<Entry<'a>>, Flaw> {
+    let Cell { mut dot, time, body, overrides, tombstones } = Cell::unpack(packed, vector)?;
+    let given_at = |word| tombstones.iter().find(|it| cell::word(it.0) == Some(word)).map(|it| *it.1);
+    let buried = tombstones.iter().filter(|it| cell::word(it.0).is_none());
+    let buried = buried.map(|(&tag, &time)| Entry { dot, time, body: Body::Tombstone(tag, Takes::ALL) });
+    let overridden = overrides.into_iter().map(|tag| Body::Tombstone(tag, Takes::NOTHING));
+    let mut entries = Vec::from_iter(buried.chain(overridden.map(|body| Entry { dot, time, body })));
+    match body {
+        cell::Body::Deleted => {}
+        cell::Body::Counter(totals) => entries.extend(totals.into_iter().map(|(through, it)| {
+            let body = Body::Total(Total { through, first: it.first, amount: it.amount });
+            Entry { dot: it.joined.unwrap_or(dot), time, body }
+        })),
+        cell::Body::Set(set) => {
+            let element = |(it, dot)| Entry { dot, time: Timestamp(0), body: Body::Element(it) };
+            entries.extend(insertions(&set).map(element));
+            entries.push(Entry { dot, time, body: Body::Set(None) });
+        }
+        cell::Body::Register(value, old) => {
+            let (mut source, mut set_at, mut has_value) = (old.to_source(), time, true);
+            if let Some((marked, marked_at)) = old.marks {
+                let mark = source.quality.take().map(|it| Body::Mark(it, vec![marked]));
+                entries.extend(mark.map(|body| Entry { dot, time, body }));
+                // A copy of another's value, or of another key's, would outlive that value's deletion.
+                has_value = vector.covers(marked.dot.place);
+                (dot, set_at) = if has_value { (marked.dot, marked_at) } else { (dot, time) };
+            }
+            // A shared key's cell copied the unit and the age limit that it found, and said when it had itself
+            // given them. A copy yields to any that was given.
+            let is_shared = dot.nonce != 0;
+            let when = |word| given_at(word).or((!is_shared).then_some(set_at));
+            let unit = source.unit.clone().or(given_at(UNIT).map(|_| String::new()));
+            let words = [(UNIT, unit.map(Body::Unit)), (AGE_LIMIT, source.stale_after_s.map(Body::AgeLimit))];
+            for (word, body) in words.into_iter().filter(|it| has_value || when(it.0).is_some()) {
+                entries.extend(body.map(|body| Entry { dot, time: when(word).unwrap_or_default(), body }));
+            }
+            source.unit.take_if(|_| when(UNIT) != Some(set_at));
+            source.stale_after_s.take_if(|_| when(AGE_LIMIT) != Some(set_at));
+            let body = Body::Value(Measured { value, source, session: None }.into());
+            entries.extend(has_value.then_some(Entry { dot, time: set_at, body }));
+        }
+    }
+    Ok(entries)
+}
+
+/// What clients had asked of `key` in those batches of a run that `base` does not have. They led to `end`.
+pub fn actions(
+    run: &Run,
+    [base, end]: [&Contribution; 2],
+    key: &str,
+) -> Vec<(Place, Timestamp, Action)> {
+    let mut described = match Cell::unpack(base.packed_cell(key), &base.vector).map(|it| it.body) {
+        Ok(cell::Body::Register(_, source)) => source,
+        _ => cell::Source::default(),
+    };
+    let (wanted, mut actions) = (end.keys.slot(key), Vec::new());
+    for (place, batch) in super::batches(run, base).flatten() {
+        for step in batch.steps {
+            let Step::Apply(slot, op) = step else { continue };
+            if Some(slot) != wanted {
+                continue;
+            }
+            if matches!(op, Op::Delete | Op::Prune(Garbage { is_deleted: true, .. })) {
+                described = cell::Source::default();
+            }
+            let action = match op {
+                Op::Set(value, source) => {
+                    described = source.after(batch.time, described);
+                    Action::reading(value, described.to_source())
+                }
+                Op::Add(amount) => Action::Add(amount),
+                Op::Insert(element) => Action::Insert(element.into()),
+                Op::Remove(element) => Action::Remove(element.into()),
+                Op::Delete => Action::Delete,
+                Op::Override(_) | Op::Bury(_) | Op::Prune(_) => continue,
+            };
+            actions.push((place, batch.time, action));
+        }
+    }
+    actions
+}
+
+/// For the streams of disks that their author had joined, which disk came first, as a number.
+pub fn eras(contribution: &Contribution) -> BTreeMap<StartId, u8> {
+    let digits = contribution.entries_of(ERAS).into_iter().find_map(|it| match it.body {
+        Body::Value(measured) if let Value::Text(digits) = &measured.value => Some(digits.clone()),
+        _ => None,
+    });
+    contribution.vector.starts().zip(digits.unwrap_or_default().into_bytes()).collect()
+}
+
+impl cell::Source {
+    pub fn to_source(&self) -> Source {
+        let Self { time, quality, stale_after_s, .. } = *self;
+        Source { time, quality, unit: self.unit.clone(), stale_after_s }
+    }
+}
