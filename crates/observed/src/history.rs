@@ -15,19 +15,21 @@
 //! passed over by its own date, but only when the snapshots around it show that its updates all lie
 //! outside the span: each says its time, and how far its author's clock had gone back by then.
 
-mod keys;
+
 mod scan;
 mod shelf;
 mod sieve;
 mod stand;
+mod turns;
+mod updates;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Roster, StartId, Timestamp, codec};
 
-use self::keys::Keys;
-pub use self::keys::{Eras, Plan};
+use self::turns::Turns;
+pub use self::turns::{Eras, Plan};
 use self::scan::Scan;
 use self::shelf::Shelf;
 use crate::state::dictionary::Owner;
@@ -68,6 +70,8 @@ pub enum Item {
         author: MemberId,
         time: Timestamp,
         action: Action,
+        /// It gave no unit. That in `action` is from another start or another member, as far as this node knew.
+        is_inherited: bool,
     },
     /// Some updates may be missing here. This query would find them on their author. But one with
     /// no ends would also find some that have been given, and must not be asked.
@@ -139,7 +143,7 @@ pub fn page(
     read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
 ) -> Page {
     page_within(
-        ((Owner::Checked, Effort::unbounded()), Keys::default()),
+        ((Owner::Checked, Effort::unbounded()), Turns::default()),
         query,
         limits,
         segments,
@@ -161,10 +165,10 @@ pub fn page_by(
     read: impl FnMut(Timestamp) -> Vec<Vec<u8>>,
 ) -> Page {
     let turn = limits.0.as_ref().map_or(0, |it| it.turn);
-    let keys = Keys { roster: Some(roster), turn: eras.map(|it| (turn, it)) };
+    let turns = Turns { roster: Some(roster), turn: eras.map(|it| (turn, it)) };
     let trust = (Owner::Checked, Effort::unbounded());
-    let Page { items, next } = page_within((trust, keys), query, limits, segments, read);
-    let has_more = roster.iter().any(|(id, _)| query.wants(id) && keys.has_more(id));
+    let Page { items, next } = page_within((trust, turns), query, limits, segments, read);
+    let has_more = roster.iter().any(|(id, _)| query.wants(id) && turns.has_more(id));
     let again = || Bookmark { first: true, turn: turn + 1, ..Bookmark::default() };
     Page { items, next: next.or(has_more.then(again)) }
 }
@@ -179,7 +183,7 @@ pub fn page_of_copies(
 ) -> Page {
     let read = |segment| sieve::sift(read(segment), query.author);
     page_within(
-        ((Owner::Named(name), Effort::up_to(COPY_EFFORT_MAX)), Keys::default()),
+        ((Owner::Named(name), Effort::up_to(COPY_EFFORT_MAX)), Turns::default()),
         query,
         limits,
         segments,
@@ -188,7 +192,7 @@ pub fn page_of_copies(
 }
 
 fn page_within(
-    (trust, keys): ((Owner, Effort), Keys),
+    (trust, turns): ((Owner, Effort), Turns),
     query: &Query,
     (bookmark, bytes_max): (Option<Bookmark>, usize),
     segments: &[Timestamp],
@@ -198,7 +202,7 @@ fn page_within(
         let asked = query.through.as_ref().map(|_| Item::Gap(query.clone()));
         return Page { items: asked.into_iter().collect(), next: None };
     }
-    let mut shelf = Shelf::new((query, keys), segments, read);
+    let mut shelf = Shelf::new((query, turns), segments, read);
     let mut here = bookmark.unwrap_or(Bookmark { first: true, ..Bookmark::default() });
     let mut at = segments.partition_point(|&name| name < here.segment);
     if at == segments.len() {
@@ -218,7 +222,7 @@ fn page_within(
         let this = shelf.get(at);
         let following = (at + 1 < segments.len() && !here.is_ending).then(|| shelf.get(at + 1));
         let (mut scan, mut ahead) =
-            (Scan::new((query, keys), trust, &here.given), here.ahead.clone());
+            (Scan::new((query, turns), trust, &here.given), here.ahead.clone());
         ahead.retain(|&name| shelf.recall_ahead(name, &this, &mut scan));
         if !here.first {
             shelf.recall_twins(at, &this, &mut scan);
@@ -294,7 +298,7 @@ impl Pager {
 }
 
 impl Query {
-    pub(crate) fn wants(&self, author: MemberId) -> bool {
+    pub fn wants(&self, author: MemberId) -> bool {
         self.author.is_none_or(|only| only == author)
     }
 

@@ -17,7 +17,7 @@ const UNITS_MAX: usize = 8;
 pub struct Bucket {
     /// None if no number fell in it.
     pub summary: Option<Summary>,
-    /// Readings that were left out, since their source called them bad or stale.
+    /// Marks, and readings that were left out since their source called them bad or stale.
     pub bad: u64,
     /// Updates may be missing from it, so its summary may be of only some.
     pub has_gap: bool,
@@ -94,7 +94,10 @@ impl Trend {
                 Action::Set(value) => (time, value, Source::default()),
                 Action::Measure(value, source) => (time, value, source),
                 Action::Add(amount) => (time, Value::Int(amount), Source::default()),
-                Action::Insert(_) | Action::Remove(_) | Action::Delete | Action::Mark(_) => return,
+                Action::Mark(quality) => {
+                    (time, Value::Int(0), Source { quality: Some(quality), ..Source::default() })
+                }
+                Action::Insert(_) | Action::Remove(_) | Action::Delete => return,
             },
         };
         let measured = source.measured(written);
@@ -149,7 +152,7 @@ mod tests {
 
     fn reading(written: u64, value: f64, source: Source) -> Item {
         let action = Action::Measure(Value::Float(value), source);
-        Item::Update { author: MemberId(0), time: Timestamp(written), action }
+        Item::Update { author: MemberId(0), time: Timestamp(written), action, is_inherited: false }
     }
 
     fn gap(from: u64, to: u64) -> Item {

@@ -65,13 +65,17 @@ pub fn entries<'a>(packed: &'a [u8], vector: &VersionVector) -> Result<Vec<Entry
 }
 
 /// What clients had asked of `key` in those batches of a run that `base` does not have. They led to `end`.
+/// Without `kept`, only `base` says what unit and age limit the key had.
 pub fn actions(
     run: &Run,
     [base, end]: [&Contribution; 2],
     key: &str,
+    kept: Option<Source>,
 ) -> Vec<(Place, Timestamp, Action)> {
-    let mut described = match Cell::unpack(base.packed_cell(key), &base.vector).map(|it| it.body) {
-        Ok(cell::Body::Register(_, source)) => source,
+    let held = Cell::unpack(base.packed_cell(key), &base.vector).map(|it| it.body);
+    let mut described = match (kept, held) {
+        (Some(Source { unit, stale_after_s, .. }), _) => cell::Source { unit, stale_after_s, ..Default::default() },
+        (None, Ok(cell::Body::Register(_, source))) => source,
         _ => cell::Source::default(),
     };
     let (wanted, mut actions) = (end.keys.slot(key), Vec::new());
@@ -103,11 +107,16 @@ pub fn actions(
 
 /// For the streams of disks that their author had joined, which disk came first, as a number.
 pub fn eras(contribution: &Contribution) -> BTreeMap<StartId, u8> {
-    let digits = contribution.entries_of(ERAS).into_iter().find_map(|it| match it.body {
-        Body::Value(measured) if let Value::Text(digits) = &measured.value => Some(digits.clone()),
-        _ => None,
-    });
-    contribution.vector.starts().zip(digits.unwrap_or_default().into_bytes()).collect()
+    let mut eras = BTreeMap::new();
+    for Entry { dot, body, .. } in contribution.entries_of(ERAS) {
+        if let Body::Value(measured) = body
+            && let Value::Text(digits) = measured.value
+        {
+            let of_its_key = contribution.vector.places().iter().filter(|it| it.key() == dot.place.key());
+            eras.extend(of_its_key.map(|it| it.start).zip(digits.into_bytes()));
+        }
+    }
+    eras
 }
 
 impl cell::Source {

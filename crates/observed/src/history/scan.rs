@@ -4,22 +4,18 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::{MemberId, StartId, Timestamp};
 
-use super::keys::Keys;
+use super::turns::Turns;
 use super::stand::{Bounds, Stand};
+use super::updates::{self, Past};
 use super::{GAP_STREAMS_MAX, Given, Item, Pager, Query};
+use crate::format8;
 use crate::record::{self, Record};
-use crate::state::batch::{Batch, Garbage, Op, Step};
-use crate::state::cell::Body;
-use crate::state::contribution::Contribution;
 use crate::state::dictionary::{Owner, SHARED};
 use crate::state::effort::Effort;
 use crate::state::holding::Holding;
-use crate::state::pack::Unpack;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
-use crate::state::source::Source;
 use crate::state::vector::Place;
-use crate::update::Action;
 
 /// The last batch of each stream.
 #[derive(Default)]
@@ -38,7 +34,7 @@ struct Author {
 
 pub struct Scan<'a> {
     query: &'a Query,
-    keys: Keys<'a>,
+    turns: Turns<'a>,
     owner: Owner<'a>,
     effort: Effort,
     authors: BTreeMap<MemberId, Author>,
@@ -46,7 +42,7 @@ pub struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     pub fn new(
-        (query, keys): (&'a Query, Keys<'a>),
+        (query, turns): (&'a Query, Turns<'a>),
         (owner, effort): (Owner<'a>, Effort),
         given: &[Given],
     ) -> Scan<'a> {
@@ -59,7 +55,7 @@ impl<'a> Scan<'a> {
             author.accounted.extend(&[place]);
             author.begun.extend((updates > 0).then_some((following(place), updates)));
         }
-        Scan { query, keys, owner, effort, authors }
+        Scan { query, turns, owner, effort, authors }
     }
 
     /// For a later scan to go on from.
@@ -100,7 +96,7 @@ impl<'a> Scan<'a> {
 
     /// A snapshot that `brings_news` may stand for updates that no earlier record has shown.
     pub(super) fn take(&mut self, bytes: &[u8], brings_news: bool, pager: &mut Pager) {
-        let (query, keys) = (self.query, self.keys);
+        let (query, turns) = (self.query, self.turns);
         let id = record::author(bytes).filter(|&it| query.wants(it) && !pager.is_full());
         let Some((id, (record, pages))) = id.and_then(|id| Some((id, record::decode(bytes)?)))
         else {
@@ -111,19 +107,21 @@ impl<'a> Scan<'a> {
             return drop(author.holding.discard(content));
         }
         let snapshot = record.replay_within((self.owner, &mut self.effort), pages, &author.holding);
+        let updates = snapshot.as_ref().map_or(Vec::new(), |it| self.updates(&record, it));
+        let author = self.authors.entry(id).or_default();
         match (&record, &snapshot) {
-            (Record::Run(..), None) => return author.owed.extend(&places(&record)),
-            (Record::Run(run, _), Some(snapshot)) => {
-                author.give_updates((query, keys), run, snapshot, pager)
+            (Record::Run(..) | Record::Run8(..), None) => return author.owed.extend(&places(&record)),
+            (Record::Run(run, _) | Record::Run8(run, _), Some(_)) => {
+                author.give_updates(query, run, updates, pager)
             }
             _ if !brings_news => {}
             (_, Some(snapshot)) => {
                 if let Some(span) = author.span_of_gap(&query.key, snapshot) {
-                    author.give_gaps((query, keys), id, span, snapshot.vector().places(), pager);
+                    author.give_gaps((query, turns), id, span, snapshot.vector().places(), pager);
                 }
             }
             (_, None) => {
-                author.give_gaps((query, keys), id, (query.from, query.to), &places(&record), pager)
+                author.give_gaps((query, turns), id, (query.from, query.to), &places(&record), pager)
             }
         }
         if pager.is_full() {
@@ -133,6 +131,28 @@ impl<'a> Scan<'a> {
         if let Some(snapshot) = snapshot {
             author.holding.admit(&snapshot, None);
         }
+    }
+
+    /// Those of the wanted key, if `record` is a run that led to `snapshot` and has its turn.
+    fn updates(&self, record: &Record, snapshot: &Snapshot) -> Vec<Past> {
+        let (Record::Run(run, _) | Record::Run8(run, _)) = record else { return Vec::new() };
+        let (key, own) = (self.query.key.as_str(), self.authors.get(&run.author));
+        let Some(base) = own.and_then(|it| it.holding.base_of(run)) else { return Vec::new() };
+        let ends @ [_, end] = [base, &snapshot.contribution];
+        if !self.turns.is_in_turn(run.author, run.start) || base.packed_cell(key) == end.packed_cell(key) {
+            return Vec::new();
+        }
+        let shown = || {
+            let holdings = self.authors.values().map(|it| &it.holding);
+            updates::shown_before(run, key, self.turns.roster?, holdings)
+        };
+        if let Record::Run(..) = record {
+            return updates::of(run, ends, key, shown());
+        }
+        // In that format a shared key's cell had a copy of whatever unit it kept.
+        let actions = format8::actions(run, ends, key, (!key.starts_with(SHARED)).then(shown).flatten());
+        let past = |(place, time, action)| Past { place, time, action, is_inherited: false };
+        actions.into_iter().map(past).collect()
     }
 
     /// After the last segment: what damage has taken from its end, and what was asked for by its
@@ -151,7 +171,7 @@ impl<'a> Scan<'a> {
         for (&id, author) in &mut self.authors {
             let owed = author.owed.0.iter().map(|(&start, &sequence)| Place { start, sequence });
             let owed = Vec::from_iter(owed);
-            author.give_gaps((query, self.keys), id, (query.from, query.to), &owed, pager);
+            author.give_gaps((query, self.turns), id, (query.from, query.to), &owed, pager);
         }
     }
 }
@@ -163,14 +183,14 @@ impl Author {
         let earlier: Vec<_> = branches.iter().map(|branch| Stand::of(branch)).collect();
         let Bounds { from, to, rewound_ms } = Stand::of(snapshot).bounds(&earlier);
         let before = branches.iter().filter_map(|branch| branch.contribution.cell(key));
-        let before = before.filter(|cell| vector.covers(cell.dot.place)).min_by_key(|it| it.time);
+        let before = before.filter(|cell| vector.covers(cell.place)).min_by_key(|it| it.time);
         let unaccounted = |it: &Place| it.sequence.saturating_sub(self.accounted.reached(it.start));
         // The author's own joining or compacting is a step of one batch, which writes nothing.
         let is_one_step = unaccounted(&snapshot.seal.place) == 1
             && vector.places().iter().map(unaccounted).sum::<u64>() == 1;
         let to = match snapshot.contribution.cell(key) {
-            Some(cell) if unaccounted(&cell.dot.place) > 0 && rewound_ms == 0 => cell.time,
-            Some(cell) if unaccounted(&cell.dot.place) > 0 => to,
+            Some(cell) if unaccounted(&cell.place) > 0 && rewound_ms == 0 => cell.time,
+            Some(cell) if unaccounted(&cell.place) > 0 => to,
             _ if is_one_step => return None,
             // After a join, the cell's last write may hide those of another branch.
             Some(_) => Some(to).filter(|_| rewound_ms > 0)?,
@@ -186,14 +206,14 @@ impl Author {
     /// For those of the batches up to `places` that are wanted and not yet accounted for.
     fn give_gaps(
         &mut self,
-        (query, keys): (&Query, Keys),
+        (query, turns): (&Query, Turns),
         author: MemberId,
         (from, to): (Timestamp, Timestamp),
         places: &[Place],
         pager: &mut Pager,
     ) {
         let (from, to) = (from.max(query.from), to.min(query.to));
-        let places = places.iter().filter(|it| from <= to && keys.is_in_turn(author, it.start));
+        let places = places.iter().filter(|it| from <= to && turns.is_in_turn(author, it.start));
         let ends = places.filter_map(|&Place { start, sequence }| {
             let (after, through) = query.within(start, self.accounted.reached(start), sequence)?;
             Some((Place { start, sequence: after }, Place { start, sequence: through }))
@@ -212,50 +232,23 @@ impl Author {
         }
     }
 
-    /// Those of a run's updates that are wanted and not yet accounted for. It led to `snapshot`.
-    fn give_updates(
-        &mut self,
-        (query, keys): (&Query, Keys),
-        run: &Run,
-        snapshot: &Snapshot,
-        pager: &mut Pager,
-    ) {
-        if !keys.is_in_turn(run.author, run.start) {
-            return;
-        }
-        let (Some(key), Some(base), Some((after, through))) = (
-            snapshot.contribution.keys.slot(&query.key),
-            self.holding.base_of(run),
-            query.within(run.start, self.accounted.reached(run.start), u64::MAX),
-        ) else {
-            return;
+    /// Those of a run's `updates` that are wanted and not yet accounted for.
+    fn give_updates(&mut self, query: &Query, run: &Run, updates: Vec<Past>, pager: &mut Pager) {
+        let reached = self.accounted.reached(run.start);
+        let Some((after, through)) = query.within(run.start, reached, u64::MAX) else { return };
+        let is_wanted = |it: &Past| {
+            (query.from..=query.to).contains(&it.time)
+                && (after + 1..=through).contains(&it.place.sequence)
         };
-        let (mut time, mut sequence) = (base.time, base.vector.reached(run.start));
-        let mut rest = Unpack(run.batches_after(sequence).unwrap_or_default());
-        let described = keys.description(&query.key, run, &self.holding);
-        let mut described = described.unwrap_or_else(|| description(base, &query.key));
-        while let Ok((batch, _)) = Batch::unpack(&mut rest) {
-            (time, sequence) = (batch.time(time), sequence + 1);
-            let is_wanted =
-                (query.from..=query.to).contains(&time) && sequence > after && sequence <= through;
-            let (place, mut updates) = (Place { start: run.start, sequence }, 0);
-            let given = self.begun.get(&place).copied().unwrap_or(0);
-            for step in batch.steps {
-                if let Step::Apply(slot, op) = step
-                    && slot == key
-                    && !pager.is_full()
-                    && let Some(action) = action(op, time, &mut described)
-                    && is_wanted
-                {
-                    updates += 1;
-                    if updates > given {
-                        pager.offer(Item::Update { author: run.author, time, action });
-                    }
-                }
+        let mut last = (run.end(), 0);
+        for Past { place, time, action, is_inherited } in updates.into_iter().filter(is_wanted) {
+            last = (place, if last.0 == place { last.1 + 1 } else { 1 });
+            if self.begun.get(&place).is_none_or(|&given| last.1 > given) {
+                pager.offer(Item::Update { author: run.author, time, action, is_inherited });
             }
             if pager.is_full() {
-                self.accounted.extend(&[Place { sequence: sequence - 1, ..place }]);
-                self.begun.insert(place, updates);
+                self.accounted.extend(&[Place { sequence: place.sequence - 1, ..place }]);
+                self.begun.insert(place, last.1);
                 return;
             }
         }
@@ -286,37 +279,8 @@ fn following(place: Place) -> Place {
 /// How far a record says that its author had come.
 fn places(record: &Record) -> Vec<Place> {
     match record {
-        Record::Run(run, _) => vec![run.end()],
+        Record::Run(run, _) | Record::Run8(run, _) => vec![run.end()],
         Record::Snapshot(manifest) => manifest.vector.places().into(),
         _ => Vec::new(),
     }
-}
-
-fn description(base: &Contribution, key: &str) -> Source {
-    match base.cell(key).map(|cell| cell.body) {
-        Some(Body::Register(_, source)) => source,
-        _ => Source::default(),
-    }
-}
-
-/// What a client had asked for. A register is `described` by the readings before this one.
-fn action(op: Op, time: Timestamp, described: &mut Source) -> Option<Action> {
-    if matches!(op, Op::Delete | Op::Prune(Garbage { is_deleted: true, .. })) {
-        *described = Source::default();
-    }
-    Some(match op {
-        Op::Set(value, source) => {
-            let source = Source { marks: None, ..source };
-            *described = source.resolved_at(time).after(std::mem::take(described));
-            match described.is_empty() {
-                true => Action::Set(value),
-                false => Action::Measure(value, described.clone()),
-            }
-        }
-        Op::Add(amount) => Action::Add(amount),
-        Op::Insert(element) => Action::Insert(element),
-        Op::Remove(element) => Action::Remove(element),
-        Op::Delete => Action::Delete,
-        Op::Override(_) | Op::Bury(_) | Op::Prune(_) => return None,
-    })
 }

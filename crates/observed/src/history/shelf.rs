@@ -7,7 +7,7 @@ use std::rc::Rc;
 use tidewatch_fleet::{MemberId, Timestamp};
 
 use super::Query;
-use super::keys::Keys;
+use super::turns::Turns;
 use super::scan::Scan;
 use super::stand::Stand;
 use crate::record::{self, Record};
@@ -63,7 +63,7 @@ impl Segment {
     /// Whether it has some batch that a `later` one's opening lacks.
     pub fn is_ahead_of(&self, later: &Segment, query: &Query) -> bool {
         let mut scan =
-            Scan::new((query, Keys::default()), (Owner::Checked, Effort::unbounded()), &[]);
+            Scan::new((query, Turns::default()), (Owner::Checked, Effort::unbounded()), &[]);
         self.recall(query, &mut scan);
         later.opens_behind(&scan)
     }
@@ -81,7 +81,7 @@ impl Segment {
 
 pub struct Shelf<'a, R> {
     query: &'a Query,
-    keys: Keys<'a>,
+    turns: Turns<'a>,
     names: &'a [Timestamp],
     read: R,
     recent: VecDeque<(usize, Rc<Segment>)>,
@@ -90,8 +90,8 @@ pub struct Shelf<'a, R> {
 }
 
 impl<'a, R: FnMut(Timestamp) -> Vec<Vec<u8>>> Shelf<'a, R> {
-    pub fn new((query, keys): (&'a Query, Keys<'a>), names: &'a [Timestamp], read: R) -> Self {
-        Shelf { query, keys, names, read, recent: VecDeque::new(), stands: BTreeMap::new() }
+    pub fn new((query, turns): (&'a Query, Turns<'a>), names: &'a [Timestamp], read: R) -> Self {
+        Shelf { query, turns, names, read, recent: VecDeque::new(), stands: BTreeMap::new() }
     }
 
     pub fn get(&mut self, at: usize) -> Rc<Segment> {
@@ -182,7 +182,7 @@ impl<'a, R: FnMut(Timestamp) -> Vec<Vec<u8>>> Shelf<'a, R> {
         earlier.iter().all(|(author, branches)| branches.iter().all(|it| is_kept(author, it)))
             && later.iter().all(|(author, branches)| {
                 let earlier = earlier.get(author).map_or(&[][..], Vec::as_slice);
-                let is_in_turn = |it: &Place| self.keys.is_in_turn(*author, it.start);
+                let is_in_turn = |it: &Place| self.turns.is_in_turn(*author, it.start);
                 let mut branches =
                     branches.iter().filter(|it| it.vector.places().iter().any(is_in_turn));
                 !branches.any(|branch| branch.may_concern(earlier, self.query))

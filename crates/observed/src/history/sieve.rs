@@ -5,6 +5,7 @@
 
 use tidewatch_fleet::MemberId;
 
+use crate::format8;
 use crate::record::{self, Record};
 use crate::state::batch::Batch;
 use crate::state::holding::MARKS_MAX;
@@ -26,6 +27,9 @@ pub fn sift(mut records: Vec<Vec<u8>>, author: Option<MemberId>) -> Vec<Vec<u8>>
         match is_small.then(|| record::decode(bytes)).flatten() {
             Some((Record::Opening(..) | Record::Discard(_), _)) => true,
             Some((Record::Run(run, _), _)) => Some(run.author) == author && is_short(&run),
+            Some((Record::Run8(run, _), _)) => {
+                Some(run.author) == author && format8::is_short(&run, STEPS_MAX)
+            }
             Some((Record::Snapshot(manifest), mut pages)) => {
                 (snapshots, places) = (snapshots + 1, places + manifest.vector.places().len());
                 manifest.pages().for_each(|_| _ = pages.chunk());

@@ -65,6 +65,9 @@ pub struct Status {
     /// As the `memory` in the answer to a batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub observed_memory: Option<String>,
+    /// Another machine has written observed state with this node's key since this start.
+    #[serde(default)]
+    pub observed_twin: bool,
     /// How much of it a proof of finality can be had for.
     pub certified_position: u64,
     pub epoch: u64,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, Roster, Timestamp, codec};
+use tidewatch_fleet::{MemberId, MemberSet, Roster, Timestamp, codec};
 use tidewatch_observed::history::{self, Bookmark, Eras, Item, PAGE_BYTES_MAX, Page, Plan};
 use tidewatch_observed::{Enquiry, Update};
 use tokio::sync::broadcast::error::RecvError;
@@ -20,7 +20,7 @@ use utoipa::IntoParams;
 use super::extract::{Json, Query};
 use super::freshness::Staleness;
 use super::record::name;
-use super::{Api, Gap, History, PastUpdate, Problem, Time, observed};
+use super::{Api, Gap, History, LastWrite, PastUpdate, Problem, Time, observed};
 use crate::disk::{Retention, Room, Segments};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -196,16 +196,21 @@ pub async fn history(
             .ok_or_else(|| Problem::invalid("`after` must be the `next` of an earlier page"))?,
         None => Position::default(),
     };
-    let mut answer = History { updates: Vec::new(), gaps: Vec::new(), next: None };
+    let mut answer = History { incomplete: observed::incomplete(&api, &roster, &span.key), ..History::default() };
+    let is_first = position.start.is_none();
     if position.start.replace(*START) != Some(*START) {
         if position.here.as_ref().is_some_and(|it| !it.is_whole()) {
             return Err(Problem::invalid("this node has restarted: begin again without `after`"));
         }
-        let absences = await_disk(&api, staleness, &query).await?;
+        let (absent, absences) = await_disk(&api, staleness, &query).await?;
+        answer.absent = observed::names(&roster, &absent);
         absences.into_iter().for_each(|gap| answer.add(gap, &span.key, &roster));
     }
     let view = api.node.telemetry().with(|replica, _, _| replica.view()).await?;
     let (eras, changed) = Eras::of(&view, &query, &mut position.plan);
+    answer.unordered = observed::names(&roster, &eras.unordered);
+    let last_writes = view.last_writes().filter(|it| is_first && query.wants(it.0));
+    answer.last_writes.extend(last_writes.map(|(author, time)| LastWrite { author: name(&roster, author), time: time.into() }));
     changed.into_iter().for_each(|gap| answer.add(Item::Gap(gap), &span.key, &roster));
     let absent = answer.gaps.len();
     for _ in 0..STEPS_MAX {
@@ -270,26 +275,28 @@ pub(super) async fn query(
 impl History {
     fn add(&mut self, item: Item, key: &str, roster: &Roster) {
         match item {
-            Item::Update { author, time, action } => self.updates.push(PastUpdate {
+            Item::Update { author, time, action, is_inherited } => self.updates.push(PastUpdate {
                 update: Update { key: key.into(), action }.into(),
                 author: name(roster, author),
                 time: time.into(),
+                inherited: is_inherited,
             }),
             Item::Gap(gap) => self.gaps.push(Gap {
                 author: gap.author.map(|author| name(roster, author)).unwrap_or_default(),
                 from: gap.from.into(),
                 to: gap.to.into(),
+                open: gap.to == Timestamp(u64::MAX),
             }),
         }
     }
 }
 
-/// Returns once the disk has all that `query` may want, but for the gaps of authors that are away.
+/// Returns once the disk has all that `query` may want, but for authors that are away. Gives those, and their gaps.
 pub(super) async fn await_disk(
     api: &Api,
     staleness: Staleness,
     query: &history::Query,
-) -> Result<Vec<Item>, Problem> {
+) -> Result<(MemberSet, Vec<Item>), Problem> {
     let began = Instant::now();
     loop {
         let departures = api.node.archive(|it| it.departures()).await?;
@@ -297,11 +304,16 @@ pub(super) async fn await_disk(
             (api.node.with(|it, now, _| it.in_reach(now)).await?, query.clone());
         let look = api.node.telemetry().with(move |replica, _, _| {
             let gaps = replica.absences(&query, &in_reach, &departures);
-            (gaps.iter().filter_map(|it| it.author).any(|it| replica.has_route_to(it)), gaps)
+            // One that has left is absent too, but only until then.
+            let ever = history::Query { from: Timestamp(0), to: Timestamp(u64::MAX), ..query };
+            let ever = replica.absences(&ever, &in_reach, &departures).into_iter();
+            let absent = ever.filter(|it| it.to == Timestamp(u64::MAX)).filter_map(|it| it.author);
+            let is_returning = gaps.iter().filter_map(|it| it.author).any(|it| replica.has_route_to(it));
+            (is_returning, absent.collect(), gaps)
         });
-        let (is_returning, gaps) = look.await?;
+        let (is_returning, absent, gaps) = look.await?;
         if !is_returning || staleness.stale || began.elapsed() >= RETURN_WAIT {
-            return await_flush(api).await.map(|()| gaps.into_iter().map(Item::Gap).collect());
+            return await_flush(api).await.map(|()| (absent, gaps.into_iter().map(Item::Gap).collect()));
         }
         sleep(LOOK_EVERY).await;
     }

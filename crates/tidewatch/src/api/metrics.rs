@@ -51,7 +51,7 @@ pub async fn time_proposals(api: Api) -> Result<(), Problem> {
 
 pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Problem> {
     let vitals = vitals::vitals(&api).await?;
-    let Glance { progress, view, disk_failure } = api.node.telemetry().glance();
+    let Glance { progress, view, disk_failure, .. } = api.node.telemetry().glance();
     let mut scrape = Scrape::of(&vitals, disk_failure.is_some());
     let is_outdated = vitals.must_upgrade.is_some();
     scrape.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
@@ -165,6 +165,8 @@ impl Scrape {
     fn add_observed(&mut self, observed: Progress, cells: usize) {
         let behind = observed.authors_behind as f64;
         self.gauge("observed_authors_behind", "Authors whose state is being fetched", behind);
+        let help = "1 once another machine has written with this node's key";
+        self.gauge("observed_twin", help, u8::from(observed.has_twin).into());
         let cells = cells as f64;
         self.gauge("observed_keys", "Keys, a shared one counted once for each author", cells);
         for (name, help, count) in [

@@ -15,9 +15,8 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
-use tidewatch_fleet::StartId;
-use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
-use tidewatch_observed::{Cursor, IdempotencyKey, Lagged, View, WriteError};
+use tidewatch_fleet::{MemberSet, Roster, StartId};
+use tidewatch_observed::{Cursor, IdempotencyKey, Lagged, Ticket, View, WriteError};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 use utoipa::IntoParams;
@@ -26,7 +25,9 @@ use super::access::{Reporter, authenticate};
 use super::decisions::idempotency_key;
 use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
-use super::{Api, Batch, HEARTBEAT, Problem, Reading, Readings, Saved, limits};
+use super::record::name;
+use super::{Api, Batch, HEARTBEAT, Problem, Reading, Readings, Saved, TICKET_HEADER, limits};
+use crate::runtime::{Sender, Written};
 
 const PAGE_VALUES_MAX: usize = 2000;
 /// So one slow read holds up no other, and all together leave the cores to decisions.
@@ -46,6 +47,8 @@ impl From<WriteError> for Problem {
             WriteError::OverShare | WriteError::Full(_) => (StatusCode::CONFLICT, "full"),
             WriteError::BatchSize(1..) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             WriteError::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused"),
+            WriteError::OutcomeUnknown => (StatusCode::CONFLICT, "outcome_unknown"),
+            WriteError::TooOften { .. } => (StatusCode::TOO_MANY_REQUESTS, "busy_key"),
             WriteError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
             WriteError::Disk(_) => return Problem::unavailable("disk_failed", error),
             WriteError::BatchSize(0)
@@ -62,10 +65,15 @@ impl From<WriteError> for Problem {
 ///
 /// The answer comes only once the batch is signed and flushed. A batch that got no answer may yet
 /// have been saved, so give it an `Idempotency-Key` if sending it again would count adds twice.
+/// With an `Idempotency-Ticket` too it is never applied twice, even after a lost disk: a node that
+/// can't tell whether it was answers 409 `outcome_unknown`, and saves nothing.
 #[utoipa::path(
     post, path = "/v1/observed", tag = "observed", request_body = Batch, operation_id = "write_observed",
     params(("Idempotency-Key" = Option<String>, Header,
-        description = "A repeat by the same token at the same node is not applied again.")),
+        description = "A repeat by the same token at the same node is not applied again."),
+        ("Idempotency-Ticket" = Option<String>, Header,
+        description = "The last `ticket` or `observed_ticket` from this node before the first try. \
+                       Send the same with every try.")),
     responses((status = OK, body = Saved)),
 )]
 pub async fn write(
@@ -74,26 +82,34 @@ pub async fn write(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Json<Saved>, Problem> {
-    if !api.history.admit(bytes_written_max(&body)).await {
+    if !api.history.admit(body.len()).await {
         let detail = "the disk has too little room for this batch. What is left of it is kept for \
                       decisions";
         return Err(Problem::unavailable("disk_low", detail));
     }
     let key = idempotency_key(&headers)?.map(|key| IdempotencyKey::new(&client, &key));
-    let saved = api.node.telemetry().write(client, key, move || {
-        let Json(Batch { updates }) = Json::parse(&body)?;
-        updates.into_iter().map(TryInto::try_into).collect::<Result<_, Problem>>()
+    let ticket = ticket(&headers)?;
+    if ticket.is_some() && key.is_none() {
+        return Err(Problem::invalid("an Idempotency-Ticket needs an Idempotency-Key"));
+    }
+    let written = api.node.telemetry().write(Sender { token: client, key, ticket }, move || {
+        let Json(Batch { updates, session }) = Json::parse(&body)?;
+        let updates = updates.into_iter().map(TryInto::try_into);
+        Ok::<_, Problem>((updates.collect::<Result<_, _>>()?, session))
     });
-    Ok(Json(Saved { saved: saved.await?, repeat: false, ticket: None, memory: None }))
+    let Written { updates, is_repeat, ticket } = written.await?;
+    let (memory, ticket) = (Some(memory(ticket)), Some(ticket.to_string()));
+    Ok(Json(Saved { saved: updates, repeat: is_repeat, ticket, memory }))
 }
 
-/// A mark is short to ask for, and writes its key's whole value again. The body is parsed only when
-/// its turn comes, so whatever could spell a mark counts as one.
-fn bytes_written_max(body: &[u8]) -> usize {
-    let marks = body
-        .windows(5)
-        .filter(|it| matches!(it, [b'm', b'a', b'r', b'k', b'"'] | [b'\\', b'u', b'0', b'0', _]));
-    body.len() + marks.count() * TEXT_BYTES_MAX
+fn ticket(headers: &HeaderMap) -> Result<Option<Ticket>, Problem> {
+    let Some(given) = headers.get(TICKET_HEADER) else { return Ok(None) };
+    let bad = "an Idempotency-Ticket must be a `ticket` or `observed_ticket` that this node gave";
+    given.to_str().ok().and_then(|it| it.parse().ok()).map(Some).ok_or_else(|| Problem::invalid(bad))
+}
+
+pub(super) fn memory(ticket: Ticket) -> String {
+    format!("{:016x}", ticket.memory())
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -123,7 +139,21 @@ pub async fn read(
     let after = last_key(after.as_deref().unwrap_or_default())?;
     await_freshness(&api, staleness, key.as_ref().unwrap_or(&prefix)).await?;
     let view = api.node.telemetry().with(|replica, _, _| replica.view()).await?;
-    aside(move || Json(page(&view, key.as_deref(), &prefix, &after)).into_response()).await
+    let incomplete = incomplete(&api, &view.roster, key.as_ref().unwrap_or(&prefix));
+    let page = move || Readings { incomplete, ..page(&view, key.as_deref(), &prefix, &after) };
+    aside(move || Json(page()).into_response()).await
+}
+
+/// Those that may have written `keys` that begin so, and of whom this node has given up on something.
+pub(super) fn incomplete(api: &Api, roster: &Roster, keys: &str) -> Vec<String> {
+    let mut members = names(roster, &api.node.telemetry().glance().incomplete);
+    let owner = keys.split_once('/').map(|it| it.0);
+    members.retain(|it| owner.is_none_or(|owner| owner == it || owner == "fleet"));
+    members
+}
+
+pub(super) fn names(roster: &Roster, members: &MemberSet) -> Vec<String> {
+    members.iter().map(|it| name(roster, it)).collect()
 }
 
 /// A liar's key may be slow to read, so no view is read on the thread that saves writes.
@@ -149,7 +179,7 @@ fn page(view: &View, key: Option<&str>, prefix: &str, after: &str) -> Readings {
     let keys = keys.into_iter().take(PAGE_VALUES_MAX).inspect(|&key| taken = Some(key));
     let values = limits::page(&mut keys.filter_map(|key| Reading::of(view, key)), |it| it);
     let next = taken.filter(|_| taken != last_known).map(hex::encode);
-    Readings { values, next }
+    Readings { values, incomplete: Vec::new(), next }
 }
 
 /// A page's `next` is its last key in hex, so that it can go into a URL as it is.

@@ -26,7 +26,7 @@ impl From<tidewatch_node::State> for NodeState {
 #[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = OK, body = Status)))]
 pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
     let Vitals { status, now, fleet, must_upgrade, .. } = vitals(&api).await?;
-    let Glance { progress: observed, view, disk_failure } = api.node.telemetry().glance();
+    let Glance { progress: observed, view, ticket, disk_failure, .. } = api.node.telemetry().glance();
     // Until its log has been read, its state is equal to no other node's.
     let observed_digest =
         view.map_or_else(|| Hash::of("unread state", &status.name), |view| view.digest());
@@ -44,8 +44,9 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
         observed_digest,
         observed_caught_up: observed.has_caught_up,
         observed_behind: observed.authors_behind,
-        observed_ticket: None,
-        observed_memory: None,
+        observed_ticket: ticket.map(|it| it.to_string()),
+        observed_memory: ticket.map(super::observed::memory),
+        observed_twin: observed.has_twin,
         certified_position: status.certified_position,
         epoch: status.epoch,
         round: status.round,

@@ -15,7 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::extract::{Json, Query};
 use super::freshness::Staleness;
 use super::history::Filling;
-use super::{Api, Problem, Time, history};
+use super::{Api, Problem, Time, history, observed};
 use crate::clock;
 
 /// More than a screen has pixels across, and a quarter of a megabyte of JSON.
@@ -63,6 +63,9 @@ pub struct Trend {
     /// another, an empty one stands for readings that had none.
     pub units: Vec<String>,
     pub bucket_s: u32,
+    /// As in a page of values.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub incomplete: Vec<String>,
     /// Every one, in order, the empty ones too.
     pub buckets: Vec<Bucket>,
 }
@@ -77,7 +80,7 @@ pub struct Bucket {
     /// Of the readings, and not weighted by how long each stood.
     pub mean: Option<f64>,
     pub max: Option<f64>,
-    /// Readings that were left out, since their quality was `bad` or `stale`.
+    /// Marks, and readings that were left out since their quality was `bad` or `stale`.
     pub bad: u64,
     /// Updates may be missing here: this node lacks them, and their author did not supply them.
     pub gap: bool,
@@ -100,9 +103,9 @@ pub async fn trend(
     let width_ms = u64::from(bucket_s) * 1000;
     let late = Duration::from_secs(asked.late_s.unwrap_or(LATE_S).into());
     let written = (from, Timestamp(from.0 + width_ms * count - 1).after(late));
-    let (query, _) =
+    let (query, roster) =
         history::query(&api, staleness, &asked.key, asked.author.as_deref(), written).await?;
-    let absences = history::await_disk(&api, staleness, &query).await?;
+    let (_, absences) = history::await_disk(&api, staleness, &query).await?;
 
     let mut found = trend::Trend::new(from, width_ms, count as usize).with_lateness(late);
     absences.into_iter().for_each(|gap| found.take(gap));
@@ -127,8 +130,9 @@ pub async fn trend(
     }
 
     let units = found.units().map(String::from).collect();
-    let trend =
-        Trend { key: asked.key, units, bucket_s, buckets: found.buckets().map(bucket).collect() };
+    let (incomplete, buckets) =
+        (observed::incomplete(&api, &roster, &asked.key), found.buckets().map(bucket).collect());
+    let trend = Trend { key: asked.key, units, bucket_s, incomplete, buckets };
     Ok(match asked.format {
         Some(Format::Csv) => ([(header::CONTENT_TYPE, "text/csv")], trend.to_csv()).into_response(),
         Some(Format::Json) | None => Json(trend).into_response(),

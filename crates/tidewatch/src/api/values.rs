@@ -16,6 +16,10 @@ use crate::clock;
 #[serde(deny_unknown_fields)]
 pub struct Batch {
     pub updates: Vec<Update>,
+    /// Ties the registers and sets that it writes to one of a bridge's `sessions` in `/v1/listening`.
+    /// They are stale whenever that is not current.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session: Option<u32>,
 }
 
 /// A key and exactly one of `set`, `add`, `insert`, `remove`, `delete` and `mark`.
@@ -45,8 +49,7 @@ pub struct Update {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub delete: bool,
     /// Gives a register's last value the quality `bad` or `stale`, even one that this node has yet to
-    /// learn of. If the node has no value at all, the mark waits for an older one: its own from a lost disk,
-    /// or another member's that it finds as it catches up.
+    /// learn of: its own from a lost disk, or another member's that is older than the mark.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mark: Option<Quality>,
     /// When the reading was measured, by its source's clock.
@@ -148,14 +151,37 @@ pub enum Kind {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Readings {
     pub values: Vec<Reading>,
+    /// Members of whom a neighbour claimed updates and never gave them. Their keys may be missing or old.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub incomplete: Vec<String>,
+    pub next: Option<String>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct History {
+    pub updates: Vec<PastUpdate>,
+    pub gaps: Vec<Gap>,
+    /// On the first page, each wanted member's last write of any key that this node knows of. Whatever
+    /// it wrote later is in no answer yet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub last_writes: Vec<LastWrite>,
+    /// On the first page, the wanted members that are out of reach. One whose clock has been set back
+    /// may have written in any span.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent: Vec<String>,
+    /// Members that have written on several disks, where no signed fact says which came first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unordered: Vec<String>,
+    /// As in a page of values.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub incomplete: Vec<String>,
     pub next: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct History {
-    pub updates: Vec<PastUpdate>,
-    pub gaps: Vec<Gap>,
-    pub next: Option<String>,
+pub struct LastWrite {
+    pub author: String,
+    pub time: Time,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -164,6 +190,10 @@ pub struct PastUpdate {
     pub update: Update,
     pub author: String,
     pub time: Time,
+    /// It gave no `unit`. The one shown was given before its node's start or by another member, and
+    /// is the one that the key had as far as the answering node then knew.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub inherited: bool,
 }
 
 /// Updates may be missing here: this node lacks them, and their author is away or lacks them too.
@@ -172,6 +202,9 @@ pub struct Gap {
     pub author: String,
     pub from: Time,
     pub to: Time,
+    /// It has no known end, and `to` is only the last time that can be written.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub open: bool,
 }
 
 /// A register's value. An integer stays an integer, and a float keeps every bit.
@@ -184,7 +217,7 @@ impl TryFrom<Update> for observed::Update {
     fn try_from(update: Update) -> Result<Self, Problem> {
         let Update { key, set, add, insert, remove, delete, unit, stale_after_s, .. } = update;
         let (time, quality) = (update.source_time.map(Into::into), update.quality.map(Into::into));
-        let source = Source { time, quality, unit, stale_after_s, marks: None };
+        let source = Source { time, quality, unit, stale_after_s };
         let invalid = |detail| Err(Problem::invalid(format!("{key:?} {detail}")));
         let action = match (set, add, insert, remove, delete) {
             (None, None, None, None, false)
@@ -220,7 +253,7 @@ impl From<observed::Update> for Update {
         let update = Update { key, ..Update::default() };
         match action {
             Action::Set(value) => Update { set: Some(Scalar(value)), ..update },
-            Action::Measure(value, Source { time, quality, unit, stale_after_s, .. }) => Update {
+            Action::Measure(value, Source { time, quality, unit, stale_after_s }) => Update {
                 set: Some(Scalar(value)),
                 source_time: time.map(Into::into),
                 quality: quality.map(Into::into),
@@ -263,8 +296,15 @@ impl Reading {
     pub(super) fn of(view: &View, key: &str) -> Option<Reading> {
         let reading = view.get(key)?;
         let stale_at = reading.stale_at();
-        let observed::Reading { key, content, source, author, time, conflicts } = reading;
+        let observed::Reading { key, content, source, author, time, conflicts, in_doubt, .. } = reading;
         let (kind, value) = typed(content);
+        let (mut others, mut elements_in_doubt) = (Vec::new(), Vec::new());
+        for other in reading.others {
+            match other {
+                Value::Text(element) if kind == Kind::Set => elements_in_doubt.push(element),
+                value => others.push(typed(Content::Register(value)).1),
+            }
+        }
         let conflict = |(kind, value)| Conflict { kind, value };
         Some(Reading {
             key,
@@ -279,9 +319,7 @@ impl Reading {
                 .map(|at| at <= clock::wall() || source.quality == Some(observed::Quality::Stale)),
             stale_at: stale_at.map(Into::into),
             conflicts: conflicts.into_iter().map(typed).map(conflict).collect(),
-            in_doubt: false,
-            others: Vec::new(),
-            elements_in_doubt: Vec::new(),
+in_doubt, others, elements_in_doubt,
         })
     }
 }

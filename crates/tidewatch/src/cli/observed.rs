@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use serde_json::{Value as Json, json};
@@ -14,6 +15,9 @@ use crate::api::{
     Update,
 };
 use crate::client::{Client, ClientError, Event};
+
+/// Long enough for a node to restart.
+const RETRYING_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -159,17 +163,31 @@ pub fn command(command: Command) -> Result<ExitCode> {
 
 impl Target {
     fn write(self, update: Update) -> Result<()> {
-        let batch = Batch { updates: vec![Update { key: self.key, ..update }] };
-        let saved: Saved = match self.common.connection.client()?.post("/v1/observed", &batch) {
-            Err(ClientError::Problem(problem)) if problem.status < 500 => bail!(problem),
-            answer => answer.context("it may or may not have been saved. Read the key to see")?,
-        };
+        let batch = Batch { updates: vec![Update { key: self.key, ..update }], session: None };
+        let saved = write_once(&self.common.connection.client()?, &batch)?;
         if self.common.json {
             print::json(&saved)
         } else {
             print::line("Saved.")
         }
         Ok(())
+    }
+}
+
+/// With a key and a ticket, so that a try that got no answer can safely be made again.
+fn write_once(client: &Client, batch: &Batch) -> Result<Saved> {
+    let Status { observed_ticket, .. } = client.get("/v1/status").context("nothing was saved")?;
+    let (key, began) = (hex::encode(rand::random::<[u8; 12]>()), Instant::now());
+    let mut is_first_try = true;
+    loop {
+        match client.write(batch, &key, observed_ticket.as_deref()) {
+            Err(ClientError::Problem(problem)) if problem.status < 500 && is_first_try => bail!(problem),
+            Err(ClientError::NoAnswer { .. }) if observed_ticket.is_some() && began.elapsed() < RETRYING_MAX => {
+                is_first_try = false;
+                sleep(RETRY_PAUSE);
+            }
+            answer => return answer.context("it may or may not have been saved. Read the key to see"),
+        }
     }
 }
 
@@ -198,6 +216,7 @@ fn list(view: &View, selection: (&str, &str)) -> Result<()> {
     let (client, mut values, mut next) = (caught_up(view)?, Vec::new(), None);
     loop {
         let page: Readings = view.get(&client, &path("", [selection], next.as_deref()))?;
+        next.is_none().then(|| warn_of(&page.incomplete));
         values.extend(page.values);
         next = page.next;
         if next.is_none() {
@@ -212,11 +231,22 @@ fn list(view: &View, selection: (&str, &str)) -> Result<()> {
     Ok(())
 }
 
+fn warn_of(incomplete: &[String]) {
+    for author in incomplete.iter().map(|it| print::plain(it)) {
+        eprintln!("INCOMPLETE: a neighbour claimed updates by {author}, and they have not come.");
+    }
+}
+
 fn cells(reading: &Reading) -> [String; 4] {
     let Reading { key, value, unit, quality, author, time, source_time, .. } = reading;
     let mut value = remarked(value, unit.as_deref(), *quality);
     if reading.stale == Some(true) && *quality != Some(Quality::Stale) {
         value += " (STALE)";
+    }
+    if reading.in_doubt {
+        let others = reading.others.iter().map(|it| format!(", may be {it}"));
+        let elements = reading.elements_in_doubt.iter().map(|it| format!(", {} may be gone", json!(it)));
+        value += &format!(" (IN DOUBT{})", String::from_iter(others.chain(elements)));
     }
     for conflict in &reading.conflicts {
         value += &format!(" (also {})", conflict.value);
@@ -241,6 +271,7 @@ fn describe(update: &Update) -> String {
         Update { add: Some(amount), .. } => format!("add {amount}"),
         Update { insert: Some(element), .. } => format!("insert {}", json!(element)),
         Update { remove: Some(element), .. } => format!("remove {}", json!(element)),
+        Update { mark: Some(quality), .. } => format!("mark {quality:?}").to_lowercase(),
         _ => "delete".into(),
     }
 }
@@ -255,6 +286,7 @@ fn span(key: String, from: Option<jiff::Timestamp>, to: Option<jiff::Timestamp>)
 
 fn trend(view: &View, query: Query) -> Result<()> {
     let trend: Trend = view.get(&caught_up(view)?, &path("/trend", &query, None))?;
+    warn_of(&trend.incomplete);
     match view.common.json {
         true => print::json(&trend),
         false => trend.to_csv().lines().for_each(print::line),
@@ -271,13 +303,23 @@ fn history(view: &View, query: Query) -> Result<()> {
                 print::json(past);
             } else {
                 let (time, update) = (print::time(past.time), describe(&past.update));
-                print::line(print::plain(&format!("{time}  {}  {update}", past.author)));
+                let remark = if past.inherited { " (unit inherited)" } else { "" };
+                print::line(print::plain(&format!("{time}  {}  {update}{remark}", past.author)));
             }
         }
         for gap in &page.gaps {
-            let (from, to) = (print::time(gap.from), print::time(gap.to));
-            let author = print::plain(&gap.author);
-            eprintln!("MISSING: updates by {author} from {from} to {to} could not be had.");
+            let (author, from) = (print::plain(&gap.author), print::time(gap.from));
+            let to = if gap.open { "on".into() } else { format!("to {}", print::time(gap.to)) };
+            eprintln!("MISSING: updates by {author} from {from} {to} could not be had.");
+        }
+        if next.is_none() {
+            warn_of(&page.incomplete);
+            for author in page.absent.iter().filter(|&it| page.gaps.iter().all(|gap| gap.author != *it)) {
+                eprintln!("ABSENT: {} is out of reach, and may have written more.", print::plain(author));
+            }
+            for author in page.unordered.iter().map(|it| print::plain(it)) {
+                eprintln!("UNORDERED: {author} wrote on several disks, in no known order.");
+            }
         }
         next = page.next;
         if next.is_none() {

@@ -8,8 +8,8 @@ mod log;
 mod room;
 mod segments;
 mod shares;
+mod starts;
 pub mod version;
-pub mod volumes;
 mod writer;
 
 use std::io;
@@ -21,6 +21,7 @@ pub use log::{Contents, Log};
 pub use room::{Keeper, Room};
 pub use segments::{Arrivals, Limit, Outlook, Retention, Segments};
 pub use shares::SavedShares;
+pub use starts::Starts;
 pub use writer::Writer;
 
 pub const DECISION_LOG: &str = "decisions.log";

@@ -17,7 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Roster, Timestamp};
 use tidewatch_observed::history::{self, Bookmark, Page, Query};
-use tidewatch_observed::{Past, record};
+use tidewatch_observed::record;
 
 pub use self::copies::Arrivals;
 use super::{DiskError, Log, OBSERVED_HISTORY, OBSERVED_LOG, with_suffix};
@@ -76,21 +76,6 @@ pub enum Limit {
 pub struct Segments {
     log: PathBuf,
     folder: PathBuf,
-}
-
-impl Past for Segments {
-    fn open(&self) -> Vec<Vec<u8>> {
-        Log::read(&self.log).unwrap_or_default()
-    }
-
-    fn closed(&self) -> Vec<Timestamp> {
-        self.names(&[WHOLE, THINNED])
-    }
-
-    fn read(&self, name: Timestamp) -> Vec<Vec<u8>> {
-        let mut kinds = [WHOLE, THINNED].into_iter();
-        kinds.find_map(|kind| Log::read(&self.path(name, kind)).ok()).unwrap_or_default()
-    }
 }
 
 impl Segments {

@@ -9,7 +9,7 @@
 //! next.key          the key that it takes once a motion names it
 //! tokens.json       hashes of the API's tokens
 //! listeners.json    the bridges that have listened to turbines' plants
-//! volumes.json      each `data/` that the node has run on
+//! starts.json       the node's last starts, on whichever `data/`
 //! data/             all else that the running node writes
 //! ```
 
@@ -157,8 +157,8 @@ impl Folder {
         self.path.join("listeners.json")
     }
 
-    pub fn volumes_path(&self) -> PathBuf {
-        self.path.join("volumes.json")
+    pub fn starts_path(&self) -> PathBuf {
+        self.path.join("starts.json")
     }
 
     /// Stands for the log's first record, until the node has a fleet to name in it.

@@ -6,19 +6,20 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use tidewatch_fleet::Now;
+use tidewatch_fleet::{MemberSet, Now};
 use tidewatch_observed::{
-    Briefing, Chore, Config, IdempotencyKey, Output, Progress, Question, Receipt, Replica, Report,
-    Update, View, WriteError,
+    Briefing, Chore, Config, IdempotencyKey, Output, Progress, Question, Receipt, Recovered, Replica, Report,
+    Taken, Ticket, Update, View, WriteError,
 };
 use tokio::sync::{Semaphore, broadcast, oneshot, watch};
-use tracing::warn;
+use tokio::time::timeout;
+use tracing::{error, warn};
 
 use super::Stopped;
 use crate::clock::Clock;
-use crate::disk::{Contents, DiskError, Log, SavedShares, Segments, Writer};
+use crate::disk::{Contents, DiskError, Log, SavedShares, Segments, Starts, Writer};
 
 /// Against a busy voting thread, this one gets a tenth of a core that they share.
 const NICENESS: i32 = 10;
@@ -28,6 +29,8 @@ const WRITES_MAX: usize = 2;
 const CALLS_MAX: usize = 256;
 /// Older ones go unanswered, for their askers will have given up.
 const QUESTIONS_UNREAD_MAX: usize = 8;
+/// The replica says for how long a keyed write waits for a lost disk's receipts. This is in case it has stopped.
+const RECEIPTS_WAIT_MAX: Duration = Duration::from_secs(6);
 
 type Call = Box<dyn FnOnce(&mut Worker, Now) + Send>;
 type Client = oneshot::Sender<Result<(), WriteError>>;
@@ -46,7 +49,24 @@ pub struct Glance {
     pub progress: Progress,
     /// None until the log has been read.
     pub view: Option<View>,
+    pub ticket: Option<Ticket>,
     pub disk_failure: Option<String>,
+    /// The authors of whom a neighbour claimed something that was given up on.
+    pub incomplete: MemberSet,
+    takes_keyed_writes: bool,
+}
+
+/// Whose batch it is, and what it gave to have that applied only once.
+pub struct Sender {
+    pub token: String,
+    pub key: Option<IdempotencyKey>,
+    pub ticket: Option<Ticket>,
+}
+
+pub struct Written {
+    pub updates: usize,
+    pub is_repeat: bool,
+    pub ticket: Ticket,
 }
 
 /// How the API reaches observed state.
@@ -73,29 +93,34 @@ impl Telemetry {
         self.call(&self.calls, |it, now| call(&mut it.replica, now, &mut it.outputs)).await
     }
 
-    /// Returns the size of the batch once it is saved. Even `parse` runs on the replica's thread,
-    /// since the caller's also answers crews.
+    /// Returns once the batch is saved. `parse` gives its updates, and any session that they are tied to. Even that
+    /// runs on the replica's thread, since the caller's also answers crews.
     pub async fn write<E: From<WriteError> + From<Stopped> + Send + 'static>(
         &self,
-        token: String,
-        key: Option<IdempotencyKey>,
-        parse: impl FnOnce() -> Result<Vec<Update>, E> + Send + 'static,
-    ) -> Result<usize, E> {
+        Sender { token, key, ticket }: Sender,
+        parse: impl FnOnce() -> Result<(Vec<Update>, Option<u32>), E> + Send + 'static,
+    ) -> Result<Written, E> {
+        if key.is_some() {
+            let mut glances = self.glance.subscribe();
+            let _ = timeout(RECEIPTS_WAIT_MAX, glances.wait_for(|it| it.takes_keyed_writes)).await;
+        }
         let (tell, saved) = oneshot::channel();
         let written = self.call(&self.writes, move |worker, now| {
-            let updates = parse()?;
-            let client = tidewatch_observed::Client { name: &token, key };
-            let receipt =
+            let (updates, session) = parse()?;
+            let client = tidewatch_observed::Client { name: &token, key, ticket, session };
+            let Taken { receipt, is_repeat } =
                 worker.replica.write_for(Some(client), now, &updates, &mut worker.outputs)?;
             if let Some(save) = worker.shares.saving(worker.replica.shares()) {
                 worker.log.run(save);
             }
-            worker.unsaved.push_back((receipt, tell));
-            Ok::<_, E>(updates.len())
+            // A repeat may be saved already, and must not wait behind later batches.
+            let at = worker.unsaved.partition_point(|it| it.0 <= receipt);
+            worker.unsaved.insert(at, (receipt, tell));
+            Ok::<_, E>(Written { updates: updates.len(), is_repeat, ticket: worker.replica.ticket() })
         });
-        let count = written.await??;
+        let written = written.await??;
         saved.await.map_err(|_| Stopped)??;
-        Ok(count)
+        Ok(written)
     }
 
     /// What other nodes ask about this one's observed history.
@@ -130,7 +155,7 @@ pub(super) struct Thread {
 pub(super) struct Disk {
     pub log: Log,
     pub contents: Contents,
-    pub has_come_back: bool,
+    pub starts: Starts,
     pub segments: Segments,
     pub shares: SavedShares,
     /// Tells the operator, and gives the words for clients.
@@ -149,7 +174,7 @@ impl Thread {
             calls: Semaphore::new(CALLS_MAX).into(),
             writes: Semaphore::new(WRITES_MAX).into(),
         };
-        let Disk { log, contents, has_come_back, segments, shares, on_failure, on_resuming } = disk;
+        let Disk { log, contents, starts, segments, shares, on_failure, on_resuming } = disk;
         let flushed = move |outcome| _ = post.send(Message::Flushed(outcome));
         let log = Writer::spawn("observed log", log, flushed, on_resuming);
         let (questions, glance) = (telemetry.questions.clone(), telemetry.glance.clone());
@@ -158,20 +183,19 @@ impl Thread {
             if let Err(error) = rustix::process::nice(NICENESS) {
                 warn!("telemetry runs at the priority of decisions: {error}");
             }
-            let (mut replica, outputs, unsaved) =
-                (Replica::start(config, contents.records), Vec::new(), VecDeque::new());
-            if contents.suspect {
-                replica.restored();
-            }
-            if has_come_back {
-                replica.came_back();
-            }
-            *replica.shares() = shares.last().clone();
-            replica.read_from(Box::new(segments.clone()));
-            segments.newest().inspect(|&newest| replica.follow_segment(newest));
+            let earlier = starts.read();
+            let recovered = Recovered {
+                records: contents.records,
+                newest_segment: segments.newest(),
+                is_copy: contents.suspect,
+                starts: earlier.clone(),
+                shares: shares.last().clone(),
+            };
+            let (replica, unsaved) = (Replica::start(config, recovered), VecDeque::new());
+            starts.list(&earlier, replica.start_id());
             let worker = Worker {
                 replica,
-                outputs,
+                outputs: Vec::new(),
                 has_saved: false,
                 log,
                 segments,
@@ -229,7 +253,7 @@ impl Worker {
         inbox: &mpsc::Receiver<Message>,
         reports: &mpsc::Sender<Report>,
     ) {
-        self.publish();
+        self.publish(clock.now());
         for message in inbox {
             let now = clock.now();
             match message {
@@ -242,14 +266,14 @@ impl Worker {
                 Message::Flushed(Err(failure)) => {
                     let failure = (self.on_failure)(&failure);
                     self.replica.flush_failed(failure.clone());
-                    self.publish();
+                    self.publish(now);
                     for (_, client) in self.unsaved.drain(..) {
                         let _ = client.send(Err(WriteError::Disk(failure.clone())));
                     }
                 }
                 Message::Stop => break,
             }
-            self.publish();
+            self.publish(now);
             let outputs = std::mem::take(&mut self.outputs);
             let saves = outputs.iter().any(|it| matches!(it, Output::Disk(Chore::Save(_))));
             outputs.into_iter().for_each(|output| self.carry_out(output));
@@ -262,12 +286,22 @@ impl Worker {
         self.log.finish();
     }
 
-    fn publish(&self) {
-        self.glance.send_replace(Glance {
-            progress: self.replica.progress(),
+    fn publish(&self, now: Now) {
+        let progress = self.replica.progress();
+        let last = self.glance.send_replace(Glance {
+            progress,
+            ticket: Some(self.replica.ticket()),
+            incomplete: self.replica.incomplete(),
+            takes_keyed_writes: !self.replica.awaits_receipts(now.uptime),
             view: Some(self.replica.view()),
             disk_failure: self.replica.disk_failure().cloned(),
         });
+        if progress.has_twin && !last.progress.has_twin {
+            error!(
+                "another machine is writing observed state with this node's key, and what the two \
+                 write is shown in doubt. Stop one of them. If the other is not yours, change the key"
+            );
+        }
     }
 
     fn carry_out(&mut self, output: Output) {

@@ -1,0 +1,107 @@
+//! What clients had asked of one key, read back from the ops of a run.
+//!
+//! A reading that gave no unit or age limit is listed with those that the key had then, as far as this node knew.
+
+use std::mem;
+use std::sync::Arc;
+
+use tidewatch_fleet::{Roster, Timestamp};
+
+use crate::state::batch::{Batch, Op, Step};
+use crate::state::contribution::Contribution;
+use crate::state::entry::Body;
+use crate::state::holding::Holding;
+use crate::state::pack::Unpack;
+use crate::state::run::Run;
+use crate::state::source::Source;
+use crate::state::vector::{KeyId, Place};
+use crate::update::Action;
+use crate::view::View;
+
+pub struct Past {
+    pub place: Place,
+    pub time: Timestamp,
+    pub action: Action,
+    /// Its unit was given in another start, or by another member.
+    pub is_inherited: bool,
+}
+
+/// Of those batches of `run` that `base` does not have, which led to `end`. Without `kept`, only `base` says what
+/// unit and age limit the key had.
+pub fn of(run: &Run, [base, end]: [&Contribution; 2], key: &str, kept: Option<Source>) -> Vec<Past> {
+    let (mut held, mut given) = (Source::default(), Source::default());
+    for entry in base.entries_of(key) {
+        let is_given = entry.dot.place.start == run.start;
+        for words in [&mut held].into_iter().chain(is_given.then_some(&mut given)) {
+            match &entry.body {
+                Body::Unit(unit) => words.unit = Some(unit.clone()),
+                Body::AgeLimit(seconds) => words.stale_after_s = Some(*seconds),
+                _ => {}
+            }
+        }
+    }
+    let (mut kept, wanted, mut found) = (kept.unwrap_or(held), end.keys.slot(key), Vec::new());
+    let mut place = Place { start: run.start, sequence: base.vector.reached(run.start) };
+    let (mut time, mut rest) = (base.time, Unpack(run.batches_after(place.sequence).unwrap_or_default()));
+    while let Ok((batch, _)) = Batch::unpack(&mut rest) {
+        (time, place.sequence) = (batch.time(time), place.sequence + 1);
+        for step in batch.steps {
+            let mut is_inherited = false;
+            let action = match step {
+                Step::Apply(slot, op) if Some(slot) == wanted => match op {
+                    Op::Set(value, source, same) => {
+                        let unit = source.unit.clone().or(given.unit.clone().filter(|_| same.unit));
+                        let limit = source.stale_after_s.or(given.stale_after_s.filter(|_| same.age_limit));
+                        for words in [&mut given, &mut kept] {
+                            words.unit = unit.clone().or(mem::take(&mut words.unit));
+                            words.stale_after_s = limit.or(words.stale_after_s);
+                        }
+                        let unit = kept.unit.clone().filter(|it| !it.is_empty());
+                        is_inherited = unit.is_some() && unit != given.unit;
+                        let stale_after_s = kept.stale_after_s;
+                        Action::reading(value, Source { unit, stale_after_s, ..source.resolved_at(time) })
+                    }
+                    Op::Delete(_) => {
+                        (given, kept) = Default::default();
+                        Action::Delete
+                    }
+                    Op::Add(amount) => Action::Add(amount),
+                    Op::Insert(element) => Action::Insert(element),
+                    Op::Remove(element, _) => Action::Remove(element),
+                    Op::Mark(quality, _) => Action::Mark(quality),
+                    _ => continue,
+                },
+                _ => continue,
+            };
+            found.push(Past { place, time, action, is_inherited });
+        }
+    }
+    found
+}
+
+/// What readers showed for `key` just before `run`, by the `holdings` of its author and of any others. Of its
+/// author's branches, one that may be the later is left out.
+pub fn shown_before<'a>(
+    run: &Run,
+    key: &str,
+    roster: &Arc<Roster>,
+    holdings: impl Iterator<Item = &'a Holding> + Clone,
+) -> Option<Source> {
+    let is_own = |it: &&Holding| it.branches().first().is_some_and(|it| it.author == run.author);
+    let (keys, mut earlier) = (KeyId::all_of(roster.get(run.author)?), Holding::default());
+    let own = holdings.clone().find(is_own).filter(|it| it.branches().len() > 1);
+    for branch in own.iter().flat_map(|it| it.branches()) {
+        let lineage = &own?.facts(&keys).lineage;
+        let (place, seniority) = (branch.seal.place, |it| lineage.seniority(it));
+        let is_earlier = lineage.is_before(place, run.end()) || seniority(place.start) < seniority(run.start);
+        (is_earlier || run.follows(place)).then(|| earlier.admit(branch, None));
+    }
+    let holdings = holdings.map(|it| if own.is_some() && is_own(&it) { &earlier } else { it });
+    Some(View::of(roster.clone(), holdings).get(key)?.source)
+}
+
+impl Action {
+    pub(crate) fn reading(value: crate::Value, source: Source) -> Action {
+        if source.is_empty() { Action::Set(value) } else { Action::Measure(value, source) }
+    }
+}
