@@ -207,6 +207,10 @@ impl Log {
         self.flushed = self.flushed.max(ticket);
     }
 
+    pub fn has_flushed(&self, ticket: Ticket) -> bool {
+        self.flushed >= ticket
+    }
+
     pub fn enter(&mut self, epoch: Epoch, out: &mut Vec<Effect>) {
         if epoch > self.entered.0 {
             self.append(&Record::Entered(epoch), out);

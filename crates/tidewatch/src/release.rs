@@ -51,11 +51,11 @@ pub enum Item<'a> {
 }
 
 pub const THIS: Release = Release {
-    name: env!("CARGO_PKG_VERSION"),
+    name: concat!(env!("CARGO_PKG_VERSION"), "+stepping.stone"),
     wire: &[Format { version: 8, translation: None }],
     disk: &[Format { version: 8, translation: None }],
     rules: RULES,
-    previous: None,
+    previous: Some(Previous { disk: 8, rules: RULES }),
 };
 
 static RUNNING: OnceLock<&Release> = OnceLock::new();

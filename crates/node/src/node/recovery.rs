@@ -99,6 +99,7 @@ impl Node {
             me,
             key,
             rules,
+            handover: None,
             tuning,
             rng,
         };

@@ -32,7 +32,7 @@ const CLOCK_GRAIN_MS: u64 = 1000;
 
 impl Node {
     pub(super) fn is_voting(&self) -> bool {
-        self.clearance.is_cleared() && self.has_vote()
+        self.clearance.is_cleared() && self.has_vote() && !self.is_handing_over()
     }
 
     fn has_vote(&self) -> bool {
@@ -54,6 +54,13 @@ impl Node {
     }
 
     pub(super) fn sign(&mut self, now: Now, out: &mut Vec<Effect>) {
+        // No event will take the attestation along. If this one is lost, words repeat it.
+        if self.agreement.roster().rules > self.rules
+            && let Some(attestation) = self.attestation_due(self.agreement.frontier())
+        {
+            let around = self.standing().among(&self.mesh, &self.neighbours);
+            self.gossip.attest(now.uptime, attestation, &self.agreement.dag, &around);
+        }
         let (frontier, fence) = (self.agreement.frontier(), self.clearance.fence().height);
         if frontier.round > ELECTION_ROUNDS_MAX && leads(frontier, fence, ELECTION_ROUNDS_MAX) {
             if !self.returning.is_on_probation(now.uptime) && !self.mesh.is_lean() {
@@ -230,7 +237,8 @@ impl Node {
             return;
         }
         let from = self.clearance.fence().height.max(self.agreement.head());
-        if self.clearance.may_call_roll()
+        let may_call_roll = self.clearance.may_call_roll() && !self.is_handing_over();
+        if may_call_roll
             && self.agreement.roster().epoch >= self.sync.trust.roster().epoch
             && self.roll_call.allows(now.uptime, self.agreement.roster(), from)
         {
@@ -251,7 +259,8 @@ impl Node {
             // Until there are routes to a quorum, a call could neither spread fast nor succeed.
             let in_reach = dag.roster().weight_of(&self.mesh.reachable()) >= dag.roster().quorum();
             let may_be_left_behind = self.may_be_left_behind();
-            let may_call = self.clearance.may_call_roll()
+            let may_call = may_call_roll
+                && self.clearance.may_call_roll()
                 && self.roll_call.is_worth_calling(now.uptime, in_reach, may_be_left_behind);
             let calling = may_call.then_some(from);
             let (checkpoints, me) = (&self.agreement.checkpoints, (self.me, &self.key));

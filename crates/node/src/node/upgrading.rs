@@ -32,16 +32,16 @@ impl Node {
     /// earlier start left pending, too. It speaks once more to confirm a call.
     pub(super) fn announce_rules(&mut self, now: Now, out: &mut Vec<Effect>) {
         let ledger = self.ledger();
-        let is_awaited =
-            |call: &Call| call.rules <= self.rules && !call.confirmed.contains(self.me);
-        let is_wrong = ledger.readiness().of(self.me, ledger.roster()) != self.rules;
+        let rules = self.handover.as_ref().map_or(self.rules, |it| it.rules);
+        let is_awaited = |call: &Call| call.rules <= rules && !call.confirmed.contains(self.me);
+        let is_wrong = ledger.readiness().of(self.me, ledger.roster()) != rules;
         if (is_wrong || self.call().is_some_and(is_awaited))
             && ledger.roster().active(self.me).is_some()
             && self.state(now) == State::Live
             && self.log.failure.is_none()
             && !self.proposals.open().any(|it| matches!(it.decision(), Decision::Announce(_)))
         {
-            self.propose_unasked(now, Decision::Announce(self.rules), out);
+            self.propose_unasked(now, Decision::Announce(rules), out);
         }
     }
 
@@ -55,7 +55,7 @@ impl Node {
         out: &mut Vec<Effect>,
     ) -> Option<Input> {
         match input {
-            _ if self.missing_rules().is_none() => return Some(input),
+            _ if self.missing_rules().is_none() || self.is_handing_over() => return Some(input),
             Input::Flushed(_) | Input::FlushFailed(_) | Input::Archive(_) => return Some(input),
             Input::Tick => {
                 for peer in self.neighbours.members().clone().iter() {

@@ -174,7 +174,7 @@ fn flushes(metrics: &Metrics) -> Result<Finding> {
 }
 
 fn version(metrics: &Metrics) -> Result<Finding> {
-    let installed = env!("CARGO_PKG_VERSION");
+    let installed = crate::release::THIS.name;
     let running = metrics.choice("build").unwrap_or("another version");
     ensure!(running == installed, "{installed} is installed, but {running} runs. Restart the node");
     ensure!(

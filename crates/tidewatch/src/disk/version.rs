@@ -39,6 +39,12 @@ pub fn check(data: &Path) -> Result<()> {
     }
 }
 
+/// Whether a later release has claimed the folder.
+pub fn is_newer(data: &Path) -> bool {
+    let found = stamp(data).max(version_of(&data.join(DECISION_LOG)));
+    found > Some(release::running().disk[0].version)
+}
+
 /// To be called before anything is written.
 pub fn claim(data: &Path) -> Result<()> {
     check(data)?;

@@ -1,5 +1,6 @@
 //! `tidewatch run`: one node in the foreground, until it is told to stop.
 
+pub mod next;
 pub(crate) mod rotation;
 
 use std::os::fd::OwnedFd;
@@ -53,7 +54,7 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     if folder.room().is_full() {
         folder.room().reclaim();
     }
-    let runtime = match Runtime::start_on(folder, &config, step, fault) {
+    let mut runtime = match Runtime::start_on(folder, &config, step, fault) {
         Err(error) if folder.room().is_full() => {
             tracing::error!(
                 "the disk is full, and this node will start once it has room: {error:#}"
@@ -66,6 +67,10 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
         }
         started => started?,
     };
+    match next::program() {
+        Ok(_) => runtime.prepare_handover(next::NEXT_RULES),
+        Err(error) => tracing::warn!("not announcing rules {}: {error:#}", next::NEXT_RULES),
+    }
     info!("started, with peers on {} and the API on {}", config.peer, config.api);
 
     let executor = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -98,6 +103,14 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
             start_afresh(socket)
                 .context("the key is switched, but the node must be started again by hand")?;
         }
+        Ending::NextRules => {
+            info!("the fleet has moved on; starting afresh to hand over");
+            start_afresh(socket).context("the node must be started again by hand")?;
+        }
+        Ending::NextRelease => {
+            next::give(folder)?;
+            return Err(next::become_it(socket.into()));
+        }
         Ending::RoomOnDisk => {
             info!("the disk has room again; starting afresh from what was saved");
             start_afresh(socket).context("the node must be started again by hand")?;
@@ -109,6 +122,8 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
 enum Ending {
     Stop,
     NextKey,
+    NextRules,
+    NextRelease,
     RoomOnDisk,
 }
 
@@ -189,6 +204,8 @@ async fn serve(
             _ = interrupt.recv() => {}
             _ = ended => {}
             () = rotation::await_next_key(&folder, &handle) => ending = Ending::NextKey,
+            () = next::await_news(&folder, &handle) => ending = Ending::NextRules,
+            () = next::await_handover(&handle) => ending = Ending::NextRelease,
             () = await_room(&folder, &handle) => ending = Ending::RoomOnDisk,
         }
         handle.stop();
