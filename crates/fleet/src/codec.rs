@@ -32,6 +32,14 @@ pub fn decode<'a, T: Serialize + Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, 
     if encoded_len(&value) == bytes.len() { Ok(value) } else { Err(DecodeError::NotCanonical) }
 }
 
+/// As [`decode`], for a value that other bytes follow. It gives those too.
+pub fn decode_first<'a, T: Serialize + Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), DecodeError> {
+    let (_, rest) = postcard::take_from_bytes::<T>(bytes)?;
+    Ok((decode(&bytes[..bytes.len() - rest.len()])?, rest))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -15,9 +15,9 @@ pub type Weight = u64;
 /// A version of the ledger's rules, and of the form of all that is signed.
 pub type Rules = u16;
 
-/// The newest that this code has.
-pub const RULES: Rules = 5;
-/// Earlier rules gave wrong verdicts, and were not kept.
+/// The only ones that this code judges by.
+pub const RULES: Rules = 6;
+/// The oldest whose genesis files, entries, proofs and last ledger it still reads.
 pub const RULES_OLDEST: Rules = 5;
 
 /// A member's place in the roster. It is for life, and never reused.

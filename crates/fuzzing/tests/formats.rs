@@ -4,7 +4,6 @@ use std::path::Path;
 use std::{env, fs};
 
 use tidewatch::release::{Item, THIS};
-use tidewatch_fleet::RULES_OLDEST;
 use tidewatch_fuzzing::formats;
 
 /// A transcript has a line of hex for each input, and under it a line for what that means.
@@ -40,9 +39,7 @@ fn messages_mean_what_they_did_in_every_wire_format_that_is_spoken() {
 }
 
 #[test]
-fn orders_are_judged_as_they_were_under_every_version_of_the_rules() {
-    for rules in RULES_OLDEST..=THIS.rules {
-        let samples = (rules == THIS.rules).then_some(formats::orders as _);
-        check(&format!("rules-{rules}.txt"), samples, |bytes| formats::order(&bytes));
-    }
+fn orders_are_judged_as_they_were_when_the_rules_were_pinned() {
+    let name = format!("rules-{}.txt", THIS.rules);
+    check(&name, Some(formats::orders), |bytes| formats::order(&bytes));
 }

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
     CheckedSum, Crypto, Epoch, Hash, Height, MemberId, MemberSet, Purpose, Roster, SecretKey, Sum,
-    SumSignature, Timestamp, Weight,
+    SumSignature, Timestamp, Weight, codec,
 };
 
 use crate::Ledger;
@@ -22,6 +22,10 @@ const PIECE_END_BITS: u32 = 10;
 const LISTED_MAX: usize = 512;
 /// One message can list the pages of a ledger of 2 GB.
 const PAGE_HASHES: usize = *PIECE_BYTES.end() / size_of::<Hash>();
+/// What a list of pieces is hashed under, and a list of pages. Each form of the ledger has its own,
+/// so a certificate says how its bytes are to be read.
+const LISTS: [&str; 2] = ["ledger 6", "ledger 6 pages"];
+const LISTS_OF_RULES_5: [&str; 2] = ["ledger", "ledger pages"];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -73,15 +77,22 @@ impl Checkpoint {
         ledger_hash(ledger) == self.ledger_hash
     }
 
+    /// Its ledger, if these are its pieces end to end.
+    pub fn read(&self, bytes: &[u8]) -> Option<Ledger> {
+        let if_ours = |ledger: Option<Ledger>| ledger.filter(|it| self.matches(it));
+        if_ours(codec::decode(bytes).ok()).or_else(|| if_ours(Ledger::from_rules_5(bytes).ok()))
+    }
+
     /// Whether these are the hashes in its ledger's [`Listing`]. If they had to be taken on trust, a
     /// liar could list thousands and keep a returning node fetching them for hours.
     pub fn lists(&self, hashes: &[Hash]) -> bool {
-        Hash::of("ledger", hashes) == self.ledger_hash || self.lists_pages(hashes)
+        [LISTS, LISTS_OF_RULES_5].iter().any(|[it, _]| Hash::of(it, hashes) == self.ledger_hash)
+            || self.lists_pages(hashes)
     }
 
     /// Whether they are, and are of pages.
     pub fn lists_pages(&self, hashes: &[Hash]) -> bool {
-        Hash::of("ledger pages", hashes) == self.ledger_hash
+        [LISTS, LISTS_OF_RULES_5].iter().any(|[_, it]| Hash::of(it, hashes) == self.ledger_hash)
     }
 }
 
@@ -112,7 +123,8 @@ impl Ledger {
     /// so a change leaves the other pieces as they were. Otherwise a large ledger could take longer
     /// to fetch than to go out of date, every time.
     pub fn pieces(&self) -> Vec<(Hash, Vec<u8>)> {
-        let parts = [self.register_bytes(), self.bytes_after_register()];
+        let parts = self.under_rules_5.as_deref().cloned();
+        let parts = parts.unwrap_or_else(|| [self.register_bytes(), self.bytes_after_register()]);
         let named = |piece: &[u8]| (Hash::of_bytes(piece), piece.to_vec());
         parts.iter().flat_map(|part| cut(part)).map(named).collect()
     }
@@ -130,14 +142,21 @@ fn cut(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 fn ledger_hash(ledger: &Ledger) -> Hash {
+    if let Some(parts) = &ledger.under_rules_5 {
+        let pieces = parts.iter().flat_map(|part| cut(part)).map(Hash::of_bytes);
+        return list_hash(LISTS_OF_RULES_5, &Vec::from_iter(pieces));
+    }
     let hashes = |bytes: Vec<u8>| cut(&bytes).map(Hash::of_bytes).collect::<Vec<_>>();
     let of_register = ledger.register().map_or(&[][..], |register| {
         register.piece_hashes.0.get_or_init(|| hashes(ledger.register_bytes()))
     });
-    let pieces = [of_register, &hashes(ledger.bytes_after_register())].concat();
-    match pages(&pieces) {
-        Some(pages) => Hash::of("ledger pages", &Vec::from_iter(pages.map(|(hash, _)| hash))),
-        None => Hash::of("ledger", &pieces),
+    list_hash(LISTS, &[of_register, &hashes(ledger.bytes_after_register())].concat())
+}
+
+fn list_hash([of_pieces, of_pages]: [&str; 2], pieces: &[Hash]) -> Hash {
+    match pages(pieces) {
+        Some(pages) => Hash::of(of_pages, &Vec::from_iter(pages.map(|(hash, _)| hash))),
+        None => Hash::of(of_pieces, pieces),
     }
 }
 

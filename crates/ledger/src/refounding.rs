@@ -120,7 +120,7 @@ impl Refounding {
             founded: base.agreed_time(),
             members: roster.members,
             stewards: roster.stewards,
-            rules: roster.rules,
+            rules: roster.rules.max(tidewatch_fleet::RULES),
             inheritance: Some(base.inheritance(&lost)),
         })
     }

@@ -13,6 +13,7 @@
 mod agreement;
 pub mod archive;
 mod fleet_clock;
+pub mod format8;
 mod freshness;
 mod gossip;
 mod io;

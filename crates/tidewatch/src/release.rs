@@ -14,7 +14,7 @@ pub struct Release {
     pub wire: &'static [Format],
     /// The newest first, which is the one that is written.
     pub disk: &'static [Format],
-    /// The newest. It has the earlier ones back to `RULES_OLDEST`.
+    /// The newest that it can judge by.
     pub rules: Rules,
     /// What the release before it had, if a node can go back to that.
     pub previous: Option<Previous>,
@@ -36,7 +36,7 @@ pub struct Format {
 #[derive(Debug)]
 pub struct Translation {
     pub write: fn(Item, &[u8]) -> Vec<u8>,
-    /// The bytes may be a liar's, or damaged.
+    /// The bytes may be a liar's, or damaged. A log's record comes back empty if it is to be left out.
     pub read: fn(Item, &[u8]) -> Option<Vec<u8>>,
 }
 
@@ -52,10 +52,22 @@ pub enum Item<'a> {
 
 pub const THIS: Release = Release {
     name: env!("CARGO_PKG_VERSION"),
-    wire: &[Format { version: 8, translation: None }],
-    disk: &[Format { version: 8, translation: None }],
+    wire: &[Format { version: 9, translation: None }],
+    disk: &[Format { version: 9, translation: None }, FORMAT_8],
     rules: RULES,
     previous: None,
+};
+
+const FORMAT_8: Format = Format {
+    version: 8,
+    translation: Some(Translation {
+        write: |_, _| unreachable!("no node goes back to format 8, so nothing is written in it"),
+        read: |item, bytes| match item {
+            Item::DecisionRecord => tidewatch_node::format8::record(bytes),
+            // Observed state tells its old records from its new ones, and stored values are unchanged.
+            Item::ObservedRecord | Item::Stored(_) | Item::Message => Some(bytes.into()),
+        },
+    }),
 };
 
 static RUNNING: OnceLock<&Release> = OnceLock::new();

@@ -109,6 +109,7 @@ impl Ledger {
 
     /// Gives the roster that the head is judged by.
     fn begin_head(&mut self, time: Timestamp) -> Arc<Roster> {
+        self.under_rules_5 = None;
         self.agreed_time = self.agreed_time.max(time);
         self.roster().clone()
     }

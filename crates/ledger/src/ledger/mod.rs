@@ -1,6 +1,7 @@
 //! The state that the order builds, one head at a time.
 
 mod judging;
+mod rules5;
 mod screening;
 mod waiting;
 
@@ -41,6 +42,8 @@ pub struct Ledger {
     membership: Membership,
     vouches: Vouches,
     watermarks: Watermarks,
+    /// Its bytes as rules 5 certified them, its register's and the rest, until it is given a head.
+    pub(crate) under_rules_5: Option<Arc<[Vec<u8>; 2]>>,
     /// Only while a head is judged: see [`STANDSTILL`].
     #[serde(skip)]
     has_time_stopped: bool,
@@ -56,6 +59,7 @@ impl Ledger {
     /// Fails only if the fleet's inheritance is damaged.
     pub fn try_found(genesis: &Genesis) -> Result<Ledger, DecodeError> {
         let (order, agreed_time, work, watermarks) = match &genesis.inheritance {
+            Some(Inheritance(bytes)) if genesis.rules == 5 => rules5::inheritance(bytes)?,
             Some(Inheritance(bytes)) => codec::decode(bytes)?,
             None => Default::default(),
         };
@@ -67,6 +71,7 @@ impl Ledger {
             membership: Membership::new(genesis.roster()),
             vouches: Vouches::default(),
             watermarks,
+            under_rules_5: None,
             has_time_stopped: false,
         })
     }
@@ -112,9 +117,10 @@ impl Ledger {
             membership,
             vouches,
             watermarks,
+            under_rules_5,
             has_time_stopped: _,
         } = self;
-        let rest = (fleet, order, agreed_time, membership, vouches, watermarks);
+        let rest = (fleet, order, agreed_time, membership, vouches, watermarks, under_rules_5);
         match work.register {
             Some(_) => codec::encode(&(work.after_register(), rest)),
             None => codec::encode(self),

@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 
-use self::retakes::Retakes;
+pub(crate) use self::retakes::Retakes;
 use crate::forwarded::Forwarded;
 use crate::lockouts::{self, Lockouts};
 use crate::recalls::Recalls;

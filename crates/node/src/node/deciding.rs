@@ -145,7 +145,7 @@ impl Node {
     /// `known` is a head that this node had reached before it was restarted.
     pub(super) fn decide_knowing(&mut self, now: Now, known: Height, out: &mut Vec<Effect>) {
         let proven = self.freshness.proven();
-        while self.agreement.roster().rules <= self.rules
+        while self.has_rules()
             && let Some(Decided { winner, entries }) =
                 self.agreement.decide(self.sync.trust.chain(), known)
         {
@@ -191,7 +191,7 @@ impl Node {
         let (dag, head) = (&self.agreement.dag, self.agreement.head());
         let proven = self.freshness.proven();
         if head.epoch >= self.sync.trust.roster().epoch
-            && self.agreement.roster().rules <= self.rules
+            && self.has_rules()
             && let Some(round) = self.freshness.look_ahead(now.uptime, self.me, (dag, head.round))
             && !self.clearance.is_cleared()
         {

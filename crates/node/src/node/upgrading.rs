@@ -1,6 +1,6 @@
 //! This node's part in a change of the rules (see the ledger's `readiness`).
 
-use tidewatch_fleet::{Now, Rules};
+use tidewatch_fleet::{Now, RULES, Rules};
 use tidewatch_ledger::{Call, Decision};
 
 use super::{Node, State};
@@ -10,6 +10,12 @@ impl Node {
     /// The fleet's rules, if this program does not have them.
     pub fn missing_rules(&self) -> Option<Rules> {
         Some(self.latest_roster().rules).filter(|&rules| rules > self.rules)
+    }
+
+    /// Whether this program has the rules of its ledger's epoch. If they are older, it signs and judges
+    /// nothing there, and waits for a certified ledger of a later one.
+    pub(super) fn has_rules(&self) -> bool {
+        (RULES..=self.rules).contains(&self.ledger().roster().rules)
     }
 
     /// The newest rules that the fleet may be counting on this node to have.

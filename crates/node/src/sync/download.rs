@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Crypto, Hash, Height, codec};
+use tidewatch_fleet::{Crypto, Hash, Height};
 use tidewatch_ledger::{Certificate, Entry, Ledger, Listing, PIECE_BYTES};
 use tidewatch_mesh::fetch::{Receipt, Verdict};
 
@@ -130,7 +130,7 @@ impl LedgerDownload {
         self.replayed = None;
         let bytes: Vec<u8> =
             hashes[pages..].iter().flat_map(|hash| &pieces[hash]).copied().collect();
-        let ledger = codec::decode(&bytes).ok().filter(|it| certificate.checkpoint.matches(it))?;
+        let ledger = certificate.checkpoint.read(&bytes)?;
         Some(Fetched { certified: Certified { certificate, ledger: Arc::new(ledger) }, entries })
     }
 

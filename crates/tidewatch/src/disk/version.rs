@@ -21,10 +21,15 @@ use crate::release::{self, Format};
 
 const STAMP: &str = "format";
 
+/// The newest format that the folder may hold, unless nothing in it tells.
+pub fn found(data: &Path) -> Option<u8> {
+    stamp(data).or_else(|| version_of(&data.join(DECISION_LOG)))
+}
+
 /// Refuses a folder that this release can't read, and changes nothing.
 pub fn check(data: &Path) -> Result<()> {
     let (release, name) = (release::running(), data.display());
-    match stamp(data).or_else(|| version_of(&data.join(DECISION_LOG))) {
+    match found(data) {
         Some(found) if found > release.disk[0].version => bail!(
             "{name} is in disk format {found}, from a newer release than {}. Nothing was changed. \
              Install that release again. To go back, first run its `tidewatch roll-back`",

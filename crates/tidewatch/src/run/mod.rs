@@ -1,6 +1,7 @@
 //! `tidewatch run`: one node in the foreground, until it is told to stop.
 
 pub(crate) mod rotation;
+pub mod successions;
 
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
@@ -46,9 +47,10 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
     let (config, _) = (folder.config()?, folder.genesis()?);
     let fault = folder.room().fault_of_folder();
     let _lock = if fault.is_some() { Lock::take_without_data(folder) } else { Lock::take(folder) }?;
+    disk::version::check(&folder.data())?;
+    successions::await_new_rules(folder)?;
     let listener = Listener::open(folder, &config)?;
     let socket = listener.socket()?;
-    disk::version::check(&folder.data())?;
     rotation::resume(folder)?;
     if folder.room().is_full() {
         folder.room().reclaim();
