@@ -1,6 +1,7 @@
 //! Runs many seeds of faults, or tells the story of one.
 
 use std::cell::Cell;
+use std::hash::Hasher;
 use std::panic::catch_unwind;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -22,12 +23,15 @@ struct Options {
     /// Have some members lie, each as a character drawn from those named, or else from all.
     #[arg(long, num_args = 0..)]
     liars: Option<Vec<Character>>,
+    /// Print a hash of all that each seed's nodes sent and logged. A refactoring must change none.
+    #[arg(long)]
+    fingerprints: bool,
 }
 
 thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
 
 fn main() -> ExitCode {
-    let Options { seed, count, liars } = Options::parse();
+    let Options { seed, count, liars, fingerprints } = Options::parse();
     let liars = match &liars {
         Some(named) if named.is_empty() => Character::all(),
         named => named.as_deref().unwrap_or_default(),
@@ -44,7 +48,9 @@ fn main() -> ExitCode {
     let began = Instant::now();
     let seeds = (seed..seed + count).par_bridge();
     let mut passed: Vec<(Duration, u64)> = seeds
-        .filter_map(|seed| Some((catch_unwind(|| run(seed, liars, count == 1)).ok()??, seed)))
+        .filter_map(|seed| {
+            Some((catch_unwind(|| run(seed, liars, count == 1, fingerprints)).ok()??, seed))
+        })
         .collect();
     passed.sort_unstable();
     println!("{} of {count} seeds passed, in {:.0?}", passed.len(), began.elapsed());
@@ -57,7 +63,7 @@ fn main() -> ExitCode {
     ExitCode::from(u8::from(passed.len() as u64 != count))
 }
 
-fn run(seed: u64, liars: &[Character], tell: bool) -> Option<Duration> {
+fn run(seed: u64, liars: &[Character], tell: bool, fingerprint: bool) -> Option<Duration> {
     SEED.set(seed);
     let mut trial = Trial::new(seed, liars);
     let outcome = trial.run();
@@ -67,6 +73,10 @@ fn run(seed: u64, liars: &[Character], tell: bool) -> Option<Duration> {
         for host in &trial.fleet.hosts {
             println!("{:7.2} s  host {}: {:?}", now.as_secs_f64(), host.index, host.status(now));
         }
+    }
+    if fingerprint {
+        let hosts = trial.fleet.hosts.iter().map(|host| host.fingerprint.finish());
+        println!("seed {seed}: fingerprint {:016x}", hosts.fold(0, u64::wrapping_add));
     }
     if trial.was_outrun {
         println!("seed {seed}: outrun by a liar, but kept up with it");

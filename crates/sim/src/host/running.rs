@@ -1,5 +1,6 @@
 //! A host's loop, as the real runtime has it: packets and flushes in, and the node's effects out.
 
+use std::hash::Hash as _;
 use std::time::Duration;
 
 use rand::Rng;
@@ -151,8 +152,14 @@ impl Host {
 
     fn carry_out(&mut self, now: Duration, effects: Vec<Effect>, world: &World) {
         for effect in effects {
-            if let Effect::Send { lane, bytes, .. } = &effect {
-                self.inspect(now, *lane, bytes, world);
+            match &effect {
+                Effect::Send { peer, lane, bytes } => {
+                    (now, peer.0, *lane as u8, bytes).hash(&mut self.fingerprint);
+                    self.inspect(now, *lane, bytes, world);
+                }
+                Effect::Append(record) => (now, record).hash(&mut self.fingerprint),
+                Effect::Rewrite(records) => (now, records).hash(&mut self.fingerprint),
+                _ => {}
             }
             let clock = self.clock(now);
             let Some(Process { endpoint, archive, archived, replica, report, .. }) =
