@@ -17,7 +17,7 @@ use tidewatch_ledger::{Decision, Entry, KeyHash, Origin, Proof, Proposal, Refoun
 use tidewatch_node::archive::Archive;
 use tidewatch_node::wire::Message;
 use tidewatch_node::{
-    Config, Effect, Input, Node, Record, Recovered, StartError, Tuning, first_record,
+    Config, Effect, Events, Input, Node, Record, Recovered, StartError, Tuning, first_record,
 };
 use tidewatch_observed::{Action, Chore, Output, Replica, Update, Value};
 
@@ -216,7 +216,7 @@ impl Rehearsal {
 
 /// The events of a record, with their payload whole, so that a node needs to ask for nothing more.
 fn as_messages(record: &[u8]) -> Vec<Vec<u8>> {
-    let Ok(Record::Events(bundle)) = codec::decode(record) else { return Vec::new() };
+    let Ok(Record::Events(Events(bundle))) = codec::decode(record) else { return Vec::new() };
     vec![codec::encode(&Message::Events(bundle))]
 }
 

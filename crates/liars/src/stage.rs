@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Height, MemberId, Now, Purpose, StartId, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
 use tidewatch_node::wire::{Bundle, Draft, Message, PackedItem};
-use tidewatch_node::{Config, Effect, Input, Lane, Node, Payload, Record, TICK};
+use tidewatch_node::{Config, Effect, Events, Input, Lane, Node, Payload, Record, TICK};
 use tidewatch_order::Hint;
 
 use crate::Step;
@@ -136,7 +136,7 @@ impl Stage<'_> {
         }
         for effect in effects {
             if let Effect::Append(record) = &effect
-                && let Ok(Record::Events(bundle)) = codec::decode(record)
+                && let Ok(Record::Events(Events(bundle))) = codec::decode(record)
             {
                 lie.learn(self, &bundle);
                 let own = bundle.sole_event_of(self.me());

@@ -4,8 +4,9 @@
 //! I/O, so the same code runs a platform and a simulated three-day cut.
 //!
 //! A proposal is signed and flushed (`node::proposing`), spreads to every node's `pool`, and is put
-//! in an event by its author or a carrier (`voting`). Events travel by `gossip` into `agreement`,
-//! which reads winners off the DAG and has the ledger judge their payloads, for the `archive`.
+//! in an event by its author or a carrier, once `voting` has cleared that member to sign. The `rounds`
+//! make events and bring them to `agreement`, which reads winners off the DAG and has the ledger
+//! judge their payloads, for the `archive`.
 //!
 //! Off that path, `sync` fetches what was missed, `witness` turns a fork into an expulsion, and
 //! `freshness` says when answers may be called current. `node` owns all the parts and runs them.
@@ -14,11 +15,12 @@ mod agreement;
 pub mod archive;
 mod fleet_clock;
 mod freshness;
-mod gossip;
 mod io;
 mod log;
+mod neighbours;
 mod node;
 mod pool;
+mod rounds;
 pub mod sync;
 mod tuning;
 mod voting;
@@ -35,6 +37,7 @@ pub use log::{Record, Recovered, StartError, first_record};
 pub use node::{
     Config, Contradiction, Known, LeftOut, Node, ProposeError, State, Status, vessels_of,
 };
+pub use rounds::Events;
 pub use tidewatch_mesh::{Capacity, Lane};
 pub use tuning::Tuning;
 pub use voting::clearance::Fence;

@@ -4,20 +4,16 @@
 //! node's own event is flushed, its ancestors are too, and any head that was ever final somewhere
 //! can be found again after the whole fleet has lost power.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{
-    CheckedSum, Epoch, Genesis, Hash, Height, Member, MemberId, PublicKey, Sum, codec,
-};
+use tidewatch_fleet::{Epoch, Genesis, Hash, Member, MemberId, PublicKey, codec};
 use tidewatch_ledger::{Certificate, CertificateError, Ledger, Proposal};
-use tidewatch_order::{Dag, Reading};
 
+use crate::rounds::Events;
 use crate::voting::clearance::Fence;
-use crate::wire::{Bundle, Draft};
-use crate::{Effect, Payload, Ticket};
+use crate::{Effect, Ticket};
 
 /// A rewrite costs a ledger and a dozen rounds, so it waits until it frees several times that.
 const GROWTH_BYTES_MIN: usize = 1024 * 1024;
@@ -37,8 +33,7 @@ pub enum Record {
     },
     Base(Box<Certificate>, Arc<Ledger>),
     Fence(Fence),
-    /// Sums that were checked, and bodies that were read, whole and with their parents' digest.
-    Events(Bundle),
+    Events(Events),
     /// For a checkpoint that the events so far lead to.
     Certified(Box<Certificate>),
     Proposed {
@@ -95,26 +90,6 @@ pub fn first_record(genesis: &Genesis, key: &PublicKey) -> Vec<u8> {
 impl Record {
     pub(crate) fn opening(fleet: Hash, key: PublicKey) -> Record {
         Record::Opening { fleet, key }
-    }
-
-    /// One record for each round, and more if a round has so many forks that they might not unpack.
-    pub(crate) fn events<'a>(
-        dag: &Dag<Payload>,
-        sums: impl IntoIterator<Item = &'a Arc<CheckedSum>>,
-        bodies: impl IntoIterator<Item = &'a Arc<Reading<Payload>>>,
-    ) -> Vec<Record> {
-        let mut rounds = BTreeMap::<Height, (Vec<Sum>, Vec<Draft>)>::new();
-        for sum in sums {
-            rounds.entry(sum.height).or_default().0.push(Sum::clone(sum));
-        }
-        for body in bodies {
-            let draft = Draft::whole(body, dag.hint(body, dag.forkers()));
-            rounds.entry(body.height).or_default().1.push(draft);
-        }
-        let bundles = rounds
-            .into_iter()
-            .flat_map(|(height, (sums, drafts))| Bundle { height, sums, drafts }.split());
-        bundles.map(Record::Events).collect()
     }
 }
 

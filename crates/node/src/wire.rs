@@ -1,16 +1,17 @@
 //! What neighbours say to each other.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Epoch, Hash, Height, MemberId, MemberSet, Now, Sum, codec};
-use tidewatch_ledger::{Origin, UnverifiedProposal};
+use tidewatch_fleet::{Epoch, Height, MemberId, MemberSet, Now, Sum, codec};
+use tidewatch_ledger::UnverifiedProposal;
 use tidewatch_mesh::{Budget, Class, PACKET_OVERHEAD_BYTES};
 use tidewatch_observed::Envelope;
 
 pub use crate::agreement::payload::Marker;
-pub use crate::gossip::{Branch, Bundle, Comparison, Draft, PackedItem, Response, Rumour, Sought};
 pub use crate::node::{Hail, SignOfLife};
+pub use crate::pool::{Note, NoteId};
+pub use crate::rounds::message::{
+    Branch, Bundle, Comparison, Draft, PackedItem, Response, Rumour, Sought, Want, Wanted,
+};
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 use crate::{Effect, Lane, sync};
 
@@ -65,47 +66,6 @@ pub struct Summary {
     pub lines: [bool; 2],
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Want {
-    pub height: Height,
-    pub wanted: Wanted,
-    /// The members whose signatures the asker holds, and need not be told again.
-    pub known: MemberSet,
-    /// Asks for every branch of a fork, for bodies with their parents' digest, and for parents by
-    /// their whole hash and not by a print.
-    pub is_thorough: bool,
-    /// An answer has been false, so only sums that were checked as they are will do. Those are long.
-    pub is_wary: bool,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Wanted {
-    /// Some event of each.
-    Authors(MemberSet),
-    /// These bodies, as signed by these members.
-    Events(Vec<(Hash, MemberSet)>),
-    /// Every event of each.
-    Branches(MemberSet),
-    Bodies(Vec<Hash>),
-    /// As `Bodies`, with their parents: they have come, and the asker can't make them out.
-    Parents(Vec<Hash>),
-    /// As `Authors`, of a round that is over. It is answered once, and on a stream.
-    Round(MemberSet),
-}
-
-/// Something signed that spreads to every node outside the DAG.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Note {
-    Proposal(UnverifiedProposal),
-    Word(Arc<Word>),
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum NoteId {
-    Proposal(Origin),
-    Word(MemberId, u32),
-}
-
 impl Message {
     /// Whether its receiver would pass it on.
     pub(crate) fn is_for_members_only(&self) -> bool {
@@ -123,24 +83,6 @@ impl Message {
     /// Whether it is of a kind that flows to every node unasked.
     pub(crate) fn is_push(&self) -> bool {
         matches!(self, Message::Events(_) | Message::Note(_) | Message::SignOfLife(_))
-    }
-}
-
-impl Note {
-    pub fn id(&self) -> NoteId {
-        match self {
-            Note::Proposal(proposal) => NoteId::Proposal(proposal.claimed_origin()),
-            Note::Word(word) => NoteId::Word(word.author, word.serial),
-        }
-    }
-}
-
-impl NoteId {
-    pub fn author(self) -> MemberId {
-        match self {
-            NoteId::Proposal(origin) => origin.author,
-            NoteId::Word(author, _) => author,
-        }
     }
 }
 

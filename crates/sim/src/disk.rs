@@ -7,14 +7,14 @@ use std::time::Duration;
 use rand::Rng;
 use tidewatch_fleet::codec;
 use tidewatch_node::wire::Bundle;
-use tidewatch_node::{Effect, Record, Recovered, Store, Ticket};
+use tidewatch_node::{Effect, Events, Record, Recovered, Store, Ticket};
 
 /// What these effects append to the log: the sums that the node has checked, and the bodies that
 /// it has taken into its DAG.
 pub fn events_logged(effects: &[Effect]) -> Vec<Bundle> {
     let events = |effect: &Effect| match effect {
         Effect::Append(record) => match codec::decode(record) {
-            Ok(Record::Events(bundle)) => Some(bundle),
+            Ok(Record::Events(Events(bundle))) => Some(bundle),
             _ => None,
         },
         _ => None,

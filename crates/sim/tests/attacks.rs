@@ -10,7 +10,7 @@ use tidewatch_fleet::{Crypto, MemberId, Purpose, SecretKey, StartId, codec, tria
 use tidewatch_ledger::{Act, Decision, Origin, Proposal, Request, Succession, Vouch};
 use tidewatch_node::sync::{self, Answer, BOOTSTRAP};
 use tidewatch_node::wire::{Bundle, Draft, Marker, Message, PackedItem, Response};
-use tidewatch_node::{Effect, Input, Item, Payload, Record, State};
+use tidewatch_node::{Effect, Events, Input, Item, Payload, Record, State};
 use tidewatch_order::ranking;
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
@@ -224,7 +224,7 @@ fn a_third_branch_is_taken_only_from_a_neighbour_that_has_seen_the_epoch_end() -
         let round = fleet.hosts[0].status(fleet.now()).unwrap().round - 2;
         let (mut disk, (tell, found)) = (fleet.hosts[0].back_up(), mpsc::channel());
         disk.alter(|record| {
-            if let Record::Events(events) = record {
+            if let Record::Events(Events(events)) = record {
                 tell.send(events.clone()).unwrap();
             }
         });

@@ -7,19 +7,22 @@
 pub mod checkpoints;
 pub mod payload;
 mod tally;
+mod views;
 
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Height, Roster, Round, Timestamp};
-use tidewatch_ledger::{Chain, Checkpoint, Entry, Ledger};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, MemberId, Roster, Round, Timestamp};
+use tidewatch_ledger::{Chain, Checkpoint, Entry, Ledger, UnverifiedProposal};
 use tidewatch_order::{Dag, Winner, Winners, floor_below};
 
 pub(crate) use self::checkpoints::Certified;
 use self::checkpoints::Checkpoints;
-use self::payload::Payload;
+use self::payload::{Marker, Payload};
+pub(crate) use self::views::Undecided;
 
 pub(crate) struct Agreement {
     pub crypto: Crypto,
+    /// For the `rounds` to fill. The node itself goes by the `views`.
     pub dag: Dag<Payload>,
     pub ledger: Ledger,
     /// The ledger that a refounded fleet began with, until a later one is certified.
@@ -37,8 +40,29 @@ pub(crate) struct Agreement {
 }
 
 pub(crate) struct Decided {
-    pub winner: Winner<Payload>,
+    winner: Winner<Payload>,
     pub entries: Vec<Entry>,
+}
+
+impl Decided {
+    /// `None` for a bid.
+    pub fn head(&self) -> Option<Height> {
+        matches!(self.winner, Winner::Head(_)).then(|| self.winner.event().height)
+    }
+
+    /// All that it carried, whether or not that left an entry.
+    pub fn proposals(&self) -> impl Iterator<Item = &UnverifiedProposal> {
+        self.winner.ordered().iter().flat_map(|event| payload::proposals(&event.payload))
+    }
+
+    pub fn markers(&self) -> impl Iterator<Item = Marker> {
+        self.winner.ordered().iter().flat_map(|event| payload::markers(&event.payload))
+    }
+
+    /// The events of one member that it orders.
+    pub fn events_of(&self, author: MemberId) -> impl Iterator<Item = Hash> {
+        self.winner.ordered().iter().filter(move |it| it.author == author).map(|it| it.hash())
+    }
 }
 
 impl Agreement {

@@ -11,14 +11,10 @@ use tidewatch_fleet::{Height, Now, Round};
 use tidewatch_order::SERVED_ROUNDS;
 
 use super::Node;
-use crate::gossip::neighbours::leads;
+use crate::neighbours::leads;
 
 /// A node this many rounds under most of its neighbours is catching up, not merely late.
 const BEHIND_ROUNDS: u64 = 2;
-/// This long without a new round is a cut, and not a slow round.
-pub(super) const ADRIFT: Duration = Duration::from_secs(10);
-/// Longer than an idle round.
-const SLOW: Duration = Duration::from_millis(3500);
 /// Neighbours' claims to be ahead hold a node back only while it has gained a round this recently.
 const GAINING: Duration = Duration::from_secs(4);
 /// A block less than neighbours keep, since their floors rise while a request travels.
@@ -26,25 +22,13 @@ const PURSUIT_ROUNDS: Round = SERVED_ROUNDS - 12;
 /// With no new round for this long, the rounds are not to be had, and a ledger may be.
 const PURSUIT_STALL: Duration = Duration::from_secs(20);
 
-/// The frontier, and since when it has stood there.
-pub(super) struct Progress {
-    pub frontier: Height,
-    pub since: Duration,
-    /// How long it stood at the one before,
-    pub took: Duration,
-    /// and at the one before that.
-    pub took_before: Duration,
-}
-
-impl Progress {
-    pub fn has_moved_within(&self, now: Now, span: Duration) -> bool {
-        now.uptime < self.since + span
-    }
-
-    /// Whether the fleet is making rounds, and slowly. One long round may have been a cut.
-    pub fn is_slow(&self, now: Now) -> bool {
-        self.took.min(self.took_before) > SLOW && self.has_moved_within(now, ADRIFT * 2)
-    }
+#[derive(Default)]
+pub(super) struct Lag {
+    /// While it fetches the rounds above a checkpoint that it jumped to, the closest that it has
+    /// come to its neighbours.
+    pub least_gap: Option<Round>,
+    /// When this node was last *adrift*: behind its neighbours, or long without a new round.
+    pub adrift_at: Option<Duration>,
 }
 
 impl Node {
@@ -61,18 +45,18 @@ impl Node {
     /// be current. So after a jump it fetches rounds, for as long as they come and are served.
     pub(super) fn reach(&self) -> Height {
         let head = self.agreement.head();
-        let ahead = if self.least_gap.is_some() { PURSUIT_ROUNDS } else { 0 };
+        let ahead = if self.lag.least_gap.is_some() { PURSUIT_ROUNDS } else { 0 };
         Height { round: head.round + ahead, ..head }
     }
 
     pub(super) fn review_pursuit(&mut self, now: Now) {
-        let Some(least) = self.least_gap else { return };
-        let (theirs, ours) = (self.neighbours.typical().frontier, self.progress.frontier);
+        let Some(least) = self.lag.least_gap else { return };
+        let (theirs, ours) = (self.neighbours.typical().frontier, self.rounds.progress.frontier);
         let gap = theirs.round.saturating_sub(ours.round);
-        if self.following.is_on() || !self.progress.has_moved_within(now, PURSUIT_STALL) {
-            self.least_gap = None;
+        if self.following.is_on() || !self.rounds.progress.has_moved_within(now, PURSUIT_STALL) {
+            self.lag.least_gap = None;
         } else if gap < least && theirs.epoch == ours.epoch {
-            self.least_gap = Some(gap);
+            self.lag.least_gap = Some(gap);
             self.following.gained(now.uptime);
         }
     }
@@ -80,16 +64,17 @@ impl Node {
     /// Returning nodes that signed the rounds they are fetching would cite each other's events,
     /// and the fleet would have to fetch all of those before it could read their first timely one.
     pub(super) fn is_in_the_past(&self, now: Now) -> bool {
-        let (frontier, dag) = (self.agreement.frontier(), &self.agreement.dag);
+        let frontier = self.agreement.frontier();
         // After a cut most neighbours may be behind as well. One that is ahead may be lying, so it
         // is believed only if we have been adrift, and the round at hand is old by our clock.
-        let was_adrift = self.adrift_at >= self.freshness.proven();
+        let was_adrift = self.lag.adrift_at >= self.freshness.proven();
         let is_old = || {
-            let round_time = self.period() + self.neighbours.typical().round_trip * 2;
-            let made = frontier.round.checked_sub(1).and_then(|below| dag.time_of(below));
+            let round_time = self.rounds.period(&self.agreement, &self.pool)
+                + self.neighbours.typical().round_trip * 2;
+            let made = self.agreement.time_of_last_round();
             made.is_none_or(|made| now.wall.since(made) > round_time * 3 / 2)
         };
-        let is_gaining = self.progress.has_moved_within(now, GAINING);
+        let is_gaining = self.rounds.progress.has_moved_within(now, GAINING);
         self.sync.progress().is_some()
             || (is_gaining
                 && (self.is_behind() || (was_adrift && self.is_any_ahead(frontier, 1) && is_old())))
@@ -97,11 +82,11 @@ impl Node {
 
     /// One neighbour's word will do, unless the rest are a quorum: no fleet runs without those.
     pub(super) fn may_be_left_behind(&self) -> bool {
-        let ours = self.progress.frontier;
+        let (ours, roster) = (self.rounds.progress.frontier, self.agreement.roster());
         let neighbours = self.neighbours.responsive(&self.mesh);
         let level = neighbours.filter(|(_, theirs)| !leads(theirs.frontier, ours, BEHIND_ROUNDS));
         let level = level.map(|(peer, _)| peer).chain([self.me]).collect();
-        self.is_any_ahead(ours, BEHIND_ROUNDS) && !self.agreement.dag.is_quorum(&level)
+        self.is_any_ahead(ours, BEHIND_ROUNDS) && roster.weight_of(&level) < roster.quorum()
     }
 
     fn is_any_ahead(&self, ours: Height, by_over: Round) -> bool {

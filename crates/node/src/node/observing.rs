@@ -42,7 +42,7 @@ impl Node {
             let bytes = codec::encode(&Message::Observed(envelope));
             out.push(Effect::Send { peer, lane: class.into(), bytes });
         }
-        report.equivocations.iter().for_each(|proof| self.accuse(now, proof.clone()));
+        report.equivocations.iter().for_each(|proof| self.inquiry(now).accuse(proof.clone()));
         // A member may vouch only once for a retired key, so never by an older roster.
         if roster.epoch == self.latest_roster().epoch
             && Arc::ptr_eq(&vouched, self.ledger().vouches().snapshots())

@@ -6,12 +6,12 @@ use tidewatch_fleet::{MemberId, Now};
 use tidewatch_ledger::{Proposal, UnverifiedProposal};
 
 use super::Node;
-use super::signing::STALL;
 use crate::agreement::Agreement;
 use crate::pool::Verified;
 use crate::pool::shares::Usage;
+use crate::rounds::Unplaced;
 use crate::voting::word_shares::Way;
-use crate::wire::{Message, Note, NoteId, Rumour, Word};
+use crate::wire::{Message, Note, NoteId, Word};
 use crate::{Effect, sync};
 
 impl Node {
@@ -39,7 +39,7 @@ impl Node {
             Message::Answer(want, answer) => {
                 let passed =
                     self.sync.answered(now.uptime, peer, (want, answer), &self.agreement, out);
-                passed.inspect(|certificate| self.accept_certificate(certificate, out));
+                passed.inspect(|certificate| self.accept_certificate(now, certificate, out));
             }
             // A subscription may overtake the mesh's first message, which is on another lane.
             Message::Observed(envelope) if self.latest_roster().active(peer).is_some() => {
@@ -47,42 +47,12 @@ impl Node {
             }
             Message::Observed(_) => {}
             _ if !self.neighbours.members().contains(peer) => {}
-            Message::Events(bundle)
-                if !self.gossip.is_in_reach(bundle.height, &self.agreement.dag) =>
-            {
-                bundle.sums.first().inspect(|sum| self.pass_on_if_early(now, peer, sum));
-                self.receive_strays(now, peer, bundle.sums)
-            }
-            Message::Events(bundle) => {
-                let (dag, grid) = (&self.agreement.dag, self.mesh.grid());
-                self.gossip.receive_push(now.uptime, peer, bundle, dag, grid);
-            }
-            Message::Response(answer) => {
-                self.gossip.receive_answer(now.uptime, peer, answer, &self.agreement.dag);
-            }
-            Message::WantWhole(height, sought) => {
-                self.gossip.receive_want_whole(peer, height, sought)
-            }
-            Message::Whole(answer) => self.gossip.receive_whole(peer, answer, &self.agreement.dag),
-            Message::RoundSent(height) => self.gossip.receive_round_sent(peer, height),
-            Message::Attestations(sum) => {
-                self.gossip.receive_attestations(now.uptime, peer, sum, self.mesh.grid());
-            }
-            Message::Want(want) => self.gossip.receive_want(now.uptime, peer, want),
-            Message::Forks(epoch, told) => {
-                self.gossip.receive_comparison(now.uptime, peer, (epoch, told))
-            }
-            // A lean link has no room for latecomers. What it holds, it still offers.
-            Message::Orphans(_, Rumour::Offer(_)) if self.mesh.is_lean() => {}
-            Message::Orphans(height, rumour) => {
-                self.gossip.receive_rumour((peer, height, rumour), &self.agreement.dag)
-            }
             Message::Summary(summary) => {
-                self.gossip.set_subscribed(peer, summary.lines);
+                self.rounds.subscribe(peer, summary.lines);
                 if self.neighbours.heard(peer, summary).and_then(|before| before.marker)
                     != summary.marker
                 {
-                    self.voter.set_marker(peer, summary.marker);
+                    self.rounds.carry(peer, summary.marker);
                 }
             }
             Message::Note(note) => {
@@ -102,7 +72,20 @@ impl Node {
             Message::SignOfLife(sign) => self.receive_sign_of_life(now, peer, sign, out),
             Message::Heard(members) => self.receive_heard(now, peer, members),
             Message::Hail(hail) => self.receive_hail(now, peer, hail, out),
-            Message::LastRounds(sums) => self.receive_last_rounds(now, peer, sums),
+            message => {
+                match self.rounds.receive(now.uptime, (peer, message), &self.agreement, &self.mesh)
+                {
+                    Some(Unplaced::OutOfReach(sums)) => {
+                        let first = sums.first().filter(|_| self.freshness.is_current(now.uptime));
+                        first.inspect(|sum| self.inquiry(now).pass_on_if_early(peer, sum));
+                        self.inquiry(now).receive_strays(peer, sums);
+                    }
+                    Some(Unplaced::LastRounds(sums)) => {
+                        self.inquiry(now).receive_last_rounds(peer, sums)
+                    }
+                    None => {}
+                }
+            }
         }
     }
 
@@ -124,7 +107,7 @@ impl Node {
 
     /// Then a marker clears whoever needs it, attestations go with events, and no word is of any use.
     fn do_rounds_go_on(&self, now: Now) -> bool {
-        self.progress.has_moved_within(now, STALL) && self.freshness.is_current(now.uptime)
+        !self.rounds.progress.is_stalled(now) && self.freshness.is_current(now.uptime)
     }
 
     fn receive_note(&mut self, now: Now, from: MemberId, note: Note) {
@@ -174,7 +157,7 @@ impl Node {
 
     fn receive_backlog(&mut self, now: Now, unverified: &UnverifiedProposal) {
         if !self.pool.has_room_for_backlog(now.uptime, unverified.claimed_origin()) {
-            self.look_for_rival(now, unverified);
+            self.inquiry(now).look_for_rival(unverified);
         } else if let Some(proposal) = self.verify_if_new(now, unverified) {
             self.take_backlog(now, proposal);
         }
@@ -186,18 +169,18 @@ impl Node {
         now: Now,
         unverified: &UnverifiedProposal,
     ) -> Option<Arc<Proposal>> {
-        self.look_for_rival(now, unverified);
+        self.inquiry(now).look_for_rival(unverified);
         let Agreement { crypto, ledger, .. } = &self.agreement;
         let origin = unverified.claimed_origin();
         if self.pool.shares.usage(origin.author) == Usage::FarOver
             || self.pool.holds(unverified)
-            || self.judged.claim(origin).is_some()
+            || self.witness.has_seen_judged(origin)
         {
             return None;
         }
         let proposal = unverified.verify(crypto, ledger.roster())?.clone();
         if ledger.is_spent(&proposal) {
-            self.judged.came_late(proposal);
+            self.witness.came_late(proposal);
             return None;
         }
         Some(proposal)
@@ -227,12 +210,13 @@ impl Node {
         }
         let is_surplus = match &note {
             Verified::Proposal(own) if own.author() == self.me => {
-                self.will_bid_for(now, own) || !self.pool.may_push(self.me)
+                self.is_voting() && self.rounds.will_bid_for(now, own, &self.agreement, &self.mesh)
+                    || !self.pool.may_push(self.me)
             }
             _ => false,
         };
         if let Some(from) = from.filter(|_| !is_surplus) {
-            self.gossip.spread_note(from, note.note(), &self.mesh);
+            self.rounds.spread_note(from, note.note(), &self.mesh);
         }
         self.pool.insert(now.uptime, note.clone(), is_surplus);
         if let Verified::Proposal(proposal) = &note {

@@ -9,19 +9,18 @@ use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 
 use super::alarm_clock::AlarmClock;
-use super::lag::Progress;
 use super::proposing::Proposals;
 use super::{Config, Node};
 use crate::agreement::Agreement;
 use crate::agreement::checkpoints::{Certified, Match};
 use crate::archive::{Archive, Report, Task};
 use crate::freshness::Freshness;
-use crate::gossip::Gossip;
 use crate::log::Log;
+use crate::rounds::Rounds;
 use crate::sync::{Syncer, Trust};
 use crate::voting::clearance::{Clearance, Fence};
 use crate::voting::roll_call::{RollCall, first_serial};
-use crate::witness::Absentees;
+use crate::witness::Witness;
 use crate::{Effect, Record, Recovered, StartError, Store};
 
 impl Node {
@@ -54,27 +53,14 @@ impl Node {
         let mut node = Node {
             port: Default::default(),
             log: Log::found(bytes, suspect),
-            absentees: Absentees::load(&archive),
-            last_rounds: None,
-            strays: Default::default(),
-            early_strays: Default::default(),
-            dissents: Default::default(),
-            assents: Default::default(),
-            accusations: Default::default(),
-            judged: Default::default(),
+            witness: Witness::load(&archive),
             vouching: Default::default(),
             hailing: Default::default(),
             signs_of_life: Default::default(),
             owed: Default::default(),
             sync: Syncer::new(trust),
-            progress: Progress {
-                frontier: agreement.frontier(),
-                since: now.uptime,
-                took: Default::default(),
-                took_before: Default::default(),
-            },
-            least_gap: None,
-            adrift_at: None,
+            rounds: Rounds::new(now, me, tuning.clone()),
+            lag: Default::default(),
             agreement,
             pool: Default::default(),
             proposals: Proposals::new(
@@ -83,9 +69,6 @@ impl Node {
             ),
             forwarding: Default::default(),
             searching: Default::default(),
-            voter: Default::default(),
-            returning: Default::default(),
-            resting: Default::default(),
             following: Default::default(),
             clearance: Clearance::at_start(Fence::default()),
             freshness: Freshness::new(now.uptime),
@@ -95,17 +78,15 @@ impl Node {
             mesh: Mesh::new(me, roster, tuning.mesh, rng.random()),
             budget: Budget::default(),
             neighbours: Default::default(),
-            gossip: Gossip::new(me),
             me,
             key,
             rules,
-            tuning,
             rng,
         };
         let fence = node.replay(now, records, &mut archive);
         node.clearance = Clearance::at_start(Fence { suspect: fence.suspect || suspect, ..fence });
         node.mesh.set_roster(now, node.latest_roster().clone());
-        node.progress.frontier = node.agreement.frontier();
+        node.rounds.progress.frontier = node.agreement.frontier();
         node.log.position = node.ledger().position();
         Ok((node, archive))
     }
@@ -115,7 +96,7 @@ impl Node {
     fn replay(&mut self, now: Now, records: Vec<Record>, archive: &mut Archive) -> Fence {
         let (mut fence, mut held, done) = (Fence::default(), Vec::new(), &mut Vec::new());
         let epochs = records.iter().filter_map(|record| match record {
-            Record::Events(bundle) => Some(bundle.height.epoch),
+            Record::Events(events) => Some(events.height().epoch),
             &Record::Entered(epoch) => Some(epoch),
             _ => None,
         });
@@ -132,15 +113,15 @@ impl Node {
                 Record::Fence(saved) => {
                     fence = Fence { height: saved.height.max(fence.height), ..saved }
                 }
-                Record::Events(bundle) => {
-                    if bundle.sums.iter().any(|sum| sum.contents_of(self.me).next().is_some()) {
-                        fence.pass(bundle.height);
+                Record::Events(events) => {
+                    if events.has_one_by(self.me) {
+                        fence.pass(events.height());
                     }
-                    if bundle.height.epoch > self.agreement.roster().epoch {
+                    if events.height().epoch > self.agreement.roster().epoch {
                         self.decide(now, done);
                     }
-                    let news = self.gossip.restore(bundle, &mut self.agreement.dag, &self.pool);
-                    self.take_news(now, &news);
+                    let mut news = self.rounds.restore(events, &mut self.agreement, &self.pool);
+                    self.take_news(now, &mut news, done);
                 }
                 Record::Certified(certificate) => {
                     // The way through a closed epoch is by each floor that this node had in it,
@@ -150,7 +131,7 @@ impl Node {
                     self.decide_knowing(now, known.unwrap_or_default(), done);
                     if let Match::Ours(certified) = self.agreement.checkpoints.compare(&certificate)
                     {
-                        self.adopt(certified, done);
+                        self.adopt(now, certified, done);
                     }
                 }
                 Record::Held(proposal) => held.push(proposal),
@@ -166,7 +147,7 @@ impl Node {
         }
         self.decide(now, done);
         // The log's events show forks whose authors it has since expelled.
-        self.review_accusations();
+        self.review_accusations(now);
         done.push(Effect::Archive(Task::Find(self.proposals.judged(&self.agreement.ledger))));
         for effect in done.drain(..) {
             if let Effect::Archive(task) = effect
@@ -222,17 +203,7 @@ impl Node {
                 .certified()
                 .map(|base| Record::Base(Box::new(base.certificate.clone()), base.ledger.clone())),
         );
-        for dag in
-            agreement.dags().filter(|dag| dag.roster().epoch >= agreement.certified_roster().epoch)
-        {
-            // Even above the frontier: a sum is logged only when it is new, and its bodies later.
-            for (round, signatures) in self.gossip.signatures_from(dag.at(dag.floor())) {
-                records.extend(Record::events(dag, signatures.sums(), dag.bodies(round)));
-            }
-        }
-        records.extend(
-            self.voter.unflushed.as_ref().map(|signed| Record::Events(signed.event.clone())),
-        );
+        records.extend(self.rounds.records(agreement).into_iter().map(Record::Events));
         self.log.rewrite(&records, out);
     }
 }

@@ -20,6 +20,7 @@ use super::Node;
 use super::forwarding::forward_of;
 use crate::agreement::Certified;
 use crate::archive::{Archive, Missing};
+use crate::witness::evidence_in;
 use crate::{Record, Store, first_record};
 
 /// No roster is so long.
@@ -260,13 +261,10 @@ impl Node {
     /// Those whom this node knows to have equivocated. The evidence holds in no other fleet.
     pub fn accused(&self) -> MemberSet {
         let pending = self.proposals.open().chain(self.pending());
-        let evidence = pending.flat_map(|it| match it.decision() {
-            Decision::Expel(evidence) => &evidence[..],
-            _ => &[],
-        });
+        let evidence = pending.flat_map(evidence_in);
         let expelled =
             self.ledger().roster().iter().filter(|it| it.1.standing == Standing::Expelled);
-        let known = self.accusations.accused().union(&expelled.map(|(id, _)| id).collect());
+        let known = self.witness.accused().union(&expelled.map(|(id, _)| id).collect());
         evidence.fold(known, |all, it| all.union(&self.ledger().convictable(it)))
     }
 

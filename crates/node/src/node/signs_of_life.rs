@@ -156,11 +156,11 @@ impl Node {
         if !roster.all_active().all(|(id, _)| is_linked(id)) {
             let (author, time) = (self.me, self.fleet_time(now));
             let date = self.signs_of_life.next_date(now.uptime, time);
-            let is_remote = self.gossip.is_remote(&self.mesh);
+            let is_remote = self.rounds.is_remote(&self.mesh);
             let digest = digest(author, date, is_remote);
             let signature = self.agreement.crypto.sign(&self.key, Purpose::Word, digest);
             let sign = SignOfLife { author, date, is_remote, signature };
-            self.gossip.spread_sign(author, sign, &self.mesh);
+            self.rounds.spread_sign(author, sign, &self.mesh);
         }
     }
 
@@ -205,7 +205,7 @@ impl Node {
             } else {
                 self.hail_in_turn(now, from, sign, out);
             }
-            self.gossip.spread_sign(from, sign, &self.mesh);
+            self.rounds.spread_sign(from, sign, &self.mesh);
         }
     }
 

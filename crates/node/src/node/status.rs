@@ -57,7 +57,8 @@ pub struct Status {
 
 impl Node {
     pub fn status(&self, now: Now) -> Status {
-        let (ledger, dag, roster) = (self.ledger(), &self.agreement.dag, self.agreement.roster());
+        let (ledger, whole, roster) =
+            (self.ledger(), self.agreement.whole_round(), self.agreement.roster());
         let proven = self.freshness.proven();
         let on_our_clock = |proven| {
             Timestamp(
@@ -79,12 +80,12 @@ impl Node {
                 .certified()
                 .map_or(0, |certified| certified.ledger.position()),
             epoch: roster.epoch,
-            round: dag.frontier(),
-            bodies: dag.bodies(dag.last_whole_round()).count(),
+            round: self.agreement.frontier().round,
+            bodies: whole.bodies,
             pending: self.proposals.saved().count(),
             peers: self.neighbours.members().len(),
             reachable_weight: roster.weight_of(&self.in_reach(now)),
-            signing_weight: dag.weight(dag.last_whole_round()),
+            signing_weight: whole.weight,
             needed_weight: roster.quorum(),
             total_weight: roster.total_weight(),
             voting: self.is_voting() && self.missing_rules().is_none(),
@@ -110,7 +111,7 @@ impl Node {
         if let Some(marker) = self.freshness.prompt(now.uptime, &mut self.rng)
             && self.is_voting()
         {
-            self.voter.set_marker(self.me, Some(marker));
+            self.rounds.carry(self.me, Some(marker));
         }
     }
 
@@ -119,20 +120,18 @@ impl Node {
     /// also seen to sign. A node with no current rounds to look at has only its routes.
     pub fn in_reach(&self, now: Now) -> MemberSet {
         let routed = self.mesh.reachable().difference(&self.unheard_non_voters(now));
-        let dag = &self.agreement.dag;
-        let claims_quorum = dag.roster().weight_of(&routed) >= dag.roster().quorum();
+        let roster = self.agreement.roster();
+        let claims_quorum = roster.weight_of(&routed) >= roster.quorum();
         if !claims_quorum || self.following.is_on() || self.state(now) == State::CatchingUp {
             return routed;
         }
-        // An epoch that has only just begun has no whole round yet, and goes by the one before.
-        let signers = self.agreement.dags().filter_map(|dag| {
-            let whole = dag.frontier().checked_sub(2)?;
-            Some(dag.authors(whole).union(dag.authors(whole + 1)))
-        });
         // In a stall, some signed just before they went dark, so only neighbours are sure.
-        let signers = signers.last().filter(|_| self.progress.has_moved_within(now, MOVING));
+        let signers = self
+            .agreement
+            .recent_signers()
+            .filter(|_| self.rounds.progress.has_moved_within(now, MOVING));
         let seen = signers.unwrap_or_else(|| self.mesh.responsive().clone());
-        let mut unseen = dag.roster().voters().difference(&seen);
+        let mut unseen = roster.voters().difference(&seen);
         unseen.remove(self.me);
         routed.difference(&unseen)
     }
@@ -151,7 +150,7 @@ impl Node {
         }
         // A voter that follows signs no rounds.
         let seen = linked.union(&self.heard_by_signs(now).intersection(&self.mesh.reachable()));
-        match self.progress.has_moved_within(now, MOVING) {
+        match self.rounds.progress.has_moved_within(now, MOVING) {
             true => in_reach.union(&seen),
             false => in_reach.difference(&self.agreement.roster().voters()).union(&seen),
         }
@@ -160,7 +159,7 @@ impl Node {
     /// Routes are hearsay, and a round may be slow. Both failing at once is a cut.
     pub(super) fn notice_cut(&mut self, now: Now) {
         let (roster, stalled) =
-            (self.agreement.roster(), !self.progress.has_moved_within(now, MOVING));
+            (self.agreement.roster(), !self.rounds.progress.has_moved_within(now, MOVING));
         if stalled && roster.weight_of(&self.mesh.reachable()) < roster.quorum() {
             self.freshness.cut_off(now.uptime);
         }
@@ -169,8 +168,8 @@ impl Node {
     pub fn state(&self, now: Now) -> State {
         let roster = self.agreement.roster();
         // What the others on an island still had to give is no way back to the fleet.
-        let moving = (self.progress.took * 2).clamp(MOVING, MOVING_MAX);
-        let gaining = (self.progress.has_moved_within(now, moving)
+        let moving = (self.rounds.progress.took * 2).clamp(MOVING, MOVING_MAX);
+        let gaining = (self.rounds.progress.has_moved_within(now, moving)
             || self.sync.progress().is_some())
             && roster.weight_of(&self.mesh.reachable()) >= roster.quorum();
         // A member that was removed has fresh evidence for a while yet, and will hear no more.

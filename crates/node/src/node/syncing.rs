@@ -37,7 +37,7 @@ impl Node {
     /// Has the link's credit go where the requests went.
     pub(super) fn expect_answers(&mut self, out: &mut Vec<Effect>) {
         let mut owed = Owed { is_behind: self.is_behind(), ..Owed::default() };
-        for (peer, bytes) in self.sync.owed().chain(self.gossip.owed()) {
+        for (peer, bytes) in self.sync.owed().chain(self.rounds.owed()) {
             *owed.bytes.entry(peer).or_default() += bytes;
         }
         if owed != self.owed {
@@ -70,11 +70,11 @@ impl Node {
     pub(super) fn take_archive_report(&mut self, now: Now, report: Report, out: &mut Vec<Effect>) {
         match report {
             Report::Rivals(rivals) => {
-                rivals.into_iter().for_each(|it| self.accuse_of_rivals(now, it))
+                rivals.into_iter().for_each(|it| self.inquiry(now).accuse_of_rivals(it))
             }
             Report::RivalSums(peer, pairs) => {
                 for [theirs, ours] in pairs {
-                    self.examine(now, [(Some(peer), theirs), (None, ours)]);
+                    self.inquiry(now).examine([(Some(peer), theirs), (None, ours)]);
                 }
             }
             Report::Found(ids) => ids.iter().for_each(|id| self.proposals.resolve(id)),

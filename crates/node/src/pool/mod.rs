@@ -7,6 +7,7 @@
 //! the fleet has never heard of and nobody is standing by for. So it is never pushed, never assumed
 //! to be in another's pool, and is offered and carried only a little at a time.
 
+mod note;
 pub mod shares;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,9 +18,9 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, MemberId, MemberSet, StartId, Timestamp, codec};
 use tidewatch_ledger::{Decision, Ledger, Origin, Proposal, UnverifiedProposal};
 
+pub use self::note::{Note, NoteId};
 use self::shares::{Shares, Usage};
 use crate::voting::roll_call::{self, Word};
-use crate::wire::{Note, NoteId};
 
 /// Also the most that a node will take from its own clients, in a cut however long.
 pub(crate) const NOTES_PER_AUTHOR_MAX: usize = 1024;

@@ -17,7 +17,7 @@ use super::replay::Replay;
 use super::{Context, Trust, Want};
 use crate::agreement::checkpoints::Certified;
 use crate::archive::{Packed, Span};
-use crate::gossip::neighbours::is_worth_a_jump;
+use crate::neighbours::is_worth_a_jump;
 
 /// A neighbour's certificate usually forms here too within this long, from the same events.
 const PATIENCE: Duration = Duration::from_secs(4);

@@ -7,7 +7,7 @@ use tidewatch_ledger::{Certificate, Succession};
 use tidewatch_mesh::{Class, fetch};
 
 use crate::archive::{Packed, Span};
-use crate::wire::NoteId;
+use crate::pool::NoteId;
 
 /// Compressed, among its neighbours.
 pub(crate) const ENTRY_BYTES: usize = 120;

@@ -26,10 +26,10 @@ use tidewatch_fleet::{
     Crypto, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round, SecretKey, Signature,
     Statement, Timestamp,
 };
-use tidewatch_order::Dag;
 
 use super::word_shares::{Way, WordShares};
-use crate::{Attestation, Payload};
+use crate::Attestation;
+use crate::agreement::Agreement;
 
 /// How long words are kept, and calls are worth answering.
 pub(crate) const WORD_LIFE: Duration = Duration::from_secs(30);
@@ -246,17 +246,16 @@ impl RollCall {
         }
     }
 
-    fn answer(&mut self, dag: &Dag<Payload>) -> (Vec<Answer>, Vec<Crowd>) {
+    fn answer(&mut self, agreement: &Agreement) -> (Vec<Answer>, Vec<Crowd>) {
         let (mut alike, mut tags) = (BTreeMap::<(Round, bool), MemberSet>::new(), BTreeMap::new());
         for (&caller, owed) in &mut self.owed {
             owed.sort_by_key(|it| it.turn(self.answered.get(&caller)));
             let Owed { tag, is_repeat, .. } = owed.remove(0);
             self.answered.insert(caller, tag);
             tags.insert(caller, tag);
-            let last =
-                (dag.floor()..=dag.frontier()).rfind(|&round| dag.authors(round).contains(caller));
+            let (last, floor) = (agreement.last_signed(caller), agreement.floor().round);
             alike
-                .entry((last.map_or(0, |last| last + 1 - dag.floor()), is_repeat))
+                .entry((last.map_or(0, |last| last + 1 - floor), is_repeat))
                 .or_default()
                 .insert(caller);
         }
@@ -293,13 +292,12 @@ impl RollCall {
     pub fn speak(
         &mut self,
         now: Duration,
-        crypto: &Crypto,
         key: &SecretKey,
-        dag: &Dag<Payload>,
+        agreement: &Agreement,
         calling: Option<Height>,
         attest: impl FnOnce() -> Option<Attestation>,
     ) -> Option<Word> {
-        let members = dag.roster().members.len();
+        let members = agreement.roster().members.len();
         let gather = GATHER_MIN.max(GATHER_PER_VOTER * members as u32);
         if self.spoke_at.is_some_and(|spoke_at| now < spoke_at + gather)
             || self.spent_until > now + WORD_INTERVAL * WORD_BURST
@@ -326,7 +324,7 @@ impl RollCall {
         if call.is_none() && attestation.is_none() && self.owed.is_empty() {
             return None;
         }
-        let (answers, crowds) = self.answer(dag);
+        let (answers, crowds) = self.answer(agreement);
         self.serial = self.serial.wrapping_add(1);
         self.spoke_at = Some(now);
         self.spent_until = self.spent_until.max(now) + WORD_INTERVAL;
@@ -337,13 +335,13 @@ impl RollCall {
             author: self.me,
             serial: self.serial,
             call,
-            floor: dag.at(dag.floor()),
+            floor: agreement.floor(),
             answers,
             crowds,
             attestation,
             signature: Signature([0; 64]),
         };
-        word.signature = crypto.sign(key, Purpose::Word, word.digest());
+        word.signature = agreement.crypto.sign(key, Purpose::Word, word.digest());
         self.shares.take(now, (&word, Way::Direct), members);
         Some(word)
     }
@@ -370,8 +368,6 @@ fn hash_of(tags: &BTreeMap<MemberId, Tag>, callers: &MemberSet) -> Hash {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tidewatch_fleet::trial;
 
     use super::*;
@@ -425,12 +421,13 @@ mod tests {
 
     /// Whether member 0 answers `tag` within three minutes, if it hears these words in each second.
     fn is_answered(members: usize, tag: Tag, words_at: impl Fn(u64) -> Vec<Word>) -> bool {
-        let dag = Dag::new(Arc::new(trial::genesis(&vec![1; members]).roster()), 0);
+        let agreement =
+            Agreement::found(Crypto::new(Hash::ZERO), &trial::genesis(&vec![1; members]));
         let (mut node, key) = (RollCall::new(MemberId(0), [0; 4], 0), trial::member_key(0));
         (0..180).any(|second| {
             let now = Duration::from_secs(second);
             words_at(second).iter().for_each(|word| node.hear(now, word));
-            let word = node.speak(now, &Crypto::new(Hash::ZERO), &key, &dag, None, || None);
+            let word = node.speak(now, &key, &agreement, None, || None);
             word.is_some_and(|word| word.answers.iter().any(|answer| answer.tag == tag))
         })
     }
@@ -474,19 +471,12 @@ mod tests {
     const MEMBERS: u16 = 24;
 
     /// Everyone calls, and then everyone answers. Gives the answers.
-    fn answers_to_all(dag: &Dag<Payload>, nodes: &mut [RollCall]) -> Vec<Word> {
+    fn answers_to_all(agreement: &Agreement, nodes: &mut [RollCall]) -> Vec<Word> {
         let mut words = Vec::new();
         for now in [0, 1].map(Duration::from_secs) {
             let speak = |node: &mut RollCall| {
                 let key = trial::member_key(node.me.index());
-                node.speak(
-                    now,
-                    &Crypto::new(Hash::ZERO),
-                    &key,
-                    dag,
-                    Some(Height::default()),
-                    || None,
-                )
+                node.speak(now, &key, agreement, Some(Height::default()), || None)
             };
             words = nodes.iter_mut().filter_map(speak).collect();
             nodes.iter_mut().for_each(|node| words.iter().for_each(|word| node.hear(now, word)));
@@ -496,18 +486,19 @@ mod tests {
 
     #[test]
     fn an_answer_to_a_crowd_clears_its_callers_and_not_one_that_has_started_again() {
-        let dag = Dag::new(Arc::new(trial::genesis(&[1; MEMBERS as usize]).roster()), 0);
+        let agreement =
+            Agreement::found(Crypto::new(Hash::ZERO), &trial::genesis(&[1; MEMBERS as usize]));
         let mut nodes: Vec<_> =
             (0..MEMBERS).map(|id| RollCall::new(MemberId(id), [id as u8; 4], 0)).collect();
-        let answers = answers_to_all(&dag, &mut nodes);
+        let answers = answers_to_all(&agreement, &mut nodes);
         assert!(answers.iter().all(|word| word.answers.is_empty() && word.crowds.len() == 1));
 
         let mut restarted = RollCall::new(MemberId(0), [0xff; 4], 0);
         restarted.tags.extend(nodes[0].tags.iter().skip(1));
         answers.iter().for_each(|word| restarted.hear(Duration::ZERO, word));
         for now in [2, 20].map(Duration::from_secs) {
-            assert!(nodes[0].allows(now, dag.roster(), Height::default()));
-            assert!(!restarted.allows(now, dag.roster(), Height::default()));
+            assert!(nodes[0].allows(now, agreement.roster(), Height::default()));
+            assert!(!restarted.allows(now, agreement.roster(), Height::default()));
         }
     }
 }

@@ -22,7 +22,7 @@ use tidewatch_order::{Dag, Signatures};
 
 use crate::agreement::Agreement;
 use crate::archive::{Archive, Key, Task};
-use crate::gossip::Gossip;
+use crate::rounds::Rounds;
 use crate::wire::{Message, Post};
 use crate::{Effect, Lane, MESSAGE_BYTES_MAX, Payload};
 
@@ -38,8 +38,8 @@ const RECALL_FOR: Duration = Duration::from_secs(120);
 /// For each neighbour, since a comparison may cost pairings.
 const COMPARE_EVERY: Duration = Duration::from_secs(10);
 
-fn sums(gossip: &Gossip, height: Height) -> Vec<Sum> {
-    let sums = gossip.signatures(height).into_iter().flat_map(Signatures::sums);
+fn sums(rounds: &Rounds, height: Height) -> Vec<Sum> {
+    let sums = rounds.signatures(height).into_iter().flat_map(Signatures::sums);
     sums.map(|sum| Sum::clone(sum)).collect()
 }
 
@@ -76,7 +76,7 @@ impl Absentees {
         &mut self,
         dag: &Dag<Payload>,
         floor: Round,
-        gossip: &Gossip,
+        rounds: &Rounds,
         out: &mut Vec<Effect>,
     ) {
         let from = dag.floor() + 1;
@@ -93,10 +93,10 @@ impl Absentees {
         self.absent.retain(|&member, last| {
             roster.active(member).is_some() && (!later.contains(member) || *last >= at(from))
         });
-        let rounds = |last: &Height| {
+        let heights = |last: &Height| {
             around(last.round).map(|round| Height { round, ..*last }).collect::<Vec<_>>()
         };
-        let wanted: BTreeSet<Height> = self.absent.values().flat_map(rounds).collect();
+        let wanted: BTreeSet<Height> = self.absent.values().flat_map(heights).collect();
         // The rounds above the old floor may have had more signatures since they were kept.
         let new = Vec::from_iter(wanted.range(at(dag.floor())..=at(dag.frontier())).copied());
         if self.absent == before && new.is_empty() {
@@ -110,7 +110,7 @@ impl Absentees {
             let Some(place) = self.places.get(&height).copied().or_else(|| free.next()) else {
                 break;
             };
-            let round = sums(gossip, height);
+            let round = sums(rounds, height);
             out.push(Effect::Archive(Task::keep(Key::Sums(place), &round)));
             self.rounds.insert(place, round);
             self.places.insert(height, place);
@@ -124,7 +124,7 @@ impl Absentees {
         now: Duration,
         peer: MemberId,
         theirs: &[Sum],
-        gossip: &Gossip,
+        rounds: &Rounds,
         Agreement { crypto, ledger, .. }: &Agreement,
     ) -> Vec<Signatures> {
         if self.compared_at.get(&peer).is_some_and(|&at| now < at + COMPARE_EVERY) {
@@ -138,7 +138,7 @@ impl Absentees {
             let height = round[0].height;
             let kept = self.places.get(&height).and_then(|place| self.rounds.get(place)).cloned();
             let mut ours = Signatures::default();
-            for sum in kept.unwrap_or_else(|| sums(gossip, height)) {
+            for sum in kept.unwrap_or_else(|| sums(rounds, height)) {
                 ours.add(Arc::new(CheckedSum::from_own_disk(sum)));
             }
             let differs = |sum: &&Sum| {
@@ -170,13 +170,13 @@ impl LastRounds {
     pub fn of(
         now: Duration,
         dag: &Dag<Payload>,
-        gossip: &Gossip,
+        rounds: &Rounds,
         is_narrow: bool,
     ) -> Option<LastRounds> {
         let last = (0..=dag.frontier()).rev().take(ROUNDS_RECALLED as usize);
         // One that heard and could not ask has signatures of rounds that it never reached. A
         // narrow link has better uses.
-        let above = gossip.signatures_from(dag.at(dag.frontier() + 1)).map(|(round, _)| round);
+        let above = rounds.signed_from(dag.at(dag.frontier() + 1));
         let last = last.chain(above.take(if is_narrow { 0 } else { ROUNDS_RECALLED as usize }));
         let mut room = MESSAGE_BYTES_MAX / 4;
         let fits =
@@ -184,8 +184,8 @@ impl LastRounds {
         // Of the rounds before, the fleet has all that was cited.
         let lowest = dag.at(dag.frontier().saturating_sub(ROUNDS_RECALLED - 1));
         let orphans =
-            gossip.orphans_below(lowest).take(if is_narrow { 0 } else { ORPHANS_RECALLED });
-        let last = last.flat_map(|round| sums(gossip, dag.at(round)));
+            rounds.orphans_below(lowest).take(if is_narrow { 0 } else { ORPHANS_RECALLED });
+        let last = last.flat_map(|round| sums(rounds, dag.at(round)));
         let sums: Vec<_> = last.chain(orphans).filter(fits).collect();
         let (told, until) = (MemberSet::new(), now + RECALL_FOR);
         (!sums.is_empty()).then_some(LastRounds { sums, told, tell_at: now, until })

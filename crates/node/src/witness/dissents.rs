@@ -16,7 +16,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewatch_fleet::{Height, MemberId, MemberSet, Sum};
 
-use crate::gossip::RUMOUR_FAN_OUT;
+use crate::rounds::RUMOUR_FAN_OUT;
 
 /// Between one few and the next, of all dissents together.
 const RETELL_EVERY: Duration = Duration::from_millis(250);

@@ -15,10 +15,10 @@ use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Now, Round, codec};
 use tidewatch_ledger::{Decision, EXPULSION_BYTES_MAX, Ledger, Origin, Proposal};
 use tidewatch_order::{Dag, Pacer, REACH_ROUNDS};
 
+use super::Events;
 use crate::Ticket;
 use crate::agreement::payload::{self, Item, Marker, Payload};
 use crate::pool::Pool;
-use crate::wire::Bundle;
 
 /// A whole line may be back from a cut, and have chosen the same carrier.
 const MARKERS_MAX: usize = 16;
@@ -54,7 +54,7 @@ const BACKLOG_LONG: usize = 48;
 const HELP_AHEAD_MAX: u64 = 128;
 
 #[derive(Default)]
-pub(crate) struct Voter {
+pub(super) struct Voter {
     pub pacer: Pacer,
     /// The last checkpoint that it attested to, and the event with which it did.
     pub attested: (Height, Height),
@@ -74,15 +74,15 @@ pub(crate) struct Voter {
 }
 
 /// What a member may do in one round.
-pub(crate) struct Roles {
+pub(super) struct Roles {
     pub is_carrier: bool,
     pub may_bid: bool,
 }
 
-pub(crate) struct Signed {
+pub(super) struct Signed {
     pub ticket: Ticket,
     pub at: Duration,
-    pub event: Bundle,
+    pub event: Events,
 }
 
 impl Voter {

@@ -6,7 +6,7 @@ use tidewatch_fleet::{Height, MemberId, MemberSet};
 use tidewatch_mesh::{Mesh, RELAY_BITS_S};
 
 use super::Timing;
-use super::neighbours::{Neighbours, is_worth_a_jump};
+use crate::neighbours::{Neighbours, is_worth_a_jump};
 
 /// The neighbourhood, and this node's standing in it, as of this tick.
 pub(crate) struct Surroundings<'a> {

@@ -106,7 +106,7 @@ mod tests {
     use tidewatch_fleet::{Crypto, Purpose, trial};
 
     use super::*;
-    use crate::gossip::Patience;
+    use crate::rounds::gossip::Patience;
 
     const RELAY: MemberId = MemberId(20);
     const TRUE: Hash = Hash([0xff; 32]);

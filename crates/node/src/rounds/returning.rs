@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const LIKELY_CANDIDATES: usize = 5;
 
 #[derive(Default)]
-pub(crate) struct Returning {
+pub(super) struct Returning {
     probation_until: Duration,
 }
 

@@ -26,7 +26,7 @@ const MEMBERS_MIN: usize = 48;
 
 /// What a member has measured of its own link.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Weather {
+pub(super) enum Weather {
     Clear,
     /// It is much slower than most. The slowest rest first, as many as a quorum can do without.
     Faded {
@@ -36,7 +36,7 @@ pub(crate) enum Weather {
 }
 
 #[derive(Default)]
-pub(crate) struct Resting {
+pub(super) struct Resting {
     until: Duration,
     doublings: u32,
     /// For as long as its link is among the slowest.

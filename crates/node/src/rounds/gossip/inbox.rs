@@ -14,10 +14,10 @@ use tidewatch_fleet::{
 };
 use tidewatch_order::{Dag, Event, Reading, Signatures, Unfit};
 
+use super::bundle::{Bundle, Draft, PackedItem};
 use super::bundle::{Unpacking, parts_bytes};
 use super::checking::{self, Verdicts};
 use super::timing::Burst;
-use super::{Bundle, Draft, PackedItem};
 use crate::agreement::payload::{self, Payload};
 use crate::pool::Pool;
 
@@ -93,7 +93,7 @@ pub(super) struct Candidate {
 
 /// What has become known.
 #[derive(Default)]
-pub(crate) struct News {
+pub(crate) struct Admitted {
     pub sums: Vec<Arc<CheckedSum>>,
     /// The rounds in which a member has been found to fork.
     pub forked: BTreeSet<Height>,
@@ -166,7 +166,7 @@ impl Inbox {
         candidates.push(Candidate { from, was_asked, draft, obstacle: None });
     }
 
-    pub fn add_checked(&mut self, sum: CheckedSum, news: &mut News) {
+    pub fn add_checked(&mut self, sum: CheckedSum, news: &mut Admitted) {
         if self.signatures.news_in(&sum).is_empty() {
             return;
         }
@@ -223,7 +223,7 @@ impl Inbox {
         &mut self,
         crypto: &Crypto,
         dag: &Dag<Payload>,
-        news: &mut News,
+        news: &mut Admitted,
     ) -> Vec<(Source, bool)> {
         let mut culprits = Vec::<(Source, bool)>::new();
         loop {
@@ -305,7 +305,13 @@ impl Inbox {
     }
 
     /// Moves into the DAG each checked event whose body can be read.
-    pub fn admit(&mut self, round: Round, dag: &mut Dag<Payload>, pool: &Pool, news: &mut News) {
+    pub fn admit(
+        &mut self,
+        round: Round,
+        dag: &mut Dag<Payload>,
+        pool: &Pool,
+        news: &mut Admitted,
+    ) {
         self.unread.retain(|hash, sums| {
             let mut candidates = self.drafts.get_mut(hash).into_iter().flatten();
             let signers = self.signatures.signers_of(hash);
@@ -325,7 +331,7 @@ impl Inbox {
         &self,
         reading: &Arc<Reading<Payload>>,
         dag: &mut Dag<Payload>,
-        news: &mut News,
+        news: &mut Admitted,
     ) {
         admit_signers(reading, self.signatures.sums(), dag, news);
     }
@@ -371,7 +377,7 @@ fn admit_signers(
     reading: &Arc<Reading<Payload>>,
     sums: &[Arc<CheckedSum>],
     dag: &mut Dag<Payload>,
-    news: &mut News,
+    news: &mut Admitted,
 ) {
     let (roster, round) = (dag.roster().clone(), reading.height.round);
     let (was_held, before) = (dag.body(round, &reading.hash()).is_some(), news.events.len());
@@ -462,7 +468,7 @@ mod tests {
         let dag = Dag::new(trial::genesis(&[1; 20]).roster().into(), 0);
         for author in 0..20 {
             inbox.receive(Duration::ZERO, (PUSHED, false), padded_event(&crypto, author), &dag);
-            inbox.check(&crypto, &dag, &mut News::default());
+            inbox.check(&crypto, &dag, &mut Admitted::default());
         }
         assert_eq!(inbox.signatures.authors().len(), 20);
         assert!(inbox.bytes_held((PUSHED.peer, false)) <= PUSHED_BYTES_PER_PEER_MAX);

@@ -12,14 +12,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, Sum};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Round, Sum};
 use tidewatch_mesh::Class;
 use tidewatch_order::{Dag, Signatures};
 
 use super::inbox::Inbox;
 use super::{Bundle, Surroundings, checking};
 use crate::agreement::Agreement;
+use crate::rounds::message::Rumour;
 use crate::wire::{Message, Post};
 use crate::{Lane, Payload};
 
@@ -29,14 +29,6 @@ pub(crate) const FAN_OUT: usize = 6;
 const SETTLED_ROUNDS: Round = 4;
 /// A link that brings nothing out is given up well within this, and what was sent on it is lost.
 const IN_DOUBT_FOR: Duration = Duration::from_secs(30);
-
-/// About the orphans of one round.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Rumour {
-    /// Who signed which body.
-    Offer(Vec<(Hash, MemberSet)>),
-    Want(MemberSet),
-}
 
 #[derive(Default)]
 pub(super) struct Orphans {

@@ -5,14 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberSet, Sum, SumSignature, codec};
 use tidewatch_order::{Dag, Signatures};
 
 use super::bundle::NAMES_MAX;
 use super::inbox::Inbox;
 use super::{Bundle, Draft, checking};
-use crate::wire::{Want, Wanted};
+use crate::rounds::message::{Response, Want, Wanted};
 use crate::{DATAGRAM_BYTES_MAX, MESSAGE_BYTES_MAX, Payload};
 
 /// In one answer, so that asking for everything buys no more than a turn. The rest is asked again.
@@ -21,13 +20,6 @@ const PAYLOAD_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
 const SUM_COST: usize = 2;
 /// An answer has one sum, or as many as fit a datagram. Each may expand to a whole round.
 const SUMS_MAX: usize = DATAGRAM_BYTES_MAX / size_of::<SumSignature>();
-
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Response {
-    pub bundle: Bundle,
-    /// For each sum, the signers whose parts are left out.
-    pub elided: Vec<MemberSet>,
-}
 
 impl Response {
     fn of(sum: &Sum, drafts: Vec<Draft>, known: &MemberSet) -> Response {

@@ -257,7 +257,8 @@ mod tests {
 
     use super::*;
     use crate::Item;
-    use crate::gossip::{PackedItem, Patience};
+    use crate::rounds::gossip::Patience;
+    use crate::wire::PackedItem;
 
     const LINE: u16 = 9;
     /// Longer than any wait.

@@ -12,7 +12,7 @@ use tidewatch_order::{Dag, Hint, Reading};
 use super::needs::Holdings;
 use super::relay::{Haste, Summed};
 use super::slow_path::Stall;
-use super::{Bundle, Draft, Gossip, News, Surroundings, Timing, is_report, response};
+use super::{Admitted, Bundle, Draft, Gossip, Surroundings, Timing, is_report, response};
 use crate::agreement::Agreement;
 use crate::agreement::payload::LIGHT_BYTES_MAX;
 use crate::pool::Pool;
@@ -186,7 +186,7 @@ impl Gossip {
         now: Duration,
         timing: Timing,
         (crypto, dag): (&Crypto, &Dag<Payload>),
-        news: &mut News,
+        news: &mut Admitted,
     ) {
         let haste = self.haste(dag);
         for line in 0..self.relays.len() {

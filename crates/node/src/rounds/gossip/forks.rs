@@ -14,14 +14,13 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{
-    CheckedSum, Crypto, Epoch, Evidence, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round,
-    Sum, SumSignature,
+    CheckedSum, Crypto, Epoch, Evidence, Height, MemberId, MemberSet, Purpose, Roster, Round, Sum,
 };
 use tidewatch_order::MANY_FORKS;
 
 use super::{EARLY_ROUNDS, Timing};
+use crate::rounds::message::{Branch, Comparison};
 
 /// In round trips, for each round. Or forkers that came out one by one would stop the fleet.
 const WAIT_MAX: u32 = 6;
@@ -35,26 +34,6 @@ const PAIRS_PER_WANT: usize = 24;
 const HEARD_MAX: usize = 128;
 /// Of the branches that this node has relayed. Those that a liar signs early take no others' place.
 const ROUNDS_KEPT: usize = 6 + EARLY_ROUNDS as usize;
-
-/// What a node tells a neighbour about the forks of an epoch. Nothing about it has been checked.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Comparison {
-    /// The sender's sums list them under two bodies. It would like the branches, and offers the pairs.
-    Caught(Round, MemberSet),
-    /// It holds their pairs, of this round.
-    Offer(Round, MemberSet),
-    Want(MemberSet),
-    Branches(Vec<Branch>),
-}
-
-/// One member's signature on one event.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Branch {
-    pub author: MemberId,
-    pub round: Round,
-    pub body: Hash,
-    pub signature: SumSignature,
-}
 
 /// Of one epoch.
 #[derive(Default)]
@@ -371,8 +350,10 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
     use tidewatch_fleet::trial;
 
+    use tidewatch_fleet::Hash;
+
     use super::*;
-    use crate::gossip::Patience;
+    use crate::rounds::gossip::Patience;
 
     const ROUND: Round = 7;
     const HEIGHT: Height = Height { epoch: 0, round: ROUND };

@@ -8,7 +8,7 @@
 //! whichever way it came.
 
 mod attestations;
-mod bundle;
+pub(super) mod bundle;
 mod catch_up;
 mod checking;
 mod feeds;
@@ -16,7 +16,6 @@ mod forgers;
 mod forks;
 mod inbox;
 mod needs;
-pub mod neighbours;
 mod orphans;
 mod relay;
 mod repair;
@@ -31,18 +30,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-pub use bundle::{Bundle, Draft, PackedItem};
-pub use forks::{Branch, Comparison};
-pub(crate) use inbox::News;
+pub(super) use inbox::Admitted;
 pub(crate) use orphans::FAN_OUT as RUMOUR_FAN_OUT;
-pub use orphans::Rumour;
-pub use response::Response;
-pub use slow_path::Sought;
-pub(crate) use surroundings::{Standing, Surroundings};
+pub(super) use surroundings::{Standing, Surroundings};
 use tidewatch_fleet::{CheckedSum, Epoch, Height, MemberId, MemberSet, Purpose, Round, Sum, codec};
 use tidewatch_mesh::{Grid, ROUND_TRIP_GUESS};
 use tidewatch_order::{Dag, Signatures};
-pub(crate) use timing::{Patience, Timing};
+pub(super) use timing::{Patience, Timing};
 
 use self::attestations::Attestations;
 use self::catch_up::CatchUp;
@@ -56,10 +50,11 @@ use self::relay::Relay;
 use self::repair::Repair;
 use self::serve::Server;
 use self::slow_path::SlowPath;
+use super::message::{Bundle, Comparison, Draft, Response, Rumour, Sought, Want};
 use crate::Payload;
 use crate::agreement::Agreement;
 use crate::pool::Pool;
-use crate::wire::{Message, Want};
+use crate::wire::Message;
 
 /// Signatures are kept here for this many rounds in all, so that two late branches still meet.
 const ROUNDS_KEPT: usize = 128;
@@ -70,7 +65,7 @@ const EARLY_ROUNDS: Round = 4;
 /// Bounds the signature checks of one tick, unless a single round has more.
 const BODIES_PER_TICK_MAX: usize = 256;
 
-pub(crate) struct Gossip {
+pub(super) struct Gossip {
     me: MemberId,
     rounds: BTreeMap<Height, Inbox>,
     /// How long the roster is in each epoch that can be served.
@@ -289,8 +284,9 @@ impl Gossip {
     }
 
     /// Takes what this node has signed and flushed, or had checked before it was restarted.
-    pub fn restore(&mut self, bundle: Bundle, dag: &mut Dag<Payload>, pool: &Pool) -> News {
-        let (inbox, mut news) = (self.rounds.entry(bundle.height).or_default(), News::default());
+    pub fn restore(&mut self, bundle: Bundle, dag: &mut Dag<Payload>, pool: &Pool) -> Admitted {
+        let (inbox, mut news) =
+            (self.rounds.entry(bundle.height).or_default(), Admitted::default());
         for sum in bundle.sums {
             inbox.add_checked(CheckedSum::from_own_disk(sum), &mut news);
         }
@@ -328,8 +324,8 @@ impl Gossip {
         agreement: &mut Agreement,
         pool: &Pool,
         (timing, is_eager): (Timing, bool),
-    ) -> News {
-        let (Agreement { crypto, dag, .. }, mut news) = (&*agreement, News::default());
+    ) -> Admitted {
+        let (Agreement { crypto, dag, .. }, mut news) = (&*agreement, Admitted::default());
         let own =
             (dag.floor()..=dag.frontier()).rfind(|&round| dag.authors(round).contains(self.me));
         let frontier = dag.frontier();

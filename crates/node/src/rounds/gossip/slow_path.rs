@@ -16,15 +16,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, Height, MemberId, MemberSet, Sum, codec};
 use tidewatch_mesh::Class;
 use tidewatch_order::{Dag, parents_digest};
 
 use super::bundle::{NAME_BYTES, NAMES_MAX};
-use super::inbox::{Inbox, News};
+use super::inbox::{Admitted, Inbox};
 use super::{Bundle, Draft, response};
 use crate::agreement::Agreement;
+use crate::rounds::message::Sought;
 use crate::wire::{Message, Post};
 use crate::{DATAGRAM_BYTES_MAX, Lane, Payload};
 
@@ -45,14 +45,6 @@ const PARENTS_MAX: usize = 64;
 const SUMS_MAX: usize = 16;
 /// An answer ends with the first sum or body that takes it past this, beside one list of parents.
 const ANSWER_BYTES: usize = 32 * 1024;
-
-/// Events of one round.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Sought {
-    /// Some event of each.
-    Authors(MemberSet),
-    Events(Vec<(MemberId, Hash)>),
-}
 
 type Question = (Height, Sought);
 
@@ -159,7 +151,7 @@ impl SlowPath {
         &mut self,
         (crypto, dag): (&Crypto, &mut Dag<Payload>),
         rounds: &mut BTreeMap<Height, Inbox>,
-        news: &mut News,
+        news: &mut Admitted,
     ) {
         self.inquiries.retain_mut(|inquiry| {
             let Some(answer) = inquiry.answer.take() else { return true };
@@ -228,7 +220,7 @@ impl Inquiry {
         Bundle { height, sums, drafts }: Bundle,
         (crypto, dag): (&Crypto, &mut Dag<Payload>),
         inbox: &mut Inbox,
-        news: &mut News,
+        news: &mut Admitted,
     ) -> bool {
         let Some((_, sought)) = self.questions.last() else { return false };
         for sum in sums.iter().take(SUMS_MAX) {
@@ -360,7 +352,7 @@ mod tests {
         for answer in 0..10 {
             let branch = |at| signed(2, Hash::of("test", &(answer, at))).into_inner();
             let answer = Bundle { sums: (0..SUMS_MAX).map(branch).collect(), ..Bundle::default() };
-            inquiry.take(answer, (&crypto, &mut dag), &mut inbox, &mut News::default());
+            inquiry.take(answer, (&crypto, &mut dag), &mut inbox, &mut Admitted::default());
         }
         assert_eq!(inbox.signatures.sums().len(), 2);
     }
@@ -379,9 +371,9 @@ mod tests {
             let padding = others.iter().cycle().take(others.len() * times);
             let sum = crypto.add_sums(&Vec::from_iter(padding.chain([&own])));
             let sum = crypto.check_sums(dag.roster(), &[&sum]).unwrap();
-            inbox.add_checked(sum, &mut News::default());
+            inbox.add_checked(sum, &mut Admitted::default());
         }
-        inbox.admit_read(&reading, &mut dag, &mut News::default());
+        inbox.admit_read(&reading, &mut dag, &mut Admitted::default());
         let mut answer = Bundle::default();
         fill(&mut answer, &Sought::Authors(dag.voters().clone()), &dag, &inbox);
         let bytes = codec::encoded_len(&answer);

@@ -13,7 +13,7 @@ use tidewatch_fleet::{Hash, Height, MemberId, MemberSet};
 use super::inbox::{Inbox, Source};
 use super::needs::{self, Fault, Holdings, Needs, Reason};
 use super::{Surroundings, checking};
-use crate::wire::{Want, Wanted};
+use crate::rounds::message::{Want, Wanted};
 
 /// A neighbour nearly always has what this node missed,
 const FAN_OUT: usize = 2;

@@ -14,7 +14,7 @@ use super::Surroundings;
 use super::inbox::{Candidate, Inbox};
 use super::timing::Burst;
 use crate::Payload;
-use crate::wire::Wanted;
+use crate::rounds::message::Wanted;
 
 /// How far above its frontier a node takes events: from a certificate to the fleet, with room.
 pub(super) const WINDOW_ROUNDS: Round = 32;

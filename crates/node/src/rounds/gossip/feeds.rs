@@ -206,8 +206,8 @@ mod tests {
     use tidewatch_mesh::{Action, Mesh};
 
     use super::*;
-    use crate::gossip::neighbours::Neighbours;
-    use crate::gossip::{Patience, Standing, Timing};
+    use crate::neighbours::Neighbours;
+    use crate::rounds::gossip::{Patience, Standing, Timing};
     use crate::wire::Summary;
 
     const ME: MemberId = MemberId(0);

@@ -1,0 +1,289 @@
+//! The rounds: making this node's events, and getting everyone's into [`Agreement`].
+//!
+//! [`Rounds`] is all that the rest of the node sees of them. It is handed the pool, markers to carry
+//! and its neighbours' messages. It gives back [`News`]: what to log, the proposals that came, and
+//! forks. The winners are then to be had from `agreement`. It does not decide whether this node may
+//! sign, since that is a matter of safety under any design (see `voting`).
+//!
+//! On each tick: [`Rounds::admit`], [`Rounds::sign`], [`Rounds::send`]. An event that is signed is
+//! [held](Rounds::hold) until it is [flushed](Rounds::flushed), and only then [published](Rounds::publish).
+//!
+//! Inside, `signing` chooses the moment and the `voter` the payload. A member that is just `returning`
+//! sits out the rounds that it could spoil, and one whose events would be late is `resting`. Events
+//! travel by `gossip`.
+
+mod events;
+mod gossip;
+pub mod message;
+mod news;
+mod progress;
+mod resting;
+mod returning;
+mod signing;
+mod voter;
+
+use std::time::Duration;
+
+use rand_chacha::ChaCha8Rng;
+use tidewatch_fleet::{Height, MemberId, MemberSet, Now, Round, Sum};
+use tidewatch_mesh::fetch::Peers;
+use tidewatch_mesh::{Budget, Mesh};
+use tidewatch_order::Signatures;
+
+pub use self::events::Events;
+pub(crate) use self::gossip::RUMOUR_FAN_OUT;
+use self::gossip::{Gossip, Standing, Timing};
+use self::message::Rumour;
+pub(crate) use self::news::News;
+pub(crate) use self::progress::{ADRIFT, Progress};
+use self::resting::Resting;
+use self::returning::Returning;
+use self::voter::Voter;
+use crate::agreement::Agreement;
+use crate::agreement::payload::{self, Marker};
+use crate::neighbours::Neighbours;
+use crate::pool::{Note, Pool};
+use crate::wire::{Message, Post, SignOfLife};
+use crate::{Effect, Tuning};
+
+pub(crate) struct Rounds {
+    pub progress: Progress,
+    me: MemberId,
+    tuning: Tuning,
+    gossip: Gossip,
+    voter: Voter,
+    resting: Resting,
+    returning: Returning,
+}
+
+/// The rest of the node, as far as the rounds may know of it.
+pub(crate) struct Scene<'a> {
+    pub now: Now,
+    pub agreement: &'a mut Agreement,
+    pub pool: &'a Pool,
+    pub mesh: &'a Mesh,
+    pub neighbours: &'a Neighbours,
+    pub budget: &'a mut Budget,
+    pub rng: &'a mut ChaCha8Rng,
+    /// The head, or as far above it as this node means to go by rounds.
+    pub reach: Height,
+    /// Most neighbours are rounds ahead.
+    pub is_behind: bool,
+    /// A certified ledger is on its way.
+    pub is_jumping: bool,
+    /// This node is keeping up by certificates, and wants no events.
+    pub is_following: bool,
+    /// A client of this node is waiting for a verdict. Nobody else needs its very first moment.
+    pub is_awaited: bool,
+}
+
+/// Signatures that a neighbour has sent, which the rounds have no place for. They may show a fork.
+pub(crate) enum Unplaced {
+    OutOfReach(Vec<Sum>),
+    LastRounds(Vec<Sum>),
+}
+
+impl Rounds {
+    pub fn new(now: Now, me: MemberId, tuning: Tuning) -> Rounds {
+        Rounds {
+            progress: Progress::at(now, Height::default()),
+            me,
+            tuning,
+            gossip: Gossip::new(me),
+            voter: Voter::default(),
+            resting: Resting::default(),
+            returning: Returning::default(),
+        }
+    }
+
+    pub fn link(&mut self, peer: MemberId, agreement: &Agreement) {
+        self.gossip.link(peer, &agreement.dag);
+    }
+
+    pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
+        self.gossip.unlink(peer, peers);
+        self.voter.set_marker(peer, None);
+    }
+
+    /// Whether a neighbour takes this node's row, and its column.
+    pub fn subscribe(&mut self, peer: MemberId, lines: [bool; 2]) {
+        self.gossip.set_subscribed(peer, lines);
+    }
+
+    /// The relays whose rows this node takes, and those whose columns.
+    pub fn feeds(&self, mesh: &Mesh) -> [MemberSet; 2] {
+        self.gossip.subscriptions(mesh)
+    }
+
+    /// Replaces the marker that a neighbour, or this node, is waiting to have carried.
+    pub fn carry(&mut self, member: MemberId, marker: Option<Marker>) {
+        self.voter.set_marker(member, marker);
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Duration,
+        (peer, message): (MemberId, Message),
+        Agreement { dag, .. }: &Agreement,
+        mesh: &Mesh,
+    ) -> Option<Unplaced> {
+        let gossip = &mut self.gossip;
+        match message {
+            Message::Events(bundle) if !gossip.is_in_reach(bundle.height, dag) => {
+                return Some(Unplaced::OutOfReach(bundle.sums));
+            }
+            Message::LastRounds(sums) => return Some(Unplaced::LastRounds(sums)),
+            Message::Events(bundle) => gossip.receive_push(now, peer, bundle, dag, mesh.grid()),
+            Message::Response(answer) => gossip.receive_answer(now, peer, answer, dag),
+            Message::WantWhole(height, sought) => gossip.receive_want_whole(peer, height, sought),
+            Message::Whole(answer) => gossip.receive_whole(peer, answer, dag),
+            Message::RoundSent(height) => gossip.receive_round_sent(peer, height),
+            Message::Attestations(sum) => gossip.receive_attestations(now, peer, sum, mesh.grid()),
+            Message::Want(want) => gossip.receive_want(now, peer, want),
+            Message::Forks(epoch, told) => gossip.receive_comparison(now, peer, (epoch, told)),
+            // A lean link has no room for latecomers. What it holds, it still offers.
+            Message::Orphans(_, Rumour::Offer(_)) if mesh.is_lean() => {}
+            Message::Orphans(height, rumour) => gossip.receive_rumour((peer, height, rumour), dag),
+            _ => {}
+        }
+        None
+    }
+
+    /// Checks what is due, and moves what it can into the DAG. `goal` is a checkpoint that this node
+    /// is about to jump to.
+    pub fn admit(&mut self, goal: Option<Height>, scene: Scene) -> News {
+        self.gossip.goal = goal;
+        let urgency = (self.timing(&scene), scene.is_awaited);
+        let admitted = self.gossip.admit(scene.now.uptime, scene.agreement, scene.pool, urgency);
+        let records = Events::of(&scene.agreement.dag, &admitted.sums, &admitted.bodies);
+        self.report(admitted, records, scene.agreement)
+    }
+
+    /// Takes back a record of the log.
+    pub fn restore(&mut self, events: Events, agreement: &mut Agreement, pool: &Pool) -> News {
+        let admitted = self.gossip.restore(events.0, &mut agreement.dag, pool);
+        self.report(admitted, Vec::new(), agreement)
+    }
+
+    fn report(
+        &mut self,
+        mut admitted: gossip::Admitted,
+        records: Vec<Events>,
+        agreement: &mut Agreement,
+    ) -> News {
+        for (from, sum) in admitted.attestations.drain(..) {
+            let head = agreement.head();
+            agreement.checkpoints.hear_sum(&agreement.crypto, from, sum, head);
+        }
+        let marked = admitted.bodies.iter().filter(|it| payload::markers(&it.payload).count() > 0);
+        self.voter.loaded = marked.map(|it| it.height).fold(self.voter.loaded, Height::max);
+        News { records, admitted }
+    }
+
+    /// All that a log which is rewritten must have.
+    pub fn records(&self, agreement: &Agreement) -> Vec<Events> {
+        let (mut records, first) = (Vec::new(), agreement.certified_roster().epoch);
+        for dag in agreement.dags().filter(|dag| dag.roster().epoch >= first) {
+            // Even above the frontier: a sum is logged only when it is new, and its bodies later.
+            for (round, signatures) in self.gossip.signatures_from(dag.at(dag.floor())) {
+                records.extend(Events::of(dag, signatures.sums(), dag.bodies(round)));
+            }
+        }
+        records.extend(self.voter.unflushed.as_ref().map(|signed| signed.event.clone()));
+        records
+    }
+
+    /// Sends what is due, most pressing first. Gives the peers that were pushed to.
+    pub fn send(&mut self, scene: Scene, peers: &mut Peers, out: &mut Vec<Effect>) -> MemberSet {
+        let around = self.standing(&scene).among(scene.mesh, scene.neighbours);
+        let Scene { now, agreement, mesh, budget, rng, .. } = scene;
+        let post = &mut Post { now, budget, informed: mesh.informed(), out };
+        self.gossip.send(agreement, &around, peers, rng, post)
+    }
+
+    /// The bytes that each peer is expected to send.
+    pub fn owed(&self) -> impl Iterator<Item = (MemberId, usize)> {
+        self.gossip.owed()
+    }
+
+    /// After `agreement` has adopted a certified checkpoint.
+    pub fn prune(&mut self, agreement: &Agreement) {
+        self.gossip.prune(agreement.oldest());
+    }
+
+    /// After that too, if the checkpoint was ahead.
+    pub fn jumped(&mut self, agreement: &Agreement) {
+        self.gossip.jumped(&agreement.dag);
+    }
+
+    /// The least time that a round is taking.
+    pub fn period(&self, agreement: &Agreement, pool: &Pool) -> Duration {
+        let is_busy = is_brisk(agreement) || self.voter.is_busy(agreement.head(), pool);
+        self.tuning.period(is_busy, agreement.roster().members.len())
+    }
+
+    fn timing(&self, scene: &Scene) -> Timing {
+        let least = Tuning::round_trip_min(scene.agreement.roster().members.len());
+        Timing::of(scene.neighbours.typical().round_trip.max(least), self.gossip.patience)
+    }
+
+    fn standing(&self, scene: &Scene) -> Standing {
+        Standing {
+            head: scene.agreement.head(),
+            reach: scene.reach,
+            timing: self.timing(scene),
+            period: self.period(scene.agreement, scene.pool),
+            catch_up_bits_s: scene.budget.reading().catch_up_bits_s(),
+            is_behind: scene.is_behind,
+            is_jumping: scene.is_jumping,
+            is_lean: scene.mesh.is_lean(),
+            is_narrow: scene.mesh.is_lean() || scene.mesh.is_faded(),
+            following: scene.is_following,
+            shunned: self.gossip.unreliable(),
+        }
+    }
+}
+
+/// What else takes the two hops of the grid.
+impl Rounds {
+    pub fn spread_note(&mut self, from: MemberId, note: Note, mesh: &Mesh) {
+        self.gossip.spread_note(from, note, mesh);
+    }
+
+    pub fn spread_sign(&mut self, from: MemberId, sign: SignOfLife, mesh: &Mesh) {
+        self.gossip.spread_sign(from, sign, mesh);
+    }
+
+    /// Whether what this node spreads would find too few of its relays.
+    pub fn is_remote(&self, mesh: &Mesh) -> bool {
+        self.gossip.is_remote(mesh)
+    }
+}
+
+/// The signatures that are held, from which evidence of forks is made.
+impl Rounds {
+    pub fn signatures(&self, height: Height) -> Option<&Signatures> {
+        self.gossip.signatures(height)
+    }
+
+    /// The rounds of which any are held, to the end of that epoch.
+    pub fn signed_from(&self, first: Height) -> impl Iterator<Item = Round> {
+        self.gossip.signatures_from(first).map(|(round, _)| round)
+    }
+
+    /// Those of events that nothing honest is known to cite, newest first.
+    pub fn orphans_below(&self, height: Height) -> impl Iterator<Item = Sum> {
+        self.gossip.orphans_below(height)
+    }
+
+    /// Those that have been checked since the last call, round by round.
+    pub fn take_unarchived(&mut self) -> Vec<Sum> {
+        self.gossip.take_unarchived()
+    }
+}
+
+/// Rounds go on until the last entry is certified, so that its proof is soon to be had.
+fn is_brisk(agreement: &Agreement) -> bool {
+    let certified = agreement.certified().map(|certified| certified.ledger.position());
+    agreement.ledger.position() > certified.unwrap_or(0)
+}
