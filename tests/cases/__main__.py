@@ -22,10 +22,10 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 TOOLS_PYTHON = HERE.parents[1] / "target/tools/python/bin/python"
-# The scripts with the longest stories come first, so that a run does not end with one of them alone.
-SCRIPTS = ("outside", "bridges", "disks", "streams", "console", "rosters", "restores", "edges", "locks")
-# A case mostly waits, and takes about a third of a core. Past 32, the longest case decides how long a run is.
-JOBS = min(32, 2 * len(os.sched_getaffinity(0)))
+# A case mostly waits, and takes about a sixth of a core.
+JOBS = min(96, 3 * len(os.sched_getaffinity(0)))
+SECONDS = HERE / "seconds.txt"
+LONG_SECONDS_MIN = 75
 CASE_SECONDS_MAX = 900
 CASE_ON_REQUEST_SECONDS_MAX = 1800
 
@@ -41,11 +41,22 @@ class Outcome:
 def all_cases():
     """Every case, as `script.name`."""
     sys.dont_write_bytecode = True
+    scripts = sorted(path.stem for path in HERE.glob("[a-z]*.py"))
     return [
         f"{script}.{getattr(case, '__name__', case)}"
-        for script in SCRIPTS
-        for case in importlib.import_module(script).CASES
+        for script in scripts
+        for case in getattr(importlib.import_module(script), "CASES", [])
     ]
+
+
+def usual_seconds():
+    """How long each of the long cases took. They go first, so that a run does not end with one of them alone."""
+    return {case: int(seconds) for seconds, case in map(str.split, SECONDS.read_text().splitlines())}
+
+
+def record_seconds(outcomes):
+    long = sorted((it for it in outcomes if it.seconds >= LONG_SECONDS_MIN), key=lambda it: it.case)
+    SECONDS.write_text("".join(f"{round(it.seconds, -1):.0f} {it.case}\n" for it in long))
 
 
 def read_list(name, columns, case_column, cases):
@@ -116,6 +127,7 @@ def arguments():
     # Off, since those cases would make CI slow or unsteady: on_request.txt says why for each. Give it before a
     # release. What it adds was not measured, and it has no journal entry.
     parser.add_argument("--all", action="store_true", help="also the cases that are long, or depend on a race")
+    parser.add_argument("--record", action="store_true", help=f"write the long cases' times to {SECONDS.name}")
     parser.add_argument("--list", action="store_true", help="name the cases, and play none")
     parser.add_argument("-v", "--verbose", action="store_true", help="show what every case printed")
     return parser.parse_intermixed_args()
@@ -135,17 +147,22 @@ def main():
     if not TOOLS_PYTHON.exists():
         sys.exit("The cases need the packages that scripts/install-tools installs. Run that first.")
 
-    failed, began = [], time.monotonic()
-    with ThreadPoolExecutor(chosen.jobs) as pool:
-        limit = lambda case: CASE_ON_REQUEST_SECONDS_MAX if case in on_request else CASE_SECONDS_MAX
-        for played in as_completed([pool.submit(play, it, chosen.programs.resolve(), limit(it)) for it in cases]):
-            outcome = played.result()
-            is_expected, words = judge(outcome, marks.get(outcome.case, []))
-            print(f"{'ok    ' if is_expected else 'FAILED'} {outcome.case} ({outcome.seconds:.0f} s): {words}")
-            if chosen.verbose or not is_expected:
-                print(*(f"    {line}" for line in outcome.printed.splitlines()), sep="\n")
-            sys.stdout.flush()
-            failed += [] if is_expected else [outcome.case]
+    usual, delicate = usual_seconds(), read_list("delicate.txt", 2, 0, all_cases())
+    cases.sort(key=lambda case: -usual.get(case, 0))
+    outcomes, failed, began = [], [], time.monotonic()
+    limit = lambda case: CASE_ON_REQUEST_SECONDS_MAX if case in on_request else CASE_SECONDS_MAX
+    for group in [it for it in cases if it not in delicate], [it for it in cases if it in delicate]:
+        with ThreadPoolExecutor(chosen.jobs) as pool:
+            for played in as_completed([pool.submit(play, it, chosen.programs.resolve(), limit(it)) for it in group]):
+                outcomes.append(outcome := played.result())
+                is_expected, words = judge(outcome, marks.get(outcome.case, []))
+                print(f"{'ok    ' if is_expected else 'FAILED'} {outcome.case} ({outcome.seconds:.0f} s): {words}")
+                if chosen.verbose or not is_expected:
+                    print(*(f"    {line}" for line in outcome.printed.splitlines()), sep="\n")
+                sys.stdout.flush()
+                failed += [] if is_expected else [outcome.case]
+    if chosen.record:
+        record_seconds(outcomes)
     print(f"{len(cases)} cases in {time.monotonic() - began:.0f} s, of which {len(failed)} failed.", *sorted(failed))
     return not failed
 

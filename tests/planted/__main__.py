@@ -9,6 +9,7 @@ With --search, the simulator's adversary is set on each bug instead, and must fi
 import argparse
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -33,7 +34,8 @@ pub fn is_planted(name: &str) -> bool {
 """
 
 
-def plant(bugs):
+def planted(bugs):
+    """Every file of the source, with the bugs in it."""
     listed = subprocess.check_output(["git", "ls-files", "-co", "--exclude-standard"], cwd=REPOSITORY, text=True)
     files = {name: (REPOSITORY / name).read_bytes() for name in listed.splitlines() if (REPOSITORY / name).is_file()}
     files["crates/fleet/src/lib.rs"] += SWITCH.encode()
@@ -49,7 +51,7 @@ def plant(bugs):
         files[path] = text.replace(bug["find"], changed.replace("SAME", bug["find"])).encode()
     if moved:
         sys.exit(f"the code has moved from under these bugs: {', '.join(moved)}")
-    mirror(files)
+    return files
 
 
 def mirror(files):
@@ -114,19 +116,29 @@ def search(bugs, seed, plans):
     return missed
 
 
+def check_anchors(bugs):
+    sources = b"".join(text for name, text in planted(bugs).items() if name.endswith(".rs")).decode()
+    words = set(re.findall(r"\w+", sources))
+    if gone := sorted({test for bug in bugs.values() for test in bug["caught_by"]} - words):
+        sys.exit(f"there are no such tests: {', '.join(gone)}")
+
+
 def main():
     parser = argparse.ArgumentParser(prog="python3 tests/planted", description=__doc__)
     parser.add_argument("bugs", nargs="*", help="only these, though tests are built with all")
     parser.add_argument("--jobs", type=int, default=2)
     parser.add_argument("--search", type=int, metavar="PLANS", help="how many the adversary may play against each")
     parser.add_argument("--seed", type=int, default=0, help="of that search")
+    parser.add_argument("--anchors", action="store_true", help="only check that each bug's code and tests are there")
     options = parser.parse_args()
     bugs = tomllib.loads((Path(__file__).parent / "bugs.toml").read_text())
+    if options.anchors:
+        return check_anchors(bugs)
     if options.search is not None:
-        plant({name: bugs[name] for name in options.bugs or bugs})
+        mirror(planted({name: bugs[name] for name in options.bugs or bugs}))
         missed = search(options.bugs or bugs, options.seed, options.search)
         sys.exit(f"the adversary missed: {', '.join(missed)}" if missed else 0)
-    plant(bugs)
+    mirror(planted(bugs))
     tests = build()
     pairs = [(bug, test) for bug in options.bugs or bugs for test in bugs[bug]["caught_by"]]
     named = sorted({test for _, test in pairs})
