@@ -23,6 +23,10 @@ use crate::share::Claim;
 /// A read that takes longer has waited, and its token may have been revoked meanwhile.
 const HELD_BACK: Duration = Duration::from_millis(50);
 
+/// What is vital and no longer than this is never refused for its token's share. A connection
+/// carries one request at a time, so the limit on connections bounds what all these can hold.
+const VITAL_BYTES_MAX: usize = 8 << 10;
+
 pub async fn guard(
     State(api): State<Api>,
     request: Request,
@@ -40,9 +44,11 @@ pub async fn guard(
     };
     let token = bearer.iter().flatten().next().map(|bearer| bearer.name.clone());
     let token = token.as_deref();
-    let admitted = admit(&api, &head, token, &sent);
-    let (body, _claim) = match bearer.and_then(|bearer| Ok(bearer.zip(admitted?))) {
-        Ok(Some((bearer, claim))) => {
+    let length = sent.size_hint().upper().unwrap_or(u64::MAX).min(BODY_BYTES_MAX as u64) as usize;
+    let admitted = admit(&api, &head, token, length);
+    let is_exempt = |need| need == Need::Vital && length <= VITAL_BYTES_MAX;
+    let (body, _claim) = match bearer {
+        Ok(Some(bearer)) if admitted.is_ok() || is_exempt(need) => {
             head.extensions.insert(bearer);
             let body = body::read(sent, BODY_BYTES_MAX).await?;
             // The sender may have held the body back until after its token was revoked.
@@ -51,12 +57,12 @@ pub async fn guard(
                 let bearer = bearer_of(&api.tokens, &head.headers, known_need).await?;
                 head.extensions.insert(bearer);
             }
-            (Body::from(body), Some(claim))
+            (Body::from(body), if is_exempt(known_need) { None } else { admitted? })
         }
         // Nobody gets memory without a token.
         outsider => {
             body::discard(sent).await;
-            (outsider.map(|_| Body::empty())?, None)
+            (outsider.map(|_| Body::empty())?, admitted?)
         }
     };
     let (is_read, headers) = (head.method.is_safe(), head.headers.clone());
@@ -69,12 +75,16 @@ pub async fn guard(
             if began.elapsed() > HELD_BACK {
                 bearer_of(&api.tokens, &headers, need).await?;
             }
-            api.limits.charge(name, answer).await?
+            if is_exempt(need) { answer } else { api.limits.charge(name, answer).await? }
         }
         None => api.limits.in_turn(None, answer).await,
     };
     // A cached "current" would be a lie.
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    // Or nginx, as it comes, holds a stream's events back until they fill its buffer.
+    if response.body().size_hint().exact().is_none() {
+        response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
+    }
     Ok(response)
 }
 
@@ -92,13 +102,12 @@ fn admit(
     api: &Api,
     head: &Parts,
     token: Option<&str>,
-    sent: &Body,
+    length: usize,
 ) -> Result<Option<Claim>, Problem> {
     if head.extensions.get::<Arc<Connection>>().is_some_and(|it| !it.assign(token)) {
         return Err(Problem::over_share("connections. Close some"));
     }
-    let length = sent.size_hint().upper().unwrap_or(u64::MAX).min(BODY_BYTES_MAX as u64);
-    token.map(|token| api.limits.claim(token, length as usize)).transpose()
+    token.map(|token| api.limits.claim(token, length)).transpose()
 }
 
 /// Until its body has come, whatever may be a retraction is taken for one.

@@ -2,7 +2,8 @@
 //!
 //! A connection is a *stranger* until a request on it shows a token. Strangers have a quarter of
 //! the room to themselves, and a new one is never turned away, for it may be a crew: when that
-//! room is full, the address that holds most of it loses its oldest. Tokens share the rest.
+//! room is full, the address that holds most of it loses its oldest. An eighth is set
+//! aside in equal parts for the tokens that a node can have, and they share the rest.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -11,6 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::Notify;
 
+use crate::folder::tokens::TOKENS_MAX;
 use crate::share::{Claim, Pool};
 
 pub struct Connections {
@@ -41,8 +43,9 @@ enum Holder {
 impl Connections {
     pub fn new(room: usize) -> Arc<Connections> {
         let strangers = Strangers { room: room / 4, ..Strangers::default() };
+        let floor = room / 8 / TOKENS_MAX;
         Arc::new(Connections {
-            tokens: Pool::new(room - strangers.room),
+            tokens: Pool::new(room - strangers.room - floor * TOKENS_MAX, floor),
             strangers: strangers.into(),
         })
     }

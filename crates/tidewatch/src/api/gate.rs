@@ -9,16 +9,19 @@ use std::time::Duration;
 use std::{io, thread};
 
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use super::Problem;
 use crate::folder::tokens::{Bearer, Issued, Tokens};
 
 /// Unasked, so that the last sound reading is recent at a node that has no callers.
 const READ_EVERY: Duration = Duration::from_secs(1);
-/// Both count from when a reading began, so one that hangs is waited for only once.
+/// All callers' waits for one reading count together, so one that hangs is waited for only once.
 const READ_WAIT: Duration = Duration::from_secs(10);
 const VITAL_READ_WAIT: Duration = Duration::from_secs(2);
+/// Waits are counted in these, so that a pause of the whole process counts for one at most, and is
+/// not taken for a disk that hangs.
+const SLICE: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Need {
@@ -31,20 +34,22 @@ struct Readings {
     last_sound: Issued,
     /// When the last that has ended began, and whether it was sound.
     last: Option<(Instant, bool)>,
-    busy_since: Option<Instant>,
+    /// How long callers have waited for the one that is under way.
+    waited: Duration,
 }
 
 /// Clones share one thread, which ends with the last of them.
 #[derive(Clone)]
 pub struct Gate {
     wake: SyncSender<()>,
-    readings: watch::Receiver<Readings>,
+    readings: watch::Sender<Readings>,
 }
 
 impl Gate {
     pub fn open(tokens: Tokens) -> io::Result<Gate> {
         let last_sound = tokens.issued().ok().flatten().unwrap_or_default();
-        let (publish, readings) = watch::channel(Readings { last_sound, ..Readings::default() });
+        let readings = watch::Sender::new(Readings { last_sound, ..Readings::default() });
+        let publish = readings.clone();
         let (wake, woken) = mpsc::sync_channel(1);
         thread::Builder::new()
             .name("tokens".into())
@@ -58,13 +63,25 @@ impl Gate {
     }
 
     pub async fn bearer(&self, secret: &str, need: Need) -> Result<Option<Bearer>, Problem> {
-        let (asked, mut readings) = (Instant::now(), self.readings.clone());
+        let (asked, mut readings) = (Instant::now(), self.readings.subscribe());
         let _ = self.wake.try_send(());
         let stand_in = |it: &Readings| it.last_sound.bearer(secret).filter(|_| need == Need::Vital);
         let wait = stand_in(&readings.borrow()).map_or(READ_WAIT, |_| VITAL_READ_WAIT);
-        let deadline = readings.borrow().busy_since.unwrap_or(asked) + wait;
         let is_fresh = |it: &Readings| it.last.is_some_and(|(began, _)| began >= asked);
-        let _ = timeout_at(deadline, readings.wait_for(is_fresh)).await;
+        let (mut waited, last) = {
+            let readings = readings.borrow();
+            (readings.waited, readings.last)
+        };
+        while waited < wait && timeout(SLICE, readings.wait_for(is_fresh)).await.is_err() {
+            waited += SLICE;
+            // Nobody needs waking for this.
+            self.readings.send_if_modified(|it| {
+                if it.last == last {
+                    it.waited = it.waited.max(waited);
+                }
+                false
+            });
+        }
         let readings = readings.borrow();
         if matches!(readings.last, Some((began, true)) if began >= asked) {
             return Ok(readings.last_sound.bearer(secret));
@@ -79,7 +96,6 @@ impl Gate {
 fn read(tokens: &Tokens, woken: &Receiver<()>, readings: &watch::Sender<Readings>) {
     while woken.recv_timeout(READ_EVERY) != Err(RecvTimeoutError::Disconnected) {
         let began = Instant::now();
-        readings.send_modify(|it| it.busy_since = Some(began));
         let read = match tokens.issued() {
             // No command deletes or empties the file, so it has gone with its folder or its disk.
             Ok(None) if !readings.borrow().last_sound.is_empty() => {
@@ -90,7 +106,7 @@ fn read(tokens: &Tokens, woken: &Receiver<()>, readings: &watch::Sender<Readings
         let was_sound = readings.borrow().last.is_none_or(|(_, is_sound)| is_sound);
         let failure = read.as_ref().err().filter(|_| was_sound).cloned();
         readings.send_modify(|it| {
-            (it.last, it.busy_since) = (Some((began, read.is_ok())), None);
+            (it.last, it.waited) = (Some((began, read.is_ok())), Duration::ZERO);
             if let Ok(issued) = read {
                 it.last_sound = issued;
             }

@@ -25,6 +25,9 @@ const MEMORY_BYTES: usize = 64 << 20;
 /// A page ends with the item that takes it past this, however few came before.
 const PAGE_BYTES: usize = 256 << 10;
 
+/// Each token has this beside what all share: one stream, and its requests of the usual size.
+const FLOOR_BYTES: usize = PAGE_BYTES + (64 << 10);
+
 const READS_AT_ONCE: usize = 8;
 /// A read that takes longer is waiting for something, which costs nothing, and gives up its turn.
 const TURN: Duration = Duration::from_millis(10);
@@ -36,17 +39,13 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { memory: Pool::new(MEMORY_BYTES), turns: Mutex::default() }
+        Limits { memory: Pool::new(MEMORY_BYTES, FLOOR_BYTES), turns: Mutex::default() }
     }
 }
 
 impl Limits {
     pub fn claim(&self, token: &str, bytes: usize) -> Result<Claim, Problem> {
-        self.memory.claim(token, bytes).ok_or_else(|| {
-            Problem::over_share(
-                "memory. Read the answers that it has asked for, or end some streams",
-            )
-        })
+        self.memory.claim(token, bytes).ok_or_else(no_memory)
     }
 
     pub async fn in_turn<T>(&self, token: Option<&str>, read: impl Future<Output = T>) -> T {
@@ -76,12 +75,16 @@ impl Limits {
                 Bytes::from_owner(Charged { bytes, _claim }).into()
             }
             None => {
-                let claim = self.claim(token, PAGE_BYTES)?;
+                let claim = self.memory.claim_for_long(token, PAGE_BYTES).ok_or_else(no_memory)?;
                 Body::from_stream(body.into_data_stream().inspect(move |_| _ = &claim))
             }
         };
         Ok(Response::from_parts(head, body))
     }
+}
+
+fn no_memory() -> Problem {
+    Problem::over_share("memory. Read the answers that it has asked for, or end some streams")
 }
 
 struct Charged {

@@ -18,7 +18,7 @@ const FILE: &str = "tokens.json";
 pub const NAME_BYTES_MAX: usize = 32;
 
 /// Keeps the file cheap to read for each request.
-const TOKENS_MAX: usize = 256;
+pub const TOKENS_MAX: usize = 256;
 
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum, utoipa::ToSchema,

@@ -48,8 +48,9 @@ fn crews_carry_on(fleet: &Fleet) {
 #[track_caller]
 fn await_turned_away(fleet: &Fleet, token: &str) {
     until("the token to have its share", || {
-        Caller::outsider(fleet, 0).bearing(token).get("/v1/status").status == 429
+        Caller::outsider(fleet, 0).bearing(token).get("/v1/members?stale=true").status == 429
     });
+    Caller::outsider(fleet, 0).bearing(token).get("/v1/status").expect(200);
 }
 
 fn peak_memory_mb(fleet: &Fleet) -> u64 {
@@ -126,4 +127,41 @@ fn a_token_that_never_reads_or_never_finishes_sending_takes_only_its_share_of_me
         next = page["next"].as_str().map(String::from);
     }
     assert_eq!(keys, 1000, "pages that are cut short skip nothing");
+}
+
+/// The crew's token follows the order too, as a bridge's does.
+#[test]
+fn viewers_with_open_streams_shut_nobody_out() {
+    let fleet = Fleet::live(4);
+    let mut streams = Vec::new();
+    for number in 0..250 {
+        let viewer = issue(&fleet, &format!("viewer{number}"), Role::Viewer);
+        for path in ["/v1/order/stream", "/v1/observed/stream", "/v1/observed/stream"] {
+            streams.extend(hold(&fleet, 1, &get(path, &viewer)));
+            streams.last_mut().unwrap().read_exact(&mut [0]).unwrap();
+        }
+    }
+    let crew = Caller::outsider(&fleet, 0).bearing(&issue(&fleet, "crew", Role::Operator));
+    let mut order = crew.stream("");
+    crew.get("/v1/status").expect(200);
+    let granted = crew.grant(lockout("T1"));
+    assert_eq!(order.next().unwrap().1["id"], granted["id"]);
+    crew.send("POST", "/v1/turbines/T1/isolation", r#"{"isolated": false}"#).expect(202);
+    let update = |n| json!({"key": format!("p001/{n}"), "set": "a".repeat(4000)});
+    let batch = json!({"updates": (0..100).map(update).collect::<Vec<_>>()});
+    crew.send("POST", "/v1/observed", &batch.to_string()).expect(200);
+}
+
+#[test]
+fn a_token_that_has_used_its_share_can_still_retract() {
+    let fleet = Fleet::live(4);
+    let token = issue(&fleet, "greedy", Role::Operator);
+    let _held = hold(&fleet, 300, &get("/v1/order/stream", &token));
+    let head = get("/v1/observed", &token).replace("GET", "POST");
+    let _bodies =
+        hold(&fleet, 100, &head.replace("\r\n\r\n", "\r\nContent-Length: 1000000\r\n\r\n"));
+    await_turned_away(&fleet, &token);
+    let greedy = Caller::outsider(&fleet, 0).bearing(&token);
+    greedy.propose(&lockout("T1")).problem(429, "over_share");
+    greedy.send("POST", "/v1/turbines/T1/isolation", r#"{"isolated": false}"#).expect(202);
 }

@@ -59,6 +59,7 @@ impl Caller {
     pub fn stream(&self, query: &str) -> impl Iterator<Item = (String, Value)> + use<> {
         let response = self.open("GET", &format!("/v1/order/stream{query}"), "");
         assert_eq!(response.headers()["content-type"], "text/event-stream");
+        assert_eq!(response.headers()["x-accel-buffering"], "no");
         let mut id = String::new();
         BufReader::new(response.into_body().into_reader()).lines().filter_map(move |line| {
             match line.unwrap().split_once(": ")? {

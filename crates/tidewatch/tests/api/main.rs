@@ -13,6 +13,7 @@ mod http;
 mod monitoring;
 mod order;
 mod outcomes;
+mod pauses;
 mod root;
 #[path = "../support/mod.rs"]
 mod support;
