@@ -16,6 +16,7 @@
 mod lock;
 mod owner;
 pub mod register;
+mod sheet;
 pub mod tokens;
 pub mod trial;
 

@@ -2,6 +2,7 @@
 //! export from an asset system can be used as it is. But it may be a misspelling of one that is
 //! missing, and a turbine with no platform needs no word on isolation. So then the file is refused.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,11 +10,28 @@ use serde::de::DeserializeOwned;
 use tidewatch_fleet::Genesis;
 use tidewatch_ledger::{Ledger, Register};
 
+use super::sheet::{Cell, Columns, Sheet};
 use crate::api::{Changes, Turbine};
 
-/// With no `needs_isolation`, a turbine that has a platform needs its word, which is safe.
-const TURBINE_COLUMNS: [&str; 6] =
-    ["name", "turbine", "unit_id", "latitude", "longitude", "needs_isolation"];
+const FILES: [&str; 3] = ["turbines.csv", "crews.csv", "people.csv"];
+
+const TURBINES: Columns = &[
+    ("name", Cell::Text),
+    ("turbine", Cell::Text),
+    ("unit_id", Cell::Text),
+    ("latitude", Cell::Degrees),
+    ("longitude", Cell::Degrees),
+    ("platform", Cell::Text),
+    ("needs_isolation", Cell::YesOrNo),
+];
+const CREWS: Columns = &[("name", Cell::Text), ("vessel", Cell::Text)];
+const PEOPLE: Columns = &[
+    ("name", Cell::Text),
+    ("full_name", Cell::Text),
+    ("role", Cell::Word),
+    ("crew", Cell::Text),
+    ("key", Cell::Text),
+];
 
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct Source {
@@ -28,21 +46,17 @@ pub struct Source {
 impl Source {
     pub fn read(&self) -> Result<Option<Changes>> {
         let Some(dir) = &self.register else { return Ok(None) };
-        let read =
-            |optional| rows::<Turbine>(&dir.join("turbines.csv"), &TURBINE_COLUMNS, optional);
-        let mut turbines = read(&["platform"])?;
-        // One with no platform needs no word, unless that column says so and has it refused.
-        if turbines.iter().any(|it| it.platform.is_none()) {
-            turbines = read(&["platform", "needs_isolation"])?;
-        }
+        let [turbines, crews, people] = files_in(dir)?;
+        // With no `needs_isolation`, a turbine that has a platform needs its word, which is safe.
+        // One with no platform needs none, unless that column says so and has it refused.
+        let needed = |turbines: &[Turbine]| match turbines.iter().all(|it| it.platform.is_some()) {
+            true => &["platform"][..],
+            false => &["platform", "needs_isolation"],
+        };
         let changes = Changes {
-            turbines,
-            crews: rows(&dir.join("crews.csv"), &["name"], &["vessel"])?,
-            people: rows(
-                &dir.join("people.csv"),
-                &["name", "full_name", "role"],
-                &["crew", "key"],
-            )?,
+            turbines: rows(turbines, TURBINES, needed)?,
+            crews: rows(crews, CREWS, |_| &["vessel"])?,
+            people: rows(people, PEOPLE, |_| &["crew", "key"])?,
             domain: self.domain.clone(),
             ..Changes::default()
         };
@@ -52,36 +66,48 @@ impl Source {
     }
 }
 
-/// The `optional` columns may be left out only if all that are there are those or the `usual`.
-fn rows<T: DeserializeOwned>(path: &Path, usual: &[&str], optional: &[&str]) -> Result<Vec<T>> {
-    if !path.exists() {
-        return Ok(Vec::new());
+/// Each of `FILES`, in any case. One may be missing, unless another file might be meant for it.
+fn files_in(dir: &Path) -> Result<[Option<PathBuf>; 3]> {
+    let cannot = || format!("can't read the folder {}", dir.display());
+    let (mut found, mut others) = ([None, None, None], Vec::new());
+    for entry in fs::read_dir(dir).with_context(cannot)? {
+        let entry = entry.with_context(cannot)?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        match FILES.iter().position(|file| file.eq_ignore_ascii_case(&name)) {
+            Some(at) => {
+                let twin = found[at].replace(entry.path());
+                ensure!(twin.is_none(), "{} has two of {}. Keep one", dir.display(), FILES[at]);
+            }
+            None => others.push(name),
+        }
     }
-    let cannot = || format!("can't read {}", path.display());
-    let reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path);
-    let mut reader = reader.with_context(cannot)?;
-    let spelt = |column: &str| column.to_lowercase().replace([' ', '-'], "_");
-    let columns: csv::StringRecord =
-        reader.headers().with_context(cannot)?.iter().map(spelt).collect();
-    let is_known = |column: &str| usual.contains(&column) || optional.contains(&column);
-    let unknown = columns.iter().find(|it| !is_known(it));
-    let missing = optional.iter().find(|&&name| !columns.iter().any(|it| it == name));
-    if let Some((unknown, missing)) = unknown.zip(missing) {
-        bail!(
-            "{} has the unknown column {unknown:?}, and none named {missing:?}. Rename that, or add \
-             this and leave it empty",
-            path.display()
-        );
+    for (missing, _) in FILES.iter().zip(&found).filter(|(_, path)| path.is_none()) {
+        let stem = missing.trim_end_matches(".csv").trim_end_matches('s');
+        let might_be = |name: &&String| {
+            let name = name.to_lowercase();
+            !name.starts_with('.') && (name.starts_with(stem) || name.ends_with(".csv"))
+        };
+        if let Some(other) = others.iter().find(might_be) {
+            bail!(
+                "{} has no {missing}, but it has {other}. Save that as {missing}, or move it away",
+                dir.display()
+            );
+        }
     }
-    let known_of = |row: &csv::StringRecord| {
-        let cells = row.iter().zip(&columns).filter(|(_, column)| is_known(column));
-        let mut known: csv::StringRecord = cells.map(|(cell, _)| cell).collect();
-        known.set_position(row.position().cloned());
-        known
-    };
-    let known = known_of(&columns);
-    let rows = reader.into_records().map(|row| known_of(&row?).deserialize(Some(&known)));
-    rows.collect::<Result<_, _>>().with_context(cannot)
+    Ok(found)
+}
+
+/// The columns that are `needed` for these rows may be left out only if no column is unknown.
+fn rows<T: DeserializeOwned>(
+    path: Option<PathBuf>,
+    known: Columns,
+    needed: impl Fn(&[T]) -> &'static [&'static str],
+) -> Result<Vec<T>> {
+    let Some(path) = path else { return Ok(Vec::new()) };
+    let sheet = Sheet::read(&path, known)?;
+    let rows = sheet.rows()?;
+    sheet.rule_out_misspelling(needed(&rows))?;
+    Ok(rows)
 }
 
 /// Has the fleet start with this register.
@@ -90,3 +116,6 @@ pub fn endow(genesis: &mut Genesis, changes: Changes) -> Result<()> {
     genesis.inheritance = Some(Ledger::endow(register.context("the register is unsound")?));
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,76 @@
+use super::*;
+
+const PLAIN: &str = "name,latitude,longitude,platform,needs_isolation\n\
+                     T1,54.18,-5.5,p001,false\n\
+                     T2,54.2,6,p002,\n";
+
+fn read(files: &[(&str, &[u8])]) -> Result<Changes, String> {
+    let dir = tempfile::tempdir().unwrap();
+    for (name, bytes) in files {
+        fs::write(dir.path().join(name), bytes).unwrap();
+    }
+    let source = Source { register: Some(dir.path().into()), ..Source::default() };
+    source.read().map(Option::unwrap).map_err(|error| format!("{error:#}"))
+}
+
+#[track_caller]
+fn refusal(text: &str) -> String {
+    read(&[("turbines.csv", text.as_bytes())]).unwrap_err()
+}
+
+#[test]
+fn turbines_are_the_same_however_a_spreadsheet_saved_them() {
+    let plain = read(&[("turbines.csv", PLAIN.as_bytes())]).unwrap().turbines;
+    assert_eq!((plain[0].longitude, plain[0].needs_isolation), (-5.5, Some(false)));
+    let utf_16 = format!("\u{feff}{}", PLAIN.replace(',', "\t"));
+    let utf_16 = utf_16.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let texts = [
+        PLAIN.replace("false", "FALSE"),
+        PLAIN.replace("false", "No"),
+        PLAIN.replace(',', ";").replace('.', ","),
+        PLAIN.replace("54.18", "\"54,18\""),
+        PLAIN.replace("p002,", "p002"),
+        PLAIN.replace('\n', ",,\r\n  \r\n,,,,\r\n"),
+        format!("\u{feff}{PLAIN}"),
+        format!("Turbine,,\nof the north field\n\n{PLAIN}"),
+        format!("sep=;\n{}", PLAIN.replace(',', ";")),
+    ];
+    for bytes in texts.map(String::into_bytes).into_iter().chain([utf_16]) {
+        let turbines = read(&[("Turbines.CSV", &bytes)]).map(|it| it.turbines);
+        assert_eq!(turbines.as_ref(), Ok(&plain), "{}", String::from_utf8_lossy(&bytes));
+    }
+}
+
+#[test]
+fn a_file_that_might_be_meant_for_a_missing_one_is_named() {
+    let crews = ("crews.csv", &b"name\nC1\n"[..]);
+    for name in ["Turbine.csv", "turbines.xlsx", "turbines.csv.txt", "assets.csv"] {
+        let refusal = read(&[crews, (name, PLAIN.as_bytes())]).unwrap_err();
+        assert!(refusal.contains(&format!("no turbines.csv, but it has {name}")), "{refusal}");
+    }
+    assert_eq!(read(&[crews, ("notes.txt", b"")]).unwrap().crews.len(), 1);
+}
+
+#[test]
+fn an_export_is_told_all_the_columns_that_it_lacks_at_once() {
+    let refusal = refusal("unit_id,latitude,longitude,model\nSEE9001,54.18,5.56,M 5.0\n");
+    assert!(
+        refusal.contains(r#"["model"], and lacks ["platform", "needs_isolation"]"#),
+        "{refusal}"
+    );
+}
+
+#[test]
+fn a_cell_that_can_not_be_read_is_named_with_its_line() {
+    for (was, now, cause) in [
+        ("false", "maybe", "its needs_isolation: \"maybe\" is neither"),
+        ("54.18", "54°11'", "its latitude: \"54°11'\" is not in degrees"),
+        ("54.18", "54,18", "\"false\" is under no column"),
+    ] {
+        let refusal = refusal(&PLAIN.replace(was, now));
+        assert!(refusal.starts_with("line 2 of") && refusal.contains(cause), "{refusal}");
+    }
+    assert!(refusal(&PLAIN.replace("longitude", "Platform")).contains("2 columns named"));
+    let refusal = read(&[("people.csv", b"name,full_name,role\nj,J\xf6rg,technician\n")]);
+    assert!(refusal.unwrap_err().contains("is not UTF-8"));
+}
