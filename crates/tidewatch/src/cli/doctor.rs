@@ -140,6 +140,9 @@ fn history(folder: &Folder, config: &Config) -> Result<Finding> {
         return Ok(Sound("too little has been written to say how long it will be kept".into()));
     };
     let describe = |Outlook { bytes_a_day, days, limit }, kind| {
+        if !days.is_finite() {
+            return "whole, since none is being written".into();
+        }
         let lasts = if days < 2.0 {
             format!("{:.1} hours", days * 24.0)
         } else {

@@ -212,7 +212,8 @@ impl Segments {
         // On a short disk the fleet's history goes first, so ours has first call on the room.
         let own =
             outlook(bytes_a_day * own_share, retention.own_days, retention.own_mb, room as f64);
-        let left = (room as f64 - own.days * own.bytes_a_day).max(0.0);
+        let taken = if own.bytes_a_day > 0.0 { own.days * own.bytes_a_day } else { 0.0 };
+        let left = (room as f64 - taken).max(0.0);
         Some([outlook(bytes_a_day, retention.fleet_days, retention.fleet_mb, left), own])
     }
 

@@ -71,6 +71,7 @@ fn the_package_holds_working_programs_and_confined_services() {
     );
     assert_eq!(fs::read_dir(root.join("usr/bin")).unwrap().count(), 2);
     assert!(root.join("usr/share/bash-completion/completions/tidewatch").exists());
+    assert!(root.join("usr/share/doc/tidewatch/docs/../README.md").exists());
 
     for name in ["tidewatch.service", "tidewatch-mqtt.service", "tidewatch-opcua.service"] {
         let unit = root.join("lib/systemd/system").join(name);

@@ -138,6 +138,14 @@ fn the_outlook_names_the_limit_that_will_be_met_first() {
 }
 
 #[test]
+fn a_node_that_writes_nothing_leaves_its_whole_disk_to_the_fleet() {
+    let data = tempfile::tempdir().unwrap();
+    let (segments, silent) = (twenty_days(data.path()), MemberId(9));
+    let [fleet, _] = segments.outlook(silent, Retention::default(), 77 << 30, day(19)).unwrap();
+    assert!(fleet.limit != Limit::Disk && fleet.days > 1.0, "{fleet:?}");
+}
+
+#[test]
 fn a_segment_that_can_not_be_read_is_kept_and_shows_as_a_gap() {
     let data = tempfile::tempdir().unwrap();
     let segments = twenty_days(data.path());
