@@ -13,7 +13,7 @@ use ureq::http::Response;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body, RequestBuilder};
 
-use crate::api::{Draft, HEARTBEAT, Problem, Record, Saved};
+use crate::api::{Draft, HEARTBEAT, Problem, Record, Saved, TICKET_HEADER};
 use crate::files;
 use crate::folder::Folder;
 use crate::folder::trial::Manifest;
@@ -161,9 +161,18 @@ impl Client {
         self.parse(self.accept(request.send_json(body))?)
     }
 
-    /// However often it is repeated with one `key`, the node applies the batch once.
-    pub fn write(&self, batch: &impl Serialize, key: &str) -> Result<Saved, ClientError> {
-        let request = self.posting("/v1/observed").header("Idempotency-Key", key);
+    /// However often it is repeated with one `key`, the node applies the batch once. With a `ticket`
+    /// from before the first try, that holds through a lost disk too.
+    pub fn write(
+        &self,
+        batch: &impl Serialize,
+        key: &str,
+        ticket: Option<&str>,
+    ) -> Result<Saved, ClientError> {
+        let mut request = self.posting("/v1/observed").header("Idempotency-Key", key);
+        if let Some(ticket) = ticket {
+            request = request.header(TICKET_HEADER, ticket);
+        }
         self.parse(self.accept(request.send_json(batch))?)
     }
 

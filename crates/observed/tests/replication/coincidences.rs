@@ -35,8 +35,7 @@ fn lose_the_disk(network: &mut Network) {
 }
 
 fn put_back(network: &mut Network, backup: Disk) {
-    network.restart_on(0, backup);
-    network.nodes[0].replica.restored();
+    network.restore(0, backup);
 }
 
 fn back_up(network: &mut Network) -> Disk {

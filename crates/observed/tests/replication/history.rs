@@ -469,10 +469,8 @@ fn a_log_that_is_put_back_beside_later_segments_gives_no_update_twice() {
         let log = network.nodes[1].disk.log.clone();
         roll(&mut network, 4);
         let history = network.nodes[1].disk.history.clone();
-        let newest = *history.last_key_value().unwrap().0;
         network.link(Vec::new());
         network.restart_on(1, Disk { log, history, ..Disk::default() });
-        network.nodes[1].replica.follow_segment(newest);
         roll(&mut network, rolls_in_cut);
         network.link(vec![(0, 1)]);
         network.settle(all, 20);
@@ -512,10 +510,8 @@ fn assert_history_outlasts_restores(starts: usize, restores: usize, damage: fn(&
     for _ in 0..restores {
         let mut history = network.nodes[1].disk.history.clone();
         damage(history.values_mut().last().unwrap());
-        let newest = *history.last_key_value().unwrap().0;
         network.link(Vec::new());
         network.restart_on(1, Disk { log: log.clone(), history, ..Disk::default() });
-        network.nodes[1].replica.follow_segment(newest);
         network.write(1, &[set("p002/r", 0)]);
         network.link(vec![(0, 1)]);
         network.settle(all, 20);

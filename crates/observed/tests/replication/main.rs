@@ -2,6 +2,7 @@
 
 mod coincidences;
 mod faults;
+mod format8;
 mod freshness;
 mod history;
 mod liars;

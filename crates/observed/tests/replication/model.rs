@@ -112,8 +112,7 @@ impl Story {
         self.network.run(1.5);
         self.may_be_lost.extend(self.held(node).difference(&elsewhere));
         self.lives[node] += 1;
-        self.network.restart_on(node, disk);
-        self.network.nodes[node].replica.restored();
+        self.network.restore(node, disk);
     }
 
     fn new_key(&mut self, node: usize) {

@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::{Rng, SeedableRng};
@@ -16,7 +16,7 @@ use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
-    Chore, Config, Content, Envelope, IdempotencyKey, Message, Output, Past, Port, Receipt,
+    Chore, Config, Content, Envelope, IdempotencyKey, Message, Output, Port, Receipt, Recovered, Taken, Ticket,
     Replica, Reply, Report, Routes, Update, Vouched, WriteError,
 };
 
@@ -40,31 +40,16 @@ pub struct Disk {
     pub history: BTreeMap<Timestamp, Vec<Vec<u8>>>,
     pub written_bytes: usize,
     pub flushes: usize,
-}
-
-/// A node's disk, for as long as its replica is at work.
-#[derive(Debug, Clone, Default)]
-struct Lent(Arc<Mutex<Disk>>);
-
-impl Past for Lent {
-    fn open(&self) -> Vec<Vec<u8>> {
-        self.0.lock().unwrap().log.clone()
-    }
-
-    fn closed(&self) -> Vec<Timestamp> {
-        self.0.lock().unwrap().history.keys().copied().collect()
-    }
-
-    fn read(&self, name: Timestamp) -> Vec<Vec<u8>> {
-        self.0.lock().unwrap().history[&name].clone()
-    }
+    /// The next start can tell that it is a copy.
+    pub is_copy: bool,
 }
 
 pub struct Node {
     id: MemberId,
     pub replica: Replica,
     pub disk: Disk,
-    lent: Lent,
+    /// What lies beside its key. A new machine has none, and a whole one that comes back has an old list.
+    pub starts: Vec<StartId>,
     pub saved: Option<Receipt>,
     pub proofs: Vec<Evidence>,
     /// Bytes that arrived in each second.
@@ -158,7 +143,7 @@ impl Network {
             in_flight: VecDeque::new(),
         };
         for index in 0..members {
-            let node = network.boot(index, Disk::default());
+            let node = network.boot(index, Disk::default(), Vec::new());
             network.nodes.push(node);
         }
         network
@@ -215,7 +200,17 @@ impl Network {
 
     /// A crash, which loses whatever was not flushed, and a start on `disk`.
     pub fn restart_on(&mut self, index: usize, disk: Disk) {
-        self.nodes[index] = self.boot(index, disk);
+        self.restart_with(index, disk, self.nodes[index].starts.clone());
+    }
+
+    /// The same on a disk that shows itself to be a copy.
+    pub fn restore(&mut self, index: usize, disk: Disk) {
+        self.restart_on(index, Disk { is_copy: true, ..disk });
+    }
+
+    /// The same with another folder too, which lists these `starts`.
+    pub fn restart_with(&mut self, index: usize, disk: Disk, starts: Vec<StartId>) {
+        self.nodes[index] = self.boot(index, disk, starts);
         self.in_flight.retain(|(_, from, to, _)| *from != index && *to != index);
         self.nodes.iter_mut().for_each(|node| node.unlink(index));
         self.link(self.links());
@@ -239,13 +234,22 @@ impl Network {
         updates: &[Update],
         key: Option<IdempotencyKey>,
     ) -> Result<Receipt, WriteError> {
+        self.try_write_with(index, updates, (key, None)).map(|it| it.receipt)
+    }
+
+    pub fn try_write_with(
+        &mut self,
+        index: usize,
+        updates: &[Update],
+        (key, ticket): (Option<IdempotencyKey>, Option<Ticket>),
+    ) -> Result<Taken, WriteError> {
         let (now, mut out) = (self.now(), Vec::new());
         let Node { clock_ahead, clock_behind, .. } = self.nodes[index];
         let wall = Timestamp(now.wall.after(clock_ahead).0 - clock_behind.as_millis() as u64);
         let now = Now { wall, ..now };
-        let client = key.map(|key| tidewatch_observed::Client { name: "plant", key: Some(key) });
+        let client = key.map(|key| tidewatch_observed::Client { name: "plant", key: Some(key), ticket, session: None });
         let receipt =
-            self.nodes[index].with_disk(|it| it.write_for(client, now, updates, &mut out));
+            self.nodes[index].replica.write_for(client, now, updates, &mut out);
         self.carry_out(index, out);
         receipt
     }
@@ -325,7 +329,7 @@ impl Network {
                     ((self.roster.clone(), self.vouched.clone()), self.routes(index));
                 let (node, began) = (&mut self.nodes[index], Instant::now());
                 let briefing = node.port.brief(now.uptime, fleet, routes);
-                node.report = Some(node.with_disk(|it| it.turn(now, briefing, &mut out)));
+                node.report = Some(node.replica.turn(now, briefing, &mut out));
                 node.longest_tick = node.longest_tick.max(began.elapsed());
                 node.busy += began.elapsed();
             }
@@ -422,7 +426,7 @@ impl Network {
         has_more
     }
 
-    fn boot(&mut self, index: usize, disk: Disk) -> Node {
+    fn boot(&mut self, index: usize, mut disk: Disk, mut starts: Vec<StartId>) -> Node {
         let member = self.twins.get(&index).copied().unwrap_or(index);
         let config = Config {
             me: id(member),
@@ -432,13 +436,20 @@ impl Network {
             key: self.keys.get(&index).cloned().unwrap_or_else(|| trial::member_key(member)),
             seed: self.rng.random(),
         };
-        let (mut replica, lent) = (Replica::start(config, disk.log.clone()), Lent::default());
-        replica.read_from(Box::new(lent.clone()));
+        let recovered = Recovered {
+            records: disk.log.clone(),
+            newest_segment: disk.history.keys().last().copied(),
+            is_copy: std::mem::take(&mut disk.is_copy),
+            starts: starts.clone(),
+            ..Recovered::default()
+        };
+        let replica = Replica::start(config, recovered);
+        starts.push(replica.start_id());
         Node {
             id: id(index),
             replica,
             disk,
-            lent,
+            starts,
             saved: None,
             proofs: Vec::new(),
             arrived: BTreeMap::new(),
@@ -514,13 +525,6 @@ impl Node {
 
     pub fn queued_bytes(&self) -> usize {
         self.lanes.values().map(Lane::bytes).sum()
-    }
-
-    fn with_disk<T>(&mut self, call: impl FnOnce(&mut Replica) -> T) -> T {
-        std::mem::swap(&mut self.disk, &mut self.lent.0.lock().unwrap());
-        let outcome = call(&mut self.replica);
-        std::mem::swap(&mut self.disk, &mut self.lent.0.lock().unwrap());
-        outcome
     }
 
     fn unlink(&mut self, peer: usize) {

@@ -77,8 +77,7 @@ fn wrong_after(story: &str) -> Vec<String> {
                     present = Some(std::mem::replace(&mut network.keys, backup.1.clone()));
                 }
                 network
-                    .restart_on(0, present.as_ref().map(|_| backup.0.clone()).unwrap_or_default());
-                network.nodes[0].replica.restored();
+                    .restore(0, present.as_ref().map(|_| backup.0.clone()).unwrap_or_default());
             }
             "switch" => {
                 if let Some(keys) = present.take() {

@@ -631,8 +631,7 @@ fn a_backup_that_has_the_first_does_not_take_that_out_too() {
         let backup = network.nodes[0].disk.clone();
         in_a_cut(&mut network, Disk::default(), |network| send(network, "first", &first));
         network.run(15.0);
-        in_a_cut(&mut network, backup, |network| {
-            is_known_copy.then(|| network.nodes[0].replica.restored());
+        in_a_cut(&mut network, Disk { is_copy: is_known_copy, ..backup }, |network| {
             network.write(0, &[set("p001/other", 1)]);
         });
         network.run(15.0);
@@ -758,8 +757,7 @@ fn applies_each_batch_once(seed: u64, has_marks: bool) -> Result<(), String> {
     drawn.judge(&mut network)?;
     if let Some(backup) = backup {
         drawn.told.push("put back".into());
-        network.restart_on(0, backup);
-        network.nodes[0].replica.restored();
+        network.restore(0, backup);
         if drawn.rng.random_bool(0.5) {
             drawn.told.push("caught up".into());
             network.run(15.0);
@@ -783,8 +781,7 @@ fn applies_each_batch_once(seed: u64, has_marks: bool) -> Result<(), String> {
     });
     drawn.judge(&mut network)?;
     drawn.told.push("put back to the first disk".into());
-    in_a_cut(&mut network, with_the_firsts, |network| {
-        network.nodes[0].replica.restored();
+    in_a_cut(&mut network, Disk { is_copy: true, ..with_the_firsts }, |network| {
         network.write(0, &[set("p001/other", 2)]);
     });
     drawn.judge(&mut network)

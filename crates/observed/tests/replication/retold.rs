@@ -67,11 +67,10 @@ fn tell(story: &[Event], is_whole: bool) -> Shown {
                 give_a_new_key(&mut network);
                 (0..NODES).for_each(|node| network.restart(node));
             }
-            Lose => network.restart_on(0, Disk::default()),
+            Lose => network.restore(0, Disk::default()),
             BackUp(at) => backups[*at] = Some(network.nodes[0].disk.clone()),
             PutBack(at) => {
                 network.restart_on(0, backups[*at].clone().unwrap_or_default());
-                network.nodes[0].replica.restored();
             }
             Reach(peers) => network.link(peers.iter().map(|&it| (0, it)).collect()),
             CutOff(node) => {

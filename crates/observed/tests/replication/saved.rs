@@ -219,8 +219,7 @@ fn a_backup_that_is_put_back_does_not_pass_for_later_than_the_disk_that_came_bet
     network.link(vec![(0, 1), (1, 2)]);
     network.write(0, &[set("p001/r", 2), set("p001/q", 2)]);
     rest(&mut network);
-    network.restart_on(0, backup);
-    network.nodes[0].replica.restored();
+    network.restore(0, backup);
     network.write(0, &[set("p001/other", 3)]);
     network.restart(0);
     rest(&mut network);
@@ -561,8 +560,7 @@ fn is_described_as_last_said(key: &str, seed: u64, has_backups: bool) -> Result<
                 let public = |keys: &BTreeMap<_, SecretKey>| keys.get(&0).map(SecretKey::public);
                 present = (public(&keys) != public(&backup.1)).then_some(keys);
                 network.cut_off(|node| node == 0 && present.is_some());
-                network.restart_on(0, backup.0.clone());
-                network.nodes[0].replica.restored();
+                network.restore(0, backup.0.clone());
             }
             _ => {}
         }

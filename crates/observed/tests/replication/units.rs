@@ -351,8 +351,7 @@ fn keeps_the_words_last_given(seed: u64, is_long: bool) -> Result<(), String> {
             if fault == 3 {
                 present = Some(std::mem::replace(&mut network.keys, backup.1.clone()));
             }
-            network.restart_on(0, if fault == 1 { Disk::default() } else { backup.0.clone() });
-            network.nodes[0].replica.restored();
+            network.restore(0, if fault == 1 { Disk::default() } else { backup.0.clone() });
             network.run(1.5);
         }
         for step in cut * steps..(cut + 1) * steps {

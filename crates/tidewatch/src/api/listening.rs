@@ -425,8 +425,9 @@ async fn list(api: Api, key: String) {
         let inserts = Vec::from_iter(new.await.into_iter().flatten().map(insert));
         if !inserts.is_empty() {
             // With no room for it, the file keeps the listener.
-            let batch = move || Ok::<_, Problem>(inserts);
-            let _ = api.node.telemetry().write(OPERATOR.into(), None, batch).await;
+            let batch = move || Ok::<_, Problem>((inserts, None));
+            let sender = crate::runtime::Sender { token: OPERATOR.into(), key: None, ticket: None };
+            let _ = api.node.telemetry().write(sender, batch).await;
         }
     }
 }

@@ -453,7 +453,7 @@ impl Writer {
         // With one key for every attempt, one that timed out can't land on top of later readings.
         let (batch, key) = (json!({"updates": updates}), hex::encode(rand::random::<[u8; 16]>()));
         let mut is_marked = false;
-        persist(|| match self.node.write(&batch, &key) {
+        persist(|| match self.node.write(&batch, &key, None) {
             Err(ClientError::Problem(problem)) if is_for_a_full_set(updates, &problem) => {
                 Ok(Err(Unsaved::SetIsFull(problem.to_string())))
             }

@@ -1,0 +1,243 @@
+//! Disks of format 8, each held to the answers that release da2b0bd gave from it.
+//!
+//! They are whole fleets, as that release's own tests left them amid lost disks, backups, new keys, repeats and marks.
+//! journal/design/old-snapshots-stay-as-they-are.md says how to record more, and `DISKS_8=FOLDER` reads those.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Crypto, Hash, PublicKey, Roster, SecretKey, Timestamp, codec};
+use tidewatch_observed::Reading;
+use tidewatch_observed::history::Item;
+
+use super::history::{all_of, local};
+use super::network::{Disk, Network, ring};
+use super::*;
+
+#[derive(Serialize, Deserialize)]
+struct Fleet {
+    story: String,
+    /// Each distinct record once.
+    records: Vec<Vec<u8>>,
+    members: Vec<Member>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Member {
+    /// In order, the present one last.
+    public_keys: Vec<PublicKey>,
+    secret_key: [u8; 32],
+    closed: Vec<(Timestamp, Vec<u32>)>,
+    log: Vec<u32>,
+    answers: Vec<Answer>,
+    /// The keyed batches that it answered as saved before: the packed key, and each update.
+    repeats: Vec<(Vec<u8>, Vec<(String, Action)>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    key: String,
+    /// The value, conflicts, source time, quality, unit, age limit, author and time. Empty if there is none.
+    reading: Vec<String>,
+    history: Vec<String>,
+}
+
+fn fleets() -> impl Iterator<Item = Fleet> {
+    let usual = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disks-8");
+    let files = fs::read_dir(std::env::var("DISKS_8").unwrap_or(usual.into())).unwrap();
+    files.flat_map(|file| {
+        let packed = fs::read(file.unwrap().path()).unwrap();
+        let bytes = miniz_oxide::inflate::decompress_to_vec_zlib(&packed).unwrap();
+        codec::decode::<Vec<Fleet>>(&bytes).unwrap()
+    })
+}
+
+impl Fleet {
+    /// Each member at its first start in the new format, with no link.
+    fn start(&self) -> Network {
+        let mut network = Network::new(self.members.len(), Crypto::simulated(Hash::ZERO), 0);
+        let mut roster = Roster::clone(&network.roster);
+        for (row, member) in roster.members.iter_mut().zip(&self.members) {
+            row.former_keys = member.public_keys.clone();
+            row.key = row.former_keys.pop().unwrap();
+        }
+        (network.roster, network.vouches_at_once) = (Arc::new(roster), true);
+        let segment = |it: &[u32]| it.iter().map(|&at| self.records[at as usize].clone()).collect();
+        for (index, member) in self.members.iter().enumerate() {
+            let history = member.closed.iter().map(|(name, it)| (*name, segment(it))).collect();
+            network.keys.insert(index, SecretKey::from_seed(member.secret_key));
+            network.restart_with(index, Disk { log: segment(&member.log), history, ..Disk::default() }, vec![]);
+        }
+        network
+    }
+
+    /// Every node gave the same answers, and none was still to take another's updates.
+    fn had_settled(&self, network: &Network) -> bool {
+        let digest = |index: usize| network.nodes[index].replica.view().digest();
+        let is_on_its_key = |it: &Member| it.public_keys.last() == Some(&SecretKey::from_seed(it.secret_key).public());
+        (0..self.members.len()).all(|it| digest(it) == digest(0)) && self.members.iter().all(is_on_its_key)
+    }
+}
+
+/// How a reading compares with the recorded one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Likeness {
+    Same,
+    /// A mark no longer passes for a write, so the author and the time are now those of the value.
+    Marked,
+    /// The old reader guessed between disks that had not been joined. Its guess is among what is now shown.
+    InDoubt,
+    Different,
+}
+
+fn likeness(old: &[String], new: Option<&Reading>) -> Likeness {
+    let fields = new.map_or(Vec::new(), fields);
+    let Some(new) = new.filter(|_| fields != old) else {
+        return if fields == old { Likeness::Same } else { Likeness::Different };
+    };
+    let is_marked = ["Some(Bad)", "Some(Stale)"].contains(&fields[3].as_str());
+    let is_shown = |old: &String| match &new.content {
+        Content::Register(_) => {
+            *old == fields[0] || new.others.iter().any(|it| *old == format!("Register({it:?})"))
+        }
+        Content::Set(set) => old.split('"').skip(1).step_by(2).all(|it| set.iter().any(|element| element == it)),
+        Content::Counter(_) => true,
+    };
+    match old.first() {
+        Some(_) if is_marked && fields[..6] == old[..6] => Likeness::Marked,
+        value if new.in_doubt && value.is_none_or(is_shown) => Likeness::InDoubt,
+        _ => Likeness::Different,
+    }
+}
+
+fn fields(it: &Reading) -> Vec<String> {
+    vec![
+        format!("{:?}", it.content),
+        format!("{:?}", it.conflicts),
+        format!("{:?}", it.source.time.map(|it| it.0)),
+        format!("{:?}", it.source.quality),
+        format!("{:?}", it.source.unit),
+        format!("{:?}", it.source.stale_after_s),
+        it.author.0.to_string(),
+        it.time.0.to_string(),
+    ]
+}
+
+fn history(network: &Network, node: usize, key: &str) -> Vec<String> {
+    let line = |item| match item {
+        Item::Update { author, time, action: Action::Measure(value, it), .. } => {
+            let source = (it.time.map(|it| it.0), it.quality, it.unit, it.stale_after_s);
+            format!("{} {} Measure({value:?}, {source:?})", author.0, time.0)
+        }
+        Item::Update { author, time, action, .. } => format!("{} {} {action:?}", author.0, time.0),
+        Item::Gap(gap) => format!("{} gap {} {}", gap.author.unwrap().0, gap.from.0, gap.to.0),
+    };
+    local(network, node, &all_of(key)).into_iter().map(line).collect()
+}
+
+/// Counts each `node`'s readings by their likeness, and prints those that differ.
+fn compare(fleet: &Fleet, network: &Network, counts: &mut BTreeMap<Likeness, usize>) {
+    for (index, member) in fleet.members.iter().enumerate() {
+        let view = network.nodes[index].replica.view();
+        for Answer { key, reading, .. } in &member.answers {
+            let (new, story) = (view.get(key), &fleet.story);
+            let likeness = likeness(reading, new.as_ref());
+            if likeness == Likeness::Different {
+                let name = &Hash::of("fleet", &fleet.records).to_string()[..6];
+                println!("{story} {name} {index} {key}: {reading:?} is now {:?}", new.as_ref().map(fields));
+            }
+            *counts.entry(likeness).or_default() += 1;
+        }
+    }
+}
+
+#[test]
+fn every_key_reads_as_it_did() {
+    let mut counts = BTreeMap::new();
+    fleets().for_each(|fleet| compare(&fleet, &fleet.start(), &mut counts));
+    println!("{counts:?}");
+    assert!(!counts.contains_key(&Likeness::Different));
+    assert!(counts[&Likeness::Same] > 20 * counts[&Likeness::InDoubt]);
+}
+
+#[test]
+fn every_key_has_the_history_that_it_had() {
+    let (mut same, mut different) = (0, 0);
+    for fleet in fleets() {
+        let network = fleet.start();
+        for (index, member) in fleet.members.iter().enumerate() {
+            for Answer { key, history: old, .. } in &member.answers {
+                let new = history(&network, index, key);
+                *(if new == *old { &mut same } else { &mut different }) += 1;
+                (new != *old).then(|| println!("{} {index} {key}: {old:?} is now {new:?}", fleet.story));
+            }
+        }
+    }
+    assert_eq!(different, 0, "of {same}");
+}
+
+#[test]
+fn a_batch_that_was_saved_is_known_when_it_is_sent_again() {
+    let mut repeats = 0;
+    for fleet in fleets() {
+        let mut network = fleet.start();
+        for (index, member) in fleet.members.iter().enumerate() {
+            for (key, updates) in &member.repeats {
+                let updates = updates.iter().cloned().map(|(key, action)| Update { key, action });
+                let key = Some(codec::decode(key).unwrap());
+                let taken = network.try_write_with(index, &Vec::from_iter(updates), (key, None));
+                assert!(taken.unwrap().is_repeat, "{}", fleet.story);
+                repeats += 1;
+            }
+        }
+    }
+    assert!(repeats > 100);
+}
+
+/// Each node writes, and is killed: before its flush, at each record of that, and before its first roll.
+#[test]
+fn a_first_start_that_is_killed_anywhere_loses_nothing_and_an_empty_disk_is_given_it_all() {
+    let mut counts = BTreeMap::new();
+    for fleet in fleets() {
+        let mut network = fleet.start();
+        if !fleet.had_settled(&network) {
+            continue;
+        }
+        let keys = Vec::from_iter(fleet.members[0].answers.iter().map(|it| &it.key));
+        let read = |network: &Network, node: usize| {
+            Vec::from_iter(keys.iter().map(|key| network.nodes[node].replica.view().get(key)))
+        };
+        // The last member never writes again, so its snapshots stay as they were signed.
+        let last = fleet.members.len() - 1;
+        for index in 0..last {
+            let (old, before) = (network.nodes[index].disk.clone(), read(&network, index));
+            network.write(index, &[set(&format!("p{:03}/upgraded", index + 1), 1)]);
+            let new = network.nodes[index].disk.clone();
+            let rolled = new.history.iter().find(|it| old.history.get(it.0) != Some(it.1));
+            let grown = rolled.map_or(&new.log, |it| it.1);
+            for records in old.log.len()..=grown.len() {
+                network.restart_on(index, Disk { log: grown[..records].to_vec(), ..old.clone() });
+                let is_sure = |it: &Option<Reading>| it.as_ref().is_none_or(|it| !it.in_doubt);
+                let mut pairs = before.iter().zip(read(&network, index));
+                assert!(pairs.all(|(old, new)| !is_sure(old) || *old == new), "{}", fleet.story);
+            }
+            network.restart_on(index, new);
+        }
+        network.link(ring(last + 1, &[1]));
+        network.run(20.0);
+        network.settle(all, 60);
+        network.restart_on(0, Disk::default());
+        network.run(20.0);
+        network.settle(all, 60);
+        compare(&fleet, &network, &mut counts);
+        for Answer { key, history: old, .. } in &fleet.members[last].answers {
+            let new = history(&network, last, key);
+            let lost = old.iter().find(|it| !it.contains(" gap ") && !new.contains(it));
+            assert_eq!(lost, None, "{}", fleet.story);
+        }
+    }
+    println!("{counts:?}");
+    assert!(!counts.contains_key(&Likeness::Different) && counts[&Likeness::Same] > 100);
+}
