@@ -2,33 +2,30 @@
 //!
 //! A write's entry is logged just before its batch, and counts after a crash only if the batch
 //! is there too. Entries are on this node's disk alone. So the batch also leaves a
-//! [fingerprint](crate::state::fingerprints) in its author's state, and a lost branch brings those back.
+//! [receipt](crate::state::facts) in its author's state, and a lost branch brings those back.
 //!
-//! Until it has, a repeat is taken for a new write. So what the first batches of each start add is
-//! noted too, to be taken off again if a lost branch turns out to have the same batch.
+//! Nothing is ever undone. A client that must not be applied twice sends a [`Ticket`] from before its first
+//! try. A node that can't say what it has been sent since then refuses, as Kafka does an unknown producer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, StartId, codec};
+use tidewatch_fleet::{Hash, StartId, Timestamp};
 
-use crate::state::fingerprints::Fingerprint;
+use crate::state::facts::Request;
 use crate::state::vector::{KeyId, Place};
-use crate::update::{Action, Update};
+use crate::update::Update;
 
-/// Half an hour of ten writes a second. Each segment of the log opens with them all, in 0.6 MB.
+/// Half an hour of ten writes a second. Each segment of the log opens with them all, in 0.7 MB.
 pub const REMEMBERED_MAX: usize = 16_384;
 
-/// Of notes of adds, until the node has caught up. Each segment of the log opens with them.
-const ADDED_MAX: Bytes = Bytes { of_a_start: 4 << 20, of_all: 8 << 20 };
-/// From then on, for a branch that only a dark node holds. A client repeats a write soon after its
-/// node is back.
-const ADDED_KEPT: Bytes = Bytes { of_a_start: 256 << 10, of_all: 1 << 20 };
+/// Four times as many as a node can have tokens. Past that, what one has lost counts against all.
+const FORGETFUL_MAX: usize = 1024;
 
-struct Bytes {
-    of_a_start: usize,
-    of_all: usize,
-}
+/// Keyed writes are numbered within each start, so a number that a crash took is not given again.
+const WRITES_OF_A_START: u64 = 1 << 40;
 
 /// A client's name for a write.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,9 +44,43 @@ impl IdempotencyKey {
         IdempotencyKey { client: prefix(Hash::of("observed client", &client)), key }
     }
 
-    /// Stands for a key of which only the fingerprint is known.
-    fn behind(fingerprint: Fingerprint) -> IdempotencyKey {
-        IdempotencyKey::new("", &fingerprint.to_string())
+    /// Stands for a key of which only the receipt is known.
+    fn behind(request: Request) -> IdempotencyKey {
+        IdempotencyKey::new("", &(request as i64).to_string())
+    }
+}
+
+/// A moment in one node's memory of keys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    memory: u64,
+    number: u64,
+}
+
+impl Ticket {
+    /// It changes whenever the node may have lost keys that it was sent: on a new or restored disk.
+    pub fn memory(&self) -> u64 {
+        self.memory
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        write!(to, "{:016x}-{:x}", self.memory, self.number)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("that is no ticket; use one from the node's status, or from its answer to a write")]
+pub struct BadTicket;
+
+impl FromStr for Ticket {
+    type Err = BadTicket;
+
+    fn from_str(text: &str) -> Result<Ticket, BadTicket> {
+        let (memory, number) = text.split_once('-').ok_or(BadTicket)?;
+        let read = |it| u64::from_str_radix(it, 16).map_err(|_| BadTicket);
+        Ok(Ticket { memory: read(memory)?, number: read(number)? })
     }
 }
 
@@ -65,11 +96,14 @@ impl Entry {
         Entry { key, digest: prefix(Hash::of("observed updates", &updates)), place }
     }
 
-    /// It differs for each signing key, or a retired one's thief could copy its successor's, and so have
-    /// those batches taken for repeats.
-    pub(crate) fn fingerprint(&self, under: KeyId) -> Fingerprint {
+    pub(crate) fn request(&self) -> Request {
+        Request::from_le_bytes(prefix(Hash::of("observed request", &(self.key, self.digest))))
+    }
+
+    /// What format 8 left for it under a signing key.
+    fn fingerprint(&self, under: KeyId) -> Request {
         let hash = Hash::of("observed fingerprint", &(self.key, self.digest, under));
-        Fingerprint::from_le_bytes(prefix(hash))
+        Request::from_le_bytes(prefix(hash))
     }
 
     pub(crate) fn is_of(&self, updates: &[Update]) -> bool {
@@ -77,124 +111,134 @@ impl Entry {
     }
 }
 
-/// When it is full, the client with the most forgets its oldest. So none takes another's share.
-#[derive(Debug, Default)]
-pub struct Remembered {
-    entries: BTreeMap<IdempotencyKey, Entry>,
-    oldest_first: BTreeMap<Client, VecDeque<IdempotencyKey>>,
+/// What the log keeps of a memory beside its entries.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Head {
+    ticket: Ticket,
+    /// The last on this disk.
+    start: StartId,
+    /// When this member was last found to have had another disk.
+    lost_at: Option<Timestamp>,
+    /// The last number that each client has lost, and that any may have.
+    forgotten: BTreeMap<Client, u64>,
+    forgotten_of_all: u64,
 }
 
-impl Remembered {
+impl Head {
+    pub(crate) fn is_of_one_memory_with(&self, other: &Head) -> bool {
+        self.ticket.memory == other.ticket.memory
+    }
+}
+
+/// When it is full, the client with the most forgets its oldest. So none takes another's share.
+#[derive(Debug)]
+pub struct Memory {
+    head: Head,
+    /// Each with its number, or with zero if it is from before this memory began.
+    entries: BTreeMap<IdempotencyKey, (Entry, u64)>,
+    oldest_first: BTreeMap<Client, VecDeque<IdempotencyKey>>,
+    taken: usize,
+    pub is_new: bool,
+}
+
+impl Memory {
+    /// It goes on from the log's last `head` only if that is of the start which was `listed` last beside
+    /// the key. Otherwise another disk may have been used since.
+    pub fn recover(
+        (head, listed): (Option<Head>, Option<StartId>),
+        entries: Vec<(Entry, u64)>,
+        (start, random): (StartId, u64),
+    ) -> Memory {
+        let lost_at = head.as_ref().and_then(|it| it.lost_at);
+        let head = head.filter(|it| Some(it.start) == listed);
+        let is_new = head.is_none();
+        let mut head = head.unwrap_or(Head {
+            ticket: Ticket { memory: random, number: 0 },
+            start,
+            lost_at,
+            forgotten: BTreeMap::new(),
+            forgotten_of_all: 0,
+        });
+        head.start = start;
+        head.ticket.number = (head.ticket.number / WRITES_OF_A_START + 1).saturating_mul(WRITES_OF_A_START);
+        let (entries_by_key, oldest_first, taken) = Default::default();
+        let mut memory = Memory { head, entries: entries_by_key, oldest_first, taken, is_new };
+        entries.into_iter().for_each(|(it, number)| memory.keep(it, if is_new { 0 } else { number }));
+        memory
+    }
+
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    pub fn ticket(&self) -> Ticket {
+        self.head.ticket
+    }
+
+    pub fn lost_at(&self) -> Option<Timestamp> {
+        self.head.lost_at
+    }
+
+    pub fn note_loss(&mut self, time: Timestamp) {
+        self.head.lost_at = Some(time);
+    }
+
+    /// About how many keyed writes it has taken itself.
+    pub fn taken(&self) -> usize {
+        self.taken
+    }
+
     pub fn get(&self, key: IdempotencyKey) -> Option<Entry> {
-        self.entries.get(&key).copied()
+        self.entries.get(&key).map(|it| it.0)
     }
 
-    /// Whether a lost branch has brought back this very write.
-    pub fn has_returned(&self, fingerprint: Fingerprint) -> bool {
-        self.entries.contains_key(&IdempotencyKey::behind(fingerprint))
+    /// Whether it has every key that this one's client has sent since `ticket`.
+    pub fn reaches(&self, ticket: Ticket, key: IdempotencyKey) -> bool {
+        let Head { ticket: now, forgotten, forgotten_of_all, .. } = &self.head;
+        let forgotten = forgotten.get(&key.client).unwrap_or(&0).max(forgotten_of_all);
+        ticket.memory == now.memory && (*forgotten..=now.number).contains(&ticket.number)
     }
 
-    /// Entries for those of a branch's `fingerprints` whose batches have none.
-    pub fn lacking(&self, fingerprints: &[(Fingerprint, Place)]) -> Vec<Entry> {
-        let known: BTreeSet<_> = self.entries.values().map(|it| it.place).collect();
-        let lacking = fingerprints.iter().filter(|(_, place)| !known.contains(place));
-        lacking.map(|&(it, place)| Entry::new(IdempotencyKey::behind(it), &[], place)).collect()
+    /// Whether a lost branch has brought back this very write. `keys` are the member's.
+    pub fn has_returned(&self, entry: &Entry, keys: impl Iterator<Item = KeyId>) -> bool {
+        let mut names = [entry.request()].into_iter().chain(keys.map(|it| entry.fingerprint(it)));
+        names.any(|it| self.entries.contains_key(&IdempotencyKey::behind(it)))
     }
 
-    pub fn insert(&mut self, entry: Entry) {
-        if self.entries.insert(entry.key, entry).is_none() {
+    /// Takes in those of a branch's `receipts` whose batches have no entry, and gives their entries.
+    pub fn learn(&mut self, receipts: &[(Request, Place)]) -> Vec<(Entry, u64)> {
+        let known: BTreeSet<_> = self.entries.values().map(|it| it.0.place).collect();
+        let lacking = receipts.iter().filter(|(_, place)| !known.contains(place));
+        let lacking = lacking.map(|&(it, place)| Entry::new(IdempotencyKey::behind(it), &[], place));
+        let lacking = Vec::from_iter(lacking.filter(|it| self.get(it.key).is_none()));
+        lacking.into_iter().inspect(|&it| self.keep(it, 0)).map(|it| (it, 0)).collect()
+    }
+
+    /// Gives its number.
+    pub fn insert(&mut self, entry: Entry) -> u64 {
+        self.head.ticket.number += 1;
+        self.keep(entry, self.head.ticket.number);
+        self.head.ticket.number
+    }
+
+    fn keep(&mut self, entry: Entry, number: u64) {
+        self.taken += usize::from(number > 0);
+        if self.entries.insert(entry.key, (entry, number)).is_none() {
             self.oldest_first.entry(entry.key.client).or_default().push_back(entry.key);
         }
         if self.entries.len() > REMEMBERED_MAX
             && let Some(most) = self.oldest_first.values_mut().max_by_key(|keys| keys.len())
-            && let Some(oldest) = most.pop_front()
+            && let Some((oldest, (_, lost))) = most.pop_front().and_then(|it| self.entries.remove_entry(&it))
         {
-            self.entries.remove(&oldest);
+            let Head { forgotten, forgotten_of_all, .. } = &mut self.head;
+            let has_room = forgotten.len() < FORGETFUL_MAX || forgotten.contains_key(&oldest.client);
+            let last = if has_room { forgotten.entry(oldest.client).or_default() } else { forgotten_of_all };
+            *last = lost.max(*last);
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
-    /// Those in which this disk took them. A backup keeps these, though it forgets which it had noted.
-    pub fn streams(&self) -> impl Iterator<Item = StartId> {
-        let returned = IdempotencyKey::behind(0).client;
-        self.entries.values().filter(move |it| it.key.client != returned).map(|it| it.place.start)
-    }
-
-    pub fn entries(&self) -> Vec<Entry> {
+    pub fn entries(&self) -> Vec<(Entry, u64)> {
         self.oldest_first.values().flatten().map(|key| self.entries[key]).collect()
-    }
-}
-
-/// What a batch of this disk's added, by key.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Added {
-    pub(crate) place: Place,
-    pub(crate) fingerprint: Fingerprint,
-    /// None, if it was taken off again at `place`.
-    pub(crate) amounts: Vec<(String, i64)>,
-}
-
-impl Added {
-    pub(crate) fn by(place: Place, fingerprint: Fingerprint, updates: &[Update]) -> Option<Added> {
-        let amount = |update: &Update| match update.action {
-            Action::Add(amount) => Some((update.key.clone(), amount)),
-            _ => None,
-        };
-        let amounts = Vec::from_iter(updates.iter().filter_map(amount));
-        (!amounts.is_empty()).then_some(Added { place, fingerprint, amounts })
-    }
-}
-
-/// The adds that may yet turn out to be repeats, the oldest first.
-#[derive(Debug, Default)]
-pub struct Doubtful {
-    added: VecDeque<Added>,
-    bytes: usize,
-    /// The last start, and how much it has noted.
-    start: Option<(StartId, usize)>,
-}
-
-impl Doubtful {
-    pub fn has_room(&self, start: StartId, has_caught_up: bool) -> bool {
-        let limit = if has_caught_up { ADDED_KEPT } else { ADDED_MAX };
-        self.start.is_none_or(|(last, bytes)| last != start || bytes < limit.of_a_start)
-    }
-
-    /// Every lost branch that the neighbours hold has been joined.
-    pub fn caught_up(&mut self) {
-        for added in std::mem::take(self).added {
-            if self.has_room(added.place.start, true) {
-                self.insert_within(added, ADDED_KEPT);
-            }
-        }
-    }
-
-    pub fn insert(&mut self, added: Added) {
-        self.insert_within(added, ADDED_MAX);
-    }
-
-    fn insert_within(&mut self, added: Added, limit: Bytes) {
-        let (start, bytes) = (added.place.start, codec::encoded_len(&added));
-        if added.amounts.is_empty() {
-            self.added.retain(|it| it.fingerprint != added.fingerprint);
-            self.bytes = self.added.iter().map(codec::encoded_len).sum();
-            return;
-        }
-        while self.bytes + bytes > limit.of_all
-            && let Some(oldest) = self.added.pop_front()
-        {
-            self.bytes -= codec::encoded_len(&oldest);
-        }
-        let before = self.start.filter(|it| it.0 == start).map_or(0, |it| it.1);
-        (self.start, self.bytes) = (Some((start, before + bytes)), self.bytes + bytes);
-        self.added.push_back(added);
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &Added> {
-        self.added.iter()
     }
 }
 
@@ -206,17 +250,35 @@ fn prefix<const N: usize>(hash: Hash) -> [u8; N] {
 mod tests {
     use super::*;
 
+    const PLACE: Place = Place { start: StartId(0), sequence: 1 };
+
     #[test]
-    fn a_busy_client_pushes_out_only_its_own_keys() {
-        let (mut remembered, place) =
-            (Remembered::default(), Place { start: tidewatch_fleet::StartId(0), sequence: 1 });
+    fn a_busy_client_loses_only_its_own_keys_and_tickets() {
+        let mut memory = Memory::recover((None, None), Vec::new(), (StartId(0), 7));
         let (modest, busy) =
             (IdempotencyKey::new("plant", "1"), IdempotencyKey::new("bridge", "0"));
-        remembered.insert(Entry::new(modest, &[], place));
-        for key in (0..REMEMBERED_MAX).map(|it| IdempotencyKey::new("bridge", &it.to_string())) {
-            remembered.insert(Entry::new(key, &[], place));
+        let first = memory.ticket();
+        memory.insert(Entry::new(modest, &[], PLACE));
+        memory.insert(Entry::new(busy, &[], PLACE));
+        let second = memory.ticket();
+        for key in (1..REMEMBERED_MAX).map(|it| IdempotencyKey::new("bridge", &it.to_string())) {
+            memory.insert(Entry::new(key, &[], PLACE));
         }
-        assert_eq!([modest, busy].map(|key| remembered.get(key).is_some()), [true, false]);
-        assert_eq!(remembered.entries().len(), REMEMBERED_MAX);
+        assert_eq!([modest, busy].map(|key| memory.get(key).is_some()), [true, false]);
+        assert_eq!([modest, busy].map(|key| memory.reaches(first, key)), [true, false]);
+        assert!(memory.reaches(second, busy));
+        assert_eq!(memory.entries().len(), REMEMBERED_MAX);
+    }
+
+    #[test]
+    fn a_ticket_outlasts_a_restart_but_not_another_disk() {
+        let key = IdempotencyKey::new("plant", "1");
+        let memory = Memory::recover((None, None), Vec::new(), (StartId(1), 7));
+        let ticket: Ticket = memory.ticket().to_string().parse().unwrap();
+        let after = |listed| {
+            let head = Some(memory.head().clone());
+            Memory::recover((head, Some(listed)), Vec::new(), (StartId(3), 8)).reaches(ticket, key)
+        };
+        assert_eq!([StartId(1), StartId(2)].map(after), [true, false]);
     }
 }

@@ -11,10 +11,10 @@
 //! Nothing here does I/O or reads a clock. Whatever reads the log is handed in.
 
 mod changes;
+mod format8;
 pub mod history;
 pub mod idempotency;
 mod port;
-mod precedence;
 pub mod record;
 mod replica;
 mod shares;
@@ -24,15 +24,14 @@ mod update;
 mod view;
 
 pub use changes::{Cursor, Lagged};
-pub use idempotency::IdempotencyKey;
+pub use idempotency::{BadTicket, IdempotencyKey, Ticket};
 pub use port::{Briefing, Envelope, Port, Report, Routes, Vouched};
 pub use replica::copies::{Label, Parcel, Part};
 pub use replica::enquiry::{Enquiry, Question};
 pub use replica::message::{Message, Reply, Request, Span};
-pub use replica::refold::Past;
-pub use replica::{Chore, Client, Config, Output, Progress, Receipt, Replica};
+pub use replica::{Chore, Client, Config, Output, Progress, Receipt, Recovered, Replica, STARTS_LISTED_MAX, Taken};
 pub use shares::Shares;
-pub use state::cell::Kind;
+pub use state::entry::Kind;
 pub use state::source::{Quality, Source};
 pub use state::value::Value;
 pub use update::{Action, BATCH_UPDATES_MAX, Update, WriteError, compose};

@@ -11,8 +11,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Timestamp, codec};
 
-use crate::idempotency::{Added, Entry};
-use crate::precedence::{Intended, Note};
+use crate::format8;
+use crate::idempotency::{Entry, Head};
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
 use crate::state::holding::Holding;
@@ -44,23 +44,24 @@ pub struct Opening {
 pub enum Record {
     /// So many snapshots follow, which the segment opens with.
     Opening(Opening, u32),
-    Run(Arc<Run>, Check),
+    /// Its batches are of format 8.
+    Run8(Arc<Run>, Check),
     /// It is followed by those of its pages that were not held already.
     Snapshot(Box<Manifest>),
     /// The branch with this hash was under a retired key, and nobody had vouched for it.
     Discard(Hash),
-    /// Writes of our own that had idempotency keys.
-    Keyed(Vec<Entry>),
-    /// What clients wrote on this disk, as far as a lost branch must give way to it.
-    Noted(Vec<Note>),
-    /// The disk was put back from a copy, so what was noted before may be older than a lost branch.
-    Restored,
-    /// Adds of our own that may repeat those of a lost branch.
-    Added(Vec<Added>),
-    /// What a batch of our own does not show, and a search for repeats must know.
-    Intended(Intended),
-    /// In the place of all that was noted before.
-    Renoted(Vec<Note>),
+    /// Writes of our own that had idempotency keys, in format 8.
+    Keyed8(Vec<Entry>),
+    /// These five were notes by which format 8 rewrote its state. Nothing reads them.
+    Noted8,
+    Restored8,
+    Added8,
+    Intended8,
+    Renoted8,
+    Run(Arc<Run>, Check),
+    /// Writes of our own that had idempotency keys, each with its number.
+    Keyed(Vec<(Entry, u64)>),
+    Memory(Head),
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -112,28 +113,12 @@ pub fn discard(author: MemberId, content: Hash) -> Vec<u8> {
     frame(Some(author), &Record::Discard(content))
 }
 
-pub fn keyed(entries: Vec<Entry>) -> Vec<u8> {
+pub(crate) fn keyed(entries: Vec<(Entry, u64)>) -> Vec<u8> {
     frame(None, &Record::Keyed(entries))
 }
 
-pub(crate) fn noted(notes: Vec<Note>) -> Vec<u8> {
-    frame(None, &Record::Noted(notes))
-}
-
-pub(crate) fn renoted(notes: Vec<Note>) -> Vec<u8> {
-    frame(None, &Record::Renoted(notes))
-}
-
-pub(crate) fn added(added: Vec<Added>) -> Vec<u8> {
-    frame(None, &Record::Added(added))
-}
-
-pub(crate) fn intended(intended: Intended) -> Vec<u8> {
-    frame(None, &Record::Intended(intended))
-}
-
-pub(crate) fn restored() -> Vec<u8> {
-    frame(None, &Record::Restored)
+pub(crate) fn memory(head: &Head) -> Vec<u8> {
+    frame(None, &Record::Memory(head.clone()))
 }
 
 /// Whose record it is, without reading the rest.
@@ -168,9 +153,10 @@ impl Record {
         holding: &Holding,
     ) -> Option<Arc<Snapshot>> {
         let snapshot = match self {
-            Record::Opening(..) | Record::Discard(_) | Record::Keyed(_) => return None,
-            Record::Noted(_) | Record::Renoted(_) | Record::Restored => return None,
-            Record::Added(_) | Record::Intended(_) => return None,
+            Record::Run8(run, expected) => {
+                let snapshot = format8::fold(run, owner, holding.base_of(run)?, effort).ok();
+                snapshot.filter(|snapshot| check(snapshot) == *expected)?
+            }
             Record::Run(run, expected) => {
                 let snapshot = run.fold(owner, holding.base_of(run)?, effort).ok();
                 snapshot.filter(|snapshot| check(snapshot) == *expected)?
@@ -184,6 +170,7 @@ impl Record {
                 }
                 holding.assemble(owner, manifest, &held).ok()?
             }
+            _ => return None,
         };
         Some(Arc::new(snapshot))
     }

@@ -1,27 +1,26 @@
 //! A client's updates, and how they become the next batch of this node's stream.
 
 mod context;
-mod index;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberId, Timestamp};
+use tidewatch_fleet::{MemberId, StartId, Timestamp};
 
 use self::context::Context;
-use self::index::Index;
-pub(crate) use self::index::Indexes;
-use crate::precedence::Since;
+pub(crate) use self::context::TOMBSTONE_AGE_MIN;
 use crate::state::Flaw;
 use crate::state::batch::{Batch, Op, Step};
-use crate::state::cell::Kind;
 use crate::state::contribution::Contribution;
-use crate::state::dictionary::{self, Definition, KEY_BYTES_MAX, SHARED, Slot};
+use crate::state::dictionary::{self, Definition, Dictionary, KEY_BYTES_MAX, SHARED, Slot};
+use crate::state::entry::Kind;
+use crate::state::facts::{Buckets, Fact, Facts};
 use crate::state::limits::{self, Excess, TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 use crate::state::snapshot::Snapshot;
 use crate::state::source::{Quality, Source};
 use crate::state::value::Value;
-use crate::state::vector::KeyId;
 
 /// A batch is folded in one go. This keeps that to milliseconds.
 pub const BATCH_UPDATES_MAX: usize = 10_000;
@@ -96,6 +95,17 @@ pub enum WriteError {
     OverShare,
     #[error("this idempotency key was used for other updates")]
     KeyReused,
+    #[error(
+        "this node no longer remembers all that it was sent since that ticket, so an earlier try may have \
+         been saved. Nothing was written now. Read the values, and send what is still needed with a new key"
+    )]
+    OutcomeUnknown,
+    #[error(
+        "members replace each other's values in {key:?} too often. Try again in {} s, or give each \
+         member a key of its own",
+        retry_after.as_secs() + 1
+    )]
+    TooOften { key: String, retry_after: Duration },
     #[error("the disk is behind with earlier writes; try again shortly")]
     Overloaded,
     #[error("{0}")]
@@ -129,136 +139,132 @@ impl Update {
     }
 }
 
-/// The batch that says `updates`, to follow `own`.
+/// The batch that says `updates`, to follow `own`. It forgets nothing, and signs no facts.
 ///
-/// `others` gives the snapshots that may have a cell for a key and that `own` has not taken in.
+/// `others` gives the snapshots that may have a cell for a key, in the order of their authors.
 /// Nothing in them can refuse an update.
 pub fn compose<'a>(
-    author: (MemberId, &str),
-    own: &Contribution,
-    time: Timestamp,
-    updates: &[Update],
-    others: impl Fn(&str) -> Vec<&'a Snapshot>,
-) -> Result<Batch, WriteError> {
-    let (indexes, former) = (&mut Indexes::default(), Former::default());
-    let own = Own { indexes, tip: own, has_other_branches: false, former };
-    compose_with(own, author, time, updates, others)
-}
-
-pub(crate) struct Own<'a> {
-    pub indexes: &'a mut Indexes,
-    pub tip: &'a Contribution,
-    /// Under the same key, and not to be joined. Readers would rank their values by the clock.
-    pub has_other_branches: bool,
-    pub former: Former<'a>,
-}
-
-/// The keys that the author signed with before its present one.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Former<'a> {
-    pub keys: &'a [KeyId],
-    /// What one of them wrote may be yet to come.
-    pub may_be_missing: bool,
-    /// Other nodes may yet hold what one of them has taken away.
-    pub may_lag: bool,
-    /// For tombstones that may turn out to be needless, and that stay.
-    pub has_room: bool,
-    /// What they wrote on this disk.
-    pub here: Option<&'a Since<'a>>,
-}
-
-/// As [`compose`], for an author that keeps its `indexes` from one batch to the next.
-pub(crate) fn compose_with<'a>(
-    Own { indexes, tip: own, has_other_branches, former }: Own,
     (me, name): (MemberId, &str),
+    own: &Contribution,
     time: Timestamp,
     updates: &[Update],
     others: impl Fn(&str) -> Vec<&'a Snapshot>,
 ) -> Result<Batch, WriteError> {
-    if !(1..=BATCH_UPDATES_MAX).contains(&updates.len()) {
-        return Err(WriteError::BatchSize(updates.len()));
-    }
-    // By key: whether its updates bear on other cells, and their positions in the batch.
-    let mut by_key = BTreeMap::<&String, (bool, Vec<usize>)>::new();
-    for update @ Update { key, action } in updates {
-        update.validate(name)?;
-        // A plain value for a private register is most of all updates, and needs no reading.
-        let is_contested = key.starts_with(SHARED) || has_other_branches;
-        if is_contested || !matches!(action, Action::Set(_)) {
-            by_key.entry(key).or_default().0 |= is_contested || action.takes_away();
-        }
-    }
-    for (at, Update { key, .. }) in updates.iter().enumerate() {
-        if let Some((_, positions)) = by_key.get_mut(key) {
-            positions.push(at);
-        }
-    }
-    // One key at a time, since what all authors say of every key in a batch may not fit in memory.
-    indexes.begin_batch();
-    let (mut ops, nobody) = (BTreeMap::new(), Index::default());
-    for (key, (meets_others, positions)) in by_key {
-        let snapshots = if meets_others { others(key) } else { Vec::new() };
-        let index = if snapshots.is_empty() {
-            &nobody
-        } else {
-            indexes.of((me, former.keys), key, &snapshots)
-        };
-        let mut context = Context::new((me, key), own.cell(key), snapshots, index);
-        for at in positions {
-            let said = context.ops(&updates[at].action, time, former);
-            ops.insert(at, said.ok_or_else(|| WriteError::Overflow(key.clone()))?);
-        }
-    }
-    let mut draft = Draft::new(own, updates.len());
-    for (at, Update { key, action }) in updates.iter().enumerate() {
-        match (ops.remove(&at), action) {
-            (Some(ops), _) => ops.into_iter().for_each(|op| draft.push(key, op)),
-            (None, Action::Set(value)) => {
-                draft.push(key, Op::Set(value.clone(), Source::default()))
-            }
-            (None, _) => unreachable!("every other action was given a context"),
-        }
-    }
-    Ok(Batch::new(own.time, time, draft.steps))
+    let author = Author {
+        me,
+        start: None,
+        tip: own,
+        apart: Vec::new(),
+        facts: &Facts::default(),
+        may_forget: false,
+        may_drop_tombstones: true,
+    };
+    let sharers = |key: &str| others(key).into_iter().filter(|it| it.author != me).collect();
+    let mut composer = Composer::new(own, time);
+    composer.write((&author, name), updates, sharers)?;
+    Ok(composer.finish())
 }
 
-/// The batch that drops what nobody needs any more of those of `keys` that are deleted here.
-pub(crate) fn sweep<'a>(
-    me: MemberId,
-    own: &Contribution,
+/// What an author goes by as it writes.
+pub(crate) struct Author<'a> {
+    pub me: MemberId,
+    pub start: Option<StartId>,
+    pub tip: &'a Contribution,
+    /// Its branches that the tip has not absorbed.
+    pub apart: Vec<&'a Contribution>,
+    pub facts: &'a Facts,
+    pub may_forget: bool,
+    pub may_drop_tombstones: bool,
+}
+
+/// The steps of a batch, with a definition before each key's first use.
+pub(crate) struct Composer<'a> {
+    keys: Arc<Dictionary>,
+    batch: Batch,
     time: Timestamp,
-    keys: &[&str],
-    others: impl Fn(&str) -> Vec<&'a Snapshot>,
-) -> Batch {
-    let (mut draft, mut indexes) = (Draft::new(own, keys.len()), Indexes::default());
-    for &key in keys {
-        let Some(cell) = own.cell(key).filter(|it| !it.is_void()) else { continue };
-        let snapshots = others(key);
-        let index = indexes.of((me, &[]), key, &snapshots);
-        if let Some(op) = Context::new((me, key), Some(cell), snapshots, index).sweep(time) {
-            draft.push(key, op);
-        }
-    }
-    Batch::new(own.time, time, draft.steps)
-}
-
-/// Steps, with a definition before each key's first use.
-struct Draft<'a> {
-    own: &'a Contribution,
-    steps: Vec<Step>,
     new_slots: BTreeMap<&'a str, Slot>,
     defined: Vec<&'a str>,
     next_slot: Slot,
+    /// Those for which it needs a horizon.
+    pub forgotten: Buckets,
+    /// The registers in which it replaces other members' values, each with how many members'.
+    pub displaced: Vec<(&'a str, usize)>,
 }
 
-impl<'a> Draft<'a> {
-    fn new(own: &'a Contribution, updates: usize) -> Draft<'a> {
-        let (new_slots, defined) = Default::default();
-        Draft { own, steps: Vec::with_capacity(updates), new_slots, defined, next_slot: 0 }
+impl<'a> Composer<'a> {
+    pub fn new(own: &Contribution, time: Timestamp) -> Composer<'a> {
+        let (keys, batch) = (own.keys.clone(), Batch::new(own.time, time, Vec::new()));
+        let (new_slots, defined, next_slot, forgotten, displaced) = Default::default();
+        Composer { keys, batch, time, new_slots, defined, next_slot, forgotten, displaced }
     }
 
-    fn push(&mut self, key: &'a str, op: Op) {
-        let (keys, next) = (&self.own.keys, self.next_slot);
+    /// `sharers` gives the other members' snapshots that may have a cell for a key, in their order.
+    pub fn write<'s>(
+        &mut self,
+        (author, name): (&Author, &str),
+        updates: &'a [Update],
+        sharers: impl Fn(&str) -> Vec<&'s Snapshot>,
+    ) -> Result<(), WriteError> {
+        if !(1..=BATCH_UPDATES_MAX).contains(&updates.len()) {
+            return Err(WriteError::BatchSize(updates.len()));
+        }
+        let mut by_key = BTreeMap::<&String, Vec<usize>>::new();
+        for update @ Update { key, action } in updates {
+            update.validate(name)?;
+            // A plain value for a private register is most of all updates, and needs no reading.
+            if key.starts_with(SHARED) || !matches!(action, Action::Set(_)) {
+                by_key.entry(key).or_default();
+            }
+        }
+        for (at, Update { key, .. }) in updates.iter().enumerate() {
+            by_key.get_mut(key).into_iter().for_each(|positions| positions.push(at));
+        }
+        // One key at a time, since what all authors say of every key in a batch may not fit in memory.
+        let mut ops = BTreeMap::new();
+        for (key, positions) in by_key {
+            let snapshots = sharers(key);
+            let mut context = Context::new(author, key, self.time, &snapshots);
+            for at in positions {
+                let said = context.ops(&updates[at].action);
+                ops.insert(at, said.ok_or_else(|| WriteError::Overflow(key.clone()))?);
+            }
+            self.account_for(key, &context);
+        }
+        self.batch.steps.reserve(updates.len());
+        for (at, Update { key, action }) in updates.iter().enumerate() {
+            match (ops.remove(&at), action) {
+                (Some(ops), _) => ops.into_iter().for_each(|op| self.push(key, op)),
+                (None, Action::Set(value)) => self.push(key, Op::plain(value.clone())),
+                (None, _) => unreachable!("every other action was given a context"),
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops what nobody needs any more of one key.
+    pub fn sweep(&mut self, author: &Author, key: &'a str, sharers: &[&Snapshot]) {
+        let mut context = Context::new(author, key, self.time, sharers);
+        context.garbage(None).into_iter().for_each(|op| self.push(key, op));
+        self.account_for(key, &context);
+    }
+
+    fn account_for(&mut self, key: &'a str, context: &Context) {
+        if context.has_forgotten {
+            self.forgotten = self.forgotten.with(Buckets::of(key));
+        }
+        self.displaced.extend((context.displaced > 0).then_some((key, context.displaced)));
+    }
+
+    pub fn tie(&mut self, session: u32) {
+        self.batch.steps.push(Step::Tie(session));
+    }
+
+    pub fn note(&mut self, key: &'a str, fact: Fact) {
+        self.push(key, Op::Note(fact.into()));
+    }
+
+    pub fn push(&mut self, key: &'a str, op: Op) {
+        let (keys, next) = (&self.keys, self.next_slot);
         // Instruments are swept in the same order each time, so the next slot is worth a guess.
         let guessed = (next as usize) < keys.len() && keys.key(next) == key;
         let known = if guessed { Some(next) } else { keys.slot(key) };
@@ -266,10 +272,18 @@ impl<'a> Draft<'a> {
         let slot = known.unwrap_or_else(|| *self.new_slots.entry(key).or_insert(free));
         if slot == free {
             let earlier = self.defined.iter().rev().copied().chain(keys.before(keys.len()));
-            self.steps.push(Step::Define(Definition::new(earlier, key)));
+            self.batch.steps.push(Step::Define(Definition::new(earlier, key)));
             self.defined.push(key);
         }
         self.next_slot = slot + 1;
-        self.steps.push(Step::Apply(slot, op));
+        self.batch.steps.push(Step::Apply(slot, op));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batch.steps.is_empty()
+    }
+
+    pub fn finish(self) -> Batch {
+        self.batch
     }
 }

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewatch_fleet::{HalfHash, Hash, MemberId, MemberSet, Now, Roster};
 
@@ -14,27 +13,17 @@ use super::Replica;
 use crate::state::holding::BRANCHES_MAX;
 use crate::state::snapshot::Seal;
 
-/// For a snapshot that has been vouched for to reach the nodes that are linked.
-const SPREADING: Duration = Duration::from_secs(60);
-
 #[derive(Debug)]
 pub struct Retired {
     vouched: Arc<BTreeSet<(MemberId, HalfHash)>>,
     /// Authors of which we may hold a snapshot that we would no longer take.
     unchecked: MemberSet,
-    /// When we last held such a snapshot of our own.
-    own_unvouched_at: Option<Duration>,
 }
 
 impl Retired {
     pub fn new(roster: &Roster) -> Retired {
         let unchecked = roster.iter().filter(|(_, it)| it.retired_keys() > 0).map(|(id, _)| id);
-        Retired { vouched: Arc::default(), unchecked: unchecked.collect(), own_unvouched_at: None }
-    }
-
-    /// Whether other nodes may get what we write before the last that our former keys wrote.
-    pub fn may_lag(&self, now: Duration, me: MemberId) -> bool {
-        self.unchecked.contains(me) || self.own_unvouched_at.is_some_and(|it| now < it + SPREADING)
+        Retired { vouched: Arc::default(), unchecked: unchecked.collect() }
     }
 
     pub fn follow(&mut self, old: &Roster, new: &Roster) {
@@ -54,7 +43,7 @@ impl Replica {
 
     /// By author, the snapshots held that other nodes would not take. They are given only once they
     /// are flushed, since a crash could otherwise bring back an earlier one after our say.
-    pub(super) fn unvouched(&mut self, now: Duration) -> Vec<(MemberId, Vec<Hash>)> {
+    pub(super) fn unvouched(&mut self) -> Vec<(MemberId, Vec<Hash>)> {
         let mut unvouched = Vec::new();
         for author in self.retired.unchecked.clone().iter() {
             let holding = self.store.holding(author);
@@ -66,9 +55,6 @@ impl Replica {
                 .collect();
             let is_flushed =
                 |&it: &Hash| self.store.claimed(author).iter().any(|mark| mark.names(it));
-            if author == self.me && !snapshots.is_empty() {
-                self.retired.own_unvouched_at = Some(now);
-            }
             if snapshots.is_empty() {
                 self.retired.unchecked.remove(author);
             } else if snapshots.iter().all(is_flushed) {
@@ -83,7 +69,7 @@ impl Replica {
     }
 
     /// Drops snapshots that can never be vouched for. What they replaced is fetched again. Our
-    /// own may hold saved writes, and are countersigned.
+    /// own may hold saved writes, so the present key signs for them.
     pub(super) fn discard(&mut self, now: Now, author: MemberId, snapshots: &[Hash]) {
         if author == self.me {
             self.writer.commit(&mut self.store);
@@ -92,9 +78,7 @@ impl Replica {
         // A vouch may have been ordered since the node was told of them.
         let vouched = self.retired.vouched.clone();
         for &content in snapshots.iter().filter(|&&it| !vouched.contains(&(author, it.half()))) {
-            let mut own = self.store.holding(self.me).branches().iter();
-            let own = own.find(|it| it.seal.content == content && author == self.me).cloned();
-            if !own.is_some_and(|it| self.countersign_as_it_is(now.uptime, &it)) {
+            if author != self.me || !self.writer.rescue(content, now.wall, &mut self.store) {
                 self.store.discard(now.uptime, author, content);
             }
         }

@@ -2,9 +2,6 @@
 //!
 //! What a node admits it may show and pass on at once, since its author has it saved. But it
 //! *claims* to hold a snapshot only once that is flushed.
-//!
-//! A second branch of one author is *withheld* from readers for a while. Only its author knows what
-//! the later of the two has removed or repeated of the earlier, and its join is soon to follow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -13,20 +10,15 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MEMBERS_MAX, MemberId, MemberSet, Now, StartId, Timestamp};
 
-use super::refold::{Logged, Past, Search, Undone, Written};
-use super::{Chore, Output};
+use super::{Chore, Output, Recovered};
 use crate::changes::Changes;
-use crate::idempotency::{Added, Doubtful, Entry, IdempotencyKey, REMEMBERED_MAX, Remembered};
-use crate::precedence::{Digest, Precedence};
+use crate::idempotency::{Entry, Head, Memory};
 use crate::record::{self, Opening, Record};
-use crate::state::cell::Cell;
 use crate::state::contribution::Contribution;
-use crate::state::fingerprints::Fingerprint;
+use crate::state::facts;
 use crate::state::holding::Holding;
 use crate::state::run::Run;
 use crate::state::snapshot::{Mark, Snapshot};
-use crate::state::vector::{KeyId, Place, VersionVector};
-use crate::update::Update;
 
 /// What was received can be had again, so it waits this long for a flush to share.
 const FLUSH_EVERY: Duration = Duration::from_secs(1);
@@ -39,39 +31,6 @@ const SEGMENT_BYTES: usize = 8 << 20;
 struct Kept {
     holding: Holding,
     claimed: Vec<Mark>,
-    withholding: Option<Withholding>,
-}
-
-/// Of one signing key's branches, only those that take in `shown` are read.
-#[derive(Debug, Clone, Copy)]
-struct Withholding {
-    shown: Place,
-    /// From the first turn at which it is seen, or the last at which its join could not have come.
-    since: Option<Duration>,
-}
-
-impl Kept {
-    /// As [`Holding::admit`].
-    fn admit(
-        &mut self,
-        snapshot: &Arc<Snapshot>,
-        run: Option<&Arc<Run>>,
-    ) -> Option<Vec<Arc<Snapshot>>> {
-        let place = snapshot.seal.place;
-        let before = Vec::from_iter(self.holding.branches_near(place).map(|it| it.seal.place));
-        let replaced = self.holding.admit(snapshot, run)?;
-        if self.holding.branches_near(place).count() == 1 {
-            self.withholding.take_if(|it| it.shown.key() == place.key());
-        } else if let [shown] = before[..] {
-            self.withholding.get_or_insert(Withholding { shown, since: None });
-        } else if let Some(it) = &mut self.withholding
-            && snapshot.vector().covers(it.shown)
-            && replaced.iter().any(|old| old.seal.place == it.shown)
-        {
-            it.shown = place;
-        }
-        Some(replaced)
-    }
 }
 
 #[derive(Debug, Default)]
@@ -87,19 +46,12 @@ struct Segment {
 
 #[derive(Debug)]
 pub struct Store {
-    me: MemberId,
     authors: Vec<Kept>,
     nobody: Kept,
     pub changes: Changes,
-    remembered: Remembered,
-    pub doubtful: Doubtful,
-    pub past: Option<Box<dyn Past>>,
-    /// Our own branches as the log opened with them, whose repeats an earlier start has looked for.
-    searched: Vec<VersionVector>,
-    /// The repeats that this start has taken out.
-    undone: BTreeSet<Place>,
-    pub precedence: Precedence,
-    pub has_been_away: bool,
+    pub memory: Memory,
+    /// Another disk has been used, and the memory is yet to be told when.
+    pub suspects_a_loss: bool,
     segment: Segment,
     /// Nodes that see the same traffic should not all write out their state in the same second.
     segment_bytes: usize,
@@ -108,86 +60,78 @@ pub struct Store {
     unsaved_authors: MemberSet,
     /// What may be claimed once the flush under way is done.
     saving: Option<Vec<(MemberId, Vec<Mark>)>>,
-    /// Those of its records that are ours, or nobody's.
-    saving_own: Vec<Vec<u8>>,
     saved_at: Duration,
     pub flushes: u64,
 }
 
 impl Store {
     /// A record that does not fit, because damage took an earlier one, is left for peers to mend.
-    pub fn recover(me: MemberId, start: StartId, records: Vec<Vec<u8>>) -> Store {
+    pub fn recover(me: MemberId, (start, random): (StartId, u64), from: Recovered) -> Store {
+        let Recovered { records, newest_segment, is_copy, starts, .. } = from;
+        let later = records.iter().skip(1 + record::opening_snapshots(&records));
+        let segment = Segment {
+            // A log that would sort before the newest closed segment is given a new name.
+            opening: record::opening_of(&records).filter(|it| Some(it.name) >= newest_segment),
+            since: None,
+            next_name: newest_segment.map(|it| it.after(Duration::from_millis(1))),
+            bytes: later.map(Vec::len).sum(),
+        };
+        let (mut authors, mut keyed, mut head) = (Vec::new(), Vec::new(), None::<Head>);
+        for bytes in records {
+            let author = record::author(&bytes).filter(|it| it.index() < MEMBERS_MAX);
+            match (record::decode(&bytes), author) {
+                (Some((Record::Keyed(entries), _)), _) => keyed.extend(entries),
+                (Some((Record::Keyed8(entries), _)), _) => {
+                    keyed.extend(entries.into_iter().map(|it| (it, 0)));
+                }
+                (Some((Record::Memory(next), _)), _) => {
+                    if head.is_some_and(|it| !it.is_of_one_memory_with(&next)) {
+                        keyed.iter_mut().for_each(|it| it.1 = 0);
+                    }
+                    head = Some(next);
+                }
+                (Some((Record::Discard(content), _)), Some(author)) => {
+                    kept_mut(&mut authors, author).holding.discard(content);
+                }
+                (Some((record, pages)), Some(author)) => {
+                    let holding = &mut kept_mut(&mut authors, author).holding;
+                    if let Some(snapshot) = record.replay(pages, holding) {
+                        holding.admit(&snapshot, record.as_run());
+                    }
+                }
+                _ => {}
+            }
+        }
+        keyed.retain(|it| kept_mut(&mut authors, me).holding.covers(it.0.place));
+        authors.iter_mut().for_each(|author| author.claimed = author.holding.marks());
+        let listed = starts.last().copied().filter(|_| !is_copy);
+        let has_a_past = is_copy || head.is_some() || !starts.is_empty();
+        let memory = Memory::recover((head, listed), keyed, (start, random));
         let mut store = Store {
-            me,
-            authors: Vec::new(),
+            authors,
             nobody: Kept::default(),
             changes: Changes::new(start),
-            remembered: Remembered::default(),
-            doubtful: Doubtful::default(),
-            past: None,
-            searched: Vec::new(),
-            undone: BTreeSet::new(),
-            precedence: Precedence::default(),
-            has_been_away: false,
-            segment: Segment::default(),
+            suspects_a_loss: memory.is_new && has_a_past,
+            memory,
+            segment,
             segment_bytes: SEGMENT_BYTES - start.0 as usize % (SEGMENT_BYTES / 2),
             unsaved: Vec::new(),
             unsaved_bytes: 0,
             unsaved_authors: MemberSet::new(),
             saving: None,
-            saving_own: Vec::new(),
             saved_at: Duration::ZERO,
             flushes: 0,
         };
-        store.segment.opening = record::opening_of(&records);
-        let later = records.iter().skip(1 + record::opening_snapshots(&records));
-        store.segment.bytes = later.map(Vec::len).sum();
-        let (mut keyed, mut noted, mut added) = (Vec::new(), Vec::new(), Vec::new());
-        let opening = records.iter().skip(1).take(record::opening_snapshots(&records));
-        for bytes in opening.filter(|it| record::author(it) == Some(me)) {
-            if let Some((Record::Snapshot(manifest), _)) = record::decode(bytes) {
-                store.searched.push(manifest.vector);
-            }
-        }
-        for bytes in records {
-            let Some((record, pages)) = record::decode(&bytes) else { continue };
-            if let Record::Keyed(entries) = record {
-                keyed.extend(entries);
-            } else if let Record::Noted(notes) = record {
-                noted.extend(notes);
-            } else if let Record::Renoted(notes) = record {
-                noted = notes;
-            } else if let Record::Added(more) = record {
-                added.extend(more);
-            } else if let Record::Restored = record {
-                noted.clear();
-            } else if let Some(author) =
-                record::author(&bytes).filter(|it| it.index() < MEMBERS_MAX)
-            {
-                let kept = store.kept_mut(author);
-                if let Record::Discard(content) = record {
-                    kept.holding.discard(content);
-                } else if let Some(snapshot) = record.replay(pages, &kept.holding) {
-                    kept.admit(&snapshot, record.as_run());
-                }
-            }
-        }
-        keyed.retain(|entry| store.holding(me).covers(entry.place));
-        keyed.into_iter().for_each(|entry| store.remembered.insert(entry));
-        added.retain(|it| store.holding(me).covers(it.place));
-        added.into_iter().for_each(|it| store.doubtful.insert(it));
-        noted.retain(|note| store.holding(me).covers(note.place));
-        noted.iter().for_each(|note| store.precedence.insert(note));
-        // Either of our own may hold what a client was told is saved.
-        store.kept_mut(me).withholding = None;
-        store.authors.iter_mut().for_each(|author| author.claimed = author.holding.marks());
+        store.log(record::memory(store.memory.head()));
         store
     }
 
-    /// A log that would sort before the `newest` closed segment is given a new name.
-    pub fn follow_segment(&mut self, newest: Timestamp) {
-        self.segment.opening.take_if(|opening| opening.name < newest);
-        self.segment.next_name = Some(newest.after(Duration::from_millis(1)));
+    /// Dates the loss of a disk, once there is a clock to go by.
+    pub fn note_loss(&mut self, time: Timestamp) {
+        if mem::take(&mut self.suspects_a_loss) {
+            self.memory.note_loss(time);
+            self.log(record::memory(self.memory.head()));
+        }
     }
 
     pub fn holding(&self, author: MemberId) -> &Holding {
@@ -200,40 +144,6 @@ impl Store {
 
     pub fn holdings(&self) -> impl Iterator<Item = &Holding> {
         self.authors.iter().map(|author| &author.holding)
-    }
-
-    pub fn is_withheld(&self, branch: &Snapshot) -> bool {
-        let Kept { holding, withholding, .. } = self.kept(branch.author);
-        withholding.is_some_and(|Withholding { shown, .. }| {
-            branch.key() == shown.key() && !branch.vector().covers(shown) && holding.covers(shown)
-        })
-    }
-
-    /// Begins the wait afresh for each author that `is_cut_off` from here. False if none is waited for.
-    pub fn put_off_joins(&mut self, is_cut_off: impl Fn(MemberId) -> bool) -> bool {
-        let waits = (0..).map(MemberId).zip(&mut self.authors).filter(|it| is_cut_off(it.0));
-        waits.filter_map(|(_, it)| it.withholding.as_mut()).map(|it| it.since = None).count() > 0
-    }
-
-    /// Shows what has been withheld for as long as the `patience` for its author, and for its branches' bytes.
-    pub fn stop_withholding(
-        &mut self,
-        now: Duration,
-        patience: impl Fn(MemberId, usize) -> Duration,
-    ) {
-        for at in 0..self.authors.len() {
-            let Kept { holding, withholding, .. } = &mut self.authors[at];
-            let is_due = |it: &mut Withholding| {
-                let pages = holding.branches_near(it.shown).flat_map(|it| it.contribution.pages());
-                let bytes = pages.map(|it| it.bytes().len()).sum();
-                now >= *it.since.get_or_insert(now) + patience(MemberId(at as u16), bytes)
-            };
-            if let Some(ended) = withholding.take_if(is_due)
-                && let Some(branch) = { holding.branches_near(ended.shown).next().cloned() }
-            {
-                self.note_all_keys(now, &branch, &[]);
-            }
-        }
     }
 
     /// Of one author, or of all in their order.
@@ -264,8 +174,10 @@ impl Store {
         self.unsaved_authors.contains(author)
     }
 
+    /// The first is due at once, since until then a crash would pass for a lost disk.
     pub fn is_flush_due(&self, now: Duration) -> bool {
-        !self.unsaved.is_empty() && (now >= self.saved_at + FLUSH_EVERY || self.is_overloaded())
+        let is_urgent = self.flushes == 0 || self.is_overloaded();
+        !self.unsaved.is_empty() && (now >= self.saved_at + FLUSH_EVERY || is_urgent)
     }
 
     /// Takes in and logs a snapshot from a neighbour, if it adds anything.
@@ -301,10 +213,6 @@ impl Store {
             let kept = self.kept_mut(snapshot.author);
             kept.claimed = kept.holding.marks();
         }
-        // Whatever else waits, a client must be able to read what it has been told is saved.
-        if let Some(withholding) = &mut self.kept_mut(snapshot.author).withholding {
-            withholding.shown = snapshot.seal.place;
-        }
     }
 
     pub fn discard(&mut self, now: Duration, author: MemberId, content: Hash) {
@@ -315,184 +223,17 @@ impl Store {
         }
     }
 
-    pub fn recall(&self, key: IdempotencyKey) -> Option<Entry> {
-        self.remembered.get(key)
-    }
-
     /// For a batch that is yet to be logged.
     pub fn remember(&mut self, entry: Entry) {
-        self.remembered.insert(entry);
-        self.log(record::keyed(vec![entry]));
-    }
-
-    pub fn has_returned(&self, fingerprint: Fingerprint) -> bool {
-        self.remembered.has_returned(fingerprint)
+        let number = self.memory.insert(entry);
+        self.log(record::keyed(vec![(entry, number)]));
     }
 
     /// For a branch of our own, which may be another disk's.
-    pub fn remember_all(&mut self, fingerprints: &[(Fingerprint, Place)]) {
-        self.remembered.lacking(fingerprints).into_iter().for_each(|entry| self.remember(entry));
-    }
-
-    /// For a batch or a snapshot that is yet to be logged.
-    pub fn doubt(&mut self, added: Added) {
-        self.log(record::added(vec![added.clone()]));
-        self.doubtful.insert(added);
-    }
-
-    /// What `tip` would be without those of this disk's batches that a `lost` branch has too. All of the
-    /// tip must have been logged.
-    pub fn without_repeats(
-        &self,
-        (tip, lost): (&Contribution, &Snapshot),
-        is_met: impl Fn(&str, &Cell) -> bool,
-    ) -> Undone {
-        let (key, lost) = (lost.key(), &lost.contribution);
-        let is_known = |place| self.searched.iter().chain([&tip.vector]).any(|it| it.covers(place));
-        let held = BTreeSet::from_iter(lost.fingerprints());
-        let fingerprints =
-            BTreeSet::from_iter(held.iter().filter(|it| !is_known(it.1)).map(|it| it.0));
-        // This disk, a backup, may still have a repeat that the lost branch has taken out. Of the two, a
-        // join keeps only the fingerprint of the batch that stands.
-        let gone =
-            tip.fingerprints().filter(|it| fingerprints.contains(&it.0) && !held.contains(it));
-        let gone = Vec::from_iter(gone.map(|it| it.1));
-        let heard = |start| {
-            let repeats = gone.iter().filter(|it| it.start == start);
-            repeats
-                .map(|it| it.sequence.saturating_sub(1))
-                .fold(lost.vector.reached(start), u64::min)
-        };
-        let streams = self.streams().into_iter().map(|it| (it, heard(it)));
-        let streams = streams.filter(|&(it, heard)| tip.vector.reached(it) > heard).collect();
-        let search = Search {
-            me: self.me,
-            tip,
-            key,
-            fingerprints,
-            places: BTreeSet::new(),
-            earlier: &self.undone,
-            firsts: self.firsts_in(tip),
-            streams,
-            precedence: &self.precedence,
-        };
-        search.undo(|| self.written(), &self.remembered, is_met)
-    }
-
-    /// The same for a former key's `branch`, by the `fingerprints` alone of one that has yet to come.
-    pub fn without_these(&self, branch: &Snapshot, fingerprints: BTreeSet<Fingerprint>) -> Undone {
-        let (tip, key) = (&branch.contribution, branch.key());
-        let streams = self.streams().into_iter().filter(|&it| tip.vector.reached(it) > 0);
-        let (streams, places) = (streams.map(|it| (it, 0)).collect(), BTreeSet::new());
-        let search = Search {
-            me: self.me,
-            tip,
-            key,
-            fingerprints,
-            places,
-            earlier: &self.undone,
-            firsts: self.firsts_in(tip),
-            streams,
-            precedence: &self.precedence,
-        };
-        search.undo(|| self.written(), &self.remembered, |_, _| false)
-    }
-
-    /// A backup has the beginning of a stream that another disk went on with.
-    fn firsts_in(&self, tip: &Contribution) -> BTreeMap<Fingerprint, Place> {
-        let here = self.streams();
-        let is_anothers = |it: &(_, Place)| !here.contains(&it.1.start) || self.has_returned(it.0);
-        tip.fingerprints().filter(is_anothers).collect()
-    }
-
-    /// Of our batches at these `places`.
-    pub fn logged(&self, places: &BTreeSet<Place>) -> Logged {
-        if places.is_empty() { Logged::default() } else { self.written().logged(self.me, places) }
-    }
-
-    /// Those in which clients have written on this disk.
-    pub fn streams(&self) -> BTreeSet<StartId> {
-        self.precedence.streams().chain(self.remembered.streams()).collect()
-    }
-
-    fn written(&self) -> Written<'_> {
-        Written::of(self.past.as_deref(), self.saving_own.iter().chain(&self.unsaved).cloned())
-    }
-
-    /// Whether the batch at `place` has been taken out as a repeat since this start.
-    pub fn is_undone(&self, place: Place) -> bool {
-        self.undone.contains(&place)
-    }
-
-    pub fn note_undone(&mut self, repeats: BTreeSet<Place>) {
-        self.undone.extend(repeats.into_iter().take(REMEMBERED_MAX - self.undone.len()));
-    }
-
-    /// For a client's batch that is yet to be logged, and whose key has been remembered.
-    pub fn note(
-        &mut self,
-        place: Place,
-        time: Timestamp,
-        batch: (&[Update], &[(&str, bool)]),
-        early: &[Update],
-    ) {
-        if !self.remembered.is_empty()
-            && let Some(intended) = self.precedence.intended(place, batch.0)
-        {
-            self.log(record::intended(intended));
-        }
-        if let Some(note) = self.precedence.note(place, time, batch, early) {
-            self.log(record::noted(vec![note]));
-        }
-    }
-
-    /// As [`Precedence::take_back`]. A former key's branch is met again at each start, so it is logged.
-    pub fn take_back(&mut self, key: KeyId, intents: Vec<(Digest, Option<StartId>)>) {
-        if !intents.is_empty() {
-            intents.into_iter().for_each(|(it, before)| self.precedence.take_back(it, key, before));
-            self.renote();
-        }
-    }
-
-    /// As [`Precedence::note_mending`].
-    pub fn note_mending(&mut self, start: StartId) {
-        if let Some(note) = self.precedence.note_mending(start) {
-            self.log(record::noted(vec![note]));
-        }
-    }
-
-    /// Logs what has been forgotten of the intents.
-    pub fn renote(&mut self) {
-        self.log(record::renoted(self.precedence.notes()));
-    }
-
-    pub fn restored(&mut self) {
-        if mem::take(&mut self.precedence).last_stream().is_some() {
-            self.log(record::restored());
-        }
-    }
-
-    /// If a `lost` branch may have been written while this disk was away, the clock alone can say which
-    /// starts before this one came after it. `own` is what this disk has under the same key.
-    pub fn rank_beside(&mut self, start: StartId, lost: &Snapshot, own: &VersionVector) {
-        let opens_disk = |it: &Place| it.opens_disk() && own.reached(it.start) == 0;
-        if (self.has_been_away || self.precedence.is_known_to(lost.vector()))
-            && lost.vector().places().iter().any(opens_disk)
-        {
-            self.restored_before(start, lost.contribution.time);
-        }
-    }
-
-    /// As `restored`, but this `start` is still the later, and so are the last that began after a `time`.
-    fn restored_before(&mut self, start: StartId, time: Timestamp) {
-        let mut notes = self.precedence.notes();
-        let earlier = notes.iter().rposition(|it| it.place.start != start && it.time <= time);
-        let Some(earlier) = earlier else { return };
-        self.restored();
-        let later = notes.split_off(earlier + 1);
-        later.iter().for_each(|note| self.precedence.insert(note));
-        if !later.is_empty() {
-            self.log(record::noted(later));
+    pub fn remember_receipts(&mut self, branch: &Contribution) {
+        let learnt = self.memory.learn(&facts::requests(branch));
+        if !learnt.is_empty() {
+            self.log(record::keyed(learnt));
         }
     }
 
@@ -507,8 +248,6 @@ impl Store {
         self.saving = Some(authors.iter().map(|id| (id, self.holding(id).marks())).collect());
         self.saved_at = now.uptime;
         self.segment.bytes += mem::take(&mut self.unsaved_bytes);
-        let is_own = |it: &&Vec<u8>| record::author(it).is_none_or(|it| it == self.me);
-        self.saving_own = self.unsaved.iter().filter(is_own).cloned().collect();
         out.push(Output::Disk(Chore::Save(mem::take(&mut self.unsaved))));
 
         // A log that has no opening, being new or damaged, is given one by starting it afresh.
@@ -532,19 +271,14 @@ impl Store {
             let mut opening: Vec<_> =
                 snapshots.map(|it| record::snapshot(it, &BTreeMap::new())).collect();
             opening.insert(0, record::opening(opened, opening.len()));
-            let keyed = Some(self.remembered.entries()).filter(|entries| !entries.is_empty());
-            opening.extend(keyed.map(record::keyed));
-            let added = Vec::from_iter(self.doubtful.iter().cloned());
-            opening.extend((!added.is_empty()).then(|| record::added(added)));
-            let noted = Some(self.precedence.notes()).filter(|notes| !notes.is_empty());
-            opening.extend(noted.map(record::noted));
+            opening.push(record::memory(self.memory.head()));
+            opening.extend(Some(self.memory.entries()).filter(|it| !it.is_empty()).map(record::keyed));
             out.push(Output::Disk(Chore::Roll { closed, opening }));
         }
     }
 
     pub fn flushed(&mut self) {
         self.flushes += 1;
-        self.saving_own.clear();
         for (author, marks) in self.saving.take().unwrap_or_default() {
             self.kept_mut(author).claimed = marks;
         }
@@ -566,10 +300,10 @@ impl Store {
 
     fn show(&mut self, now: Duration, snapshot: &Arc<Snapshot>, run: Option<&Arc<Run>>) -> bool {
         let kept = self.kept_mut(snapshot.author);
-        let Some(replaced) = kept.admit(snapshot, run) else { return false };
-        let is_alone = kept.holding.branches_near(snapshot.seal.place).count() == 1;
+        let Some(replaced) = kept.holding.admit(snapshot, run) else { return false };
+        let is_alone = kept.holding.branches().len() == 1;
         match &replaced[..] {
-            [old] if is_alone || run.is_some() => {
+            [old] if is_alone || run.is_some() && snapshot.contribution.has_the_facts_of(&old.contribution) => {
                 self.changes.note(now, || snapshot.contribution.changes_since(&old.contribution))
             }
             _ => self.note_all_keys(now, snapshot, &replaced),
@@ -580,10 +314,10 @@ impl Store {
     /// A branch that comes or goes changes the keys of those beside it too: it may have deleted
     /// them, and since compacted them away.
     fn note_all_keys(&mut self, now: Duration, branch: &Arc<Snapshot>, replaced: &[Arc<Snapshot>]) {
-        let beside = self.authors[branch.author.index()].holding.branches_near(branch.seal.place);
+        let beside = self.authors[branch.author.index()].holding.branches().iter();
         self.changes.note(now, || {
             let entries =
-                beside.chain([branch]).chain(replaced).map(|it| it.contribution.entries());
+                beside.chain([branch]).chain(replaced).map(|it| it.contribution.packed_cells());
             Vec::from_iter(BTreeSet::from_iter(entries.flatten().map(|(key, _)| key)))
         });
     }
@@ -593,9 +327,11 @@ impl Store {
     }
 
     fn kept_mut(&mut self, author: MemberId) -> &mut Kept {
-        if self.authors.len() <= author.index() {
-            self.authors.resize_with(author.index() + 1, Kept::default);
-        }
-        &mut self.authors[author.index()]
+        kept_mut(&mut self.authors, author)
     }
+}
+
+fn kept_mut(authors: &mut Vec<Kept>, author: MemberId) -> &mut Kept {
+    authors.resize_with(authors.len().max(author.index() + 1), Kept::default);
+    &mut authors[author.index()]
 }

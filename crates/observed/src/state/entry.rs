@@ -103,6 +103,11 @@ impl Takes {
         self.0 & other.0 == other.0
     }
 
+    /// Whether it has anything to say of a write of which these are `left`.
+    pub fn meets(self, left: Takes) -> bool {
+        self == Takes::NOTHING || self.0 & left.0 != 0
+    }
+
     pub(super) fn pack(self, to: &mut Vec<u8>) {
         to.push(self.0);
     }

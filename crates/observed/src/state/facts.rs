@@ -16,6 +16,7 @@ use super::contribution::Contribution;
 use super::entry::{self, Body, Entry, Total};
 use super::lineage::Lineage;
 use super::pack::{Pack, Unpack};
+use super::value::Value;
 use super::vector::{KeyId, Place};
 
 /// No member's name begins so.
@@ -180,6 +181,15 @@ pub fn named(branches: &[&Contribution]) -> BTreeMap<StartId, Vec<StartId>> {
     named
 }
 
+impl Contribution {
+    /// Whether, each being alone, the two have the same [`Facts`].
+    pub(crate) fn has_the_facts_of(&self, other: &Contribution) -> bool {
+        let is_same = |key| self.packed_cell(key) == other.packed_cell(key);
+        self.vector.has_the_streams_of(&other.vector)
+            && [STARTS, HORIZONS, REPEATS].into_iter().all(is_same)
+    }
+}
+
 /// A function of one member's branches, and of nothing else.
 #[derive(Debug, Default)]
 pub struct Facts {
@@ -249,8 +259,26 @@ impl Facts {
     }
 }
 
+/// Those of a branch's receipts, and of the fingerprints that format 8 kept as values in the same keys.
+pub fn requests(branch: &Contribution) -> Vec<(Request, Place)> {
+    let request = |body: &Body| match body {
+        Body::Fact(fact) => match **fact {
+            Fact::Receipt(request, _) => Some(request),
+            _ => None,
+        },
+        Body::Value(it) => match &it.value {
+            Value::Int(it) => Some(*it as Request),
+            Value::Text(it) => Some(it.strip_prefix('#')?.split(' ').next()?.parse::<i64>().ok()? as Request),
+            _ => None,
+        },
+        _ => None,
+    };
+    let entries = Ring::ALL.into_iter().flat_map(Ring::keys).flat_map(|key| branch.entries_of(&key));
+    entries.filter_map(|it| Some((request(&it.body)?, it.place()))).collect()
+}
+
 /// Each with where and when it was added.
-pub fn receipts(branches: &[&Contribution]) -> Vec<(Place, Timestamp, Fact)> {
+fn receipts(branches: &[&Contribution]) -> Vec<(Place, Timestamp, Fact)> {
     Ring::ALL.into_iter().flat_map(Ring::keys).flat_map(|key| under(branches, &key)).collect()
 }
 

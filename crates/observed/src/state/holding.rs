@@ -17,7 +17,7 @@ use super::Flaw;
 use super::contribution::Contribution;
 use super::delta::Delta;
 use super::dictionary::Owner;
-use super::facts::{self, Facts};
+use super::facts::Facts;
 use super::page::{Page, PageId};
 use super::patch::Footing;
 use super::run::Run;
@@ -185,7 +185,7 @@ impl Holding {
             |old: &mut Arc<Snapshot>| supersedes(snapshot, old.vector(), old.seal.content);
         let mut replaced: Vec<_> = self.branches.extract_if(.., superseded).collect();
         let is_sole_heir = |old: &[Arc<Snapshot>]| {
-            matches!(old, [old] if self.branches.is_empty() && has_the_facts_of(snapshot, old))
+            matches!(old, [old] if self.branches.is_empty() && snapshot.contribution.has_the_facts_of(&old.contribution))
         };
         if self.facts.get().is_none() || !is_sole_heir(&replaced) {
             self.facts = Arc::default();
@@ -245,10 +245,4 @@ impl Holding {
 fn supersedes(snapshot: &Snapshot, vector: &VersionVector, content: Hash) -> bool {
     snapshot.vector().covers_all(vector)
         && (snapshot.seal.content >= content || !vector.covers_all(snapshot.vector()))
-}
-
-fn has_the_facts_of(new: &Snapshot, old: &Snapshot) -> bool {
-    let is_same = |key| new.contribution.packed_cell(key) == old.contribution.packed_cell(key);
-    new.vector().has_the_streams_of(old.vector())
-        && [facts::STARTS, facts::HORIZONS, facts::REPEATS].into_iter().all(is_same)
 }

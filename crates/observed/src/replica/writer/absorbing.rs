@@ -1,0 +1,170 @@
+//! What an author does with its other branches: it signs that their starts have ended, and absorbs them.
+//!
+//! The first settles their order for every reader. The second only saves room, since readers make the same
+//! join, so a branch that does not fit is simply left apart.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewatch_fleet::{Hash, StartId, Timestamp};
+
+use super::Writer;
+use crate::replica::store::Store;
+use crate::state::cell::CELL_BYTES_MAX;
+use crate::state::contribution::Contribution;
+use crate::state::dictionary::Owner;
+use crate::state::facts::{self, Fact, Facts, REPEATS};
+use crate::state::snapshot::Snapshot;
+use crate::state::usage::QUOTA;
+use crate::state::vector::{KeyId, STARTS_MAX};
+use crate::update::Composer;
+use crate::view::rivals::Rivals;
+
+impl Writer {
+    /// Deals with whatever this member signed in other starts, be it from the log or from the fleet.
+    pub fn meet_branches(&mut self, time: Timestamp, store: &mut Store) {
+        let mut branches = self.others(store);
+        let held = branches.iter().map(|it| it.seal.content).collect();
+        let met = std::mem::replace(&mut self.met, held);
+        branches.retain(|it| !met.contains(&it.seal.content));
+        if branches.is_empty() {
+            return;
+        }
+        branches.sort_by_key(|it| (it.key() != self.key_id(), Reverse(it.mark().rank())));
+        for branch in &branches {
+            store.remember_receipts(&branch.contribution);
+            self.has_twin |= self.is_twin(branch);
+            self.hear_of(branch);
+        }
+        for branch in branches {
+            // A former key's snapshot must go on spreading until the fleet would take ours.
+            if self.may_absorb(&branch) && (self.is_key_known || branch.key() == self.key_id()) {
+                self.absorb(&branch, false, time, store);
+            }
+        }
+        if self.has_begun() {
+            self.tidy(Composer::new(&self.tip, time), store);
+        }
+        self.review_facts(store);
+    }
+
+    /// Whether that would find anything to do.
+    pub fn has_a_branch_to_meet(&self, store: &Store) -> bool {
+        self.others(store).iter().any(|it| !self.met.contains(&it.seal.content))
+    }
+
+    /// For a former key's snapshot that can't be vouched for. It may hold saved writes, so this key signs
+    /// for it, however much room that takes. False if even that is not enough.
+    pub fn rescue(&mut self, content: Hash, time: Timestamp, store: &mut Store) -> bool {
+        self.meet_branches(time, store);
+        let branch = store.holding(self.me).branches().iter().find(|it| it.seal.content == content);
+        let Some(branch) = branch.cloned().filter(|it| self.may_absorb(it)) else { return false };
+        self.absorb(&branch, true, time, store);
+        self.tidy(Composer::new(&self.tip, time), store);
+        self.review_facts(store);
+        self.has_begun() && self.tip.vector.covers_all(branch.vector())
+    }
+
+    /// Our branches that hold something which the tip does not.
+    pub(super) fn others(&self, store: &Store) -> Vec<Arc<Snapshot>> {
+        let branches = store.holding(self.me).branches().iter();
+        branches.filter(|it| !self.tip.vector.covers_all(it.vector())).cloned().collect()
+    }
+
+    /// Whether it names the running start, which has therefore not ended: another machine has our place.
+    fn is_twin(&self, branch: &Snapshot) -> bool {
+        let is_former = |start| self.keys[..self.keys.len() - 1].contains(&KeyId::of_stream(start));
+        let mut named = facts::named(&[&branch.contribution]).into_iter();
+        named.any(|(by, starts)| !is_former(by) && starts.contains(&self.start))
+    }
+
+    fn may_absorb(&self, branch: &Snapshot) -> bool {
+        self.keys.contains(&branch.key()) && !self.is_twin(branch)
+    }
+
+    /// Even a twin is named, so that what the two write is in no order, and is shown to be in doubt.
+    fn hear_of(&mut self, branch: &Snapshot) {
+        self.heard.extend(branch.vector().starts());
+        self.heard.push(branch.seal.place.start);
+    }
+
+    /// The fewest of the starts that this one has heard of from which the tip's facts lead to the rest.
+    pub(super) fn unnamed(&self) -> Vec<StartId> {
+        let named = facts::named(&[&self.tip]);
+        let seniority = |it| self.keys.iter().position(|&key| key == KeyId::of_stream(it));
+        let (mut reached, mut unnamed) = (BTreeSet::new(), Vec::new());
+        for &start in [&self.start].into_iter().chain(self.heard.iter().rev()) {
+            if seniority(start).is_none() || !reached.insert(start) {
+                continue;
+            }
+            unnamed.extend((start != self.start).then_some(start));
+            let mut rest = vec![start];
+            while let Some(later) = rest.pop() {
+                let earlier = named.get(&later).into_iter().flatten().copied();
+                let earlier = earlier.filter(|&it| seniority(it).is_some_and(|it| Some(it) <= seniority(later)));
+                rest.extend(earlier.filter(|&it| reached.insert(it)));
+            }
+        }
+        unnamed
+    }
+
+    fn absorb(&mut self, branch: &Snapshot, must: bool, time: Timestamp, store: &mut Store) {
+        let is_former = branch.key() != self.key_id() && !must;
+        // One that has no room for another stream is left as it is, and the tip begins afresh.
+        if self.tip.vector.covers_all(branch.vector())
+            || branch.vector().is_full()
+            || is_former && !leaves_room(&branch.contribution, true)
+        {
+            return;
+        }
+        // A stream's hash chain must be unbroken, so the tip is replaced only before it has one.
+        if !self.has_begun() && branch.vector().covers_all(&self.tip.vector) {
+            if !is_former || leaves_room(&branch.contribution, false) {
+                (self.tip, self.base) = (branch.contribution.clone(), Some(branch.seal.place));
+                self.turns.clear();
+            }
+            return;
+        }
+        self.tidy(Composer::new(&self.tip, time), store);
+        let facts = Facts::of(&[&self.tip, &branch.contribution], &self.keys);
+        let joined = self.tip.join(&branch.contribution, |entries| {
+            let rivals = Rivals::new(self.me, &facts, entries);
+            let mut is_hidden = Vec::from_iter(entries.iter().map(|it| rivals.is_hidden(it))).into_iter();
+            entries.retain(|_| is_hidden.next() == Some(false));
+        });
+        let Some(joined) = joined.ok().filter(|it| !is_former || leaves_room(it, false)) else {
+            return;
+        };
+        let (mut notes, noted) = (Composer::new(&joined, time), Facts::of(&[&joined], &self.keys));
+        for (place, adds) in facts::repeats(&[&joined], &facts.lineage) {
+            if !noted.is_repeat(place) {
+                notes.note(REPEATS, Fact::Repeat(place, adds));
+            }
+        }
+        if let Ok(next) = joined.fold(Owner::Checked, self.start, &notes.finish().pack()) {
+            self.leap(next, store);
+            self.turns.clear();
+            self.may_have_traces = true;
+        }
+    }
+
+    pub(super) fn review_facts(&mut self, store: &Store) {
+        let others = self.others(store);
+        let branches = others.iter().map(|it| &it.contribution).chain([&self.tip]);
+        self.facts = Facts::of(&Vec::from_iter(branches), &self.keys);
+    }
+}
+
+/// A retired key may have been stolen, so what it signed may take only half of its successor's room, of
+/// any kind. Its clients' keys are not counted `before` the successor's deletions have been applied.
+fn leaves_room(it: &Contribution, before: bool) -> bool {
+    let is_modest = || {
+        let used = it.usage();
+        used.keys <= QUOTA.keys / 2 && used.bytes <= QUOTA.bytes / 2
+    };
+    it.vector.places().len() <= STARTS_MAX / 2
+        && it.hidden_bytes() <= CELL_BYTES_MAX / 2
+        && it.packed_cells().all(|(_, cell)| cell.len() <= CELL_BYTES_MAX / 2)
+        && (before || is_modest())
+}

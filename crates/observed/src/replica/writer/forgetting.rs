@@ -1,0 +1,124 @@
+//! Dropping what shows nothing, and signing that this was done.
+//!
+//! A trace is kept only to hide what a lost disk may bring back. Once it is forgotten, a horizon puts any such
+//! entry in doubt. So when to forget is only tuning: it trades room against doubt, and never makes an answer wrong.
+
+use std::time::Duration;
+
+use tidewatch_fleet::Timestamp;
+
+use super::Writer;
+use crate::replica::store::Store;
+use crate::state::batch::Op;
+use crate::state::cell;
+use crate::state::entry::Body;
+use crate::state::facts::{self, Buckets, Fact, HORIZONS, Horizon, STARTS};
+use crate::state::snapshot::Snapshot;
+use crate::state::usage::QUOTA;
+use crate::update::{Author, Composer};
+
+/// After a disk is lost or restored, for a vessel that was dark to bring back the last of it.
+const TRACES_KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// With so many, a new horizon takes over the buckets of all that it can replace.
+const HORIZONS_FEW: usize = 8;
+
+impl Writer {
+    pub fn may_forget(&self, time: Timestamp, store: &Store) -> bool {
+        let is_recent = |it: Timestamp| time.since(it).max(it.since(time)) < TRACES_KEPT_FOR;
+        let used = self.tip.footprint();
+        self.has_caught_up && !store.memory.lost_at().is_some_and(is_recent)
+            || used.keys > QUOTA.keys / 2
+            || used.bytes > QUOTA.bytes / 2
+    }
+
+    /// Collects the garbage of the first `count` keys after `from` that may have any, and gives the last.
+    pub fn sweep(
+        &mut self,
+        time: Timestamp,
+        (from, count): (&str, usize),
+        store: &mut Store,
+    ) -> Option<String> {
+        let (tip, others) = (self.tip.clone(), self.others(store));
+        let keys = tip.keys.keys_from(from).filter(|&key| key != from && !facts::is_hidden(key));
+        let keys = Vec::from_iter(keys.take(count));
+        let (author, mut composer) = (self.author(&others, time, store), Composer::new(&tip, time));
+        for &key in &keys {
+            if !cell::is_plain(tip.packed_cell(key)) && !cell::is_void(tip.packed_cell(key)) {
+                composer.sweep(&author, key, &super::sharers(self.me, store, key));
+            }
+        }
+        if !composer.is_empty() {
+            self.has_swept |= self.tidy(composer, store);
+        }
+        if keys.is_empty() && std::mem::take(&mut self.has_swept) {
+            self.met.clear();
+            self.compact(store);
+        }
+        keys.last().map(|&key| key.into())
+    }
+
+    pub(super) fn author<'a>(
+        &'a self,
+        others: &'a [std::sync::Arc<Snapshot>],
+        time: Timestamp,
+        store: &Store,
+    ) -> Author<'a> {
+        Author {
+            me: self.me,
+            start: Some(self.start),
+            tip: &self.tip,
+            apart: others.iter().map(|it| &it.contribution).collect(),
+            facts: &self.facts,
+            may_forget: self.may_forget(time, store),
+            may_drop_tombstones: self.may_drop_tombstones,
+        }
+    }
+
+    /// Adds what a batch must sign beside its writes. False if there is nothing.
+    pub(super) fn sign_facts(&self, composer: &mut Composer, store: &Store) -> bool {
+        let (mut forgotten, mut has_facts) = (composer.forgotten, false);
+        if !self.heard.is_empty() || !self.has_begun() {
+            let unnamed = self.unnamed();
+            if !unnamed.is_empty() || !self.has_begun() {
+                composer.note(STARTS, Fact::After(unnamed));
+                has_facts = true;
+            }
+            // Format 8 forgot its traces with no word of that.
+            if !self.tip.vector.places().is_empty() && self.tip.keys.slot(STARTS).is_none() {
+                forgotten = Buckets::ALL;
+            }
+        }
+        if !self.forgotten.has(forgotten) {
+            self.sign_horizon(forgotten, composer, store);
+            has_facts = true;
+        }
+        has_facts
+    }
+
+    /// It replaces the earlier ones that it can stand for, unless they keep some entry in doubt.
+    fn sign_horizon(&self, forgotten: Buckets, composer: &mut Composer, store: &Store) {
+        let (mut buckets, mut replaced) = (self.forgotten.with(forgotten), Vec::new());
+        let earlier = self.tip.entries_of(HORIZONS);
+        for (entry, at) in earlier.iter().zip(0..) {
+            if let Body::Fact(fact) = &entry.body
+                && let Fact::Horizon(old) = &**fact
+                && (buckets.has(old.buckets) || earlier.len() >= HORIZONS_FEW)
+                && !self.tip.vector.places().iter().any(|&it| self.facts.is_late(it, (entry.place(), old)))
+            {
+                buckets = buckets.with(old.buckets);
+                replaced.push(at);
+            }
+        }
+        // No trace is forgotten of a key that a branch which is left apart has anything in.
+        let mut held = self.tip.vector.clone();
+        self.others(store).iter().for_each(|it| held.absorb(it.vector()));
+        let mut held = held.places().to_vec();
+        held.sort_unstable();
+        if !replaced.is_empty() {
+            composer.push(HORIZONS, Op::Prune(replaced));
+        }
+        composer.note(HORIZONS, Fact::Horizon(Horizon { buckets, held }));
+        composer.forgotten = buckets;
+    }
+}

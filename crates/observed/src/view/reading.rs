@@ -1,0 +1,236 @@
+//! The one function that gives entries their meaning.
+//!
+//! Only what is surely gone is hidden. What may stand is shown, and said to be in doubt. Clocks choose only
+//! among entries that no fact orders.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberId, Timestamp};
+
+use super::rivals::{Graves, Rivals};
+use crate::state::entry::{Body, Entry, Kind};
+use crate::state::facts::Facts;
+use crate::state::source::{Measured, Quality, Source};
+use crate::state::tag::Tag;
+use crate::state::value::Value;
+
+/// For a reading that has a source time and no limit of its own. SCADA systems commonly report
+/// every ten minutes at the slowest, so this is one missed report and half of another.
+pub const STALE_AFTER: Duration = Duration::from_secs(15 * 60);
+
+/// A reading lists no more of a register's rival values.
+const OTHERS_MAX: usize = 16;
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Reading {
+    pub key: String,
+    pub content: Content,
+    /// What was said about a register's value. One in doubt is uncertain at best.
+    pub source: Source,
+    /// Who wrote a register's value, or last changed a counter or a set, and when by its clock.
+    pub author: MemberId,
+    pub time: Timestamp,
+    /// The session that this write was tied to.
+    pub session: Option<u32>,
+    /// What was signed does not settle it: it may have been replaced, taken away or counted twice.
+    pub in_doubt: bool,
+    /// The other values that a register in doubt may have, or those of a set's elements that are in doubt.
+    pub others: Vec<Value>,
+    /// What the key holds in other types than that of its latest write.
+    pub conflicts: Vec<Content>,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Content {
+    Register(Value),
+    /// Adds that each fit 64 bits can meet in a sum that does not.
+    Counter(i128),
+    /// Sorted.
+    Set(Vec<String>),
+}
+
+impl Reading {
+    /// When it turns stale, if it ever does. A backlog may be stale when it arrives.
+    pub fn stale_at(&self) -> Option<Timestamp> {
+        let since = self.source.measured(self.time);
+        match self.source.stale_after_s {
+            _ if self.source.quality == Some(Quality::Stale) => Some(since),
+            Some(0) => None,
+            Some(seconds) => Some(since.after(Duration::from_secs(seconds.into()))),
+            None => self.source.time.map(|_| since.after(STALE_AFTER)),
+        }
+    }
+}
+
+/// An entry that is not surely gone.
+struct Standing<'a> {
+    author: MemberId,
+    facts: &'a Facts,
+    entry: &'a Entry<'a>,
+    is_in_doubt: bool,
+}
+
+/// What a key holds, given each member's entries for it, in the order of those members.
+pub(super) fn read<'a>(
+    key: &str,
+    members: &'a [(MemberId, Vec<Entry<'a>>)],
+    facts: impl Fn(MemberId) -> &'a Facts,
+) -> Option<Reading> {
+    let (graves, mut all) = (Graves::of(members), Vec::new());
+    for &(author, ref entries) in members {
+        let mut left = entries.iter().filter(|it| it.body.is_content() && !graves.has(author, it));
+        let Some(first) = left.next() else { continue };
+        let facts = facts(author);
+        let (rivals, is_late) = (Rivals::new(author, facts, entries), facts.lateness(key));
+        for entry in [first].into_iter().chain(left).filter(|it| !rivals.is_hidden(it)) {
+            // It does not matter which is the later of two that say the same.
+            let agrees = |rival: &Entry| {
+                !matches!(entry.body, Body::Value(_))
+                    && rival.body == entry.body
+                    && !graves.has(author, rival)
+            };
+            let is_in_doubt = rivals.is_crowded
+                || !rivals.of(entry).all(agrees)
+                || is_late(entry.place())
+                || !matches!(entry.body, Body::Total(_)) && facts.is_repeat(entry.place());
+            all.push(Standing { author, facts, entry, is_in_doubt });
+        }
+    }
+    // A write that had seen one of another type is the later, so a clock that is years ahead pins nothing.
+    let mut by_kind = Vec::from_iter([Kind::Register, Kind::Set, Kind::Counter].into_iter().filter_map(
+        |kind| {
+            let is_dated = |body: &Body| !matches!(body, Body::Element(_));
+            let of_kind = || all.iter().filter(move |it| it.entry.body.kind() == Some(kind));
+            latest(of_kind().filter(|it| is_dated(&it.entry.body))).or(of_kind().next())
+        },
+    ));
+    by_kind.sort_by_key(|it| Reverse((!graves.was_seen(it.author, it.entry), it.entry.time)));
+    let first = *by_kind.first()?;
+    let last = latest(by_kind.iter().copied().filter(|it| it.author == first.author))?;
+    by_kind.retain(|it| !std::ptr::eq(*it, last));
+    by_kind.sort_by_key(|it| it.entry.body.kind());
+    let conflicts = by_kind.into_iter().map(|it| it.reading(key, &all).content).collect();
+    Some(Reading { conflicts, ..last.reading(key, &all) })
+}
+
+/// `entries` are in the order of their members.
+fn latest<'s, 'a>(entries: impl Iterator<Item = &'s Standing<'a>>) -> Option<&'s Standing<'a>> {
+    let mut lasts = Vec::<&Standing>::new();
+    for it in entries {
+        match lasts.last_mut().filter(|last| last.author == it.author) {
+            Some(last) if last.rank_beside(it).is_lt() => *last = it,
+            Some(_) => {}
+            None => lasts.push(it),
+        }
+    }
+    lasts.into_iter().max_by_key(|it| (it.entry.time, it.author))
+}
+
+impl Standing<'_> {
+    /// For two of one member's. A retired key's thief never outranks its successor.
+    fn rank_beside(&self, other: &Standing) -> Ordering {
+        let (Facts { lineage, .. }, [a, b]) = (self.facts, [self.entry, other.entry]);
+        let rank = |it: &Entry, rival: &Entry| {
+            let (place, is_later) = (it.place(), lineage.is_before(rival.place(), it.place()));
+            (lineage.seniority(place.start), !self.facts.is_repeat(place), is_later, it.time, place)
+        };
+        rank(a, b).cmp(&rank(b, a))
+    }
+
+    /// What `all` say of the type of which this is the latest entry.
+    fn reading(&self, key: &str, all: &[Standing]) -> Reading {
+        let mut reading = Reading {
+            key: key.into(),
+            content: Content::Counter(0),
+            source: Source::default(),
+            author: self.author,
+            time: self.entry.time,
+            session: None,
+            in_doubt: false,
+            others: Vec::new(),
+            conflicts: Vec::new(),
+        };
+        match &self.entry.body {
+            Body::Value(measured) => self.read_register(measured, all, &mut reading),
+            Body::Total(_) => read_counter(all, &mut reading),
+            _ => self.read_set(all, &mut reading),
+        }
+        reading
+    }
+
+    fn read_register(&self, measured: &Measured, all: &[Standing], reading: &mut Reading) {
+        let Measured { value, mut source, session } = measured.clone();
+        let (keeps_unit, keeps_limit) = (source.unit.is_none(), source.stale_after_s.is_none());
+        let of = |is: fn(&Body) -> bool| all.iter().filter(move |it| is(&it.entry.body));
+        let tag = Tag { author: self.author, dot: self.entry.dot };
+        let is_for_this = |mark: &&Standing| {
+            mark.author == self.author
+                || mark.entry.time > self.entry.time
+                || matches!(&mark.entry.body, Body::Mark(_, seen) if seen.contains(&tag))
+        };
+        let beside = [
+            latest(of(|it| matches!(it, Body::Unit(_))).filter(|_| keeps_unit)),
+            latest(of(|it| matches!(it, Body::AgeLimit(_))).filter(|_| keeps_limit)),
+            latest(of(|it| matches!(it, Body::Mark(..))).filter(is_for_this)),
+        ];
+        for it in beside.into_iter().flatten() {
+            match &it.entry.body {
+                Body::Unit(unit) => source.unit = Some(unit.clone()),
+                Body::AgeLimit(seconds) => source.stale_after_s = Some(*seconds),
+                Body::Mark(quality, _) => source.quality = Some(*quality),
+                _ => {}
+            }
+        }
+        source.unit.take_if(|it| it.is_empty());
+        reading.in_doubt = all.iter().filter(|it| it.is_in_doubt).any(|it| match it.entry.body {
+            Body::Value(_) | Body::Mark(..) => true,
+            Body::Unit(_) => keeps_unit,
+            Body::AgeLimit(_) => keeps_limit,
+            _ => false,
+        });
+        if reading.in_doubt {
+            let worse = source.quality.filter(|&it| it != Quality::Good);
+            source.quality = worse.or(Some(Quality::Uncertain));
+            for it in all {
+                if let Body::Value(rival) = &it.entry.body
+                    && reading.others.len() < OTHERS_MAX
+                    && rival.value != value
+                    && !reading.others.contains(&rival.value)
+                {
+                    reading.others.push(rival.value.clone());
+                }
+            }
+        }
+        (reading.content, reading.source, reading.session) = (Content::Register(value), source, session);
+    }
+
+    fn read_set(&self, all: &[Standing], reading: &mut Reading) {
+        let (mut elements, mut doubted) = (BTreeSet::new(), BTreeSet::new());
+        for it in all {
+            if let Body::Element(element) = it.entry.body {
+                elements.insert(element);
+                doubted.extend(it.is_in_doubt.then_some(element));
+            }
+        }
+        if let Body::Set(session) = self.entry.body {
+            reading.session = session;
+        }
+        reading.in_doubt = !doubted.is_empty();
+        reading.others = doubted.into_iter().map(|it| Value::Text(it.into())).collect();
+        reading.content = Content::Set(elements.into_iter().map(String::from).collect());
+    }
+}
+
+fn read_counter(all: &[Standing], reading: &mut Reading) {
+    let mut sum = 0;
+    for it in all {
+        if let Body::Total(total) = &it.entry.body {
+            let (amount, is_certain) = it.facts.amount(&reading.key, total);
+            sum += amount;
+            reading.in_doubt |= it.is_in_doubt || !is_certain;
+        }
+    }
+    reading.content = Content::Counter(sum);
+}
