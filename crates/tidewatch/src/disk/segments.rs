@@ -17,7 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Roster, Timestamp};
 use tidewatch_observed::history::{self, Bookmark, Page, Query};
-use tidewatch_observed::{Past, record};
+use tidewatch_observed::record;
 
 pub use self::copies::Arrivals;
 use super::{DiskError, Log, OBSERVED_HISTORY, OBSERVED_LOG, with_suffix};
@@ -76,21 +76,6 @@ pub enum Limit {
 pub struct Segments {
     log: PathBuf,
     folder: PathBuf,
-}
-
-impl Past for Segments {
-    fn open(&self) -> Vec<Vec<u8>> {
-        Log::read(&self.log).unwrap_or_default()
-    }
-
-    fn closed(&self) -> Vec<Timestamp> {
-        self.names(&[WHOLE, THINNED])
-    }
-
-    fn read(&self, name: Timestamp) -> Vec<Vec<u8>> {
-        let mut kinds = [WHOLE, THINNED].into_iter();
-        kinds.find_map(|kind| Log::read(&self.path(name, kind)).ok()).unwrap_or_default()
-    }
 }
 
 impl Segments {
@@ -212,7 +197,8 @@ impl Segments {
         // On a short disk the fleet's history goes first, so ours has first call on the room.
         let own =
             outlook(bytes_a_day * own_share, retention.own_days, retention.own_mb, room as f64);
-        let left = (room as f64 - own.days * own.bytes_a_day).max(0.0);
+        let taken = if own.bytes_a_day > 0.0 { own.days * own.bytes_a_day } else { 0.0 };
+        let left = (room as f64 - taken).max(0.0);
         Some([outlook(bytes_a_day, retention.fleet_days, retention.fleet_mb, left), own])
     }
 
