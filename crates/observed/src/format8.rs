@@ -107,7 +107,8 @@ fn batches<'a>(
     run: &'a Run,
     base: &Contribution,
 ) -> impl Iterator<Item = Result<(Place, Batch<'a>), Flaw>> + use<'a> {
-    let (mut rest, mut time, reached) = (Unpack(&run.batches), base.time, base.vector.reached(run.start));
+    let (mut rest, mut time, reached) =
+        (Unpack(&run.batches), base.time, base.vector.reached(run.start));
     let mut place = Place { start: run.start, sequence: run.after };
     std::iter::from_fn(move || {
         while !rest.is_empty() {

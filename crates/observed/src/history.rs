@@ -15,7 +15,6 @@
 //! passed over by its own date, but only when the snapshots around it show that its updates all lie
 //! outside the span: each says its time, and how far its author's clock had gone back by then.
 
-
 mod scan;
 mod shelf;
 mod sieve;
@@ -28,10 +27,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Roster, StartId, Timestamp, codec};
 
-use self::turns::Turns;
-pub use self::turns::{Eras, Plan};
 use self::scan::Scan;
 use self::shelf::Shelf;
+use self::turns::Turns;
+pub use self::turns::{Eras, Plan};
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
 use crate::state::vector::Place;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, StartId, Timestamp};
 
 use crate::state::facts::Request;
-use crate::state::vector::{KeyId, Place};
+use crate::state::vector::{self, KeyId, Place};
 use crate::update::Update;
 
 /// Half an hour of ten writes a second. Each segment of the log opens with them all, in 0.7 MB.
@@ -159,11 +159,14 @@ impl Memory {
             forgotten: BTreeMap::new(),
             forgotten_of_all: 0,
         });
-        head.start = start;
-        head.ticket.number = (head.ticket.number / WRITES_OF_A_START + 1).saturating_mul(WRITES_OF_A_START);
+        head.start = vector::marked(start, is_new);
+        head.ticket.number =
+            (head.ticket.number / WRITES_OF_A_START + 1).saturating_mul(WRITES_OF_A_START);
         let (entries_by_key, oldest_first, taken) = Default::default();
         let mut memory = Memory { head, entries: entries_by_key, oldest_first, taken, is_new };
-        entries.into_iter().for_each(|(it, number)| memory.keep(it, if is_new { 0 } else { number }));
+        entries
+            .into_iter()
+            .for_each(|(it, number)| memory.keep(it, if is_new { 0 } else { number }));
         memory
     }
 
@@ -173,6 +176,10 @@ impl Memory {
 
     pub fn ticket(&self) -> Ticket {
         self.head.ticket
+    }
+
+    pub fn start(&self) -> StartId {
+        self.head.start
     }
 
     pub fn lost_at(&self) -> Option<Timestamp> {
@@ -209,7 +216,8 @@ impl Memory {
     pub fn learn(&mut self, receipts: &[(Request, Place)]) -> Vec<(Entry, u64)> {
         let known: BTreeSet<_> = self.entries.values().map(|it| it.0.place).collect();
         let lacking = receipts.iter().filter(|(_, place)| !known.contains(place));
-        let lacking = lacking.map(|&(it, place)| Entry::new(IdempotencyKey::behind(it), &[], place));
+        let lacking =
+            lacking.map(|&(it, place)| Entry::new(IdempotencyKey::behind(it), &[], place));
         let lacking = Vec::from_iter(lacking.filter(|it| self.get(it.key).is_none()));
         lacking.into_iter().inspect(|&it| self.keep(it, 0)).map(|it| (it, 0)).collect()
     }
@@ -228,11 +236,17 @@ impl Memory {
         }
         if self.entries.len() > REMEMBERED_MAX
             && let Some(most) = self.oldest_first.values_mut().max_by_key(|keys| keys.len())
-            && let Some((oldest, (_, lost))) = most.pop_front().and_then(|it| self.entries.remove_entry(&it))
+            && let Some((oldest, (_, lost))) =
+                most.pop_front().and_then(|it| self.entries.remove_entry(&it))
         {
             let Head { forgotten, forgotten_of_all, .. } = &mut self.head;
-            let has_room = forgotten.len() < FORGETFUL_MAX || forgotten.contains_key(&oldest.client);
-            let last = if has_room { forgotten.entry(oldest.client).or_default() } else { forgotten_of_all };
+            let has_room =
+                forgotten.len() < FORGETFUL_MAX || forgotten.contains_key(&oldest.client);
+            let last = if has_room {
+                forgotten.entry(oldest.client).or_default()
+            } else {
+                forgotten_of_all
+            };
             *last = lost.max(*last);
         }
     }
@@ -273,12 +287,12 @@ mod tests {
     #[test]
     fn a_ticket_outlasts_a_restart_but_not_another_disk() {
         let key = IdempotencyKey::new("plant", "1");
-        let memory = Memory::recover((None, None), Vec::new(), (StartId(1), 7));
+        let memory = Memory::recover((None, None), Vec::new(), (StartId(5), 7));
         let ticket: Ticket = memory.ticket().to_string().parse().unwrap();
         let after = |listed| {
             let head = Some(memory.head().clone());
             Memory::recover((head, Some(listed)), Vec::new(), (StartId(3), 8)).reaches(ticket, key)
         };
-        assert_eq!([StartId(1), StartId(2)].map(after), [true, false]);
+        assert_eq!([memory.start(), StartId(2)].map(after), [true, false]);
     }
 }

@@ -29,7 +29,9 @@ pub use port::{Briefing, Envelope, Port, Report, Routes, Vouched};
 pub use replica::copies::{Label, Parcel, Part};
 pub use replica::enquiry::{Enquiry, Question};
 pub use replica::message::{Message, Reply, Request, Span};
-pub use replica::{Chore, Client, Config, Output, Progress, Receipt, Recovered, Replica, STARTS_LISTED_MAX, Taken};
+pub use replica::{
+    Chore, Client, Config, Output, Progress, Receipt, Recovered, Replica, STARTS_LISTED_MAX, Taken,
+};
 pub use shares::Shares;
 pub use state::entry::Kind;
 pub use state::source::{Quality, Source};

@@ -101,7 +101,9 @@ impl<'a> Op<'a> {
             tag => Op::Set(Value::unpack(tag, from)?, Source::default()),
         };
         match &op {
-            Op::Set(value, it) if limits::reading(value, &it.to_source()).is_err() => Err(Flaw::Malformed),
+            Op::Set(value, it) if limits::reading(value, &it.to_source()).is_err() => {
+                Err(Flaw::Malformed)
+            }
             _ => Ok(op),
         }
     }

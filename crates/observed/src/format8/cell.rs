@@ -183,7 +183,7 @@ impl<'a> Cell<'a> {
             Op::Prune(garbage) => cell.prune(&garbage),
             op => {
                 if matches!(op, Op::Delete) {
-cell.tombstones.retain(|tag, _| word(tag).is_none());
+                    cell.tombstones.retain(|tag, _| word(tag).is_none());
                 }
                 let dot = Dot { nonce: batch.nonce.wrapping_add(position + 1), ..batch };
                 cell.body = cell.body.after(op, dot, time)?;
@@ -273,7 +273,8 @@ cell.tombstones.retain(|tag, _| word(tag).is_none());
             SET => {
                 // It ends at the first insertion that is malformed, out of order or past a limit.
                 let (mut rest, mut set) = (Unpack(from.chunk()?), BTreeMap::<_, Vec<_>>::new());
-                while let (Ok(element), Ok(inserted)) = (rest.text_up_to(TEXT_BYTES_MAX), dot(&mut rest))
+                while let (Ok(element), Ok(inserted)) =
+                    (rest.text_up_to(TEXT_BYTES_MAX), dot(&mut rest))
                     && set.last_key_value().is_none_or(|(last, dots)| {
                         *last < element || *last == element && dots.len() < INSERTIONS_MAX
                     })
@@ -287,7 +288,8 @@ cell.tombstones.retain(|tag, _| word(tag).is_none());
             }
             tag => Body::Register(Value::unpack(tag, from)?, Source::default()),
         };
-        if matches!(&body, Body::Register(value, source) if limits::reading(value, &source.to_source()).is_err()) {
+        if matches!(&body, Body::Register(value, source) if limits::reading(value, &source.to_source()).is_err())
+        {
             return Err(Flaw::Malformed);
         }
         let (nonce, overrides, tombstones) = match from.is_empty() {

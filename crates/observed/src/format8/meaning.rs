@@ -21,11 +21,14 @@ const ERAS: &str = "#eras";
 /// In any order.
 pub fn entries<'a>(packed: &'a [u8], vector: &VersionVector) -> Result<Vec<Entry<'a>>, Flaw> {
     let Cell { mut dot, time, body, overrides, tombstones } = Cell::unpack(packed, vector)?;
-    let given_at = |word| tombstones.iter().find(|it| cell::word(it.0) == Some(word)).map(|it| *it.1);
+    let given_at =
+        |word| tombstones.iter().find(|it| cell::word(it.0) == Some(word)).map(|it| *it.1);
     let buried = tombstones.iter().filter(|it| cell::word(it.0).is_none());
-    let buried = buried.map(|(&tag, &time)| Entry { dot, time, body: Body::Tombstone(tag, Takes::ALL) });
+    let buried =
+        buried.map(|(&tag, &time)| Entry { dot, time, body: Body::Tombstone(tag, Takes::ALL) });
     let overridden = overrides.into_iter().map(|tag| Body::Tombstone(tag, Takes::NOTHING));
-    let mut entries = Vec::from_iter(buried.chain(overridden.map(|body| Entry { dot, time, body })));
+    let mut entries =
+        Vec::from_iter(buried.chain(overridden.map(|body| Entry { dot, time, body })));
     match body {
         cell::Body::Deleted => {}
         cell::Body::Counter(totals) => entries.extend(totals.into_iter().map(|(through, it)| {
@@ -51,9 +54,16 @@ pub fn entries<'a>(packed: &'a [u8], vector: &VersionVector) -> Result<Vec<Entry
             let is_shared = dot.nonce != 0;
             let when = |word| given_at(word).or((!is_shared).then_some(set_at));
             let unit = source.unit.clone().or(given_at(UNIT).map(|_| String::new()));
-            let words = [(UNIT, unit.map(Body::Unit)), (AGE_LIMIT, source.stale_after_s.map(Body::AgeLimit))];
+            let words = [
+                (UNIT, unit.map(Body::Unit)),
+                (AGE_LIMIT, source.stale_after_s.map(Body::AgeLimit)),
+            ];
             for (word, body) in words.into_iter().filter(|it| has_value || when(it.0).is_some()) {
-                entries.extend(body.map(|body| Entry { dot, time: when(word).unwrap_or_default(), body }));
+                entries.extend(body.map(|body| Entry {
+                    dot,
+                    time: when(word).unwrap_or_default(),
+                    body,
+                }));
             }
             source.unit.take_if(|_| when(UNIT) != Some(set_at));
             source.stale_after_s.take_if(|_| when(AGE_LIMIT) != Some(set_at));
@@ -74,7 +84,9 @@ pub fn actions(
 ) -> Vec<(Place, Timestamp, Action)> {
     let held = Cell::unpack(base.packed_cell(key), &base.vector).map(|it| it.body);
     let mut described = match (kept, held) {
-        (Some(Source { unit, stale_after_s, .. }), _) => cell::Source { unit, stale_after_s, ..Default::default() },
+        (Some(Source { unit, stale_after_s, .. }), _) => {
+            cell::Source { unit, stale_after_s, ..Default::default() }
+        }
         (None, Ok(cell::Body::Register(_, source))) => source,
         _ => cell::Source::default(),
     };
@@ -112,7 +124,8 @@ pub fn eras(contribution: &Contribution) -> BTreeMap<StartId, u8> {
         if let Body::Value(measured) = body
             && let Value::Text(digits) = measured.value
         {
-            let of_its_key = contribution.vector.places().iter().filter(|it| it.key() == dot.place.key());
+            let of_its_key =
+                contribution.vector.places().iter().filter(|it| it.key() == dot.place.key());
             eras.extend(of_its_key.map(|it| it.start).zip(digits.into_bytes()));
         }
     }

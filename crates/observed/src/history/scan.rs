@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::{MemberId, StartId, Timestamp};
 
-use super::turns::Turns;
 use super::stand::{Bounds, Stand};
+use super::turns::Turns;
 use super::updates::{self, Past};
 use super::{GAP_STREAMS_MAX, Given, Item, Pager, Query};
 use crate::format8;
@@ -110,7 +110,9 @@ impl<'a> Scan<'a> {
         let updates = snapshot.as_ref().map_or(Vec::new(), |it| self.updates(&record, it));
         let author = self.authors.entry(id).or_default();
         match (&record, &snapshot) {
-            (Record::Run(..) | Record::Run8(..), None) => return author.owed.extend(&places(&record)),
+            (Record::Run(..) | Record::Run8(..), None) => {
+                return author.owed.extend(&places(&record));
+            }
             (Record::Run(run, _) | Record::Run8(run, _), Some(_)) => {
                 author.give_updates(query, run, updates, pager)
             }
@@ -120,9 +122,13 @@ impl<'a> Scan<'a> {
                     author.give_gaps((query, turns), id, span, snapshot.vector().places(), pager);
                 }
             }
-            (_, None) => {
-                author.give_gaps((query, turns), id, (query.from, query.to), &places(&record), pager)
-            }
+            (_, None) => author.give_gaps(
+                (query, turns),
+                id,
+                (query.from, query.to),
+                &places(&record),
+                pager,
+            ),
         }
         if pager.is_full() {
             return;
@@ -139,7 +145,9 @@ impl<'a> Scan<'a> {
         let (key, own) = (self.query.key.as_str(), self.authors.get(&run.author));
         let Some(base) = own.and_then(|it| it.holding.base_of(run)) else { return Vec::new() };
         let ends @ [_, end] = [base, &snapshot.contribution];
-        if !self.turns.is_in_turn(run.author, run.start) || base.packed_cell(key) == end.packed_cell(key) {
+        if !self.turns.is_in_turn(run.author, run.start)
+            || base.packed_cell(key) == end.packed_cell(key)
+        {
             return Vec::new();
         }
         let shown = || {
@@ -150,7 +158,8 @@ impl<'a> Scan<'a> {
             return updates::of(run, ends, key, shown());
         }
         // In that format a shared key's cell had a copy of whatever unit it kept.
-        let actions = format8::actions(run, ends, key, (!key.starts_with(SHARED)).then(shown).flatten());
+        let actions =
+            format8::actions(run, ends, key, (!key.starts_with(SHARED)).then(shown).flatten());
         let past = |(place, time, action)| Past { place, time, action, is_inherited: false };
         actions.into_iter().map(past).collect()
     }

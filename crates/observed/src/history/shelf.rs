@@ -7,9 +7,9 @@ use std::rc::Rc;
 use tidewatch_fleet::{MemberId, Timestamp};
 
 use super::Query;
-use super::turns::Turns;
 use super::scan::Scan;
 use super::stand::Stand;
+use super::turns::Turns;
 use crate::record::{self, Record};
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;

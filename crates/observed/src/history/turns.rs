@@ -84,12 +84,15 @@ impl Eras {
 /// For each of an author's `keys` that has several, and whether they give an order that is known to be true.
 fn eras_of(branches: &[Arc<Snapshot>], keys: &[KeyId]) -> (Vec<(KeyId, OfKey)>, bool) {
     let branches = Vec::from_iter(branches.iter().map(|it| &it.contribution));
-    let (named, held) = (facts::named(&branches), || branches.iter().flat_map(|it| it.vector.starts()));
+    let (named, held) =
+        (facts::named(&branches), || branches.iter().flat_map(|it| it.vector.starts()));
     let lineage = Lineage::of(keys, held(), &named);
     let old_eras = BTreeMap::from_iter(branches.iter().flat_map(|it| format8::eras(it)));
     let old_era = |it| (!named.contains_key(&it)).then(|| *old_eras.get(&it).unwrap_or(&u8::MAX));
     let mut starts = Vec::from_iter(held());
-    starts.sort_by_key(|&it| (lineage.seniority(it), named.contains_key(&it), old_era(it), lineage.turn(it)));
+    starts.sort_by_key(|&it| {
+        (lineage.seniority(it), named.contains_key(&it), old_era(it), lineage.turn(it))
+    });
     starts.dedup();
     let mut is_ordered = starts.is_sorted_by(|&a, &b| {
         let [first, second] = [a, b].map(|start| Place { start, sequence: 1 });
@@ -101,7 +104,8 @@ fn eras_of(branches: &[Arc<Snapshot>], keys: &[KeyId]) -> (Vec<(KeyId, OfKey)>, 
             Some(era) => era == u8::MAX || old_era(a) == Some(era),
             None => !Place { start: b, sequence: 1 }.opens_disk(),
         }));
-        let (earlier, merged) = (&eras[..eras.len() - 1], eras.len().saturating_sub(LAST_ERA_MAX + 1));
+        let (earlier, merged) =
+            (&eras[..eras.len() - 1], eras.len().saturating_sub(LAST_ERA_MAX + 1));
         let numbered = earlier.iter().enumerate().flat_map(|(era, starts)| {
             starts.iter().map(move |&start| (start, era.saturating_sub(merged)))
         });

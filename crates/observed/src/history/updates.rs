@@ -28,7 +28,12 @@ pub struct Past {
 
 /// Of those batches of `run` that `base` does not have, which led to `end`. Without `kept`, only `base` says what
 /// unit and age limit the key had.
-pub fn of(run: &Run, [base, end]: [&Contribution; 2], key: &str, kept: Option<Source>) -> Vec<Past> {
+pub fn of(
+    run: &Run,
+    [base, end]: [&Contribution; 2],
+    key: &str,
+    kept: Option<Source>,
+) -> Vec<Past> {
     let (mut held, mut given) = (Source::default(), Source::default());
     for entry in base.entries_of(key) {
         let is_given = entry.dot.place.start == run.start;
@@ -42,7 +47,8 @@ pub fn of(run: &Run, [base, end]: [&Contribution; 2], key: &str, kept: Option<So
     }
     let (mut kept, wanted, mut found) = (kept.unwrap_or(held), end.keys.slot(key), Vec::new());
     let mut place = Place { start: run.start, sequence: base.vector.reached(run.start) };
-    let (mut time, mut rest) = (base.time, Unpack(run.batches_after(place.sequence).unwrap_or_default()));
+    let (mut time, mut rest) =
+        (base.time, Unpack(run.batches_after(place.sequence).unwrap_or_default()));
     while let Ok((batch, _)) = Batch::unpack(&mut rest) {
         (time, place.sequence) = (batch.time(time), place.sequence + 1);
         for step in batch.steps {
@@ -51,7 +57,8 @@ pub fn of(run: &Run, [base, end]: [&Contribution; 2], key: &str, kept: Option<So
                 Step::Apply(slot, op) if Some(slot) == wanted => match op {
                     Op::Set(value, source, same) => {
                         let unit = source.unit.clone().or(given.unit.clone().filter(|_| same.unit));
-                        let limit = source.stale_after_s.or(given.stale_after_s.filter(|_| same.age_limit));
+                        let limit =
+                            source.stale_after_s.or(given.stale_after_s.filter(|_| same.age_limit));
                         for words in [&mut given, &mut kept] {
                             words.unit = unit.clone().or(mem::take(&mut words.unit));
                             words.stale_after_s = limit.or(words.stale_after_s);
@@ -59,7 +66,10 @@ pub fn of(run: &Run, [base, end]: [&Contribution; 2], key: &str, kept: Option<So
                         let unit = kept.unit.clone().filter(|it| !it.is_empty());
                         is_inherited = unit.is_some() && unit != given.unit;
                         let stale_after_s = kept.stale_after_s;
-                        Action::reading(value, Source { unit, stale_after_s, ..source.resolved_at(time) })
+                        Action::reading(
+                            value,
+                            Source { unit, stale_after_s, ..source.resolved_at(time) },
+                        )
                     }
                     Op::Delete(_) => {
                         (given, kept) = Default::default();
@@ -93,7 +103,8 @@ pub fn shown_before<'a>(
     for branch in own.iter().flat_map(|it| it.branches()) {
         let lineage = &own?.facts(&keys).lineage;
         let (place, seniority) = (branch.seal.place, |it| lineage.seniority(it));
-        let is_earlier = lineage.is_before(place, run.end()) || seniority(place.start) < seniority(run.start);
+        let is_earlier =
+            lineage.is_before(place, run.end()) || seniority(place.start) < seniority(run.start);
         (is_earlier || run.follows(place)).then(|| earlier.admit(branch, None));
     }
     let holdings = holdings.map(|it| if own.is_some() && is_own(&it) { &earlier } else { it });

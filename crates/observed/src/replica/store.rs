@@ -272,7 +272,8 @@ impl Store {
                 snapshots.map(|it| record::snapshot(it, &BTreeMap::new())).collect();
             opening.insert(0, record::opening(opened, opening.len()));
             opening.push(record::memory(self.memory.head()));
-            opening.extend(Some(self.memory.entries()).filter(|it| !it.is_empty()).map(record::keyed));
+            opening
+                .extend(Some(self.memory.entries()).filter(|it| !it.is_empty()).map(record::keyed));
             out.push(Output::Disk(Chore::Roll { closed, opening }));
         }
     }
@@ -303,7 +304,11 @@ impl Store {
         let Some(replaced) = kept.holding.admit(snapshot, run) else { return false };
         let is_alone = kept.holding.branches().len() == 1;
         match &replaced[..] {
-            [old] if is_alone || run.is_some() && snapshot.contribution.has_the_facts_of(&old.contribution) => {
+            [old]
+                if is_alone
+                    || run.is_some()
+                        && snapshot.contribution.has_the_facts_of(&old.contribution) =>
+            {
                 self.changes.note(now, || snapshot.contribution.changes_since(&old.contribution))
             }
             _ => self.note_all_keys(now, snapshot, &replaced),

@@ -160,7 +160,8 @@ impl Writer {
 
         let mut composer = Composer::new(&self.tip, now.wall);
         client.and_then(|it| it.session).inspect(|&session| composer.tie(session));
-        let author = (&self.author(&others, now.wall, store), &*roster.members[self.me.index()].name);
+        let author =
+            (&self.author(&others, now.wall, store), &*roster.members[self.me.index()].name);
         composer.write(author, updates, |key| sharers(self.me, store, key))?;
         self.rates.check(now.uptime, &composer.displaced)?;
         let has_facts = self.sign_facts(&mut composer, store);
@@ -332,9 +333,9 @@ impl Writer {
             it.seal.place.start != self.start && it.vector().covers(base)
         };
         let mut branches = store.snapshots(Some(self.me));
-        let is_uprooted = run.base().is_some_and(|base| {
-            branches.any(|it| it.seal.place != base && has_taken(it, base))
-        });
+        let is_uprooted = run
+            .base()
+            .is_some_and(|base| branches.any(|it| it.seal.place != base && has_taken(it, base)));
         drop(branches);
         let snapshot = self.sign();
         let run = Arc::new(Run { signature: snapshot.seal.signature, ..run });
@@ -385,7 +386,8 @@ impl Writer {
     }
 
     fn sign(&mut self) -> Arc<Snapshot> {
-        let snapshot = Snapshot::sign(&self.crypto, &self.key, self.me, self.start, self.tip.clone());
+        let snapshot =
+            Snapshot::sign(&self.crypto, &self.key, self.me, self.start, self.tip.clone());
         self.base = Some(snapshot.seal.place);
         Arc::new(snapshot)
     }
@@ -393,7 +395,10 @@ impl Writer {
 
 /// Or a mark, which is as one if it finds no value.
 fn leaves_a_trace(step: &Step) -> bool {
-    matches!(step, Step::Apply(_, Op::Remove(_, Trace::Left) | Op::Delete(Trace::Left) | Op::Mark(..)))
+    matches!(
+        step,
+        Step::Apply(_, Op::Remove(_, Trace::Left) | Op::Delete(Trace::Left) | Op::Mark(..))
+    )
 }
 
 /// The other members' snapshots that may have a cell for `key`.

@@ -281,7 +281,8 @@ fn unpack_op(code: u8, from: &mut Unpack) -> Result<Op, Flaw> {
             NOTE => Op::Note(Fact::unpack(from)?.into()),
             code @ (RECEIPT | RECEIPT_WITH_ADDS) => Op::Receipt(from.word()?, code != RECEIPT),
             tag @ ..DELETE => {
-                let same = Same { unit: tag & SAME_UNIT != 0, age_limit: tag & SAME_AGE_LIMIT != 0 };
+                let same =
+                    Same { unit: tag & SAME_UNIT != 0, age_limit: tag & SAME_AGE_LIMIT != 0 };
                 let value = Value::unpack(tag % SAME_UNIT, from)?;
                 Op::Set(value, Source::unpack(Timestamp(0), from)?, same)
             }

@@ -14,7 +14,7 @@ use tidewatch_fleet::{StartId, Timestamp};
 use super::Flaw;
 use super::batch::{Op, Trace};
 use super::contribution::Contribution;
-use super::entry::{self, Body, Entry, Kind, Subject, Total};
+use super::entry::{self, Body, Entry, Subject, Total};
 use super::facts::Fact;
 use super::limits::RIVALS_MAX;
 use super::pack::{Pack, Unpack};

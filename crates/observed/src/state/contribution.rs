@@ -241,7 +241,7 @@ impl Contribution {
         Contribution { keys, cells, ..self.clone() }.within_bounds()
     }
 
-    pub(super) fn define(&mut self, owner: Owner, keys: &[String]) -> Result<(), Flaw> {
+    pub(crate) fn define(&mut self, owner: Owner, keys: &[String]) -> Result<(), Flaw> {
         if !keys.is_empty() {
             self.keys = Arc::new(self.keys.with(owner, keys)?);
             self.cells.resize(self.keys.len().div_ceil(CELLS_PER_PAGE), Page::new(&[]));
@@ -316,7 +316,7 @@ impl Contribution {
         if to.len() > CELL_BYTES_MAX { Err(Flaw::CellFull(key.into())) } else { Ok(()) }
     }
 
-    pub(super) fn within_bounds(self) -> Result<Contribution, Flaw> {
+    pub(crate) fn within_bounds(self) -> Result<Contribution, Flaw> {
         self.vector.validate()?;
         let bytes: usize = self.pages().map(|page| page.bytes().len()).sum();
         if bytes <= CONTRIBUTION_BYTES_MAX { Ok(self) } else { Err(Flaw::Full) }

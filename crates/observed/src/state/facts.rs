@@ -239,7 +239,8 @@ impl Facts {
         if self.repeats.is_empty() || first > last {
             return (total.amount.into(), true);
         }
-        let again = self.added_again.range((entry::digest(key), first)..=(entry::digest(key), last));
+        let again =
+            self.added_again.range((entry::digest(key), first)..=(entry::digest(key), last));
         let again: i128 = again.map(|(_, &amount)| i128::from(amount)).sum();
         (i128::from(total.amount) - again, self.repeats.range(first..=last).all(|it| *it.1))
     }
@@ -268,12 +269,15 @@ pub fn requests(branch: &Contribution) -> Vec<(Request, Place)> {
         },
         Body::Value(it) => match &it.value {
             Value::Int(it) => Some(*it as Request),
-            Value::Text(it) => Some(it.strip_prefix('#')?.split(' ').next()?.parse::<i64>().ok()? as Request),
+            Value::Text(it) => {
+                Some(it.strip_prefix('#')?.split(' ').next()?.parse::<i64>().ok()? as Request)
+            }
             _ => None,
         },
         _ => None,
     };
-    let entries = Ring::ALL.into_iter().flat_map(Ring::keys).flat_map(|key| branch.entries_of(&key));
+    let entries =
+        Ring::ALL.into_iter().flat_map(Ring::keys).flat_map(|key| branch.entries_of(&key));
     entries.filter_map(|it| Some((request(&it.body)?, it.place()))).collect()
 }
 

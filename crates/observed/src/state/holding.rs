@@ -184,9 +184,7 @@ impl Holding {
         let superseded =
             |old: &mut Arc<Snapshot>| supersedes(snapshot, old.vector(), old.seal.content);
         let mut replaced: Vec<_> = self.branches.extract_if(.., superseded).collect();
-        let is_sole_heir = |old: &[Arc<Snapshot>]| {
-            matches!(old, [old] if self.branches.is_empty() && snapshot.contribution.has_the_facts_of(&old.contribution))
-        };
+        let is_sole_heir = |old: &[Arc<Snapshot>]| matches!(old, [old] if self.branches.is_empty() && snapshot.contribution.has_the_facts_of(&old.contribution));
         if self.facts.get().is_none() || !is_sole_heir(&replaced) {
             self.facts = Arc::default();
         }

@@ -86,7 +86,9 @@ impl Lineage {
             for at in ring {
                 let (start, turn) = (starts[at].1, lineage.turns.len());
                 turn_of[at] = turn;
-                lineage.starts.insert(start, Start { turn, is_format8: !named.contains_key(&start) });
+                lineage
+                    .starts
+                    .insert(start, Start { turn, is_format8: !named.contains_key(&start) });
             }
             lineage.turns.push(Turn { chain, clock });
         }

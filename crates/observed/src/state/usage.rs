@@ -130,8 +130,8 @@ impl Contribution {
     }
 
     pub(crate) fn compacted(&self) -> Result<Contribution, Flaw> {
-        let drops_shared = (self.packed_cells())
-            .any(|(key, cell)| key.starts_with(SHARED) && cell::is_void(cell));
+        let drops_shared =
+            (self.packed_cells()).any(|(key, cell)| key.starts_with(SHARED) && cell::is_void(cell));
         let rewound_ms = self.rewound_ms.saturating_add(drops_shared.into());
         let left = self.packed_cells().filter(|(_, cell)| !cell::is_void(cell));
         Ok(Contribution { rewound_ms, ..self.holding_only(left)? })

@@ -55,6 +55,11 @@ pub fn stream(key: &PublicKey, random: u64) -> StartId {
     KeyId::of(key).stream(random)
 }
 
+/// The last bit of a stream's id says that its disk is new or restored. Only history looks at that.
+pub(crate) fn marked(start: StartId, opens_disk: bool) -> StartId {
+    StartId(start.0 & !1 | u64::from(opens_disk))
+}
+
 /// One batch of one stream. Sequences begin at 1.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
@@ -70,6 +75,10 @@ impl Place {
 
     pub(super) fn unpack(from: &mut Unpack) -> Result<Place, Flaw> {
         Ok(Place { start: StartId(from.word()?), sequence: from.uint()? })
+    }
+
+    pub(crate) fn opens_disk(&self) -> bool {
+        self.start == marked(self.start, true)
     }
 
     pub fn key(&self) -> KeyId {

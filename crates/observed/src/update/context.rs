@@ -81,7 +81,9 @@ impl<'a> Context<'a> {
                 Body::Unit(unit) if is_ours => given.unit = Some(unit.clone()),
                 Body::AgeLimit(seconds) if is_ours => given.stale_after_s = Some(*seconds),
                 Body::Total(it)
-                    if author.start.is_none_or(|ours| KeyId::of_stream(ours) == it.through.key()) =>
+                    if author
+                        .start
+                        .is_none_or(|ours| KeyId::of_stream(ours) == it.through.key()) =>
                 {
                     total += i128::from(it.amount);
                 }
@@ -150,7 +152,9 @@ impl<'a> Context<'a> {
         if !is_idle {
             self.is_written = true;
             ops.push(op);
-            ops.extend((!tombstones.is_empty()).then(|| Op::Bury(tombstones.into_iter().collect())));
+            ops.extend(
+                (!tombstones.is_empty()).then(|| Op::Bury(tombstones.into_iter().collect())),
+            );
         }
         Some(ops)
     }
@@ -190,7 +194,8 @@ impl<'a> Context<'a> {
         }
         subjects.retain(|&it| self.swept.insert(it));
         if subjects.contains(&Subject::Value) {
-            self.displaced = BTreeSet::from_iter(self.others(Subject::Value).map(|it| it.0.author)).len();
+            self.displaced =
+                BTreeSet::from_iter(self.others(Subject::Value).map(|it| it.0.author)).len();
         }
         for (tag, entry) in subjects.into_iter().flat_map(|it| self.others(it)) {
             let takes = tombstones.entry(tag).or_default();
@@ -220,14 +225,17 @@ impl<'a> Context<'a> {
                     && it.body.kind().is_some_and(|it| it != kind)
                     && !self.graves.was_seen(author, it)
             });
-            ahead.for_each(|(author, it)| _ = tombstones.entry(Tag { author, dot: it.dot }).or_default());
+            ahead.for_each(|(author, it)| {
+                _ = tombstones.entry(Tag { author, dot: it.dot }).or_default()
+            });
         }
     }
 
     /// Other members' entries on a subject, but for those that are buried.
     fn others(&self, subject: Subject<'a>) -> impl Iterator<Item = (Tag, &Entry<'a>)> {
         self.members[1..].iter().flat_map(move |&(author, ref entries)| {
-            let left = cell::on(entries, subject).iter().filter(move |it| !self.graves.has(author, it));
+            let left =
+                cell::on(entries, subject).iter().filter(move |it| !self.graves.has(author, it));
             left.map(move |it| (Tag { author, dot: it.dot }, it))
         })
     }
@@ -291,7 +299,7 @@ impl<'a> Context<'a> {
             let own = self.members.iter().filter(|it| it.0 == tag.author).flat_map(|it| &it.1);
             for it in own.filter(|it| it.body.is_content()) {
                 let left = held.entry(it.dot).or_default();
-*left = *left | Takes::only(&it.body);
+                *left = *left | Takes::only(&it.body);
             }
             held
         };

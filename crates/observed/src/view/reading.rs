@@ -99,13 +99,12 @@ pub(super) fn read<'a>(
         }
     }
     // A write that had seen one of another type is the later, so a clock that is years ahead pins nothing.
-    let mut by_kind = Vec::from_iter([Kind::Register, Kind::Set, Kind::Counter].into_iter().filter_map(
-        |kind| {
+    let mut by_kind =
+        Vec::from_iter([Kind::Register, Kind::Set, Kind::Counter].into_iter().filter_map(|kind| {
             let is_dated = |body: &Body| !matches!(body, Body::Element(_));
             let of_kind = || all.iter().filter(move |it| it.entry.body.kind() == Some(kind));
             latest(of_kind().filter(|it| is_dated(&it.entry.body))).or(of_kind().next())
-        },
-    ));
+        }));
     by_kind.sort_by_key(|it| Reverse((!graves.was_seen(it.author, it.entry), it.entry.time)));
     let first = *by_kind.first()?;
     let last = latest(by_kind.iter().copied().filter(|it| it.author == first.author))?;
@@ -203,7 +202,8 @@ impl Standing<'_> {
                 }
             }
         }
-        (reading.content, reading.source, reading.session) = (Content::Register(value), source, session);
+        (reading.content, reading.source, reading.session) =
+            (Content::Register(value), source, session);
     }
 
     fn read_set(&self, all: &[Standing], reading: &mut Reading) {

@@ -30,8 +30,14 @@ impl<'e, 'a> Rivals<'e, 'a> {
     pub fn new(member: MemberId, facts: &'e Facts, entries: &'e [Entry<'a>]) -> Self {
         let Facts { lineage, .. } = facts;
         let (latest, own_tombstones) = Default::default();
-        let mut rivals =
-            Rivals { member, facts, latest, has_removals: false, own_tombstones, is_crowded: false };
+        let mut rivals = Rivals {
+            member,
+            facts,
+            latest,
+            has_removals: false,
+            own_tombstones,
+            is_crowded: false,
+        };
         let is_one_start = entries.iter().all(|it| it.place().start == entries[0].place().start);
         for same in entries.chunk_by(|a, b| a.subject() == b.subject()) {
             match same[0].subject() {
@@ -88,7 +94,8 @@ impl<'e, 'a> Rivals<'e, 'a> {
 
     /// A repeat may have come after what its first came before.
     fn hides(&self, rival: &Entry, entry: &Entry) -> bool {
-        let is_repeat = !matches!(rival.body, Body::Total(_)) && self.facts.is_repeat(rival.place());
+        let is_repeat =
+            !matches!(rival.body, Body::Total(_)) && self.facts.is_repeat(rival.place());
         self.facts.lineage.is_before(entry.place(), rival.place()) && !is_repeat
     }
 

@@ -126,7 +126,9 @@ impl Fleet {
         let is_done = (0..TURNS_MAX).any(|_| {
             let mut asked = machine.turn(self, Some(COURIER), std::mem::take(&mut mail), TURN);
             // The courier gives, and takes nothing.
-            asked.retain(|it| matches!(it.open(), Some(Message::Request(_) | Message::Subscribe { .. })));
+            asked.retain(|it| {
+                matches!(it.open(), Some(Message::Request(_) | Message::Subscribe { .. }))
+            });
             mail = courier.turn(self, Some(me), asked, TURN);
             mail.retain(|it| matches!(it.open(), Some(Message::Reply(_) | Message::Push { .. })));
             is_done(machine)
@@ -204,7 +206,10 @@ impl Machine {
             vouched: fleet.vouched.clone(),
             routes,
             unlinked: MemberSet::from_iter(peer.is_none().then_some(COURIER)),
-            mail: peer.iter().flat_map(|&from| mail.iter().map(move |it| (from, it.clone()))).collect(),
+            mail: peer
+                .iter()
+                .flat_map(|&from| mail.iter().map(move |it| (from, it.clone())))
+                .collect(),
             discards: Vec::new(),
         };
         let mut outputs = Vec::new();

@@ -13,7 +13,11 @@ pub type Writes = BTreeSet<usize>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Verb {
-    Set { value: i64, unit: Option<&'static str>, limit: Option<u32> },
+    Set {
+        value: i64,
+        unit: Option<&'static str>,
+        limit: Option<u32>,
+    },
     Mark(&'static str),
     Add(i64),
     Insert(char),
@@ -169,7 +173,11 @@ impl Oracle {
     fn fits_register(&self, shown: &Shown, Standing { firm, loose, over }: Standing) -> bool {
         (0..1u64 << loose.len()).any(|choice| {
             let chosen = loose.iter().zip(0..).filter(|(_, at)| choice >> at & 1 == 1);
-            self.is_read_from(shown, &Vec::from_iter(firm.iter().chain(chosen.map(|it| it.0))), over)
+            self.is_read_from(
+                shown,
+                &Vec::from_iter(firm.iter().chain(chosen.map(|it| it.0))),
+                over,
+            )
         })
     }
 
@@ -184,12 +192,17 @@ impl Oracle {
             return shown.in_doubt || shown.number.is_none();
         };
         if shown.in_doubt {
-            return shown.number == Some(value.into()) || shown.other_numbers.contains(&value.into());
+            return shown.number == Some(value.into())
+                || shown.other_numbers.contains(&value.into());
         }
-        if let Some(Verb::Unit(kept)) = last(&|it| matches!(it.verb, Verb::Unit(_))).map(|it| it.verb) {
+        if let Some(Verb::Unit(kept)) =
+            last(&|it| matches!(it.verb, Verb::Unit(_))).map(|it| it.verb)
+        {
             unit = unit.or(Some(kept));
         }
-        if let Some(Verb::Limit(kept)) = last(&|it| matches!(it.verb, Verb::Limit(_))).map(|it| it.verb) {
+        if let Some(Verb::Limit(kept)) =
+            last(&|it| matches!(it.verb, Verb::Limit(_))).map(|it| it.verb)
+        {
             limit = limit.or(Some(kept));
         }
         let marks = |mark: &Fact| {
@@ -216,7 +229,8 @@ impl Oracle {
         for (amount, same) in copies {
             let count = rest / amount % (1 << DIGIT_BITS);
             rest -= count * amount;
-            let may_count = |it: &&&Fact| shown.in_doubt || may.contains(it) || self.rides(key, it, &may);
+            let may_count =
+                |it: &&&Fact| shown.in_doubt || may.contains(it) || self.rides(key, it, &may);
             let most = same.iter().filter(may_count).count() as i128;
             let most = if self.are_out_of_reach(&same, held) { most } else { most.min(1) };
             let least = same.iter().all(|it| standing.firm.contains(it)).into();
@@ -253,7 +267,8 @@ impl Oracle {
     /// One copy's receipt was evicted before it had met another's.
     fn are_out_of_reach(&self, copies: &[&Fact], held: &Writes) -> bool {
         held.iter().any(|&it| {
-            let evicted = copies.iter().filter(|copy| self.writes[it].evicted.contains(&copy.write));
+            let evicted =
+                copies.iter().filter(|copy| self.writes[it].evicted.contains(&copy.write));
             (1..copies.len()).contains(&evicted.count())
         })
     }
@@ -261,8 +276,10 @@ impl Oracle {
 
 fn fits_set(shown: &Shown, Standing { firm, loose, .. }: Standing) -> bool {
     let has = |facts: &[Fact], element| facts.iter().any(|it| it.verb == Verb::Insert(element));
-    let may_show = |&it: &char| has(firm, it) || has(loose, it) || shown.doubted_elements.contains(&it);
-    let is_shown = |it: &Fact| shown.elements.iter().any(|&element| it.verb == Verb::Insert(element));
+    let may_show =
+        |&it: &char| has(firm, it) || has(loose, it) || shown.doubted_elements.contains(&it);
+    let is_shown =
+        |it: &Fact| shown.elements.iter().any(|&element| it.verb == Verb::Insert(element));
     firm.iter().all(is_shown) && shown.elements.iter().all(may_show)
 }
 

@@ -147,7 +147,9 @@ impl Story {
     fn new(seed: u64, is_aloud: bool) -> Story {
         let (mut rng, fleet) = (ChaCha8Rng::seed_from_u64(seed), Fleet::new());
         let mut weights = EVENTS.map(|it| it.2);
-        weights[REPEAT..].iter_mut().for_each(|it| *it *= [0., 0., 1., 1., 4.].choose(&mut rng).unwrap());
+        weights[REPEAT..]
+            .iter_mut()
+            .for_each(|it| *it *= [0., 0., 1., 1., 4.].choose(&mut rng).unwrap());
         let keys = ["own/r", "own/s", "own/c", "fleet/r", "fleet/s", "fleet/c"];
         let keys = keys.choose_multiple(&mut rng, 2).copied().collect();
         let members = Vec::from_iter((0..MEMBERS).map(|member| Member {
@@ -224,7 +226,10 @@ impl Story {
             let view = View::of(self.fleet.roster.clone(), [&holding]);
             for (key, shown) in self.readings(&view) {
                 let verdict = self.oracle.judge(&key, &self.carried(&tip), &shown);
-                expect(verdict.is_some(), &format!("write {write} alone shows {key} as {shown:?}"))?;
+                expect(
+                    verdict.is_some(),
+                    &format!("write {write} alone shows {key} as {shown:?}"),
+                )?;
             }
         }
         Ok(())
@@ -278,20 +283,34 @@ impl Story {
             if self.weights[REPEAT] > 0.0 { self.pick(&styles) } else { styles[0] };
         let Member { machine, faults, .. } = &self.members[member];
         let (ticket, faults) = (has_ticket.then(|| machine.replica.ticket()), faults.len());
-        self.requests.push(Request { member, updates, has_key, ticket, faults, applied: Vec::new() });
+        self.requests.push(Request {
+            member,
+            updates,
+            has_key,
+            ticket,
+            faults,
+            applied: Vec::new(),
+        });
         // Otherwise its first try never arrived.
-        if !has_key || self.rng.random_bool(0.85) { self.ask(self.requests.len() - 1) } else { Ok(()) }
+        if !has_key || self.rng.random_bool(0.85) {
+            self.ask(self.requests.len() - 1)
+        } else {
+            Ok(())
+        }
     }
 
     fn repeat(&mut self, member: usize) -> Outcome {
-        let may_repeat = |it: &Request| it.member == member && it.has_key && it.applied.len() < TRIES_MAX;
-        let keyed = Vec::from_iter((0..self.requests.len()).filter(|&it| may_repeat(&self.requests[it])));
+        let may_repeat =
+            |it: &Request| it.member == member && it.has_key && it.applied.len() < TRIES_MAX;
+        let keyed =
+            Vec::from_iter((0..self.requests.len()).filter(|&it| may_repeat(&self.requests[it])));
         let from = if self.rng.random_bool(0.7) { keyed.len().saturating_sub(4) } else { 0 };
         keyed[from..].choose(&mut self.rng).map_or(Ok(()), |&request| self.ask(request))
     }
 
     fn ask(&mut self, number: usize) -> Outcome {
-        let Request { member, updates, has_key, ticket, faults, applied } = self.requests[number].clone();
+        let Request { member, updates, has_key, ticket, faults, applied } =
+            self.requests[number].clone();
         self.rest(member)?;
         let key = has_key.then(|| IdempotencyKey::new("plant", &number.to_string()));
         let client = Client { name: "plant", key, ticket, session: None };
@@ -391,11 +410,15 @@ impl Story {
 
     /// It is live, and its one neighbour claims nothing. So it believes that it has caught up, whatever it lacks.
     fn catch_up(&mut self, member: usize) -> Outcome {
-        let (wall, Member { machine, faults, .. }) = (self.clock(member), &mut self.members[member]);
+        let (wall, Member { machine, faults, .. }) =
+            (self.clock(member), &mut self.members[member]);
         (machine.is_live, machine.now.wall) = (true, wall);
         faults.push(Fault::Forgot);
         let has_caught_up = |it: &Machine| it.replica.progress().has_caught_up;
-        expect(self.fleet.visit(machine, &[], has_caught_up, &mut self.rng), "it never catches up")?;
+        expect(
+            self.fleet.visit(machine, &[], has_caught_up, &mut self.rng),
+            "it never catches up",
+        )?;
         self.signed(member, Vec::new())
     }
 
@@ -423,7 +446,12 @@ impl Story {
         Ok(())
     }
 
-    fn restart(&mut self, member: usize, fault: Option<Fault>, change: impl FnOnce(&mut Backup)) -> Outcome {
+    fn restart(
+        &mut self,
+        member: usize,
+        fault: Option<Fault>,
+        change: impl FnOnce(&mut Backup),
+    ) -> Outcome {
         // What is lost may yet turn up.
         fault.map(|_| self.back_up(member));
         let mut backup = self.as_it_is(member);
@@ -517,7 +545,8 @@ impl Story {
     /// Until nobody signs any more.
     fn heal(&mut self) -> Outcome<BTreeMap<String, Shown>> {
         while {
-            let (writes, everything) = (self.places.len(), (0..MEMBERS).flat_map(|it| self.held(it)));
+            let (writes, everything) =
+                (self.places.len(), (0..MEMBERS).flat_map(|it| self.held(it)));
             let everything = Vec::from_iter(everything);
             (0..MEMBERS).try_for_each(|member| self.give(&everything, member))?;
             self.places.len() > writes
@@ -544,14 +573,25 @@ impl Story {
         expect(after == before, &format!("tidying changed {before:?} to {after:?}"))?;
         for key in before.into_keys() {
             self.now_s += 1;
-            let member = key[1..4].parse().map_or(self.rng.random_range(0..VESSEL), |it: usize| it - 1);
+            let member =
+                key[1..4].parse().map_or(self.rng.random_range(0..VESSEL), |it: usize| it - 1);
             let (updates, applied) = (vec![(key, Verb::Delete)], Vec::new());
-            self.requests.push(Request { member, updates, has_key: false, ticket: None, faults: 0, applied });
+            self.requests.push(Request {
+                member,
+                updates,
+                has_key: false,
+                ticket: None,
+                faults: 0,
+                applied,
+            });
             self.ask(self.requests.len() - 1)?;
         }
         for _ in 0..2 {
             let left = self.heal()?;
-            expect(left.values().all(|it| *it == Shown::default()), &format!("deleted, but {left:?}"))?;
+            expect(
+                left.values().all(|it| *it == Shown::default()),
+                &format!("deleted, but {left:?}"),
+            )?;
             (0..VESSEL).try_for_each(|member| self.wait_a_month(member))?;
         }
         Ok(())
@@ -562,7 +602,8 @@ fn to_update((key, verb): &(String, Verb)) -> Update {
     let action = match *verb {
         Verb::Set { value, unit: None, limit: None } => Action::Set(Value::Int(value)),
         Verb::Set { value, unit, limit } => {
-            let source = Source { unit: unit.map(Into::into), stale_after_s: limit, ..Source::default() };
+            let source =
+                Source { unit: unit.map(Into::into), stale_after_s: limit, ..Source::default() };
             Action::Measure(Value::Int(value), source)
         }
         Verb::Mark(mark) => Action::Mark(if mark == "bad" { Quality::Bad } else { Quality::Stale }),

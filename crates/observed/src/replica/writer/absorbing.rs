@@ -102,7 +102,8 @@ impl Writer {
             let mut rest = vec![start];
             while let Some(later) = rest.pop() {
                 let earlier = named.get(&later).into_iter().flatten().copied();
-                let earlier = earlier.filter(|&it| seniority(it).is_some_and(|it| Some(it) <= seniority(later)));
+                let earlier = earlier
+                    .filter(|&it| seniority(it).is_some_and(|it| Some(it) <= seniority(later)));
                 rest.extend(earlier.filter(|&it| reached.insert(it)));
             }
         }
@@ -130,7 +131,8 @@ impl Writer {
         let facts = Facts::of(&[&self.tip, &branch.contribution], &self.keys);
         let joined = self.tip.join(&branch.contribution, |entries| {
             let rivals = Rivals::new(self.me, &facts, entries);
-            let mut is_hidden = Vec::from_iter(entries.iter().map(|it| rivals.is_hidden(it))).into_iter();
+            let mut is_hidden =
+                Vec::from_iter(entries.iter().map(|it| rivals.is_hidden(it))).into_iter();
             entries.retain(|_| is_hidden.next() == Some(false));
         });
         let Some(joined) = joined.ok().filter(|it| !is_former || leaves_room(it, false)) else {

@@ -104,7 +104,12 @@ impl Writer {
             if let Body::Fact(fact) = &entry.body
                 && let Fact::Horizon(old) = &**fact
                 && (buckets.has(old.buckets) || earlier.len() >= HORIZONS_FEW)
-                && !self.tip.vector.places().iter().any(|&it| self.facts.is_late(it, (entry.place(), old)))
+                && !self
+                    .tip
+                    .vector
+                    .places()
+                    .iter()
+                    .any(|&it| self.facts.is_late(it, (entry.place(), old)))
             {
                 buckets = buckets.with(old.buckets);
                 replaced.push(at);
