@@ -61,6 +61,8 @@ pub struct Readiness {
     pub has_been_live: bool,
     /// In the order heard.
     witnesses: Vec<Witness>,
+    /// Those whose claims were not met when it went on without them.
+    given_up: Vec<Witness>,
     /// Whether enough of them had caught up themselves, and whether enough such have their claims met.
     are_sure: bool,
     are_content: bool,
@@ -81,6 +83,7 @@ impl Readiness {
             to_tell,
             has_been_live: false,
             witnesses,
+            given_up: Vec::new(),
             are_sure: false,
             are_content: false,
             moved_at,
@@ -105,6 +108,11 @@ impl Readiness {
             (*standing, *flushes) = (self.standing, store.flushes + store.flushes_owed());
         }
         if store.flushes >= *flushes { *standing } else { Standing::Behind }
+    }
+
+    /// The authors of which a neighbour claimed more than ever came. A liar looks just like a slow neighbour.
+    pub fn incomplete(&self) -> MemberSet {
+        self.given_up.iter().flat_map(|it| it.owed.keys().copied()).collect()
     }
 
     pub fn witnesses(&self) -> usize {
@@ -137,6 +145,9 @@ impl Readiness {
         store: &Store,
     ) {
         if self.has_caught_up() {
+            for witness in self.given_up.iter_mut().filter(|it| it.peer == peer) {
+                witness.owed.retain(|author, _| claimed.iter().any(|it| it.0 == *author));
+            }
             return;
         }
         let mut owed: BTreeMap<_, _> = claimed.iter().cloned().collect();
@@ -177,7 +188,10 @@ impl Readiness {
         is_lacking: impl Fn(MemberId, &[Mark]) -> bool,
     ) {
         if self.has_caught_up() {
-            return;
+            return self.given_up.retain_mut(|it| {
+                it.owed.retain(|&author, marks| is_lacking(author, marks));
+                !it.owed.is_empty()
+            });
         }
         if *is_live && !std::mem::replace(&mut self.has_been_live, true) {
             (self.witnesses, self.moved_at) = (Vec::new(), now);
@@ -233,7 +247,7 @@ impl Readiness {
         };
         self.standing = if has_met(Standing::Behind) { Standing::Level } else { Standing::Behind };
         if has_caught_up {
-            (self.standing, self.witnesses) = (Standing::CaughtUp, Vec::new());
+            (self.standing, self.given_up) = (Standing::CaughtUp, std::mem::take(&mut self.witnesses));
         }
     }
 
