@@ -68,7 +68,11 @@ impl Fleet {
         for (index, member) in self.members.iter().enumerate() {
             let history = member.closed.iter().map(|(name, it)| (*name, segment(it))).collect();
             network.keys.insert(index, SecretKey::from_seed(member.secret_key));
-            network.restart_with(index, Disk { log: segment(&member.log), history, ..Disk::default() }, vec![]);
+            network.restart_with(
+                index,
+                Disk { log: segment(&member.log), history, ..Disk::default() },
+                vec![],
+            );
         }
         network
     }
@@ -76,8 +80,11 @@ impl Fleet {
     /// Every node gave the same answers, and none was still to take another's updates.
     fn had_settled(&self, network: &Network) -> bool {
         let digest = |index: usize| network.nodes[index].replica.view().digest();
-        let is_on_its_key = |it: &Member| it.public_keys.last() == Some(&SecretKey::from_seed(it.secret_key).public());
-        (0..self.members.len()).all(|it| digest(it) == digest(0)) && self.members.iter().all(is_on_its_key)
+        let is_on_its_key = |it: &Member| {
+            it.public_keys.last() == Some(&SecretKey::from_seed(it.secret_key).public())
+        };
+        (0..self.members.len()).all(|it| digest(it) == digest(0))
+            && self.members.iter().all(is_on_its_key)
     }
 }
 
@@ -102,7 +109,9 @@ fn likeness(old: &[String], new: Option<&Reading>) -> Likeness {
         Content::Register(_) => {
             *old == fields[0] || new.others.iter().any(|it| *old == format!("Register({it:?})"))
         }
-        Content::Set(set) => old.split('"').skip(1).step_by(2).all(|it| set.iter().any(|element| element == it)),
+        Content::Set(set) => {
+            old.split('"').skip(1).step_by(2).all(|it| set.iter().any(|element| element == it))
+        }
         Content::Counter(_) => true,
     };
     match old.first() {
@@ -146,7 +155,10 @@ fn compare(fleet: &Fleet, network: &Network, counts: &mut BTreeMap<Likeness, usi
             let likeness = likeness(reading, new.as_ref());
             if likeness == Likeness::Different {
                 let name = &Hash::of("fleet", &fleet.records).to_string()[..6];
-                println!("{story} {name} {index} {key}: {reading:?} is now {:?}", new.as_ref().map(fields));
+                println!(
+                    "{story} {name} {index} {key}: {reading:?} is now {:?}",
+                    new.as_ref().map(fields)
+                );
             }
             *counts.entry(likeness).or_default() += 1;
         }
@@ -171,7 +183,8 @@ fn every_key_has_the_history_that_it_had() {
             for Answer { key, history: old, .. } in &member.answers {
                 let new = history(&network, index, key);
                 *(if new == *old { &mut same } else { &mut different }) += 1;
-                (new != *old).then(|| println!("{} {index} {key}: {old:?} is now {new:?}", fleet.story));
+                (new != *old)
+                    .then(|| println!("{} {index} {key}: {old:?} is now {new:?}", fleet.story));
             }
         }
     }

@@ -16,9 +16,11 @@ use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
-    Chore, Config, Content, Envelope, IdempotencyKey, Message, Output, Port, Receipt, Recovered, Taken, Ticket,
-    Replica, Reply, Report, Routes, Update, Vouched, WriteError,
+    Chore, Config, Content, Envelope, IdempotencyKey, Message, Output, Port, Receipt, Recovered,
+    Replica, Reply, Report, Routes, Taken, Ticket, Update, Vouched, WriteError,
 };
+
+use super::Shown;
 
 /// As in a node.
 pub const TICK: Duration = Duration::from_millis(40);
@@ -247,9 +249,13 @@ impl Network {
         let Node { clock_ahead, clock_behind, .. } = self.nodes[index];
         let wall = Timestamp(now.wall.after(clock_ahead).0 - clock_behind.as_millis() as u64);
         let now = Now { wall, ..now };
-        let client = key.map(|key| tidewatch_observed::Client { name: "plant", key: Some(key), ticket, session: None });
-        let receipt =
-            self.nodes[index].replica.write_for(client, now, updates, &mut out);
+        let client = key.map(|key| tidewatch_observed::Client {
+            name: "plant",
+            key: Some(key),
+            ticket,
+            session: None,
+        });
+        let receipt = self.nodes[index].replica.write_for(client, now, updates, &mut out);
         self.carry_out(index, out);
         receipt
     }
@@ -272,6 +278,17 @@ impl Network {
 
     pub fn read(&self, index: usize, key: &str) -> Option<Content> {
         self.nodes[index].replica.view().get(key).map(|reading| reading.content)
+    }
+
+    pub fn shown(&self, index: usize, key: &str) -> Shown {
+        match self.nodes[index].replica.view().get(key) {
+            Some(it) if !it.in_doubt => Shown::Sure(Some(it.content)),
+            Some(it) => match it.content {
+                Content::Register(value) => Shown::Either([vec![value], it.others].concat()),
+                content => Shown::Doubted(content, it.others),
+            },
+            None => Shown::Sure(None),
+        }
     }
 
     pub fn run(&mut self, seconds: f64) {

@@ -76,8 +76,7 @@ fn wrong_after(story: &str) -> Vec<String> {
                 if word == "restore" {
                     present = Some(std::mem::replace(&mut network.keys, backup.1.clone()));
                 }
-                network
-                    .restore(0, present.as_ref().map(|_| backup.0.clone()).unwrap_or_default());
+                network.restore(0, present.as_ref().map(|_| backup.0.clone()).unwrap_or_default());
             }
             "switch" => {
                 if let Some(keys) = present.take() {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewatch_fleet::{Roster, SecretKey, StartId, Timestamp, trial};
-use tidewatch_observed::state::batch::{Batch, Op, Step};
+use tidewatch_observed::state::batch::{Batch, Op, Step, Trace};
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
+use tidewatch_observed::state::entry::Takes;
 use tidewatch_observed::state::holding::BRANCHES_MAX;
 use tidewatch_observed::state::pack::Unpack;
 use tidewatch_observed::state::snapshot::{Seal, Snapshot};
@@ -132,7 +133,7 @@ fn a_retired_keys_tombstone_does_not_make_its_successors_alarm_impossible_to_cle
         let (batch, _) = Batch::unpack(&mut Unpack(&run.batches)).unwrap();
         let place = Place { start: run.start, sequence: run.after + 1 };
         let tags = (0..4).map(|at| Dot { place, nonce: batch.nonce.wrapping_add(at) });
-        let tags = tags.map(|dot| Tag { author: id(0), dot }).collect();
+        let tags = tags.map(|dot| (Tag { author: id(0), dot }, Takes::ALL)).collect();
 
         let (nothing, start) = (Contribution::default(), retired_streams(0, 1).next().unwrap());
         let updates = [remove("fleet/s", "")];
@@ -652,8 +653,8 @@ fn a_thief_of_a_retired_key_has_no_batch_of_its_successors_taken_for_a_repeat() 
         let mut batch = Batch::unpack(&mut Unpack(&run.batches)).unwrap().0;
         for step in &mut batch.steps {
             match step {
-                Step::Apply(_, op @ Op::Insert(_)) => *op = Op::Delete,
-                Step::Apply(_, Op::Set(value, _)) if !is_of_keyed => *value = Value::Int(7),
+                Step::Apply(_, op @ Op::Insert(_)) => *op = Op::Delete(Trace::Left),
+                Step::Apply(_, Op::Set(value, ..)) if !is_of_keyed => *value = Value::Int(7),
                 _ => {}
             }
         }

@@ -17,6 +17,7 @@ use tidewatch_observed::state::batch::{Batch, Op, Step};
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
 use tidewatch_observed::state::effort::Effort;
+use tidewatch_observed::state::entry::Takes;
 use tidewatch_observed::state::holding::BRANCHES_MAX;
 use tidewatch_observed::state::pack::{Pack, Unpack};
 use tidewatch_observed::state::patch::Patch;
@@ -956,7 +957,7 @@ fn a_liars_answer_about_its_history_does_not_panic_a_trend() {
     let (now, query) = (network.uptime, all_of("p001/r"));
     let asked = network.nodes[1].replica.ask_author(now, (id(0), query.clone()), None, &mut vec![]);
     let (time, action) = (network.now().wall, Action::Set(Value::Float(f64::NAN)));
-    let items = vec![Item::Update { author: id(0), time, action }; 2];
+    let items = vec![Item::Update { author: id(0), time, action, is_inherited: false }; 2];
 
     // The liar takes the question and signs its own answer, before its disk can give the true one.
     let question = Question { id: asked, author: id(0), query, bookmark: None };
@@ -1060,7 +1061,10 @@ fn a_liars_tombstone_for_its_own_alarm_does_not_make_that_impossible_to_clear() 
             [(0, "A1"), (1, "")].map(|(at, it)| heavy_branch(&network, at..at + 1, it, 1));
         let place = alarm.seal.place;
         let tag = Tag { author: id(0), dot: Dot { place, nonce: 0 } };
-        let batch = Batch { steps: vec![Step::Apply(0, Op::Bury(vec![tag]))], ..Batch::default() };
+        let batch = Batch {
+            steps: vec![Step::Apply(0, Op::Bury(vec![(tag, Takes::ALL)]))],
+            ..Batch::default()
+        };
         let lie = alarm.contribution().fold(Owner::Checked, place.start, &batch.pack()).unwrap();
         let lie = Snapshot::sign(&network.crypto, &trial::member_key(0), id(0), place.start, lie);
         serve(&mut network, &[lie, other]);

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Timestamp, trial};
 use tidewatch_observed::Message;
-use tidewatch_observed::state::batch::{Batch, Op, Step};
+use tidewatch_observed::state::batch::{Batch, Op, Step, Trace};
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::{Definition, Owner};
+use tidewatch_observed::state::entry::Takes;
 use tidewatch_observed::state::run::Run;
 use tidewatch_observed::state::snapshot::Snapshot;
 use tidewatch_observed::state::tag::{Dot, Tag};
@@ -58,15 +59,15 @@ fn a_liar_cannot_remove_or_override_what_is_yet_to_be_written() {
         author: id(1),
         dot: Dot { place: Place { start, sequence: (at / 8).into() }, nonce: at % 8 },
     };
-    let future: Vec<_> = (0..80).map(tag).collect();
+    let future = |takes| Op::Bury((0..80).map(|at| (tag(at), takes)).collect());
     let define = |key| Step::Define(Definition::new([].into_iter(), key));
     let steps = vec![
         define("fleet/s"),
-        Step::Apply(0, Op::Remove("A1".into())),
-        Step::Apply(0, Op::Bury(future.clone())),
+        Step::Apply(0, Op::Remove("A1".into(), Trace::Left)),
+        Step::Apply(0, future(Takes::ALL | Takes::EARLIER)),
         define("fleet/r"),
-        Step::Apply(1, Op::Set(Value::Int(-1), Default::default())),
-        Step::Apply(1, Op::Override(future)),
+        Step::Apply(1, Op::plain(Value::Int(-1))),
+        Step::Apply(1, future(Takes::ALL | Takes::EARLIER)),
     ];
     let batches = Batch::new(Timestamp(0), Timestamp(u64::MAX), steps).pack();
     let (key, author) = (trial::member_key(0), id(0));

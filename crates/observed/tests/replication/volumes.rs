@@ -67,41 +67,39 @@ fn a_backup_brings_back_no_unit_of_a_deleted_key_that_a_join_has_dropped() {
 
 /// The fleet has a reading of 2 from one disk, and another disk has saved 1 in a cut and is started
 /// again. If the other `is_older` it was away meanwhile. If not, the first was lost, and its clock was ahead.
-/// Gives the two disks as that start finds them, and what is read in the end.
-fn beside_an_unknown_disk(is_older: bool, is_told: bool) -> ([Seal; 2], Option<Content>) {
-    let minute = Duration::from_secs(60);
-    let mut disks = [1, 2].map(|value: u32| {
+/// With `one_folder`, both ran beside one list of starts. Gives the two disks as that start finds them, and
+/// what is read in the end.
+fn beside_an_unknown_disk(is_older: bool, one_folder: bool) -> ([Seal; 2], Shown) {
+    let (minute, mut starts) = (Duration::from_secs(60), Vec::new());
+    let mut disks = if is_older { [1, 2] } else { [2, 1] }.map(|value: u32| {
         let mut alone = Network::new(3, Crypto::simulated(Hash::ZERO), value.into());
         let written = if value == 2 && !is_older { Duration::ZERO } else { minute * value };
+        alone.restart_with(0, Disk::default(), std::mem::take(&mut starts));
         (alone.uptime, alone.nodes[0].clock_ahead) = (written, minute * value - written);
         alone.write(0, &[set("p001/r", value.into())]);
-        (alone.nodes[0].replica.view().snapshots()[0].seal, alone.nodes[0].disk.clone())
+        starts.extend(alone.nodes[0].starts.iter().filter(|_| one_folder));
+        (value, alone.nodes[0].replica.view().snapshots()[0].seal, alone.nodes[0].disk.clone())
     });
+    disks.sort_by_key(|it| it.0);
     let mut network = Network::ring(3, &[]);
     network.uptime = minute * 3;
-    network.restart_on(0, disks[1].1.clone());
-    heal(&mut network);
-    network.restart_on(0, std::mem::take(&mut disks[0].1));
-    if is_told {
-        network.nodes[0].replica.came_back();
+    for (.., disk) in disks.iter().rev() {
+        network.restart_with(0, disk.clone(), starts.clone());
+        heal(&mut network);
     }
-    heal(&mut network);
-    (disks.map(|it| it.0), network.read(2, "p001/r"))
+    (disks.map(|it| it.1), network.shown(2, "p001/r"))
 }
 
 #[test]
-fn a_volume_that_is_known_to_have_been_away_gives_way_to_a_disk_that_never_heard_of_it() {
-    assert_eq!(beside_an_unknown_disk(true, true).1, register(2));
+fn a_volume_that_was_away_gives_way_to_a_disk_that_never_heard_of_it_and_a_fast_clock_does_not() {
+    let shown = [true, false].map(|is_older| beside_an_unknown_disk(is_older, true).1);
+    assert_eq!(shown, [sure(register(2)), sure(register(1))]);
 }
 
+/// No node can tell which is the later.
 #[test]
-fn a_machine_that_was_away_can_be_the_very_bytes_of_one_that_came_after_a_fast_clock() {
+fn a_whole_machine_that_was_away_is_the_very_bytes_of_one_after_a_fast_clock_so_both_values_show() {
     let (away, later) = (beside_an_unknown_disk(true, false), beside_an_unknown_disk(false, false));
-    assert_eq!((away.0, later.1), (later.0, register(1)));
-}
-
-#[test]
-#[should_panic(expected = "the older reading stands")] // Open: core-5
-fn a_whole_machine_that_comes_back_gives_way_to_one_that_never_heard_of_it() {
-    assert_eq!(beside_an_unknown_disk(true, false).1, register(2), "the older reading stands");
+    assert_eq!(away, later);
+    assert_eq!(away.1, Shown::Either(vec![Value::Int(2), Value::Int(1)]));
 }

@@ -149,7 +149,10 @@ fn pages_of_a_scan_give_every_key_once_and_in_order() {
 fn removals_from_sets_that_do_not_exist_take_no_more_than_a_clients_share() {
     let mut network = Network::ring(1, &[]);
     let mut write = |name, updates: &[Update]| {
-        let (client, now) = (tidewatch_observed::Client { name, key: None }, network.now());
+        let (client, now) = (
+            tidewatch_observed::Client { name, key: None, ticket: None, session: None },
+            network.now(),
+        );
         let mut out = Vec::new();
         let receipt = network.nodes[0].replica.write_for(Some(client), now, updates, &mut out);
         network.carry_out(0, out);

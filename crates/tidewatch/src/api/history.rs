@@ -196,7 +196,10 @@ pub async fn history(
             .ok_or_else(|| Problem::invalid("`after` must be the `next` of an earlier page"))?,
         None => Position::default(),
     };
-    let mut answer = History { incomplete: observed::incomplete(&api, &roster, &span.key), ..History::default() };
+    let mut answer = History {
+        incomplete: observed::incomplete(&api, &roster, &span.key),
+        ..History::default()
+    };
     let is_first = position.start.is_none();
     if position.start.replace(*START) != Some(*START) {
         if position.here.as_ref().is_some_and(|it| !it.is_whole()) {
@@ -210,7 +213,10 @@ pub async fn history(
     let (eras, changed) = Eras::of(&view, &query, &mut position.plan);
     answer.unordered = observed::names(&roster, &eras.unordered);
     let last_writes = view.last_writes().filter(|it| is_first && query.wants(it.0));
-    answer.last_writes.extend(last_writes.map(|(author, time)| LastWrite { author: name(&roster, author), time: time.into() }));
+    answer.last_writes.extend(
+        last_writes
+            .map(|(author, time)| LastWrite { author: name(&roster, author), time: time.into() }),
+    );
     changed.into_iter().for_each(|gap| answer.add(Item::Gap(gap), &span.key, &roster));
     let absent = answer.gaps.len();
     for _ in 0..STEPS_MAX {
@@ -308,12 +314,15 @@ pub(super) async fn await_disk(
             let ever = history::Query { from: Timestamp(0), to: Timestamp(u64::MAX), ..query };
             let ever = replica.absences(&ever, &in_reach, &departures).into_iter();
             let absent = ever.filter(|it| it.to == Timestamp(u64::MAX)).filter_map(|it| it.author);
-            let is_returning = gaps.iter().filter_map(|it| it.author).any(|it| replica.has_route_to(it));
+            let is_returning =
+                gaps.iter().filter_map(|it| it.author).any(|it| replica.has_route_to(it));
             (is_returning, absent.collect(), gaps)
         });
         let (is_returning, absent, gaps) = look.await?;
         if !is_returning || staleness.stale || began.elapsed() >= RETURN_WAIT {
-            return await_flush(api).await.map(|()| (absent, gaps.into_iter().map(Item::Gap).collect()));
+            return await_flush(api)
+                .await
+                .map(|()| (absent, gaps.into_iter().map(Item::Gap).collect()));
         }
         sleep(LOOK_EVERY).await;
     }

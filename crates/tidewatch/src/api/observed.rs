@@ -105,7 +105,12 @@ pub async fn write(
 fn ticket(headers: &HeaderMap) -> Result<Option<Ticket>, Problem> {
     let Some(given) = headers.get(TICKET_HEADER) else { return Ok(None) };
     let bad = "an Idempotency-Ticket must be a `ticket` or `observed_ticket` that this node gave";
-    given.to_str().ok().and_then(|it| it.parse().ok()).map(Some).ok_or_else(|| Problem::invalid(bad))
+    given
+        .to_str()
+        .ok()
+        .and_then(|it| it.parse().ok())
+        .map(Some)
+        .ok_or_else(|| Problem::invalid(bad))
 }
 
 pub(super) fn memory(ticket: Ticket) -> String {

@@ -26,7 +26,8 @@ impl From<tidewatch_node::State> for NodeState {
 #[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = OK, body = Status)))]
 pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
     let Vitals { status, now, fleet, must_upgrade, .. } = vitals(&api).await?;
-    let Glance { progress: observed, view, ticket, disk_failure, .. } = api.node.telemetry().glance();
+    let Glance { progress: observed, view, ticket, disk_failure, .. } =
+        api.node.telemetry().glance();
     // Until its log has been read, its state is equal to no other node's.
     let observed_digest =
         view.map_or_else(|| Hash::of("unread state", &status.name), |view| view.digest());

@@ -296,7 +296,8 @@ impl Reading {
     pub(super) fn of(view: &View, key: &str) -> Option<Reading> {
         let reading = view.get(key)?;
         let stale_at = reading.stale_at();
-        let observed::Reading { key, content, source, author, time, conflicts, in_doubt, .. } = reading;
+        let observed::Reading { key, content, source, author, time, conflicts, in_doubt, .. } =
+            reading;
         let (kind, value) = typed(content);
         let (mut others, mut elements_in_doubt) = (Vec::new(), Vec::new());
         for other in reading.others {
@@ -319,7 +320,9 @@ impl Reading {
                 .map(|at| at <= clock::wall() || source.quality == Some(observed::Quality::Stale)),
             stale_at: stale_at.map(Into::into),
             conflicts: conflicts.into_iter().map(typed).map(conflict).collect(),
-in_doubt, others, elements_in_doubt,
+            in_doubt,
+            others,
+            elements_in_doubt,
         })
     }
 }

@@ -181,12 +181,18 @@ fn write_once(client: &Client, batch: &Batch) -> Result<Saved> {
     let mut is_first_try = true;
     loop {
         match client.write(batch, &key, observed_ticket.as_deref()) {
-            Err(ClientError::Problem(problem)) if problem.status < 500 && is_first_try => bail!(problem),
-            Err(ClientError::NoAnswer { .. }) if observed_ticket.is_some() && began.elapsed() < RETRYING_MAX => {
+            Err(ClientError::Problem(problem)) if problem.status < 500 && is_first_try => {
+                bail!(problem)
+            }
+            Err(ClientError::NoAnswer { .. })
+                if observed_ticket.is_some() && began.elapsed() < RETRYING_MAX =>
+            {
                 is_first_try = false;
                 sleep(RETRY_PAUSE);
             }
-            answer => return answer.context("it may or may not have been saved. Read the key to see"),
+            answer => {
+                return answer.context("it may or may not have been saved. Read the key to see");
+            }
         }
     }
 }
@@ -245,7 +251,8 @@ fn cells(reading: &Reading) -> [String; 4] {
     }
     if reading.in_doubt {
         let others = reading.others.iter().map(|it| format!(", may be {it}"));
-        let elements = reading.elements_in_doubt.iter().map(|it| format!(", {} may be gone", json!(it)));
+        let elements =
+            reading.elements_in_doubt.iter().map(|it| format!(", {} may be gone", json!(it)));
         value += &format!(" (IN DOUBT{})", String::from_iter(others.chain(elements)));
     }
     for conflict in &reading.conflicts {
@@ -314,8 +321,13 @@ fn history(view: &View, query: Query) -> Result<()> {
         }
         if next.is_none() {
             warn_of(&page.incomplete);
-            for author in page.absent.iter().filter(|&it| page.gaps.iter().all(|gap| gap.author != *it)) {
-                eprintln!("ABSENT: {} is out of reach, and may have written more.", print::plain(author));
+            for author in
+                page.absent.iter().filter(|&it| page.gaps.iter().all(|gap| gap.author != *it))
+            {
+                eprintln!(
+                    "ABSENT: {} is out of reach, and may have written more.",
+                    print::plain(author)
+                );
             }
             for author in page.unordered.iter().map(|it| print::plain(it)) {
                 eprintln!("UNORDERED: {author} wrote on several disks, in no known order.");

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use tidewatch_fleet::{MemberSet, Now};
 use tidewatch_observed::{
-    Briefing, Chore, Config, IdempotencyKey, Output, Progress, Question, Receipt, Recovered, Replica, Report,
-    Taken, Ticket, Update, View, WriteError,
+    Briefing, Chore, Config, IdempotencyKey, Output, Progress, Question, Receipt, Recovered,
+    Replica, Report, Taken, Ticket, Update, View, WriteError,
 };
 use tokio::sync::{Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout;
@@ -116,7 +116,11 @@ impl Telemetry {
             // A repeat may be saved already, and must not wait behind later batches.
             let at = worker.unsaved.partition_point(|it| it.0 <= receipt);
             worker.unsaved.insert(at, (receipt, tell));
-            Ok::<_, E>(Written { updates: updates.len(), is_repeat, ticket: worker.replica.ticket() })
+            Ok::<_, E>(Written {
+                updates: updates.len(),
+                is_repeat,
+                ticket: worker.replica.ticket(),
+            })
         });
         let written = written.await??;
         saved.await.map_err(|_| Stopped)??;
