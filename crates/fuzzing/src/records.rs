@@ -19,7 +19,11 @@ pub fn run(input: &[u8]) {
         let _ = (codec::decode::<Succession>(bytes), codec::decode::<Page>(bytes));
     }
     let (mut node, _) = REHEARSAL.start(0, Recovered::default()).expect("a member");
-    let view = Replica::start(node.replica_config(), tidewatch_observed::Recovered { records: observed.clone(), ..Default::default() }).view();
+    let view = Replica::start(
+        node.replica_config(),
+        tidewatch_observed::Recovered { records: observed.clone(), ..Default::default() },
+    )
+    .view();
     view.digest();
     for reading in view.scan("", "", 4) {
         let (key, from, to) = (reading.key, Timestamp(0), Timestamp(u64::MAX));

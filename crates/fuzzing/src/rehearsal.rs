@@ -165,7 +165,10 @@ impl Rehearsal {
     pub fn host(&self, index: usize, recovered: Recovered, observed: Vec<Vec<u8>>) -> Host {
         let (mut node, archive) = self.start(index, recovered).expect("it is the node's own disk");
         Host {
-            replica: Replica::start(node.replica_config(), tidewatch_observed::Recovered { records: observed.clone(), ..Default::default() }),
+            replica: Replica::start(
+                node.replica_config(),
+                tidewatch_observed::Recovered { records: observed.clone(), ..Default::default() },
+            ),
             node,
             archive,
             observed,

@@ -163,6 +163,7 @@ pub struct Backup {
     pub is_undetectable: bool,
     pub(crate) records: Vec<Vec<u8>>,
     pub(crate) observed: Vec<Vec<u8>>,
+    pub(crate) starts: Vec<tidewatch_fleet::StartId>,
     pub(crate) stored: Pairs,
 }
 

@@ -247,7 +247,8 @@ impl Readiness {
         };
         self.standing = if has_met(Standing::Behind) { Standing::Level } else { Standing::Behind };
         if has_caught_up {
-            (self.standing, self.given_up) = (Standing::CaughtUp, std::mem::take(&mut self.witnesses));
+            (self.standing, self.given_up) =
+                (Standing::CaughtUp, std::mem::take(&mut self.witnesses));
         }
     }
 
