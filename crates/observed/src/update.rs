@@ -185,6 +185,8 @@ pub(crate) struct Composer<'a> {
     new_slots: BTreeMap<&'a str, Slot>,
     defined: Vec<&'a str>,
     next_slot: Slot,
+    /// It may go past the quota, so that a full node can be emptied.
+    pub only_frees: bool,
     /// Those for which it needs a horizon.
     pub forgotten: Buckets,
     /// The registers in which it replaces other members' values, each with how many members'.
@@ -194,8 +196,18 @@ pub(crate) struct Composer<'a> {
 impl<'a> Composer<'a> {
     pub fn new(own: &Contribution, time: Timestamp) -> Composer<'a> {
         let (keys, batch) = (own.keys.clone(), Batch::new(own.time, time, Vec::new()));
-        let (new_slots, defined, next_slot, forgotten, displaced) = Default::default();
-        Composer { keys, batch, time, new_slots, defined, next_slot, forgotten, displaced }
+        let (new_slots, defined, next_slot, only_frees, forgotten, displaced) = Default::default();
+        Composer {
+            keys,
+            batch,
+            time,
+            new_slots,
+            defined,
+            next_slot,
+            only_frees,
+            forgotten,
+            displaced,
+        }
     }
 
     /// `sharers` gives the other members' snapshots that may have a cell for a key, in their order.
@@ -221,12 +233,18 @@ impl<'a> Composer<'a> {
         }
         // One key at a time, since what all authors say of every key in a batch may not fit in memory.
         let mut ops = BTreeMap::new();
+        self.only_frees = updates.iter().all(|it| it.action.takes_away());
         for (key, positions) in by_key {
             let snapshots = sharers(key);
             let mut context = Context::new(author, key, self.time, &snapshots);
             for at in positions {
                 let said = context.ops(&updates[at].action);
-                ops.insert(at, said.ok_or_else(|| WriteError::Overflow(key.clone()))?);
+                let said = said.ok_or_else(|| WriteError::Overflow(key.clone()))?;
+                // A removal that finds nothing makes an empty set.
+                let makes_a_set =
+                    matches!(said.last(), Some(Op::Remove(..))) && self.keys.slot(key).is_none();
+                self.only_frees &= !makes_a_set;
+                ops.insert(at, said);
             }
             self.account_for(key, &context);
         }

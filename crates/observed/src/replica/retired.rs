@@ -4,32 +4,46 @@
 //! a retirement at different times, and hold different snapshots when they do. But each then vouches
 //! for its own, so in the end all take the same ones, and none that an honest node held is lost.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewatch_fleet::{HalfHash, Hash, MemberId, MemberSet, Now, Roster};
 
 use super::Replica;
 use crate::state::holding::BRANCHES_MAX;
 use crate::state::snapshot::Seal;
+use crate::state::vector::KeyId;
+
+/// For what was vouched for at a retirement to reach the nodes that are linked.
+const SPREADING: Duration = Duration::from_secs(120);
+/// Long enough for someone to have looked.
+const LATE_FOR: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Debug)]
 pub struct Retired {
     vouched: Arc<BTreeSet<(MemberId, HalfHash)>>,
     /// Authors of which we may hold a snapshot that we would no longer take.
     unchecked: MemberSet,
+    /// By author, the uptimes at which one of its keys was retired, and at which something came late.
+    retired_at: BTreeMap<MemberId, Duration>,
+    late_at: BTreeMap<MemberId, Duration>,
 }
 
 impl Retired {
     pub fn new(roster: &Roster) -> Retired {
         let unchecked = roster.iter().filter(|(_, it)| it.retired_keys() > 0).map(|(id, _)| id);
-        Retired { vouched: Arc::default(), unchecked: unchecked.collect() }
+        let (vouched, retired_at, late_at) = Default::default();
+        Retired { vouched, unchecked: unchecked.collect(), retired_at, late_at }
     }
 
-    pub fn follow(&mut self, old: &Roster, new: &Roster) {
+    pub fn follow(&mut self, now: Duration, old: &Roster, new: &Roster) {
         let before = |id| old.get(id).map_or(0, |member| member.retired_keys());
         let retiring = new.iter().filter(|(id, member)| member.retired_keys() > before(*id));
-        self.unchecked.extend(retiring.map(|(id, _)| id));
+        for (id, _) in retiring {
+            self.unchecked.insert(id);
+            self.retired_at.insert(id, now);
+        }
     }
 }
 
@@ -62,6 +76,25 @@ impl Replica {
             }
         }
         unvouched
+    }
+
+    /// For a snapshot that has been admitted.
+    pub(super) fn note_if_late(&mut self, now: Duration, author: MemberId, seal: &Seal) {
+        let present = self.roster.active(author).map(|it| KeyId::of(&it.key));
+        if present == Some(seal.place.key()) || !self.readiness.has_caught_up() {
+            return;
+        }
+        let since = self.retired.retired_at.get(&author).copied().unwrap_or_default();
+        let has_an_heir = self.store.snapshots(Some(author)).any(|it| Some(it.key()) == present);
+        if has_an_heir || now > since.max(self.live_since.unwrap_or(now)) + SPREADING {
+            self.retired.late_at.insert(author, now);
+        }
+    }
+
+    /// The members under whose retired keys something has lately come in, long after the retirement. A vessel
+    /// that was dark may have brought it, or a thief's accomplice, and only a person can find out which.
+    pub fn late_arrivals(&self, now: Duration) -> MemberSet {
+        self.retired.late_at.iter().filter(|it| now < *it.1 + LATE_FOR).map(|it| *it.0).collect()
     }
 
     pub fn is_fetching(&self, author: MemberId) -> bool {

@@ -167,11 +167,11 @@ impl Writer {
         let has_facts = self.sign_facts(&mut composer, store);
         receipt.iter().for_each(|(_, key, op)| composer.push(key, op.clone()));
         let (forgotten, displaced) = (composer.forgotten, mem::take(&mut composer.displaced));
-        let mut batch = composer.finish();
+        let (only_frees, mut batch) = (composer.only_frees, composer.finish());
         if updates.iter().any(|update| update.key.starts_with(SHARED)) {
             batch.nonce = self.nonces.random();
         }
-        let (packed, only_frees) = (batch.pack(), updates.iter().all(|it| it.action.takes_away()));
+        let packed = batch.pack();
         let next = self.tip.fold(Owner::Checked, self.start, &packed)?;
         self.check_room(&next, updates, only_frees, roster.members.len())?;
         if let Some(client) = client {
@@ -273,7 +273,6 @@ impl Writer {
         }
     }
 
-    /// A batch that only takes things away may go past the quota, so a full node can be emptied.
     fn check_room(
         &self,
         next: &Contribution,
@@ -325,18 +324,19 @@ impl Writer {
         self.open.is_some() || !self.logged.is_empty()
     }
 
-    /// Signs and logs the open batches.
+    /// Signs and logs the open batches. If nobody can be counted on to have what they follow, their snapshot
+    /// stands by itself.
     pub fn commit(&mut self, store: &mut Store) {
         let Some(run) = self.open.take() else { return };
-        // A twin's snapshot may have replaced the one that they follow, and then no run leads on from the log.
-        let has_taken = |it: &Snapshot, base: Place| {
-            it.seal.place.start != self.start && it.vector().covers(base)
-        };
-        let mut branches = store.snapshots(Some(self.me));
-        let is_uprooted = run
-            .base()
-            .is_some_and(|base| branches.any(|it| it.seal.place != base && has_taken(it, base)));
-        drop(branches);
+        // Others may never take a retired key's last snapshot, and a twin's may have replaced ours.
+        let is_uprooted = run.base().is_some_and(|base| {
+            let has_replaced = |it: &Snapshot| {
+                it.seal.place != base
+                    && it.seal.place.start != self.start
+                    && it.vector().covers(base)
+            };
+            base.key() != self.key_id() || store.snapshots(Some(self.me)).any(has_replaced)
+        });
         let snapshot = self.sign();
         let run = Arc::new(Run { signature: snapshot.seal.signature, ..run });
         store.log(record::run(&run, &snapshot));

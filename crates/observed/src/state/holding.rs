@@ -25,12 +25,15 @@ use super::snapshot::{Manifest, Mark, Seal, Snapshot};
 use super::trail::Trail;
 use super::vector::{KeyId, Place, VersionVector};
 
-/// An honest author would have to lose this many disks, each after a write had left it and
-/// before any of the earlier ones had come back. Past it the longest version vectors are kept. It
-/// holds for each signing key.
+/// For each signing key, of any size. Past it the longest version vectors are kept.
 pub const BRANCHES_MAX: usize = 8;
 
-/// Of one author under all its keys, of which an honest one leaves a branch each.
+/// Of the rest so many are kept too, if they are small. So an honest author must lose 64 disks, each after
+/// a write had left it and before any of the earlier ones had come back, to lose a write.
+pub const SMALL_BRANCHES_MAX: usize = 56;
+const SMALL_BRANCH_BYTES: usize = 128 << 10;
+
+/// Of one author under all its keys.
 pub const MARKS_MAX: usize = 32 * BRANCHES_MAX;
 
 /// Recent runs are kept while they cost no more than a patch of every cell, within these bounds.
@@ -190,11 +193,9 @@ impl Holding {
         }
         self.branches.push(snapshot.clone());
         self.branches.sort_by_key(|it| (it.key(), Reverse(it.mark().rank())));
-        let of_its_key =
-            (0..self.branches.len()).filter(|&at| self.branches[at].key() == snapshot.key());
-        if let Some(surplus) = of_its_key.into_iter().nth(BRANCHES_MAX) {
-            replaced.push(self.branches.remove(surplus));
-            if replaced.last().is_some_and(|last| Arc::ptr_eq(last, snapshot)) {
+        if self.branches.len() > BRANCHES_MAX {
+            replaced.extend(self.shed());
+            if replaced.iter().any(|it| Arc::ptr_eq(it, snapshot)) {
                 return None;
             }
         }
@@ -215,6 +216,21 @@ impl Holding {
             }
         }
         Some(replaced)
+    }
+
+    /// Takes out the branches for which there is no room. Which those are does not depend on their order of arrival.
+    fn shed(&mut self) -> Vec<Arc<Snapshot>> {
+        let by_key = self.branches.chunk_by(|a, b| a.key() == b.key());
+        let surplus = by_key.flat_map(|it| it.iter().skip(BRANCHES_MAX)).cloned();
+        let (mut small, mut shed): (Vec<_>, Vec<_>) = surplus.partition(|it| {
+            let pages: usize = it.contribution.pages().map(|it| it.bytes().len()).sum();
+            pages.max(it.contribution.keys.bytes()) + size_of_val(it.vector().places())
+                <= SMALL_BRANCH_BYTES
+        });
+        small.sort_by_key(|it| Reverse(it.mark().rank()));
+        shed.extend(small.into_iter().skip(SMALL_BRANCHES_MAX));
+        self.branches.retain(|it| !shed.iter().any(|shed| Arc::ptr_eq(it, shed)));
+        shed
     }
 
     /// Gives the branch with this hash, which is then no longer held.

@@ -28,10 +28,11 @@ pub struct Lineage {
     turns: Vec<Turn>,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 struct Start {
     turn: usize,
-    is_format8: bool,
+    /// One of format 8 would need a chain of its own. It has the turns that named it instead.
+    heirs: Option<Vec<usize>>,
 }
 
 #[derive(Debug)]
@@ -67,9 +68,7 @@ impl Lineage {
         is_seen.fill(false);
         let (mut turn_of, mut lengths) = (vec![usize::MAX; starts.len()], Vec::<u32>::new());
         for ring in order.into_iter().rev().map(|it| walk(it, &earlier, &mut is_seen)) {
-            if ring.is_empty() {
-                continue;
-            }
+            let Some(&first) = ring.first() else { continue };
             let mut clock = vec![0; lengths.len()];
             let before = ring.iter().flat_map(|&it| &earlier[it]);
             for turn in before.filter_map(|&it| lineage.turns.get(turn_of[it])) {
@@ -77,20 +76,20 @@ impl Lineage {
             }
             let chain = clock.iter().zip(&lengths).position(|(it, length)| it == length);
             let chain = chain.or((lengths.len() < CHAINS_MAX).then_some(lengths.len()));
+            let chain = chain.filter(|_| named.contains_key(&starts[first].1));
             if let Some(chain) = chain {
                 lengths.resize(lengths.len().max(chain + 1), 0);
                 clock.resize(lengths.len(), 0);
                 lengths[chain] += 1;
                 clock[chain] = lengths[chain];
             }
-            for at in ring {
-                let (start, turn) = (starts[at].1, lineage.turns.len());
-                turn_of[at] = turn;
-                lineage
-                    .starts
-                    .insert(start, Start { turn, is_format8: !named.contains_key(&start) });
-            }
+            ring.into_iter().for_each(|at| turn_of[at] = lineage.turns.len());
             lineage.turns.push(Turn { chain, clock });
+        }
+        for (((_, start), later), &turn) in starts.iter().zip(later).zip(&turn_of) {
+            let heirs = later.into_iter().rev().take(CHAINS_MAX).map(|it| turn_of[it]);
+            let heirs = (!named.contains_key(start)).then(|| heirs.collect());
+            lineage.starts.insert(*start, Start { turn, heirs });
         }
         lineage
     }
@@ -103,12 +102,15 @@ impl Lineage {
         let Some((first, second)) = self.starts.get(&a.start).zip(self.starts.get(&b.start)) else {
             return false;
         };
-        if first.is_format8 && second.is_format8 {
-            return self.seniority(a.start) < self.seniority(b.start);
+        let leads = |from: usize| {
+            let (Turn { chain, clock }, to) = (&self.turns[from], &self.turns[second.turn]);
+            chain.is_some_and(|it| to.clock.get(it).is_some_and(|seen| *seen >= clock[it]))
+        };
+        match (&first.heirs, &second.heirs) {
+            (Some(_), Some(_)) => self.seniority(a.start) < self.seniority(b.start),
+            (Some(heirs), None) => heirs.iter().copied().any(leads),
+            (None, _) => first.turn != second.turn && leads(first.turn),
         }
-        let (Turn { chain, clock }, later) = (&self.turns[first.turn], &self.turns[second.turn]);
-        first.turn != second.turn
-            && chain.is_some_and(|it| later.clock.get(it).is_some_and(|seen| *seen >= clock[it]))
     }
 
     /// Greater for a start under a later signing key. A node may write with its next key before its roster
@@ -148,6 +150,18 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn any_number_of_starts_of_format_8_are_before_all_that_follow_one_which_named_them() {
+        let (old, [heir, next]) = (Vec::from_iter((0..500).map(StartId)), [500, 501].map(StartId));
+        let named = [(heir, old.clone()), (next, vec![heir])].into();
+        let lineage = Lineage::of(&[], (0..502).map(StartId), &named);
+        let at = |start| Place { start, sequence: 1 };
+        assert!(old.iter().all(|&it| lineage.is_before(at(it), at(next))));
+        assert!(
+            !lineage.is_before(at(old[0]), at(old[1])) && !lineage.is_before(at(next), at(old[0]))
+        );
+    }
 
     proptest! {
         #[test]

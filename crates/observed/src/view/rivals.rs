@@ -10,7 +10,8 @@ use crate::state::facts::Facts;
 use crate::state::tag::Tag;
 use crate::state::vector::Place;
 
-/// Of a member's entries on one subject that no fact orders. With more, all of its key is in doubt.
+/// Of a member's entries on one subject that no fact orders. With more, each is in doubt anyway,
+/// and if they are traces, so is all of their key.
 const UNORDERED_MAX: usize = 8;
 
 /// One member's entries for one key, as they bear on each other.
@@ -65,7 +66,7 @@ impl<'e, 'a> Rivals<'e, 'a> {
             if !latest.iter().any(|later| self.hides(later, entry)) {
                 latest.push(entry);
             }
-            self.is_crowded |= latest.len() > UNORDERED_MAX;
+            self.is_crowded |= latest.len() > UNORDERED_MAX && entry.body.is_trace();
             latest.truncate(UNORDERED_MAX);
         }
         self.has_removals |= matches!(subject, Subject::Removed(_));

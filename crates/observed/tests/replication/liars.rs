@@ -9,7 +9,7 @@ use tidewatch_fleet::{Crypto, Evidence, Hash, Roster, StartId, Timestamp, trial}
 use tidewatch_mesh::Capacity;
 use tidewatch_observed::state::contribution::Contribution;
 use tidewatch_observed::state::dictionary::Owner;
-use tidewatch_observed::state::holding::BRANCHES_MAX;
+use tidewatch_observed::state::holding::{BRANCHES_MAX, SMALL_BRANCHES_MAX};
 use tidewatch_observed::state::run::Run;
 use tidewatch_observed::state::snapshot::{Manifest, Mark, Seal, Snapshot};
 use tidewatch_observed::state::vector::{self, Place, VersionVector};
@@ -277,9 +277,19 @@ fn a_claim_that_only_one_slow_witness_can_make_good_is_waited_for() {
 }
 
 #[test]
-#[should_panic(expected = "it answers without")] // Open: a7
-fn so_it_is_for_a_shared_key() {
-    assert_no_answer_lacks(&start_beside_a_slow_witness("fleet/r"), "fleet/r");
+fn for_a_shared_key_it_is_given_up_and_its_author_is_listed_until_it_comes() {
+    let mut network = start_beside_a_slow_witness("fleet/r");
+    let told = |it: &Network| {
+        (it.read(0, "fleet/r"), Vec::from_iter(it.nodes[0].replica.incomplete().iter()))
+    };
+    for _ in 0..2 {
+        assert!(answers_for(&network, "fleet/r"));
+        assert_eq!(told(&network), (None, vec![id(1)]));
+        network.run(60.0);
+    }
+    (network.nodes[1].withholds, network.nodes[1].answers_only_probes) = (false, false);
+    network.run(30.0);
+    assert_eq!(told(&network), (register(1), Vec::new()));
 }
 
 #[test]
@@ -501,6 +511,8 @@ fn branch(network: &Network, start: u64, count: u32) -> Message {
     Message::push(Run { author, start, after: 0, count, parent: None, batches, signature })
 }
 
+const KEPT: u64 = (BRANCHES_MAX + SMALL_BRANCHES_MAX) as u64;
+
 #[test]
 fn a_claim_to_a_branch_that_is_then_crowded_out_does_not_hold_up_a_start() {
     let mut network = Network::ring(3, &[]);
@@ -512,28 +524,28 @@ fn a_claim_to_a_branch_that_is_then_crowded_out_does_not_hold_up_a_start() {
         network.tick();
     }
     network.nodes[2].is_mute = true;
-    for start in 1..=BRANCHES_MAX as u64 {
+    for start in 1..=KEPT {
         [1, 2].into_iter().for_each(|node| network.inject(0, node, &branch(&network, start, 2)));
     }
     network.run(2.0);
     network.nodes[2].is_mute = false;
     network.run(20.0);
-    assert_eq!(network.read(2, "fleet/n"), counter(2 * BRANCHES_MAX as i128));
+    assert_eq!(network.read(2, "fleet/n"), counter(2 * i128::from(KEPT)));
     assert!(network.nodes[2].replica.progress().has_caught_up);
 }
 
-/// Each node is handed eight of its own. Some are longer, and the rest tie.
+/// Each node is handed half as many as it keeps. Some are longer, and the rest tie.
 #[test]
-fn of_too_many_branches_all_nodes_keep_the_same_eight() {
+fn of_too_many_branches_all_nodes_keep_the_same() {
     let mut network = Network::ring(5, &[]);
-    for start in 0..4 * BRANCHES_MAX as u64 {
+    for start in 0..2 * KEPT {
         let count = if start % 7 == 0 { 3 } else { 2 };
         network.inject(0, 1 + start as usize % 4, &branch(&network, start, count));
     }
     network.run(3.0);
     network.link(vec![(1, 2), (2, 3), (3, 4)]);
     network.settle(|node| node != 0, 120);
-    assert_eq!(network.read(1, "fleet/n"), counter(5 * 3 + 3 * 2));
+    assert_eq!(network.read(1, "fleet/n"), counter(19 * 3 + 45 * 2));
 }
 
 /// Node 0 has a thin downlink, and nobody has a link yet. Each of `authors` has written 200 kB.

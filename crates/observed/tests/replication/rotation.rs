@@ -106,7 +106,7 @@ fn outlast_a_retired_keys_branches_of(streams: usize) {
         claims.into_iter().filter_map(|streams| late_snapshot(&network, streams, &updates));
     // The liar's own disk does not check signatures, so it may hold what nobody else would.
     let (of_successor, own): (Vec<_>, _) =
-        snapshots.partition(|it| it.seal.place.start == successor);
+        snapshots.partition(|it| it.manifest().vector.reached(successor) > 0);
     bring_in(&mut network, own);
     assert!(streams < STARTS_MAX || network.nodes[2].replica.view().roots().count() > BRANCHES_MAX);
     bring_in(&mut network, of_successor);
@@ -118,7 +118,7 @@ fn outlast_a_retired_keys_branches_of(streams: usize) {
         network.run(20.0);
     }
     assert_eq!(network.read(2, "p001/new"), counter(2));
-    assert_eq!(network.read(2, "p001/s"), elements(&["new"]));
+    assert_eq!(network.shown(2, "p001/s"), sure(elements(&["new", "old"])));
 }
 
 #[test]
@@ -185,8 +185,8 @@ fn what_a_new_key_took_away_stays_away_though_the_old_keys_last_write_is_lost() 
 
 /// Member 0 writes, and its key is retired. With `is_honest` it had gone on to a second batch, which
 /// only member 1 holds. Otherwise a thief signs that batch afterwards, and member 1 is its accomplice.
-/// Gives what member 1 brings, and what member 2 then reads.
-fn brought_late(is_honest: bool) -> (Seal, Option<Content>) {
+/// Gives what member 1 brings, what member 2 then reads, and whether it says that something came late.
+fn brought_late(is_honest: bool) -> (Seal, Option<Content>, bool) {
     let mut network = Network::ring(3, &[1]);
     network.write(0, &[set("p001/r", 1)]);
     network.settle(all, 5);
@@ -208,8 +208,11 @@ fn brought_late(is_honest: bool) -> (Seal, Option<Content>) {
     network.restart(2);
     network.link(vec![(0, 1), (0, 2), (1, 2)]);
     let seal = late.seal;
+    let is_late = |it: &Network| it.nodes[2].replica.late_arrivals(it.uptime).contains(id(0));
+    network.run(150.0);
+    assert!(!is_late(&network));
     bring_in(&mut network, vec![late]);
-    (seal, network.read(2, "p001/r"))
+    (seal, network.read(2, "p001/r"), is_late(&network))
 }
 
 #[test]
@@ -219,9 +222,21 @@ fn a_thiefs_snapshot_can_be_the_very_bytes_of_a_saved_one_that_must_be_taken() {
 }
 
 #[test]
-#[should_panic(expected = "the thief's value stands")] // Open: a5
-fn a_thief_of_a_retired_key_replaces_nothing_that_the_key_had_saved() {
-    assert_eq!(brought_late(false).1, register(1), "the thief's value stands");
+fn so_both_are_said_to_have_come_late() {
+    assert_eq!([true, false].map(|is_honest| brought_late(is_honest).2), [true, true]);
+}
+
+fn either(values: &[i64]) -> Shown {
+    Shown::Either(values.iter().copied().map(Value::Int).collect())
+}
+
+fn set_in_doubt(all: &[&str], doubted: &[&str]) -> Shown {
+    let doubted = doubted.iter().map(|&it| Value::Text(it.into()));
+    Shown::Doubted(elements(all).unwrap(), doubted.collect())
+}
+
+fn counter_in_doubt(sum: i128) -> Shown {
+    Shown::Doubted(Content::Counter(sum), Vec::new())
 }
 
 fn switch_key(network: &mut Network) {
@@ -257,7 +272,7 @@ fn put_back_across_a_new_key([first, second, third]: [&[Update]; 3]) -> Network 
 }
 
 #[test]
-fn what_is_saved_on_a_backup_from_before_a_new_key_stands_over_what_that_key_wrote() {
+fn what_is_saved_on_a_backup_from_before_a_new_key_is_shown_in_doubt_beside_what_that_key_wrote() {
     for owner in ["p001", "fleet"] {
         let keys = ["r", "s", "n", "gone", "left"].map(|it| format!("{owner}/{it}"));
         let [r, s, n, gone, left] = &keys;
@@ -266,15 +281,16 @@ fn what_is_saved_on_a_backup_from_before_a_new_key_stands_over_what_that_key_wro
             &[set(r, 2), remove(s, "A"), remove(s, "B"), delete(n), delete(gone), set(left, 2)],
             &[set(r, 3), insert(s, "A"), add(n, 7), set(gone, 3)],
         ]);
-        let mut saved = [register(3), elements(&["A"]), counter(7), register(3), register(2)];
-        for taken in [None, Some([delete(r), remove(s, "A"), delete(n)])] {
+        let (alarm, sum) = (set_in_doubt(&["A"], &["A"]), counter_in_doubt(7));
+        let mut saved = [either(&[2, 3]), alarm, sum, either(&[3]), sure(register(2))];
+        for taken in [None, Some([delete(r), remove(s, "A"), delete(n), set(gone, 4)])] {
             if let Some(taken) = taken {
                 network.write(0, &taken);
-                saved[..3].clone_from_slice(&[None, elements(&[]), None]);
+                saved[..4].clone_from_slice(&[None, elements(&[]), None, register(4)].map(sure));
             }
             for _ in 0..2 {
                 rest(&mut network);
-                assert_eq!(keys.each_ref().map(|key| network.read(2, key)), saved);
+                assert_eq!(keys.each_ref().map(|key| network.shown(2, key)), saved);
                 network.restart(0);
                 network.write(0, &[set("p001/other", 1)]);
             }
@@ -283,10 +299,10 @@ fn what_is_saved_on_a_backup_from_before_a_new_key_stands_over_what_that_key_wro
 }
 
 #[test]
-fn a_removal_on_a_backup_from_before_a_new_key_takes_what_that_key_inserted() {
+fn a_removal_on_a_backup_from_before_a_new_key_puts_what_that_key_inserted_in_doubt() {
     let writes = [[set("p001/r", 1)], [insert("p001/s", "A")], [remove("p001/s", "A")]];
     let network = put_back_across_a_new_key(writes.each_ref().map(|it| &it[..]));
-    assert_eq!(network.read(2, "p001/s"), elements(&[]), "the removal is lost");
+    assert_eq!(network.shown(2, "p001/s"), set_in_doubt(&["A"], &["A"]), "the removal is lost");
 }
 
 #[test]
@@ -346,7 +362,7 @@ fn with_a_new_key(second: &[Update]) -> (Network, Disk) {
 }
 
 #[test]
-fn every_start_on_a_backup_from_before_a_new_key_adds_and_takes_away_once() {
+fn every_start_on_a_backup_from_before_a_new_key_adds_once_and_puts_what_it_takes_away_in_doubt() {
     for owner in ["p001", "fleet"] {
         let keys = ["r", "s", "n", "anew"].map(|it| format!("{owner}/{it}"));
         let [r, s, n, anew] = &keys;
@@ -356,8 +372,9 @@ fn every_start_on_a_backup_from_before_a_new_key_adds_and_takes_away_once() {
         let first = [delete(r), remove(s, "A"), insert(s, "C"), delete(n), add(n, 2), add(anew, 1)];
         put_back(&mut network, &backup, &[&first, &[insert(s, "D"), add(n, 4), add(anew, 2)]]);
         for _ in 0..2 {
-            let read = keys.each_ref().map(|key| network.read(2, key));
-            assert_eq!(read, [None, elements(&["B", "C", "D"]), counter(6), counter(3)]);
+            let read = keys.each_ref().map(|key| network.shown(2, key));
+            let alarms = set_in_doubt(&["A", "B", "C", "D"], &["A", "C", "D"]);
+            assert_eq!(read, [either(&[1]), alarms, counter_in_doubt(7), counter_in_doubt(3)]);
             network.restart(0);
             network.write(0, &[set("p001/other", 2)]);
             rest(&mut network);
@@ -418,7 +435,7 @@ fn two_nodes_that_forked_one_retired_key_fall_quiet() {
 }
 
 #[test]
-fn what_is_saved_on_a_backup_that_lacks_the_new_key_stands_under_the_next() {
+fn what_is_saved_on_a_backup_that_lacks_the_new_key_is_shown_in_doubt_under_the_next() {
     for owner in ["p001", "fleet"] {
         let keys = ["r", "s", "n", "gone", "anew", "left"].map(|it| format!("{owner}/{it}"));
         let [r, s, n, gone, anew, left] = &keys;
@@ -442,14 +459,14 @@ fn what_is_saved_on_a_backup_that_lacks_the_new_key_stands_under_the_next() {
             for _ in 0..2 {
                 rest(&mut network);
                 assert_eq!(
-                    keys.each_ref().map(|key| network.read(2, key)),
+                    keys.each_ref().map(|key| network.shown(2, key)),
                     [
-                        register(3),
-                        elements(&["A", "C"]),
-                        counter(27),
-                        None,
-                        register(3),
-                        register(2)
+                        either(&[2, 3]),
+                        set_in_doubt(&["A", "B", "C"], &["A", "B"]),
+                        counter_in_doubt(27),
+                        either(&[2]),
+                        either(&[3]),
+                        sure(register(2))
                     ]
                 );
                 network.restart(0);
@@ -461,7 +478,7 @@ fn what_is_saved_on_a_backup_that_lacks_the_new_key_stands_under_the_next() {
 
 /// The second key deletes what the first wrote, and its last value has yet to be vouched for.
 #[test]
-fn an_ordinary_change_of_key_writes_no_value_again() {
+fn a_new_key_brings_the_old_ones_last_writes_with_it_and_needs_no_vouch() {
     let mut network = Network::ring(3, &[1]);
     network.write(0, &[set("p001/r", 1)]);
     rest(&mut network);
@@ -477,7 +494,7 @@ fn an_ordinary_change_of_key_writes_no_value_again() {
     network.write(0, &[set("p001/other", 1)]);
     network.run(10.0);
     let shown = ["p001/other", "p001/r", "p001/done"].map(|key| network.read(2, key));
-    assert_eq!(shown, [register(1), None, None]);
+    assert_eq!(shown, [register(1), register(2), register(1)]);
 }
 
 #[test]
@@ -523,7 +540,7 @@ fn assert_a_batch_shows_whole_after_a_second_new_key(is_late: bool) {
     network.write(0, &[set("p001/other", 1)]);
     network.run(30.0);
     let shown = ["p001/other", "p001/alarms"].map(|key| network.read(2, key));
-    assert_eq!(shown, [register(1), elements(&["GAS"])], "half of a batch shows");
+    assert_eq!(shown, [register(1), elements(&["GAS_HIGH"])], "half of a batch shows");
     network.vouches_at_once = true;
     rest(&mut network);
     assert_eq!(network.read(2, "p001/alarms"), elements(&["GAS_HIGH"]));
@@ -671,7 +688,6 @@ fn a_thief_of_a_retired_key_has_no_batch_of_its_successors_taken_for_a_repeat() 
 
 /// The thief does just what the old key's lost disk might have done.
 #[test]
-#[should_panic(expected = "the new key's alarm is gone")] // Open: observed-35
 fn nor_does_one_that_guesses_the_idempotency_key() {
     let [mut thief, mut network] = [1, 3].map(|members| Network::ring(members, &[]));
     network.link(vec![(0, 1), (1, 2), (2, 0)]);

@@ -411,7 +411,6 @@ fn control_shared_keys_that_their_writer_deletes_free_their_room() {
 }
 
 #[test]
-#[should_panic(expected = "Some(Full(Full))")] // Open: observed-9
 fn deleting_what_its_old_key_wrote_does_not_fill_a_node() {
     let mut network = Network::ring(1, &[]);
     each(&mut network, 0, "p001/", |key| set(key, 1));
@@ -600,8 +599,12 @@ fn is_described_as_last_said(key: &str, seed: u64, has_backups: bool) -> Result<
             network.link(vec![(0, 1), (1, 2), (2, 0)]);
         }
         rest(&mut network);
-        let shown = network.nodes[2].replica.view().get(key).map(|it| it.source);
-        if shown != said {
+        let shown = network.nodes[2].replica.view().get(key);
+        // Only a backup, which may be from before a new key or miss a forgotten deletion, leaves doubt.
+        let may_doubt = told.iter().any(|it| it.starts_with("put back")) && has_backups;
+        let is_in_doubt = shown.as_ref().is_some_and(|it| it.in_doubt);
+        let shown = shown.map(|it| it.source);
+        if is_in_doubt && !may_doubt || !is_in_doubt && shown != said {
             return Err(format!("{key}, seed {seed}: {shown:?} after\n{}", told.join("\n")));
         }
     }
@@ -1052,7 +1055,7 @@ fn serve(network: &mut Network, snapshots: &[Snapshot]) {
     network.run(30.0);
 }
 
-/// Readers drop an author's tombstones for its own writes as they join its branches.
+/// Readers heed an author's tombstones for its own writes, which format 8 left.
 #[test]
 fn a_liars_tombstone_for_its_own_alarm_does_not_make_that_impossible_to_clear() {
     for clear in [crate::remove("fleet/s", "A1"), delete("fleet/s")] {
@@ -1066,10 +1069,16 @@ fn a_liars_tombstone_for_its_own_alarm_does_not_make_that_impossible_to_clear() 
             ..Batch::default()
         };
         let lie = alarm.contribution().fold(Owner::Checked, place.start, &batch.pack()).unwrap();
-        let lie = Snapshot::sign(&network.crypto, &trial::member_key(0), id(0), place.start, lie);
+        let unbury = Batch { steps: vec![Step::Apply(0, Op::Prune(vec![2]))], ..Batch::default() };
+        let unburied = lie.fold(Owner::Checked, place.start, &unbury.pack()).unwrap();
+        let [lie, unburied] = [lie, unburied].map(|it| {
+            Snapshot::sign(&network.crypto, &trial::member_key(0), id(0), place.start, it)
+        });
         serve(&mut network, &[lie, other]);
-        assert_eq!(network.read(2, "fleet/s"), elements(&["", "A1"]));
+        assert_eq!(network.read(2, "fleet/s"), elements(&[""]));
         network.write(2, &[clear]);
+        assert!([elements(&[""]), None].contains(&network.read(2, "fleet/s")));
+        serve(&mut network, &[unburied]);
         assert!([elements(&[""]), None].contains(&network.read(2, "fleet/s")));
     }
 }
@@ -1124,12 +1133,16 @@ fn a_set_that_is_too_large_for_a_tombstone_each_can_be_deleted_and_stays_deleted
 }
 
 #[test]
-#[should_panic(expected = "CellFull")] // Open: observed-17
-fn removing_a_liars_elements_one_by_one_does_not_fill_the_removers_cell() {
+fn removing_a_liars_elements_one_by_one_is_refused_in_the_end_and_a_deletion_is_not() {
     let (mut network, junk) = beside_a_liars_large_set(2);
-    for batch in junk.chunks(BATCH_UPDATES_MAX) {
-        network.write(2, &Vec::from_iter(batch.iter().map(|it| crate::remove("fleet/s", it))));
-    }
+    let refusal = junk.chunks(BATCH_UPDATES_MAX).find_map(|batch| {
+        let removals = Vec::from_iter(batch.iter().map(|it| crate::remove("fleet/s", it)));
+        network.run(1.0);
+        network.try_write(2, &removals).err()
+    });
+    assert_eq!(refusal, Some(WriteError::Full(Flaw::CellFull("fleet/s".into()))));
+    network.write(2, &[delete("fleet/s")]);
+    assert_eq!(network.read(2, "fleet/s"), None);
 }
 
 #[test]

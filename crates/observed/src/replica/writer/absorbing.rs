@@ -43,8 +43,10 @@ impl Writer {
                 self.absorb(&branch, false, time, store);
             }
         }
-        if self.has_begun() {
+        // Once a former key's branch is under our signature, it needs no vouch.
+        if self.has_begun() || self.base.is_some_and(|it| it.key() != self.key_id()) {
             self.tidy(Composer::new(&self.tip, time), store);
+            self.commit(store);
         }
         self.review_facts(store);
     }
