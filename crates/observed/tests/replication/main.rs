@@ -1,6 +1,7 @@
 //! Replicas among neighbours, through cuts, crashes, lost disks and lies.
 
 mod coincidences;
+mod entries;
 mod faults;
 mod format8;
 mod freshness;

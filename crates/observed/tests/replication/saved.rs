@@ -8,6 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidewatch_observed::WriteError;
+use tidewatch_observed::state::Flaw;
+
 use crate::network::{Disk, Network, id};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -99,7 +99,12 @@ fn what_is_written_after_a_branch_has_used_its_starts_stands_over_it_whatever_th
 }
 
 #[test]
-#[should_panic(expected = "Full(Starts)")] // Open: observed-10
-fn a_node_takes_writes_after_25_000_starts_under_one_key() {
-    after_full_branches(6).write(0, &set(1));
+fn after_25_000_starts_under_one_key_a_node_asks_for_a_new_one_and_then_takes_writes() {
+    let mut network = after_full_branches(6);
+    let refusal = network.try_write(0, &set(1)).unwrap_err();
+    assert!(refusal.to_string().contains("give it a new key"), "{refusal}");
+    crate::rotation::give_a_new_key(&mut network);
+    network.restart(0);
+    network.write(0, &set(1));
+    assert_eq!(network.shown(0, "p001/r"), crate::sure(crate::register(1)));
 }
