@@ -157,9 +157,15 @@ impl<'a> Scan<'a> {
         if let Record::Run(..) = record {
             return updates::of(run, ends, key, shown());
         }
-        // In that format a shared key's cell had a copy of whatever unit it kept.
-        let actions =
-            format8::actions(run, ends, key, (!key.starts_with(SHARED)).then(shown).flatten());
+        // In that format a cell had a copy of whatever unit it kept, but for a private key's under a later signing key.
+        let has_former =
+            own.iter().flat_map(|it| it.holding.branches()).any(|it| it.key() != run.end().key());
+        let actions = format8::actions(
+            run,
+            ends,
+            key,
+            (has_former && !key.starts_with(SHARED)).then(shown).flatten(),
+        );
         let past = |(place, time, action)| Past { place, time, action, is_inherited: false };
         actions.into_iter().map(past).collect()
     }

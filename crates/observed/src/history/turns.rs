@@ -98,6 +98,11 @@ fn eras_of(branches: &[Arc<Snapshot>], keys: &[KeyId]) -> (Vec<(KeyId, OfKey)>, 
         let [first, second] = [a, b].map(|start| Place { start, sequence: 1 });
         old_era(a).and(old_era(b)).is_some() || lineage.is_before(first, second)
     });
+    // Nothing orders two disks of format 8 that were never joined.
+    let old = branches
+        .iter()
+        .filter_map(|it| it.vector.starts().last().filter(|&it| old_era(it).is_some()));
+    is_ordered &= Vec::from_iter(old.map(KeyId::of_stream)).is_sorted_by(|a, b| a != b);
     let mut by_key = Vec::new();
     for of_key in starts.chunk_by(|&a, &b| KeyId::of_stream(a) == KeyId::of_stream(b)) {
         let eras = Vec::from_iter(of_key.chunk_by(|&a, &b| match old_era(b) {

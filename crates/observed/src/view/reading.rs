@@ -70,6 +70,8 @@ struct Standing<'a> {
     facts: &'a Facts,
     entry: &'a Entry<'a>,
     is_in_doubt: bool,
+    /// It is a value that another member's had seen. In format 8 that did not always bury it.
+    is_outdated: bool,
 }
 
 /// What a key holds, given each member's entries for it, in the order of those members.
@@ -95,7 +97,9 @@ pub(super) fn read<'a>(
                 || !rivals.of(entry).all(agrees)
                 || is_late(entry.place())
                 || !matches!(entry.body, Body::Total(_)) && facts.is_repeat(entry.place());
-            all.push(Standing { author, facts, entry, is_in_doubt });
+            let is_outdated =
+                matches!(entry.body, Body::Value(_)) && graves.was_seen(author, entry);
+            all.push(Standing { author, facts, entry, is_in_doubt, is_outdated });
         }
     }
     // A write that had seen one of another type is the later, so a clock that is years ahead pins nothing.
@@ -124,7 +128,7 @@ fn latest<'s, 'a>(entries: impl Iterator<Item = &'s Standing<'a>>) -> Option<&'s
             None => lasts.push(it),
         }
     }
-    lasts.into_iter().max_by_key(|it| (it.entry.time, it.author))
+    lasts.into_iter().max_by_key(|it| (!it.is_outdated, it.entry.time, it.author))
 }
 
 impl Standing<'_> {

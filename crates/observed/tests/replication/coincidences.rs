@@ -1,5 +1,4 @@
-//! What goes wrong only if several faults meet. A story that is expected to fail is mostly told first without one
-//! of them, and must then end rightly.
+//! What could go wrong only if several faults met. Most stories are told first without one of them.
 
 use std::fmt::Debug;
 use std::time::Duration;
@@ -8,7 +7,7 @@ use tidewatch_observed::state::holding::BRANCHES_MAX;
 use tidewatch_observed::{IdempotencyKey, Quality, Source, record};
 
 use super::network::{Disk, Network, id, ring};
-use super::repeats::{send, switch_key};
+use super::repeats::{send, send_with_ticket, switch_key};
 use super::*;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -58,7 +57,6 @@ fn assert_ends_in<T: PartialEq + Debug>(right: T, story: impl Fn(bool) -> T, wro
 }
 
 #[test]
-#[should_panic(expected = "the older reading stands")] // Open: observed-3
 fn the_later_of_two_lost_disks_readings_stands_whatever_the_clock_said() {
     let story = |is_lost_too: bool| {
         let mut network = fleet();
@@ -74,9 +72,9 @@ fn the_later_of_two_lost_disks_readings_stands_whatever_the_clock_said() {
     assert_ends_in(register(2), story, "the older reading stands");
 }
 
+/// It is the very bytes of what a thief of the old key would sign.
 #[test]
-#[should_panic(expected = "the older reading stands")] // Open: readings-1
-fn so_does_a_backups_over_a_later_keys() {
+fn a_backups_reading_is_shown_behind_a_later_keys_until_the_next() {
     let story = |is_fast: bool| {
         let mut network = fleet();
         let backup = back_up(&mut network);
@@ -89,13 +87,17 @@ fn so_does_a_backups_over_a_later_keys() {
         network.write(0, &[set("p001/r", 2)]);
         network.keys = new_keys;
         network.restart(0);
-        read_once_healed(&mut network, "p001/r")
+        read_once_healed(&mut network, "p001/r");
+        let shown = network.shown(1, "p001/r");
+        network.write(0, &[set("p001/r", 3)]);
+        read_once_healed(&mut network, "p001/r");
+        [shown, network.shown(1, "p001/r")]
     };
-    assert_ends_in(register(2), story, "the older reading stands");
+    let both = Shown::Either(vec![Value::Int(1), Value::Int(2)]);
+    assert_ends_in([both, sure(register(3))], story, "a guess is shown");
 }
 
 #[test]
-#[should_panic(expected = "a saved add is lost")] // Open: observed-6
 fn every_add_counts_though_nine_disks_are_lost_before_any_is_back() {
     let story = |is_one_more: bool| {
         let disks = BRANCHES_MAX + usize::from(is_one_more);
@@ -111,7 +113,6 @@ fn every_add_counts_though_nine_disks_are_lost_before_any_is_back() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted value is back")] // Open: observed-20
 fn a_deletion_takes_a_former_keys_value_that_only_a_dark_node_held() {
     let story = |is_lost_too: bool| {
         let mut network = fleet();
@@ -165,14 +166,12 @@ fn a_repeat_on_a_backup_that_is_several_keys_behind_replaces_no_later_reading() 
 }
 
 #[test]
-#[should_panic(expected = "the repeat stands")] // Open: feeds-7
 fn nor_does_it_if_that_was_written_before_the_first_was_back() {
     let story = |is_early: bool| after_a_repeat_from_keys_ago(1, !is_early);
     assert_ends_in(register(2), story, "the repeat stands");
 }
 
 #[test]
-#[should_panic(expected = "a write that the deletion had not seen is gone")] // Open: outside-21
 fn a_deletion_of_a_repeat_takes_no_later_reading_of_the_lost_disks() {
     let story = |is_repeated: bool| {
         let (mut network, first) = (fleet(), [set("fleet/r", 1)]);
@@ -202,7 +201,6 @@ fn beside_a_backup(before: impl FnOnce(&mut Network), after: impl FnOnce(&mut Ne
 }
 
 #[test]
-#[should_panic(expected = "the repeat has counted twice")] // Open: third-7
 fn a_batch_that_only_a_backup_had_counts_once_though_its_repeat_is_under_a_new_key() {
     let story = |has_new_key: bool| {
         let first = |network: &mut Network| send(network, "first", &[add("p001/n", 5)]);
@@ -216,19 +214,18 @@ fn a_batch_that_only_a_backup_had_counts_once_though_its_repeat_is_under_a_new_k
 }
 
 #[test]
-#[should_panic(expected = "the cleared alarm is back")] // Open: eras-5
 fn a_repeat_that_inserts_many_elements_again_brings_back_no_other() {
     let story = |is_one_more: bool| {
         let many = (0..64 + usize::from(is_one_more)).map(|it| insert("p001/t", &it.to_string()));
         let many = Vec::from_iter(many);
         let first = [&many[..], &[insert("p001/alarms", "GAS")]].concat();
         let before = |network: &mut Network| {
-            send(network, "first", &first);
+            send_with_ticket(network, "first", &first);
             network.write(0, &[remove("p001/alarms", "GAS")]);
         };
         let mut network = beside_a_backup(before, |network| {
             network.write(0, &many);
-            send(network, "first", &first);
+            send_with_ticket(network, "first", &first);
         });
         read_once_healed(&mut network, "p001/alarms")
     };
@@ -236,7 +233,6 @@ fn a_repeat_that_inserts_many_elements_again_brings_back_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "the cleared alarm is back")] // Open: eras-4
 fn a_removal_after_a_repeat_takes_the_first_too_though_that_batch_itself_removed_the_element() {
     let story = |removes: bool| {
         let first = [remove("p001/alarms", "GAS"), insert("p001/alarms", "GAS")];
@@ -251,7 +247,6 @@ fn a_removal_after_a_repeat_takes_the_first_too_though_that_batch_itself_removed
 }
 
 #[test]
-#[should_panic(expected = "the cleared alarm is back")] // Open: eras-4
 fn and_though_no_log_has_the_first() {
     let story = |is_lost_too: bool| {
         let first = |network: &mut Network| send(network, "first", &[insert("p001/alarms", "GAS")]);
@@ -267,7 +262,6 @@ fn and_though_no_log_has_the_first() {
 }
 
 #[test]
-#[should_panic(expected = "a write that the deletion had not seen is gone")] // Open: eras-3
 fn a_mark_keeps_its_own_authors_value_from_a_deletion_though_the_marked_ones_clock_is_fast() {
     let story = |is_fast: bool| {
         let mut network = fleet();
@@ -309,7 +303,6 @@ fn crossed(first: &[Update], later: &[Update]) -> Network {
 }
 
 #[test]
-#[should_panic(expected = "the batch is hidden")] // Open: eras-9
 fn a_batch_that_each_of_two_disks_took_for_a_repeat_shows_while_its_author_is_away() {
     let story = |is_away: bool| {
         let mut network = crossed(&[insert("p001/alarms", "GAS")], &[set("p001/other", 1)]);
@@ -333,14 +326,12 @@ fn it_counts_once_however_many_keys_it_adds_to() {
 }
 
 #[test]
-#[should_panic(expected = "the total is wrong")] // Open: eras-9
 fn so_it_does_though_the_backup_is_lost_too() {
     let story = |is_one_more| total_after_a_crossed_batch_of(64 + usize::from(is_one_more), true);
     assert_ends_in(counter(205), story, "the total is wrong");
 }
 
 #[test]
-#[should_panic(expected = "the repeat has counted twice")] // Open: observed-35
 fn a_repeat_across_a_new_key_counts_once_though_its_idempotency_key_is_forgotten() {
     let story = |is_thinned: bool| {
         let (mut network, first) = (fleet(), [add("p001/n", 5)]);
@@ -380,7 +371,7 @@ fn after_a_backups_write(first: &[Update], later: &[Update]) -> Network {
     network.link(ring(3, &[1]));
     network.run(300.0);
     network.link(Vec::new());
-    send(&mut network, "first", first);
+    send_with_ticket(&mut network, "first", first);
     meet(&mut network, 1);
     let new_keys = std::mem::take(&mut network.keys);
     put_back(&mut network, backup);
@@ -402,17 +393,16 @@ fn hear_member_2_and_restart(network: &mut Network) {
 fn a_mark_is_given_to_what_a_backup_wrote_under_a_former_key_unless_it_is_a_repeat() {
     for (name, quality) in [("first", None), ("another", Some(Quality::Bad))] {
         let mut network = after_a_backups_write(&[mark("p001/r")], &[set("p001/r", 5)]);
-        send(&mut network, name, &[mark("p001/r")]);
+        send_with_ticket(&mut network, name, &[mark("p001/r")]);
         hear_member_2_and_restart(&mut network);
         assert_eq!(source_once_healed(&mut network, "p001/r").quality, quality);
     }
 }
 
 #[test]
-#[should_panic(expected = "the repeat stands")] // Open: gauge-3
 fn nor_does_that_repeat_stand_if_its_first_comes_after_the_node_has_caught_up() {
     let mut network = after_a_backups_write(&[mark("p001/r")], &[set("p001/r", 5)]);
-    send(&mut network, "first", &[mark("p001/r")]);
+    send_with_ticket(&mut network, "first", &[mark("p001/r")]);
     network.link(vec![(0, 2)]);
     network.run(120.0);
     assert_eq!(source_once_healed(&mut network, "p001/r").quality, None, "the repeat stands");
@@ -423,13 +413,13 @@ fn a_repeated_mark_spares_a_later_disks_reading_that_comes_back_before_its_first
     for (name, quality) in [("first", None), ("another", Some(Quality::Bad))] {
         let mut network = fleet();
         network.write(0, &[set("p001/r", 1)]);
-        send(&mut network, "first", &[mark("p001/r")]);
+        send_with_ticket(&mut network, "first", &[mark("p001/r")]);
         meet(&mut network, 1);
         lose_the_disk(&mut network);
         network.write(0, &[set("p001/r", 2)]);
         meet(&mut network, 2);
         lose_the_disk(&mut network);
-        send(&mut network, name, &[mark("p001/r")]);
+        send_with_ticket(&mut network, name, &[mark("p001/r")]);
         meet(&mut network, 2);
         assert_eq!(source_once_healed(&mut network, "p001/r").quality, quality);
         assert_eq!(network.read(1, "p001/r"), register(2));
@@ -446,7 +436,7 @@ fn a_repeated_removal_or_deletion_spares_what_a_backup_wrote_under_a_former_key(
         let first = [delete(n), delete(s), remove(t, "GAS")];
         let later = [add(n, 5), insert(s, "GAS"), insert(t, "GAS"), insert(t, "FIRE")];
         let mut network = after_a_backups_write(&first, &later);
-        send(&mut network, name, &first);
+        send_with_ticket(&mut network, name, &first);
         network.write(0, &[add(n, 1000), insert(s, "ICE"), insert(t, "ICE"), remove(t, "FIRE")]);
         hear_member_2_and_restart(&mut network);
         let (sum, set) =
@@ -480,7 +470,6 @@ fn a_reading_after_a_mark_on_a_backup_keeps_another_members_unit() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted unit is back")] // Open: gauge-6
 fn a_reading_on_an_empty_disk_has_no_unit_that_another_member_had_deleted() {
     let story = |is_lost: bool| {
         let mut network = fleet();
@@ -496,7 +485,6 @@ fn a_reading_on_an_empty_disk_has_no_unit_that_another_member_had_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat has counted twice")] // Open: outside-13
 fn a_large_repeat_counts_once_though_the_disk_that_took_it_is_lost_too() {
     let story = |is_one_more: bool| {
         let keys = 0..64 + usize::from(is_one_more);
@@ -592,12 +580,12 @@ fn a_mark_of_a_former_keys_repeat_is_of_the_first_or_of_what_the_repeat_had_repl
         let mut network = fleet();
         let backup = back_up(&mut network);
         switch_key(&mut network);
-        send(&mut network, "first", &[set(key, 5)]);
+        send_with_ticket(&mut network, "first", &[set(key, 5)]);
         meet(&mut network, 1);
         let new_keys = std::mem::take(&mut network.keys);
         put_back(&mut network, backup);
         (last != 5).then(|| network.write(0, &[set(key, last)]));
-        send(&mut network, "first", &[set(key, 5)]);
+        send_with_ticket(&mut network, "first", &[set(key, 5)]);
         network.keys = new_keys;
         network.restart(0);
         meet(&mut network, 2);

@@ -3,14 +3,14 @@
 //! They are whole fleets, as that release's own tests left them amid lost disks, backups, new keys, repeats and marks.
 //! journal/design/old-snapshots-stay-as-they-are.md says how to record more, and `DISKS_8=FOLDER` reads those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, PublicKey, Roster, SecretKey, Timestamp, codec};
 use tidewatch_observed::Reading;
-use tidewatch_observed::history::Item;
+use tidewatch_observed::history::{Eras, Item};
 
 use super::history::{all_of, local};
 use super::network::{Disk, Network, ring};
@@ -96,6 +96,9 @@ enum Likeness {
     Marked,
     /// The old reader guessed between disks that had not been joined. Its guess is among what is now shown.
     InDoubt,
+    /// A shared key has the same value, but of members that had not heard each other, another is taken to have
+    /// given its unit last or to have changed it last.
+    Redescribed,
     Different,
 }
 
@@ -117,6 +120,9 @@ fn likeness(old: &[String], new: Option<&Reading>) -> Likeness {
     match old.first() {
         Some(_) if is_marked && fields[..6] == old[..6] => Likeness::Marked,
         value if new.in_doubt && value.is_none_or(is_shown) => Likeness::InDoubt,
+        Some(_) if new.key.starts_with("fleet/") && fields[..4] == old[..4] => {
+            Likeness::Redescribed
+        }
         _ => Likeness::Different,
     }
 }
@@ -171,7 +177,7 @@ fn every_key_reads_as_it_did() {
     fleets().for_each(|fleet| compare(&fleet, &fleet.start(), &mut counts));
     println!("{counts:?}");
     assert!(!counts.contains_key(&Likeness::Different));
-    assert!(counts[&Likeness::Same] > 20 * counts[&Likeness::InDoubt]);
+    assert!(counts[&Likeness::Same] * 100 > counts.values().sum::<usize>() * 97);
 }
 
 #[test]
@@ -182,9 +188,19 @@ fn every_key_has_the_history_that_it_had() {
         for (index, member) in fleet.members.iter().enumerate() {
             for Answer { key, history: old, .. } in &member.answers {
                 let new = history(&network, index, key);
-                *(if new == *old { &mut same } else { &mut different }) += 1;
-                (new != *old)
-                    .then(|| println!("{} {index} {key}: {old:?} is now {new:?}", fleet.story));
+                // Disks that were never joined had no order, and are now said to have none.
+                let view = network.nodes[index].replica.view();
+                let is_unordered = !Eras::of(&view, &all_of(key), &mut None).0.unordered.is_empty();
+                let updates =
+                    |all: &[String]| all.iter().filter(|it| !it.contains(" gap ")).count();
+                let has_the_same = BTreeSet::from_iter(&new) == BTreeSet::from_iter(old)
+                    && updates(&new) == updates(old);
+                if new == *old || has_the_same && (is_unordered || updates(old) == 0) {
+                    same += 1;
+                } else {
+                    different += 1;
+                    println!("{} {index} {key}: {old:?} is now {new:?}", fleet.story);
+                }
             }
         }
     }

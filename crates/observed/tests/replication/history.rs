@@ -404,10 +404,42 @@ fn what_an_absent_author_writes_is_in_a_gap() {
     assert_an_absent_authors_write_is_in_a_gap(Duration::ZERO);
 }
 
+/// Silence shows nothing of its clock. So the API lists it as absent by a gap in any span.
 #[test]
-#[should_panic(expected = "nothing is said to be missing")] // Open: audit-4
-fn so_it_is_though_its_clock_was_set_back_while_it_was_away() {
-    assert_an_absent_authors_write_is_in_a_gap(Duration::from_secs(3600));
+fn one_whose_clock_was_set_back_while_it_was_away_is_absent_from_its_last_known_write_on() {
+    let mut network = Network::ring(2, &[1]);
+    network.write(0, &[set("p001/r", 0)]);
+    network.settle(all, 5);
+    network.link(Vec::new());
+    network.run(30.0);
+    network.nodes[0].clock_behind = Duration::from_secs(3600);
+    network.write(0, &[set("p001/r", 1)]);
+    let reader = &network.nodes[1].replica;
+    let gaps = reader.absences(&all_of("p001/r"), &Default::default(), &Default::default());
+    let (_, last) = reader.view().last_writes().find(|it| it.0 == id(0)).unwrap();
+    assert!(
+        matches!(&gaps[..], [it] if it.from <= last && it.to == Timestamp(u64::MAX)),
+        "{gaps:?}"
+    );
+}
+
+#[test]
+fn two_machines_that_never_heard_of_each_other_are_said_to_be_in_no_order() {
+    for is_folder_lost in [false, true] {
+        let mut network = Network::ring(3, &[]);
+        for neighbour in [1, 2] {
+            network.link(vec![(0, neighbour)]);
+            network.nodes[0].starts.retain(|_| !is_folder_lost);
+            network.restart_on(0, Disk::default());
+            network.write(0, &[add("p001/n", 1)]);
+            network.run(10.0);
+        }
+        network.link(vec![(1, 2)]);
+        network.run(30.0);
+        let (eras, _) =
+            history::Eras::of(&network.nodes[1].replica.view(), &all_of("p001/n"), &mut None);
+        assert_eq!(eras.unordered.contains(id(0)), is_folder_lost);
+    }
 }
 
 /// Member 1 is cut off while 0 writes a shared key, deletes it, and then does `forget`. There is a gap for
@@ -585,7 +617,6 @@ fn history_is_in_its_authors_order_across_a_lost_disk() {
 }
 
 #[test]
-#[should_panic(expected = "out of their author's order")] // Open: observed-28
 fn so_it_is_though_their_author_never_joins_them() {
     assert_two_disks_are_in_order(vec![(1, 2)]);
 }

@@ -25,15 +25,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_observed::{Action, Content, Update, Value};
 
-/// What a reader is told of a key.
-#[derive(Debug, Clone, PartialEq)]
-enum Shown {
-    Sure(Option<Content>),
-    /// A register in doubt: its value, and then the others.
-    Either(Vec<Value>),
-    /// A counter in doubt, or a set with those of its elements that are.
-    Doubted(Content, Vec<Value>),
-}
+use self::network::Shown;
 
 fn sure(content: Option<Content>) -> Shown {
     Shown::Sure(content)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewatch_fleet::Timestamp;
-use tidewatch_observed::{IdempotencyKey, Quality, Source, WriteError};
+use tidewatch_observed::{Quality, Source, WriteError};
 
 use super::network::{Disk, Network};
 use super::rotation::give_a_new_key;
@@ -405,7 +405,7 @@ fn after_an_empty_disk(key: &str, meanwhile: impl Fn(&mut Network)) -> Network {
 }
 
 fn send(network: &mut Network, update: Update) {
-    network.try_write_once(0, &[update], Some(IdempotencyKey::new("plant", "first"))).unwrap();
+    network.write_with_ticket(0, &[update], "first");
 }
 
 #[test]
@@ -554,7 +554,6 @@ fn an_early_mark_that_is_a_repeat_is_not_made_again() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat stands")] // Open: gauge-1
 fn nor_does_it_stand_if_its_first_comes_only_afterwards() {
     assert_eq!(quality_after_an_early_repeat(true), None, "the repeat stands");
 }
@@ -602,7 +601,6 @@ fn a_removal_outlasts_any_number_of_marks() {
 }
 
 #[test]
-#[should_panic(expected = "Some(Bad)")] // Open: record-4
 fn nor_is_it_lost_with_its_own_disk() {
     let mut network = Network::ring(3, &[]);
     for (holder, update) in [(1, set("p001/r", 5)), (2, mark("p001/r"))] {

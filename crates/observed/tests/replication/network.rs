@@ -17,10 +17,8 @@ use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
     Chore, Config, Content, Envelope, IdempotencyKey, Message, Output, Port, Receipt, Recovered,
-    Replica, Reply, Report, Routes, Taken, Ticket, Update, Vouched, WriteError,
+    Replica, Reply, Report, Routes, Taken, Ticket, Update, Value, Vouched, WriteError,
 };
-
-use super::Shown;
 
 /// As in a node.
 pub const TICK: Duration = Duration::from_millis(40);
@@ -35,6 +33,16 @@ const SPARE_SHARE: f64 = 0.72;
 const SWAMPED_SHARE: f64 = 0.05;
 /// What is left of a vessel's 512 kbit/s once decisions have had their part.
 pub const VESSEL: Capacity = Capacity { up_bits_s: 400_000, ..LINK };
+
+/// What a reader is told of a key.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Shown {
+    Sure(Option<Content>),
+    /// A register in doubt: its value, and then the others.
+    Either(Vec<Value>),
+    /// A counter in doubt, or a set with those of its elements that are.
+    Doubted(Content, Vec<Value>),
+}
 
 #[derive(Debug, Clone, Default)]
 pub struct Disk {
@@ -119,6 +127,8 @@ pub struct Network {
     pub keys: BTreeMap<usize, SecretKey>,
     /// Of those that, from their next start, write as another member and with its key.
     pub twins: BTreeMap<usize, usize>,
+    /// By idempotency key, the ticket that its client had before its first try.
+    tickets: BTreeMap<IdempotencyKey, Ticket>,
     links: Vec<(usize, usize)>,
     in_flight: VecDeque<(Duration, usize, usize, Envelope)>,
 }
@@ -141,6 +151,7 @@ impl Network {
             capacities: BTreeMap::new(),
             keys: BTreeMap::new(),
             twins: BTreeMap::new(),
+            tickets: BTreeMap::new(),
             links: Vec::new(),
             in_flight: VecDeque::new(),
         };
@@ -258,6 +269,22 @@ impl Network {
         let receipt = self.nodes[index].replica.write_for(client, now, updates, &mut out);
         self.carry_out(index, out);
         receipt
+    }
+
+    /// As a client that uses tickets, and gives up if it is told that the outcome is unknown. Returns once
+    /// it has its answer.
+    pub fn write_with_ticket(&mut self, index: usize, updates: &[Update], key: &str) {
+        let key = IdempotencyKey::new("plant", key);
+        let is_first_try = !self.tickets.contains_key(&key);
+        let ticket = *self.tickets.entry(key).or_insert(self.nodes[index].replica.ticket());
+        match self.try_write_with(index, updates, (Some(key), Some(ticket))) {
+            Err(WriteError::OutcomeUnknown) => assert!(!is_first_try),
+            taken => {
+                while self.nodes[index].saved < Some(taken.clone().unwrap().receipt) {
+                    self.tick();
+                }
+            }
+        }
     }
 
     /// Returns once the updates are saved.

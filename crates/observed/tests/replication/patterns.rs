@@ -1,5 +1,6 @@
 //! Stories of one member's disks and signing keys. At each `W` it writes to a key for every pattern of steps,
-//! and all must end as if it had had no fault.
+//! and all must end as if it had had no fault. Only a backup from before a new key may leave a doubt, and what is
+//! right must then be among what is shown.
 
 use std::collections::BTreeMap;
 
@@ -94,8 +95,19 @@ fn wrong_after(story: &str) -> Vec<String> {
         }
         network.run(1.5);
     }
+    let may_doubt = story.contains("restore") && story.contains("rotate");
     let view = network.nodes[2].replica.view();
     let is_wrong = |key: &String| {
+        if let Some(it) = view.get(key).filter(|it| it.in_doubt) {
+            let is_shown = |right: &Content| match (right, &it.content) {
+                (Content::Register(right), Content::Register(value)) => {
+                    right == value || it.others.contains(right)
+                }
+                (Content::Counter(right), Content::Counter(sum)) => right & sum == *right,
+                (right, content) => right == content,
+            };
+            return !may_doubt || !right.get(key).iter().flat_map(|it| &it.0).all(is_shown);
+        }
         let shown = view.get(key).map(|it| (Some(it.content), it.source.unit));
         shown.filter(|it| it.0 != elements(&[])).as_ref() != right.get(key)
     };
@@ -160,13 +172,11 @@ fn every_pattern_ends_rightly_through_drawn_disks_and_keys() {
 }
 
 #[test]
-#[should_panic(expected = "r/ud-b")] // Open: upkeep-9
 fn so_it_does_after_two_restores() {
     assert_right_after(&draw(631));
 }
 
 #[test]
-#[should_panic(expected = "r/u-u-")] // Open: upkeep-9
 fn and_after_one_from_three_keys_ago() {
     assert_right_after("rotate W rotate rotate W heal restore W switch W heal");
 }

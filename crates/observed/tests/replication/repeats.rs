@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewatch_mesh::Capacity;
-use tidewatch_observed::{IdempotencyKey, Quality, Source, record};
+use tidewatch_observed::{IdempotencyKey, Quality, Source, WriteError, record};
 
 use super::network::{Disk, Network, VESSEL, id};
 use super::rotation::give_a_new_key;
@@ -16,6 +16,12 @@ pub fn send(network: &mut Network, key: &str, updates: &[Update]) {
         network.tick();
     }
 }
+
+pub fn send_with_ticket(network: &mut Network, key: &str, updates: &[Update]) {
+    network.write_with_ticket(0, updates, key);
+}
+
+type Send = fn(&mut Network, &str, &[Update]);
 
 fn adds() -> [Update; 2] {
     [add("p001/n", 5), add("fleet/n", 5)]
@@ -30,6 +36,10 @@ fn all_count(network: &mut Network, sum: i128) {
 
 /// Gives an old disk and an empty one, each with a fleet that holds the batch "first".
 fn lost_disks() -> [(Network, Disk); 2] {
+    lost_disks_with(send)
+}
+
+fn lost_disks_with(send: Send) -> [(Network, Disk); 2] {
     [true, false].map(|is_old| {
         let mut network = Network::ring(4, &[1, 2]);
         send(&mut network, "earlier", &[add("p001/n", 1), add("fleet/n", 1)]);
@@ -120,12 +130,15 @@ fn in_a_cut(network: &mut Network, disk: Disk, meanwhile: impl FnOnce(&mut Netwo
 
 /// The first batch is repeated after so many others, which each add to 100 keys of 200 bytes.
 fn assert_a_repeat_counts_once_after(batches: usize, keeps_history: bool) {
-    assert_a_repeat_counts_once_between([batches, 0], keeps_history);
+    assert_a_repeat_counts_once_between([batches, 0], (keeps_history, send));
 }
 
 /// So many small ones come `later`.
-fn assert_a_repeat_counts_once_between([batches, later]: [usize; 2], keeps_history: bool) {
-    let [_, (mut network, disk)] = lost_disks();
+fn assert_a_repeat_counts_once_between(
+    [batches, later]: [usize; 2],
+    (keeps_history, send): (bool, Send),
+) {
+    let [_, (mut network, disk)] = lost_disks_with(send);
     let large = Vec::from_iter((0..100).map(|it| add(&format!("p001/{it:0195}"), 1)));
     in_a_cut(&mut network, disk, |network| {
         (0..batches).for_each(|it| send(network, &format!("large {it}"), &large));
@@ -159,9 +172,8 @@ fn so_it_does_though_the_history_that_has_it_is_gone() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat has counted twice")] // Open: readings-4
-fn and_though_its_fingerprint_is_gone_too() {
-    assert_a_repeat_counts_once_between([450, 256], false);
+fn and_with_a_ticket_though_its_receipt_would_be_gone_too() {
+    assert_a_repeat_counts_once_between([450, 256], (false, send_with_ticket));
 }
 
 /// The first batches are on a dark node, and the rest of the lost disk comes back before them.
@@ -197,16 +209,16 @@ fn a_repeat_is_taken_out_of_thinned_history_after_a_join_and_a_restart() {
 }
 
 #[test]
-fn a_repeat_is_taken_out_though_another_member_has_removed_from_its_set() {
+fn a_repeat_brings_back_no_element_though_another_member_has_removed_from_its_set() {
     let (mut network, first) = (Network::ring(3, &[]), [insert("fleet/s", "A")]);
     network.link(vec![(0, 2)]);
-    send(&mut network, "first", &first);
+    send_with_ticket(&mut network, "first", &first);
     network.write(0, &[remove("fleet/s", "A")]);
     network.run(5.0);
     network.link(vec![(0, 1)]);
     network.restart_on(0, Disk::default());
     network.write(0, &[insert("fleet/s", "B")]);
-    send(&mut network, "first", &first);
+    send_with_ticket(&mut network, "first", &first);
     network.run(5.0);
     network.write(1, &[remove("fleet/s", "B")]);
     network.run(5.0);
@@ -216,9 +228,31 @@ fn a_repeat_is_taken_out_though_another_member_has_removed_from_its_set() {
     assert_eq!(network.read(1, "fleet/s"), elements(&["C"]));
 }
 
+/// Memory is finite. A client with no ticket is told by another `memory` in the answer.
 #[test]
-#[should_panic(expected = "the repeat has counted twice")] // Open: outside-13
-fn a_repeat_counts_once_on_a_new_disk_though_it_is_over_256_batches_old() {
+fn a_repeat_that_is_older_than_all_receipts_is_refused_with_a_ticket_and_told_of_without() {
+    for has_ticket in [true, false] {
+        let mut network = Network::ring(4, &[1, 2]);
+        let others = |network: &mut Network, numbers: std::ops::Range<u32>| {
+            numbers.for_each(|it| send(network, &it.to_string(), &[add("p001/other", 1)]));
+        };
+        others(&mut network, 0..64);
+        let (key, ticket) =
+            (IdempotencyKey::new("plant", "first"), network.nodes[0].replica.ticket());
+        send(&mut network, "first", &adds());
+        others(&mut network, 64..64 + 256);
+        all_count(&mut network, 5);
+        network.restart_on(0, Disk::default());
+        all_count(&mut network, 5);
+        let taken = network.try_write_with(0, &adds(), (Some(key), has_ticket.then_some(ticket)));
+        assert_eq!(taken.err(), has_ticket.then_some(WriteError::OutcomeUnknown));
+        assert_ne!(network.nodes[0].replica.ticket().memory(), ticket.memory());
+        all_count(&mut network, if has_ticket { 5 } else { 10 });
+    }
+}
+
+#[test]
+fn a_repeat_counts_once_on_a_new_disk_though_256_other_batches_have_followed_a_disks_first() {
     let [_, (mut network, disk)] = lost_disks();
     (0..256).for_each(|it| send(&mut network, &format!("later {it}"), &[add("p001/other", 1)]));
     all_count(&mut network, 6);
@@ -318,11 +352,11 @@ fn a_repeat_that_was_taken_in_a_cut_replaces_no_later_reading() {
 /// The lost disk took `first` and then `later`. The next repeats `first` in a cut, between the two
 /// batches that are `new`.
 fn read_after_a_repeat(
-    is_old: bool,
+    (is_old, send): (bool, Send),
     [first, later]: [&Update; 2],
     new: [Option<&Update>; 2],
     meanwhile: fn(&mut Network),
-) -> Option<Content> {
+) -> Shown {
     let mut network = Network::ring(3, &[1]);
     network.write(0, &[set("p001/other", 1)]);
     let (disk, links) = (network.nodes[0].disk.clone(), network.links());
@@ -338,7 +372,7 @@ fn read_after_a_repeat(
     network.link(links);
     network.run(10.0);
     network.settle(all, 60);
-    network.read(1, &first.key)
+    network.shown(1, &first.key)
 }
 
 fn restart_in_a_new_segment(network: &mut Network) {
@@ -353,12 +387,12 @@ fn restart_in_a_new_segment(network: &mut Network) {
 #[test]
 fn a_deletion_after_a_restart_stands_though_a_repeat_had_made_it_before() {
     let lost = [&delete("p001/r"), &set("p001/r", 2)];
-    let read = read_after_a_repeat(false, lost, [None, None], |network| {
+    let read = read_after_a_repeat((false, send), lost, [None, None], |network| {
         network.restart(0);
         network.write(0, &[delete("p001/r")]);
         network.restart(0);
     });
-    assert_eq!(read, None);
+    assert_eq!(read, sure(None));
 }
 
 #[test]
@@ -375,12 +409,12 @@ fn a_repeat_replaces_no_later_reading_after_any_number_of_other_keyed_readings_i
 #[test]
 fn a_repeat_replaces_no_later_reading_though_its_node_gets_a_new_key_before_it_has_caught_up() {
     let lost = [&set("p001/r", 1), &set("p001/r", 2)];
-    let read = read_after_a_repeat(false, lost, [None, None], |network| {
+    let read = read_after_a_repeat((false, send), lost, [None, None], |network| {
         network.vouches_at_once = true;
         give_a_new_key(network);
         (0..3).for_each(|node| network.restart(node));
     });
-    assert_eq!(read, register(2), "the repeat has replaced a later reading");
+    assert_eq!(read, Shown::Either(vec![Value::Int(2), Value::Int(1)]));
 }
 
 /// A batch, a later one, and a new one. Then what is read without the new one, and with it.
@@ -446,12 +480,12 @@ fn a_repeat_undoes_nothing_whichever_key_signed_it_and_the_first() {
             let [first, later, new] = [first, later, new].map(|it| [it]);
             for (at, expected) in [&alone, &beside, &beside].into_iter().enumerate() {
                 let lost = |network: &mut Network| {
-                    send(network, "first", &first);
+                    send_with_ticket(network, "first", &first);
                     network.write(0, &later);
                 };
                 let (mut network, _) = across_a_new_key(keys, lost, |network| {
                     (at == 1).then(|| network.write(0, &new));
-                    send(network, "first", &first);
+                    send_with_ticket(network, "first", &first);
                     (at == 2).then(|| network.write(0, &new));
                 });
                 for _ in 0..2 {
@@ -488,13 +522,48 @@ fn a_repeat_that_was_taken_in_a_cut_undoes_nothing_and_hides_no_write_beside_it(
             for meanwhile in
                 [|_: &mut Network| (), |it: &mut Network| it.restart(0), restart_in_a_new_segment]
             {
-                let read = [[None, None], [Some(&new), None], [None, Some(&new)]]
-                    .map(|new| read_after_a_repeat(is_old, [&first, &later], new, meanwhile));
+                let read = [[None, None], [Some(&new), None], [None, Some(&new)]].map(|new| {
+                    read_after_a_repeat(
+                        (is_old, send_with_ticket),
+                        [&first, &later],
+                        new,
+                        meanwhile,
+                    )
+                });
                 assert_eq!(
                     read,
-                    [&alone, &beside, &beside].map(Clone::clone),
+                    [&alone, &beside, &beside].map(|it| sure(it.clone())),
                     "{first:?}, {later:?}, {new:?}"
                 );
+            }
+        }
+    }
+}
+
+/// With no ticket, a disk that does not know the key can't tell a repeat from a first try. Readers can, once both
+/// receipts meet: they count its adds once, and doubt the rest.
+#[test]
+fn a_repeat_with_no_ticket_that_was_taken_in_a_cut_counts_once_and_is_shown_in_doubt() {
+    for (key, is_old) in ["p001/k", "fleet/k"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let [one, two] = [1, 2].map(Value::Int);
+        let alarm = || Shown::Doubted(elements(&["A"]).unwrap(), vec![Value::Text("A".into())]);
+        for (first, later, shown) in [
+            (set(key, 1), set(key, 2), Shown::Either(vec![two.clone(), one.clone()])),
+            (set(key, 1), delete(key), Shown::Either(vec![one])),
+            (delete(key), set(key, 2), Shown::Either(vec![two])),
+            (add(key, 1), add(key, 2), sure(counter(3))),
+            (add(key, 1), delete(key), sure(counter(0))),
+            (delete(key), add(key, 2), Shown::Doubted(Content::Counter(2), Vec::new())),
+            (insert(key, "A"), remove(key, "A"), alarm()),
+            (remove(key, "A"), insert(key, "A"), alarm()),
+        ] {
+            for meanwhile in
+                [|_: &mut Network| (), |it: &mut Network| it.restart(0), restart_in_a_new_segment]
+            {
+                let read =
+                    read_after_a_repeat((is_old, send), [&first, &later], [None; 2], meanwhile);
+                assert_eq!(read, shown, "{first:?}, {later:?}");
             }
         }
     }
@@ -508,11 +577,11 @@ fn a_repeat_leaves_no_unit_on_the_next_reading_and_takes_none_that_was_given() {
     };
     for (last, unit) in [([set("p001/r", 6)], "MW"), (measure("kW"), "kW")] {
         let mut network = Network::ring(3, &[1]);
-        send(&mut network, "first", &measure("kW"));
+        send_with_ticket(&mut network, "first", &measure("kW"));
         network.run(5.0);
         in_a_cut(&mut network, Disk::default(), |network| {
             network.write(0, &measure("MW"));
-            send(network, "first", &measure("kW"));
+            send_with_ticket(network, "first", &measure("kW"));
             network.write(0, &last);
         });
         network.run(10.0);
@@ -525,8 +594,8 @@ fn a_repeat_leaves_no_unit_on_the_next_reading_and_takes_none_that_was_given() {
 #[test]
 fn a_repeat_replaces_no_later_reading_though_its_node_restarts_before_it_has_caught_up() {
     let lost = [&set("p001/r", 1), &set("p001/r", 2)];
-    let read = read_after_a_repeat(false, lost, [None, None], |network| network.restart(0));
-    assert_eq!(read, register(2), "the repeat has replaced a later reading");
+    let read = read_after_a_repeat((false, send), lost, [None, None], |network| network.restart(0));
+    assert_eq!(read, Shown::Either(vec![Value::Int(2), Value::Int(1)]));
 }
 
 #[test]
@@ -574,7 +643,7 @@ fn assert_no_repeat_is_carried_over(is_vouched: bool, is_live_late: bool) {
             let (mut network, first) = (Network::ring(3, &[1]), [first]);
             (0..earlier_keys).for_each(|_| switch_key(&mut network));
             let old_keys = network.keys.clone();
-            send(&mut network, "first", &first);
+            send_with_ticket(&mut network, "first", &first);
             network.run(5.0);
             switch_key(&mut network);
             network.write(0, std::slice::from_ref(&later));
@@ -582,7 +651,7 @@ fn assert_no_repeat_is_carried_over(is_vouched: bool, is_live_late: bool) {
             let vouched = network.vouched.clone();
             let new_keys = std::mem::replace(&mut network.keys, old_keys);
             in_a_cut(&mut network, Disk::default(), |network| {
-                send(network, "first", &first);
+                send_with_ticket(network, "first", &first);
                 network.keys = new_keys;
                 if !is_vouched {
                     (network.vouches_at_once, network.vouched) = Default::default();
@@ -608,12 +677,14 @@ fn a_repeat_of_a_former_keys_batch_undoes_nothing_that_the_present_key_wrote_on_
         for (first, later, _, [expected, _]) in stories(key) {
             let (mut network, first) = (Network::ring(3, &[1]), [first]);
             (0..earlier_keys).for_each(|_| switch_key(&mut network));
-            send(&mut network, "first", &first);
+            send_with_ticket(&mut network, "first", &first);
             network.run(5.0);
             switch_key(&mut network);
             network.write(0, std::slice::from_ref(&later));
             network.run(5.0);
-            in_a_cut(&mut network, Disk::default(), |network| send(network, "first", &first));
+            in_a_cut(&mut network, Disk::default(), |network| {
+                send_with_ticket(network, "first", &first)
+            });
             network.run(15.0);
             network.settle(all, 60);
             assert_eq!(network.read(1, key), expected, "{first:?}, {later:?}");
@@ -693,7 +764,7 @@ impl Drawn {
             batch.push(update);
         }
         self.told.push(format!("{number}: {batch:?}"));
-        send(network, &number.to_string(), &batch);
+        send_with_ticket(network, &number.to_string(), &batch);
         self.batches.push(batch);
     }
 
@@ -718,7 +789,7 @@ impl Drawn {
     }
 }
 
-/// An old or empty disk takes repeats among new batches, in a cut. A backup from then is put back later.
+/// An old or empty disk is sent repeats, with their tickets, among new batches, in a cut. A backup from then is put back later.
 fn applies_each_batch_once(seed: u64, has_marks: bool) -> Result<(), String> {
     let marked = has_marks.then(BTreeSet::new);
     let (rng, (batches, values, told)) = (ChaCha8Rng::seed_from_u64(seed), Default::default());
@@ -739,7 +810,7 @@ fn applies_each_batch_once(seed: u64, has_marks: bool) -> Result<(), String> {
             let (event, repeated) = (drawn.rng.random_range(0..14), drawn.rng.random_range(0..6));
             let (word, ()) = match event {
                 0..4 => (format!("{repeated} again"), {
-                    send(network, &repeated.to_string(), &drawn.batches[repeated])
+                    send_with_ticket(network, &repeated.to_string(), &drawn.batches[repeated])
                 }),
                 4 => ("restart".into(), network.restart(0)),
                 5 => ("new segment".into(), network.uptime += record::SEGMENT_AGE_MAX * 2),
@@ -771,7 +842,7 @@ fn applies_each_batch_once(seed: u64, has_marks: bool) -> Result<(), String> {
         for _ in 0..6 {
             let repeated = drawn.rng.random_range(0..2 * drawn.batches.len());
             match drawn.batches.get(repeated) {
-                Some(batch) => send(network, &repeated.to_string(), batch),
+                Some(batch) => send_with_ticket(network, &repeated.to_string(), batch),
                 None => drawn.write(network),
             }
             drawn
@@ -787,23 +858,10 @@ fn applies_each_batch_once(seed: u64, has_marks: bool) -> Result<(), String> {
     drawn.judge(&mut network)
 }
 
-/// In these a backup puts back an insertion that a repeat had taken, though the node has since removed it.
-const PUT_BACK_TWICE: [u64; 2] = [850, 1002];
-
-#[test]
-fn a_backup_that_takes_a_repeat_out_again_under_a_new_key_brings_back_no_element() {
-    PUT_BACK_TWICE.into_iter().for_each(|seed| applies_each_batch_once(seed, false).unwrap());
-}
-
-#[test]
-#[should_panic(expected = "fleet/s is Some(Set(")] // Open: drawn-2
-fn nor_one_that_was_deleted_after_a_repeated_deletion() {
-    applies_each_batch_once(6306, false).unwrap();
-}
-
 #[test]
 fn drawn_batches_apply_once_whatever_repeats_a_new_disk_takes_among_them() {
     assert_drawn_batches_apply_once(0..1500, false);
+    applies_each_batch_once(6306, false).unwrap();
 }
 
 #[test]
@@ -883,7 +941,6 @@ fn a_second_branch_is_shown_in_the_end_though_its_author_never_joins_it() {
 }
 
 #[test]
-#[should_panic(expected = "a removal shows beside what it removed")] // Open: outside-19
 fn no_read_shows_a_new_disks_batch_beside_what_it_removed_though_its_join_never_comes() {
     let mut network = healed(false);
     network.nodes[0].disk_is_stuck = true;
@@ -892,15 +949,15 @@ fn no_read_shows_a_new_disks_batch_beside_what_it_removed_though_its_join_never_
     assert_eq!(shown, [register(1), elements(&[])], "a removal shows beside what it removed");
 }
 
-/// One empty disk raises an alarm and another clears it, each by a clock that says the same in either order.
+/// One new machine raises an alarm and another clears it, each by a clock that says the same in either order.
 /// Their author then stays away.
 #[test]
-fn readers_can_hold_the_very_same_bytes_whichever_of_two_disks_came_first() {
+fn readers_hold_the_very_same_bytes_whichever_of_two_machines_came_first_and_so_are_in_doubt() {
     let held = [[1, 2], [2, 1]].map(|order| {
         let mut network = Network::ring(3, &[]);
         for disk in order {
             network.rng = ChaCha8Rng::seed_from_u64(disk as u64);
-            network.restart_on(0, Disk::default());
+            network.restart_with(0, Disk::default(), Vec::new());
             network.nodes[0].clock_ahead = Duration::from_secs(100 * disk as u64) - network.uptime;
             network.write(0, &[[insert, remove][disk - 1]("p001/alarms", "A")]);
             network.link(vec![(0, disk)]);
@@ -909,6 +966,8 @@ fn readers_can_hold_the_very_same_bytes_whichever_of_two_disks_came_first() {
         }
         network.link(vec![(1, 2)]);
         network.run(60.0);
+        let alarm = Shown::Doubted(elements(&["A"]).unwrap(), vec![Value::Text("A".into())]);
+        assert_eq!(network.shown(1, "p001/alarms"), alarm);
         Vec::from_iter(network.nodes[1].replica.view().snapshots().iter().map(|it| it.seal))
     });
     assert_eq!((held[0].len(), &held[0]), (2, &held[1]));
@@ -977,16 +1036,14 @@ fn a_reader_with_no_quorum_that_reaches_the_author_shows_its_second_branch_in_th
 }
 
 #[test]
-fn a_reader_that_starts_with_both_branches_on_its_disk_waits_for_the_join_too() {
+fn a_reader_that_starts_with_both_branches_on_its_disk_joins_them_at_once() {
     let mut network = healed(true);
     network.nodes[0].disk_is_stuck = true;
     network.run(10.0);
     network.cut_off(|index| index == 1);
     network.restart(1);
-    let shown = |network: &Network| ["p001/done", "p001/r"].map(|key| network.read(1, key));
-    assert_eq!(shown(&network), [None, register(1)]);
-    network.run(40.0);
-    assert_eq!(shown(&network)[0], register(1));
+    let shown = ["p001/done", "p001/r", "p001/n"].map(|key| network.shown(1, key));
+    assert_eq!(shown, [register(1), None, counter(5)].map(sure));
 }
 
 /// The retired key's last batch has yet to be vouched for.
@@ -1023,7 +1080,6 @@ fn so_it_does_after_any_number_of_other_removals_from_that_set() {
 }
 
 #[test]
-#[should_panic(expected = "a removal shows beside what it removed")] // Open: outside-22
 fn and_though_the_disk_that_made_the_first_removal_is_lost() {
     assert_a_removal_shows_at_a_node_that_was_away(2000, false);
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewatch_observed::{IdempotencyKey, Quality, Source};
+use tidewatch_observed::{Quality, Source};
 
 use super::network::{Disk, Network, ring};
 use super::rotation::give_a_new_key;
@@ -17,7 +17,7 @@ const KEYS: [&str; 6] = ["p001/r", "p001/n", "p001/s", "fleet/r", "fleet/n", "fl
 #[derive(Debug, Clone)]
 enum Event {
     Write(usize, Vec<Update>),
-    /// Of member 0's, with this number for its idempotency key.
+    /// Of member 0's, with this number for its idempotency key, and with a ticket.
     First(usize, Vec<Update>),
     Repeat(usize, Vec<Update>),
     Mark(usize),
@@ -53,8 +53,7 @@ fn tell(story: &[Event], is_whole: bool) -> Shown {
             Write(node, updates) => network.write(*node, updates),
             Repeat(..) if !is_whole => network.write(0, &other(0)),
             First(number, updates) | Repeat(number, updates) => {
-                let key = IdempotencyKey::new("plant", &number.to_string());
-                network.try_write_once(0, updates, Some(key)).unwrap();
+                network.write_with_ticket(0, updates, &number.to_string());
             }
             Mark(node) => {
                 let mark = Update { key: "fleet/r".into(), action: Action::Mark(Quality::Bad) };
@@ -313,7 +312,6 @@ fn a_batch_applies_once_though_only_a_backup_had_it_when_it_was_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "a removed element is back")] // Open: drawn-1
 fn so_it_does_though_a_repeated_deletion_follows_its_repeat() {
     let wrong = wrong_among(5222..5223, |it| it.backup_alone(false, false));
     assert_eq!(wrong, [0u64; 0], "a removed element is back");
@@ -330,7 +328,6 @@ fn a_batch_stands_though_one_disk_took_out_its_repeat_and_another_its_first() {
 }
 
 #[test]
-#[should_panic(expected = "a repeat has replaced a write")] // Open: third-7
 fn so_it_does_though_the_repeat_replaced_a_write_of_the_disk_that_took_it() {
     let wrong = wrong_among(0..12, |it| it.backup_alone(true, false));
     assert_eq!(wrong, [0u64; 0], "a repeat has replaced a write");
@@ -358,7 +355,6 @@ fn nor_do_they_around_lost_disks() {
 }
 
 #[test]
-#[should_panic(expected = "a mark has changed a word")] // Open: third-6
 fn nor_around_two_that_are_lost_before_any_join() {
     let wrong = wrong_among(372..373, |it| it.marks(true));
     assert_eq!(wrong, [0u64; 0], "a mark has changed a word");

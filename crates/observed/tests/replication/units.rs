@@ -1,7 +1,7 @@
 //! A unit and an age limit, where a reading was written by a node that did not have the last.
 
+use tidewatch_observed::Source;
 use tidewatch_observed::history::Item;
-use tidewatch_observed::{IdempotencyKey, Source};
 
 use super::network::{Disk, Network};
 use super::rotation::give_a_new_key;
@@ -50,6 +50,21 @@ fn assert_shown(network: &mut Network, key: &str, words: (Option<&str>, Option<u
     }
 }
 
+/// A backup has written under an earlier signing key, and no fact orders that against what a later key wrote.
+/// So the `words` are shown or else the reading is in doubt, which ends when it is given them again.
+#[track_caller]
+fn assert_shown_or_doubted(network: &mut Network, key: &str, words: (Option<&str>, Option<u32>)) {
+    rest(network);
+    if network.nodes[2].replica.view().get(key).unwrap().in_doubt {
+        let (unit, stale_after_s) = (words.0.map(String::from), words.1);
+        let action =
+            Action::Measure(Value::Int(1), Source { unit, stale_after_s, ..Source::default() });
+        network.write(0, &[delete(key), Update { key: key.into(), action }]);
+    }
+    assert_shown(network, key, words);
+    assert_eq!(network.shown(2, key), sure(register(7)));
+}
+
 #[test]
 fn a_bare_reading_keeps_another_members_unit_that_it_had_not_seen() {
     for (last, unit) in
@@ -93,7 +108,7 @@ fn a_unit_that_was_given_stands_over_a_later_readings_copy_of_an_older_one() {
 }
 
 #[test]
-fn a_unit_that_is_given_on_a_backup_from_before_a_new_key_outlasts_that_keys_bare_readings() {
+fn a_unit_that_is_given_on_a_backup_from_before_a_new_key_is_never_passed_over_in_silence() {
     for key in ["p001/power", "fleet/power"] {
         for (given, words) in [
             (vec![measure(key, "MW", 600)], (Some("MW"), Some(600))),
@@ -110,7 +125,7 @@ fn a_unit_that_is_given_on_a_backup_from_before_a_new_key_outlasts_that_keys_bar
             put_back(&mut network, &backup, &given);
             network.write(0, &[set(key, 6)]);
             network.link(links);
-            assert_shown(&mut network, key, words);
+            assert_shown_or_doubted(&mut network, key, words);
         }
     }
 }
@@ -133,7 +148,7 @@ fn a_unit_outlasts_bare_readings_through_a_lost_disk_and_a_new_key_in_one_cut() 
 }
 
 #[test]
-fn what_has_been_carried_over_to_a_new_key_stands_as_it_is_when_a_dark_holder_returns() {
+fn a_backups_adds_count_and_its_unit_is_not_passed_over_when_a_dark_holder_returns() {
     let mut network = Network::ring(5, &[1, 2]);
     network.vouches_at_once = true;
     network.write(0, &[add("p001/n", 7)]);
@@ -155,13 +170,13 @@ fn what_has_been_carried_over_to_a_new_key_stands_as_it_is_when_a_dark_holder_re
     network.link(links);
     rest(&mut network);
     assert_eq!(network.read(2, "p001/n"), counter(10_101));
-    assert_shown(&mut network, "p001/power", (Some("MW"), Some(600)));
+    assert_shown_or_doubted(&mut network, "p001/power", (Some("MW"), Some(600)));
 }
 
 /// Member 0 has a lost disk's story, and then another in a cut. Each word is a batch, or an event. A batch
 /// that begins with `!` has itself for its idempotency key.
 fn after_a_story(key: &str, stories: [&str; 2], earlier_keys: usize) -> Network {
-    let mut network = fleet(3);
+    let (mut network, has_tickets) = (fleet(3), stories[0].starts_with("tickets"));
     (0..earlier_keys).for_each(|_| switch_key(&mut network));
     let (links, mut backup, mut present) = (network.links(), None, None);
     for word in stories[0].split(' ').chain(["cut"]).chain(stories[1].split(' ')) {
@@ -175,11 +190,13 @@ fn after_a_story(key: &str, stories: [&str; 2], earlier_keys: usize) -> Network 
             _ => None,
         };
         match (word, update) {
-            (_, Some(update)) => {
-                let once = word.starts_with('!').then(|| IdempotencyKey::new("plant", word));
-                network.try_write_once(word.starts_with("others").into(), &[update], once).unwrap();
-            }
+            (_, Some(update)) => match word.starts_with('!') {
+                true if has_tickets => network.write_with_ticket(0, &[update], word),
+                true => super::repeats::send(&mut network, word, &[update]),
+                false => network.write(word.starts_with("others").into(), &[update]),
+            },
             ("backup", _) => backup = Some((network.nodes[0].disk.clone(), network.keys.clone())),
+            ("tickets", _) => {}
             ("rotate", _) => switch_key(&mut network),
             ("cut", _) => {
                 network.cut_off(|node| node == 0);
@@ -216,8 +233,10 @@ fn a_repeat_is_taken_out_of_a_cell_that_a_former_key_has_since_given_a_unit() {
 fn a_repeated_removal_on_a_backup_brings_back_no_element() {
     let lost = "insert=GAS backup rotate !remove=GAS";
     assert_read_after("p001/s", [lost, "insert=FIRE !remove=GAS switch"], elements(&["FIRE"]));
-    let stories =
-        ["insert=GAS backup rotate !insert=GAS remove=GAS", "insert=FIRE !insert=GAS switch"];
+    let stories = [
+        "tickets insert=GAS backup rotate !insert=GAS remove=GAS",
+        "insert=FIRE !insert=GAS switch",
+    ];
     assert_read_after("p001/s", stories, elements(&["FIRE"]));
 }
 
@@ -236,7 +255,8 @@ fn repeats_of_two_keys_batches_are_all_taken_out_of_one_cell() {
 
 #[test]
 fn so_they_are_out_of_a_set_that_the_first_branch_has_joined() {
-    let stories = ["backup !insert=A rotate !insert=B remove=B", "!insert=A !insert=B switch"];
+    let stories =
+        ["tickets backup !insert=A rotate !insert=B remove=B", "!insert=A !insert=B switch"];
     assert_read_after("p001/s", stories, elements(&["A"]));
 }
 
@@ -253,19 +273,21 @@ fn a_repeat_of_the_batch_that_gave_a_unit_does_not_take_it_away() {
 
 #[test]
 fn a_repeat_does_not_give_its_unit_anew_over_another_members() {
-    assert_in_megawatts_after(["!unit=kW others=MW", "!unit=kW set=6"]);
+    assert_in_megawatts_after(["tickets !unit=kW others=MW", "!unit=kW set=6"]);
 }
 
 #[test]
-fn a_unit_that_is_given_on_a_backup_stands_over_that_of_a_key_between() {
-    assert_in_megawatts_after(["backup rotate unit=kW", "unit=MW rotate set=3"]);
+fn a_unit_that_is_given_on_a_backup_casts_doubt_on_that_of_a_key_between() {
+    let mut network =
+        after_a_story("fleet/r", ["backup rotate unit=kW", "unit=MW rotate set=3"], 0);
+    assert_shown_or_doubted(&mut network, "fleet/r", (Some("MW"), Some(600)));
 }
 
 #[test]
 fn so_it_does_after_bare_readings_under_two_more_keys() {
     for key in ["p001/r", "fleet/r"] {
         let stories = ["unit=W backup rotate unit=kW", "unit=MW switch set=4 rotate set=5"];
-        assert_shown(&mut after_a_story(key, stories, 0), key, (Some("MW"), Some(600)));
+        assert_shown_or_doubted(&mut after_a_story(key, stories, 0), key, (Some("MW"), Some(600)));
     }
 }
 
@@ -284,14 +306,19 @@ fn a_new_machines_readings_never_have_its_first_keys_unit() {
 }
 
 #[test]
-#[should_panic(expected = "history has the first key's unit")] // Open: upkeep-10
-fn nor_does_their_history() {
+fn nor_does_their_history_which_says_that_they_gave_no_unit() {
     let items = history::local(&after_a_new_machines_readings(), 0, &history::all_of("fleet/r"));
-    let in_kilowatts = items.iter().filter(|it| match it {
-        Item::Update { action: Action::Measure(_, it), .. } => it.unit.as_deref() == Some("kW"),
-        _ => false,
-    });
-    assert!(in_kilowatts.count() <= 1, "history has the first key's unit");
+    let units = Vec::from_iter(items.iter().filter_map(|it| match it {
+        Item::Update { action: Action::Measure(_, it), is_inherited, .. } => {
+            Some((it.unit.as_deref()?, *is_inherited))
+        }
+        _ => None,
+    }));
+    assert!(
+        units.iter().filter(|it| it.0 == "kW").count() <= 1,
+        "history has the first key's unit"
+    );
+    assert!(units.iter().filter(|it| !it.1).count() <= 2 && units.last() == Some(&("MW", true)));
 }
 
 fn after_a_new_machines_readings() -> Network {
@@ -334,14 +361,14 @@ fn a_reading_gives_up_another_members_unit_that_a_former_key_had_replaced() {
 }
 
 /// Member 0 writes in cuts, on any disk and under any key that this had. Each cut ends before its disk is lost,
-/// so all is as if it had had no fault.
+/// so all is as if it had had no fault. Only a backup from before a new key may leave a doubt.
 fn keeps_the_words_last_given(seed: u64, is_long: bool) -> Result<(), String> {
     let (mut rng, mut network) = (ChaCha8Rng::seed_from_u64(seed), fleet(3));
     let key = ["p001/r", "fleet/r"][rng.random_range(0..2)];
     let (links, mut backup) = (network.links(), (Disk::default(), network.keys.clone()));
     // A long cut has more steps, more backups and more changes of key.
     let (cuts, steps, faults, events) = if is_long { (3, 8, 6, 12) } else { (4, 5, 4, 9) };
-    let (mut right, mut told) = (None, vec![key.to_owned()]);
+    let (mut right, mut told, mut may_doubt) = (None, vec![key.to_owned()], false);
     for cut in 0..cuts {
         network.cut_off(|node| node == 0);
         let mut present = None;
@@ -350,6 +377,7 @@ fn keeps_the_words_last_given(seed: u64, is_long: bool) -> Result<(), String> {
         if fault > 0 {
             if fault == 3 {
                 present = Some(std::mem::replace(&mut network.keys, backup.1.clone()));
+                may_doubt |= present.as_ref().is_some_and(|it| !it.is_empty());
             }
             network.restore(0, if fault == 1 { Disk::default() } else { backup.0.clone() });
             network.run(1.5);
@@ -398,8 +426,13 @@ fn keeps_the_words_last_given(seed: u64, is_long: bool) -> Result<(), String> {
         }
         network.run(5.0);
         let shown = network.nodes[2].replica.view().get(key);
+        let doubt = shown.as_ref().filter(|it| it.in_doubt).map(|it| {
+            let mut values =
+                it.others.iter().cloned().map(Content::Register).chain([it.content.clone()]);
+            may_doubt && right.as_ref().is_none_or(|right| values.any(|it| Some(it) == right.0))
+        });
         let shown = shown.map(|it| (Some(it.content), it.source.unit, it.source.stale_after_s));
-        if shown != right {
+        if !doubt.unwrap_or(shown == right) {
             return Err(format!("{shown:?}, not {right:?}: {}", told.join(" ")));
         }
     }
@@ -418,7 +451,6 @@ fn a_reading_has_the_words_last_given_through_drawn_restores_and_new_keys() {
 }
 
 #[test]
-#[should_panic(expected = "u9")] // Open: upkeep-9
 fn so_it_has_after_a_restore_and_three_more_keys_in_one_cut() {
     keeps_the_words_last_given(557, true).unwrap();
 }

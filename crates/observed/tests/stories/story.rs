@@ -34,7 +34,7 @@ type Outcome<T = ()> = Result<T, String>;
 type Event = fn(&mut Story, usize) -> Outcome;
 
 /// Each with how likely it is. A story leaves out some of those past the first four, and has many of others.
-const EVENTS: [(&str, Event, f64); 19] = [
+const EVENTS: [(&str, Event, f64); 20] = [
     ("write", Story::write, 10.0),
     ("send", Story::send, 9.0),
     ("fetch its own", Story::fetch_own, 3.0),
@@ -53,6 +53,7 @@ const EVENTS: [(&str, Event, f64); 19] = [
     ("restore the folder", |story, member| story.put_back(member, Fault::Folder, true), 0.6),
     ("new machine", Story::new_machine, 0.6),
     ("roll back unseen", |story, member| story.put_back(member, Fault::Folder, false), 0.6),
+    ("kill at its start", Story::kill_at_its_start, 0.5),
     ("flood", Story::flood, 0.1),
 ];
 const REPEAT: usize = 4;
@@ -69,6 +70,8 @@ enum Fault {
     /// It applied a repeat.
     Again,
     Flooded,
+    /// A start was listed beside the key, and never flushed anything. The next takes it for a lost disk's.
+    Killed,
 }
 
 /// A machine at rest, and the writes that its disk was ever given.
@@ -123,6 +126,7 @@ pub struct Story {
 
 pub fn tell(seed: u64, is_aloud: bool) -> Outcome<Tally> {
     let mut story = Story::new(seed, is_aloud);
+    (0..MEMBERS).try_for_each(|member| story.rest(member))?;
     for _ in 0..story.pick(&[15, 30, 60, 90]) {
         story.now_s += 1;
         let events = Vec::from_iter(EVENTS.iter().zip(story.weights));
@@ -334,7 +338,8 @@ impl Story {
             }
             Err(WriteError::OutcomeUnknown) => {
                 expect(is_unchanged, "a refused batch changed the state")?;
-                let has_reason = since.contains(&Fault::Data) || since.contains(&Fault::Folder);
+                let has_reason =
+                    [Fault::Data, Fault::Folder, Fault::Killed].iter().any(|it| since.contains(it));
                 self.count("answer: outcome unknown".into());
                 return expect(has_reason, "a batch was refused for no reason");
             }
@@ -467,6 +472,13 @@ impl Story {
             self.repeat(member)?;
         }
         Ok(())
+    }
+
+    fn kill_at_its_start(&mut self, member: usize) -> Outcome {
+        let Backup { folder, disk, .. } = self.as_it_is(member);
+        let killed =
+            self.fleet.boot(member, (folder, disk, false), self.clock(member), &mut self.rng);
+        self.restart(member, Some(Fault::Killed), |it| it.folder = killed.folder)
     }
 
     fn next_key(&mut self, member: usize) -> usize {
