@@ -1650,7 +1650,7 @@ def refused_reading_cancels_a_waiting_null(site):
     site.start_broker()
     site.start_bridge(*MAP)
     restart_in_a_cut(site)
-    scada(site, "gas", timed(0), NULL, timed(1) | {"unit": "x" * 40}, {"insert": "A20"})
+    scada(site, "gas", timed(0), NULL, timed("x" * 5000), {"insert": "A20"})
     await_the_bridge(site)
     heal()
     is_marked = within(60, lambda: shown(site, "p001/gas", "p002") == (0, "bad"))

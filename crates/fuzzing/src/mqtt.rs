@@ -7,7 +7,7 @@ use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{Packet, Publish};
 use srad_types::payload::{DataType, Message, Metric, Payload, metric};
 use tidewatch::bridge::Change;
-use tidewatch::mqtt::mapping::{self, Mapping};
+use tidewatch::mqtt::mapping::{self, Mapping, Said};
 use tidewatch::mqtt::sparkplug::Group;
 use tidewatch_observed::{Action, Update};
 
@@ -25,7 +25,8 @@ pub fn run(input: &[u8]) {
     while let Ok(packet) = Packet::read(&mut stream, Some(PACKET_BYTES_MAX)) {
         let Packet::Publish(Publish { topic, payload, .. }) = packet else { continue };
         let topic = String::from_utf8_lossy(&topic);
-        for update in mapping::updates(&mappings, &topic, &payload).unwrap_or_default() {
+        for said in mapping::read(&mappings, &topic, &payload).unwrap_or_default() {
+            let Said::Update(update) = said else { continue };
             let Update { key, action } = update.try_into().expect("it has one action");
             assert_eq!(key.strip_prefix("p001/plant/"), topic.strip_prefix("scada/"));
             assert!(!matches!(action, Action::Add(_)));
@@ -33,7 +34,7 @@ pub fn run(input: &[u8]) {
         for change in group.hear(&topic, Ok(&payload)).unwrap_or_default() {
             match change {
                 Change::Update(it) => assert!(it.key.starts_with("p001/wind/") && it.set.is_some()),
-                Change::Gone(prefix) | Change::Down(prefix) => {
+                Change::Gone(prefix) | Change::Down(prefix) | Change::Spoilt(prefix) => {
                     assert!(prefix.starts_with("p001/wind/"))
                 }
                 Change::Dropped { .. } => {}

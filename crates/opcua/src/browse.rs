@@ -11,14 +11,13 @@ use opcua::types::{
 };
 
 use crate::config::Address;
+use crate::session;
 use crate::undecodable::Undecodable;
 
 /// Half of a token's share of keys. A server can invent nodes for ever.
 const NODES_MAX: usize = 50_000;
 /// No key is longer.
 const PATH_BYTES_MAX: usize = 256;
-/// Controllers limit the items in one request, and each variable takes two.
-const READ_VARIABLES_MAX: usize = 50;
 
 pub struct Variable {
     pub id: NodeId,
@@ -108,23 +107,24 @@ pub async fn variables(
 /// Those that are declared as arrays or bytes, as far as the source will say. One such value may be
 /// larger than any message, and would end each session.
 async fn bulky(session: &Session, variables: &[Variable]) -> HashSet<NodeId> {
-    let mut bulky = HashSet::new();
-    for variables in variables.chunks(READ_VARIABLES_MAX) {
-        let wanted = Vec::from_iter(variables.iter().flat_map(|it| {
-            [AttributeId::ValueRank, AttributeId::DataType]
-                .map(|of| ReadValueId::new(it.id.clone(), of))
-        }));
-        let Ok(said) = session.read(&wanted, TimestampsToReturn::Neither, 0.0).await else { break };
-        let is_bulky = |said: &DataValue| match &said.value {
-            // Some servers give every variable the rank 0, of "one or more dimensions".
-            Some(Variant::Int32(rank)) => *rank > 0,
-            Some(Variant::NodeId(kind)) => **kind == DataTypeId::ByteString,
-            _ => false,
-        };
-        let said = wanted.into_iter().zip(&said).filter(|(_, said)| is_bulky(said));
-        bulky.extend(said.map(|(it, _)| it.node_id));
-    }
-    bulky
+    let wanted = Vec::from_iter(variables.iter().flat_map(|it| {
+        [AttributeId::ValueRank, AttributeId::DataType]
+            .map(|of| ReadValueId::new(it.id.clone(), of))
+    }));
+    let read = async |some: &[_]| session.read(some, TimestampsToReturn::Neither, 0.0).await;
+    let said = session::in_requests(&wanted, read).await.unwrap_or_default();
+    let is_bulky = |said: &DataValue| match &said.value {
+        // Some servers give every variable the rank 0, of "one or more dimensions".
+        Some(Variant::Int32(rank)) => *rank > 0,
+        Some(Variant::NodeId(kind)) => **kind == DataTypeId::ByteString,
+        _ => false,
+    };
+    wanted
+        .into_iter()
+        .zip(&said)
+        .filter(|(_, said)| is_bulky(said))
+        .map(|it| it.0.node_id)
+        .collect()
 }
 
 /// Variables that share a path would share a key, and one would hide the other.
@@ -181,5 +181,5 @@ pub async fn children(
 
 fn unit_in(property: DataValue) -> Option<String> {
     let Variant::ExtensionObject(object) = property.value? else { return None };
-    Some(object.inner_as::<EUInformation>()?.display_name.text.to_string())
+    Some(object.inner_as::<EUInformation>()?.display_name.text.as_ref().trim().into())
 }

@@ -5,6 +5,7 @@
 //! waits behind another.
 
 mod browse;
+mod clock;
 mod config;
 mod identity;
 mod isolation;

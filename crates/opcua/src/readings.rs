@@ -15,14 +15,14 @@ use opcua::types::{
     MonitoringParameters, NodeId, NotificationMessage, StatusChangeNotification, StatusCode,
     TimestampsToReturn, Variant,
 };
-use tidewatch::api::{Quality, Scalar, Time, Update};
+use tidewatch::api::{Quality, Scalar, Update};
 use tidewatch::bridge::{Change, Writer};
 use tidewatch::files;
-use tidewatch_fleet::Timestamp;
-use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
+use tidewatch_observed::state::limits::{TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 use tidewatch_observed::{STALE_AFTER, Value};
 
 use crate::browse::{self, Found, Variable};
+use crate::clock::{Clock, Skew};
 use crate::config::Source;
 use crate::identity::Identity;
 use crate::session;
@@ -35,8 +35,6 @@ const QUEUE_CHANGES: u32 = 300;
 /// In publishing intervals. A subscription outlives its session, so that it can't end unnoticed.
 const KEEP_ALIVE_COUNT: u32 = 4;
 const LIFETIME_COUNT: u32 = 120;
-/// Controllers limit the items in one request.
-const REQUEST_ITEMS_MAX: usize = 100;
 const NOTIFICATION_CHANGES_MAX: u32 = 1000;
 const NOT_RUNNING: &str = "its server says that it is not running";
 
@@ -106,35 +104,52 @@ async fn subscribe(
     writer: &Writer,
 ) -> Result<Receiver<StatusCode>> {
     let (ended, ending) = mpsc::channel();
-    let saver = Saver::new(variables, keys, writer.clone(), ended);
-    let subscription = session
-        .create_subscription(
-            PUBLISH_EVERY,
-            LIFETIME_COUNT,
-            KEEP_ALIVE_COUNT,
-            NOTIFICATION_CHANGES_MAX,
-            0,
-            true,
-            saver,
-        )
-        .await?;
-    let requests: Vec<_> = variables.iter().zip(1..).map(request).collect();
-    for (requests, variables) in
-        requests.chunks(REQUEST_ITEMS_MAX).zip(variables.chunks(REQUEST_ITEMS_MAX))
-    {
-        let made = session.create_monitored_items(
-            subscription,
-            TimestampsToReturn::Source,
-            requests.into(),
-        );
-        let statuses = made.await?.into_iter().map(|item| item.result.status_code);
-        let refused = statuses.zip(variables).filter(|(status, _)| status.is_bad());
-        writer.apply(
-            refused.map(|(status, it)| Change::dropped(&format!("{keys}{}", it.path), status)),
-        );
+    let mut left = Vec::from_iter(variables.iter().zip(1..));
+    while !left.is_empty() {
+        let saver = Saver::new(&left, keys, writer.clone(), Clock::of(session), ended.clone());
+        let statuses = monitor(session, saver, &left).await?;
+        // Those that one subscription has no room for get another.
+        let may_take_more = statuses.iter().any(StatusCode::is_good);
+        for (item, status) in std::mem::take(&mut left).into_iter().zip(statuses) {
+            if status == StatusCode::BadTooManyMonitoredItems && may_take_more {
+                left.push(item);
+            } else if status.is_bad() {
+                writer.apply([Change::dropped(&format!("{keys}{}", item.0.path), status)]);
+            }
+        }
     }
     tracing::info!(source = source.name, variables = variables.len(), "subscribed");
     Ok(ending)
+}
+
+/// Makes one subscription, and gives what became of each variable.
+async fn monitor(
+    session: &Session,
+    saver: Saver,
+    variables: &[(&Variable, u32)],
+) -> Result<Vec<StatusCode>> {
+    let made = session.create_subscription(
+        PUBLISH_EVERY,
+        LIFETIME_COUNT,
+        KEEP_ALIVE_COUNT,
+        NOTIFICATION_CHANGES_MAX,
+        0,
+        true,
+        saver,
+    );
+    let subscription = match made.await {
+        // Those that it has go on. With none, the session must be tried again.
+        Err(it) if it.status() == StatusCode::BadTooManySubscriptions && variables[0].1 > 1 => {
+            return Ok(vec![it.status(); variables.len()]);
+        }
+        made => made?,
+    };
+    let add = async |some: &[_]| {
+        let requests = some.iter().copied().map(request).collect();
+        session.create_monitored_items(subscription, TimestampsToReturn::Source, requests).await
+    };
+    let items = session::in_requests(variables, add).await?;
+    Ok(items.into_iter().map(|item| item.result.status_code).collect())
 }
 
 /// A source whose values are steady says nothing, so it is asked whether it is there.
@@ -179,24 +194,32 @@ struct Saver {
     writer: Writer,
     /// Each variable's last reading, by its client handle.
     last: HashMap<u32, Update>,
+    clock: Clock,
     ended: Sender<StatusCode>,
 }
 
 impl Saver {
-    fn new(variables: &[Variable], keys: &str, writer: Writer, ended: Sender<StatusCode>) -> Saver {
+    fn new(
+        variables: &[(&Variable, u32)],
+        keys: &str,
+        writer: Writer,
+        clock: Clock,
+        ended: Sender<StatusCode>,
+    ) -> Saver {
         let blank = |Variable { path, unit, .. }: &Variable| Update {
             key: format!("{keys}{path}"),
             // The key may have had one in an earlier session.
             unit: Some(unit.clone().unwrap_or_default()),
             ..Update::default()
         };
-        Saver { writer, last: (1..).zip(variables.iter().map(blank)).collect(), ended }
+        let last = variables.iter().map(|&(it, handle)| (handle, blank(it))).collect();
+        Saver { writer, last, clock, ended }
     }
 }
 
 impl OnSubscriptionNotificationCore for Saver {
     fn on_subscription_notification(&mut self, message: NotificationMessage, _: MonitoredItemMap) {
-        let mut changes = Vec::new();
+        let (mut changes, skew) = (Vec::new(), self.clock.skew());
         for part in message.notification_data.iter().flatten() {
             if let Some(change) = part.inner_as::<StatusChangeNotification>() {
                 // If nobody listens, the session is ending anyway.
@@ -213,7 +236,7 @@ impl OnSubscriptionNotificationCore for Saver {
                         self.last.remove(&item.client_handle);
                         let _ = self.ended.send(StatusCode::BadInvalidState);
                     }
-                    Some(last) => take(last, &item.value, &mut changes),
+                    Some(last) => take(last, &item.value, skew, &mut changes),
                     None => {
                         changes.push(Change::dropped("a source", "a value that nobody asked for"))
                     }
@@ -224,7 +247,7 @@ impl OnSubscriptionNotificationCore for Saver {
     }
 }
 
-fn take(last: &mut Update, data: &DataValue, changes: &mut Vec<Change>) {
+fn take(last: &mut Update, data: &DataValue, skew: Skew, changes: &mut Vec<Change>) {
     let status = data.status();
     if status.overflow() {
         changes.push(Change::dropped(
@@ -232,7 +255,7 @@ fn take(last: &mut Update, data: &DataValue, changes: &mut Vec<Change>) {
             "changes before this one overflowed the source's queue",
         ));
     }
-    let value = match data.value.as_ref().map_or(Ok(None), value) {
+    let value = match data.value.as_ref().map_or(Ok(None), |it| value(it, skew)) {
         Ok(value) => value,
         Err(_) if status.is_bad() => None,
         Err(why) => {
@@ -251,20 +274,19 @@ fn take(last: &mut Update, data: &DataValue, changes: &mut Vec<Change>) {
     });
     // A bad reading comes with no value, and the last one stands in.
     last.set = value.map(Scalar).or(last.set.take());
-    // A source with no clock gives the year 1601.
-    let millis = data.source_timestamp.map(|time| time.as_chrono().timestamp_millis());
-    last.source_time = millis.and_then(|ms| ms.try_into().ok()).map(|ms| Time::from(Timestamp(ms)));
+    last.source_time = data.source_timestamp.and_then(|it| skew.source_time(it));
     // The node's default is only for a reading that has a time.
     last.stale_after_s = last.source_time.is_none().then_some(STALE_AFTER.as_secs() as u32);
     if last.set.is_none() {
         return changes.push(Change::Down(last.key.clone()));
     }
     changes.push(Change::Update(last.clone()));
-    last.unit.take_if(|unit| unit.is_empty());
+    // One that no node takes is counted once, and then the key has none.
+    last.unit.take_if(|unit| unit.is_empty() || unit.len() > UNIT_BYTES_MAX);
 }
 
 /// `None` if the source has no value just now.
-fn value(variant: &Variant) -> Result<Option<Value>> {
+fn value(variant: &Variant, skew: Skew) -> Result<Option<Value>> {
     let finite = |number: f64| number.is_finite().then_some(Value::Float(number));
     let fitting = |text: &str| {
         ensure!(text.len() <= TEXT_BYTES_MAX, "a text is over {TEXT_BYTES_MAX} bytes");
@@ -286,7 +308,7 @@ fn value(variant: &Variant) -> Result<Option<Value>> {
         &Variant::UInt64(number) => number.try_into().map_or(Value::Large(number), Value::Int),
         Variant::String(text) => fitting(text.as_ref())?,
         Variant::LocalizedText(text) => fitting(text.text.as_ref())?,
-        Variant::DateTime(time) => Value::Text(time.to_rfc3339()),
+        Variant::DateTime(time) => Value::Text(skew.as_given(**time).to_rfc3339()),
         _ => bail!("a reading can't be an array, a structure or bytes"),
     }))
 }
@@ -301,7 +323,7 @@ mod tests {
         let data =
             DataValue { status: Some(status.set_overflow(true)), ..DataValue::value_only(1) };
         let mut changes = Vec::new();
-        take(&mut Update::default(), &data, &mut changes);
+        take(&mut Update::default(), &data, Skew::default(), &mut changes);
         let is_good = |it: &Update| it.quality == Some(Quality::Good);
         assert!(
             matches!(&changes[..], [Change::Dropped { .. }, Change::Update(it)] if is_good(it))

@@ -1,17 +1,21 @@
 //! One session with a source. It is never resumed: after any failure its user opens another.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{Stream, TryStreamExt};
 use opcua::client::{
     ClientBuilder, IdentityToken, Session, SessionPollResult, SubscriptionActivity,
 };
+use opcua::core::comms::url::hostname_from_url;
 use opcua::crypto::{CertificateStore, SecurityPolicy, X509};
 use opcua::types::{EndpointDescription, MessageSecurityMode, StatusCode, UAString};
 use tokio::time::timeout;
+use x509_parser::extensions::GeneralName;
+use x509_parser::parse_x509_certificate;
 
 use crate::config::Source;
 use crate::identity::{APPLICATION, Identity};
@@ -33,6 +37,7 @@ const MESSAGE_BYTES_MAX: usize = 16 << 20;
 const ARRAY_LENGTH_MAX: usize = 1 << 18;
 /// The standard lets a source send chunks as small as this.
 const CHUNK_BYTES_MIN: usize = 8192;
+const REQUEST_ITEMS_MAX: usize = 100;
 
 /// Opens a session, and does `job` on it until either fails.
 pub async fn run(
@@ -47,6 +52,10 @@ pub async fn run(
         .request_timeout(SILENCE_MAX)
         .session_timeout(SESSION_LIFE_MS)
         .session_retry_limit(0)
+        // Otherwise it renews the channel by the source's clock: too late, or with every request.
+        .ignore_clock_skew(true)
+        // It still checks trust. `check_certificate` does the rest.
+        .verify_server_certs(false)
         .max_array_length(ARRAY_LENGTH_MAX)
         .max_string_length(MESSAGE_BYTES_MAX)
         .max_byte_string_length(MESSAGE_BYTES_MAX)
@@ -58,7 +67,7 @@ pub async fn run(
     let mut endpoint = best(offered.await.context("no answer")??)?;
     // Its certificate must name the host that we were given, not one that it chose.
     endpoint.endpoint_url = UAString::from(&source.url);
-    check_trust(&endpoint, identity)?;
+    check_certificate(&endpoint, identity)?;
     let user = source.login.as_ref().map_or(IdentityToken::Anonymous, |login| {
         IdentityToken::new_user_name(&login.user, login.password.as_str())
     });
@@ -79,6 +88,30 @@ pub async fn run(
         _ = timeout(SILENCE_MAX / 5, session.disconnect()) => failure,
         _ = running => failure,
     }
+}
+
+/// Asks about any number of items, in requests that the source will take. Not all sources say what their
+/// limit is, so each refusal halves the request.
+pub async fn in_requests<Item, Answer>(
+    mut items: &[Item],
+    ask: impl AsyncFn(&[Item]) -> Result<Vec<Answer>, opcua::types::Error>,
+) -> Result<Vec<Answer>> {
+    let (mut answers, mut size) = (Vec::new(), REQUEST_ITEMS_MAX);
+    while !items.is_empty() {
+        let (some, rest) = items.split_at(size.min(items.len()));
+        match ask(some).await {
+            Err(it) if it.status() == StatusCode::BadTooManyOperations && some.len() > 1 => {
+                size = some.len() / 2;
+            }
+            answer => {
+                let answer = answer?;
+                ensure!(answer.len() == some.len(), "it answered for another number of items");
+                answers.extend(answer);
+                items = rest;
+            }
+        }
+    }
+    Ok(answers)
 }
 
 /// It stops before the library can reconnect. If that were told not to, it would call every end good.
@@ -111,8 +144,16 @@ fn best(offered: Vec<EndpointDescription>) -> Result<EndpointDescription> {
     )
 }
 
-/// The library checks again, and more. This comes first so as to say what to do.
-fn check_trust(endpoint: &EndpointDescription, identity: &Identity) -> Result<()> {
+/// The channel is sealed for this certificate's key. The library would look for the host only after the
+/// first of its names, and for the application's URI only in the first.
+fn check_certificate(endpoint: &EndpointDescription, identity: &Identity) -> Result<()> {
+    let bytes = endpoint.server_certificate.as_ref();
+    let (issuers, parsed) = parse_x509_certificate(bytes).context("it has no certificate")?;
+    ensure!(
+        issuers.is_empty(),
+        "it sends its issuer's certificate after its own, which this bridge can't take. \
+         Give the server its own certificate alone"
+    );
     let certificate = X509::from_byte_string(&endpoint.server_certificate)?;
     let policy = SecurityPolicy::from_uri(endpoint.security_policy_uri.as_ref());
     let store = CertificateStore::new(&identity.pki);
@@ -121,5 +162,18 @@ fn check_trust(endpoint: &EndpointDescription, identity: &Identity) -> Result<()
         format!(
             "its certificate is refused. If {file} is right, move it from {pki}/rejected to trusted"
         )
-    })
+    })?;
+    let names = parsed.subject_alternative_name()?.map_or(&[][..], |it| &it.value.general_names);
+    let host = hostname_from_url(endpoint.endpoint_url.as_ref()).ok().context("no host")?;
+    let address = host.trim_matches(['[', ']']).parse().ok();
+    let is_host = |name: &GeneralName| match (name, address) {
+        (GeneralName::DNSName(name), _) => name.eq_ignore_ascii_case(&host),
+        (GeneralName::IPAddress(bytes), Some(IpAddr::V4(it))) => *bytes == it.octets(),
+        (GeneralName::IPAddress(bytes), Some(IpAddr::V6(it))) => *bytes == it.octets(),
+        _ => false,
+    };
+    ensure!(names.iter().any(is_host), "its certificate does not name the host {host}");
+    let uri = endpoint.server.application_uri.as_ref();
+    ensure!(names.contains(&GeneralName::URI(uri)), "its certificate does not name it, {uri:?}");
+    Ok(())
 }

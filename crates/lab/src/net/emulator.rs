@@ -225,7 +225,8 @@ impl Forwarder {
             due = sent.map_err(|why| self.tally.note(why, |tally| &mut tally.up_full)).ok()?;
         }
         if self.shared.here[to] {
-            due += [from, to].map(|end| self.shared.modem(end).delay()).into_iter().sum();
+            due +=
+                [from, to].map(|end| self.shared.modem(end).delay()).into_iter().sum::<Duration>();
         }
         Some(Held {
             due,

@@ -9,14 +9,14 @@ use serde_json::json;
 use tidewatch_fleet::Timestamp;
 use tidewatch_observed::state::Flaw;
 use tidewatch_observed::state::dictionary::SHARED;
-use tidewatch_observed::state::limits::TEXT_BYTES_MAX;
+use tidewatch_observed::state::limits::{TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 use tidewatch_observed::{STALE_AFTER, Value, WriteError};
 
 use super::aside::Aside;
 use super::down::Down;
 use super::gone::Gone;
 use super::{Backoff, LOOK_EVERY, Overflow, RETRY};
-use crate::api::{Problem, Quality, Reading, Readings, Scalar, Status, Update};
+use crate::api::{Kind, Problem, Quality, Reading, Readings, Scalar, Status, Update};
 use crate::client::{Client, ClientError};
 
 /// The statuses that blame the update itself. Any other, such as a revoked token's or a full
@@ -38,6 +38,8 @@ pub enum Change {
     Gone(String),
     /// The source of this key has no value just now, so its last one is bad.
     Down(String),
+    /// What may have replaced this key's value was dropped. If it has one, that is bad.
+    Spoilt(String),
     Dropped {
         source: String,
         why: String,
@@ -184,7 +186,7 @@ impl Writer {
                     (step * 2).min(ASIDE_UPDATES_MAX)
                 }
                 (Err(Unsaved::Refused(why) | Unsaved::SetIsFull(why)), [update]) => {
-                    dropped += log_drop(&update.key, &why);
+                    dropped += self.drop_update(update, &why);
                     aside.remove(1);
                     1
                 }
@@ -217,7 +219,14 @@ impl Writer {
         let (mut batch, mut dropped) = (Batch::default(), 0);
         for change in changes {
             match change {
-                Change::Update(update) => {
+                Change::Update(mut update) => {
+                    // The empty one takes away an earlier unit, which may be another.
+                    if let Some(unit) = update.unit.as_mut().filter(|it| it.len() > UNIT_BYTES_MAX)
+                    {
+                        let why = format!("its unit is over {UNIT_BYTES_MAX} bytes: {unit}");
+                        dropped += log_drop(&update.key, &why);
+                        unit.clear();
+                    }
                     // The usual age is said too, since the key may keep another from an earlier run.
                     let usual = update.source_time.map(|_| STALE_AFTER.as_secs() as u32);
                     let age = self.stale_after_s.or(update.stale_after_s).or(usual);
@@ -248,6 +257,10 @@ impl Writer {
                     dropped += self.save(&std::mem::take(&mut batch).updates);
                     dropped += self.take_null(key, &mut batch);
                 }
+                Change::Spoilt(key) => {
+                    dropped += self.save(&std::mem::take(&mut batch).updates);
+                    self.spoil(&key);
+                }
                 Change::Dropped { source, why } => dropped += log_drop(&source, &why),
             }
         }
@@ -261,6 +274,25 @@ impl Writer {
             backoff.back_off(error);
         }
         self.count(dropped);
+    }
+
+    /// Rubbish must take no room, so a key is marked only if it has a value, or may turn out to have one.
+    fn spoil(&self, key: &str) {
+        let has_value = persist(|| match self.pages(&[("key", key), ("stale", "true")]) {
+            Err(ClientError::Problem(it)) if UPDATE_AT_FAULT.contains(&it.status) => Ok(false),
+            values => Ok(values?.iter().any(|it| it.kind == Kind::Register)),
+        });
+        if has_value || !self.read_status().1 {
+            _ = self.giving_up().post(&[marked(key.into(), Quality::Bad)]);
+        }
+    }
+
+    /// Returns 1, for the count.
+    fn drop_update(&self, update: &Update, why: &str) -> i64 {
+        if update.mark.is_none() {
+            self.spoil(&update.key);
+        }
+        log_drop(&update.key, why)
     }
 
     /// Adds the marks that are due. Returns how many updates were dropped.
@@ -386,7 +418,8 @@ impl Writer {
     /// Saves the batch once it is full. Returns how many updates were dropped.
     fn add(&self, batch: &mut Batch, update: Update) -> i64 {
         if let Err(why) = check_texts(&update) {
-            return log_drop(&update.key, &why.to_string());
+            let earlier = self.save(&std::mem::take(batch).updates);
+            return earlier + self.drop_update(&update, &why.to_string());
         }
         batch.bytes += texts(&update).map(String::len).sum::<usize>();
         batch.updates.push(update);
@@ -437,7 +470,7 @@ impl Writer {
                 }
                 1
             }
-            (Err(unsaved), [update]) => log_drop(&update.key, &unsaved.why()),
+            (Err(unsaved), [update]) => self.drop_update(update, &unsaved.why()),
             (Err(_), _) => {
                 let (earlier, later) = batch.split_at(batch.len() / 2);
                 self.save(earlier) + self.save(later)

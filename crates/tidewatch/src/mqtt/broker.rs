@@ -13,9 +13,8 @@ use bytes::Bytes;
 use rumqttc::Transport;
 use tidewatch_fleet::Hash;
 
-use super::{v3, v5};
+use super::{tls, v3, v5};
 use crate::cli::print;
-use crate::files;
 
 /// How many messages the broker is asked to send ahead of their acknowledgements.
 pub const IN_FLIGHT_MAX: usize = 256;
@@ -30,7 +29,7 @@ pub const REQUESTS_MAX: usize = 2 * u16::MAX as usize;
 pub const PACKET_BYTES_MAX: u32 = 1 << 28;
 
 /// Room for a Sparkplug birth of ten thousand metrics.
-const PAYLOAD_BYTES_MAX: usize = 1 << 20;
+pub const PAYLOAD_BYTES_MAX: usize = 1 << 20;
 
 /// The broker sends a silent connection's will after one and a half of these.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(5);
@@ -57,7 +56,7 @@ pub struct Settings {
     /// Other users can read a command line, so prefer the variable.
     #[arg(long, env = "TIDEWATCH_MQTT_PASSWORD", hide_env_values = true, value_name = "PASSWORD")]
     broker_password: Option<String>,
-    /// Use TLS, and trust this PEM certificate.
+    /// Use TLS, and trust these PEM certificates: authorities, or the broker's own.
     // Off, since only the plant knows its broker's certificate. It hides the password and proves
     // the broker, so set it for one on another machine. Its cost was not measured. It has no
     // journal entry.
@@ -69,10 +68,12 @@ impl Settings {
     /// Nodes of two fleets may have one name, and must not have one session.
     pub fn for_bridge(&self, bridge: &str, fleet: Hash) -> Result<Broker> {
         let (host, port) = (self.broker.rsplit_once(':'))
-            .and_then(|(host, port)| Some((host.into(), port.parse().ok()?)))
+            .and_then(|(host, port)| {
+                Some((host.trim_matches(['[', ']']).into(), port.parse().ok()?))
+            })
             .with_context(|| format!("--broker is HOST:PORT, not {:?}", self.broker))?;
         let transport = match &self.broker_ca {
-            Some(path) => Transport::tls(files::read(path)?.into_bytes(), None, None),
+            Some(path) => Transport::tls_with_config(tls::trusting(path)?.into()),
             None => Transport::tcp(),
         };
         let password = self.broker_password.clone().unwrap_or_default();

@@ -10,10 +10,10 @@ use anyhow::Result;
 use super::broker::{Broker, Delivery, Message, OnDisconnect};
 use super::doubts::{Doubts, weigh_null};
 use super::laps::Laps;
-use super::mapping::{self, Mapping, NoValues, Null};
+use super::mapping::{self, Mapping, Said};
 use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
-use crate::bridge::{Change, Writer};
+use crate::bridge::{Change, Writer, is_shared};
 
 /// A broker that has had every acknowledgement and sends nothing for this long has no queue left.
 const QUIET: Duration = Duration::from_secs(2);
@@ -83,21 +83,26 @@ fn changes(
     writer: &Writer,
     map: &[Mapping],
     message: &Message,
-    doubts: Option<&mut Doubts>,
+    mut doubts: Option<&mut Doubts>,
 ) -> Vec<Change> {
-    let (topic, payload) = (&message.topic, message.payload());
-    let down = payload.as_ref().map_or(Vec::new(), |it| mapping::down(map, topic, it));
-    let null = if doubts.is_some() { weigh_null } else { |it: Null| Some(Change::Down(it.key)) };
-    let mut changes = match (payload.and_then(|it| mapping::updates(map, topic, it)), doubts) {
-        (Ok(updates), None) => updates.into_iter().map(Change::Update).collect(),
-        (Ok(updates), Some(doubts)) => {
-            updates.into_iter().flat_map(|it| doubts.weigh(writer, it)).collect()
+    let topic = &message.topic;
+    let said = match message.payload().and_then(|it| mapping::read(map, topic, it)) {
+        Ok(said) => said,
+        Err(why) => {
+            // An old message must not mark what another node has written since.
+            let mut keys = mapping::keys(map, topic);
+            keys.retain(|key| doubts.is_none() || !is_shared(key));
+            let spoilt = keys.into_iter().map(Change::Spoilt);
+            return [Change::dropped(topic, why)].into_iter().chain(spoilt).collect();
         }
-        (Err(why), _) if why.is::<NoValues>() && !down.is_empty() => Vec::new(),
-        (Err(why), _) => vec![Change::dropped(topic, why)],
     };
-    changes.extend(down.into_iter().filter_map(null));
-    changes
+    let change = |said| match (said, &mut doubts) {
+        (Said::Update(update), None) => vec![Change::Update(update)],
+        (Said::Update(update), Some(doubts)) => doubts.weigh(writer, update),
+        (Said::Null(null), None) => vec![Change::Down(null.key)],
+        (Said::Null(null), Some(_)) => Vec::from_iter(weigh_null(null)),
+    };
+    said.into_iter().flat_map(change).collect()
 }
 
 /// Sparkplug is sent at QoS 0 and only when a value changes, so nothing is known of the time between

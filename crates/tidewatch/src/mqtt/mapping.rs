@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::ValueEnum;
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::payload::{self, quality_of_code, quality_of_word};
 use crate::api::{Quality, Scalar, Time, Update};
 
 const TOPIC_BYTES_MAX: usize = 256;
@@ -18,9 +18,19 @@ const TOPIC_BYTES_MAX: usize = 256;
 /// As seconds this is the year 5138, and as milliseconds 1973. So no real time is ambiguous.
 const SECONDS_MAX: f64 = 1e11;
 
-#[derive(Debug, thiserror::Error)]
-#[error("the payload has none of the fields that its mapping picks")]
-pub struct NoValues;
+/// What a message says of one key.
+#[derive(Debug)]
+pub enum Said {
+    Update(Update),
+    /// Its source has no value just now.
+    Null(Null),
+}
+
+#[derive(Debug)]
+pub struct Null {
+    pub key: String,
+    pub is_timed: bool,
+}
 
 /// Topics under one prefix become keys under another. The rest are JSON pointers into an object.
 #[derive(Debug, Clone)]
@@ -88,27 +98,30 @@ impl Mapping {
         Ok(())
     }
 
-    fn pick(&self, key: &str, object: &Value) -> Result<Vec<Update>> {
+    /// Each pointer, and the key that it is saved to.
+    fn picks(&self, key: &str) -> impl Iterator<Item = (&String, String)> {
+        let fields = self.fields.iter().map(move |pointer| (pointer, format!("{key}{pointer}")));
+        [(&self.value, key.into())].into_iter().chain(fields)
+    }
+
+    fn pick(&self, key: &str, object: &Value) -> Result<Vec<Said>> {
         let at = |pointer: &str| object.pointer(pointer).filter(|value| !value.is_null());
         let source_time = at(&self.time).map(time).transpose()?;
         let quality = at(&self.quality).map(quality);
-        let unit = at(&self.unit).and_then(Value::as_str).map(String::from);
-        let fields = self.fields.iter().map(|pointer| (pointer, format!("{key}{pointer}"), None));
-        let mut updates = Vec::new();
-        for (pointer, key, unit) in [(&self.value, key.into(), unit)].into_iter().chain(fields) {
-            let Some(value) = at(pointer) else { continue };
-            let set = Scalar::deserialize(value).with_context(|| format!("at {pointer}"))?;
-            updates.push(Update {
-                key,
-                set: Some(set),
-                source_time,
-                quality,
-                unit,
-                ..Update::default()
-            });
+        let unit = at(&self.unit).and_then(Value::as_str);
+        let mut said = Vec::new();
+        for (pointer, key) in self.picks(key) {
+            if is_null(object, pointer) {
+                said.push(Said::Null(Null { key, is_timed: source_time.is_some() }));
+            } else if let Some(value) = at(pointer) {
+                let set = Scalar::deserialize(value).with_context(|| format!("at {pointer}"))?;
+                let unit = unit.filter(|_| *pointer == self.value).map(String::from);
+                let reading = Update { key, set: Some(set), unit, ..Update::default() };
+                said.push(Said::Update(Update { source_time, quality, ..reading }));
+            }
         }
-        ensure!(!updates.is_empty(), NoValues);
-        Ok(updates)
+        ensure!(!said.is_empty(), "the payload has none of the fields that its mapping picks");
+        Ok(said)
     }
 }
 
@@ -120,46 +133,34 @@ pub fn filters(mappings: &[Mapping]) -> Vec<String> {
     Vec::from_iter(BTreeSet::from_iter(widest.map(|it| format!("{}#", it.topics))))
 }
 
-/// The updates that a message asks for, by the first mapping that covers its topic.
-pub fn updates(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Result<Vec<Update>> {
+/// The first mapping that covers a topic, and the topic's key.
+fn find<'a>(mappings: &'a [Mapping], topic: &str) -> Result<(&'a Mapping, String)> {
     ensure!(topic.len() <= TOPIC_BYTES_MAX, "the topic is over {TOPIC_BYTES_MAX} bytes");
     let mapping = mappings.iter().find(|it| it.covers(topic)).context("no mapping covers it")?;
-    let key = format!("{}{}", mapping.keys, &topic[mapping.topics.len()..]);
+    Ok((mapping, format!("{}{}", mapping.keys, &topic[mapping.topics.len()..])))
+}
+
+/// All that a message on this topic could have written.
+pub fn keys(mappings: &[Mapping], topic: &str) -> Vec<String> {
+    let all = |(mapping, key): (&Mapping, String)| mapping.picks(&key).map(|it| it.1).collect();
+    find(mappings, topic).map(all).unwrap_or_default()
+}
+
+pub fn read(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Result<Vec<Said>> {
+    let (mapping, key) = find(mappings, topic)?;
     let value = parse(payload)?;
     let only = |verb| {
         let object = value.as_object().filter(|object| object.len() == 1)?;
         object.get(verb)?.as_str().map(String::from)
     };
-    match (only("insert"), only("remove")) {
-        (None, None) if value.is_object() || value.is_array() => mapping.pick(&key, &value),
-        (None, None) => {
-            Ok(vec![Update { key, set: Some(Scalar::deserialize(value)?), ..Update::default() }])
+    let update = match (only("insert"), only("remove")) {
+        (None, None) if value.is_object() || value.is_array() || value.is_null() => {
+            return mapping.pick(&key, &value);
         }
-        (insert, remove) => Ok(vec![Update { key, insert, remove, ..Update::default() }]),
-    }
-}
-
-pub struct Null {
-    pub key: String,
-    pub is_timed: bool,
-}
-
-/// The keys of which a message says that they have no value just now, and no good quality.
-pub fn down(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Vec<Null> {
-    let mapping = mappings.iter().find(|it| it.covers(topic) && topic.len() <= TOPIC_BYTES_MAX);
-    let has_null = payload.windows(4).any(|it| it == b"null");
-    let Some((mapping, Ok(object))) = mapping.filter(|_| has_null).map(|it| (it, parse(payload)))
-    else {
-        return Vec::new();
+        (None, None) => Update { key, set: Some(Scalar::deserialize(value)?), ..Update::default() },
+        (insert, remove) => Update { key, insert, remove, ..Update::default() },
     };
-    let said = object.pointer(&mapping.quality).filter(|it| !it.is_null()).map(quality);
-    let key = format!("{}{}", mapping.keys, &topic[mapping.topics.len()..]);
-    let fields = mapping.fields.iter().map(|pointer| (pointer, format!("{key}{pointer}")));
-    let keys = [(&mapping.value, key.clone())].into_iter().chain(fields);
-    let nulls = keys.filter(|(pointer, _)| is_null(&object, pointer));
-    let is_timed = object.pointer(&mapping.time).is_some_and(|it| time(it).is_ok());
-    let nulls = nulls.filter(|_| said.is_some_and(|it| it != Quality::Good));
-    nulls.map(|(_, key)| Null { key, is_timed }).collect()
+    Ok(vec![Said::Update(update)])
 }
 
 /// Or it is part of something that is.
@@ -168,14 +169,13 @@ fn is_null(object: &Value, pointer: &str) -> bool {
     ends.filter_map(|end| object.pointer(&pointer[..end])).any(Value::is_null)
 }
 
-/// JSON, or else a number as a controller prints it, or else text.
+/// JSON, or else a number as a controller prints it, or else text. `nan` and `inf` are null.
 fn parse(payload: &[u8]) -> Result<Value> {
-    let text = str::from_utf8(payload).context("the payload is not text")?.trim();
-    match (serde_json::from_str(text), text.parse::<f64>()) {
+    let text = payload::text(payload)?;
+    match (serde_json::from_str(&text), text.parse::<f64>()) {
         (Ok(value), _) => Ok(value),
         (Err(error), _) if text.starts_with(['{', '[', '"']) => bail!("broken JSON: {error}"),
-        (_, Ok(number)) if number.is_finite() => Ok(number.into()),
-        (_, Ok(_)) => bail!("the number is not finite"),
+        (_, Ok(number)) => Ok(number.into()),
         _ if text.is_empty() || text.contains(char::is_control) => bail!("the payload is not text"),
         _ => Ok(text.into()),
     }
@@ -193,13 +193,14 @@ fn time(value: &Value) -> Result<Time> {
     time.context("its time is neither RFC 3339 nor seconds or milliseconds since 1970")
 }
 
-/// A word, a boolean or OPC Classic's byte. What is not understood is not good.
 fn quality(value: &Value) -> Quality {
-    match (value, value.as_u64()) {
-        (Value::String(word), _) => Quality::from_str(word, true).unwrap_or(Quality::Uncertain),
-        (Value::Bool(true), _) | (_, Some(192..256)) => Quality::Good,
-        (Value::Bool(false), _) | (_, Some(0..64)) => Quality::Bad,
-        _ => Quality::Uncertain,
+    // Java prints a code of 32 bits with a sign.
+    let code = |it: i64| u32::try_from(it).or(i32::try_from(it).map(i32::cast_unsigned)).ok();
+    match value {
+        Value::String(word) => quality_of_word(word),
+        Value::Bool(true) => Quality::Good,
+        Value::Bool(false) => Quality::Bad,
+        _ => value.as_i64().and_then(code).map_or(Quality::Uncertain, quality_of_code),
     }
 }
 
@@ -213,7 +214,11 @@ mod tests {
         let picking = "wtg/=p001/;field=/rotor/rpm;field=/kw;time=/ts";
         let mappings =
             ["scada/shared/=fleet/", "scada/=p001/", picking].map(|text| text.parse().unwrap());
-        updates(&mappings, topic, payload.as_bytes()).ok().map(|updates| json!(updates))
+        let shown = |said| match said {
+            Said::Update(update) => json!(update),
+            Said::Null(it) => json!({"null": it.key}),
+        };
+        Some(read(&mappings, topic, payload.as_bytes()).ok()?.into_iter().map(shown).collect())
     }
 
     fn mapped(topic: &str, payload: &str) -> Option<Value> {
@@ -231,9 +236,7 @@ mod tests {
 
     #[test]
     fn a_payload_can_neither_pick_its_key_nor_add() {
-        for payload in
-            [r#"{"insert": "a", "key": "fleet/x"}"#, r#"{"add": 1}"#, "null", "", "1e999"]
-        {
+        for payload in [r#"{"insert": "a", "key": "fleet/x"}"#, r#"{"add": 1}"#, ""] {
             assert_eq!(mapped("scada/x", payload), None, "{payload}");
         }
     }
@@ -243,7 +246,17 @@ mod tests {
         let set = |payload| mapped("scada/x", payload).map(|update| update["set"].clone());
         assert_eq!(set("+011.50\r\n"), Some(json!(11.5)));
         assert_eq!(set("Grid fault"), Some(json!("Grid fault")));
-        assert_eq!(["NaN", "\u{1}\u{2}", r#"{"value": 1"#].map(set), [None, None, None]);
+        assert_eq!(["\u{1}\u{2}", r#"{"value": 1"#].map(set), [None, None]);
+    }
+
+    #[test]
+    fn a_sensor_that_has_no_number_is_down_whatever_its_quality() {
+        let nulls = ["null", "NaN", "-nan", "inf", "1e999", r#"{"value": null, "quality": 192}"#];
+        for payload in nulls {
+            assert_eq!(mapped("scada/x", payload), Some(json!({"null": "p001/x"})), "{payload}");
+        }
+        let said = json!([{"null": "p001/T1/rotor/rpm"}, {"key": "p001/T1/kw", "set": 9}]);
+        assert_eq!(all_mapped("wtg/T1", r#"{"rotor": null, "kw": 9}"#), Some(said));
     }
 
     #[test]

@@ -12,6 +12,7 @@ use tidewatch_fleet::Hash;
 use tidewatch_ledger::{canonical, has_same_readings, is_same_name};
 
 use super::broker::{Broker, Delivery, KEEP_ALIVE, Message, OnDisconnect};
+use super::payload;
 use crate::api::{ANY_TURBINE, Time};
 use crate::bridge::{IsolationWord, LOOK_EVERY, TurbineState, View, Watch, Word, Writer};
 
@@ -72,7 +73,7 @@ struct Said {
 
 /// A `false` needs nothing else, so the rest is looked at only for a `true`.
 fn word_in(message: &Message) -> Result<Word> {
-    let said: Value = serde_json::from_slice(message.payload()?)?;
+    let said: Value = serde_json::from_str(&payload::text(message.payload()?)?)?;
     if !said["isolated"].as_bool().context("it has no boolean `isolated`")? {
         return Ok(Word::NotIsolated);
     }

@@ -148,7 +148,7 @@ fn malformed_messages_are_counted_and_logged_and_stop_nothing(plant: Plant) {
     let bridge = plant.bridge();
 
     // The last of these is well formed, and it is the node that refuses it: a register is no set.
-    let bad = ["{", "null", r#"{"add": 1}"#, &"9".repeat(5000), r#"{"insert": "A20"}"#];
+    let bad = ["{", "[null]", r#"{"add": 1}"#, &"x".repeat(5000), r#"{"insert": "A20"}"#];
     plant.publish("scada/WROT/RotSpd", &format!("10.2\n{}\n11.4", bad.join("\n")));
     let huge = plant.file("huge", &"x".repeat(2_000_000));
     output_of(plant.mosquitto("mosquitto_pub", "scada/huge").arg("-f").arg(huge));

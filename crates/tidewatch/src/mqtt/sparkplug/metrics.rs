@@ -11,6 +11,7 @@ use tidewatch_observed::state::limits::UNIT_BYTES_MAX;
 
 use crate::api::{Quality, Scalar, Time, Update};
 use crate::bridge::{Change, check_texts};
+use crate::mqtt::payload::{quality_of_code, quality_of_word};
 
 /// A key is no longer. It also bounds how deep templates can nest.
 const NAME_BYTES_MAX: usize = 256;
@@ -183,7 +184,7 @@ impl Metrics {
             Some(property_value::Value::StringValue(unit)) => Some(unit),
             _ => None,
         };
-        // One that no node takes costs only the value that it came with.
+        // One that no node takes is not copied into each later reading.
         if let Some(unit) = given.filter(|_| declares || !terms.is_historical) {
             declared.unit = if unit.len() <= UNIT_BYTES_MAX { unit.clone() } else { String::new() };
         }
@@ -246,10 +247,16 @@ fn value(metric: &Metric, datatype: DataType) -> Result<Option<Value>> {
 }
 
 fn quality(metric: &Metric) -> Quality {
+    use property_value::Value::*;
     match property(metric, "Quality") {
-        None | Some(property_value::Value::IntValue(192)) => Quality::Good,
-        Some(property_value::Value::IntValue(0)) => Quality::Bad,
-        Some(property_value::Value::IntValue(500)) => Quality::Stale,
+        None | Some(BooleanValue(true)) => Quality::Good,
+        Some(BooleanValue(false)) => Quality::Bad,
+        Some(&IntValue(code)) => quality_of_code(code),
+        // A negative code of 32 bits fills the rest with ones.
+        Some(&LongValue(code)) if code >> 32 == 0 || code as i32 as u64 == code => {
+            quality_of_code(code as u32)
+        }
+        Some(StringValue(word)) => quality_of_word(word),
         Some(_) => Quality::Uncertain,
     }
 }
@@ -269,5 +276,6 @@ fn worse(one: Quality, other: Quality) -> Quality {
 
 fn property<'a>(metric: &'a Metric, name: &str) -> Option<&'a property_value::Value> {
     let properties = metric.properties.as_ref()?;
-    properties.values.get(properties.keys.iter().position(|key| key == name)?)?.value.as_ref()
+    let at = properties.keys.iter().position(|key| key.eq_ignore_ascii_case(name))?;
+    properties.values.get(at)?.value.as_ref()
 }

@@ -5,6 +5,7 @@
 //! node is asked to be born again. What was missed may have been a birth that moved the aliases, so
 //! only the data of a device that was born since is read until then.
 
+mod compressed;
 mod metrics;
 #[cfg(test)]
 mod tests;
@@ -199,7 +200,7 @@ impl Group {
     }
 
     fn decode(&self, kind: &str, payload: &[u8]) -> Result<Payload> {
-        let payload = Payload::decode(payload)?;
+        let payload = compressed::decode(payload)?;
         if kind.ends_with("BIRTH") {
             let known = self.edges.values().flat_map(|it| it.born.values().chain(&it.former));
             let all = known.map(Metrics::len).sum::<usize>() + payload.metrics.len();

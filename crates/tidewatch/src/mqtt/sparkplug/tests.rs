@@ -24,7 +24,7 @@ fn hear(group: &mut Group, levels: &str, seq: u64, metrics: &[Metric]) -> Vec<St
             let (value, unit) = (serde_json::json!(it.set), it.unit.unwrap_or_default());
             format!("{} {value}{unit} {:?}", it.key, it.quality.unwrap())
         }
-        Change::Down(key) => format!("{key} down"),
+        Change::Down(key) | Change::Spoilt(key) => format!("{key} down"),
         Change::Gone(prefix) => format!("{prefix} gone"),
         Change::Dropped { .. } => "dropped".into(),
     };

@@ -1,0 +1,56 @@
+//! What plants' programs write, whichever kind of topic it is on: text, and codes of quality.
+
+use std::borrow::Cow;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+
+use crate::api::Quality;
+
+/// Windows begins a text with a byte-order mark, and C ends one with a NUL or fills its buffer with them.
+pub fn text(payload: &[u8]) -> Result<String> {
+    let (text, _, is_garbled): (Cow<str>, _, _) = encoding_rs::UTF_8.decode(payload);
+    ensure!(!is_garbled, "the payload is not text");
+    Ok(text.trim_start().trim_end_matches(|it: char| it == '\0' || it.is_whitespace()).into())
+}
+
+/// Sparkplug's three codes, OPC Classic's byte, and Ignition's and OPC UA's 32 bits. No two of them
+/// disagree but on 0, which is taken for bad. What is not understood is not good.
+pub fn quality_of_code(code: u32) -> Quality {
+    match code {
+        192..256 => Quality::Good,
+        500 => Quality::Stale,
+        0..64 | 512..1024 | 0x8000_0000.. => Quality::Bad,
+        _ => Quality::Uncertain,
+    }
+}
+
+/// One of the API's words, or a name such as `Bad_NotConnected` or `BadSensorFailure`.
+pub fn quality_of_word(word: &str) -> Quality {
+    let is_bad = ["bad", "error"].iter().any(|it| word.to_lowercase().starts_with(it));
+    Quality::from_str(word, true).unwrap_or(if is_bad { Quality::Bad } else { Quality::Uncertain })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Quality::*;
+    use super::*;
+
+    #[test]
+    fn a_text_is_read_without_its_wrapping() {
+        let utf16 = b"\xff\xfe1\x002\x00\x00\x00";
+        for payload in [&b"\xef\xbb\xbf12"[..], b"12\0", b" 12\r\n\0\0\0", utf16] {
+            assert_eq!(text(payload).unwrap(), "12");
+        }
+        assert!(text(b"\xb0C").is_err());
+    }
+
+    #[test]
+    fn each_makers_codes_keep_their_severity() {
+        let codes = [192, 203, 64, 0x4000_0100, 500, 0, 24, 516, 0x8000_0200, 0xc000_0300];
+        let wanted = [Good, Good, Uncertain, Uncertain, Stale, Bad, Bad, Bad, Bad, Bad];
+        assert_eq!(codes.map(quality_of_code), wanted);
+        let words = ["GOOD", "Bad_Stale", "Error_IO", "fine"];
+        assert_eq!(words.map(quality_of_word), [Good, Bad, Bad, Uncertain]);
+    }
+}
