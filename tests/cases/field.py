@@ -77,10 +77,8 @@ class Turbine:
         await server.start()
 
     def start_bridge(self, more=""):
-        start_opcua(
-            self.site,
-            f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{self.host}:4841/'\nnodes = ['nsu=urn:example:wind;s=WROT']\n{more}",
-        )
+        source = f"[[source]]\nname = 'T042'\nurl = 'opc.tcp://{self.host}:4841/'\n"
+        start_opcua(self.site, f"{source}nodes = ['nsu=urn:example:wind;s=WROT']\n{more}")
 
 
 def last_complaint(site):
