@@ -42,7 +42,8 @@ class Turbine:
         self.site, self.host = site, f"{site.block}.202"
         openssl(
             site,
-            f"req -x509 -newkey rsa:2048 -nodes -keyout turbine.pem -outform der -out turbine.der -subj /CN=turbine {signer}"
+            f"req -x509 -newkey rsa:2048 -nodes -keyout turbine.pem -outform der -out turbine.der {signer}"
+            " -subj /CN=turbine"
             f" -addext subjectAltName={names.format(uri=self.URI, host=self.host)} -addext basicConstraints=CA:FALSE"
             " -addext keyUsage=digitalSignature,nonRepudiation,keyEncipherment,dataEncipherment"
             " -addext extendedKeyUsage=serverAuth,clientAuth",
