@@ -13,7 +13,7 @@ fn replica(records: Vec<Vec<u8>>) -> Replica {
     let (crypto, key) = (Crypto::new(Hash::ZERO), trial::member_key(0));
     let roster = Arc::new(trial::genesis(&[1, 1]).roster());
     let config = Config { me: ME, roster, crypto, key, seed: rand::random() };
-    Replica::start(config, records)
+    Replica::start(config, tidewatch_observed::Recovered { records, ..Default::default() })
 }
 
 fn day(day: u32) -> Timestamp {
