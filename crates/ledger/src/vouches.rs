@@ -60,6 +60,11 @@ impl Vouches {
         })
     }
 
+    /// The other members that have vouched for `member` since its last retirement.
+    pub fn vouchers(&self, member: MemberId) -> MemberSet {
+        self.says.get(&member).map(|it| it.others.clone()).unwrap_or_default()
+    }
+
     pub(crate) fn hear(&mut self, voucher: MemberId, vouch: Vouch, roster: &Roster) {
         let Vouch { member, retired_keys, snapshots } = vouch;
         if retired_keys == 0
