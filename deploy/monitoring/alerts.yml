@@ -85,6 +85,20 @@ groups:
           summary: "{{ $labels.instance }} can save nothing, so it takes no proposals and does not vote."
           action: Its log says why. Repair the disk, then restart the node.
 
+      - alert: TidewatchTwin
+        expr: tidewatch_observed_twin == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Another machine is writing with the key of {{ $labels.instance }}."
+          action: Stop one of the two. If the other is not yours, change the key.
+
+      - alert: TidewatchLateUpdates
+        expr: tidewatch_observed_late_authors > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has taken updates under a key that was retired long before."
+          action: "`tidewatch status` names who vouched for them. Unless that was dark meanwhile, the key was stolen."
+
       - alert: TidewatchClockWrong
         # Agreed time trails true time by a few rounds, and stands still on a node that is cut off.
         expr: |

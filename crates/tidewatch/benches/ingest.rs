@@ -22,7 +22,7 @@ fn batch(keys: impl Iterator<Item = usize>) -> Batch {
         set: Some(Scalar(Value::Float(f64::from(rand::random_range(0..200_000)) / 100.0))),
         ..Update::default()
     };
-    Batch { updates: keys.map(update).collect() }
+    Batch { updates: keys.map(update).collect(), session: None }
 }
 
 fn main() {

@@ -462,12 +462,12 @@ fn a_reading_keeps_its_source_and_turns_stale_when_that_goes_quiet() {
 fn a_batch_with_an_idempotency_key_counts_once_across_a_kill() {
     let mut fleet = Fleet::live(1);
     let batch = |amount| json!({"updates": [{"key": "p001/n", "add": amount}]});
-    assert_eq!(fleet.client(0).write(&batch(1), "k").unwrap().saved, 1);
+    assert_eq!(fleet.client(0).write(&batch(1), "k", None).unwrap().saved, 1);
     fleet.kill(0);
     fleet.start(0);
     let node = fleet.client(0);
-    assert_eq!(eventually("the node answers", || node.write(&batch(1), "k").ok()).saved, 1);
-    let Err(ClientError::Problem(problem)) = node.write(&batch(2), "k") else {
+    assert_eq!(eventually("the node answers", || node.write(&batch(1), "k", None).ok()).saved, 1);
+    let Err(ClientError::Problem(problem)) = node.write(&batch(2), "k", None) else {
         panic!("it was taken")
     };
     assert_eq!((problem.status, problem.code.as_str()), (422, "idempotency_key_reused"));
@@ -499,4 +499,90 @@ fn a_trend_counts_a_backlog_where_it_was_measured_as_json_and_as_csv() {
     );
     let too_fine = node.get::<Value>("/v1/observed/trend?key=p001/r&bucket_s=1");
     assert!(matches!(too_fine, Err(ClientError::Problem(problem)) if problem.status == 400));
+}
+
+fn ticket(node: &Client) -> String {
+    let status = || node.get::<api::Status>("/v1/status").ok()?.observed_ticket;
+    eventually("the node has read its log", status)
+}
+
+fn code(answer: Result<api::Saved, ClientError>) -> (u16, String) {
+    let Err(ClientError::Problem(problem)) = answer else { panic!("{answer:?}") };
+    (problem.status, problem.code)
+}
+
+#[test]
+fn a_batch_with_a_ticket_is_known_after_a_kill_and_refused_after_a_lost_disk() {
+    let mut fleet = Fleet::live(1);
+    let (node, batch) = (fleet.client(0), json!({"updates": [{"key": "p001/n", "add": 1}]}));
+    let before = ticket(&node);
+    let first = node.write(&batch, "k", Some(&before)).unwrap();
+    assert!(!first.repeat && first.ticket.is_some() && first.memory.is_some());
+    assert_eq!(
+        code(node.write(&batch, "other", Some("nonsense"))),
+        (400, "invalid_request".into())
+    );
+
+    fleet.kill(0);
+    fleet.start(0);
+    let again = eventually("the node answers", || node.write(&batch, "k", Some(&before)).ok());
+    assert_eq!((again.repeat, &again.memory), (true, &first.memory));
+    assert!(!node.write(&batch, "unsent", Some(&before)).unwrap().repeat);
+
+    fleet.kill(0);
+    fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+    fleet.start(0);
+    let fresh = ticket(&node);
+    assert_eq!(code(node.write(&batch, "k", Some(&before))), (409, "outcome_unknown".into()));
+    assert_ne!(node.write(&batch, "new", Some(&fresh)).unwrap().memory, first.memory);
+    let page: Value = node.get("/v1/observed?key=p001/n&stale=true").unwrap();
+    assert_eq!(page["values"][0]["value"], 1);
+}
+
+/// Member 0 leaves a reading and an alarm with member 1, and with member 2 their opposites from an empty disk.
+/// It never comes back. Gives what is then read, and what the command prints.
+fn after_two_disks(is_folder_lost: bool) -> (Value, Value, String) {
+    let mut fleet = Fleet::live(4);
+    (1..4).for_each(|node| fleet.stop(node));
+    let alarm = |verb: &str| json!({"key": "p001/alarms", verb: "GAS"});
+    for (holder, alarm) in [(1, alarm("insert")), (2, alarm("remove"))] {
+        fleet.start(holder);
+        ticket(&fleet.client(0));
+        write(&fleet.client(0), json!([{"key": "p001/r", "set": holder}, alarm]));
+        await_one_digest(&fleet, [0, holder].into_iter());
+        fleet.stop(holder);
+        fleet.kill(0);
+        fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+        is_folder_lost.then(|| fs::remove_file(fleet.folder(0).join("starts.json")).unwrap());
+        (holder == 1).then(|| fleet.start(0));
+    }
+    (1..4).for_each(|node| fleet.start(node));
+    (1..4).for_each(|node| fleet.await_state(node, "live"));
+    await_one_digest(&fleet, 1..4);
+    let page = fleet.client(3).get("/v1/observed?prefix=p001/&stale=true").unwrap();
+    let history = fleet.client(3).get("/v1/observed/history?key=p001/r&stale=true").unwrap();
+    let mut list = Command::new(TIDEWATCH);
+    list.args("observed list p001/ --stale --node p004 --fleet".split(' ')).arg(fleet.dir.path());
+    (page, history, output_of(&mut list))
+}
+
+#[test]
+fn the_list_of_starts_orders_two_lost_disks() {
+    let (page, history, printed) = after_two_disks(false);
+    assert_eq!([0, 1].map(|at| &page["values"][at]["value"]), [&json!([]), &json!(2)]);
+    assert!(!page.to_string().contains("doubt") && !printed.contains("DOUBT"), "{page}");
+    assert_eq!((&history["unordered"], &history["absent"]), (&Value::Null, &json!(["p001"])));
+    assert_eq!(history["last_writes"][0]["author"], "p001");
+}
+
+#[test]
+fn without_it_both_values_are_shown_in_doubt() {
+    let (page, history, printed) = after_two_disks(true);
+    let [alarms, reading] = [0, 1].map(|at| &page["values"][at]);
+    let shown = ["value", "others", "quality", "in_doubt"].map(|field| &reading[field]);
+    assert_eq!(json!(shown), json!([2, [1], "uncertain", true]));
+    let shown = ["value", "elements_in_doubt", "in_doubt"].map(|field| &alarms[field]);
+    assert_eq!(json!(shown), json!([["GAS"], ["GAS"], true]));
+    assert!(printed.contains("IN DOUBT, may be 1") && printed.contains("may be gone"), "{printed}");
+    assert_eq!(history["unordered"], json!(["p001"]));
 }

@@ -389,13 +389,14 @@ fn hear_member_2_and_restart(network: &mut Network) {
     network.restart(0);
 }
 
+/// No fact orders the first mark against that reading, which is therefore uncertain.
 #[test]
 fn a_mark_is_given_to_what_a_backup_wrote_under_a_former_key_unless_it_is_a_repeat() {
-    for (name, quality) in [("first", None), ("another", Some(Quality::Bad))] {
+    for (name, quality) in [("first", Quality::Uncertain), ("another", Quality::Bad)] {
         let mut network = after_a_backups_write(&[mark("p001/r")], &[set("p001/r", 5)]);
         send_with_ticket(&mut network, name, &[mark("p001/r")]);
         hear_member_2_and_restart(&mut network);
-        assert_eq!(source_once_healed(&mut network, "p001/r").quality, quality);
+        assert_eq!(source_once_healed(&mut network, "p001/r").quality, Some(quality));
     }
 }
 
@@ -405,7 +406,7 @@ fn nor_does_that_repeat_stand_if_its_first_comes_after_the_node_has_caught_up() 
     send_with_ticket(&mut network, "first", &[mark("p001/r")]);
     network.link(vec![(0, 2)]);
     network.run(120.0);
-    assert_eq!(source_once_healed(&mut network, "p001/r").quality, None, "the repeat stands");
+    assert_eq!(source_once_healed(&mut network, "p001/r").quality, Some(Quality::Uncertain));
 }
 
 #[test]
@@ -575,7 +576,7 @@ fn a_restart_between_two_branches_brings_back_no_repeat_on_a_backup() {
 }
 
 #[test]
-fn a_mark_of_a_former_keys_repeat_is_of_the_first_or_of_what_the_repeat_had_replaced() {
+fn a_mark_after_a_former_keys_repeat_is_of_the_first_and_hides_no_other_value() {
     for (key, last) in ["p001/r", "fleet/r"].into_iter().flat_map(|it| [(it, 5), (it, 7)]) {
         let mut network = fleet();
         let backup = back_up(&mut network);
@@ -591,7 +592,13 @@ fn a_mark_of_a_former_keys_repeat_is_of_the_first_or_of_what_the_repeat_had_repl
         meet(&mut network, 2);
         network.write(0, &[mark(key)]);
         for _ in 0..2 {
-            assert_eq!(read_once_healed(&mut network, key), register(last), "{key}");
+            read_once_healed(&mut network, key);
+            let both = Shown::Either(vec![Value::Int(5), Value::Int(7)]);
+            assert_eq!(
+                network.shown(1, key),
+                if last == 5 { sure(register(5)) } else { both },
+                "{key}"
+            );
             assert_eq!(source_once_healed(&mut network, key).quality, Some(Quality::Bad));
             network.restart(0);
         }

@@ -33,8 +33,10 @@ struct Member {
     log: Vec<u32>,
     answers: Vec<Answer>,
     /// The keyed batches that it answered as saved before: the packed key, and each update.
-    repeats: Vec<(Vec<u8>, Vec<(String, Action)>)>,
+    repeats: Vec<(Vec<u8>, Batch)>,
 }
+
+type Batch = Vec<(String, Action)>;
 
 #[derive(Serialize, Deserialize)]
 struct Answer {
@@ -105,7 +107,9 @@ enum Likeness {
 fn likeness(old: &[String], new: Option<&Reading>) -> Likeness {
     let fields = new.map_or(Vec::new(), fields);
     let Some(new) = new.filter(|_| fields != old) else {
-        return if fields == old { Likeness::Same } else { Likeness::Different };
+        // An empty set and none at all have the same elements.
+        let is_empty = new.is_none() && old.first().is_some_and(|it| it == "Set([])");
+        return if fields == old || is_empty { Likeness::Same } else { Likeness::Different };
     };
     let is_marked = ["Some(Bad)", "Some(Stale)"].contains(&fields[3].as_str());
     let is_shown = |old: &String| match &new.content {

@@ -364,7 +364,7 @@ fn read_after_a_repeat(
     network.write(0, std::slice::from_ref(later));
     network.run(5.0);
     network.cut_off(|index| index == 0);
-    network.restart_on(0, if is_old { disk } else { Disk::default() });
+    network.restore(0, if is_old { disk } else { Disk::default() });
     new[0].inspect(|&it| network.write(0, std::slice::from_ref(it)));
     send(&mut network, "first", std::slice::from_ref(first));
     new[1].inspect(|&it| network.write(0, std::slice::from_ref(it)));
@@ -489,7 +489,24 @@ fn a_repeat_undoes_nothing_whichever_key_signed_it_and_the_first() {
                     (at == 2).then(|| network.write(0, &new));
                 });
                 for _ in 0..2 {
-                    let read = network.read(1, key);
+                    let mut read = network.read(1, key);
+                    // No fact orders what is written under a former key against what the later one wrote.
+                    match network.shown(1, key) {
+                        Shown::Sure(_) => {}
+                        doubt if keys != [true, false] || at == 0 => panic!("{doubt:?}"),
+                        Shown::Either(values) => {
+                            let mut values = values.into_iter().map(Content::Register);
+                            read = values.find(|it| Some(it) == expected.as_ref());
+                        }
+                        Shown::Doubted(Content::Set(mut set), doubted) => {
+                            let is_right = |it: &String| matches!(expected, Some(Content::Set(right)) if right.contains(it));
+                            set.retain(|it| {
+                                is_right(it) || !doubted.contains(&Value::Text(it.clone()))
+                            });
+                            read = Some(Content::Set(set));
+                        }
+                        Shown::Doubted(..) => {}
+                    }
                     assert_eq!(&read, expected, "{keys:?}: {first:?}, {later:?}, {new:?} at {at}");
                     network.restart(0);
                     network.write(0, &[set("p001/other", 1)]);
@@ -805,7 +822,7 @@ fn applies_each_batch_once(seed: u64, has_marks: bool) -> Result<(), String> {
     }
     network.run(5.0);
     let with_the_firsts = network.nodes[0].disk.clone();
-    in_a_cut(&mut network, disk, |network| {
+    in_a_cut(&mut network, Disk { is_copy: true, ..disk }, |network| {
         for _ in 0..10 {
             let (event, repeated) = (drawn.rng.random_range(0..14), drawn.rng.random_range(0..6));
             let (word, ()) = match event {
@@ -958,6 +975,7 @@ fn readers_hold_the_very_same_bytes_whichever_of_two_machines_came_first_and_so_
         for disk in order {
             network.rng = ChaCha8Rng::seed_from_u64(disk as u64);
             network.restart_with(0, Disk::default(), Vec::new());
+            network.nodes[0].is_isolated = true;
             network.nodes[0].clock_ahead = Duration::from_secs(100 * disk as u64) - network.uptime;
             network.write(0, &[[insert, remove][disk - 1]("p001/alarms", "A")]);
             network.link(vec![(0, disk)]);

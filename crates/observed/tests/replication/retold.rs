@@ -66,11 +66,9 @@ fn tell(story: &[Event], is_whole: bool) -> Shown {
                 give_a_new_key(&mut network);
                 (0..NODES).for_each(|node| network.restart(node));
             }
-            Lose => network.restore(0, Disk::default()),
+            Lose => network.restart_on(0, Disk::default()),
             BackUp(at) => backups[*at] = Some(network.nodes[0].disk.clone()),
-            PutBack(at) => {
-                network.restart_on(0, backups[*at].clone().unwrap_or_default());
-            }
+            PutBack(at) => network.restore(0, backups[*at].clone().unwrap_or_default()),
             Reach(peers) => network.link(peers.iter().map(|&it| (0, it)).collect()),
             CutOff(node) => {
                 network.link(ring(NODES, &[1, 2]));

@@ -32,6 +32,13 @@ impl NodeState {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct LateUpdates {
+    pub author: String,
+    /// The members that have vouched for what its retired key signed.
+    pub vouchers: Vec<String>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub name: String,
     pub state: NodeState,
@@ -68,6 +75,10 @@ pub struct Status {
     /// Another machine has written observed state with this node's key since this start.
     #[serde(default)]
     pub observed_twin: bool,
+    /// Updates that have lately come in under keys that were retired long before. A vessel that was
+    /// dark may have brought them, or the accomplice of a key's thief. Ask the vouchers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub observed_late: Vec<LateUpdates>,
     /// How much of it a proof of finality can be had for.
     pub certified_position: u64,
     pub epoch: u64,

@@ -51,7 +51,7 @@ pub async fn time_proposals(api: Api) -> Result<(), Problem> {
 
 pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Problem> {
     let vitals = vitals::vitals(&api).await?;
-    let Glance { progress, view, disk_failure, .. } = api.node.telemetry().glance();
+    let Glance { progress, view, disk_failure, late_arrivals, .. } = api.node.telemetry().glance();
     let mut scrape = Scrape::of(&vitals, disk_failure.is_some());
     let is_outdated = vitals.must_upgrade.is_some();
     scrape.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
@@ -68,6 +68,8 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
         let help = "Alarms of a turbine that is not isolated, by a retraction that is pending here";
         scrape.gauge("alarms_unordered", help, unordered as f64);
     }
+    let help = "Members under whose retired keys updates have lately come in, long after";
+    scrape.gauge("observed_late_authors", help, late_arrivals.len() as f64);
     scrape.add_observed(progress, view.map_or(0, |view| view.cells()));
     scrape.add_meters(api.node.meters());
     if let Some((free, size)) = api.history.disk_bytes() {

@@ -18,7 +18,7 @@ use serde_json::json;
 use tidewatch_fleet::{MemberSet, Roster, StartId};
 use tidewatch_observed::{Cursor, IdempotencyKey, Lagged, Ticket, View, WriteError};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
 use super::access::{Reporter, authenticate};
@@ -26,7 +26,9 @@ use super::decisions::idempotency_key;
 use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
 use super::record::name;
-use super::{Api, Batch, HEARTBEAT, Problem, Reading, Readings, Saved, TICKET_HEADER, limits};
+use super::{
+    Api, Batch, HEARTBEAT, LateUpdates, Problem, Reading, Readings, Saved, TICKET_HEADER, limits,
+};
 use crate::runtime::{Sender, Written};
 
 const PAGE_VALUES_MAX: usize = 2000;
@@ -155,6 +157,22 @@ pub(super) fn incomplete(api: &Api, roster: &Roster, keys: &str) -> Vec<String> 
     let owner = keys.split_once('/').map(|it| it.0);
     members.retain(|it| owner.is_none_or(|owner| owner == it || owner == "fleet"));
     members
+}
+
+/// Status must answer even while the voting thread does not, and then names no vouchers.
+pub(super) async fn late_updates(
+    api: &Api,
+    roster: &Roster,
+    authors: &MemberSet,
+) -> Vec<LateUpdates> {
+    let mut late = Vec::new();
+    for author in authors.iter() {
+        let vouchers = api.node.with(move |node, _, _| node.ledger().vouches().vouchers(author));
+        let vouchers = timeout(LOOK_EVERY, vouchers).await.ok().and_then(Result::ok);
+        let vouchers = names(roster, &vouchers.unwrap_or_default());
+        late.push(LateUpdates { author: name(roster, author), vouchers });
+    }
+    late
 }
 
 pub(super) fn names(roster: &Roster, members: &MemberSet) -> Vec<String> {

@@ -26,8 +26,12 @@ impl From<tidewatch_node::State> for NodeState {
 #[utoipa::path(get, path = "/v1/status", tag = "node", responses((status = OK, body = Status)))]
 pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
     let Vitals { status, now, fleet, must_upgrade, .. } = vitals(&api).await?;
-    let Glance { progress: observed, view, ticket, disk_failure, .. } =
+    let Glance { progress: observed, view, ticket, disk_failure, late_arrivals, .. } =
         api.node.telemetry().glance();
+    let observed_late = match &view {
+        Some(view) => super::observed::late_updates(&api, &view.roster, &late_arrivals).await,
+        None => Vec::new(),
+    };
     // Until its log has been read, its state is equal to no other node's.
     let observed_digest =
         view.map_or_else(|| Hash::of("unread state", &status.name), |view| view.digest());
@@ -48,6 +52,7 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
         observed_ticket: ticket.map(|it| it.to_string()),
         observed_memory: ticket.map(super::observed::memory),
         observed_twin: observed.has_twin,
+        observed_late,
         certified_position: status.certified_position,
         epoch: status.epoch,
         round: status.round,

@@ -139,6 +139,16 @@ fn status(status: Status) {
     if let Some(failure) = &status.disk_failure {
         print::line(print::plain(&format!("It can SAVE NOTHING: {failure}.")));
     }
+    if status.observed_twin {
+        print::line("ANOTHER MACHINE is writing observed state with its key. Stop one of the two.");
+    }
+    for late in &status.observed_late {
+        let (author, vouchers) = (&late.author, late.vouchers.join(", "));
+        let late = format!(
+            "LATE UPDATES have come under a retired key of {author}, vouched for by: {vouchers}."
+        );
+        print::line(print::plain(&late));
+    }
     let margin = match weight.margin() {
         spare @ 0.. => format!("{spare} to spare"),
         short => format!("{} SHORT", -short),

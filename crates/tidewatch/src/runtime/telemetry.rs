@@ -53,6 +53,8 @@ pub struct Glance {
     pub disk_failure: Option<String>,
     /// The authors of whom a neighbour claimed something that was given up on.
     pub incomplete: MemberSet,
+    /// Those under whose retired keys something has come in long after the retirement.
+    pub late_arrivals: MemberSet,
     takes_keyed_writes: bool,
 }
 
@@ -296,6 +298,7 @@ impl Worker {
             progress,
             ticket: Some(self.replica.ticket()),
             incomplete: self.replica.incomplete(),
+            late_arrivals: self.replica.late_arrivals(now.uptime),
             takes_keyed_writes: !self.replica.awaits_receipts(now.uptime),
             view: Some(self.replica.view()),
             disk_failure: self.replica.disk_failure().cloned(),

@@ -86,7 +86,7 @@ fn await_the_liars_state(fleet: &Fleet) {
 fn a_trend_is_answered_though_a_liar_fills_its_gap_with_numbers_that_are_none() {
     let (fleet, liar) = Liar::in_a_fleet();
     // With no run to send, it leaves a gap in everybody's history.
-    liar.keep(&[whole(&liar.first(liar.stream(1), Op::Set(Value::Int(1), Source::default())))]);
+    liar.keep(&[whole(&liar.first(liar.stream(1), Op::plain(Value::Int(1))))]);
     let (tell, started) = mpsc::channel();
     thread::spawn(move || {
         let config = liar.folder.config().unwrap();
@@ -100,7 +100,8 @@ fn a_trend_is_answered_though_a_liar_fills_its_gap_with_numbers_that_are_none() 
         tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
             while let Ok(question) = questions.recv().await {
                 let (time, action) = (question.query.to, Action::Set(Value::Float(f64::NAN)));
-                let items = vec![Item::Update { author: LIAR, time, action }; 2];
+                let items =
+                    vec![Item::Update { author: LIAR, time, action, is_inherited: false }; 2];
                 let page = Page { items, next: None };
                 let _ = telemetry.with(move |replica, _, _| replica.answer(&question, &page)).await;
             }
@@ -170,13 +171,16 @@ fn a_node_saves_writes_and_gives_its_status_while_a_client_lists_a_liars_key() {
 fn a_liars_long_unit_does_not_make_history_take_a_gigabyte() {
     let (mut fleet, liar) = Liar::in_a_fleet();
     let (start, unit) = (liar.stream(1), Some("u".repeat(100_000)));
-    let first = liar.first(start, Op::Set(Value::Bool(true), Source { unit, ..Source::default() }));
+    let first = liar.first(
+        start,
+        Op::Set(Value::Bool(true), Source { unit, ..Source::default() }, Default::default()),
+    );
     liar.keep(&[whole(&first)]);
     fleet.start(0);
     await_the_liars_state(&fleet);
     fleet.kill(0);
 
-    let steps = vec![Step::Apply(0, Op::Set(Value::Bool(true), Source::default())); 10_000];
+    let steps = vec![Step::Apply(0, Op::plain(Value::Bool(true))); 10_000];
     let batches = Batch { steps, ..Batch::default() }.pack();
     let next = first.contribution().fold(Owner::Checked, start, &batches).unwrap();
     let next = liar.sign(start, next);
