@@ -550,6 +550,8 @@ fn after_two_disks(is_folder_lost: bool) -> (Value, Value, String) {
         ticket(&fleet.client(0));
         write(&fleet.client(0), json!([{"key": "p001/r", "set": holder}, alarm]));
         await_one_digest(&fleet, [0, holder].into_iter());
+        // History is answered only once all that the node holds is flushed.
+        all(&fleet.client(holder), "/v1/observed/history?key=p001/r&stale=true", "updates");
         fleet.stop(holder);
         fleet.kill(0);
         fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
