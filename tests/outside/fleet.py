@@ -141,7 +141,8 @@ class Fleet:
         if has_register:
             self.people = People(folder / "register", count, count - vessels)
             record.note("register", platforms=self.people.platforms)
-            self.command(*init, "--register", folder / "register", "--domain", "localhost").check_returncode()
+            pages = "--domain", "localhost", "--signing-origin", "http://sign.localhost:7399"
+            self.command(*init, "--register", folder / "register", *pages).check_returncode()
             self.people.take_keys(self.folder / "people")
         else:
             self.command(*init).check_returncode()

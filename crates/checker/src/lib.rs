@@ -58,10 +58,18 @@ pub enum Step<Id, Who> {
     Isolation {
         lockout: Id,
         after: Option<u64>,
+        is_signed: bool,
+    },
+    /// `until` is by the caller's clock.
+    ProveDead {
+        lockout: Id,
+        after: Option<u64>,
+        until: u64,
     },
     Retraction {
         turbine: String,
         position: u64,
+        is_signed: bool,
     },
 }
 
@@ -75,6 +83,18 @@ pub struct Lockout<Id, Who> {
     pub is_isolated: bool,
     /// The position of its last.
     pub retraction: Option<u64>,
+    /// A person has retracted, and no person has answered.
+    pub is_reported: bool,
+    /// By whom, and until when.
+    pub proved_dead: Option<(Vec<Who>, u64)>,
+}
+
+/// What a permit says that a turbine's isolation rests on.
+#[derive(Debug, Clone)]
+pub enum Word<Who> {
+    None,
+    Platform,
+    People(Vec<Who>, u64),
 }
 
 #[derive(Debug, Clone)]
@@ -86,22 +106,47 @@ pub struct Dispatch<Id, Who> {
 
 /// The live lockouts.
 #[derive(Debug, Clone)]
-pub struct Lockouts<Id, Who>(BTreeMap<Id, Lockout<Id, Who>>);
+pub struct Lockouts<Id, Who> {
+    live: BTreeMap<Id, Lockout<Id, Who>>,
+    /// Each person's, as far as the caller knows them.
+    pub crews: Vec<(Who, String)>,
+}
 
 impl<Id, Who> Default for Lockouts<Id, Who> {
     fn default() -> Self {
-        Lockouts(BTreeMap::new())
+        Lockouts { live: BTreeMap::new(), crews: Vec::new() }
     }
 }
 
 impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
     /// By id.
     pub fn iter(&self) -> impl Iterator<Item = (&Id, &Lockout<Id, Who>)> {
-        self.0.iter()
+        self.live.iter()
     }
 
     pub fn on(&self, turbine: &str) -> Option<&Lockout<Id, Who>> {
-        self.0.values().find(|lockout| lockout.turbine == turbine)
+        self.live.values().find(|lockout| lockout.turbine == turbine)
+    }
+
+    /// Whether a permit may say this at `now`. Whether the turbine needs a word is for the caller to say.
+    pub fn permits(&self, turbine: &str, people: &[Who], word: &Word<Who>, now: u64) -> Verdict {
+        let live = self.on(turbine).ok_or("a permit needs a lockout")?;
+        let crew = &live.dispatch.as_ref().ok_or("a permit needs a crew")?.crew;
+        let locked_on = live.locks.iter().map(|(_, person)| person);
+        let sent = locked_on.filter(|it| self.is_of(it, crew));
+        require(sent.eq(people), "a permit lists its crew's locks, and no others")?;
+        let stands = match word {
+            Word::None => live.retraction.is_none(),
+            Word::Platform => live.is_isolated,
+            Word::People(by, until) => {
+                now <= *until && live.proved_dead == Some((by.clone(), *until))
+            }
+        };
+        require(stands, "a permit rests on a word that stands")
+    }
+
+    fn is_of(&self, person: &Who, crew: &str) -> bool {
+        self.crews.iter().any(|(it, own)| it == person && own == crew)
     }
 
     /// Takes a step that was granted under this id, or says which rule it breaks. The first of the
@@ -111,12 +156,17 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
         match step {
             Step::Lockout { turbine } => {
                 require(self.on(&turbine).is_none(), "a turbine has one live lockout")?;
-                let (dispatch, locks, is_isolated, retraction) = (None, Vec::new(), false, None);
-                let holder = asker;
-                self.0.insert(
-                    id,
-                    Lockout { turbine, holder, dispatch, locks, is_isolated, retraction },
-                );
+                let lockout = Lockout {
+                    turbine,
+                    holder: asker,
+                    dispatch: None,
+                    locks: Vec::new(),
+                    is_isolated: false,
+                    retraction: None,
+                    is_reported: false,
+                    proved_dead: None,
+                };
+                self.live.insert(id, lockout);
             }
             Step::Dispatch { lockout, crew } => {
                 self.send(&lockout, Dispatch { id, crew, by: asker })?
@@ -141,12 +191,12 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
             }
             Step::LockOff { lock } => {
                 let own = (lock, asker);
-                let on = self.0.values_mut().find(|lockout| lockout.locks.contains(&own));
+                let on = self.live.values_mut().find(|lockout| lockout.locks.contains(&own));
                 on.ok_or("only its owner takes a lock off")?.locks.retain(|it| *it != own);
             }
             Step::Handover { grant, to } => {
                 let owner =
-                    self.0.iter_mut().find_map(|(id, lockout)| match &mut lockout.dispatch {
+                    self.live.iter_mut().find_map(|(id, lockout)| match &mut lockout.dispatch {
                         Some(dispatch) if dispatch.id == grant => Some(&mut dispatch.by),
                         _ => (*id == grant).then_some(&mut lockout.holder),
                     });
@@ -169,15 +219,26 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
                     self.end(&lockout)?;
                 }
             }
-            Step::Isolation { lockout, after } => {
+            Step::Isolation { lockout, after, is_signed } => {
                 let live = self.live(&lockout)?;
                 let names_it = live.retraction.is_none_or(|last| after == Some(last));
                 require(names_it, "a word of isolation names the last retraction")?;
-                live.is_isolated = true;
+                require(is_signed || !live.is_reported, "only a person answers a person")?;
+                (live.is_isolated, live.is_reported) = (true, false);
             }
-            Step::Retraction { turbine, position } => {
-                for live in self.0.values_mut().filter(|it| it.turbine == turbine) {
+            Step::ProveDead { lockout, after, until } => {
+                let live = self.live(&lockout)?;
+                require(after == live.retraction, "a word of isolation names the last retraction")?;
+                require(
+                    matches!(askers, [one, other] if one != other),
+                    "two people prove it dead",
+                )?;
+                (live.proved_dead, live.is_reported) = (Some((askers.into(), until)), false);
+            }
+            Step::Retraction { turbine, position, is_signed } => {
+                for live in self.live.values_mut().filter(|it| it.turbine == turbine) {
                     (live.is_isolated, live.retraction) = (false, Some(position));
+                    (live.proved_dead, live.is_reported) = (None, live.is_reported || is_signed);
                 }
             }
         }
@@ -185,12 +246,16 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
     }
 
     fn live(&mut self, lockout: &Id) -> Result<&mut Lockout<Id, Who>, &'static str> {
-        self.0.get_mut(lockout).ok_or("only a live lockout is acted on")
+        self.live.get_mut(lockout).ok_or("only a live lockout is acted on")
     }
 
     fn send(&mut self, lockout: &Id, dispatch: Dispatch<Id, Who>) -> Verdict {
-        let mut sent = self.0.values().flat_map(|lockout| &lockout.dispatch);
+        let mut sent = self.live.values().flat_map(|lockout| &lockout.dispatch);
         require(sent.all(|it| it.crew != dispatch.crew), "a crew has one place")?;
+        let others = self.live.iter().filter(|(id, _)| *id != lockout);
+        let mut locks = others.flat_map(|(_, other)| &other.locks);
+        let is_elsewhere = locks.any(|(_, person)| self.is_of(person, &dispatch.crew));
+        require(!is_elsewhere, "a crew is not sent away from its locks")?;
         let live = self.live(lockout)?;
         require(live.dispatch.is_none(), "a lockout has one crew")?;
         live.dispatch = Some(dispatch);
@@ -199,7 +264,7 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
 
     /// Ends a dispatch, and gives its lockout.
     fn recall(&mut self, dispatch: &Id, by: &Who) -> Result<Id, &'static str> {
-        let ended = self.0.iter_mut().find_map(|(id, lockout)| {
+        let ended = self.live.iter_mut().find_map(|(id, lockout)| {
             lockout.dispatch.take_if(|it| it.id == *dispatch && it.by == *by).map(|_| id.clone())
         });
         ended.ok_or("only the dispatcher clears or relieves")
@@ -207,7 +272,7 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
 
     fn end(&mut self, lockout: &Id) -> Verdict {
         require(self.live(lockout)?.locks.is_empty(), "no release with a lock on")?;
-        self.0.remove(lockout);
+        self.live.remove(lockout);
         Ok(())
     }
 }

@@ -1,11 +1,11 @@
 use super::Step::*;
-use super::{Lockouts, Verdict};
+use super::{Lockouts, Verdict, Word};
 
 type Step = super::Step<u8, &'static str>;
 
 /// Ann holds lockout 1, with her crew (2) and Bob's lock (3) on it. She also holds 4, which has only
 /// Bob's lock (5), and 6, which has nothing.
-fn after(step: Step, askers: &[&'static str]) -> Verdict {
+fn at_work() -> Lockouts<u8, &'static str> {
     let steps = [
         (Lockout { turbine: "T1".into() }, "ann"),
         (Dispatch { lockout: 1, crew: "C1".into() }, "ann"),
@@ -16,7 +16,12 @@ fn after(step: Step, askers: &[&'static str]) -> Verdict {
     ];
     let mut lockouts = Lockouts::default();
     (1..).zip(steps).for_each(|(id, (step, by))| lockouts.grant(id, step, &[by]).unwrap());
-    lockouts.grant(7, step, askers)
+    lockouts.crews = vec![("bob", "C1".into()), ("dag", "C3".into())];
+    lockouts
+}
+
+fn after(step: Step, askers: &[&'static str]) -> Verdict {
+    at_work().grant(7, step, askers)
 }
 
 fn overriding(seen: &[&'static str], remove: &[&'static str]) -> Step {
@@ -64,4 +69,34 @@ fn each_rule_can_be_broken() {
     ] {
         assert_eq!(after(step.clone(), &[asker]), Err(rule), "{step:?}");
     }
+}
+
+#[test]
+fn a_stray_lock_keeps_its_crew_from_being_sent_and_is_on_no_permit() {
+    let mut lockouts = at_work();
+    lockouts.grant(7, LockOn { lockout: 1, person: "dag" }, &["dag"]).unwrap();
+    let sent = lockouts.grant(8, Dispatch { lockout: 6, crew: "C3".into() }, &["ann"]);
+    assert_eq!(sent, Err("a crew is not sent away from its locks"));
+    let lists = |people| lockouts.permits("T1", people, &Word::None, 0).is_ok();
+    assert_eq!([lists(&["bob"]), lists(&["bob", "dag"]), lists(&[])], [true, false, false]);
+}
+
+#[test]
+fn a_persons_retraction_is_answered_only_by_people_who_name_it() {
+    let mut lockouts = at_work();
+    let retraction = |position| Retraction { turbine: "T1".into(), position, is_signed: true };
+    let proving = |after| ProveDead { lockout: 1, after, until: 100 };
+    lockouts.grant(7, retraction(7), &["dag"]).unwrap();
+    let plants = Isolation { lockout: 1, after: Some(7), is_signed: false };
+    assert_eq!(lockouts.grant(8, plants, &["plant"]), Err("only a person answers a person"));
+    assert!(lockouts.grant(8, proving(None), &["ann", "cy"]).is_err());
+    assert!(lockouts.grant(8, proving(Some(7)), &["ann", "ann"]).is_err());
+    lockouts.grant(8, proving(Some(7)), &["ann", "cy"]).unwrap();
+
+    let theirs = Word::People(vec!["ann", "cy"], 100);
+    let holds = |word, now| lockouts.permits("T1", &["bob"], word, now).is_ok();
+    assert!(holds(&theirs, 100) && !holds(&theirs, 101));
+    assert!(!holds(&Word::Platform, 0) && !holds(&Word::None, 0));
+    lockouts.grant(9, retraction(9), &["dag"]).unwrap();
+    assert!(lockouts.permits("T1", &["bob"], &theirs, 0).is_err());
 }

@@ -91,7 +91,8 @@ fn working_day() -> Vec<Proposal> {
         let mut request = Request { reason: Some("why".into()), ..Request::by("crew", decision) };
         request.consent = Some(unsigned.clone().into());
         let challenge = request.challenge(REHEARSAL.genesis.fleet(), LIAR);
-        let sign = |&person: &usize| (name(person), Phone::of(&name(person)).sign(challenge));
+        let sign =
+            |&person: &usize| (name(person), Phone::of(&name(person)).sign(&request, challenge));
         request.consent =
             Some(Consent { signatures: people.iter().map(sign).collect(), ..unsigned }.into());
         day.push(liars_proposal(
@@ -103,7 +104,7 @@ fn working_day() -> Vec<Proposal> {
     };
     let lockout = ask(&[2], Decision::Lockout { turbine: "T1".into() }).id();
     let dispatch = ask(&[2], Decision::Dispatch { lockout, crew: "C0".into() }).id();
-    ask(&[], Decision::Isolation { lockout, after: None });
+    ask(&[], Decision::Isolation { lockout, after: None, source: None });
     ask(&[], Decision::Retraction(Retracted::Turbine("T1".into())));
     let lock = ask(&[3], Decision::LockOn { lockout, person: name(3) }).id();
     ask(&[2], Decision::Relieve { dispatch, crew: "C1".into() });

@@ -93,6 +93,7 @@ impl Fleet {
         if register {
             write_register(rows.path())?;
             init.arg("--register").arg(rows.path()).args(["--domain", trial::DOMAIN]);
+            init.args(["--signing-origin", trial::SIGNING_ORIGIN]);
         }
         let output = init.output().context("cannot start `tidewatch`")?;
         let complaint = String::from_utf8_lossy(&output.stderr);

@@ -12,7 +12,8 @@ use tidewatch_fleet::{
     Crypto, Hash, PublicKey, Purpose, SecretKey, Signature, Statement, Timestamp,
 };
 
-use crate::{Assertion, Passkey, Person, Role};
+use crate::passkey::host_of;
+use crate::{Assertion, Passkey, Person, Register, Request, Role, words};
 
 /// An enrolment has the most: the new key's, and two controllers'.
 pub(crate) const SIGNATURES_MAX: usize = 3;
@@ -98,19 +99,31 @@ impl PersonalSignature {
     pub(crate) fn holds(
         &self,
         crypto: &Crypto,
-        domain: Option<&str>,
+        register: &Register,
         key: &PersonalKey,
-        digest: Hash,
+        (request, digest): (&Request, Hash),
     ) -> bool {
         match (self, key) {
             (&PersonalSignature::File(signature), &PersonalKey::File(key)) => {
                 crypto.verify(&Statement { key, purpose: Purpose::Consent, digest, signature })
             }
             (PersonalSignature::Passkey(assertion), PersonalKey::Passkey(key)) => {
-                domain.is_some_and(|domain| assertion.holds(key, domain, digest))
+                match register.signing_origin().filter(|it| assertion.was_made_at(it)) {
+                    Some(origin) => {
+                        let with_words = words::challenge(digest, &words::request(request));
+                        host_of(origin).is_some_and(|host| assertion.holds(key, host, with_words))
+                    }
+                    None => register.domain().is_some_and(|it| assertion.holds(key, it, digest)),
+                }
             }
             _ => false,
         }
+    }
+
+    /// Whether it is a passkey's, and was made on any other page than the signing page.
+    pub(crate) fn is_of_a_console(&self, signing_origin: Option<&str>) -> bool {
+        matches!(self, PersonalSignature::Passkey(it)
+            if !signing_origin.is_some_and(|origin| it.was_made_at(origin)))
     }
 }
 

@@ -58,10 +58,13 @@ pub enum Decision {
     },
     Override(Box<Override>),
     /// A platform's word that the turbine is isolated.
+    #[serde(with = "crate::grown::word")]
     Isolation {
         lockout: Hash,
         /// The position of the lockout's last retraction, as whoever speaks knew it.
         after: Option<u64>,
+        /// The bridge that heard it from the plant.
+        source: Option<String>,
     },
     Withdraw(Enclosed),
     /// The first step of an enrolment, at the node where the key was made.
@@ -78,7 +81,7 @@ pub enum Decision {
         person: String,
     },
     Register(Box<Amendment>),
-    /// A platform's word that a turbine is not isolated. It never expires, and can't be withdrawn.
+    /// A platform's or a person's word that a turbine is not isolated. It never expires, and can't be withdrawn.
     Retraction(Retracted),
     /// Another member's proposal, whose key was replaced while it was pending.
     Forward(Box<Forward>),
@@ -96,6 +99,15 @@ pub enum Decision {
     },
     /// A part of the register that was changed at its author, by a decision that a refounding left out.
     Doubt(Box<Doubt>),
+    /// A supervisor at the worksite has proved the turbine dead, and a controller countersigns.
+    ProveDead {
+        lockout: Hash,
+        /// As for a platform's word.
+        after: Option<u64>,
+        person: String,
+        /// From when it was drafted.
+        lasts: Duration,
+    },
 }
 
 /// Which turbine a retraction is about.
@@ -147,7 +159,7 @@ impl Enclosed {
         self.open().map(|proposal| proposal.id())
     }
 
-    pub(crate) fn open(&self) -> Option<Proposal> {
+    pub fn open(&self) -> Option<Proposal> {
         codec::decode(&self.0).ok()
     }
 }
@@ -176,6 +188,7 @@ impl Decision {
             Decision::Handover { .. } => "handover",
             Decision::Override(_) => "override",
             Decision::Isolation { .. } | Decision::Retraction(_) => "isolation",
+            Decision::ProveDead { .. } => "prove_dead",
             Decision::Withdraw(_) => "withdraw",
             Decision::OfferKey { .. } => "offer_key",
             Decision::Enrol { .. } => "enrol",
@@ -243,7 +256,9 @@ impl Decision {
         match self {
             Clear { .. } | Release { .. } | LockOff { .. } => Some(FREEING_EXPIRY),
             Isolation { .. } => Some(FREEING_EXPIRY),
-            Override(_) | EndHold { overrides: true, .. } => Some(OVERRIDE_EXPIRY),
+            Override(_) | EndHold { overrides: true, .. } | ProveDead { .. } => {
+                Some(OVERRIDE_EXPIRY)
+            }
             EndHold { overrides: false, .. } => Some(FREEING_EXPIRY),
             Dispatch { .. } | Relieve { .. } | Handover { .. } => Some(USUAL_EXPIRY),
             OfferKey { .. } | Enrol { .. } | Revoke { .. } | Register(_) => Some(USUAL_EXPIRY),
@@ -271,6 +286,7 @@ impl Decision {
                 Some(*id)
             }
             Isolation { lockout: id, .. }
+            | ProveDead { lockout: id, .. }
             | Clear { dispatch: id }
             | Relieve { dispatch: id, .. } => Some(*id),
             LockOff { lock: id } | Handover { grant: id, .. } => Some(*id),
@@ -295,7 +311,9 @@ impl Decision {
         use Decision::*;
         match self {
             LockOn { person, .. } | Handover { to: person, .. } | Revoke { person } => vec![person],
-            OfferKey { person, .. } | Enrol { person, .. } => vec![person],
+            OfferKey { person, .. } | Enrol { person, .. } | ProveDead { person, .. } => {
+                vec![person]
+            }
             Void(it) => vec![&it.person],
             Doubt(it) if matches!(**it, crate::Doubt::Key { .. } | crate::Doubt::Role { .. }) => {
                 vec![it.name()]

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberSet, Timestamp};
 
-use crate::{Proposal, Refusal};
+use crate::{Basis, Proposal, Refusal};
 
 /// A proposal, and how it was judged.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,10 +45,9 @@ pub struct Scope {
 #[serde(deny_unknown_fields)]
 pub struct Boarding {
     pub crew: String,
-    /// Those with a lock on.
+    /// Those of it who had a lock on.
     pub people: Vec<String>,
-    /// Its platform had said so. Otherwise the register does not ask it to.
-    pub isolated: bool,
+    pub isolated: Basis,
 }
 
 /// The little of an entry that a permit shows, and a hash of it all.

@@ -4,11 +4,7 @@
 //! The first two hold by the shape of the data. No rule here reads the time or the roster, so a
 //! grant can't lapse with either. Each rule is a check that yields a [`Change`], and only a change
 //! alters the state, so screening a request and judging a proposal can't drift apart. Who may ask
-//! for what is for `authority` to say.
-//!
-//! Words on isolation may be ordered the wrong way round, and no clock can say which came last. So
-//! a retraction always stands, and "isolated" counts only if it names the last one by its position.
-//! Nobody knows that before the retraction is final, so whoever names it spoke after it.
+//! for what is for `authority` to say, and whose word counts for `isolation`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Roster, Timestamp};
 
 use crate::names::Index;
-use crate::{Aboard, Held, Hold, Override, Refusal, canonical};
+use crate::{Aboard, Held, Hold, Isolation, Override, ProvedDead, Refusal, canonical};
 
 /// Past this many lockouts, which is many times the turbines, each member's tokens are kept to
 /// their share. Liars can then neither grow the ledger without bound nor keep others from locking out.
@@ -76,6 +72,10 @@ pub struct Lockout {
     /// The register asks for its platform's word, or a retraction may stand that it does not show.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
+    /// It may have lapsed. No retraction has followed it.
+    pub proved_dead: Option<ProvedDead>,
+    /// A person who has said that it is not isolated, until a supervisor has answered that.
+    pub reported_by: Option<String>,
     /// The position of its last retraction, plus [`REFOUNDING_STEP`] for each refounding.
     pub retraction: Option<u64>,
     /// The position of the decision that last changed it.
@@ -97,25 +97,11 @@ pub struct Lock {
     pub id: Hash,
     pub person: String,
     pub since: Timestamp,
-}
-
-/// A platform's latest word.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Isolation {
-    pub isolated: bool,
-    pub by: MemberId,
-    /// When that was agreed.
-    pub said: Timestamp,
+    /// When another crew took the place of its owner's.
+    pub relieved: Option<Timestamp>,
 }
 
 impl Lockout {
-    /// A crew is sent, and the platform has said what the register asks for and nothing against it.
-    pub fn is_safe_to_board(&self) -> bool {
-        self.dispatch.is_some()
-            && self.holds.is_empty()
-            && self.isolation.map_or(!self.needs_isolation, |it| it.isolated)
-    }
-
     pub fn aboard(&self) -> Aboard {
         let dispatch = self.dispatch.as_ref();
         Aboard {
@@ -160,24 +146,31 @@ impl Lockout {
         self.holder.person().into_iter().chain(dispatcher).chain(locks)
     }
 
-    /// Those who are on it or may be, each by its dispatch or its hold.
+    /// Those who are on it or may be, each by their lock or their hold.
+    pub(crate) fn locked_on(&self) -> impl Iterator<Item = (Hash, &String)> {
+        let held = self.holds.iter().filter_map(|it| Some((it.id, it.person()?)));
+        self.locks.iter().map(|it| (it.id, &it.person)).chain(held)
+    }
+
+    /// The crews that are on it or may be, each by its dispatch or its hold.
     fn crews(&self) -> impl Iterator<Item = (Hash, &String)> {
         let held = self.holds.iter().filter_map(|it| Some((it.id, it.crew()?)));
         self.dispatch.iter().map(|it| (it.id, &it.crew)).chain(held)
     }
 
     fn heeds_a_word(&self) -> bool {
-        self.needs_isolation || self.isolation.is_some()
+        self.needs_isolation || self.isolation.is_some() || self.proved_dead.is_some()
     }
 
     fn retract_at(&mut self, position: u64) {
         let refoundings = self.retraction.unwrap_or(0) / REFOUNDING_STEP;
         self.retraction = Some(refoundings * REFOUNDING_STEP + position);
+        self.proved_dead = None;
     }
 
     fn doubt(&mut self) {
         self.isolation.take_if(|word| word.isolated);
-        self.needs_isolation = true;
+        (self.needs_isolation, self.proved_dead) = (true, None);
     }
 
     fn ensure_no_locks(&self) -> Result<(), Refusal> {
@@ -235,9 +228,9 @@ pub(crate) struct Lockouts {
 }
 
 #[derive(Deserialize)]
-struct Stored {
-    by_turbine: BTreeMap<String, Lockout>,
-    retracted: BTreeSet<String>,
+pub(crate) struct Stored {
+    pub by_turbine: BTreeMap<String, Lockout>,
+    pub retracted: BTreeSet<String>,
 }
 
 impl From<Stored> for Lockouts {
@@ -251,8 +244,16 @@ impl From<Stored> for Lockouts {
 
 pub(crate) enum Change {
     Put(Box<Lockout>),
-    Free { turbine: String },
-    Word { turbines: Vec<String>, word: Isolation },
+    Free {
+        turbine: String,
+    },
+    /// With the person who said it, if it is a retraction and one did.
+    Word {
+        turbines: Vec<String>,
+        word: Isolation,
+        person: Option<String>,
+    },
+    ProvedDead(Box<Lockout>),
 }
 
 type Verdict = Result<Change, Refusal>;
@@ -296,8 +297,12 @@ impl Lockouts {
                 self.by_turbine.insert(key, Lockout { changed_at: position, ..*lockout });
             }
             Change::Free { turbine } => self.free(&turbine),
-            Change::Word { turbines, word } => {
-                turbines.iter().for_each(|turbine| self.note(turbine, word, position))
+            Change::Word { turbines, word, person } => {
+                turbines.iter().for_each(|it| self.note(it, &word, &person, position))
+            }
+            Change::ProvedDead(lockout) => {
+                self.remember(&lockout.turbine, false);
+                self.make(Change::Put(lockout), position);
             }
         }
     }
@@ -326,10 +331,12 @@ impl Lockouts {
         }
     }
 
-    fn note(&mut self, turbine: &str, word: Isolation, position: u64) {
+    fn note(&mut self, turbine: &str, word: &Isolation, person: &Option<String>, position: u64) {
         if let Some(lockout) = self.by_turbine.get_mut(&self.key(turbine)) {
-            (lockout.isolation, lockout.changed_at) = (Some(word), position);
+            (lockout.isolation, lockout.changed_at) = (Some(word.clone()), position);
+            let earlier = lockout.reported_by.take();
             if !word.isolated {
+                lockout.reported_by = person.clone().or(earlier);
                 lockout.retract_at(position);
             }
         }
@@ -374,9 +381,23 @@ impl Lockouts {
     }
 
     /// The locks of those who are relieved stay on, until each takes their own off.
-    pub fn relieve(&self, dispatch: Hash, relief: Dispatch) -> Verdict {
+    pub fn relieve(
+        &self,
+        dispatch: Hash,
+        relief: Dispatch,
+        was_sent: impl Fn(&Lockout, &Lock) -> bool,
+    ) -> Verdict {
         let (lockout, Dispatch { dispatcher, .. }) = self.live_dispatch(dispatch)?;
-        self.send(lockout, Dispatch { dispatcher: dispatcher.clone(), ..relief })
+        let mut next = lockout.clone();
+        for lock in next.locks.iter_mut().filter(|it| was_sent(lockout, it)) {
+            lock.relieved = Some(relief.since);
+        }
+        self.send(&next, Dispatch { dispatcher: dispatcher.clone(), ..relief })
+    }
+
+    /// The dispatch or the hold by which a crew is on a turbine.
+    pub fn place_of(&self, crew: &str) -> Option<Hash> {
+        self.crews.get(crew)?.first().copied()
     }
 
     fn send(&self, lockout: &Lockout, dispatch: Dispatch) -> Verdict {
@@ -385,8 +406,8 @@ impl Lockouts {
         if let Some(other) = self.all_on(&lockout.turbine).find(|it| it.id != lockout.id) {
             return Err(Refusal::TurbineLocked { lockout: other.id });
         }
-        match self.crews.get(&dispatch.crew).and_then(BTreeSet::first) {
-            Some(&elsewhere) => Err(Refusal::CrewBusy { dispatch: elsewhere }),
+        match self.place_of(&dispatch.crew) {
+            Some(elsewhere) => Err(Refusal::CrewBusy { dispatch: elsewhere }),
             None => lockout.with_arrival(|it| it.dispatch = Some(dispatch)),
         }
     }
@@ -428,16 +449,35 @@ impl Lockouts {
         if retraction.is_some() && after != *retraction {
             return Err(Refusal::Superseded);
         }
-        Ok(Change::Word { turbines: vec![turbine.clone()], word })
+        Ok(Change::Word { turbines: vec![turbine.clone()], word, person: None })
+    }
+
+    /// It takes the place of a retraction, but a platform's "isolated" stands beside it.
+    pub fn prove_dead(&self, lockout: Hash, after: Option<u64>, word: ProvedDead) -> Verdict {
+        let mut next = self.lockout(lockout)?.clone();
+        if after != next.retraction {
+            return Err(Refusal::Superseded);
+        }
+        if word.until < word.since {
+            return Err(Refusal::Expired);
+        }
+        next.needs_isolation |= next.isolation.take_if(|it| !it.isolated).is_some();
+        (next.proved_dead, next.reported_by) = (Some(word), None);
+        Ok(Change::ProvedDead(Box::new(next)))
     }
 
     /// It needs no lockout, and then holds for the turbine's next. `others` could be meant too.
-    pub fn retract(&self, turbines: Vec<String>, word: Isolation) -> Verdict {
+    pub fn retract(
+        &self,
+        turbines: Vec<String>,
+        word: Isolation,
+        person: Option<String>,
+    ) -> Verdict {
         let is_known = |it: &String| self.is_retracted(it) || self.on(it).is_some();
         if self.retracted.len() >= RETRACTED_MAX && !turbines.iter().any(is_known) {
             return Err(Refusal::NoSuchLockout);
         }
-        Ok(Change::Word { turbines, word })
+        Ok(Change::Word { turbines, word, person })
     }
 
     /// A refounding may leave out a retraction that no survivor knows of. So it counts as one
@@ -459,9 +499,9 @@ impl Lockouts {
         has_lost_its_platform: impl Fn(&str) -> bool,
         position: u64,
     ) {
-        let is_void = |word: Isolation| word.isolated && roster.active(word.by).is_none();
+        let is_void = |word: &Isolation| word.isolated && roster.active(word.by).is_none();
         let is_in_doubt = |it: &&mut Lockout| {
-            it.isolation.is_some_and(is_void) || has_lost_its_platform(&it.turbine)
+            it.isolation.as_ref().is_some_and(is_void) || has_lost_its_platform(&it.turbine)
         };
         for lockout in self.by_turbine.values_mut().filter(is_in_doubt) {
             lockout.doubt();
@@ -578,6 +618,8 @@ mod tests {
             arrivals: 0,
             needs_isolation: false,
             isolation: None,
+            proved_dead: None,
+            reported_by: None,
             retraction: None,
             changed_at: 0,
         }

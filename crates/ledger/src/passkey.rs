@@ -93,6 +93,11 @@ impl Assertion {
         })
     }
 
+    /// The browser writes the origin, so no page can claim another's.
+    pub(crate) fn was_made_at(&self, origin: &str) -> bool {
+        self.rest.strip_prefix(origin).is_some_and(|after| after.starts_with('"'))
+    }
+
     pub(crate) fn holds(&self, key: &Passkey, domain: &str, challenge: Hash) -> bool {
         self.rest.len() <= REST_BYTES_MAX && self.verify(key, domain, challenge).is_some()
     }
@@ -133,9 +138,35 @@ impl Assertion {
     /// releases, so a key's owner could sign something on which two nodes would differ.
     fn spells_plainly(&self, origin: &Url, domain: &str) -> bool {
         let origin = origin.origin().ascii_serialization();
-        self.rest.strip_prefix(&origin).is_some_and(|after| after.starts_with('"'))
+        self.was_made_at(&origin)
             && origin.matches("xn--").count() == domain.matches("xn--").count()
     }
+}
+
+/// Of an origin that is secure, and written as a browser writes it. It is read without `Url`, which
+/// would tie a verdict to Unicode's tables.
+pub(crate) fn host_of(origin: &str) -> Option<&str> {
+    let (scheme, rest) = origin.split_once("://")?;
+    let (host, port) = rest.split_once(':').map_or((rest, None), |(host, it)| (host, Some(it)));
+    let usual_port = match scheme {
+        "https" => 443,
+        "http" if host.ends_with(".localhost") => 80,
+        _ => return None,
+    };
+    let is_port =
+        |it: &str| it.parse::<u16>().is_ok_and(|n| n != usual_port && n.to_string() == it);
+    let is_allowed = |c: u8| c.is_ascii_lowercase() || c.is_ascii_digit() || c == b'-';
+    let is_label = |it: &str| !it.is_empty() && it.bytes().all(is_allowed);
+    // An address is no name that a passkey can be made for.
+    let is_name = host.rsplit_once('.')?.1.starts_with(|c: char| c.is_ascii_lowercase());
+    (is_name && host.split('.').all(is_label) && port.is_none_or(is_port)).then_some(host)
+}
+
+/// Whether no page under `domain` can use the passkeys of `host`, and no certificate for the one
+/// covers the other. Nobody holds a certificate for `localhost`.
+pub(crate) fn is_apart(host: &str, domain: &str) -> bool {
+    let is_under = |name: &str, parent: &str| format!(".{name}").ends_with(&format!(".{parent}"));
+    !is_under(domain, host) && (!is_under(host, domain) || domain == "localhost")
 }
 
 /// Admits secure pages at or under `domain`, on any port. To a browser, `localhost` is secure.

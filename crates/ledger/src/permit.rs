@@ -3,7 +3,7 @@
 //! Like any proof, it shows that this was granted, and not that it still stands.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Epoch, Roster};
+use tidewatch_fleet::{Crypto, Epoch, Roster, Timestamp};
 
 use crate::merkle::Inclusion;
 use crate::{Boarding, Certificate, FinalityProof, Leaf, ProofError, Succession};
@@ -21,6 +21,15 @@ impl Permit {
     pub fn of(proof: FinalityProof) -> Permit {
         let FinalityProof { entry, inclusion, certificate, successions, .. } = proof;
         Permit { leaf: entry.leaf(), inclusion, certificate, successions }
+    }
+
+    /// It can't outlast the word that it rests on.
+    pub fn has_lapsed(&self, now: Timestamp) -> bool {
+        self.leaf
+            .boarding
+            .as_ref()
+            .and_then(|it| it.isolated.until())
+            .is_some_and(|last| now > last)
     }
 
     /// Of the roster that attests to it.

@@ -12,8 +12,8 @@ use crate::consent::SIGNATURES_MAX;
 use crate::lockouts::LOCKS_MAX;
 use crate::names::{self, NAME_BYTES_MAX};
 use crate::{
-    CLOCK_ERROR_MAX, Consent, Decision, FINDINGS_MAX, KeyHash, Once, Owner, PersonalSignature,
-    Recall, Retracted, VOUCHED_SNAPSHOTS_MAX,
+    CLOCK_ERROR_MAX, Consent, Decision, FINDINGS_MAX, KeyHash, Once, Owner, PROVED_DEAD_MAX,
+    PersonalSignature, Recall, Retracted, VOUCHED_SNAPSHOTS_MAX,
 };
 
 /// An everyday proposal takes about 120 bytes, and 90 to 150 more with a person's signature.
@@ -73,6 +73,8 @@ pub enum Invalid {
     TooLarge,
     #[error("a change of the register must be at most {CHANGE_BYTES_MAX} bytes; make it in parts")]
     TooManyRows,
+    #[error("a turbine can be proved dead for more than no time, and for at most 12 hours")]
+    Lasts,
 }
 
 impl Request {
@@ -99,7 +101,7 @@ impl Request {
     }
 
     /// When it was wanted. Where people signed, no node can make that later.
-    pub(crate) fn intended(&self, made: Timestamp) -> Timestamp {
+    pub fn intended(&self, made: Timestamp) -> Timestamp {
         self.consent.as_ref().map_or(made, |consent| consent.at)
     }
 
@@ -126,6 +128,12 @@ impl Request {
             | Decision::Retraction(Retracted::Turbine(turbine))
             | Decision::Recall(Recall::Lockout { turbine: Some(turbine), .. }) => {
                 check_name("turbine", turbine)?
+            }
+            Decision::Isolation { source: Some(it), .. } if it.len() > NAME_BYTES_MAX => {
+                return Err(Invalid::Name("bridge"));
+            }
+            Decision::ProveDead { lasts, .. } if lasts.is_zero() || *lasts > PROVED_DEAD_MAX => {
+                return Err(Invalid::Lasts);
             }
             Decision::Override(order) => {
                 let has_effect = order.release || order.to.is_some() || !order.remove.is_empty();

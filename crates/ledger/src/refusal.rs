@@ -85,11 +85,9 @@ pub enum Refusal {
     SignatureNeeded,
     #[error("the signature is not by the enrolled key of {person}, or not of this request")]
     BadSignature { person: String },
-    #[error(
-        "that signature was used or taken back before, or is older than many since at this node; sign again"
-    )]
+    #[error("that signature was used or taken back before; sign again")]
     SignatureUsed,
-    #[error("the turbine, or who is aboard it, is not as the signers were shown")]
+    #[error("the turbine, who is aboard it, or who is replaced, is not as the signers were shown")]
     NotAsSigned,
     #[error("it takes a supervisor or a controller who has a key")]
     NotSupervisor,
@@ -97,7 +95,10 @@ pub enum Refusal {
     NotController,
     #[error("only the one whose lock or proposal it is may do that")]
     NotOwner,
-    #[error("only the turbine's own platform may say whether it is isolated")]
+    #[error(
+        "only the turbine's own platform may say that. From elsewhere, any enrolled person may sign \
+         NOT isolated, and a supervisor and a controller may prove it dead"
+    )]
     NotPlatform,
     #[error("it takes two different people")]
     SamePerson,
@@ -107,7 +108,7 @@ pub enum Refusal {
     NoSuchLock,
     #[error("the lockout has room for no more locks")]
     TooManyLocks,
-    #[error("the platform has said NOT isolated, and this does not name the last time that it did")]
+    #[error("this does not name the last time that the turbine was said to be NOT isolated")]
     Superseded,
     #[error("it was withdrawn before it was ordered")]
     Withdrawn,
@@ -151,6 +152,25 @@ pub enum Refusal {
          Enrol the right key, or write the right row into the register, even if it is the same"
     )]
     InDoubt { what: String },
+    #[error(
+        "{person} has said that it is NOT isolated, so a supervisor must sign the next word that it is"
+    )]
+    ReportedLive { person: String },
+    #[error("{person}, of that crew, has a lock on {turbine}")]
+    CrewLockedOn { person: String, turbine: String, lock: Hash },
+    #[error(
+        "a passkey signs that only on the signing page, {}",
+        .origin.as_ref().map_or(
+            "and the register names none. Use a key file, or have the stewards name one".into(),
+            |origin| format!("at {origin}, with a key that was made there"),
+        )
+    )]
+    SigningPageNeeded { origin: Option<String> },
+    #[error(
+        "that signature is older than the fleet remembers of its signer at this node, so nobody can \
+         tell whether it was used. See what stands now, and sign again"
+    )]
+    TooOld,
 }
 
 impl Refusal {
@@ -215,6 +235,10 @@ impl Refusal {
             Refusal::Held { .. } => "held",
             Refusal::NoSuchHold => "no_such_hold",
             Refusal::InDoubt { .. } => "in_doubt",
+            Refusal::ReportedLive { .. } => "reported_live",
+            Refusal::CrewLockedOn { .. } => "crew_locked_on",
+            Refusal::SigningPageNeeded { .. } => "signing_page_needed",
+            Refusal::TooOld => "too_old",
         }
     }
 
@@ -228,6 +252,7 @@ impl Refusal {
             | Refusal::CrewAboard { dispatch: id }
             | Refusal::Releasing { release: id }
             | Refusal::LockOn { lock: id, .. }
+            | Refusal::CrewLockedOn { lock: id, .. }
             | Refusal::Held { hold: id }
             | Refusal::TooLate { decision: id }
             | Refusal::ApprovalUsed { decision: id }

@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Roster};
 
+use crate::passkey::{host_of, is_apart};
 use crate::{PersonalKey, Refusal, canonical, is_same_name, names};
 
 /// Of each kind: ten times the turbines of the German Bight.
@@ -63,7 +64,7 @@ pub struct Person {
 
 /// Entries to add or replace, and names to remove. All of it is done, or none.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(default, deny_unknown_fields, remote = "Self")]
 pub struct Amendment {
     pub turbines: Vec<Turbine>,
     pub crews: Vec<Crew>,
@@ -72,12 +73,27 @@ pub struct Amendment {
     pub remove_crews: Vec<String>,
     pub remove_people: Vec<String>,
     pub domain: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub signing_origin: Option<String>,
+    /// For its signers to read: see [`Register::replaced_by`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub replaces: Vec<Replaced>,
+}
+
+/// A person in the register, whose name is being given to another full name.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replaced {
+    pub name: String,
+    pub full_name: String,
 }
 
 impl Amendment {
-    /// Keys and the domain say whose signatures count, so controllers can't simply write them.
+    /// Keys, the domain and the signing origin say whose signatures count, so controllers can't simply write them.
     pub(crate) fn is_for_stewards(&self) -> bool {
-        self.domain.is_some() || self.people.iter().any(|person| person.key.is_some())
+        self.domain.is_some()
+            || self.signing_origin.is_some()
+            || self.people.iter().any(|person| person.key.is_some())
     }
 }
 
@@ -104,6 +120,10 @@ pub enum Flaw {
     InUse,
     #[error("is one too many")]
     Full,
+    #[error("is not an origin such as https://sign.example.net, in lower case and with no path")]
+    BadOrigin,
+    #[error("is at, under or above the consoles' domain, so a node could hold it or use its keys")]
+    NodesOrigin,
 }
 
 impl Flaw {
@@ -120,6 +140,7 @@ pub struct Register {
     crews: BTreeMap<String, Crew>,
     people: BTreeMap<String, Person>,
     domain: Option<String>,
+    signing_origin: Option<String>,
     #[serde(skip)]
     pub(crate) piece_hashes: Cache,
 }
@@ -141,6 +162,15 @@ impl PartialEq for Cache {
 }
 
 impl Register {
+    pub(crate) fn of(
+        turbines: BTreeMap<String, Turbine>,
+        crews: BTreeMap<String, Crew>,
+        people: BTreeMap<String, Person>,
+        domain: Option<String>,
+    ) -> Register {
+        Register { turbines, crews, people, domain, ..Register::default() }
+    }
+
     pub fn turbines(&self) -> impl Iterator<Item = &Turbine> {
         self.turbines.values()
     }
@@ -153,8 +183,13 @@ impl Register {
         self.people.values()
     }
 
-    /// What passkeys are made for. Every node's console is at it or under it, so that one passkey
-    /// serves at them all.
+    /// Where the signing page is served, which no node holds. Its passkeys are made for its host.
+    pub fn signing_origin(&self) -> Option<&str> {
+        self.signing_origin.as_deref()
+    }
+
+    /// Every node's console is at it or under it. A passkey that is made for it serves at them all,
+    /// but frees nothing.
     pub fn domain(&self) -> Option<&str> {
         self.domain.as_deref()
     }
@@ -186,6 +221,16 @@ impl Register {
 
     pub(crate) fn vessel_of_person(&self, person: &str) -> Option<&String> {
         self.vessel_of_crew(self.person(person).ok()?.crew.as_ref()?)
+    }
+
+    /// Those who keep their keys under a row that looks like somebody else's.
+    pub fn replaced_by(&self, amendment: &Amendment) -> Vec<Replaced> {
+        let replaced = amendment.people.iter().filter_map(|row| {
+            let Person { name, full_name, .. } = self.person(&row.name).ok()?.clone();
+            let is_removed = amendment.remove_people.iter().any(|it| is_same_name(it, &name));
+            (full_name != row.full_name && !is_removed).then_some(Replaced { name, full_name })
+        });
+        replaced.collect()
     }
 
     pub fn amended(&self, amendment: &Amendment, roster: &Roster) -> Result<Register, Refusal> {
@@ -220,8 +265,18 @@ impl Register {
             crews: edited(&self.crews, crews, &amendment.remove_crews, |it| &it.name)?,
             people: edited(&self.people, &people, &amendment.remove_people, |it| &it.name)?,
             domain: amendment.domain.clone().or_else(|| self.domain.clone()),
+            signing_origin: amendment
+                .signing_origin
+                .clone()
+                .or_else(|| self.signing_origin.clone()),
             piece_hashes: Cache::default(),
         };
+        if let Some(origin) = next.signing_origin() {
+            let host = host_of(origin).filter(|_| origin.len() <= TEXT_BYTES_MAX);
+            Flaw::BadOrigin.unless(host.is_some(), origin)?;
+            let both = host.zip(next.domain());
+            Flaw::NodesOrigin.unless(both.is_none_or(|(host, it)| is_apart(host, it)), origin)?;
+        }
         next.check_people().map(|()| next)
     }
 

@@ -52,11 +52,14 @@ struct Marks {
 }
 
 impl Spent {
+    /// Whether it has been judged, or is too old to tell.
     pub fn contains(&self, key: &PersonalKey, signed: Signed) -> bool {
-        self.by_key.get(&key.hash()).is_some_and(|Marks { kept, horizons }| {
-            kept.iter().any(|(it, _)| *it == signed)
-                || Some(&signed.at) <= horizons.get(&signed.via)
-        })
+        let horizon = self.by_key.get(&key.hash()).and_then(|it| it.horizons.get(&signed.via));
+        Some(&signed.at) <= horizon || self.remembers(key, signed)
+    }
+
+    pub fn remembers(&self, key: &PersonalKey, signed: Signed) -> bool {
+        self.by_key.get(&key.hash()).is_some_and(|it| it.kept.iter().any(|(it, _)| *it == signed))
     }
 
     pub fn insert(&mut self, person: &str, key: &PersonalKey, signed: Signed, now: Timestamp) {

@@ -7,10 +7,12 @@ use tidewatch_fleet::Hash;
 
 use crate::passkey::opening;
 use crate::{
-    Amendment, Assertion, Crew, Passkey, Person, PersonalKey, PersonalSignature, Role, Turbine,
+    Amendment, Assertion, Crew, Passkey, Person, PersonalKey, PersonalSignature, Request, Role,
+    Turbine, words,
 };
 
 pub const DOMAIN: &str = "fleet.example";
+pub const SIGNING_ORIGIN: &str = "https://sign.example";
 
 /// The flags for "a person is present" and "it was unlocked by them".
 const PRESENT_AND_VERIFIED: u8 = 0b101;
@@ -29,17 +31,33 @@ impl Phone {
         PersonalKey::Passkey(Passkey::from_point(point.as_bytes()).expect("it is on the curve"))
     }
 
-    /// The authenticator's data, the browser's, and the signature.
-    pub fn answer(&self, challenge: Hash) -> [Vec<u8>; 3] {
-        let client =
-            format!(r#"{}https://p001.{DOMAIN}:7401","crossOrigin":false}}"#, opening(challenge));
-        let data = [&Sha256::digest(DOMAIN)[..], &[PRESENT_AND_VERIFIED, 0, 0, 0, 0]].concat();
+    /// The authenticator's data, the browser's, and the signature, from the signing page.
+    pub fn answer(&self, draft: Hash, lines: &[String]) -> [Vec<u8>; 3] {
+        self.answer_at(SIGNING_ORIGIN, "sign.example", words::challenge(draft, lines))
+    }
+
+    /// The same from any page, with a key that was made for `domain`.
+    pub fn answer_at(&self, origin: &str, domain: &str, challenge: Hash) -> [Vec<u8>; 3] {
+        let client = format!(r#"{}{origin}","crossOrigin":false}}"#, opening(challenge));
+        let data = [&Sha256::digest(domain)[..], &[PRESENT_AND_VERIFIED, 0, 0, 0, 0]].concat();
         let signature: Signature = self.0.sign(&[&data[..], &Sha256::digest(&client)].concat());
         [data, client.into(), signature.to_der().as_bytes().into()]
     }
 
-    pub fn sign(&self, challenge: Hash) -> PersonalSignature {
-        let [data, client, signature] = self.answer(challenge);
+    pub fn sign(&self, request: &Request, draft: Hash) -> PersonalSignature {
+        let lines = words::request(request);
+        Phone::pack(words::challenge(draft, &lines), self.answer(draft, &lines))
+    }
+
+    /// On the page that a node serves, which could have asked for anything.
+    pub fn sign_at_a_console(&self, challenge: Hash) -> PersonalSignature {
+        Phone::pack(
+            challenge,
+            self.answer_at(&format!("https://p001.{DOMAIN}:7401"), DOMAIN, challenge),
+        )
+    }
+
+    pub fn pack(challenge: Hash, [data, client, signature]: [Vec<u8>; 3]) -> PersonalSignature {
         let assertion = Assertion::pack(challenge, &data, &client, &signature);
         PersonalSignature::Passkey(assertion.expect("it is as the standard says"))
     }
@@ -70,6 +88,7 @@ pub fn register(turbines: usize, crews: usize, people: usize) -> Amendment {
         crews: (0..crews).map(|index| Crew { name: format!("C{index}"), vessel: None }).collect(),
         people: (0..people).map(person).collect(),
         domain: Some(DOMAIN.into()),
+        signing_origin: Some(SIGNING_ORIGIN.into()),
         ..Amendment::default()
     }
 }

@@ -73,7 +73,10 @@ fn freeing(stage: &mut Stage, lockout: &Lockout) -> Request {
     let (id, seen) = (lockout.id, lockout.aboard());
     let (decision, names): (_, Vec<_>) =
         match (stage.rng.random_range(0..4), lockout.locks.first(), &lockout.dispatch) {
-            (0, ..) => (Decision::Isolation { lockout: id, after: lockout.retraction }, Vec::new()),
+            (0, ..) => (
+                Decision::Isolation { lockout: id, after: lockout.retraction, source: None },
+                Vec::new(),
+            ),
             (1, ..) => {
                 let order = Override {
                     lockout: id,
@@ -102,7 +105,7 @@ fn freeing(stage: &mut Stage, lockout: &Lockout) -> Request {
         let unsigned = stage.node.ledger().consent(&request, stage.now.wall);
         request.consent = Some(unsigned.clone().into());
         let forged = Phone::of("thief")
-            .sign(request.challenge(stage.node.ledger().first_fleet(), stage.me()));
+            .sign(&request, request.challenge(stage.node.ledger().first_fleet(), stage.me()));
         let signatures = names.into_iter().map(|name| (name, forged.clone())).collect();
         request.consent = Some(Consent { signatures, ..unsigned }.into());
     }

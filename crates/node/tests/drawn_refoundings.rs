@@ -225,7 +225,10 @@ impl Fleet {
                 *turbine == lockout.turbine && CREWS.contains(&&what[..]) && Some(what) != crew
             };
             let another = self.model.values().find(is_another);
-            assert!(another.is_none() || !lockout.is_safe_to_board(), "safe beside {another:?}");
+            assert!(
+                another.is_none() || lockout.boarding(lockout.since).is_none(),
+                "safe beside {another:?}"
+            );
         }
     }
 }

@@ -107,7 +107,10 @@ impl Fleet {
             now: Duration::ZERO,
             sample_at: Duration::ZERO,
         };
-        fleet.audit.rules.has_register = fleet.layout.register.is_some();
+        Ledger::found(&fleet.genesis)
+            .register()
+            .into_iter()
+            .for_each(|it| fleet.audit.rules.know(it));
         let Profile { platform, vessel, .. } = fleet.layout.profile;
         for index in 0..members {
             let capacity = if index < platforms { platform } else { vessel };
@@ -240,7 +243,7 @@ impl Fleet {
         request.consent = Some(unsigned.clone().into());
         let challenge = request.challenge(fleet, via);
         let signatures =
-            people.iter().map(|it| (it.clone(), Phone::of(it).sign(challenge))).collect();
+            people.iter().map(|it| (it.clone(), Phone::of(it).sign(&request, challenge))).collect();
         request.consent = Some(Consent { signatures, ..unsigned }.into());
         self.audit.rules.signed.push((via, request.clone()));
         Some(request)

@@ -1,6 +1,8 @@
 //! The crews of a fleet with a register. People sign for themselves, at whichever node they happen
 //! to be, and can't tell whether it has been captured.
 
+use std::time::Duration;
+
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tidewatch_ledger::trial::person;
@@ -24,9 +26,14 @@ pub(crate) fn ask(fleet: &mut Fleet, host: usize, rng: &mut impl Rng) -> Option<
             (Decision::Lockout { turbine }, vec![anyone(register, rng)?])
         }
     };
+    let (decision, signers) = match ledger.lockouts().choose(rng) {
+        Some(lockout) if rng.random_ratio(1, 6) => word_on(register, lockout, rng)?,
+        _ => (decision, signers),
+    };
     let reason = matches!(decision, Decision::Override(_)).then(|| "dark".into());
     let request = Request { reason, ..Request::by("crew", decision) };
-    // What nobody signs is the platform's word.
+    // Only the platform can say "isolated", or anything that nobody signs.
+    let host = if matches!(request.decision, Decision::Isolation { .. }) { 0 } else { host };
     let (host, request) = match signers.is_empty() {
         true => (0, request),
         false => (host, fleet.signed(host, &signers, request)?),
@@ -40,6 +47,24 @@ pub(crate) fn ask(fleet: &mut Fleet, host: usize, rng: &mut impl Rng) -> Option<
 
 fn anyone(register: &Register, rng: &mut impl Rng) -> Option<String> {
     register.people().choose(rng).map(|person| person.name.clone())
+}
+
+/// What people say of a turbine's isolation.
+fn word_on(
+    register: &Register,
+    lockout: &Lockout,
+    rng: &mut impl Rng,
+) -> Option<(Decision, Vec<String>)> {
+    let (id, after, someone) = (lockout.id, lockout.retraction, anyone(register, rng)?);
+    Some(match rng.random_range(0..4) {
+        0 => (Decision::Retraction(Retracted::Turbine(lockout.turbine.clone())), vec![someone]),
+        1 => (Decision::Isolation { lockout: id, after, source: None }, vec![someone]),
+        _ => {
+            let (person, lasts) = (someone.clone(), Duration::from_secs(rng.random_range(2..60)));
+            let controller = self::person(rng.random_range(0..2));
+            (Decision::ProveDead { lockout: id, after, person, lasts }, vec![someone, controller])
+        }
+    })
 }
 
 fn next_step(
@@ -58,7 +83,10 @@ fn next_step(
         }
         (1, ..) => (Decision::Handover { grant: id, to: someone.clone() }, vec![holder, someone]),
         (2, ..) => match rng.random_ratio(3, 4) {
-            true => (Decision::Isolation { lockout: id, after: lockout.retraction }, vec![]),
+            true => (
+                Decision::Isolation { lockout: id, after: lockout.retraction, source: None },
+                vec![],
+            ),
             false => (Decision::Retraction(Retracted::Turbine(lockout.turbine.clone())), vec![]),
         },
         (3..7, ..) => (Decision::LockOn { lockout: id, person: someone.clone() }, vec![someone]),

@@ -5,9 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use tidewatch_checker::{Lockout, Lockouts, Step, Verdict, require};
+use tidewatch_checker::{Lockouts, Step, Verdict, Word, require};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
-use tidewatch_ledger::{Decision, Entry, Refusal, Request, Retracted, trial};
+use tidewatch_ledger::{
+    Basis, Boarding, Decision, Entry, Person, Refusal, Register, Request, Retracted, trial,
+};
 
 #[derive(Debug, Clone, PartialEq)]
 enum Who {
@@ -18,7 +20,7 @@ enum Who {
 #[derive(Default)]
 pub(crate) struct Rules {
     pub position: u64,
-    pub has_register: bool,
+    has_register: bool,
     /// What people have signed, and for which node, until the order has judged it.
     pub signed: Vec<(MemberId, Request)>,
     time: Timestamp,
@@ -30,6 +32,12 @@ pub(crate) struct Rules {
 }
 
 impl Rules {
+    pub fn know(&mut self, register: &Register) {
+        let crew = |it: &Person| Some((Who::Person(it.name.clone()), it.crew.clone()?));
+        (self.has_register, self.lockouts.crews) =
+            (true, register.people().filter_map(crew).collect());
+    }
+
     /// Takes the next entry, or says which rule it breaks.
     pub fn follow(&mut self, entry: &Entry) -> Verdict {
         require(entry.agreed_time >= self.time, "agreed time never goes back")?;
@@ -51,11 +59,14 @@ impl Rules {
         if let (Decision::Retraction(Retracted::Turbine(_)), Some(refusal)) =
             (proposal.decision(), &entry.refusal)
         {
-            let is_not_its_to_say = matches!(
-                refusal,
-                Refusal::NotPlatform | Refusal::NotAMember | Refusal::UnknownTurbine { .. }
-            );
-            require(is_not_its_to_say || request.consent.is_some(), "a retraction always stands")?;
+            let is_not_its_to_say = match refusal {
+                Refusal::NotAMember | Refusal::UnknownTurbine { .. } => true,
+                Refusal::NotPlatform | Refusal::BadSignature { .. } | Refusal::SignatureUsed => {
+                    !was_signed && self.has_register && proposal.author() != MemberId(0)
+                }
+                _ => false,
+            };
+            require(is_not_its_to_say, "a retraction always stands")?;
         }
         if let (Decision::Withdraw(_), Some(refusal)) = (proposal.decision(), &entry.refusal) {
             use Refusal::*;
@@ -70,27 +81,37 @@ impl Rules {
             return require(entry.scope.boarding.is_none(), "a refusal is no permit");
         }
         require(!proposal.has_expired(self.time), "an expired proposal is refused")?;
+        // The platform's own needs no signature, whatever stands beside it.
+        let is_platforms = matches!(proposal.decision(), Decision::Retraction(_))
+            && proposal.author() == MemberId(0);
         require(
-            request.consent.is_none() || was_signed,
+            request.consent.is_none() || was_signed || is_platforms,
             "a signature serves once, as it was made",
         )?;
-        self.grant(entry, &askers)?;
-
-        let Some(turbine) = entry.scope.turbine.as_ref().filter(|_| entry.scope.boarding.is_some())
-        else {
-            return Ok(());
-        };
-        let needs_word =
-            self.has_register && turbine[1..].parse::<usize>().is_ok_and(|it| it % 4 == 0);
-        let is_safe = |it: &Lockout<_, _>| {
-            it.dispatch.is_some()
-                && (it.is_isolated || !needs_word && !self.retracted.contains(turbine))
-        };
-        let is_safe = self.lockouts.on(turbine).is_some_and(is_safe);
-        require(is_safe, "a permit needs a crew, and the platform's word")
+        self.grant(entry, &askers, was_signed)?;
+        let permit = entry.scope.turbine.as_ref().zip(entry.scope.boarding.as_ref());
+        permit.map_or(Ok(()), |(turbine, boarding)| self.permit(turbine, boarding))
     }
 
-    fn grant(&mut self, entry: &Entry, askers: &[Who]) -> Verdict {
+    fn permit(&self, turbine: &str, Boarding { people, isolated, .. }: &Boarding) -> Verdict {
+        let word = match isolated.clone() {
+            Basis::Unasked => Word::None,
+            Basis::Platform => Word::Platform,
+            Basis::ProvedDead(it) => {
+                Word::People([it.by, it.countersigned_by].map(Who::Person).into(), it.until.0)
+            }
+        };
+        let needs_word = self.retracted.contains(turbine)
+            || self.has_register && turbine[1..].parse::<usize>().is_ok_and(|it| it % 4 == 0);
+        require(
+            *isolated != Basis::Unasked || !needs_word,
+            "a permit needs the word that is asked for",
+        )?;
+        let people: Vec<_> = people.iter().cloned().map(Who::Person).collect();
+        self.lockouts.permits(turbine, &people, &word, self.time.0)
+    }
+
+    fn grant(&mut self, entry: &Entry, askers: &[Who], is_signed: bool) -> Verdict {
         let (proposal, is_person) = (&entry.proposal, matches!(askers[0], Who::Person(_)));
         match proposal.decision() {
             Decision::Lockout { .. } | Decision::Dispatch { .. } => {
@@ -109,7 +130,7 @@ impl Rules {
                 require(is_about_one, "a word is about a turbine")?;
                 for turbine in entry.scope.retracted.iter().cloned() {
                     self.retracted.insert(turbine.clone());
-                    let step = Step::Retraction { turbine, position: entry.position };
+                    let step = Step::Retraction { turbine, position: entry.position, is_signed };
                     self.lockouts.grant(proposal.id(), step, askers)?;
                 }
             }
@@ -122,7 +143,7 @@ impl Rules {
                 let live = Vec::from_iter(self.lockouts.iter().map(|(_, it)| it.turbine.clone()));
                 for turbine in live {
                     self.retracted.insert(turbine.clone());
-                    let step = Step::Retraction { turbine, position: entry.position };
+                    let step = Step::Retraction { turbine, position: entry.position, is_signed };
                     self.lockouts.grant(proposal.id(), step, askers)?;
                 }
             }
@@ -132,20 +153,31 @@ impl Rules {
                     Decision::Retraction(_) => self.retracted.insert(turbine),
                     _ => self.retracted.remove(&turbine),
                 };
-                let may_speak = proposal.author() == MemberId(0) || !self.has_register;
+                let is_a_persons = is_signed && matches!(word, Decision::Retraction(_));
+                let may_speak =
+                    proposal.author() == MemberId(0) || !self.has_register || is_a_persons;
                 require(may_speak, "only its platform speaks for a turbine")?;
+            }
+            Decision::ProveDead { person, .. } => {
+                let is_controller =
+                    |it| (0..2).any(|index| Some(&Who::Person(trial::person(index))) == it);
+                let are_both =
+                    askers[0] == Who::Person(person.clone()) && is_controller(askers.get(1));
+                require(are_both, "whoever proved it dead signs, and a controller")?;
+                self.retracted
+                    .remove(entry.scope.turbine.as_ref().ok_or("a word is about a turbine")?);
             }
             Decision::Withdraw(enclosed) => {
                 self.withdrawn = enclosed.id().map(|id| (id, askers[0].clone()));
             }
             _ => {}
         }
-        let step = step(entry);
+        let step = step(entry, is_signed, self.time);
         step.map_or(Ok(()), |step| self.lockouts.grant(proposal.id(), step, askers))
     }
 }
 
-fn step(entry: &Entry) -> Option<Step<Hash, Who>> {
+fn step(entry: &Entry, is_signed: bool, now: Timestamp) -> Option<Step<Hash, Who>> {
     let people = |names: Vec<String>| names.into_iter().map(Who::Person).collect();
     Some(match entry.proposal.decision().clone() {
         Decision::Lockout { turbine } => Step::Lockout { turbine },
@@ -165,10 +197,16 @@ fn step(entry: &Entry) -> Option<Step<Hash, Who>> {
             to: order.to.map(Who::Person),
             release: order.release,
         },
-        Decision::Isolation { lockout, after } => Step::Isolation { lockout, after },
-        Decision::Retraction(_) => {
-            Step::Retraction { turbine: entry.scope.turbine.clone()?, position: entry.position }
+        Decision::Isolation { lockout, after, .. } => Step::Isolation { lockout, after, is_signed },
+        Decision::ProveDead { lockout, after, lasts, .. } => {
+            let signed = entry.proposal.request().consent.as_ref()?.at;
+            Step::ProveDead { lockout, after, until: signed.min(now).after(lasts).0 }
         }
+        Decision::Retraction(_) => Step::Retraction {
+            turbine: entry.scope.turbine.clone()?,
+            position: entry.position,
+            is_signed,
+        },
         _ => return None,
     })
 }

@@ -32,7 +32,7 @@ fn captured_nodes_take_no_lock_off_while_people_do_all_that_they_may() -> Result
         .order()
         .map(|it| it.refusal.as_ref().map_or(it.proposal.decision().kind(), Refusal::code));
     let seen: BTreeSet<_> = verdicts.collect();
-    let granted = "lockout dispatch lock_on lock_off relieve clear release handover override isolation withdraw";
+    let granted = "lockout dispatch lock_on lock_off relieve clear release handover override isolation withdraw prove_dead";
     let refused = "signature_needed bad_signature signature_used not_platform not_owner withdrawn";
     for expected in granted.split(' ').chain(refused.split(' ')) {
         assert!(seen.contains(expected), "the run never came to {expected}: {seen:?}");

@@ -36,4 +36,3 @@ pub mod logging;
 pub mod meters;
 pub mod release;
 pub mod share;
-mod words;

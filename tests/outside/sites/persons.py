@@ -101,6 +101,9 @@ def keys(trial, here, there):
     )
 
 
+PAGE = "http://sign.localhost:7399"
+
+
 def passkeys(trial, here, there):
     from cryptography.hazmat.primitives import hashes, serialization
     from cryptography.hazmat.primitives.asymmetric import ec
@@ -108,8 +111,12 @@ def passkeys(trial, here, there):
     def text(data):
         return base64.urlsafe_b64encode(data).decode().rstrip("=")
 
-    def touch(draft, origin="http://localhost:7401", domain="localhost", flags=PRESENT | VERIFIED, kind="webauthn.get"):
-        asked = {"type": kind, "challenge": text(bytes.fromhex(draft["id"])), "origin": origin}
+    def touch(draft, origin=PAGE, domain="sign.localhost", flags=PRESENT | VERIFIED, kind="webauthn.get", words=None):
+        challenge = bytes.fromhex(draft["id"])
+        if domain != "localhost":
+            lines = b"".join(hashlib.sha256(line.encode()).digest() for line in words or draft["words"])
+            challenge = hashlib.sha256(challenge + lines).digest()
+        asked = {"type": kind, "challenge": text(challenge), "origin": origin}
         client = json.dumps(asked, separators=(",", ":")).encode()
         data = hashlib.sha256(domain.encode()).digest() + bytes([flags, 0, 0, 0, 0])
         signature = secret.sign(data + hashlib.sha256(client).digest(), ec.ECDSA(hashes.SHA256()))
@@ -130,25 +137,27 @@ def passkeys(trial, here, there):
     )
     lock = draft(there, kind="lock_on", lockout=lockout, person=person)
     wrongs = [
-        {"origin": origin}
+        {"origin": origin, "domain": domain}
         for origin in ("https://example.com", "https://notlocalhost", "https://localhost.example.com")
+        for domain in ("localhost", "sign.localhost")
     ]
     for wrong in [
         *wrongs,
         {"domain": "example.com"},
+        {"origin": "http://localhost:7401"},
+        {"words": ["Something else."]},
         {"flags": PRESENT},
         {"flags": VERIFIED},
         {"kind": "webauthn.create"},
     ]:
         probe("passkeys", f"it counts with {wrong}", sign(there, lock, person, passkey=touch(lock, **wrong)), None)
     probe("passkeys", "it counts for another draft", sign(there, lock, person, passkey=touch(enrolment)), None)
-    probe(
-        "passkeys",
-        "unlocked on the fleet's page",
-        outcome(there, sign(there, lock, person, passkey=touch(lock))),
-        "final",
-    )
+    hung = sign(there, lock, person, passkey=touch(lock))
+    probe("passkeys", "unlocked on the signing page", outcome(there, hung), "final")
     probe("passkeys", "who then has a lock on", lockouts(here)[turbine][2], [person])
+    off = draft(there, kind="lock_off", lock=hung)
+    at_a_console = touch(off, "http://localhost:7401", "localhost")
+    probe("passkeys", "a console takes a lock off", sign(there, off, person, passkey=at_a_console), None)
 
 
 def register(trial, here, there):

@@ -375,14 +375,14 @@ impl Ledger {
         let (position, agreed_time) = (self.position() + 1, case.time);
         let about = case.enclosed.unwrap_or(proposal).request();
         let mut scope = self.work.scope(about);
-        scope.signed_by = self.work.spend_signatures(case);
         let refusal = verdict.as_ref().err().cloned();
         if let (Decision::Retraction(it), Ok(_)) = (proposal.decision(), &verdict) {
-            let all = self.work.readings(it, case.roster, case.author).unwrap_or_default();
+            let all = self.work.readings(it, case).unwrap_or_default();
             scope.retracted.extend(all.into_iter().filter(|it| Some(it) != scope.turbine.as_ref()));
             scope.retracted.dedup();
             scope.retracted.truncate(LISTED_TURBINES_MAX);
         }
+        scope.signed_by = self.work.spend_signatures(case);
         match verdict {
             Ok(Effect::Work(change)) => {
                 self.work.make(change, position, case.time);
@@ -419,7 +419,8 @@ impl Ledger {
         }
         scope.is_hold = case.is_restored && self.work.lockouts.hold(case.id).is_some();
         scope.earlier_keyed = bars.and_then(|it| self.use_key(proposal, it));
-        scope.boarding = scope.turbine.as_ref().and_then(|it| self.work.boarding(it, position));
+        scope.boarding =
+            scope.turbine.as_ref().and_then(|it| self.work.boarding(it, position, case.time));
         let entry = Entry { position, proposal: proposal.clone(), agreed_time, refusal, scope };
         self.order.push(entry.hash());
         Some(entry)

@@ -19,7 +19,8 @@ use crate::merkle::Peaks;
 use crate::watermarks::{Watermarks, has_its_marks};
 use crate::work::Work;
 use crate::{
-    Checkpoint, Doubt, KeyHash, Lockout, Offer, Origin, Proposal, Readiness, Register, Vouches,
+    Checkpoint, Decision, Doubt, KeyHash, Lockout, Offer, Origin, Proposal, Readiness, Register,
+    Stray, Vouches,
 };
 
 /// A winner's time is that of the round before it, so its proposals are a little later. Agreed
@@ -161,6 +162,16 @@ impl Ledger {
     /// Its next lockout will need a word, whatever the register says.
     pub fn is_retracted(&self, turbine: &str) -> bool {
         self.work.lockouts.is_retracted(turbine)
+    }
+
+    /// The locks that are not where their owners were sent, by turbine.
+    pub fn strays(&self, now: Timestamp) -> Vec<Stray<'_>> {
+        self.work.strays(now)
+    }
+
+    /// Whether a passkey counts for it only if it is used on the signing page.
+    pub fn needs_signing_page(&self, decision: &Decision) -> bool {
+        self.work.needs_signing_page(decision)
     }
 
     pub fn vessel_of(&self, crew: &str) -> Option<MemberId> {

@@ -7,14 +7,15 @@
 //! A part that today's state still has byte for byte is shared with it. Before such a type changes,
 //! its old form is copied here. `tests/rules5.rs` holds ledgers that rules 5 wrote, and fails otherwise.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::codec::{self, DecodeError};
-use tidewatch_fleet::{Hash, MemberSet, Timestamp};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Timestamp};
 
 use crate::forwarded::Forwarded;
-use crate::lockouts::Lockouts;
+use crate::lockouts::Stored;
 use crate::membership::Membership;
 use crate::merkle::Peaks;
 use crate::recalls::Recalls;
@@ -24,7 +25,7 @@ use crate::spent::Spent;
 use crate::watermarks::Watermarks;
 use crate::withdrawn::Withdrawn;
 use crate::work::{self, Retakes};
-use crate::{Offer, Register, Vouches};
+use crate::{Crew, Dispatch, Hold, Offer, Owner, Person, Turbine, Vouches};
 
 #[derive(Serialize, Deserialize)]
 struct Ledger {
@@ -53,11 +54,75 @@ struct Work {
     restored: Restored,
 }
 
+#[derive(Serialize, Deserialize)]
+struct Register {
+    turbines: BTreeMap<String, Turbine>,
+    crews: BTreeMap<String, Crew>,
+    people: BTreeMap<String, Person>,
+    domain: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Lockouts {
+    by_turbine: BTreeMap<String, Lockout>,
+    retracted: BTreeSet<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Lockout {
+    id: Hash,
+    turbine: String,
+    holder: Owner,
+    reason: Option<String>,
+    since: Timestamp,
+    due: Option<Timestamp>,
+    dispatch: Option<Dispatch>,
+    locks: Vec<(Hash, String, Timestamp)>,
+    holds: Vec<Hold>,
+    arrivals: u64,
+    needs_isolation: bool,
+    isolation: Option<(bool, MemberId, Timestamp)>,
+    retraction: Option<u64>,
+    changed_at: u64,
+}
+
+impl From<Lockout> for crate::Lockout {
+    fn from(old: Lockout) -> crate::Lockout {
+        let lock = |(id, person, since)| crate::Lock { id, person, since, relieved: None };
+        let word = |(isolated, by, said)| crate::Isolation { isolated, by, said, source: None };
+        crate::Lockout {
+            id: old.id,
+            turbine: old.turbine,
+            holder: old.holder,
+            reason: old.reason,
+            since: old.since,
+            due: old.due,
+            dispatch: old.dispatch,
+            locks: old.locks.into_iter().map(lock).collect(),
+            holds: old.holds,
+            arrivals: old.arrivals,
+            needs_isolation: old.needs_isolation,
+            isolation: old.isolation.map(word),
+            proved_dead: None,
+            reported_by: None,
+            retraction: old.retraction,
+            changed_at: old.changed_at,
+        }
+    }
+}
+
 impl From<Work> for work::Work {
     fn from(old: Work) -> work::Work {
+        let register =
+            |it: Register| crate::Register::of(it.turbines, it.crews, it.people, it.domain);
+        let Lockouts { by_turbine, retracted } = old.lockouts;
+        let by_turbine: BTreeMap<_, crate::Lockout> =
+            by_turbine.into_iter().map(|(key, it)| (key, it.into())).collect();
         work::Work {
-            register: old.register.map(Arc::new),
-            lockouts: old.lockouts,
+            register: old.register.map(register).map(Arc::new),
+            older_grants: by_turbine.values().flat_map(crate::Lockout::grants).collect(),
+            lockouts: Stored { by_turbine, retracted }.into(),
+            ended_keys: Default::default(),
             offers: old.offers,
             spent: old.spent,
             withdrawn: old.withdrawn,

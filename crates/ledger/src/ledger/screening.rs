@@ -108,7 +108,9 @@ impl Ledger {
             return Vec::new();
         };
         let turbines = self.ensure_member(author, proposal.decision());
-        let turbines = turbines.and_then(|_| self.work.readings(it, self.roster(), author));
+        let crypto = &Crypto::new(self.fleet);
+        let case = self.case(crypto, self.roster(), proposal);
+        let turbines = turbines.and_then(|_| self.work.readings(it, &case));
         turbines.iter().flatten().filter_map(|turbine| self.lockout_on(turbine)).collect()
     }
 
@@ -175,7 +177,10 @@ impl Ledger {
         let (id, is_restored) = (Hash::ZERO, false);
         let case = Case { crypto, roster, time, id, author, made, request, enclosed, is_restored };
         let signers = self.work.still_to_sign(&case)?;
-        self.effect(&case).map(|_| signers)
+        // What a retraction does turns on who signs it.
+        let is_unsigned =
+            matches!(request.decision, Decision::Retraction(_)) && !signers.is_empty();
+        if is_unsigned { Ok(signers) } else { self.effect(&case).map(|_| signers) }
     }
 
     /// As `clash`, for two that act on one lockout. The rules themselves say, on a copy of it.
@@ -239,6 +244,13 @@ impl Ledger {
             _ if crews.is_some_and(|(ours, theirs)| is_same_name(ours, theirs)) => {
                 Refusal::CrewBusy { dispatch: rival.id() }
             }
+            (
+                Dispatch { lockout: ours, crew } | Relieve { dispatch: ours, crew },
+                LockOn { lockout, person },
+            ) if self.work.is_of_crew(person, crew) && !is_on(*lockout, *ours) => {
+                let turbine = self.work.lockouts.lockout(*lockout).ok()?.turbine.clone();
+                Refusal::CrewLockedOn { person: person.clone(), turbine, lock: rival.id() }
+            }
             (Dispatch { lockout: ours, .. }, Release { lockout }) if ours == lockout => {
                 Refusal::Releasing { release: rival.id() }
             }
@@ -278,7 +290,10 @@ impl Ledger {
             (Motion(ours), Motion(theirs)) if ours.motion == theirs.motion => {
                 Refusal::AlreadyPending { proposal: rival.id() }
             }
-            (Isolation { lockout, .. }, Decision::Retraction(_)) => {
+            (
+                Isolation { lockout, .. } | Decision::ProveDead { lockout, .. },
+                Decision::Retraction(_),
+            ) => {
                 self.would_retract(rival).iter().find(|it| it.id == *lockout)?;
                 Refusal::Superseded
             }

@@ -3,14 +3,15 @@
 //! With a register, whatever takes protection away needs people's own signatures, so a captured
 //! node that holds no person's key can take none away.
 
-use tidewatch_fleet::{Crypto, Hash, MemberId, Roster};
+use tidewatch_fleet::{Crypto, Hash, MemberId};
 
 use super::retakes::Asker;
 use super::{Case, Work};
 use crate::consent::Signatory;
 use crate::spent::Signed;
 use crate::{
-    Approval, Decision, Doubt, Owner, Person, Proposal, Refusal, Request, Role, Signer, Void,
+    Approval, Decision, Doubt, Owner, Person, PersonalKey, PersonalSignature, Proposal, Refusal,
+    Request, Role, Signer, Void,
 };
 
 enum Authority {
@@ -85,13 +86,26 @@ impl Work {
                 (People(vec![Signer::PersonOrController(name(person)?)]), Refusal::NotController)
             }
             Decision::Isolation { lockout, .. } if self.register.is_some() => {
-                let turbine = self.register()?.turbine(&lockouts.lockout(*lockout)?.turbine)?;
+                let lockout = lockouts.lockout(*lockout)?;
+                let turbine = self.register()?.turbine(&lockout.turbine)?;
                 let platform = turbine.platform.as_ref().and_then(|it| case.roster.by_name(it));
-                (Token(platform.ok_or(Refusal::NotPlatform)?, None), Refusal::NotPlatform)
+                match &lockout.reported_by {
+                    _ if platform != Some(case.author) => return Err(Refusal::NotPlatform),
+                    None => (AnyToken, Refusal::NotPlatform),
+                    Some(person) if case.request.consent.is_none() => {
+                        return Err(Refusal::ReportedLive { person: person.clone() });
+                    }
+                    Some(_) => {
+                        (People(vec![Signer::Role(Role::Supervisor)]), Refusal::NotSupervisor)
+                    }
+                }
             }
-            Decision::Retraction(it) => {
-                self.readings(it, case.roster, case.author)?;
-                (AnyToken, Refusal::NotPlatform)
+            Decision::ProveDead { person, .. } => {
+                self.grantee(person)?;
+                (
+                    People(vec![only(person)?, Signer::Role(Role::Controller)]),
+                    Refusal::NotController,
+                )
             }
             Decision::Withdraw(_) => {
                 let enclosed = case.enclosed.ok_or(Refusal::NotWithdrawable)?;
@@ -115,16 +129,11 @@ impl Work {
         })
     }
 
-    /// Its platform may, and so may whoever gave the word before there was a register to name one.
-    pub fn may_retract(&self, roster: &Roster, author: MemberId, turbine: &str) -> bool {
-        let Ok(listed) = self.register().and_then(|it| it.turbine(turbine)) else { return true };
-        let word = self.lockouts.on(turbine).and_then(|lockout| lockout.isolation);
-        listed.platform.as_ref().and_then(|it| roster.by_name(it)) == Some(author)
-            || word.is_some_and(|word| word.by == author)
-    }
-
     /// Who has yet to sign. It fails if a token or a signature is there that should not be.
     pub fn still_to_sign(&self, case: &Case) -> Result<Vec<Signer>, Refusal> {
+        if let Decision::Retraction(it) = &case.request.decision {
+            return self.still_to_report(it, case);
+        }
         self.check_names(&case.request.decision)?;
         let (authority, refusal) = self.authority(case)?;
         let mut needed = match authority {
@@ -146,10 +155,16 @@ impl Work {
         }
         let Some(consent) = consent else { return Ok(needed) };
         let mut counted = Vec::new();
-        for signatory in self.signatories(case) {
+        for (signatory, (_, signature)) in self.signatories(case).zip(&consent.signatures) {
             let signatory = signatory?;
             if signatory.is_spent {
-                return Err(Refusal::SignatureUsed);
+                let is_used = |key| self.spent.remembers(key, self.challenge(case).1);
+                let is_used = signatory.person.key.as_ref().is_some_and(is_used);
+                return Err(if is_used { Refusal::SignatureUsed } else { Refusal::TooOld });
+            }
+            let origin = self.register()?.signing_origin();
+            if self.needs_signing_page(decision) && signature.is_of_a_console(origin) {
+                return Err(Refusal::SigningPageNeeded { origin: origin.map(String::from) });
             }
             if !signatory.has_new_key && !decision.protects() {
                 self.ensure_no_doubt(Doubt::of(signatory.person))?;
@@ -206,7 +221,32 @@ impl Work {
         }
     }
 
-    fn challenge(&self, case: &Case) -> (Hash, Signed) {
+    /// A node's console can give a passkey another request than it shows. So a passkey that is used
+    /// there signs only what would do no harm if it were that other.
+    pub fn needs_signing_page(&self, decision: &Decision) -> bool {
+        use Decision::*;
+        let ends = matches!(
+            decision,
+            LockOff { .. } | Clear { .. } | Release { .. } | Override(_) | EndHold { .. }
+        );
+        let ends_an_older =
+            ends && decision.cites().is_some_and(|it| self.older_grants.contains(&it));
+        !(decision.protects() || matches!(decision, Dispatch { .. }) || ends_an_older)
+    }
+
+    pub(super) fn holds(
+        &self,
+        case: &Case,
+        signature: &PersonalSignature,
+        key: &PersonalKey,
+    ) -> bool {
+        let first = self.first_fleet().map(Crypto::new);
+        let (crypto, challenge) = (first.as_ref().unwrap_or(case.crypto), self.challenge(case).0);
+        self.register()
+            .is_ok_and(|register| signature.holds(crypto, register, key, (case.request, challenge)))
+    }
+
+    pub(super) fn challenge(&self, case: &Case) -> (Hash, Signed) {
         let fleet = self.first_fleet().unwrap_or(case.crypto.fleet());
         let challenge = case.request.challenge(fleet, case.author);
         (challenge, Signed::new(case.request.intended(case.made), case.author, challenge))
@@ -216,10 +256,8 @@ impl Work {
     fn signatories(&self, case: &Case) -> impl Iterator<Item = Result<Signatory<'_>, Refusal>> {
         case.request.signatures().iter().map(move |(name, signature)| {
             let register = self.register()?;
-            let (person, first) = (register.person(name)?, self.first_fleet().map(Crypto::new));
-            let crypto = first.as_ref().unwrap_or(case.crypto);
-            let (challenge, signed) = self.challenge(case);
-            let holds = |key| signature.holds(crypto, register.domain(), key, challenge);
+            let (person, (_, signed)) = (register.person(name)?, self.challenge(case));
+            let holds = |key| self.holds(case, signature, key);
             let has_new_key = matches!(&case.request.decision, Decision::Enrol { person: enrolled, key }
                 if register.person(enrolled) == Ok(person) && holds(key));
             if *name != person.name || !has_new_key && !person.key.as_ref().is_some_and(holds) {
@@ -281,6 +319,12 @@ impl Work {
 
     /// Says whose they were.
     pub fn spend_signatures(&mut self, case: &Case) -> Vec<String> {
+        if let Decision::Retraction(_) = case.request.decision {
+            let reporter = self.reporter(case).map(|(name, key)| (name.clone(), key.clone()));
+            let signed = self.challenge(case).1;
+            reporter.iter().for_each(|(name, key)| self.spent.insert(name, key, signed, case.time));
+            return reporter.into_iter().map(|(name, _)| name).collect();
+        }
         let mut spent = Vec::new();
         let unspent = self.enrolled_signatories(case).into_iter().filter(|it| !it.is_spent);
         for Person { name, key, .. } in Vec::from_iter(unspent.map(|it| it.person.clone())) {

@@ -6,7 +6,9 @@
 
 mod authority;
 mod retakes;
+mod retracting;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 
 pub(crate) use self::retakes::Retakes;
+use self::retracting::EndedKeys;
 use crate::forwarded::Forwarded;
 use crate::lockouts::{self, Lockouts};
 use crate::recalls::Recalls;
@@ -22,9 +25,9 @@ use crate::restoring::Restored;
 use crate::spent::Spent;
 use crate::withdrawn::Withdrawn;
 use crate::{
-    Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold, Isolation, Lock,
-    Lockout, Owner, PersonalKey, Proposal, Question, REFOUNDING_STEP, Recall, Refusal, Register,
-    Request, Restore, Retracted, Role, Scope, has_same_readings, is_same_name,
+    Aboard, Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold,
+    Isolation, Lock, Lockout, Owner, PersonalKey, Proposal, ProvedDead, REFOUNDING_STEP, Refusal,
+    Register, Request, Restore, Retracted, Role, Scope, canonical, has_same_readings, is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -57,6 +60,10 @@ pub(crate) struct Work {
     /// The members that those refoundings gave up, until they are readmitted.
     pub lost: MemberSet,
     pub restored: Restored,
+    pub ended_keys: EndedKeys,
+    /// The grants that were live when the signing page came in. Their owners may have no key but a
+    /// console's passkey, and must still be able to end them.
+    pub older_grants: BTreeSet<Hash>,
 }
 
 /// A key that waits to be enrolled. It can do nothing yet.
@@ -124,15 +131,18 @@ impl Work {
             former_fleets,
             lost,
             restored,
+            ended_keys,
+            older_grants,
         } = self;
         let judged = (spent, withdrawn, retakes, forwarded, repeats, recalls);
-        (lockouts, offers, judged, former_fleets, lost, restored)
+        (lockouts, offers, judged, former_fleets, lost, restored, ended_keys, older_grants)
     }
 
     /// A small copy, on which to try what concerns one lockout.
     pub fn with_only(&self, lockout: &Lockout) -> Work {
         let (register, former_fleets) = (self.register.clone(), self.former_fleets.clone());
-        let mut work = Work { register, former_fleets, ..Work::default() };
+        let older_grants = lockout.grants().filter(|it| self.older_grants.contains(it)).collect();
+        let mut work = Work { register, former_fleets, older_grants, ..Work::default() };
         work.lockouts.make(lockouts::Change::Put(Box::new(lockout.clone())), lockout.changed_at);
         work
     }
@@ -158,7 +168,8 @@ impl Work {
                 self.restored.doubt(&doubt);
                 if let Doubt::Turbine(row) = doubt {
                     let turbines = vec![row.name];
-                    self.lockouts.make(lockouts::Change::Word { turbines, word }, position);
+                    let change = lockouts::Change::Word { turbines, word, person: None };
+                    self.lockouts.make(change, position);
                 }
             }
             Change::Register(register) => {
@@ -169,6 +180,9 @@ impl Work {
                 };
                 self.offers.retain(waits);
                 self.spent.forget_leavers(&register);
+                self.register
+                    .iter()
+                    .for_each(|before| self.ended_keys.note(before, &register, time));
                 self.register = Some(Arc::new(register));
             }
             Change::Offer(offer) => {
@@ -228,7 +242,7 @@ impl Work {
             let (dispatcher, due) = (self.asker(case), time.after(request.due_in.unwrap_or(SHIFT)));
             Ok::<_, Refusal>(Dispatch { id, crew: crew.clone(), dispatcher, since: time, due })
         };
-        let word = |isolated| Isolation { isolated, by: author, said: time };
+        let word = |isolated| Isolation { isolated, by: author, said: time, source: None };
         self.ensure_rows_hold(&request.decision)?;
         let change = match &request.decision {
             Decision::Doubt(it) => return Ok(Change::Doubt(Doubt::clone(it), word(false))),
@@ -246,22 +260,41 @@ impl Work {
                 lockouts.restore(*lockout, sent(crew)?)
             }
             Decision::Dispatch { lockout, crew } => lockouts.dispatch(*lockout, sent(crew)?),
-            Decision::Relieve { dispatch, crew } => lockouts.relieve(*dispatch, sent(crew)?),
+            Decision::Relieve { dispatch, crew } => {
+                lockouts
+                    .relieve(*dispatch, sent(crew)?, |on, it| self.is_dispatched(on, &it.person))
+            }
             Decision::Clear { dispatch } => lockouts.clear(*dispatch),
             Decision::Release { lockout } => lockouts.release(*lockout),
             Decision::LockOn { lockout, person } => {
                 let person = self.register()?.person(person)?.name.clone();
                 let lockout = self.stand_in(request).map_or(*lockout, |it| it.id);
-                lockouts.lock_on(lockout, Lock { id, person, since: time })
+                lockouts.lock_on(lockout, Lock { id, person, since: time, relieved: None })
             }
             Decision::LockOff { lock } => lockouts.lock_off(*lock),
             Decision::Handover { grant, to } => lockouts.hand_over(*grant, self.grantee(to)?),
             Decision::Override(order) => {
                 lockouts.overrule(order, order.to.as_ref().map(|to| self.grantee(to)).transpose()?)
             }
-            &Decision::Isolation { lockout, after } => lockouts.isolate(lockout, after, word(true)),
+            Decision::Isolation { lockout, after, source } => lockouts.isolate(
+                *lockout,
+                *after,
+                Isolation { source: source.clone(), ..word(true) },
+            ),
+            Decision::ProveDead { lockout, after, person, lasts } => {
+                let by = self.register()?.person(person)?.name.clone();
+                let other = request.signatures().iter().map(|it| &it.0).find(|it| **it != by);
+                let (countersigned_by, since) = (other.cloned().unwrap_or_default(), time);
+                let until = request.intended(case.made).min(time).after(*lasts);
+                lockouts.prove_dead(
+                    *lockout,
+                    *after,
+                    ProvedDead { by, countersigned_by, since, until },
+                )
+            }
             Decision::Retraction(it) => {
-                lockouts.retract(self.readings(it, case.roster, author)?, word(false))
+                let person = self.reporter(case).map(|(name, _)| name.clone());
+                lockouts.retract(self.readings(it, case)?, word(false), person)
             }
             Decision::OfferKey { person, key } => {
                 Flaw::BadKey.unless(key.is_sound(), person)?;
@@ -277,6 +310,11 @@ impl Work {
                 return self.register()?.rekeyed(&it.person, None).map(Change::Register);
             }
             Decision::Register(it) if it.is_for_stewards() => Err(Refusal::StewardsOnly),
+            Decision::Register(amendment)
+                if self.register()?.replaced_by(amendment) != amendment.replaces =>
+            {
+                Err(Refusal::NotAsSigned)
+            }
             Decision::Register(amendment) => return self.amend(amendment, case.roster),
             Decision::Withdraw(_)
             | Decision::Expel(_)
@@ -288,8 +326,11 @@ impl Work {
             | Decision::Restore(_) => {
                 unreachable!("the ledger judges these itself")
             }
-        };
-        change.map(Change::Lockouts)
+        }?;
+        if let Some((crew, to)) = request.decision.crew().zip(request.decision.cites()) {
+            self.ensure_no_locks_elsewhere(crew, to)?;
+        }
+        Ok(Change::Lockouts(change))
     }
 
     /// No crew goes to work, and no word counts, by a row that is in doubt.
@@ -338,9 +379,6 @@ impl Work {
             end if end < reason.len() => format!("{}…", &reason[..end]),
             _ => reason.clone(),
         };
-        // With no platform to give its word, it could never be boarded.
-        let is_retracted =
-            self.lockouts.is_retracted(turbine) && listed.is_none_or(|it| it.platform.is_some());
         let platform = listed.and_then(|it| case.roster.by_name(it.platform.as_ref()?));
         // It may have been in force in a former fleet, under this id, and have had words there.
         let is_made_again = self.step() > 0 && case.request.after != Some(case.crypto.fleet());
@@ -358,10 +396,12 @@ impl Work {
             locks: Vec::new(),
             holds: Vec::new(),
             arrivals: 0,
-            needs_isolation: is_retracted
+            needs_isolation: self.lockouts.is_retracted(turbine)
                 || is_in_doubt
                 || listed.is_some_and(|it| it.needs_isolation),
             isolation: None,
+            proved_dead: None,
+            reported_by: None,
             retraction: is_made_again.then(|| self.step()),
             changed_at: 0,
         })
@@ -389,6 +429,8 @@ impl Work {
             arrivals: 0,
             needs_isolation: true,
             isolation: None,
+            proved_dead: None,
+            reported_by: None,
             retraction: Some(self.step()),
             changed_at: 0,
         });
@@ -409,68 +451,6 @@ impl Work {
         let Decision::LockOn { lockout, .. } = request.decision else { return None };
         let is_left_out = self.step() > 0 && self.lockouts.lockout(lockout).is_err();
         self.lockouts.on(request.consent.as_ref()?.turbine.as_ref()?).filter(|_| is_left_out)
-    }
-
-    /// The turbine that a retraction is about. A lockout may be older than the register.
-    pub fn retracted<'a>(&'a self, retracted: &'a Retracted) -> Result<&'a String, Refusal> {
-        match retracted {
-            Retracted::Lockout(id) => {
-                Ok(&self.lockouts.all_like(*id).next().ok_or(Refusal::NoSuchLockout)?.turbine)
-            }
-            Retracted::Turbine(name) => match (self.lockouts.on(name), &self.register) {
-                (Some(lockout), _) => Ok(&lockout.turbine),
-                (None, Some(register)) => Ok(&register.turbine(name)?.name),
-                (None, None) => Ok(name),
-            },
-        }
-    }
-
-    /// All that a name could mean, of what its author may speak for. In doubt, none is isolated.
-    pub fn readings(
-        &self,
-        retracted: &Retracted,
-        roster: &Roster,
-        author: MemberId,
-    ) -> Result<Vec<String>, Refusal> {
-        let mut all = match (self.retracted(retracted), &self.register) {
-            // Its node knew only the id. Which turbine that was is forgotten, so it is all of its own.
-            (Err(Refusal::NoSuchLockout), Some(register)) => {
-                let name = roster.get(author).map(|member| &member.name);
-                let own = register.turbines().filter(|it| it.platform.as_ref() == name);
-                own.map(|turbine| &turbine.name).collect()
-            }
-            (Err(Refusal::NoSuchLockout), None)
-                if let &Retracted::Lockout(id) = retracted
-                    && let Some(Recall::Lockout { turbine: Some(name), .. }) =
-                        self.recalls.get(author, Question::Lockout(id)) =>
-            {
-                let live = self.lockouts.all_on(name).map(|lockout| &lockout.turbine);
-                live.chain([name]).collect()
-            }
-            // It could be several rows, which are added below.
-            (Err(Refusal::UnknownTurbine { name }), Some(register))
-                if register.turbines_in_doubt(&name).next().is_some() =>
-            {
-                Vec::new()
-            }
-            (first, _) => vec![first?],
-        };
-        match retracted {
-            Retracted::Turbine(name) => {
-                all.extend(self.lockouts.all_on(name).map(|lockout| &lockout.turbine));
-                all.extend(self.register.is_none().then_some(name));
-                let rows = self.register.iter().flat_map(|it| it.turbines_in_doubt(name));
-                all.extend(rows.map(|row| &row.name));
-            }
-            Retracted::Lockout(id) => {
-                all.extend(self.lockouts.all_like(*id).skip(1).map(|lockout| &lockout.turbine))
-            }
-        }
-        all.retain(|it| self.may_retract(roster, author, it));
-        if all.is_empty() {
-            return Err(Refusal::NotPlatform);
-        }
-        Ok(all.into_iter().cloned().collect())
     }
 
     /// Someone who may be given a lockout or a dispatch, and could then end it.
@@ -524,6 +504,10 @@ impl Work {
                 }
                 if let Some(person) = grant.person() {
                     keeps_vessel(person, Register::vessel_of_person)?;
+                    let crew_in =
+                        |it: &Register| Some(canonical(it.person(person).ok()?.crew.as_ref()?));
+                    let stays = crew_in(before).is_none_or(|it| crew_in(&after) == Some(it));
+                    Flaw::InUse.unless(stays, person)?;
                 }
                 if let Some(person) = grant.owner.person() {
                     let stays = !amendment.remove_people.iter().any(|it| is_same_name(it, person));
@@ -589,6 +573,9 @@ impl Work {
         let crew = hold.map_or(crew, Hold::crew);
         let mut people = decision.people();
         people.extend(hold.and_then(|it| it.owner.person()));
+        if let Decision::LockOff { lock } = decision {
+            people.extend(self.lockouts.live_lock(*lock).ok().map(|(_, lock)| &lock.person));
+        }
         // Those who lose a grant by another's act.
         if let (Decision::Override(_) | Decision::Motion(_), Some(lockout)) = (decision, cited) {
             people.extend(lockout.people());
@@ -609,11 +596,11 @@ impl Work {
     }
 
     /// Who may board, if the decision at `position` changed this turbine and left it safe to.
-    pub fn boarding(&self, turbine: &str, position: u64) -> Option<Boarding> {
-        let lockout = self.lockouts.on(turbine);
-        let lockout = lockout.filter(|it| it.changed_at == position && it.is_safe_to_board())?;
-        let aboard = lockout.aboard();
-        let isolated = lockout.isolation.is_some();
-        Some(Boarding { crew: aboard.crew?, people: aboard.people, isolated })
+    pub fn boarding(&self, turbine: &str, position: u64, time: Timestamp) -> Option<Boarding> {
+        let lockout = self.lockouts.on(turbine).filter(|it| it.changed_at == position)?;
+        let (isolated, Aboard { crew, mut people, .. }) =
+            (lockout.boarding(time)?, lockout.aboard());
+        people.retain(|person| self.is_dispatched(lockout, person));
+        Some(Boarding { crew: crew?, people, isolated })
     }
 }

@@ -7,8 +7,8 @@ use tidewatch_fleet::{
     SignedClaim, StartId, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{
-    Act, Approved, Certificate, Decision, Entry, Grant, KeyHash, Ledger, Motion, Once, Origin,
-    Proposal, Refounding, Refusal, Request, Retracted, Succession,
+    Act, Approved, Certificate, Decision, Entry, Grant, KeyHash, Ledger, Lockout, Motion, Once,
+    Origin, Proposal, Refounding, Refusal, Request, Retracted, Succession,
 };
 
 pub const MINUTE: Duration = Duration::from_secs(60);
@@ -174,6 +174,17 @@ impl Fleet {
 
     pub fn weights(&self) -> Vec<u32> {
         self.ledger.roster().members.iter().map(|member| member.weight).collect()
+    }
+}
+
+pub trait Boardable {
+    fn is_safe_to_board(&self) -> bool;
+}
+
+impl Boardable for Lockout {
+    /// At any time, if it has ever been proved dead.
+    fn is_safe_to_board(&self) -> bool {
+        self.boarding(Timestamp::default()).is_some()
     }
 }
 

@@ -6,7 +6,7 @@ use tidewatch_ledger::{
     Act, Amendment, Crew, Decision, Flaw, Memory, Person, Refusal, Register, Role,
 };
 
-use crate::fleet::{DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
+use crate::fleet::{Boardable, DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
 use crate::site::{person, turbine};
 
 /// docs/promises.md: "Case, punctuation and leading zeros do not tell two names apart."
@@ -63,7 +63,7 @@ fn a_word_on_one_turbine_does_not_lift_the_retraction_of_another() {
     let mut fleet = Fleet::of(4);
     fleet.decide(0, retraction("A10-01")).unwrap();
     let other = fleet.decide(0, lockout("A01-01")).unwrap();
-    fleet.decide(0, Decision::Isolation { lockout: other, after: None }).unwrap();
+    fleet.decide(0, Decision::Isolation { lockout: other, after: None, source: None }).unwrap();
     fleet.decide(0, Release { lockout: other }).unwrap();
     fleet.decide(0, lockout("A10-1")).unwrap();
     assert!(fleet.ledger.lockout_on("A10-1").unwrap().needs_isolation);

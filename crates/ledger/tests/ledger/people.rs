@@ -11,7 +11,7 @@ use tidewatch_ledger::Decision::{
 };
 use tidewatch_ledger::{Act, Assertion, Owner, Passkey, PersonalKey, PersonalSignature, Refusal};
 
-use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout, retraction};
+use crate::fleet::{Boardable, DAY, Fleet, MINUTE, dispatch, lockout, retraction};
 use crate::site::{DOMAIN, PLATFORM, founding, key, public};
 
 const CAPTURED: u16 = 3;
@@ -73,9 +73,9 @@ fn a_signature_is_judged_once_even_if_it_was_refused_and_however_long_ago() {
         fleet.ask(0, &["sue"], Release { lockout }).unwrap();
         fleet.wait(DAY);
     }
-    for replayed in past {
-        assert_eq!(fleet.submit(CAPTURED, replayed), Err(Refusal::SignatureUsed));
-    }
+    let verdicts = past.into_iter().map(|replayed| fleet.submit(CAPTURED, replayed).unwrap_err());
+    let (forgotten, remembered) = (vec![Refusal::TooOld; 8], vec![Refusal::SignatureUsed; 2]);
+    assert_eq!(Vec::from_iter(verdicts), [forgotten, remembered].concat());
 }
 
 #[test]
@@ -125,13 +125,13 @@ fn a_lock_made_in_a_cut_outlasts_any_number_of_signatures_at_other_nodes() {
     for _ in 0..300 {
         assert!(fleet.ask(0, &["sam"], lockout("T002")).is_err());
     }
-    assert_eq!(fleet.submit(0, first), Err(Refusal::SignatureUsed), "though it is forgotten");
+    assert_eq!(fleet.submit(0, first), Err(Refusal::TooOld), "though it is forgotten");
     fleet.submit(2, in_the_cut).unwrap();
 }
 
+/// docs/limits.md: the ledger can't remember every signature.
 #[test]
-#[should_panic(expected = "SignatureUsed")] // Open: locks-8
-fn and_at_its_own_node_on_a_later_disk() {
+fn but_at_its_own_node_it_can_grow_too_old_to_tell() {
     let (mut fleet, id, _) = Fleet::at_work();
     let lost_with_its_disk =
         fleet.signed(2, &["sam"], LockOn { lockout: id, person: "sam".into() });
@@ -139,7 +139,7 @@ fn and_at_its_own_node_on_a_later_disk() {
         fleet.wait(DAY);
         assert!(fleet.ask(2, &["sam"], lockout("T002")).is_err());
     }
-    fleet.submit(2, lost_with_its_disk).unwrap();
+    assert_eq!(fleet.submit(2, lost_with_its_disk).unwrap_err().code(), "too_old");
 }
 
 #[test]
@@ -221,7 +221,7 @@ fn only_its_own_platforms_latest_word_makes_a_turbine_safe_to_board() {
     let id = fleet.ask(0, &["sam"], lockout("T001")).unwrap();
     fleet.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
     let word = |isolated| match isolated {
-        true => Isolation { lockout: id, after: None },
+        true => Isolation { lockout: id, after: None, source: None },
         false => retraction("T001"),
     };
     assert_eq!(fleet.decide(CAPTURED, word(true)), Err(Refusal::NotPlatform));

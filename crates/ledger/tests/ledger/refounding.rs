@@ -3,7 +3,7 @@ use tidewatch_ledger::{
     Act, Approval, Decision, Entry, Refounding, RefoundingError, Refusal, Request,
 };
 
-use crate::fleet::{Fleet, MINUTE, admit, dispatch, lockout, retraction};
+use crate::fleet::{Boardable, Fleet, MINUTE, admit, dispatch, lockout, retraction};
 use crate::site::{PLATFORM, founding};
 
 pub fn draft(fleet: &Fleet, lost: &[&str]) -> Refounding {
@@ -78,7 +78,7 @@ fn a_turbine_that_was_isolated_is_not_safe_to_board_until_its_platform_says_so_a
     let mut old = Fleet::of(4);
     let held = old.decide(0, lockout("T1")).unwrap();
     old.decide(0, dispatch(held, "C1")).unwrap();
-    let isolated = |after| Decision::Isolation { lockout: held, after };
+    let isolated = |after| Decision::Isolation { lockout: held, after, source: None };
     old.decide(1, isolated(None)).unwrap();
     let is_safe = |fleet: &Fleet| fleet.ledger.lockout_on("T1").unwrap().is_safe_to_board();
     assert!(is_safe(&old));
@@ -100,7 +100,11 @@ fn a_turbine_whose_platform_had_said_nothing_waits_for_its_word_after_a_refoundi
     assert!(!new.live().is_safe_to_board());
     let platform = new.ledger.register().unwrap().turbine("T002").unwrap().platform.clone();
     let platform = new.ledger.roster().by_name(&platform.unwrap()).unwrap();
-    new.decide(platform.0, Decision::Isolation { lockout, after: new.live().retraction }).unwrap();
+    new.decide(
+        platform.0,
+        Decision::Isolation { lockout, after: new.live().retraction, source: None },
+    )
+    .unwrap();
     assert!(new.live().is_safe_to_board());
 }
 
@@ -118,11 +122,11 @@ fn no_word_from_before_a_refounding_names_a_retraction_after_it() {
     for retracts in [false, true] {
         retracts.then(|| new.decide(1, retraction("T1")).unwrap());
         for &after in &named {
-            let word = Decision::Isolation { lockout: held, after };
+            let word = Decision::Isolation { lockout: held, after, source: None };
             assert_eq!(new.decide(1, word), Err(Refusal::Superseded));
         }
     }
-    new.decide(1, Decision::Isolation { lockout: held, after: last(&new) }).unwrap();
+    new.decide(1, Decision::Isolation { lockout: held, after: last(&new), source: None }).unwrap();
 }
 
 #[test]
@@ -130,7 +134,7 @@ fn no_word_from_before_a_refounding_counts_for_a_lockout_that_is_made_again() {
     let mut old = Fleet::of(4);
     let refounding = draft(&old, &["p003", "p004"]);
     let (locks, no) = (old.sign(0, lockout("T1")), old.sign(1, retraction("T1")));
-    let retained = Decision::Isolation { lockout: locks.id(), after: None };
+    let retained = Decision::Isolation { lockout: locks.id(), after: None, source: None };
     old.order(&[&locks]);
     old.decide(1, retained.clone()).unwrap();
     old.order(&[&no]);
@@ -155,7 +159,7 @@ fn no_word_of_a_former_fleet_names_the_first_retraction_that_is_made_again() {
             fleet.order(&[&fleet.sign_again(&locks)]);
             fleet.decide(0, retraction("T1")).unwrap();
             for &after in &named {
-                let word = Decision::Isolation { lockout: locks.id(), after };
+                let word = Decision::Isolation { lockout: locks.id(), after, source: None };
                 assert_eq!(fleet.decide(0, word), Err(Refusal::Superseded));
             }
             named.push(fleet.live().retraction);
@@ -179,7 +183,7 @@ fn after_a_refounding_a_turbine_needs_one_word_and_a_lockout_that_is_made_again_
         let request = Request { after, ..new.signed(0, &["sam"], lockout("T002")) };
         let lockout = new.submit(0, request).unwrap();
         assert_eq!((new.live().needs_isolation, new.live().retraction), (needs_word, None));
-        new.decide(PLATFORM, Decision::Isolation { lockout, after: None }).unwrap();
+        new.decide(PLATFORM, Decision::Isolation { lockout, after: None, source: None }).unwrap();
         new.ask(0, &["sam"], Decision::Release { lockout }).unwrap();
     }
     new.order(&[&new.sign_again(&again)]);

@@ -6,7 +6,7 @@ use tidewatch_ledger::{
     Refusal, Restore, Role, Turbine, Void,
 };
 
-use crate::fleet::{DAY, Fleet, dispatch, lockout};
+use crate::fleet::{Boardable, DAY, Fleet, dispatch, lockout};
 use crate::refounding::draft;
 use crate::site::{PLATFORM, founding, person, public, turbine};
 
@@ -350,7 +350,7 @@ fn a_controller_who_was_demoted_at_a_dark_survivor_overrides_nothing() {
 fn no_crew_goes_to_work_by_a_row_that_a_dark_survivor_saw_changed() {
     let moved = Turbine { platform: Some("p002".into()), ..turbine("T001", true) };
     let (mut new, id) = left_out(&Amendment { turbines: vec![moved], ..Amendment::default() });
-    let word = Decision::Isolation { lockout: id, after: new.live().retraction };
+    let word = Decision::Isolation { lockout: id, after: new.live().retraction, source: None };
     assert!(is_in_doubt(new.decide(PLATFORM, word.clone())));
     assert!(is_in_doubt(new.ask(0, &["sam"], dispatch(id, "C1"))));
     let same = Amendment { turbines: founding().turbines, ..Amendment::default() };

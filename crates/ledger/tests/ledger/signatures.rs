@@ -10,7 +10,7 @@ use tidewatch_ledger::{
     Request, Role,
 };
 
-use crate::fleet::{DAY, Fleet, dispatch, keys, lockout};
+use crate::fleet::{Boardable, DAY, Fleet, dispatch, keys, lockout};
 use crate::site::{founding, key, person, public};
 
 const CAPTURED: u16 = 3;
@@ -197,7 +197,7 @@ fn a_lockout_from_before_the_register_needs_the_word_that_the_register_asks_for(
         assert!(fleet.ledger.register().unwrap().turbine("T001").unwrap().needs_isolation);
         fleet.ask(1, &["sam"], dispatch(id, "C1")).unwrap();
         let (live, permit) = (fleet.live(), &fleet.entries.last().unwrap().scope.boarding);
-        assert_eq!((live.isolation, live.is_safe_to_board(), permit), (None, false, &None));
+        assert_eq!((live.isolation.clone(), live.is_safe_to_board(), permit), (None, false, &None));
     }
 }
 

@@ -4,11 +4,11 @@ use tidewatch_fleet::Hash;
 use tidewatch_ledger::Decision::{Clear, Isolation, Release, Withdraw};
 use tidewatch_ledger::{Act, Amendment, Enclosed, Refusal, Request, Turbine};
 
-use crate::fleet::{DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
+use crate::fleet::{Boardable, DAY, Fleet, MINUTE, dispatch, keys, lockout, retraction};
 use crate::site::{PLATFORM, founding, turbine};
 
 fn isolate(fleet: &mut Fleet, after: Option<u64>) -> Result<Hash, Refusal> {
-    fleet.decide(PLATFORM, Isolation { lockout: fleet.live().id, after })
+    fleet.decide(PLATFORM, Isolation { lockout: fleet.live().id, after, source: None })
 }
 
 /// Gives its position.
@@ -38,14 +38,15 @@ fn a_platform_retracts_its_own_reading_of_a_name_though_the_first_is_anothers() 
         fleet.ask(PLATFORM, &["sam"], lockout(name)).unwrap();
     }
     fleet.decide(PLATFORM, retraction("A01-02")).unwrap();
-    let word = |name| fleet.ledger.lockout_on(name).unwrap().isolation.map(|it| it.isolated);
+    let word =
+        |name| fleet.ledger.lockout_on(name).unwrap().isolation.as_ref().map(|it| it.isolated);
     assert_eq!([word("A12"), word("A0102")], [None, Some(false)]);
 }
 
 #[test]
 fn a_word_that_comes_with_its_retraction_is_no_permit() {
     let (mut fleet, id, _) = Fleet::at_work();
-    let yes = fleet.sign(PLATFORM, Isolation { lockout: id, after: None });
+    let yes = fleet.sign(PLATFORM, Isolation { lockout: id, after: None, source: None });
     let no = fleet.sign(PLATFORM, retraction("T002"));
     assert_eq!(fleet.order(&[&yes, &no]), [Ok(no.id()), Err(Refusal::Superseded)]);
 }
@@ -81,10 +82,10 @@ fn a_word_from_before_the_register_can_still_be_taken_back() {
     for turbine in ["T002", "Unlisted"] {
         let mut fleet = Fleet::of(4);
         let id = fleet.decide(1, lockout(turbine)).unwrap();
-        fleet.decide(2, Isolation { lockout: id, after: None }).unwrap();
+        fleet.decide(2, Isolation { lockout: id, after: None, source: None }).unwrap();
         fleet.enact(Act::Register(Box::new(founding()))).unwrap();
         fleet.decide(2, retraction(turbine)).unwrap();
-        assert_eq!(fleet.live().isolation.map(|word| word.isolated), Some(false));
+        assert_eq!(fleet.live().isolation.as_ref().map(|word| word.isolated), Some(false));
     }
 }
 
@@ -108,8 +109,13 @@ fn a_retraction_holds_for_the_next_lockout_under_every_spelling() {
 fn the_word_of_a_platform_that_can_no_longer_take_it_back_is_void() {
     let (mut fleet, ..) = Fleet::at_work();
     isolate(&mut fleet, None).unwrap();
-    let member =
-        fleet.ledger.roster().get(fleet.live().isolation.unwrap().by).unwrap().name.clone();
+    let member = fleet
+        .ledger
+        .roster()
+        .get(fleet.live().isolation.as_ref().unwrap().by)
+        .unwrap()
+        .name
+        .clone();
     fleet.enact(Act::Remove { member }).unwrap();
     assert!(!fleet.live().is_safe_to_board());
     assert_eq!(fleet.live().retraction, Some(fleet.ledger.position()));
@@ -131,7 +137,8 @@ fn a_word_from_before_a_removal_does_not_count_after_a_readmission() {
     for was_retracted in [false, true] {
         let (mut fleet, id) = awaiting_a_word();
         was_retracted.then(|| fleet.decide(1, retraction("T003")).unwrap());
-        let word = |fleet: &Fleet| Isolation { lockout: id, after: fleet.live().retraction };
+        let word =
+            |fleet: &Fleet| Isolation { lockout: id, after: fleet.live().retraction, source: None };
         let old = word(&fleet);
         fleet.enact(Act::Remove { member: "p002".into() }).unwrap();
         assert_eq!(fleet.decide(1, retraction("T003")), Err(Refusal::NotAMember));
@@ -168,7 +175,12 @@ fn a_turbine_that_needs_no_word_is_not_boarded_while_its_platform_is_out() {
         assert!(!fleet.live().is_safe_to_board(), "locked out in head {locks_at}");
 
         fleet.enact(Act::Readmit { member: "p002".into(), keys: keys(9), weight: 1 }).unwrap();
-        fleet.decide(1, Isolation { lockout: locks.id(), after: fleet.live().retraction }).unwrap();
+        fleet
+            .decide(
+                1,
+                Isolation { lockout: locks.id(), after: fleet.live().retraction, source: None },
+            )
+            .unwrap();
         assert!(fleet.live().is_safe_to_board());
     }
 }

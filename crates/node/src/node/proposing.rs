@@ -246,6 +246,8 @@ impl Node {
             copy.into_iter().for_each(|copy| self.reopen(copy, out));
         }
         if let Decision::Retraction(_) = request.decision {
+            // A person's signature covers the reason.
+            let repeated = repeated.filter(|_| request.consent.is_none());
             request.reason = repeated.map(|it| format!("repeat of {}", it.id)).or(request.reason);
             // A key that is in use goes on naming its first decision.
             return self.retract(now, request, idempotency.filter(|_| earlier == Ok(None)), out);

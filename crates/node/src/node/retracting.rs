@@ -60,7 +60,7 @@ impl Node {
         }
         let decision = &request.decision;
         let is_alike = |it: &&Arc<Proposal>| {
-            it.decision() == decision && it.request().operator == request.operator
+            is_like(it, &request) && it.request().operator == request.operator
         };
         let held = self.held_retractions().find(is_alike).cloned();
         if let Some(held) = held {
@@ -88,10 +88,10 @@ impl Node {
     fn retract_unsaved(&mut self, now: Now, request: Request) {
         let (ledger, decision) = (self.ledger(), &request.decision);
         let is_answered = |last: &Arc<Proposal>| {
-            let has_it = |it: &Lockout| it.isolation.is_some_and(|word| !word.isolated);
+            let has_it = |it: &Lockout| it.isolation.as_ref().is_some_and(|word| !word.isolated);
             !ledger.is_spent(last) || ledger.would_retract(last).into_iter().all(has_it)
         };
-        let last = self.proposals.unsaved.iter().find(|it| it.decision() == decision);
+        let last = self.proposals.unsaved.iter().find(|it| is_like(it, &request));
         if last.map_or(self.has_room_to_retract(decision), |it| !is_answered(it)) {
             let proposal = self.sign_unsaved(now, request);
             self.send_unsaved(now, proposal);
@@ -113,7 +113,7 @@ impl Node {
     }
 
     fn send_unsaved(&mut self, now: Now, proposal: Arc<Proposal>) {
-        self.proposals.unsaved.retain(|it| it.decision() != proposal.decision());
+        self.proposals.unsaved.retain(|it| !is_like(it, proposal.request()));
         self.proposals.unsaved.push(proposal.clone());
         self.send_own(now, proposal);
     }
@@ -133,7 +133,8 @@ impl Node {
         let mut retracted = self.being_retracted();
         retracted
             .extend(self.pending().flat_map(|it| self.ledger().would_hold(it)).map(|it| it.id));
-        move |lockout| lockout.is_safe_to_board() && !retracted.contains(&lockout.id)
+        let now = self.ledger().agreed_time();
+        move |lockout| lockout.boarding(now).is_some() && !retracted.contains(&lockout.id)
     }
 
     /// The lockouts for which a retraction is pending here.
@@ -146,7 +147,7 @@ impl Node {
     /// The lockouts that a pending word of this node's own may yet call isolated.
     pub fn being_isolated(&self) -> impl Iterator<Item = &Lockout> {
         let words = self.proposals.open().filter_map(|it| match *it.decision() {
-            Decision::Isolation { lockout, after } if !self.ledger().is_spent(it) => {
+            Decision::Isolation { lockout, after, .. } if !self.ledger().is_spent(it) => {
                 Some((lockout, after))
             }
             _ => None,
@@ -181,4 +182,9 @@ impl Node {
 
 fn is_retraction(proposal: &Proposal) -> bool {
     matches!(proposal.decision(), Decision::Retraction(_))
+}
+
+/// One that a person has signed may be granted where another is not, so none stands for it.
+fn is_like(proposal: &Proposal, request: &Request) -> bool {
+    proposal.decision() == &request.decision && proposal.request().consent == request.consent
 }

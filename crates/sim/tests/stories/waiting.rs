@@ -47,7 +47,7 @@ fn ask(fleet: &mut Fleet, host: usize, signer: usize, decision: Decision) -> Has
 fn say(fleet: &mut Fleet, lockout: Hash, isolated: bool) -> Hash {
     let after = fleet.hosts[PLATFORM].node().unwrap().ledger().lockout_on("T0").unwrap().retraction;
     let word = match isolated {
-        true => Decision::Isolation { lockout, after },
+        true => Decision::Isolation { lockout, after, source: None },
         false => Decision::Retraction(Retracted::Turbine("T0".into())),
     };
     fleet.propose(PLATFORM, Request::by("plant", word)).unwrap().unwrap()
@@ -60,7 +60,8 @@ fn refusal(fleet: &Fleet, id: Hash) -> Option<Refusal> {
 /// As a live member, other than the platform, tells its clients.
 fn is_safe_to_board(fleet: &Fleet) -> bool {
     assert_eq!(fleet.hosts[1].status(fleet.now()).unwrap().state, State::Live);
-    fleet.hosts[1].node().unwrap().ledger().lockout_on("T0").unwrap().is_safe_to_board()
+    let ledger = fleet.hosts[1].node().unwrap().ledger();
+    ledger.lockout_on("T0").unwrap().boarding(ledger.agreed_time()).is_some()
 }
 
 /// The platform says "isolated" as a cut of 30 s begins, and takes that back halfway through it.

@@ -51,7 +51,7 @@ impl Site {
     }
 
     fn isolate(&mut self, after: Option<u64>) -> Result<Hash, ProposeError> {
-        self.say(Decision::Isolation { lockout: self.lockout, after })
+        self.say(Decision::Isolation { lockout: self.lockout, after, source: None })
     }
 
     /// Returns once it is flushed.

@@ -194,7 +194,8 @@ fn raised(
         Vec::from_iter(crews.iter().copied().filter(|it| !has_cause || is_cause(it)))
     };
     let mut alarms = Vec::new();
-    let is_awaited = isolation.is_none() && lockout.needs_isolation;
+    let isolation = isolation.as_ref();
+    let is_awaited = isolation.is_none() && lockout.basis(time).is_none();
     // A removal or a refounding takes a word back, and leaves none in its place.
     let is_taken_back = is_being_retracted
         || isolation.map_or(is_awaited && retraction.is_some(), |word| !word.isolated);

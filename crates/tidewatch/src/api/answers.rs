@@ -235,7 +235,7 @@ pub struct Subject {
     /// The crew that was already there, when another was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub aboard: Option<String>,
-    /// Whose lock is hung, or whose key is offered, enrolled or revoked.
+    /// Whose lock it is, who proved the turbine dead, or whose key is offered, enrolled or revoked.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub person: Option<String>,
     /// Those whom it names, or whose grants it overrides.
@@ -258,6 +258,12 @@ pub struct Subject {
     /// The position of the retraction that a word of "isolated" names.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<u64>,
+    /// When a turbine's having been proved dead lapses.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub until: Option<Time>,
+    /// The kind of what is handed over or withdrawn. The other fields of a withdrawal are of that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub of: Option<String>,
     /// The one that is withdrawn, or forwarded.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]

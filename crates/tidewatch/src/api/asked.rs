@@ -6,8 +6,8 @@ use axum::http::HeaderMap;
 use serde::Deserialize;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{
-    Aboard, Approved, Decision, Enclosed, Entry, Override, PersonalKey, REASON_BYTES_MAX, Refusal,
-    Request, Retracted, has_same_readings, is_same_name,
+    Aboard, Amendment, Approved, Decision, Enclosed, Entry, Override, PersonalKey,
+    REASON_BYTES_MAX, Refusal, Request, Retracted, has_same_readings, is_same_name,
 };
 use tidewatch_node::{Known, Node};
 use utoipa::ToSchema;
@@ -99,6 +99,23 @@ enum Kind {
         lockout: Option<ShortId>,
         /// For true: the lockout's `retraction`, as it was before the speaker made sure.
         after: Option<u64>,
+        /// For a draft of false: a person says it, so it waits for their signature even at the
+        /// turbine's platform. The plant alone can't then call the turbine isolated again.
+        #[serde(default)]
+        signed: bool,
+        #[serde(skip)]
+        source: Option<String>,
+    },
+    /// A supervisor at the worksite has isolated the turbine and proved it dead. They sign, and a
+    /// controller countersigns. It needs no word from the platform, and any later false ends it.
+    ProveDead {
+        lockout: ShortId,
+        /// The supervisor.
+        person: String,
+        /// For how long from now: at most 12 hours.
+        lasts_s: u64,
+        /// The lockout's `retraction`, as it was before they made sure.
+        after: Option<u64>,
     },
     /// Have a pending decision refused, if this is ordered before it.
     Withdraw {
@@ -132,13 +149,25 @@ impl Asked {
     pub(super) fn word(
         turbine: String,
         Word { isolated, lockout, after, reason, .. }: Word,
+        source: Option<String>,
     ) -> Asked {
-        let kind = Kind::Isolation { isolated, turbine: Some(turbine), lockout, after };
+        let kind = Kind::Isolation {
+            isolated,
+            turbine: Some(turbine),
+            lockout,
+            after,
+            signed: false,
+            source,
+        };
         Asked { kind, reason, expires_in_s: None, due_in_s: None }
     }
 
     pub(super) fn retracts(&self) -> bool {
         matches!(self.kind, Kind::Isolation { isolated: false, .. })
+    }
+
+    pub(super) fn is_a_persons_retraction(&self) -> bool {
+        matches!(self.kind, Kind::Isolation { isolated: false, signed: true, .. })
     }
 
     /// Its idempotency key. A malformed one is not worth refusing a retraction for.
@@ -332,8 +361,15 @@ impl Kind {
                 let hold = hold.ok_or_else(|| explain(Refusal::NoSuchHold, None))?;
                 Decision::EndHold { hold: hold.clone().into(), overrides }
             }
-            Kind::Isolation { isolated: true, turbine: name, lockout: Some(lockout), after } => {
-                let word = Decision::Isolation { lockout: whole(lockout)?, after };
+            Kind::Isolation {
+                isolated: true,
+                turbine: name,
+                lockout: Some(lockout),
+                after,
+                source,
+                ..
+            } => {
+                let word = Decision::Isolation { lockout: whole(lockout)?, after, source };
                 if let Some(name) = name.filter(|_| first.as_ref() != Some(&word)) {
                     let live = node.ledger().lockout_on(&turbine(name)?);
                     if live.map(|it| it.id) != word.cites() {
@@ -352,6 +388,15 @@ impl Kind {
             Kind::Isolation { .. } => {
                 return Err(Problem::invalid("true needs a `lockout`, and false a `turbine`"));
             }
+            Kind::ProveDead { lockout, person: name, lasts_s, after } => {
+                let lasts = Duration::from_secs(lasts_s);
+                Decision::ProveDead {
+                    person: person(name)?,
+                    lockout: whole(lockout)?,
+                    after,
+                    lasts,
+                }
+            }
             Kind::Withdraw { .. } => match cited {
                 // If it is ordered, the ledger says that it is too late.
                 Some(Known::Pending(proposal) | Known::Ordered(Entry { proposal, .. })) => {
@@ -367,7 +412,12 @@ impl Kind {
             }
             Kind::Revoke { person: name } => Decision::Revoke { person: person(name)? },
             Kind::Register { changes } => {
-                Decision::Register(Box::new(changes.amendment().map_err(Problem::invalid)?))
+                let rows = changes.amendment().map_err(Problem::invalid)?;
+                let replaces = match &first {
+                    Some(Decision::Register(first)) => first.replaces.clone(),
+                    _ => register.map_or(Vec::new(), |it| it.replaced_by(&rows)),
+                };
+                Decision::Register(Box::new(Amendment { replaces, ..rows }))
             }
             Kind::Motion { approved } => Decision::Motion(approved),
         })

@@ -14,7 +14,10 @@ use axum::http::{HeaderMap, StatusCode};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Signature, Timestamp};
-use tidewatch_ledger::{Assertion, Consent, Decision, PersonalSignature, Refusal, Request};
+use tidewatch_ledger::{
+    Assertion, Consent, Decision, PersonalSignature, Refusal, Request, Role, Signer, words,
+};
+use tidewatch_node::Node;
 use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
@@ -26,7 +29,6 @@ use super::register::explain;
 use super::short_id::ShortId;
 use super::{Api, Asked, Problem, Time};
 use crate::runtime::{Stopped, WriteError};
-use crate::words;
 
 const LIFE: Duration = Duration::from_secs(600);
 /// For each token. A further one takes the place of its oldest.
@@ -44,6 +46,8 @@ struct Held {
     idempotency_key: String,
     /// Its client gave that key.
     may_repeat: bool,
+    /// It is a retraction that a person means to sign, even if it would stand without that.
+    is_a_persons: bool,
     /// Locked while a signature is checked, so that two who sign at once are both counted.
     draft: Mutex<Draft>,
     /// It was handed to the node, which could not say whether it was saved.
@@ -64,7 +68,8 @@ impl Held {
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Draft {
-    /// Its 32 bytes are the challenge that people sign.
+    /// Its 32 bytes are the challenge that people sign. On the signing page that is the SHA-256 of
+    /// them and of the SHA-256 of each of `words`.
     #[schema(value_type = String)]
     pub id: Hash,
     pub kind: String,
@@ -82,6 +87,12 @@ pub struct Draft {
     pub renewal: Option<Hash>,
     /// It can't be signed after this.
     pub expires_at: Time,
+    /// The register's signing page, if it names one.
+    #[serde(default)]
+    pub signing_origin: Option<String>,
+    /// A passkey counts for it only if it is used on that page.
+    #[serde(default)]
+    pub needs_signing_page: bool,
     /// With the next two, this lets a client work out the challenge and the words for itself.
     #[schema(value_type = Object)]
     pub request: Request,
@@ -118,14 +129,16 @@ pub struct PasskeyAnswer {
 }
 
 impl Signing {
-    fn signature(&self, challenge: Hash) -> Result<PersonalSignature, Problem> {
+    fn signature(&self, draft: &Draft) -> Result<PersonalSignature, Problem> {
         let bytes =
             |text: &String| BASE64URL_NOPAD.decode(text.as_bytes()).map_err(Problem::invalid);
         match (self.signature, &self.passkey) {
             (Some(signature), None) => Ok(PersonalSignature::File(signature)),
             (None, Some(PasskeyAnswer { authenticator_data, client_data, signature })) => {
                 let parts = (bytes(authenticator_data)?, bytes(client_data)?, bytes(signature)?);
-                let assertion = Assertion::pack(challenge, &parts.0, &parts.1, &parts.2);
+                let pack = |challenge| Assertion::pack(challenge, &parts.0, &parts.1, &parts.2);
+                let assertion =
+                    pack(words::challenge(draft.id, &draft.words)).or_else(|| pack(draft.id));
                 let misfit =
                     || explain(Refusal::BadSignature { person: self.person.clone() }, None);
                 assertion.map(PersonalSignature::Passkey).ok_or_else(misfit)
@@ -175,18 +188,22 @@ async fn begin(
     asked: Asked,
     key: Option<String>,
 ) -> Result<(StatusCode, Json<Draft>), Problem> {
+    let is_a_persons = asked.is_a_persons_retraction();
     let request = asked.resolve(&api, &operator, key.clone()).await?;
     let resolved = api.node.with(move |node, now, _| {
         let (ledger, time) = (node.ledger(), node.date_for(now, &request.decision));
+        let origin = ledger.register().and_then(|it| it.signing_origin()).map(String::from);
         Ok::<_, Problem>((
             ledger.consent(&request, time),
+            (origin, ledger.needs_signing_page(&request.decision)),
             request,
             now.uptime,
             ledger.first_fleet(),
             node.me(),
         ))
     });
-    let (consent, mut request, now, fleet, via) = resolved.await??;
+    let (consent, (signing_origin, needs_signing_page), mut request, now, fleet, via) =
+        resolved.await??;
 
     let mut all = api.drafts.0.lock().await;
     all.retain(|_, held| now < held.made + LIFE);
@@ -206,6 +223,8 @@ async fn begin(
         decision: None,
         renewal: None,
         expires_at: request.expires_at(at).map_or(end, |last| last.min(end)).into(),
+        signing_origin,
+        needs_signing_page,
         request: request.clone(),
         fleet,
         via,
@@ -223,6 +242,7 @@ async fn begin(
         made: now,
         idempotency_key,
         may_repeat,
+        is_a_persons,
         draft: Mutex::new(draft),
         is_in_doubt: AtomicBool::new(false),
     });
@@ -256,7 +276,13 @@ async fn advance(
 ) -> Result<(), Problem> {
     let (copy, key) = (request.clone(), held.idempotency_key.clone());
     let needs = match request.decision {
-        Decision::Retraction(_) => Vec::new(),
+        Decision::Retraction(_) if !request.signatures().is_empty() => Vec::new(),
+        Decision::Retraction(_) => {
+            let is_a_persons = held.is_a_persons;
+            api.node
+                .with(move |node, now, _| reporters(node, now.wall, &copy, is_a_persons))
+                .await?
+        }
         _ => {
             let needs = api.node.recalling(key, move |node, now, earlier| match earlier {
                 Some(_) => Ok(Vec::new()),
@@ -282,6 +308,16 @@ async fn advance(
     Ok(())
 }
 
+/// Who is to sign a retraction. Whether it breaks a rule is left to the node, which takes one in
+/// every state. On a lost disk it may not know that there is a register.
+fn reporters(node: &Node, now: Timestamp, request: &Request, is_a_persons: bool) -> Vec<Signer> {
+    let ledger = node.ledger();
+    match is_a_persons && (ledger.register().is_some() || !node.has_been_live()) {
+        true => vec![Signer::Role(Role::Technician)],
+        false => ledger.screen_newcomer(node.me(), request, now).unwrap_or_default(),
+    }
+}
+
 /// Sign a draft. With the last signature it is proposed, and saved before the answer.
 ///
 /// A signature that is refused changes nothing, and one that is repeated is harmless.
@@ -299,17 +335,23 @@ pub async fn sign(
     let register = api.node.with(|node, _, _| node.ledger().register().cloned()).await?;
     let person =
         register.as_ref().ok_or(Refusal::NoRegister).and_then(|it| it.person(&signing.person));
-    let person = person.map_err(|refusal| explain(refusal, register.as_deref()))?.name.clone();
+    let retracts = matches!(held.draft.lock().await.request.decision, Decision::Retraction(_));
+    let person = match person {
+        Ok(person) => person.name.clone(),
+        // They may have been enrolled since this node last heard.
+        Err(_) if retracts => signing.person.clone(),
+        Err(refusal) => return Err(explain(refusal, register.as_deref())),
+    };
 
     to_the_end(async move {
         let mut draft = held.draft.lock().await;
-        let (signed, mut request) = ((person, signing.signature(draft.id)?), draft.request.clone());
+        let (signed, mut request) = ((person, signing.signature(&draft)?), draft.request.clone());
         if draft.decision.is_none() && !request.signatures().contains(&signed) {
             let (decision, expires_at) = (request.decision.clone(), draft.expires_at);
             let now =
                 api.node.with(move |node, now, _| (now.uptime, node.date_for(now, &decision)));
             let (uptime, time) = now.await?;
-            if uptime > held.made + LIFE || Time::from(time) > expires_at {
+            if !retracts && (uptime > held.made + LIFE || Time::from(time) > expires_at) {
                 // One that may have been proposed must not be called refused.
                 held.shown(&draft)?;
                 return Err(explain(Refusal::Expired, None));

@@ -70,7 +70,7 @@ pub async fn isolation(
     let word = Word::read(&body);
     let bridge = word.reason.as_ref().and_then(|it| it.strip_prefix(HEARD_BY)).map(String::from);
     let (bridge, connection) = (bridge.filter(|_| word.isolated), word.connection);
-    let asked = Asked::word(turbine.clone(), word);
+    let asked = Asked::word(turbine.clone(), word, None);
     let Some(bridge) = bridge else { return submit(&api, asked, &name, &headers).await };
     // A gap takes back only the words that came before it, and this one may have been long on its way.
     if !api.listeners.heeds(&bridge, &turbine, connection) {

@@ -268,7 +268,8 @@ impl Known {
         self.doubts.retain(|turbine, grace| {
             let has_word = node.ledger().lockout_on(turbine).is_some_and(|live| {
                 let is_later = |&(id, last): &_| id == live.id && live.retraction != last;
-                (live.isolation.is_some_and(|it| it.isolated) || being_isolated.contains(&live.id))
+                (live.isolation.as_ref().is_some_and(|it| it.isolated)
+                    || being_isolated.contains(&live.id))
                     && !self.seen.get(turbine).is_some_and(is_later)
             });
             let needs_no_word = needs_no_word(node, turbine);
@@ -315,7 +316,7 @@ async fn recall(api: &Api) -> Result<(), Problem> {
     let plain = Staleness { stale: false };
     let words = api.read(Tense::Present, plain, |node, _, _| {
         let own = node.ledger().lockouts().filter_map(|live| {
-            let word = live.isolation.filter(|it| it.isolated && it.by == node.me())?;
+            let word = live.isolation.as_ref().filter(|it| it.isolated && it.by == node.me())?;
             Some((live.turbine.clone(), word.said))
         });
         Ok(Vec::from_iter(own))

@@ -71,6 +71,12 @@ pub struct Lockout {
     /// The register asks for its platform's word, or a retraction from before it still stood.
     pub needs_isolation: bool,
     pub isolation: Option<Isolation>,
+    /// It may have lapsed. No word of `false` has followed it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proved_dead: Option<ProvedDead>,
+    /// The person who has said that it is not isolated, until a supervisor has signed that it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reported_by: Option<String>,
     /// The position of its last word of `false`, which the next `true` must name as `after`.
     /// A refounding that counts as one adds 10^12 to it, and to all later ones.
     pub retraction: Option<u64>,
@@ -124,6 +130,25 @@ pub struct Isolation {
     pub isolated: bool,
     pub by: String,
     pub time: Time,
+    /// The bridge that heard it from the plant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
+}
+
+/// A supervisor's word from the worksite, which a controller has countersigned.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct ProvedDead {
+    pub by: String,
+    pub countersigned_by: String,
+    pub since: Time,
+    /// It counts for nothing after this.
+    pub until: Time,
+}
+
+impl From<ledger::ProvedDead> for ProvedDead {
+    fn from(ledger::ProvedDead { by, countersigned_by, since, until }: ledger::ProvedDead) -> Self {
+        ProvedDead { by, countersigned_by, since: since.into(), until: until.into() }
+    }
 }
 
 /// One lockout, with what a controller must know before acting for its people.
@@ -199,11 +224,14 @@ impl Lockout {
             locks: lockout.locks.iter().map(lock).collect(),
             holds: lockout.holds.iter().map(hold).collect(),
             needs_isolation: lockout.needs_isolation,
-            isolation: lockout.isolation.map(|word| Isolation {
+            isolation: lockout.isolation.as_ref().map(|word| Isolation {
+                source: word.source.clone(),
                 isolated: word.isolated,
                 by: name(roster, word.by),
                 time: word.said.into(),
             }),
+            proved_dead: lockout.proved_dead.clone().map(Into::into),
+            reported_by: lockout.reported_by.clone(),
             retraction: lockout.retraction,
         }
     }

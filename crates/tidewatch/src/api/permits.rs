@@ -21,8 +21,10 @@ pub struct Permit {
     pub crew: String,
     /// Those who had a lock on.
     pub people: Vec<String>,
-    /// The platform had said so. Otherwise the register does not ask it to.
+    /// The platform or two people had said so. Otherwise the register asks for no word.
     pub isolated: bool,
+    /// Their word, if it rests on people's. It is void after that has lapsed.
+    pub proved_dead: Option<lockouts::ProvedDead>,
     pub time: Time,
     pub position: u64,
     /// The decision that left things so.
@@ -77,7 +79,11 @@ pub async fn permit(
         turbine,
         crew: boarding.crew,
         people: boarding.people,
-        isolated: boarding.isolated,
+        isolated: boarding.isolated != ledger::Basis::Unasked,
+        proved_dead: match boarding.isolated {
+            ledger::Basis::ProvedDead(it) => Some(it.into()),
+            _ => None,
+        },
         time: leaf.agreed_time.into(),
         position,
         id,

@@ -2,11 +2,10 @@
 
 use tidewatch_fleet::{Evidence, MemberId, MemberSet, Roster};
 use tidewatch_ledger::{
-    Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Scope,
+    Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Scope, words,
 };
 
 use super::{Outcome, Record, Rows, Subject};
-use crate::words;
 
 impl Record {
     pub fn pending(proposal: &Proposal, ledger: &Ledger) -> Record {
@@ -38,11 +37,12 @@ impl Record {
             Decision::Motion(it) => it.motion.act.grant().filter(|it| it.is_hold).map(|it| it.id),
             _ => scope.is_hold.then(|| proposal.id()),
         };
+        let subject = Subject { hold, ..subject(proposal, scope.clone(), roster) };
         Record {
             id: proposal.id(),
             kind: decision.kind().into(),
-            signed_by: scope.signed_by.clone(),
-            subject: Subject { hold, ..subject(decision, scope, roster) },
+            signed_by: scope.signed_by,
+            subject,
             reason: stewards_reason.or_else(|| reason.clone()),
             author: name(roster, proposal.author()),
             operator: operator.clone(),
@@ -82,10 +82,11 @@ fn accused(evidence: &[Evidence]) -> MemberSet {
 }
 
 fn subject(
-    decision: &Decision,
+    proposal: &Proposal,
     Scope { turbine, crew, people, retracted, expelled, .. }: Scope,
     roster: &Roster,
 ) -> Subject {
+    let request @ Request { decision, consent, .. } = proposal.request();
     let none = Subject { turbine, crew, people, retracted, ..Subject::default() };
     match decision.clone() {
         Decision::Lockout { turbine } => Subject { turbine: Some(turbine), ..none },
@@ -97,22 +98,37 @@ fn subject(
         Decision::LockOn { lockout, person } => {
             Subject { lockout: Some(lockout), person: Some(person), ..none }
         }
-        Decision::LockOff { lock } => Subject { lock: Some(lock), ..none },
+        Decision::LockOff { lock } => {
+            Subject { lock: Some(lock), person: none.people.first().cloned(), ..none }
+        }
         Decision::Relieve { dispatch, crew } => {
             Subject { dispatch: Some(dispatch), crew: Some(crew), relieved: none.crew, ..none }
         }
-        Decision::Handover { grant, to } => Subject { grant: Some(grant), to: Some(to), ..none },
+        Decision::Handover { grant, to } => {
+            let of =
+                consent.as_ref().map(|it| if it.crew.is_some() { "dispatch" } else { "lockout" });
+            Subject { grant: Some(grant), to: Some(to), of: of.map(String::from), ..none }
+        }
         Decision::Override(order) => {
             let (lockout, release) = (Some(order.lockout), Some(order.release));
             Subject { lockout, remove: order.remove, to: order.to, release, ..none }
         }
-        Decision::Isolation { lockout, after } => {
+        Decision::ProveDead { lockout, after, person, lasts } => {
+            let until = Some(request.intended(proposal.made()).after(lasts).into());
+            Subject { lockout: Some(lockout), person: Some(person), after, until, ..none }
+        }
+        Decision::Isolation { lockout, after, .. } => {
             Subject { lockout: Some(lockout), isolated: Some(true), after, ..none }
         }
         Decision::Retraction(_) => {
             Subject { lockout: decision.cites(), isolated: Some(false), ..none }
         }
-        Decision::Withdraw(enclosed) => Subject { decision: enclosed.id(), ..none },
+        Decision::Withdraw(enclosed) => {
+            let withdrawn = enclosed.open().map(|it| it.decision().clone());
+            let crew = withdrawn.as_ref().and_then(Decision::crew).cloned().or(none.crew);
+            let of = withdrawn.map(|it| it.kind().into());
+            Subject { decision: enclosed.id(), of, crew, ..none }
+        }
         Decision::OfferKey { person, key } | Decision::Enrol { person, key } => {
             Subject { person: Some(person), key: Some(key.to_string()), ..none }
         }

@@ -64,13 +64,16 @@ pub struct Changes {
     pub remove_crews: Vec<String>,
     pub remove_people: Vec<String>,
     pub domain: Option<String>,
+    pub signing_origin: Option<String>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Register {
     pub current: bool,
-    /// The relying party of passkeys. Without one, only key files can sign.
+    /// What the nodes' consoles are served under. A passkey that is used at one frees nothing.
     pub domain: Option<String>,
+    /// Where the signing page is served. Without one, only key files can free a turbine.
+    pub signing_origin: Option<String>,
     pub turbines: Vec<Turbine>,
     pub crews: Vec<Crew>,
     pub people: Vec<Person>,
@@ -113,6 +116,8 @@ impl Changes {
             remove_crews: self.remove_crews,
             remove_people: self.remove_people,
             domain: self.domain,
+            signing_origin: self.signing_origin,
+            replaces: Vec::new(),
         })
     }
 }
@@ -166,6 +171,7 @@ pub async fn register(
     Ok(Json(Register {
         current: state == tidewatch_node::State::Live,
         domain: register.domain().map(String::from),
+        signing_origin: register.signing_origin().map(String::from),
         turbines: register.turbines().map(Into::into).collect(),
         crews: register.crews().map(Into::into).collect(),
         people: register.people().map(Into::into).collect(),

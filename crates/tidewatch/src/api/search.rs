@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewatch_ledger::is_same_name;
+use tidewatch_ledger::{Person, is_same_name};
 use utoipa::IntoParams;
 
 use super::access::authenticate;
@@ -28,10 +28,11 @@ pub struct Filter {
     /// Only what concerns this turbine.
     #[arg(long)]
     pub turbine: Option<String>,
-    /// Only what sent this crew, or happened on a turbine while it was there.
+    /// Only what sent this crew, or happened on a turbine while it was there, and its people's locks.
     #[arg(long)]
     pub crew: Option<String>,
-    /// Only what this person, or a token of this name, asked for or is named in.
+    /// Only what this person, or a token of this name, asked for or is named in. Their full name in
+    /// the register will do.
     #[arg(long)]
     pub person: Option<String>,
     /// Only what was agreed at or after this time (RFC 3339).
@@ -43,7 +44,8 @@ pub struct Filter {
 }
 
 impl Filter {
-    fn admits(&self, record: &Record) -> bool {
+    /// `namesakes` are those whose full name it was given, and `members` those who are now of its crew.
+    fn admits(&self, record: &Record, namesakes: &[String], members: &[String]) -> bool {
         fn has<'a>(wanted: &Option<String>, mut names: impl Iterator<Item = &'a String>) -> bool {
             wanted.as_ref().is_none_or(|wanted| names.any(|name| is_same_name(name, wanted)))
         }
@@ -51,12 +53,14 @@ impl Filter {
             &record.subject;
         let rows = rows.clone().unwrap_or_default();
         let token = record.signed_by.is_empty().then_some(&record.operator);
+        let mut people = people.iter().chain(&record.signed_by).chain(&rows.people);
+        let is_a_members_lock = matches!(&*record.kind, "lock_on" | "lock_off")
+            && record.subject.person.as_ref().is_some_and(|it| members.contains(it));
         has(&self.turbine, turbine.iter().chain(&rows.turbines).chain(retracted))
-            && has(&self.crew, crew.iter().chain(relieved).chain(aboard).chain(&rows.crews))
-            && has(
-                &self.person,
-                people.iter().chain(&record.signed_by).chain(token).chain(&rows.people),
-            )
+            && (has(&self.crew, crew.iter().chain(relieved).chain(aboard).chain(&rows.crews))
+                || is_a_members_lock)
+            && (has(&self.person, people.clone().chain(token))
+                || people.any(|it| namesakes.contains(it)))
             && record.agreed_time >= self.from
             && !self.is_past(record)
     }
@@ -72,6 +76,21 @@ impl Filter {
         staleness: Staleness,
     ) -> Result<OrderPage, Problem> {
         let after = self.skip(api, after, staleness).await?;
+        let register = api.node.with(|node, _, _| node.ledger().register().cloned()).await?;
+        let is_meant = |it: &&Person| {
+            self.person
+                .as_ref()
+                .is_some_and(|given| given.trim().to_lowercase() == it.full_name.to_lowercase())
+        };
+        let people = || register.iter().flat_map(|it| it.people());
+        let namesakes: Vec<_> = people().filter(is_meant).map(|it| it.name.clone()).collect();
+        let is_of_it = |it: &&Person| {
+            it.crew
+                .as_ref()
+                .zip(self.crew.as_ref())
+                .is_some_and(|(own, given)| is_same_name(own, given))
+        };
+        let members: Vec<_> = people().filter(is_of_it).map(|it| it.name.clone()).collect();
         let mut found = OrderPage { entries: Vec::new(), next: Some(after) };
         for _ in 0..PAGES_READ_MAX {
             let Some(after) = found.next.filter(|_| found.entries.len() < PAGE_RECORDS_MAX) else {
@@ -82,7 +101,9 @@ impl Filter {
                 entries = with_turbines(api, entries).await?;
             }
             found.next = next.filter(|_| !entries.iter().any(|record| self.is_past(record)));
-            found.entries.extend(entries.into_iter().filter(|record| self.admits(record)));
+            found.entries.extend(
+                entries.into_iter().filter(|record| self.admits(record, &namesakes, &members)),
+            );
         }
         Ok(found)
     }

@@ -159,17 +159,44 @@ impl Terms {
         &self,
         ask: impl FnOnce(&Lookup, Option<&str>) -> Result<Ask>,
     ) -> Result<ExitCode> {
-        self.propose_with(&self.keys, self.idempotency_key.as_deref(), ask)
+        self.propose_with(|client| self.keys.open(client), self.idempotency_key.as_deref(), ask)
     }
 
-    /// For what nobody signs, and no trouble with a key or with the node's disk may hold up.
-    pub fn propose_unsigned(&self, ask: impl FnOnce(&Lookup) -> Value) -> Result<ExitCode> {
-        self.propose_with(&Keys::default(), None, |lookup, _| Ok(ask(lookup).into()))
+    /// Says NOT isolated, which no trouble with a key or with the node's disk may hold up. With a
+    /// key it is that person's word. Without, or if that fails, it is the node's own.
+    pub fn retract(
+        &self,
+        person: Option<&String>,
+        ask: impl Fn(&Lookup) -> Value,
+    ) -> Result<ExitCode> {
+        let say = |signer: Option<Signer>| {
+            self.propose_with(
+                |_| Ok(Vec::from_iter(signer)),
+                None,
+                |lookup, person| {
+                    let mut body = ask(lookup);
+                    body["signed"] = json!(person.is_some());
+                    Ok(body.into())
+                },
+            )
+        };
+        let signer = self.keys.open_one(&self.waiter.common.connection.client()?, person);
+        match signer.and_then(|signer| signer.map(|it| say(Some(it))).transpose()) {
+            Ok(Some(code)) if code != ExitCode::from(REFUSED) => return Ok(code),
+            Ok(None) => return say(None),
+            Ok(Some(_)) => {}
+            Err(trouble) => eprintln!("{}", print::plain(&format!("{trouble:#}"))),
+        }
+        eprintln!(
+            "NOTE: saying it with no signature, which counts only at the turbine's platform. If this \
+             node is behind and does not know your key, give --person."
+        );
+        say(None)
     }
 
     fn propose_with(
         &self,
-        keys: &Keys,
+        open: impl FnOnce(&Client) -> Result<Vec<Signer>>,
         key_to_look_up: Option<&str>,
         ask: impl FnOnce(&Lookup, Option<&str>) -> Result<Ask>,
     ) -> Result<ExitCode> {
@@ -187,7 +214,7 @@ impl Terms {
         let prepare = || {
             // Finds a node that is down while it is still certain that nothing was sent.
             client.get::<Value>("/v1/whoami")?;
-            let signers = keys.open(&client)?;
+            let signers = open(&client)?;
             let lookup = Lookup { client: &client, earlier: earlier.as_ref() };
             anyhow::Ok((ask(&lookup, signers.first().map(|it| it.person.as_str()))?, signers))
         };
@@ -238,7 +265,7 @@ impl Terms {
                 Err(failure) => return settle(failure),
             };
             // It needs nobody's signature, or it repeats one that had them all.
-            if let Some(decision) = draft.decision {
+            if let Some(decision) = draft.renewal.or(draft.decision) {
                 return waiter.follow_id(&client, decision, &signers);
             }
             ensure!(
@@ -314,10 +341,11 @@ impl Waiter {
         ExitCode::from(REFUSED)
     }
 
-    /// What is about to be signed and, for an override, when its people were last heard.
+    /// What is about to be signed and, where a controller signs for a turbine, how things stand there.
     fn show(&self, client: &Client, draft: &Draft) -> Result<()> {
         let overridden = match &draft.request.decision {
             Decision::Override(order) => Some(order.lockout),
+            Decision::ProveDead { lockout, .. } => Some(*lockout),
             Decision::EndHold { hold, overrides: true } => Some(hold.id),
             _ => None,
         };
@@ -379,7 +407,7 @@ impl Waiter {
             };
         }
         match draft.decision {
-            Some(id) => self.follow_id(client, id, signers),
+            Some(id) => self.follow_id(client, draft.renewal.unwrap_or(id), signers),
             None => Ok(self.unsigned(&draft)),
         }
     }

@@ -93,7 +93,7 @@ pub fn one(situation: Situation) {
         Some(word) if word.isolated => Some(format!("{} says that it is isolated.", word.by)),
         Some(word) => Some(format!(
             "{} says that it is NOT isolated, at position {}.",
-            word.by,
+            lockout.reported_by.unwrap_or(word.by),
             lockout.retraction.unwrap_or_default()
         )),
         None => lockout.needs_isolation.then(|| {
@@ -102,6 +102,13 @@ pub fn one(situation: Situation) {
             format!("Its platform has NOT said that it is isolated{after}.")
         }),
     });
+    lines.extend(lockout.proved_dead.map(|it| {
+        let until = print::time(it.until);
+        format!(
+            "{} proved it dead, and {} countersigned, until {until}.",
+            it.by, it.countersigned_by
+        )
+    }));
     lines.push(if safe_to_board { "It is safe to board." } else { "Do NOT board." }.into());
     lines.extend(
         (!without_lock.is_empty())

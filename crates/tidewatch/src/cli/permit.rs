@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use qrcode::render::unicode::Dense1x2;
 use tidewatch_fleet::Crypto;
-use tidewatch_ledger::{Boarding, Leaf, Succession};
+use tidewatch_ledger::{Basis, Boarding, Leaf, ProvedDead, Succession};
 
 use super::{Common, print};
 use crate::api::Permit;
@@ -86,6 +86,10 @@ fn verify(file: &Path, genesis: &Path, rosters: Option<&Path>) -> Result<()> {
         since.is_empty() || permit.is_still_attested(&known, &newest),
         "it rests on keys or weights that have been replaced since, so it could be forged. Get a new one at a live node"
     );
+    anyhow::ensure!(
+        !permit.has_lapsed(crate::clock::wall()),
+        "the word that it rests on has lapsed"
+    );
     show("The permit holds", &permit.leaf)
 }
 
@@ -94,10 +98,13 @@ fn show(heading: &str, leaf: &Leaf) -> Result<()> {
     let (turbine, Boarding { crew, people, isolated }) = shown.context("it permits nothing")?;
     let people =
         if people.is_empty() { "no personal lock was on".into() } else { people.join(", ") };
-    let isolated = if *isolated {
-        "on its platform's word"
-    } else {
-        "NO WORD from its platform, and none is required"
+    let isolated = match isolated {
+        Basis::Platform => "on its platform's word".into(),
+        Basis::Unasked => "NO WORD from its platform, and none is required".into(),
+        Basis::ProvedDead(ProvedDead { by, countersigned_by, until, .. }) => format!(
+            "proved dead by {by}, countersigned by {countersigned_by}. VOID after {}",
+            print::time((*until).into())
+        ),
     };
     for line in [
         format!("{heading}: {turbine} was locked out, and safe for crew {crew} to board."),

@@ -87,7 +87,8 @@ pub fn decision(record: &Record) -> String {
     let Subject { turbine, crew, relieved, member, to, remove, .. } = &record.subject;
     let Subject { lockout, dispatch, lock, grant, decision, person, .. } = &record.subject;
     let cited = lockout.or(*dispatch).or(*lock).or(*grant).map(short);
-    let what = [Some(record.kind.clone()), turbine.clone().or(cited), member.clone()];
+    let of = record.subject.of.as_ref().map(|of| format!("the {of} of"));
+    let what = [Some(record.kind.clone()), of, turbine.clone().or(cited), member.clone()];
     let parts = [
         Some(what.into_iter().flatten().collect::<Vec<_>>().join(" ")),
         crew.as_ref().map(|crew| format!("crew {crew}")),
@@ -96,6 +97,7 @@ pub fn decision(record: &Record) -> String {
         to.as_ref().map(|to| format!("to {to}")),
         record.subject.release.filter(|&ends| ends).map(|_| "released".into()),
         person.clone(),
+        record.subject.until.map(|until| format!("until {}", time(until))),
         record.subject.isolated.map(|it| if it { "isolated" } else { "NOT isolated" }.into()),
         decision.map(|id| format!("decision {}", short(id))),
         record.subject.hold.map(|id| format!("only hold {}", short(id))),

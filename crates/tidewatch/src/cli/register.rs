@@ -89,7 +89,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
     }
 }
 
-fn show(Register { turbines, crews, people, offers, .. }: Register) {
+fn show(Register { turbines, crews, people, offers, signing_origin, .. }: Register) {
     let or_dash = |name: Option<String>| name.unwrap_or("-".into());
     let turbines = turbines.into_iter().map(|it| {
         let word = if it.needs_isolation == Some(true) { "needed" } else { "-" };
@@ -116,6 +116,10 @@ fn show(Register { turbines, crews, people, offers, .. }: Register) {
         ]
     });
     print::table(["PERSON", "FULL NAME", "ROLE", "CREW", "KEY"], people);
+    print::line(print::plain(&match signing_origin {
+        Some(origin) => format!("The signing page is at {origin}."),
+        None => "There is no signing page, so only key files can free a turbine.".into(),
+    }));
     for offer in offers {
         let (key, person, via) = (offer.fingerprint, offer.person, offer.via);
         print::line(print::plain(&format!("Key {key} was offered for {person} at {via}.")));

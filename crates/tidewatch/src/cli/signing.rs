@@ -10,13 +10,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewatch_fleet::{Crypto, Purpose};
-use tidewatch_ledger::{CLOCK_ERROR_MAX, Consent, Decision, Request, is_same_name};
+use tidewatch_ledger::{
+    Amendment, CLOCK_ERROR_MAX, Consent, Decision, Request, Retracted, is_same_name, words,
+};
 
 use super::print;
 use crate::api::{Changes, Draft, Register, Signing};
 use crate::client::Client;
+use crate::clock;
 use crate::keystore::Key;
-use crate::{clock, words};
 
 #[derive(Debug, Default, clap::Args)]
 pub struct Keys {
@@ -33,6 +35,16 @@ pub struct Signer {
 }
 
 impl Keys {
+    /// The first, which is this person's if one is named. A node that has lost its disk may not know.
+    pub fn open_one(&self, client: &Client, person: Option<&String>) -> Result<Option<Signer>> {
+        match self.files.first().zip(person) {
+            Some((file, person)) => {
+                Ok(Some(Signer { person: person.clone(), key: Key::open(file)? }))
+            }
+            None => Ok(self.open(client)?.into_iter().next()),
+        }
+    }
+
     pub fn open(&self, client: &Client) -> Result<Vec<Signer>> {
         if self.files.is_empty() {
             return Ok(Vec::new());
@@ -60,7 +72,8 @@ impl Signer {
     pub fn sign(&self, draft: &Draft) -> Result<Signing> {
         let at = draft.request.consent.as_ref().context("the draft has no date")?.at;
         ensure!(
-            at <= clock::wall().after(CLOCK_ERROR_MAX),
+            at <= clock::wall().after(CLOCK_ERROR_MAX)
+                || matches!(draft.request.decision, Decision::Retraction(_)),
             "the node dated the draft {}, which would put off its expiry. Check both clocks",
             print::time(at.into())
         );
@@ -108,8 +121,25 @@ pub fn is_faithful(request: &Request, asked: &Value, named: Option<&Named>) -> b
             agrees(&asked["hold"], &hold.id.to_string().into()) && asked["overrides"] == *overrides
         }
         Decision::Register(amendment) => {
+            let rows = Amendment { replaces: Vec::new(), ..Amendment::clone(amendment) };
             serde_json::from_value::<Changes>(asked["changes"].clone())
-                .is_ok_and(|changes| changes.amendment().is_ok_and(|it| it == **amendment))
+                .is_ok_and(|changes| changes.amendment().is_ok_and(|it| it == rows))
+        }
+        Decision::Isolation { .. } if asked["isolated"] != true => false,
+        Decision::Retraction(it) => {
+            let names_it = match it {
+                Retracted::Turbine(name) => {
+                    asked["turbine"].is_null() || agrees(&asked["turbine"], &name.as_str().into())
+                }
+                Retracted::Lockout(id) => agrees(&asked["lockout"], &id.to_string().into()),
+            };
+            // No term of a retraction is refused, so the node may have dropped some.
+            return names_it && asked["isolated"] == false;
+        }
+        Decision::ProveDead { lockout, after, person, lasts } => {
+            agrees(&asked["lockout"], &lockout.to_string().into())
+                && agrees(&asked["person"], &person.as_str().into())
+                && (asked["after"].as_u64(), span("lasts_s")) == (*after, Some(*lasts))
         }
         decision => {
             let drafted = serde_json::to_value(decision).unwrap_or_default();

@@ -118,16 +118,33 @@ pub enum Command {
         #[command(flatten)]
         terms: Terms,
     },
+    /// Sign that you have isolated a turbine and proved it dead. A controller countersigns.
+    #[command(after_help = EXIT_CODES)]
+    ProveDead {
+        #[command(flatten)]
+        on: OnLockout,
+        /// For how long people may board on your word: 720 at most.
+        #[arg(long = "for", value_name = "MINUTES")]
+        minutes: u32,
+        /// If it has been said to be NOT isolated: the position of that, as `tidewatch lockouts
+        /// TURBINE` showed it before you made sure.
+        #[arg(long, value_name = "POSITION")]
+        after: Option<u64>,
+    },
     /// Give this platform's word that a turbine is isolated under its lockout.
     #[command(after_help = EXIT_CODES)]
     Isolated {
         turbine: String,
-        /// Take that word back. The node need not be current, nor the turbine locked out.
+        /// Say that it is NOT isolated. With your key, any node will do. It need not be current,
+        /// nor the turbine locked out.
         // Off, since the command's own word is "isolated". Give it the moment that this is in
         // doubt. It picks what is meant, and has no gain to measure. See
         // journal/locks-1-a-retraction-lost-to-a-clock.md.
         #[arg(long)]
         no_longer: bool,
+        /// Your name in the register, for a node that is too far behind to know your key.
+        #[arg(long, requires = "no_longer")]
+        person: Option<String>,
         /// Once it has been taken back: the position of that, as `tidewatch lockouts TURBINE` showed
         /// it before you made sure again.
         #[arg(long, value_name = "POSITION", conflicts_with = "no_longer")]
@@ -203,8 +220,14 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         Command::Withdraw { id, terms } => {
             terms.propose(|_, _| Ok(json!({"kind": "withdraw", "decision": id}).into()))
         }
-        Command::Isolated { turbine, no_longer: true, terms, .. } => {
-            terms.propose_unsigned(|lookup| retraction(lookup, turbine))
+        Command::ProveDead { on, minutes, after } => on.terms.propose(|lookup, person| {
+            let (person, lasts_s) = (person.context("it is a person's word: give --key")?, u64::from(*minutes) * 60);
+            Cited::Lockout.ask(lookup, &on.lockout, |id| {
+                json!({"kind": "prove_dead", "lockout": id, "person": person, "lasts_s": lasts_s, "after": after})
+            })
+        }),
+        Command::Isolated { turbine, no_longer: true, person, terms, .. } => {
+            terms.retract(person.as_ref(), |lookup| retraction(lookup, turbine))
         }
         Command::Isolated { turbine, after, terms, .. } => terms.propose(|lookup, _| {
             Cited::Lockout.ask(lookup, turbine, |id| json!({"kind": "isolation", "lockout": id, "isolated": true, "after": after}))

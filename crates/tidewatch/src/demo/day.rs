@@ -77,7 +77,12 @@ const DARK: &[Step] = &[
 pub fn register() -> Result<Option<Changes>> {
     let dir = tempfile::tempdir()?;
     REGISTER.iter().try_for_each(|(file, rows)| fs::write(dir.path().join(file), rows))?;
-    Source { register: Some(dir.path().into()), domain: Some("localhost".into()) }.read()
+    Source {
+        register: Some(dir.path().into()),
+        domain: Some("localhost".into()),
+        ..Source::default()
+    }
+    .read()
 }
 
 pub fn board(fleet: &Fleet) -> Result<Narration> {

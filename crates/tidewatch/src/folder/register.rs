@@ -38,14 +38,21 @@ pub struct Source {
     /// A folder with turbines.csv, crews.csv and people.csv.
     #[arg(long, value_name = "FOLDER")]
     pub register: Option<PathBuf>,
-    /// What passkeys are made for. Every node's console must be at it or under it.
+    /// What every node's console is served at or under.
     #[arg(long, requires = "register")]
     pub domain: Option<String>,
+    /// Where the signing page is served, such as https://sign.example.net. No node may hold it.
+    /// Without one, no passkey can take a lock off, free a turbine or enrol a key.
+    #[arg(long, value_name = "URL")]
+    pub signing_origin: Option<String>,
 }
 
 impl Source {
     pub fn read(&self) -> Result<Option<Changes>> {
-        let Some(dir) = &self.register else { return Ok(None) };
+        let pinned = Changes { signing_origin: self.signing_origin.clone(), ..Changes::default() };
+        let Some(dir) = &self.register else {
+            return Ok(self.signing_origin.as_ref().map(|_| pinned));
+        };
         let [turbines, crews, people] = files_in(dir)?;
         // With no `needs_isolation`, a turbine that has a platform needs its word, which is safe.
         // One with no platform needs none, unless that column says so and has it refused.
@@ -58,7 +65,7 @@ impl Source {
             crews: rows(crews, CREWS, |_| &["vessel"])?,
             people: rows(people, PEOPLE, |_| &["crew", "key"])?,
             domain: self.domain.clone(),
-            ..Changes::default()
+            ..pinned
         };
         let rows = changes.turbines.len() + changes.crews.len() + changes.people.len();
         ensure!(rows > 0, "{} has no rows in turbines.csv, crews.csv or people.csv", dir.display());
@@ -112,6 +119,8 @@ fn rows<T: DeserializeOwned>(
 
 /// Has the fleet start with this register.
 pub fn endow(genesis: &mut Genesis, changes: Changes) -> Result<()> {
+    let rows = changes.turbines.len() + changes.crews.len() + changes.people.len();
+    ensure!(rows > 0, "--signing-origin needs --register");
     let register = Register::default().amended(&changes.amendment()?, &genesis.roster());
     genesis.inheritance = Some(Ledger::endow(register.context("the register is unsound")?));
     Ok(())

@@ -167,7 +167,9 @@ impl Fleet {
     /// `localhost`, and everyone has a key file in `people/`.
     pub fn with_register(nodes: usize) -> Fleet {
         let register = Some(repository().join("examples/register"));
-        let changes = Source { register, domain: Some("localhost".into()) }.read().unwrap();
+        let changes = Source { register, domain: Some("localhost".into()), ..Source::default() }
+            .read()
+            .unwrap();
         Fleet::endowed((0..nodes).map(|_| own_address(7400)), 2, changes)
     }
 

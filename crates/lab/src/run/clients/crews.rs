@@ -129,6 +129,7 @@ struct Accepted {
 struct Draft {
     id: Hash,
     decision: Option<String>,
+    words: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -217,9 +218,9 @@ impl Proposer {
         let request = post(if clients.has_register { "drafts" } else { "decisions" });
         let mut response = request.header("Idempotency-Key", tag).json(&body).send().await.ok()?;
         if response.status() == StatusCode::CREATED {
-            let Draft { id, .. } = clients.body(*node, response).await?;
+            let Draft { id, words, .. } = clients.body(*node, response).await?;
             let [data, client, signature] =
-                Phone::of(person).answer(id).map(|it| BASE64URL_NOPAD.encode(&it));
+                Phone::of(person).answer(id, &words).map(|it| BASE64URL_NOPAD.encode(&it));
             let passkey = json!({"authenticatorData": data, "clientDataJSON": client, "signature": signature});
             let request = post(&format!("drafts/{id}/signatures"));
             response =

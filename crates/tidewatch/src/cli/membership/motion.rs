@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tidewatch_fleet::{Crypto, Genesis, Hash, PublicKey, PublicKeys, Purpose, Rules, Signature};
-use tidewatch_ledger::{Act, Approval, Approved, Decision, Grant, Motion, Request};
+use tidewatch_ledger::{Act, Approval, Approved, Decision, Grant, Motion, Request, words};
 
 use super::founding::{Panel, member_keys, read_card};
 use crate::api::{HoldKind, Lockouts, Status};
@@ -19,7 +19,7 @@ use crate::files;
 use crate::folder::register::Source;
 use crate::folder::tokens;
 use crate::keystore::Key;
-use crate::{clock, folder, words};
+use crate::{clock, folder};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

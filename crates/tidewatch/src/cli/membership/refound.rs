@@ -282,7 +282,8 @@ fn list(LeftOut { entries, gaps, lockouts, unkeyed, doubts, .. }: &LeftOut, rost
     for lockout @ Lockout { turbine, .. } in lockouts {
         let aboard = lockout.aboard();
         let crew = aboard.crew.iter().map(|crew| format!(", crew {crew}"));
-        let word = lockout.isolation.filter(|it| !it.isolated).map(|_| ", NOT isolated".into());
+        let word =
+            lockout.isolation.as_ref().filter(|it| !it.isolated).map(|_| ", NOT isolated".into());
         let locks = aboard.people.iter().map(|person| format!(", the lock of {person}"));
         let holds = lockout.holds.iter().map(|it| format!(", held for {}", held_for(it)));
         print::line(format!(

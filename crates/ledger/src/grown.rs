@@ -1,0 +1,143 @@
+//! Signed types that have more fields than they once had.
+//!
+//! What was signed or hashed must keep its bytes for ever, and the binary form has no room for
+//! another field. But a `bool` or an `Option` is written as a tag of 0 or 1, so a tag of 2 can bring
+//! more. A value that has none of the new fields is written as it always was, in JSON too.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidewatch_fleet::Hash;
+
+use crate::{Amendment, Basis, Crew, Person, ProvedDead, Replaced, Turbine};
+
+/// An `Option<T>` that was a type's last field, and what may now follow it.
+#[derive(Serialize, Deserialize)]
+enum Tail<T, More> {
+    None,
+    Some(T),
+    Grown(Option<T>, More),
+}
+
+impl<T, More> Tail<T, More> {
+    fn join(last: Option<T>, more: Option<More>) -> Self {
+        match more {
+            Some(more) => Tail::Grown(last, more),
+            None => last.map_or(Tail::None, Tail::Some),
+        }
+    }
+
+    fn split(self) -> (Option<T>, Option<More>) {
+        match self {
+            Tail::None => (None, None),
+            Tail::Some(last) => (Some(last), None),
+            Tail::Grown(last, more) => (last, Some(more)),
+        }
+    }
+}
+
+/// The fields of [`Decision::Isolation`](crate::Decision::Isolation).
+pub(crate) mod word {
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Readable {
+        lockout: Hash,
+        after: Option<u64>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        source: Option<String>,
+    }
+
+    pub fn serialize<S: Serializer>(
+        &lockout: &Hash,
+        &after: &Option<u64>,
+        source: &Option<String>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        match to.is_human_readable() {
+            true => Readable { lockout, after, source: source.clone() }.serialize(to),
+            false => (lockout, Tail::join(after, source.as_ref())).serialize(to),
+        }
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(
+        from: D,
+    ) -> Result<(Hash, Option<u64>, Option<String>), D::Error> {
+        if from.is_human_readable() {
+            return Readable::deserialize(from).map(|it| (it.lockout, it.after, it.source));
+        }
+        let (lockout, tail): (_, Tail<_, _>) = Deserialize::deserialize(from)?;
+        let (after, source) = tail.split();
+        Ok((lockout, after, source))
+    }
+}
+
+type Rows = (Vec<Turbine>, Vec<Crew>, Vec<Person>);
+type Removals = [Vec<String>; 3];
+
+impl Serialize for Amendment {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Amendment::serialize(self, to);
+        }
+        let Amendment { turbines, crews, people, domain, signing_origin, replaces, .. } = self;
+        let removals = [&self.remove_turbines, &self.remove_crews, &self.remove_people];
+        let has_grown = signing_origin.is_some() || !replaces.is_empty();
+        let tail = Tail::join(domain.as_ref(), has_grown.then_some((signing_origin, replaces)));
+        ((turbines, crews, people), removals, tail).serialize(to)
+    }
+}
+
+impl<'a> Deserialize<'a> for Amendment {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Amendment, D::Error> {
+        if from.is_human_readable() {
+            return Amendment::deserialize(from);
+        }
+        type Binary = (Rows, Removals, Tail<String, (Option<String>, Vec<Replaced>)>);
+        let ((turbines, crews, people), [remove_turbines, remove_crews, remove_people], tail) =
+            Binary::deserialize(from)?;
+        let (domain, more) = tail.split();
+        let (signing_origin, replaces) = more.unwrap_or_default();
+        Ok(Amendment {
+            turbines,
+            crews,
+            people,
+            remove_turbines,
+            remove_crews,
+            remove_people,
+            domain,
+            signing_origin,
+            replaces,
+        })
+    }
+}
+
+/// A [`Basis`] in JSON. Its binary form needs no help, since its first two variants are a `bool`'s.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum ReadableBasis {
+    Platform(bool),
+    ProvedDead(ProvedDead),
+}
+
+impl Serialize for Basis {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match self {
+            _ if !to.is_human_readable() => Basis::serialize(self, to),
+            Basis::ProvedDead(it) => ReadableBasis::ProvedDead(it.clone()).serialize(to),
+            _ => ReadableBasis::Platform(*self == Basis::Platform).serialize(to),
+        }
+    }
+}
+
+impl<'a> Deserialize<'a> for Basis {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Basis, D::Error> {
+        if !from.is_human_readable() {
+            return Basis::deserialize(from);
+        }
+        Ok(match ReadableBasis::deserialize(from)? {
+            ReadableBasis::Platform(false) => Basis::Unasked,
+            ReadableBasis::Platform(true) => Basis::Platform,
+            ReadableBasis::ProvedDead(it) => Basis::ProvedDead(it),
+        })
+    }
+}

@@ -1,0 +1,79 @@
+//! Whose word it is that a turbine is isolated.
+//!
+//! Its platform gives one. But isolating a turbine often switches off its platform's node, so people
+//! may give one too: a supervisor who has proved it dead, and a controller. Nobody watches over
+//! theirs as a plant does over its own, so it lasts only for as long as they say.
+//!
+//! Words may be ordered the wrong way round, and no clock can say which came last. So a retraction
+//! always stands and ends both kinds, and either counts only if it names the last retraction by its
+//! position. Nobody knows that before the retraction is final, so whoever names it spoke after it.
+//!
+//! A plant may answer every retraction by itself, from the very sensor that a person has found to
+//! be wrong. So a person's retraction is answered only by a word that a supervisor has signed.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{MemberId, Timestamp};
+
+use crate::Lockout;
+
+/// An offshore shift. The next one proves it dead for itself.
+pub const PROVED_DEAD_MAX: Duration = Duration::from_secs(12 * 3600);
+
+/// A platform's latest word, or anyone's retraction.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Isolation {
+    pub isolated: bool,
+    pub by: MemberId,
+    /// When that was agreed.
+    pub said: Timestamp,
+    /// The bridge that heard it from the plant. It is kept for readers, and no rule looks at it.
+    pub source: Option<String>,
+}
+
+/// Two people's word.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProvedDead {
+    pub by: String,
+    pub countersigned_by: String,
+    pub since: Timestamp,
+    pub until: Timestamp,
+}
+
+/// What it rests on that a turbine may be boarded.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub enum Basis {
+    /// The register asks for no word, and none speaks against it.
+    Unasked,
+    /// The order does not show whether that platform is still heard.
+    Platform,
+    ProvedDead(ProvedDead),
+}
+
+impl Basis {
+    pub fn until(&self) -> Option<Timestamp> {
+        match self {
+            Basis::ProvedDead(it) => Some(it.until),
+            Basis::Unasked | Basis::Platform => None,
+        }
+    }
+}
+
+impl Lockout {
+    /// People's word comes first, since it holds while the platform is silent.
+    pub fn basis(&self, now: Timestamp) -> Option<Basis> {
+        match (&self.proved_dead, &self.isolation) {
+            (Some(it), _) if now <= it.until => Some(Basis::ProvedDead(it.clone())),
+            (_, Some(word)) => word.isolated.then_some(Basis::Platform),
+            (_, None) => (!self.needs_isolation).then_some(Basis::Unasked),
+        }
+    }
+
+    /// The same, if a crew is sent and nothing holds it.
+    pub fn boarding(&self, now: Timestamp) -> Option<Basis> {
+        self.basis(now).filter(|_| self.dispatch.is_some() && self.holds.is_empty())
+    }
+}

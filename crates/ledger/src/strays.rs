@@ -1,0 +1,94 @@
+//! Locks that are not where their owners were sent.
+//!
+//! A lock can only make its owner safer, so it is always taken. But it may show that a second crew
+//! is on a turbine. So such a lock is an alarm and is on no permit, and its owner's crew is sent
+//! nowhere else until it is off. Nobody leaves a crew with a lock on, so none of this shifts under them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewatch_fleet::{Hash, Timestamp};
+
+use crate::work::Work;
+use crate::{Lock, Lockout, Refusal, is_same_name};
+
+/// For a crew that has been relieved to climb down and step across.
+const LEAVING_MAX: Duration = Duration::from_secs(3600);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stray<'a> {
+    pub lockout: &'a Lockout,
+    pub lock: &'a Lock,
+    pub why: Astray<'a>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Astray<'a> {
+    /// Another crew is on this turbine, or its owner's crew is sent to another.
+    NotDispatched,
+    /// Its owner has a lock on that one too.
+    AlsoOn(&'a Lockout),
+}
+
+impl Work {
+    /// As the register spells it.
+    fn crew_of(&self, person: &str) -> Option<&String> {
+        let register = self.register.as_deref()?;
+        Some(&register.crew(register.person(person).ok()?.crew.as_ref()?).ok()?.name)
+    }
+
+    /// They are of its crew, or are of none and in charge of it.
+    pub(crate) fn is_dispatched(&self, lockout: &Lockout, person: &String) -> bool {
+        lockout.dispatch.as_ref().is_some_and(|sent| match self.crew_of(person) {
+            Some(crew) => is_same_name(crew, &sent.crew),
+            None => {
+                [&lockout.holder, &sent.dispatcher].iter().any(|it| it.person() == Some(person))
+            }
+        })
+    }
+
+    pub(crate) fn strays(&self, now: Timestamp) -> Vec<Stray<'_>> {
+        let locks = || self.lockouts.iter().flat_map(|it| it.locks.iter().map(move |on| (it, on)));
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        locks().for_each(|(lockout, lock)| places.entry(&lock.person).or_default().push(lockout));
+        let strays = locks().filter_map(|(lockout, lock)| {
+            let why = match self.is_in_place(lockout, lock, now) {
+                true => Astray::AlsoOn(places[&lock.person].iter().find(|it| it.id != lockout.id)?),
+                false => Astray::NotDispatched,
+            };
+            Some(Stray { lockout, lock, why })
+        });
+        strays.collect()
+    }
+
+    fn is_in_place(&self, lockout: &Lockout, lock: &Lock, now: Timestamp) -> bool {
+        if lockout.dispatch.is_some() {
+            let is_leaving = lock.relieved.is_some_and(|since| now.since(since) <= LEAVING_MAX);
+            return is_leaving || self.is_dispatched(lockout, &lock.person);
+        }
+        // One crew may hang its locks before it is sent.
+        let first = lockout.locks.iter().find_map(|it| self.crew_of(&it.person));
+        self.crew_of(&lock.person)
+            .is_none_or(|crew| Some(crew) == first && self.lockouts.place_of(crew).is_none())
+    }
+
+    /// For a crew that is to be sent to the lockout which has the grant `to`.
+    pub(crate) fn ensure_no_locks_elsewhere(&self, crew: &str, to: Hash) -> Result<(), Refusal> {
+        let has_any = |it: &&Lockout| !it.locks.is_empty() || !it.holds.is_empty();
+        for lockout in self.lockouts.iter().filter(has_any) {
+            let is_of_it = |person| self.is_of_crew(person, crew);
+            if lockout.grants().all(|grant| grant != to)
+                && let Some((lock, person)) = lockout.locked_on().find(|(_, it)| is_of_it(it))
+            {
+                let (person, turbine) = (person.clone(), lockout.turbine.clone());
+                return Err(Refusal::CrewLockedOn { person, turbine, lock });
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_of_crew(&self, person: &str, crew: &str) -> bool {
+        let listed = self.register.as_deref().and_then(|it| it.crew(crew).ok());
+        listed.is_some_and(|it| self.crew_of(person) == Some(&it.name))
+    }
+}

@@ -1,0 +1,108 @@
+//! Any enrolled person says NOT isolated, at any node.
+
+use tidewatch_fleet::MemberId;
+use tidewatch_ledger::{Amendment, Decision, Refusal, Role, Signer, Turbine};
+
+use crate::fleet::{Boardable, DAY, Fleet, dispatch, lockout, retraction};
+use crate::proving_dead::proving;
+use crate::site::{PLATFORM, founding, turbine};
+
+const VESSEL: u16 = 3;
+
+#[test]
+fn a_technician_may_at_any_node_and_that_node_alone_may_not() {
+    let (mut fleet, ..) = Fleet::at_work();
+    assert_eq!(fleet.decide(VESSEL, retraction("T002")), Err(Refusal::NotPlatform));
+    let forged = fleet.ask(VESSEL, &["ada:thief"], retraction("T002"));
+    assert_eq!(forged, Err(Refusal::BadSignature { person: "ada".into() }));
+    let (draft, _) = fleet.draft(VESSEL, retraction("T002"));
+    let needs = fleet.ledger.screen_draft(MemberId(VESSEL), &draft, fleet.time, [].into_iter());
+    assert_eq!(needs, Ok(vec![Signer::Role(Role::Technician)]));
+    assert!(fleet.live().is_safe_to_board());
+
+    let report = fleet.signed(VESSEL, &["ada"], retraction("T002"));
+    let report = fleet.sign_request(VESSEL, report);
+    assert_eq!(fleet.ledger.would_retract(&report).first(), Some(&fleet.live()));
+    fleet.order(&[&report])[0].clone().unwrap();
+    assert!(!fleet.live().is_safe_to_board());
+    assert_eq!(fleet.live().reported_by.as_deref(), Some("ada"));
+    assert_eq!(fleet.entries.last().unwrap().scope.signed_by, ["ada"]);
+    // Its node has not thereby come to speak for the turbine.
+    assert_eq!(fleet.decide(VESSEL, retraction("T002")), Err(Refusal::NotPlatform));
+}
+
+#[test]
+fn it_stands_whatever_has_happened_while_it_waited() {
+    let meanwhile: [fn(&mut Fleet); 4] = [
+        |fleet| fleet.wait(DAY * 400),
+        |fleet| _ = fleet.ask(0, &["cat"], Decision::Revoke { person: "sue".into() }).unwrap(),
+        |fleet| {
+            let gone = Amendment { remove_people: vec!["sue".into()], ..Amendment::default() };
+            fleet.ask(0, &["cat", "cy"], Decision::Register(gone.into())).unwrap();
+        },
+        |fleet| (0..300).for_each(|_| _ = fleet.ask(VESSEL, &["sue"], lockout("T002"))),
+    ];
+    for happen in meanwhile {
+        let (mut fleet, ..) = Fleet::at_work();
+        let report = fleet.signed(VESSEL, &["sue"], retraction("T002"));
+        happen(&mut fleet);
+        fleet.submit(VESSEL, report).unwrap();
+        assert_eq!(fleet.live().reported_by.as_deref(), Some("sue"));
+    }
+}
+
+#[test]
+fn nor_is_it_refused_for_how_it_was_written() {
+    let (mut fleet, ..) = Fleet::at_work();
+    fleet.ask(VESSEL, &["ADA:ada", "bo:thief"], retraction("t-2")).unwrap();
+    assert_eq!(fleet.live().reported_by.as_deref(), Some("ada"));
+    fleet.ask(PLATFORM, &["bo:thief"], retraction("T002")).unwrap();
+    assert!(fleet.entries.last().unwrap().scope.signed_by.is_empty());
+}
+
+#[test]
+fn a_signature_serves_once_and_a_revoked_key_signs_no_new_one() {
+    let (mut fleet, ..) = Fleet::at_work();
+    let report = fleet.signed(VESSEL, &["ada"], retraction("T002"));
+    fleet.submit(VESSEL, report.clone()).unwrap();
+    assert_eq!(fleet.submit(VESSEL, report.clone()), Err(Refusal::SignatureUsed));
+    fleet.ask(0, &["cat"], Decision::Revoke { person: "ada".into() }).unwrap();
+    let refusal = Err(Refusal::BadSignature { person: "ada".into() });
+    assert_eq!(fleet.submit(VESSEL, report), refusal);
+    assert_eq!(fleet.ask(VESSEL, &["ada"], retraction("T002")), refusal);
+}
+
+#[test]
+fn the_plant_alone_does_not_overrule_a_person() {
+    let (mut fleet, lockout, _) = Fleet::at_work();
+    let word = |fleet: &Fleet| Decision::Isolation {
+        lockout,
+        after: fleet.live().retraction,
+        source: None,
+    };
+    fleet.ask(VESSEL, &["ada"], retraction("T002")).unwrap();
+    // Not by way of a retraction of its own either.
+    fleet.decide(PLATFORM, retraction("T002")).unwrap();
+    let reported = Refusal::ReportedLive { person: "ada".into() };
+    assert_eq!(fleet.decide(PLATFORM, word(&fleet)), Err(reported));
+    assert_eq!(fleet.ask(PLATFORM, &["bo"], word(&fleet)), Err(Refusal::NotSupervisor));
+    assert_eq!(fleet.ask(VESSEL, &["sam"], word(&fleet)), Err(Refusal::NotPlatform));
+    fleet.ask(PLATFORM, &["sam"], word(&fleet)).unwrap();
+    assert!(fleet.live().is_safe_to_board() && fleet.live().reported_by.is_none());
+
+    fleet.ask(VESSEL, &["ada"], retraction("T002")).unwrap();
+    fleet.ask(VESSEL, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
+    fleet.decide(PLATFORM, word(&fleet)).unwrap();
+}
+
+#[test]
+fn it_holds_for_the_next_lockout_even_of_a_turbine_with_no_platform() {
+    let turbines = vec![Turbine { platform: None, ..turbine("T003", false) }];
+    let mut fleet = Fleet::with(&Amendment { turbines, ..founding() });
+    fleet.ask(VESSEL, &["ada"], retraction("T003")).unwrap();
+    let id = fleet.ask(0, &["sam"], lockout("T003")).unwrap();
+    fleet.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
+    assert!(!fleet.live().is_safe_to_board());
+    fleet.ask(VESSEL, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
+    assert!(fleet.live().is_safe_to_board() && !fleet.ledger.is_retracted("T003"));
+}
