@@ -81,6 +81,24 @@ class Site(streams.Site):
     def reading(self, key):
         return next(it for it in self.get(f"/v1/observed?prefix={key}")["values"] if it["key"] == key)
 
+    def send_with_ticket(self, name, *updates):
+        """As a client should. It gives a repeat up if it is told that the outcome is unknown."""
+        tickets = vars(self).setdefault("tickets", {})
+        answers = (200, "outcome_unknown") if name in tickets else (200,)
+        tickets.setdefault(name, until("a ticket", lambda: self.status(AUTHOR).get("observed_ticket")))
+
+        def is_answered():
+            headers = {"Idempotency-Key": name, "Idempotency-Ticket": tickets[name]}
+            status, answer = self.call("POST", "/v1/observed", {"updates": updates}, AUTHOR, headers=headers)
+            return answer.get("code", status) in answers
+
+        until("a batch", is_answered)
+
+    def doubts(self, *keys):
+        """Each one's value, and what else it may be. None if it is not in doubt."""
+        readings = map(self.reading, keys)
+        return [(it["value"], it.get("others") or it.get("elements_in_doubt")) if it.get("in_doubt") else None for it in readings]
+
 
 def heal_under_bare_readings(site, key):
     done = threading.Event()
@@ -102,6 +120,17 @@ def is_in_megawatts(site, key):
     site.level()
     reading = site.reading(key)
     return reading.get("unit") == "MW" and "stale_at" in reading, f"it was last given MW and 600 s, and reads {reading}"
+
+
+def is_in_doubt_until_given_again(site, key):
+    """A backup gave MW under an old key. That is just what a thief of that key would sign, so it ranks behind."""
+    site.level()
+    before = site.reading(key)
+    if (before.get("in_doubt"), before.get("quality")) != (True, "uncertain"):
+        return False, f"it was given kW under one key and MW under another, and reads {before}"
+    site.save(dict(key=key, set=8, unit="MW", stale_after_s=600)), site.save(dict(key=key, set=9))
+    holds, why = is_in_megawatts(site, key)
+    return holds and "in_doubt" not in site.reading(key), why
 
 
 @case
@@ -140,7 +169,7 @@ def unit_given_on_a_backup_from_before_a_new_key(site):
     site.save(dict(key=key, set=5000, unit="kW", stale_after_s=0)), site.level()
     site.cut([AUTHOR]), site.come_back(), site.save(dict(key=key, set=5, unit="MW", stale_after_s=600))
     heal_under_bare_readings(site, key)
-    return is_in_megawatts(site, key)
+    return is_in_doubt_until_given_again(site, key)
 
 
 @case
@@ -153,7 +182,7 @@ def shared_unit_through_a_lost_disk_and_a_new_key(site):
 
 
 @case
-def dark_holder_returns_after_a_carry_over(site):
+def dark_holder_returns_after_a_backups_writes(site):
     count, power, holder = f"{AUTHOR}/count", f"{AUTHOR}/power", "p003"
     site.found(7), site.level(), site.save(dict(key=count, add=7)), site.back_up_and_switch()
     site.save(dict(key=count, delete=True), dict(key=power, set=1)), site.level()
@@ -164,8 +193,8 @@ def dark_holder_returns_after_a_carry_over(site):
     site.cut([AUTHOR], [holder]), site.come_back(), site.save(dict(key=count, add=100), dict(key=power, set=6, unit="MW"))
     site.cut([holder]), site.await_switch(), site.level([it for it in site.nodes if it != holder])
     site.save(dict(key=count, add=10000)), site.heal(), site.level(), time.sleep(8), site.level()
-    shown = site.value(count), site.value(power), site.reading(power).get("unit")
-    return shown == (10101, 6, "MW"), f"it saved 1 + 100 + 10000 and 6 MW, and shows {shown}"
+    shown = site.value(count), *site.doubts(power)
+    return shown == (10101, (5000, [6])), f"it saved 1 + 100 + 10000, and 6 behind the later key's 5000, and shows {shown}"
 
 
 @case
@@ -174,7 +203,7 @@ def repeat_on_a_backup_from_before_a_new_key(site):
     batch = {"updates": [dict(key=register, set=1), dict(key=counter, add=5), dict(key=alarms, insert="GAS")]}
 
     def send():
-        until("the batch", lambda: site.call("POST", "/v1/observed", batch, AUTHOR, headers={"Idempotency-Key": "one"})[0] == 200)
+        site.send_with_ticket("one", *batch["updates"])
 
     site.found(4), site.level(), site.make_key(), site.back_up(), send(), site.level()
     site.rotate(), site.await_switch(), site.level()
@@ -185,25 +214,33 @@ def repeat_on_a_backup_from_before_a_new_key(site):
     return shown == [2, None, []], f"it should show [2, None, []], and shows {shown}"
 
 
-def backup_alone_has_the_first(site, is_repeated):
+def backup_alone_has_the_first(site, is_repeated, has_ticket=True):
     keys = register, counter, alarms = [f"{AUTHOR}/{it}" for it in "rcs"]
     batch = {"updates": [dict(key=register, set=1), dict(key=counter, add=5), dict(key=alarms, insert="GAS")]}
 
-    def send():
-        until("the batch", lambda: site.call("POST", "/v1/observed", batch, AUTHOR, headers={"Idempotency-Key": "one"})[0] == 200)
+    def send_it():
+        site.send_with_ticket("one", *batch["updates"]) if has_ticket else send(site, "one", *batch["updates"])
 
-    site.found(4), site.level(), site.cut([AUTHOR]), send()
+    site.found(4), site.level(), site.cut([AUTHOR]), send_it()
     site.save(dict(key=register, set=2), dict(key=counter, add=100), dict(key=alarms, remove="GAS")), site.back_up()
     site.come_back(has_backup=False), site.heal(), site.level()
-    is_repeated and send()
+    is_repeated and send_it()
     site.level(), site.come_back(), site.level(), time.sleep(8), site.level()
     shown = [site.value(key) for key in keys]
+    if is_repeated and not has_ticket:
+        shown = shown[1], *site.doubts(*keys)
+        return shown == (105, (2, [1]), None, (["GAS"], ["GAS"])), f"the add should count once and the rest be in doubt: {shown}"
     return shown == [2, 105, []], f"it should show [2, 105, []], and shows {shown}"
 
 
 @case
 def backup_brings_the_first_after_the_fleet_has_the_repeat(site):
     return backup_alone_has_the_first(site, is_repeated=True)
+
+
+@case
+def a_repeat_with_no_ticket_counts_once_and_leaves_doubt(site):
+    return backup_alone_has_the_first(site, is_repeated=True, has_ticket=False)
 
 
 @case
@@ -217,7 +254,7 @@ def repeat_of_a_former_keys_batch_after_a_lost_disk(site):
     batch = {"updates": [dict(key=key, set=1) for key in keys]}
 
     def send():
-        until("the batch", lambda: site.call("POST", "/v1/observed", batch, AUTHOR, headers={"Idempotency-Key": "one"})[0] == 200)
+        site.send_with_ticket("one", *batch["updates"])
 
     site.found(4), site.level(), send(), site.level(), site.back_up_and_switch()
     site.save(*[dict(key=key, set=2) for key in keys]), site.level()
@@ -615,7 +652,7 @@ def mark_repeated_after_a_new_key(site, is_repeated, has_new_key=True):
     key = f"{AUTHOR}/gas"
 
     def mark():
-        until("the mark", lambda: site.call("POST", "/v1/observed", {"updates": [dict(key=key, mark="bad")]}, AUTHOR, headers={"Idempotency-Key": "one"})[0] == 200)
+        site.send_with_ticket("one", dict(key=key, mark="bad"))
 
     site.found(4), site.level(), site.save(dict(key=key, set=1)), site.level()
     has_new_key and site.back_up_and_switch()
@@ -658,7 +695,7 @@ def mark_after_a_repeat(site, is_marked):
     keys = replaced, deleted = f"{AUTHOR}/gas", f"{AUTHOR}/gone"
 
     def send():
-        until("the batch", lambda: site.call("POST", "/v1/observed", {"updates": [dict(key=it, set=1) for it in keys]}, AUTHOR, headers={"Idempotency-Key": "one"})[0] == 200)
+        site.send_with_ticket("one", *[dict(key=it, set=1) for it in keys])
 
     site.found(4), site.level(), send(), site.save(dict(key=replaced, set=2), dict(key=deleted, delete=True)), site.level()
     site.cut([AUTHOR]), site.come_back(has_backup=False), send()
@@ -812,7 +849,7 @@ def unit_given_two_keys_ago(site, has_second_key):
     if has_second_key:
         site.make_key(), (site.dir / "rotate.json").unlink(), site.rotate(), switch_by_the_chain(), site.save(dict(key=key, set=5))
     site.heal(), site.level(), site.save(dict(key=key, set=6))
-    return is_in_megawatts(site, key)
+    return is_in_doubt_until_given_again(site, key)
 
 
 @case
@@ -853,11 +890,11 @@ def deletion_repeated(site, is_repeated=True, in_parts=True):
     rest, deletion = ["p001", "p002", "p005"], [dict(key=key, delete=True) for key in keys]
     site.found(5), site.level(), site.save(dict(key=f"{AUTHOR}/other", set=0)), site.level()
     in_parts and site.cut([AUTHOR, holder])
-    send(site, "one", *deletion, dict(key=f"{AUTHOR}/other", set=1))
+    site.send_with_ticket("one", *deletion, dict(key=f"{AUTHOR}/other", set=1))
     until("the holder to have it", lambda: site.value(f"{AUTHOR}/other", holder) == 1), time.sleep(3)
     site.cut([AUTHOR], [holder]), site.come_back(has_backup=False)
     site.save(dict(key=keys[0], set=2), dict(key=keys[1], add=5), dict(key=keys[2], insert="GAS"), dict(key=keys[3], set=2))
-    is_repeated and send(site, "one", *deletion, dict(key=f"{AUTHOR}/other", set=1))
+    is_repeated and site.send_with_ticket("one", *deletion, dict(key=f"{AUTHOR}/other", set=1))
     site.cut([holder])
     until("the join", lambda: len({site.status(it)["observed_digest"] for it in [*rest, AUTHOR]}) == 1), time.sleep(3)
     site.heal(), site.level(), time.sleep(4), site.level()
@@ -920,10 +957,10 @@ def so_does_one_that_writes_nothing(site):
 def two_alarms(site, again):
     alarms, doors = f"{AUTHOR}/alarms", f"{AUTHOR}/doors"
     batch = dict(key=alarms, insert="GAS"), dict(key=doors, insert="D1")
-    site.found(4), site.level(), site.cut([AUTHOR]), send(site, "one", *batch)
+    site.found(4), site.level(), site.cut([AUTHOR]), site.send_with_ticket("one", *batch)
     site.save(dict(key=alarms, remove="GAS")), site.back_up()
     site.come_back(has_backup=False), site.heal(), site.level()
-    site.save(dict(key=doors, insert=again)), send(site, "one", *batch)
+    site.save(dict(key=doors, insert=again)), site.send_with_ticket("one", *batch)
     site.level(), site.come_back(), site.level(), time.sleep(4), site.level()
     return site.value(alarms) == [], f"GAS was removed after its one insertion, and the alarms are {site.value(alarms)}"
 
@@ -1130,11 +1167,11 @@ def between_two_removals(site, repeats):
     keys = f"{AUTHOR}/alarms", "fleet/alarms"
     removal = [dict(key=key, remove="GAS") for key in keys]
     site.found(4), site.level(), site.save(dict(key=f"{AUTHOR}/other", set=0)), site.make_key(), site.back_up()
-    send(site, "old", *removal), site.level(), site.rotate(), site.await_switch(), send(site, "new", *removal), site.level()
+    site.send_with_ticket("old", *removal), site.level(), site.rotate(), site.await_switch(), site.send_with_ticket("new", *removal), site.level()
     site.cut([AUTHOR]), site.come_back()
-    "new" in repeats and send(site, "new", *removal)
+    "new" in repeats and site.send_with_ticket("new", *removal)
     site.save(*[dict(key=key, insert="GAS") for key in keys])
-    "old" in repeats and send(site, "old", *removal)
+    "old" in repeats and site.send_with_ticket("old", *removal)
     site.heal(), site.await_switch(), site.level(), time.sleep(4), site.level()
     shown = [site.value(key) for key in keys]
     return shown == [["GAS"]] * 2, f"GAS was inserted after both removals, and the sets are {shown}"
@@ -1153,10 +1190,10 @@ def repeat_of_the_new_keys(site, old_key_writes=True, is_repeated=True):
     old_key_writes or describe()
     site.make_key(), site.back_up()
     old_key_writes and describe()
-    site.level(), site.rotate(), site.await_switch(), send(site, "one", *batch), site.level()
+    site.level(), site.rotate(), site.await_switch(), site.send_with_ticket("one", *batch), site.level()
     site.cut([AUTHOR]), site.come_back()
     site.save(dict(key=register, set=2), dict(key=counter, add=5), dict(key=alarms, insert="GAS"))
-    is_repeated and send(site, "one", *batch)
+    is_repeated and site.send_with_ticket("one", *batch)
     site.heal(), site.await_switch(), site.level(), time.sleep(4), site.level()
     shown = [*map(site.value, keys), site.reading(power).get("unit")]
     return shown == [2, 5, ["GAS"], 6, "MW"], f"it should show [2, 5, ['GAS'], 6, 'MW'], and shows {shown}"
