@@ -42,17 +42,15 @@ impl Sheet {
             row.iter().filter(|cell| known.iter().any(|(it, _)| *it == spelt(cell))).count()
         };
         let readings = DELIMITERS.map(|delimiter| rows_of(&text, delimiter));
-        let is_empty = readings.iter().any(Vec::is_empty);
         let best = readings.into_iter().rev().filter_map(|mut rows| {
             let most = rows.iter().map(known_in).max().filter(|&most| most > 0)?;
             rows.drain(..rows.iter().position(|row| known_in(row) == most)?);
             Some((most, rows))
         });
-        let (header, rows) = match best.max_by_key(|(most, _)| *most) {
-            Some((_, mut rows)) => (rows.remove(0).iter().map(spelt).collect(), rows),
-            None if is_empty => Default::default(),
-            None => bail!("{name} has no row that names its columns, such as {:?}", known[0].0),
+        let Some((_, mut rows)) = best.max_by_key(|(most, _)| *most) else {
+            bail!("{name} has no row that names its columns, such as {:?}", known[0].0);
         };
+        let header = rows.remove(0).iter().map(spelt).collect();
         let sheet = Sheet { path: path.into(), known, header, rows };
         for (column, _) in known {
             let count = sheet.header.iter().filter(|it| it == column).count();

@@ -14,12 +14,12 @@ use crate::support::{Fleet, lockout, until};
 /// More than a node takes.
 const CONNECTIONS: usize = 4500;
 
-fn issue(fleet: &Fleet, name: &str, role: Role) -> String {
+pub fn issue(fleet: &Fleet, name: &str, role: Role) -> String {
     Tokens::at(&fleet.folder(0)).issue(name, role).unwrap()
 }
 
 /// Connections to the first node, which each send `request` and never read.
-fn hold(fleet: &Fleet, count: usize, request: &str) -> Vec<TcpStream> {
+pub fn hold(fleet: &Fleet, count: usize, request: &str) -> Vec<TcpStream> {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let open = |_| {
@@ -31,7 +31,7 @@ fn hold(fleet: &Fleet, count: usize, request: &str) -> Vec<TcpStream> {
     (0..count).map(open).collect()
 }
 
-fn get(path: &str, token: &str) -> String {
+pub fn get(path: &str, token: &str) -> String {
     format!("GET {path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\r\n")
 }
 

@@ -70,6 +70,7 @@ fn a_cell_that_can_not_be_read_is_named_with_its_line() {
         let refusal = refusal(&PLAIN.replace(was, now));
         assert!(refusal.starts_with("line 2 of") && refusal.contains(cause), "{refusal}");
     }
+    assert!(refusal("").contains("has no row that names its columns"));
     assert!(refusal(&PLAIN.replace("longitude", "Platform")).contains("2 columns named"));
     let refusal = read(&[("people.csv", b"name,full_name,role\nj,J\xf6rg,technician\n")]);
     assert!(refusal.unwrap_err().contains("is not UTF-8"));
