@@ -8,6 +8,7 @@ pub mod demo;
 pub mod mqtt;
 mod permit;
 pub mod run;
+pub mod signing_page;
 
 // What the bridges to a plant share.
 pub mod bridge;

@@ -12,6 +12,7 @@ use super::say;
 use super::scenes::Narration;
 use crate::api::Changes;
 use crate::folder::register::Source;
+use crate::signing_page;
 
 const REGISTER: [(&str, &str); 3] = [
     ("turbines.csv", include_str!("../../../../examples/register/turbines.csv")),
@@ -74,13 +75,14 @@ const DARK: &[Step] = &[
     Type("v002", "log --turbine T042"),
 ];
 
+/// Its signing page is served until the demo ends.
 pub fn register() -> Result<Option<Changes>> {
     let dir = tempfile::tempdir()?;
     REGISTER.iter().try_for_each(|(file, rows)| fs::write(dir.path().join(file), rows))?;
     Source {
         register: Some(dir.path().into()),
         domain: Some("localhost".into()),
-        ..Source::default()
+        signing_origin: Some(signing_page::serve_on_loopback()?),
     }
     .read()
 }

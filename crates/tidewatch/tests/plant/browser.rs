@@ -92,6 +92,20 @@ impl Browser {
         self.runtime.block_on(self.page.goto(address)).unwrap();
     }
 
+    /// Goes to the window that the page has opened, and closes it afterwards.
+    #[track_caller]
+    pub fn in_new_window<T>(&self, work: impl FnOnce() -> T) -> T {
+        let first = self.runtime.block_on(self.page.window()).unwrap();
+        let opened = eventually("a new window", || {
+            self.runtime.block_on(self.page.windows()).unwrap().into_iter().find(|it| *it != first)
+        });
+        self.runtime.block_on(self.page.switch_to_window(opened)).unwrap();
+        let outcome = work();
+        self.runtime.block_on(self.page.close_window()).unwrap();
+        self.runtime.block_on(self.page.switch_to_window(first)).unwrap();
+        outcome
+    }
+
     /// A command of Chromium's DevTools protocol, such as those of its virtual authenticator.
     pub fn devtools(&self, command: &str, parameters: Value) -> Value {
         let command = DevTools(json!({"cmd": command, "params": parameters}));

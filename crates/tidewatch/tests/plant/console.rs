@@ -7,7 +7,7 @@ use tidewatch::folder::trial::Listing;
 
 use crate::browser::{Browser, ENTER, ESCAPE, TAB};
 use crate::demo::Demo;
-use crate::support::{Fleet, TIDEWATCH, client, decide, eventually, output_of, until};
+use crate::support::{Fleet, TIDEWATCH, client, decide, eventually, lockout, output_of, until};
 
 fn signed_in(node: &Listing, width: u32, height: u32) -> Browser {
     let page = Browser::open(node, width, height);
@@ -80,6 +80,10 @@ fn two_control_rooms_see_the_truth_through_a_cut_and_a_heal() {
     aboard.screenshot("pending");
     aboard.press(ESCAPE);
     aboard.shows("#pending", "Lock out T007");
+    aboard.click("#lock-out");
+    aboard.click("#confirm");
+    aboard.shows("#outcome", "That is still pending");
+    aboard.press(ESCAPE);
     assert!(!aboard.has("#lockouts, #order", "T007") && aboard.has("#verdict", "Unknown"));
     aboard.screenshot("aboard-in-a-cut");
 
@@ -199,4 +203,22 @@ fn a_thousand_members_fit_one_screen_and_raise_one_alarm() {
 
     page.fill("#find-member", "p999");
     until("one member", || page.texts("#members strong") == ["p999"]);
+}
+
+#[test]
+fn an_occupied_turbine_is_first_among_many_and_found_by_its_crew() {
+    let fleet = Fleet::live(4);
+    let node = fleet.client(0);
+    for number in 1..60 {
+        node.post::<Value>("/v1/decisions", &lockout(&format!("A{number}"))).unwrap();
+    }
+    let last = decide(&node, lockout("Z1"));
+    decide(&node, json!({"kind": "dispatch", "lockout": last["id"], "crew": "C3"}));
+    let page = Browser::open(&fleet.nodes[0], 1280, 900);
+    page.sign_in(&fleet.nodes[0].token);
+    page.shows("#lockouts-note", "60 turbines");
+    assert_eq!(page.texts("#lockouts .turbine")[0], "Z1");
+    page.fill("#turbine", "c3");
+    page.shows("#verdict", "C3 is on Z1");
+    assert_eq!(page.texts("#lockouts .turbine"), ["Z1"]);
 }

@@ -20,21 +20,14 @@ type Passkeys = BTreeMap<&'static str, Value>;
 
 struct Phone {
     page: Browser,
-    authenticator: Value,
     tokens: Vec<String>,
 }
 
 impl Phone {
     fn at(fleet: &Fleet, node: usize) -> Phone {
         let page = Browser::phone(&fleet.nodes);
-        page.devtools("WebAuthn.enable", json!({}));
-        let options = json!({"options": {
-            "protocol": "ctap2", "transport": "internal",
-            "hasResidentKey": true, "hasUserVerification": true, "isUserVerified": true,
-        }});
-        let authenticator = page.devtools("WebAuthn.addVirtualAuthenticator", options);
         let tokens = fleet.nodes.iter().map(|node| node.token.clone()).collect();
-        let phone = Phone { page, authenticator, tokens };
+        let phone = Phone { page, tokens };
         phone.go_to(node);
         phone
     }
@@ -45,13 +38,47 @@ impl Phone {
         self.page.shows("#state", "Live");
     }
 
-    fn hold(&self, passkey: Option<&Value>) {
-        self.page.devtools("WebAuthn.clearCredentials", self.authenticator.clone());
-        if let Some(passkey) = passkey {
-            let mut parameters = self.authenticator.clone();
+    /// Gives the present window an authenticator that has these.
+    fn hold(&self, passkeys: &[&Value]) -> Value {
+        self.page.devtools("WebAuthn.enable", json!({}));
+        let options = json!({"options": {
+            "protocol": "ctap2", "transport": "internal",
+            "hasResidentKey": true, "hasUserVerification": true, "isUserVerified": true,
+        }});
+        let authenticator = self.page.devtools("WebAuthn.addVirtualAuthenticator", options);
+        for &passkey in passkeys {
+            let mut parameters = authenticator.clone();
             parameters["credential"] = passkey.clone();
             self.page.devtools("WebAuthn.addCredential", parameters);
         }
+        authenticator
+    }
+
+    /// Agrees on the signing page. Gives the words that it showed, and the passkeys that the phone
+    /// has afterwards.
+    #[track_caller]
+    fn touch(&self, passkeys: &[&Value]) -> (Vec<String>, Vec<Value>) {
+        self.page.in_new_window(|| {
+            self.page.shows("#agree:enabled", "");
+            self.fits();
+            let (authenticator, words) = (self.hold(passkeys), self.page.texts("#words li"));
+            // The authenticator would go with the window.
+            self.page.evaluate("void (window.close = () => (window.isDone = true))");
+            self.page.click("#agree");
+            until("the page to answer", || self.page.evaluate("window.isDone") == true);
+            let held = self.page.devtools("WebAuthn.getCredentials", authenticator);
+            (words, held["credentials"].as_array().unwrap().clone())
+        })
+    }
+
+    /// Gives all the passkeys that the phone has afterwards.
+    fn offer_key(&self, person: &str, held: &[&Value]) -> Vec<Value> {
+        self.tap("New passkey");
+        self.choose("person", person);
+        self.page.click("#confirm");
+        let (_, passkeys) = self.touch(held);
+        self.ends("Final");
+        passkeys
     }
 
     /// Aims and presses in one step, since rows come and go. Nothing may cover the button.
@@ -85,10 +112,11 @@ impl Phone {
 
     #[track_caller]
     fn sign(&self, passkey: &Value) {
-        self.hold(Some(passkey));
         self.page.shows("#confirm:enabled", "Sign with passkey");
         self.fits();
+        let shown = self.page.texts("#terms li");
         self.page.click("#confirm");
+        assert_eq!(self.touch(&[passkey]).0, shown);
     }
 
     #[track_caller]
@@ -132,13 +160,7 @@ fn command(fleet: &Fleet, node: usize, line: &str) -> Command {
 /// one, and until then with the key files that the fleet was founded with.
 fn enrol(fleet: &Fleet, phones: [&Phone; 2], passkeys: &mut Passkeys, person: &'static str) {
     let [first, second] = phones;
-    first.hold(None);
-    first.tap("New passkey");
-    first.choose("person", person);
-    first.page.click("#confirm");
-    first.ends("Final");
-    let made = first.page.devtools("WebAuthn.getCredentials", first.authenticator.clone());
-    let passkey = made["credentials"][0].clone();
+    let passkey = first.offer_key(person, &[]).remove(0);
 
     second.tap(&format!("Enrol {person}"));
     second.reads(&format!("signs for {person}"));
@@ -164,7 +186,6 @@ fn enrol(fleet: &Fleet, phones: [&Phone; 2], passkeys: &mut Passkeys, person: &'
 }
 
 #[test]
-#[should_panic(expected = "Signed by cat")] // Open: the console has no signing page yet.
 fn a_working_day_with_passkeys_on_a_phone() {
     let mut fleet = Fleet::with_register(4);
     fleet.start_all();
@@ -332,7 +353,6 @@ fn a_working_day_with_passkeys_on_a_phone() {
 /// A captured node serves what script it likes. This one shows a second lock going on, and has the
 /// first signed off.
 #[test]
-#[should_panic(expected = "Signed by ada")] // Open: the console has no signing page yet.
 fn a_false_console_gets_no_other_request_signed_than_it_shows() {
     let mut fleet = Fleet::with_register(4);
     fleet.start_all();
@@ -359,8 +379,40 @@ fn a_false_console_gets_no_other_request_signed_than_it_shows() {
         }} }})(fetch.bind(window))",
         locks()[0]["id"]
     ));
-    lock_on("T043");
+    deck.tap("Lock on T043");
+    deck.choose("person", "ada");
+    deck.reads("Put the lock of ada on T043.");
+    deck.sign(&passkeys["ada"]);
+    deck.ends("Not signed");
     assert_ne!(locks(), json!([]), "a touch for one request took a lock off");
+
+    // Nor can its own page ask for the passkey.
+    deck.hold(&[&passkeys["ada"]]);
+    let asked = deck.page.evaluate(
+        "navigator.credentials.get({ publicKey: { rpId: 'sign.localhost', challenge: new Uint8Array(32) } })
+            .then(() => 'signed', (error) => error.name)",
+    );
+    assert_eq!(asked, "SecurityError");
+}
+
+#[test]
+fn a_new_passkey_leaves_the_enrolled_one_working() {
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
+    let (deck, desk) = (Phone::at(&fleet, V001), Phone::at(&fleet, P002));
+    let mut passkeys = Passkeys::new();
+    enrol(&fleet, [&deck, &desk], &mut passkeys, "ada");
+    output_of(&mut command(&fleet, V001, "lockout T043 --key people/sam.key"));
+    deck.tap("Lock on T043");
+    deck.choose("person", "ada");
+    deck.agree("Put the lock of ada on T043.", &passkeys["ada"]);
+
+    let held = deck.offer_key("ada", &[&passkeys["ada"]]);
+    let enrolled = held.iter().find(|it| it["credentialId"] == passkeys["ada"]["credentialId"]);
+    assert_eq!(held.len(), 2);
+    deck.tap("Lock off ada");
+    deck.agree("Take my lock OFF T043.", enrolled.expect("the phone keeps the enrolled key"));
+    deck.page.shows("#order", "Lock of ada off T043");
 }
 
 /// The phone has never opened the checker, and never saw the permit but in this picture.
@@ -395,4 +447,56 @@ fn check_with_no_network(phone: &Phone, picture: &Path, code: &str) {
             .map(it => ({...it, members: [...it.members, {...it.members[0], weight: 8}]})))",
     );
     assert!(verdict(code).contains("The fleet did not sign it"));
+}
+
+#[test]
+fn a_dead_turbine_is_boarded_on_peoples_word_until_anyone_takes_that_back() {
+    let mut fleet = Fleet::with_register(4);
+    fleet.start_all();
+    let (deck, desk) = (Phone::at(&fleet, V001), Phone::at(&fleet, P002));
+    let mut passkeys = Passkeys::new();
+    for person in ["cat", "sue", "ada"] {
+        enrol(&fleet, [&deck, &desk], &mut passkeys, person);
+    }
+    fleet.kill(P001);
+    for line in ["lockout T042", "dispatch T042 C3"] {
+        output_of(&mut command(&fleet, V001, &format!("{line} --key people/sam.key")));
+    }
+    deck.page.shows("#lockouts", "Do NOT board");
+    deck.tap("More about T042");
+    deck.tap("Proved dead T042");
+    deck.choose("person", "sue");
+    deck.page.fill("#hours", "4");
+    deck.reads("T042");
+    deck.sign(&passkeys["sue"]);
+    deck.page.shows("#outcome", "Signed by sue");
+    deck.sign(&passkeys["cat"]);
+    deck.ends("Final");
+    deck.page.shows("#lockouts", "Safe to board");
+
+    let whose = "on the word of sue, countersigned by cat";
+    deck.tap("Permit T042");
+    deck.page.shows("#permit", whose);
+    deck.page.click("#permit-close");
+    let permit: Value = fleet.client(P002).get("/v1/lockouts/T042/permit").unwrap();
+    let (page, code) = (&desk.page, &permit["code"]);
+    until("the phone to know the roster", || {
+        page.evaluate("JSON.parse(localStorage.rosters ?? '[]').length") != 0
+    });
+    page.visit(&format!("http://localhost:{}/console/check.html", usize::from(FIRST_PORT) + P002));
+    let check = || {
+        page.evaluate(&format!("document.querySelector('#code').value = {code}"));
+        page.evaluate("document.querySelector('#check').click()");
+    };
+    check();
+    page.shows("#outcome", whose);
+    page.evaluate("(now => void (Date.now = () => now + 5 * 3600_000))(Date.now())");
+    check();
+    page.shows("#outcome", "It lapsed at");
+
+    deck.tap("More about T042");
+    deck.tap("Not isolated T042");
+    deck.agree("T042 is NOT isolated", &passkeys["ada"]);
+    deck.page.shows("#lockouts", "ada said that it is NOT isolated");
+    assert!(!deck.page.has("#lockouts", "Safe to board"));
 }

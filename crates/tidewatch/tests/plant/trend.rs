@@ -78,3 +78,42 @@ fn a_reading_shows_its_unit_and_doubts_and_its_trend_shows_a_gap_as_a_gap() {
     page.screenshot("a-gap");
     assert!(page.evaluate(HATCHED).as_u64() > Some(100));
 }
+
+#[test]
+fn small_numbers_are_shown_whole_at_their_own_times_and_found_by_any_part_of_their_key() {
+    let fleet = Fleet::live(4);
+    let (key, now) = ("p003/T042/GbxTemp", Timestamp::now());
+    let ago = |minutes| now - SignedDuration::from_mins(minutes);
+    let updates = json!({"updates": [
+        {"key": key, "set": 0.0001, "source_time": ago(40)},
+        {"key": key, "set": 0.0004, "source_time": ago(10)},
+        {"key": "p003/T042/Leak", "set": 1.2345678901234567e-7, "unit": "bar"},
+        {"key": "p003/Wind", "set": 7},
+    ]});
+    fleet.client(2).post::<Value>("/v1/observed", &updates).unwrap();
+    let page = Browser::open(&fleet.nodes[0], 1280, 900);
+    page.sign_in(&fleet.nodes[0].token);
+    page.shows("#watched", "p003");
+    page.fill("#find-key", "p003/T042");
+    page.shows("#telemetry strong", "1.23457e-7 bar");
+    let is_whole = "[...document.querySelectorAll('.tile strong')].every(it => it.scrollWidth <= it.clientWidth)";
+    assert_eq!(page.evaluate(is_whole), true);
+    page.fill("#find-key", "gbxtemp");
+    until("only that key", || page.texts("#telemetry .tile > small[title]") == ["T042/GbxTemp"]);
+
+    page.click(&format!("button[aria-label='Plot {key}']"));
+    page.shows("#trend-note", "2 readings");
+    // Two thirds of the way across is twenty minutes ago, when nothing was measured.
+    page.evaluate(
+        "(plot => {
+            const { x, y, width } = plot.getBoundingClientRect();
+            for (const type of ['mouseenter', 'mousemove']) {
+                plot.dispatchEvent(new MouseEvent(type, { clientX: x + width * 2 / 3, clientY: y + 50 }));
+            }
+        })(document.querySelector('#trend .u-over'))",
+    );
+    page.shows("#trend .u-value", "0.0004");
+    let shown = format!("{}Z", page.texts("#trend .u-value")[0]).parse::<Timestamp>().unwrap();
+    assert!((0..=15).contains(&ago(10).duration_since(shown).as_secs()), "{shown}");
+    page.screenshot("small-numbers");
+}

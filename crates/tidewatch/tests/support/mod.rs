@@ -163,13 +163,13 @@ impl Fleet {
         fleet
     }
 
-    /// With the register of `examples/register`, which needs two vessels. Passkeys are for
-    /// `localhost`, and everyone has a key file in `people/`.
+    /// With the register of `examples/register`, which needs two vessels. Consoles are at
+    /// `localhost`, this process serves the signing page, and everyone has a key file in `people/`.
     pub fn with_register(nodes: usize) -> Fleet {
         let register = Some(repository().join("examples/register"));
-        let changes = Source { register, domain: Some("localhost".into()), ..Source::default() }
-            .read()
-            .unwrap();
+        let signing_origin = Some(tidewatch::signing_page::serve_on_loopback().unwrap());
+        let changes =
+            Source { register, domain: Some("localhost".into()), signing_origin }.read().unwrap();
         Fleet::endowed((0..nodes).map(|_| own_address(7400)), 2, changes)
     }
 

@@ -42,6 +42,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("node.js", SCRIPT),
     asset!("offline.js", SCRIPT),
     asset!("order.js", SCRIPT),
+    ("/console/passkey.js", SCRIPT, include_str!("../../signing_page/passkey.js")),
     asset!("passkeys.js", SCRIPT),
     asset!("permit.js", SCRIPT),
     asset!("propose.js", SCRIPT),

@@ -16,6 +16,8 @@ const STATES = {
 
 const RISKS = {
   not_isolated: { kind: "danger", several: "People may be on turbines that are not known to be isolated." },
+  isolation_unknown: { kind: "danger", several: "People may be on turbines whose isolation is unknown." },
+  stray_lock: { kind: "danger", several: "People have locks on turbines that they were not sent to." },
   held: { kind: "danger", several: "People may be on turbines since before a refounding." },
   vessel_dark: { kind: "warning", several: "People are recorded on turbines, and their vessels are dark." },
   overdue: { kind: "warning", several: "Work is overdue." },
@@ -62,15 +64,16 @@ function oldView({ state }) {
   return { kind, headline, aged: true, detail: `Any turbine may be locked out, with a crew aboard.${upgrade}` };
 }
 
-/** To a node that is cut off, every vessel seems dark. */
+/** To a node that is cut off, every vessel seems dark. An alarm of any other kind is shown in the node's words. */
 function peopleAtRisk({ current }) {
-  return Object.entries(RISKS).map(([risk, { kind, several }]) => {
+  return [...new Set([...Object.keys(RISKS), ...view.alarms.map(({ kind }) => kind)])].map((risk) => {
+    const { kind = "warning", several } = RISKS[risk] ?? {};
     const raised = view.alarms.filter((alarm) => alarm.kind === risk && (current || risk !== "vessel_dark"));
     const who = ({ turbine, crew, people }) => `${turbine} (${people.join(", ") || (crew ? `crew ${crew}` : "no crew")})`;
     return raised.length > 0 && {
       kind,
-      headline: raised.length === 1 ? raised[0].detail : several,
-      detail: someOf(raised.map(who)),
+      headline: raised.length > 1 && several ? several : raised[0].detail,
+      detail: someOf(raised.filter(({ turbine }) => turbine).map(who)),
     };
   });
 }

@@ -96,8 +96,21 @@ export const isolation = ({ id, turbine, retraction }, isolated) => ({
   words: () => `Say that ${turbine} is ${isolated ? "" : "NOT "}isolated`
     + (isolated && retraction ? ` again, though it was not at position ${retraction}` : ""),
   decision: () => ({ kind: "isolation", isolated, ...(isolated ? { lockout: id, after: retraction } : { turbine }) }),
-  caution: "This is the platform's own word, and people will board on it."
+  caution: (isolated ? "This is the platform's own word, and people will board on it." : "Anyone may say this. It stops all boarding, and raises the alarm for those aboard.")
     + (isolated && retraction ? " It has been taken back, so make sure of the turbine now, with this open." : ""),
+});
+
+/** Like a word of isolation, it names the retraction that was on the screen. */
+export const proveDead = ({ id, turbine, retraction }) => ({
+  fields: [
+    { name: "person", label: "Supervisor at the worksite", options: supervisors() },
+    { name: "hours", label: "Good for, in hours (12 at most)", type: "number" },
+  ],
+  words: ({ person }) => `${person || "…"} has isolated ${turbine} and proved it dead`
+    + (retraction ? `, though it was NOT isolated at position ${retraction}` : ""),
+  decision: ({ person, hours }) =>
+    ({ kind: "prove_dead", lockout: id, person, lasts_s: Math.round(hours * 3600), after: retraction }),
+  caution: "The supervisor signs, and then a controller. People will board on this word, with none from the platform.",
 });
 
 export const withdraw = (id, words) => ({
@@ -110,10 +123,10 @@ export const offerKey = () => ({
   fields: [personField("Who you are")],
   words: ({ person }) => `Make a passkey for ${person || "…"}`,
   async decision({ person }) {
-    const { domain, people } = view.register;
-    return { kind: "offer_key", person, key: await createPasskey(domain, people.find(({ name }) => name === person)) };
+    const { signing_origin, people } = view.register;
+    return { kind: "offer_key", person, key: await createPasskey(signing_origin, people.find(({ name }) => name === person)) };
   },
-  caution: "It replaces any that this phone has for you. Then enrol it at another node, with two controllers.",
+  caution: "Then enrol it at another node, with two controllers. Until then, the key that you have goes on working.",
 });
 
 export const enrol = ({ person, key, fingerprint }) => ({

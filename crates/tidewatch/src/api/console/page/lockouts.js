@@ -8,16 +8,17 @@ import { openPermit } from "./permit.js";
 import { propose } from "./propose.js";
 import { LEASE_MS, moment, msSince, now, trust, view } from "./view.js";
 import { showWhereabouts } from "./whereabouts.js";
-import { clock, count } from "./words.js";
+import { clock, count, provenBy } from "./words.js";
 
 const LOCKOUTS_SHOWN = 50;
 
 export function showLockouts(trusted) {
   const { current } = trusted;
-  const { lockouts, safe_to_board } = view.ledger;
+  const { lockouts, safe_to_board, isolation_states: states = {} } = view.ledger;
   const asked = byId("turbine").value.trim().toUpperCase();
-  const matching = lockouts.filter(({ turbine }) =>
-    turbine.toUpperCase().includes(asked) || isLike(turbine, asked));
+  const matching = lockouts
+    .filter((it) => it.turbine.toUpperCase().includes(asked) || isLike(it.turbine, asked) || isOn(it, asked))
+    .sort((one, other) => urgency(other) - urgency(one));
   const hidden = matching.length - LOCKOUTS_SHOWN;
   const others = lockouts.length - matching.length;
 
@@ -28,6 +29,7 @@ export function showLockouts(trusted) {
       ...lockout,
       current,
       isSafe: current && safe_to_board.includes(lockout.turbine),
+      state: states[lockout.turbine],
       isPersonal: view.register !== null,
     })),
     hidden > 0 && `${hidden} more. Type a turbine's name to find it.`,
@@ -35,6 +37,19 @@ export function showLockouts(trusted) {
     current && lockouts.length === 0 && "No turbine is locked out.",
     !current && "There may be lockouts that are not shown here.",
   ], row);
+}
+
+/** Turbines with an alarm come first, and then those with people. */
+function urgency({ turbine, dispatch, locks, holds = [] }) {
+  if (view.alarms.some((alarm) => alarm.turbine === turbine)) return 2;
+  return dispatch || locks.length > 0 || holds.length > 0 ? 1 : 0;
+}
+
+/** Whether this is the name of the crew that was sent there, or of someone with a lock on it. */
+function isOn({ dispatch, locks }, asked) {
+  const fullName = (person) => view.register?.people.find(({ name }) => name === person)?.full_name;
+  const names = [dispatch?.crew, ...locks.flatMap(({ person }) => [person, fullName(person)])];
+  return names.some((name) => name?.toUpperCase() === asked);
 }
 
 /** Only a current view may say that a turbine has no lockout. */
@@ -49,6 +64,8 @@ function verdict(asked, lockouts, current) {
   if (view.pending.some(({ kind, turbine }) => kind === "lockout" && isLike(turbine, asked))) {
     return ["pending", "Lockout pending, not in force"];
   }
+  const places = lockouts.filter((it) => isOn(it, asked)).map(({ turbine }) => turbine);
+  if (places.length > 0) return ["warning", `${asked} is on ${places.join(", ")}`];
   if (view.register?.turbines.every(({ name }) => !isLike(name, asked))) return ["warning", "Not in the register"];
   return ["normal", `No lockout under the name ${asked}`];
 }
@@ -70,7 +87,7 @@ function isLike(one, other) {
 }
 
 function row(lockout) {
-  const { turbine, holder, reason, since, dispatch, locks, holds = [], current } = lockout;
+  const { turbine, holder, reason, since, dispatch, locks, holds = [], current, state } = lockout;
   const noCrew = current && holds.length === 0 ? "No crew" : "Crew unknown";
   const when = (time) => clock(time, now());
   return element("li.lockout",
@@ -80,6 +97,9 @@ function row(lockout) {
       locks.length > 0 && element("span", `Locks on: ${locks.map(({ person }) => person).join(", ")}`),
       holds.length > 0 && element("strong", `Held since a refounding for ${holds.map(heldFor).join(", ")}`),
       dispatch && element("span", boarding(lockout)),
+      current && state?.state === "unknown" && element("small", `${state.detail}${state.since ? ` Unknown since ${when(state.since)}.` : ""}`),
+      lockout.proved_dead && element("small", provenBy(lockout.proved_dead)),
+      lockout.reported_by && element("small", `${lockout.reported_by} said that it is NOT isolated`),
       element("small", `held by ${holder} since ${when(since)}`, reason && element("q", reason)),
       dispatch && element("small", `dispatched by ${dispatch.dispatcher}, due ${when(dispatch.due)}`)),
     current ? badge("final", "Locked out") : badge("warning", "Last known"),
@@ -88,10 +108,11 @@ function row(lockout) {
 
 const heldFor = ({ kind, crew, owner }) => (crew ? `crew ${crew}` : `the ${kind} of ${owner}`);
 
-function boarding({ isSafe, current, holds }) {
+function boarding({ isSafe, current, holds, state }) {
   if (isSafe) return badge("final", "Safe to board");
   if (holds) return badge("danger", "Do NOT board: held");
-  return badge("danger", current ? "Do NOT board: not isolated" : "Do NOT board on this view");
+  if (!current) return badge("danger", "Do NOT board on this view");
+  return badge("danger", `Do NOT board: ${state?.state === "unknown" ? "isolation unknown" : "not isolated"}`);
 }
 
 function action({ turbine }, label, form) {
@@ -165,7 +186,8 @@ function lessUsual(lockout) {
   const isPlatform = view.register.turbines.find(({ name }) => name === turbine)?.platform === view.status.name;
   return [
     isPlatform && !isolation?.isolated && offer("Isolated", "isolation", true),
-    isPlatform && offer("Not isolated", "isolation", false),
+    offer("Not isolated", "isolation", false),
+    offer("Proved dead", "proveDead"),
     dispatch && offer("Relieve", "relieve"),
     offer("Hand over lockout", "handOver", lockout),
     dispatch && offer("Hand over crew", "handOver", dispatch),

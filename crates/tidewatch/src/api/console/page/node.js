@@ -17,6 +17,7 @@ export class Problem extends Error {
     super(body.detail ?? body.title);
     this.status = status;
     this.code = body.code;
+    this.conflictsWith = body.conflicts_with;
   }
 }
 

@@ -1,52 +1,43 @@
-// A person's key, kept by their phone. The browser does the cryptography and every node checks it.
+// Asking a person's phone for a key or a signature. The signing page does it, where no node can reach.
 
-const ES256 = -7;
-/** An uncompressed P-256 point, which ends the public key as the browser gives it. */
-const POINT_BYTES = 65;
+import { fromHex, sign } from "./passkey.js";
 
-const hex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
-const fromHex = (text) => Uint8Array.from(text.match(/../g), (pair) => parseInt(pair, 16));
-const base64url = (buffer) =>
-  btoa(String.fromCharCode(...new Uint8Array(buffer))).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+const NO_PAGE = "The register names no signing page, so this needs a key file. The stewards can name one.";
 
 /** The phone gave no key or no signature, so nothing was sent. */
 export class Declined extends Error {}
 
-async function askPhone(domain, verb, publicKey) {
-  if (!domain) throw new Declined("The register names no domain, so only key files can sign.");
-  if (!isSecureContext || !`.${location.hostname}`.endsWith(`.${domain}`)) {
-    throw new Declined(`Passkeys work only at a secure address under ${domain}. Open the console there.`);
-  }
-  try {
-    return (await navigator.credentials[verb]({ publicKey })).response;
-  } catch (error) {
-    throw new Declined(`The passkey was not used, and nothing was sent (${error.name}).`);
-  }
+/** It must be called straight from a touch, or the browser opens no window. */
+function askSigningPage(origin, request) {
+  return new Promise((resolve, reject) => {
+    if (!origin) throw new Declined(NO_PAGE);
+    const page = window.open(`${origin}/#${encodeURIComponent(JSON.stringify(request))}`);
+    if (!page) throw new Declined(`The browser did not open ${origin}. Allow this page to open windows.`);
+    const listening = new AbortController();
+    addEventListener("message", (event) => event.source === page && event.origin === origin && resolve(event.data), listening);
+    // The page answers and then closes, but the two may be noticed in either order.
+    let wasClosed = false;
+    const watch = setInterval(() => {
+      if (!wasClosed) return (wasClosed = page.closed);
+      clearInterval(watch);
+      listening.abort();
+      reject(new Declined("The signing page was closed, and nothing was sent."));
+    }, 500);
+  });
 }
 
-/** Makes a passkey for a person of the register, and gives its public half as the API writes it. */
-export async function createPasskey(domain, { name, full_name }) {
-  const response = await askPhone(domain, "create", {
-    rp: { id: domain, name: "Tidewatch" },
-    user: { id: new TextEncoder().encode(name), name, displayName: full_name },
-    // Nobody checks this one: the new key proves itself by signing its enrolment.
-    challenge: crypto.getRandomValues(new Uint8Array(32)),
-    pubKeyCredParams: [{ type: "public-key", alg: ES256 }],
-    authenticatorSelection: { residentKey: "required", userVerification: "required" },
-  });
-  return `passkey:${hex(new Uint8Array(response.getPublicKey()).slice(-POINT_BYTES))}`;
-}
+/** Gives its public half as the API writes it. */
+export const createPasskey = (origin, { name, full_name }) => askSigningPage(origin, { name, full_name });
 
 /** The signature on a draft of whoever unlocks the phone. */
-export async function signDraft(domain, { id }) {
-  const { userHandle, authenticatorData, clientDataJSON, signature } =
-    await askPhone(domain, "get", { rpId: domain, challenge: fromHex(id), userVerification: "required" });
-  return {
-    person: new TextDecoder().decode(userHandle),
-    passkey: {
-      authenticatorData: base64url(authenticatorData),
-      clientDataJSON: base64url(clientDataJSON),
-      signature: base64url(signature),
-    },
-  };
+export const signDraft = ({ signing_origin, id, words }) => askSigningPage(signing_origin, { draft: id, words });
+
+/** With a passkey that was made at a node's own console. The fleet takes those only for what protects. */
+export async function signDraftHere(domain, { id }) {
+  if (!isSecureContext || !`.${location.hostname}`.endsWith(`.${domain}`)) {
+    throw new Declined(`That passkey works only at a secure address under ${domain}. Open the console there.`);
+  }
+  return sign(fromHex(id), domain).catch((error) => {
+    throw new Declined(`The passkey was not used, and nothing was sent (${error.name}).`);
+  });
 }

@@ -2,7 +2,7 @@
 
 import { byId, element, setText } from "./dom.js";
 import { Problem, read } from "./node.js";
-import { trust, view } from "./view.js";
+import { now, trust, view } from "./view.js";
 import { permitTerms } from "./words.js";
 
 /** The node holds its answer back until it has proved itself current, and the lockout's last change has a certificate. */
@@ -49,10 +49,14 @@ export function showPermit({ current }) {
   byId("permit-body").replaceChildren(element("p.problem", `No permit: ${why}. Do NOT board on it.`));
 }
 
-function isOvertaken({ turbine, crew, people, position }) {
+function isOvertaken({ turbine, crew, people, position, proved_dead: provedDead }) {
+  if (provedDead && now() > Date.parse(provedDead.until)) return true;
   const { lockouts, safe_to_board } = view.ledger;
   if (view.ledger.position < position) return false;
   const { dispatch, locks = [] } = lockouts.find(({ id }) => id === asked.id) ?? {};
-  const hasSameLocks = locks.length === people.length && locks.every(({ person }) => people.includes(person));
+  // A permit lists no lock of another crew's.
+  const isOfCrew = (person) => view.register?.people.some((it) => it.name === person && it.crew === crew);
+  const locked = locks.map(({ person }) => person);
+  const hasSameLocks = people.every((it) => locked.includes(it)) && locked.filter(isOfCrew).every((it) => people.includes(it));
   return !safe_to_board.includes(turbine) || dispatch?.crew !== crew || !hasSameLocks;
 }

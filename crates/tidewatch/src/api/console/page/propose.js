@@ -3,7 +3,7 @@
 import { badge, byId, element, setText, showList } from "./dom.js";
 import { withdraw } from "./forms.js";
 import { Problem, post, read } from "./node.js";
-import { Declined, signDraft } from "./passkeys.js";
+import { Declined, signDraft, signDraftHere } from "./passkeys.js";
 import { LEASE_MS, isOverdue, now, trust, view } from "./view.js";
 import { showWhereabouts } from "./whereabouts.js";
 import { briefly, clock } from "./words.js";
@@ -51,6 +51,7 @@ function open(fields) {
       if (!self.isShowing()) return;
       if (work && (!self.work || byId("confirm").disabled)) guardAgainstSecondTap();
       byId("confirm").hidden = byId("confirm").disabled = !work;
+      byId("older").hidden = true;
       setText("confirm", label ?? "");
       self.work = work;
     },
@@ -135,7 +136,9 @@ async function send(self, request, key, isInDoubt = false) {
   } catch (error) {
     if (isRefusal(error)) {
       self.offer();
-      if (!isInDoubt) return self.tell("refused", "Refused", briefly(error.message));
+      const isPending = view.pending.some(({ id }) => id === error.conflictsWith);
+      const rival = isPending ? ". That is still pending: it is not agreed, and protects nobody yet." : "";
+      if (!isInDoubt) return self.tell("refused", "Refused", briefly(error.message) + rival);
       return self.tell("warning", "Unknown", `The first try may have been proposed. ${FIND_OUT} The repeat was refused: ${briefly(error.message)}`);
     }
     isInDoubt ||= !isPutOff(error);
@@ -176,9 +179,17 @@ async function gather(self, draft, key = `draft ${draft.id}`) {
     const record = await read("decisions", { key }).catch(() => null);
     if (record) follow(self, record.id);
   }
-  async function sign() {
+  const { domain } = view.register;
+  const signHere = domain && !draft.needs_signing_page && (() => signDraftHere(domain, draft));
+  function offerSigning() {
+    const isPinned = Boolean(draft.signing_origin);
+    self.offer("Sign with passkey", () => sign(isPinned || !signHere ? () => signDraft(draft) : signHere));
+    byId("older").hidden = !(isPinned && signHere);
+    byId("older").onclick = () => sign(signHere);
+  }
+  async function sign(askPhone) {
     try {
-      take(await post(`drafts/${draft.id}/signatures`, await signDraft(view.register.domain, draft)));
+      take(await post(`drafts/${draft.id}/signatures`, await askPhone()));
     } catch (error) {
       if (!isOpen()) return;
       if (error.status === 404) return miss(error);
@@ -186,7 +197,7 @@ async function gather(self, draft, key = `draft ${draft.id}`) {
       if (!isSignatureInDoubt) self.tell("refused", "Not signed", briefly(error.message));
       else self.tell("warning", "Unknown", "The node did not confirm a signature, but may have it. Signing again is safe.");
     }
-    if (isOpen()) self.offer("Sign with passkey", sign);
+    if (isOpen()) offerSigning();
   }
 
   byId("answers").hidden = byId("answers").disabled = byId("caution").hidden = true;
@@ -203,7 +214,7 @@ async function gather(self, draft, key = `draft ${draft.id}`) {
       if (shown && isOpen()) showWhereabouts("signing-for", shown);
     }
     const isInformed = !isForOthers || shown !== null;
-    if (isInformed && !self.work && isOpen()) self.offer("Sign with passkey", sign);
+    if (isInformed && !self.work && isOpen()) offerSigning();
     await pause();
     await read(`drafts/${draft.id}`, {}, LEASE_MS).then(take, miss);
   }

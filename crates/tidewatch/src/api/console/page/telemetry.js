@@ -4,7 +4,7 @@ import { badge, byId, element, legible, showList, showRows } from "./dom.js";
 import { read } from "./node.js";
 import { openTrend } from "./trend.js";
 import { now, view } from "./view.js";
-import { span } from "./words.js";
+import { figure, span } from "./words.js";
 
 const VALUES_SHOWN = 12;
 const TREND_POINTS_MAX = 60;
@@ -12,22 +12,44 @@ const TREND_POINTS_MAX = 60;
 const FRESH_MS = 30_000;
 /** A node holds back a plain read until it can vouch for it. */
 const VOUCH_MS_MAX = 3000;
+const SEARCH_EVERY_MS = 10_000;
 
 /** `trends` holds, for each key, the numbers seen since this member was chosen. */
 let watched = null;
 
-export function watch(name) {
-  watched = { name, prefix: `${name}/${byId("find-key").value.trim()}`, values: null, trends: new Map() };
+const authors = () => ["fleet", ...view.members.map(({ name }) => name)];
+
+/** What is typed may be any part of a key, and may begin with another member's name. */
+export function watch(chosen) {
+  const typed = byId("find-key").value.trim();
+  const named = authors().find((name) => typed.toLowerCase().startsWith(`${name.toLowerCase()}/`));
+  const [name, part] = named ? [named, typed.slice(named.length + 1)] : [chosen, typed];
+  watched = { name, part, found: null, values: null, trends: new Map() };
   byId("watched").value = name;
+}
+
+/** The first keys that have the part in them. A member may have a great many, so this is done now and then. */
+async function search(asked) {
+  if (asked.found && performance.now() - asked.found.at < SEARCH_EVERY_MS) return asked.found.keys;
+  const keys = [];
+  for (let page = { next: "" }; page.next != null && keys.length <= VALUES_SHOWN && asked === watched; ) {
+    page = await read("observed", { prefix: `${asked.name}/`, ...(page.next && { after: page.next }) });
+    const hasPart = (key) => key.slice(asked.name.length).toLowerCase().includes(asked.part.toLowerCase());
+    keys.push(...page.values.map(({ key }) => key).filter(hasPart));
+  }
+  asked.found = { at: performance.now(), keys: keys.slice(0, VALUES_SHOWN + 1) };
+  return asked.found.keys;
 }
 
 export async function refreshTelemetry() {
   const asked = watched;
-  const { prefix } = asked;
+  const queries = asked.part ? (await search(asked)).map((key) => ({ key })) : [{ prefix: `${asked.name}/` }];
+  const readEach = async (further, msMax) =>
+    (await Promise.all(queries.map((query) => read("observed", { ...query, ...further }, msMax)))).flatMap(({ values }) => values);
   // A node is live before its telemetry has caught up, and may have an old disk's until then.
   const vouched = view.status.observed_caught_up
-    && await read("observed", { prefix, stale: false }, VOUCH_MS_MAX).catch(console.info);
-  const { values } = vouched || await read("observed", { prefix });
+    && await readEach({ stale: false }, VOUCH_MS_MAX).catch(console.info);
+  const values = vouched || await readEach();
   Object.assign(asked, { values, isBehind: !vouched });
   for (const { key, value, time } of values.slice(0, VALUES_SHOWN)) {
     const trend = asked.trends.get(key) ?? [];
@@ -37,8 +59,7 @@ export async function refreshTelemetry() {
 }
 
 export function showTelemetry() {
-  const names = ["fleet", ...view.members.map(({ name }) => name)];
-  showList(byId("watched"), names, (name) =>
+  showList(byId("watched"), authors(), (name) =>
     element("option", { value: name, selected: name === watched.name }, name));
 
   const values = watched.values ?? [];
@@ -51,29 +72,37 @@ export function showTelemetry() {
   showRows("telemetry", [
     watched.isBehind && "This node has not caught up with these values. There may be later ones.",
     ...tiles,
-    values.length > VALUES_SHOWN && `Only the first ${VALUES_SHOWN} keys are shown. Type the start of another.`,
-    watched.values?.length === 0 && `This node holds nothing under ${watched.prefix}`,
+    values.length > VALUES_SHOWN && `Only the first ${VALUES_SHOWN} keys are shown. Type part of another.`,
+    watched.values?.length === 0 && `This node holds nothing under ${watched.name}/${watched.part && ` with “${watched.part}” in its key`}`,
   ], tile);
 }
 
 /** Why not to rely on a value, if there is a reason. It turns stale even if the node has gone quiet. */
-function doubt({ type, quality, stale, stale_at: staleAt, conflicts }, age) {
+function doubt({ type, quality, stale, stale_at: staleAt, conflicts, ...doubts }, age) {
+  const { in_doubt: isInDoubt, others = [], elements_in_doubt: elements = [] } = doubts;
   const reasons = [
     watched.isBehind && "last known",
     ["bad", "uncertain"].includes(quality) && quality,
-    (stale || Date.parse(staleAt) <= now()) && "stale",
+    (isInDoubt || elements.length > 0) && "in doubt",
+    others.length > 0 && `or ${others.map(worded).join(" or ")}`,
+    elements.length > 0 && `${elements.join(", ")} may have been removed`,
+    (stale || quality === "stale" || Date.parse(staleAt) <= now()) && "stale",
     conflicts && `also a ${conflicts.map((other) => other.type).join(" and a ")}`,
   ].filter(Boolean);
   const old = !staleAt && type === "register" && age > FRESH_MS;
   return reasons.length || old ? [...reasons, `${span(age)} old`].join(", ") : null;
 }
 
+function worded(value) {
+  if (Array.isArray(value)) return value.join(", ") || "none";
+  return typeof value === "number" ? figure(value) : String(value);
+}
+
 function tile({ key, value, unit, plotted, age, doubt, trend }) {
-  const shown = Array.isArray(value) ? value.join(", ") || "none" : String(value);
   const plot = { type: "button", ariaLabel: legible(`Plot ${key}`), onclick: () => openTrend(key) };
   return element(doubt ? "li.tile.aged" : "li.tile",
     element("small", { title: legible(key) }, key.slice(key.indexOf("/") + 1)),
-    element("strong", { title: legible(shown) }, shown, unit && element("small", ` ${unit}`)),
+    element(typeof value === "number" ? "strong.number" : "strong", { title: legible(value) }, worded(value), unit && element("small", ` ${unit}`)),
     plotted ? element("button.plot", plot, sparkline(trend)) : sparkline([]),
     doubt ? badge("warning", doubt) : element("small", `${age} ago${range(trend)}`));
 }

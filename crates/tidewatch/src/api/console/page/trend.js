@@ -3,11 +3,14 @@
 import { byId, element, legible, setText } from "./dom.js";
 import { download, read, readText } from "./node.js";
 import { now } from "./view.js";
+import { figure, span } from "./words.js";
 
 /* global uPlot */
 
 const HEIGHT = 280;
 const BUCKETS = 240;
+/** Of the axis's font, in pixels. */
+const DIGIT_WIDTH = 7;
 /** A node reads its history from the disk, and a day of a whole fleet's is gigabytes. */
 const ANSWER_MS_MAX = 120_000;
 
@@ -49,14 +52,15 @@ function draw({ buckets, units, bucket_s: bucketS }) {
   const total = (field) => buckets.reduce((sum, bucket) => sum + Number(bucket[field]), 0);
   setText("trend-note", [
     `${total("count")} readings, in buckets of ${bucketS} s.`,
-    total("gap") && `History is missing in ${total("gap")} of them, which are hatched.`,
+    total("gap") && `History is missing where it is hatched, for ${span(total("gap") * bucketS * 1000)} in all.`,
     total("bad") && `${total("bad")} bad or stale readings are left out.`,
     units.length > 1 && `The unit changed (${units.map((unit) => unit || "none").join(", ")}), so the numbers can't be compared.`,
   ].filter(Boolean).join(" "));
 
   const [ink, faint, line, warning] = ["ink", "faint", "line", "warning"].map(colour);
   const axis = { stroke: faint, grid: { stroke: line, width: 1 }, ticks: { stroke: line } };
-  const edge = (label) => ({ label, stroke: faint, width: 0, points: { show: false } });
+  const value = (_, number) => (number == null ? "--" : figure(number));
+  const edge = (label) => ({ label, value, stroke: faint, width: 0, points: { show: false } });
   const times = buckets.map(({ time }) => Date.parse(time) / 1000);
   const breaks = lineBreaks(buckets);
   // uPlot draws a line across an undefined, and breaks it at a null.
@@ -69,11 +73,23 @@ function draw({ buckets, units, bucket_s: bucketS }) {
     height: HEIGHT,
     tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC"),
     series: [{ label: "UTC", value: (_, seconds) => (seconds ? utc(seconds).slice(0, 19) : "--") },
-      { label: "Mean", stroke: ink, points: { show: true, size: 3, fill: ink } }, edge("Least"), edge("Greatest")],
+      { label: "Mean", value, stroke: ink, points: { show: true, size: 3, fill: ink } }, edge("Least"), edge("Greatest")],
     bands: [{ series: [3, 2], fill: line }],
-    axes: [{ ...axis, space: 90, values: ticks }, { ...axis, size: 60, label: units.length === 1 ? legible(units[0]) : undefined }],
+    axes: [{ ...axis, space: 90, values: ticks }, {
+      ...axis,
+      values: (_, splits) => splits.map(figure),
+      size: (_, labels) => 24 + DIGIT_WIDTH * Math.max(4, ...(labels ?? []).map(({ length }) => length)),
+      label: units.length === 1 ? legible(units[0]) : undefined,
+    }],
+    // The readout is of one bucket, its time too.
+    cursor: { dataIdx: (_chart, _series, at) => nearestFilled(buckets, at) },
     hooks: { draw: [(chart) => hatchGaps(chart, buckets, bucketS, warning)] },
   }, [times, ...numbers], byId("trend-plot"));
+}
+
+function nearestFilled(buckets, at) {
+  const distance = (other) => (buckets[other].count ? Math.abs(other - at) : Infinity);
+  return buckets.reduce((best, _, other) => (distance(other) < distance(best) ? other : best), at);
 }
 
 /** The line stops at a gap, at a bad reading, and where the source was quiet for twice its usual time. */

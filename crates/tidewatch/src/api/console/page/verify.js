@@ -5,6 +5,7 @@
 // the curve are the library's.
 
 import { base32nopad, blake3, bls12_381, concatBytes, equalBytes, hexToBytes } from "./noble/noble.min.js";
+import { clock } from "./words.js";
 
 const SIGNING_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /** Its place among the purposes that a signature can have. */
@@ -25,6 +26,8 @@ export function verifyPermit(text, rosters) {
   const root = rootOf(leaf, siblings, otherPeaks, checkpoint.position);
   if (!root || !equalBytes(root, checkpoint.orderHash)) throw new Error("It is not what the fleet signed.");
   if (!leaf.turbine || !leaf.boarding) throw new Error("It permits nothing.");
+  const until = leaf.boarding.proved_dead?.until;
+  if (Date.now() > until) throw new Error(`It lapsed at ${clock(until, 0)}, and this phone's clock is past that.`);
   const [newest] = rosters;
   const keepsKey = (id) => newest.members[id]?.key === roster.members[id].key;
   if (!isOverAThird(attesters.filter(keepsKey), newest.members)) {
@@ -77,13 +80,15 @@ function decode(text) {
   try {
     const { take, number, string, list, option, members, struct } = reader(base32nopad.decode(digits));
     const digest = () => take(32);
+    const provedDead = () => ({ by: string(), countersigned_by: string(), since: number(), until: number() });
+    const basis = (form = number()) => ({ isolated: form > 0, proved_dead: form === 2 ? provedDead() : null });
     return {
       leaf: struct(() => ({
         position: number(),
         time: number(),
         id: digest(),
         turbine: option(string),
-        boarding: option(() => ({ crew: string(), people: list(string), isolated: number() === 1 })),
+        boarding: option(() => ({ crew: string(), people: list(string), ...basis() })),
         whole: digest(),
       })),
       siblings: list(digest),

@@ -40,15 +40,19 @@ export function describe(record) {
     case "clear": return `Clear ${crew ? `crew ${crew}` : "the crew"} from ${turbine}`;
     case "release": return `Release ${turbine}`;
     case "lock_on": return `Lock of ${person} on ${turbine}`;
-    case "lock_off": return `Lock of ${people[0] ?? "someone"} off ${turbine}`;
-    case "handover": return `Hand over to ${to} on ${turbine}`;
+    case "lock_off": return `Lock of ${person ?? people[0] ?? "someone"} off ${turbine}`;
+    case "handover": return `Hand ${record.of === "dispatch" ? `${crew ? `crew ${crew}` : "the crew"} on` : "the lockout of"} ${turbine} to ${to}`;
+    case "prove_dead": return `${turbine} is isolated and proved dead, by ${person}`;
     case "isolation": return `${turbine} is ${record.isolated ? "" : "NOT "}isolated`;
     case "override": {
       const acts = [remove.length > 0 && `locks of ${remove.join(", ")} off`, to && `given to ${to}`, record.release && "released"];
       return `Override on ${turbine}: ${acts.filter(Boolean).join("; ")}`;
     }
     case "restore": return `Restore ${crew ? `crew ${crew}` : "a grant"} on ${turbine}`;
-    case "withdraw": return `Withdraw ${record.decision?.slice(0, 12) ?? "a decision"}`;
+    case "withdraw": {
+      const what = record.of ? `the ${record.of.replaceAll("_", " ")}${record.turbine ? ` on ${record.turbine}` : ""}` : "a decision";
+      return `Withdraw ${what} (${record.decision?.slice(0, 12) ?? "unknown"})`;
+    }
     default: {
       const subject = record.member ?? person ?? record.changes?.join(" ") ?? "";
       return `${kind[0].toUpperCase()}${kind.slice(1).replaceAll("_", " ")} ${subject}`;
@@ -56,10 +60,20 @@ export function describe(record) {
   }
 }
 
+/** To six figures, as a person reads it. A whole number is given whole. */
+export function figure(number) {
+  if (Number.isSafeInteger(number)) return String(number);
+  const rounded = Number(number.toPrecision(6));
+  return Math.abs(rounded) < 1e15 ? String(rounded) : rounded.toExponential();
+}
+
+export const provenBy = ({ by, countersigned_by: controller, until }) =>
+  `Isolated and proved dead, on the word of ${by}, countersigned by ${controller}. Void after ${clock(until, 0)}.`;
+
 /** Always with the date, since a permit may be read on any later day. */
-export const permitTerms = ({ turbine, crew, people, isolated, time, position }) => [
+export const permitTerms = ({ turbine, crew, people, isolated, proved_dead: provedDead, time, position }) => [
   `${turbine} was locked out, and safe for crew ${crew} to board.`,
   people.length > 0 ? `Locks on: ${people.join(", ")}.` : "No personal lock was on.",
-  isolated ? "Isolated, on its platform's word." : "No word from its platform, and none is required.",
+  provedDead ? provenBy(provedDead) : isolated ? "Isolated, on its platform's word." : "No word from its platform, and none is required.",
   `Granted ${clock(time, 0)}, at position ${position}.`,
 ];
