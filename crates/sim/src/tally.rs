@@ -4,8 +4,8 @@
 //! most those that it ever took. Once all digests are equal, that holds of every node.
 //!
 //! The thief of a retired key may sign snapshots that no rule can refuse. They are left out of the
-//! count, and what that key had saved is excused only while one of them stands in its place. A host
-//! whose old key has leaked also sets a register for each batch, which the thief must not hide.
+//! count, and what that key had saved is excused only while one of them stands in its place, or has been
+//! absorbed. A host whose old key has leaked also sets a register for each batch, which the thief must not hide.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,8 +14,11 @@ use std::time::Duration;
 use rand::Rng;
 use tidewatch_fleet::MemberSet;
 use tidewatch_node::Node;
-use tidewatch_observed::state::holding::{BRANCHES_MAX, Holding};
+use tidewatch_observed::state::cell;
+use tidewatch_observed::state::entry::{Body, Entry};
+use tidewatch_observed::state::holding::{BRANCHES_MAX, Holding, SMALL_BRANCHES_MAX};
 use tidewatch_observed::state::snapshot::Snapshot;
+use tidewatch_observed::state::vector::{KeyId, Place};
 use tidewatch_observed::{Action, Content, Progress, Receipt, Update, Value, View};
 use tidewatch_workload::{Instruments, Mix};
 
@@ -39,6 +42,7 @@ struct Count {
 
 /// What is known of a host whose old key has leaked.
 struct Leak {
+    key: KeyId,
     /// How many batches it had taken by then, and all that it had signed.
     taken: i128,
     signed: Vec<Arc<Snapshot>>,
@@ -64,7 +68,16 @@ impl Count {
         let since = leak.serials.len() as i128;
         within(leak.serials.iter().filter(is_held).count() as i128, since, self.taken)?;
         let (honest, is_replaced) = leak.without_forgeries(view);
-        let is_left = honest.snapshots().iter().any(|it| leak.is_of_its_key(it));
+        let old_places = |it: &Arc<Snapshot>| it.manifest().vector.places().to_vec();
+        let old_places =
+            honest.snapshots().iter().flat_map(old_places).filter(|it| it.key() == leak.key);
+        let old_places = Vec::from_iter(old_places);
+        let was_signed =
+            |&place: &Place| leak.signed.iter().any(|it| it.manifest().vector.covers(place));
+        if !old_places.iter().all(was_signed) {
+            return within(leak.added_since(&honest, name), since, self.taken - leak.taken);
+        }
+        let is_left = !old_places.is_empty();
         let taken = if is_left { self.taken } else { self.taken - leak.taken };
         within(counted(&honest), if is_replaced { since } else { self.saved }, taken)
     }
@@ -72,7 +85,17 @@ impl Count {
 
 impl Leak {
     fn is_of_its_key(&self, own: &Snapshot) -> bool {
-        self.signed.iter().any(|signed| own.seal.place.key() == signed.seal.place.key())
+        own.seal.place.key() == self.key
+    }
+
+    /// What its later key has counted.
+    fn added_since(&self, own: &View, name: &str) -> i128 {
+        let branches = Vec::from_iter(own.snapshots().iter().map(|it| it.contribution()));
+        let amount = |entry: Entry| match entry.body {
+            Body::Total(it) if it.through.key() != self.key => i128::from(it.amount),
+            _ => 0,
+        };
+        cell::join(&branches, &key(name)).into_iter().map(amount).sum()
     }
 
     /// Its `view` of itself without the thief's snapshots, and whether one of those has taken the
@@ -97,7 +120,8 @@ impl Leak {
         }
         let is_replaced = |signed: &Arc<Snapshot>| {
             forged.supersedes(&signed.manifest().vector, signed.seal.content)
-                || forged.branches_near(signed.seal.place).count() == BRANCHES_MAX
+                || forged.branches_near(signed.seal.place).count()
+                    >= BRANCHES_MAX + SMALL_BRANCHES_MAX
         };
         (View::of(view.roster.clone(), [&holding]), self.signed.iter().any(is_replaced))
     }
@@ -136,7 +160,8 @@ impl Tally {
         signed.retain(|it| it.author == replica.me());
         let count = self.0.entry(host.index).or_default();
         assert!(count.leak.is_none(), "a second leak would excuse what was saved since the first");
-        count.leak = Some(Leak { taken: count.taken, signed, serials: Vec::new() });
+        let key = KeyId::all_of(&replica.view().roster.members[replica.me().index()])[0];
+        count.leak = Some(Leak { key, taken: count.taken, signed, serials: Vec::new() });
         count.unsaved.clear();
     }
 
@@ -226,8 +251,16 @@ mod tests {
 
     /// One of member 0's, under the trial key with this number, after a batch for each amount.
     fn snapshot(key_number: usize, stream: u64, amounts: &[i64]) -> Arc<Snapshot> {
+        snapshot_after(Contribution::default(), (key_number, stream), amounts)
+    }
+
+    fn snapshot_after(
+        mut own: Contribution,
+        (key_number, stream): (usize, u64),
+        amounts: &[i64],
+    ) -> Arc<Snapshot> {
         let (secret, author) = (trial::member_key(key_number), MemberId(0));
-        let (start, mut own) = (vector::stream(&secret.public(), stream), Contribution::default());
+        let start = vector::stream(&secret.public(), stream);
         for &amount in amounts {
             let add = [Update { key: key("p001"), action: Action::Add(amount) }];
             let batch = compose((author, "p001"), &own, Timestamp(0), &add, |_| Vec::new());
@@ -238,7 +271,9 @@ mod tests {
 
     /// Two batches were saved before the leak, and a third was taken after it.
     fn passes(held: &[&Arc<Snapshot>]) -> bool {
-        let leak = Leak { taken: 2, signed: vec![snapshot(0, 1, &[1, 1])], serials: Vec::new() };
+        let key = KeyId::of(&trial::member_key(0).public());
+        let leak =
+            Leak { key, taken: 2, signed: vec![snapshot(0, 1, &[1, 1])], serials: Vec::new() };
         let count = Count { taken: 3, saved: 2, leak: Some(leak), ..Count::default() };
         let mut holding = Holding::default();
         held.iter().for_each(|it| drop(holding.admit(it, None)));
@@ -255,5 +290,14 @@ mod tests {
         assert!(passes(&[&replacing, &once]));
         assert!(!passes(&[&once]) && !passes(&[&earlier]) && !passes(&[&earlier, &beside]));
         assert!(!passes(&[&saved, &twice]) && !passes(&[&replacing, &twice]));
+
+        let heir =
+            |of: &Snapshot, amount| snapshot_after(of.contribution().clone(), (1, 1), &[amount]);
+        assert!(passes(&[&heir(&saved, 1)]) && passes(&[&heir(&replacing, 1)]));
+        assert!(
+            !passes(&[&heir(&earlier, 0)])
+                && !passes(&[&heir(&saved, 2)])
+                && !passes(&[&heir(&replacing, 2)])
+        );
     }
 }

@@ -303,12 +303,14 @@ impl Store {
         let kept = self.kept_mut(snapshot.author);
         let Some(replaced) = kept.holding.admit(snapshot, run) else { return false };
         let is_alone = kept.holding.branches().len() == 1;
+        // New facts can settle a doubt, or raise one, in any key. A run brings none that do so in its own branch.
+        let is_plain = |old: &Snapshot| match (is_alone, run) {
+            (true, Some(_)) => true,
+            (false, None) => false,
+            _ => snapshot.contribution.has_the_facts_of(&old.contribution),
+        };
         match &replaced[..] {
-            [old]
-                if is_alone
-                    || run.is_some()
-                        && snapshot.contribution.has_the_facts_of(&old.contribution) =>
-            {
+            [old] if is_plain(old) => {
                 self.changes.note(now, || snapshot.contribution.changes_since(&old.contribution))
             }
             _ => self.note_all_keys(now, snapshot, &replaced),

@@ -11,6 +11,7 @@ mod rate;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -32,7 +33,7 @@ use crate::state::facts::{Buckets, Facts, Ring};
 use crate::state::holding::BRANCHES_MAX;
 use crate::state::run::Run;
 use crate::state::snapshot::Snapshot;
-use crate::state::usage::QUOTA;
+use crate::state::usage::{QUOTA, Usage};
 use crate::state::vector::{KeyId, Place};
 use crate::update::{Action, Composer, Update, WriteError};
 
@@ -76,6 +77,9 @@ pub struct Writer {
     turns: BTreeMap<Ring, VecDeque<String>>,
     receipts: u64,
     rates: Rates,
+    /// A branch that was too large may now fit, and the uptime before which that is not tried.
+    has_freed: bool,
+    retry_at: Duration,
     /// The sweep under way has found garbage.
     has_swept: bool,
     /// The signed snapshot that the tip grew from, and the unsigned batches since.
@@ -113,6 +117,8 @@ impl Writer {
             turns: BTreeMap::new(),
             receipts: 0,
             rates: Rates::default(),
+            has_freed: false,
+            retry_at: Duration::ZERO,
             has_swept: false,
             base: None,
             open: None,
@@ -186,10 +192,7 @@ impl Writer {
             store.remember(entry);
         }
         self.may_have_traces |= batch.steps.iter().any(leaves_a_trace);
-        if updates.iter().any(|update| update.action.takes_away()) {
-            // A branch that was too large may now fit.
-            self.met.retain(|_| self.has_twin);
-        }
+        self.has_freed |= updates.iter().any(|update| update.action.takes_away());
         if updates.iter().any(|update| update.action == Action::Delete) {
             self.compact(store);
         }
@@ -304,7 +307,7 @@ impl Writer {
         let [before, after] = [&self.tip, next].map(|it| it.usage_of(keys.iter().copied()));
         let change = Change { before, after };
         // The exact figures take a walk over every key, so they wait until the quick one says no.
-        let mut used = next.footprint();
+        let mut used = Usage { keys: next.keys.clients_keys(), ..next.footprint() };
         if !only_frees && !self.shares.allow(client, change, used) {
             self.shares.cut_back_to(self.tip.usage());
             used = next.usage();

@@ -21,6 +21,7 @@ use super::vector::{KeyId, Place};
 
 /// No member's name begins so.
 pub const HIDDEN: &str = "#";
+pub const AFTER_HIDDEN: &str = "$";
 pub const STARTS: &str = "#starts";
 pub const HORIZONS: &str = "#horizons";
 pub const REPEATS: &str = "#repeats";

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewatch_fleet::{Hash, StartId, Timestamp};
 
@@ -20,6 +21,9 @@ use crate::state::usage::QUOTA;
 use crate::state::vector::{KeyId, STARTS_MAX};
 use crate::update::Composer;
 use crate::view::rivals::Rivals;
+
+/// Each try reads all of both branches.
+const RETRY_EVERY: Duration = Duration::from_secs(30);
 
 impl Writer {
     /// Deals with whatever this member signed in other starts, be it from the log or from the fleet.
@@ -49,6 +53,14 @@ impl Writer {
             self.commit(store);
         }
         self.review_facts(store);
+    }
+
+    /// Has the branches that were left apart met again, if there may now be room for them.
+    pub fn reconsider(&mut self, now: Duration) {
+        if now >= self.retry_at && std::mem::take(&mut self.has_freed) {
+            self.met.clear();
+            self.retry_at = now + RETRY_EVERY;
+        }
     }
 
     /// Whether that would find anything to do.
@@ -87,6 +99,7 @@ impl Writer {
 
     /// Even a twin is named, so that what the two write is in no order, and is shown to be in doubt.
     fn hear_of(&mut self, branch: &Snapshot) {
+        self.heard.retain(|&it| branch.vector().position(it).is_none());
         self.heard.extend(branch.vector().starts());
         self.heard.push(branch.seal.place.start);
     }

@@ -52,7 +52,7 @@ impl Writer {
             self.has_swept |= self.tidy(composer, store);
         }
         if keys.is_empty() && std::mem::take(&mut self.has_swept) {
-            self.met.clear();
+            self.has_freed = true;
             self.compact(store);
         }
         keys.last().map(|&key| key.into())
