@@ -21,13 +21,16 @@ STALL_S = 1
 
 class Trial:
     title = ""
+    # Members that `recover` does not wait for, since they are cut off.
+    away = ()
+    kind_of_fleet = Fleet
 
     def __init__(self, chosen, folder, record):
         self.record, self.folder = record, folder
         self.chance = random.Random(chosen.seed)
         # For draws whose number depends on timing, so that they don't disturb the seed's story.
         self.side_chance = random.Random(f"side {chosen.seed}")
-        self.fleet = Fleet(chosen.programs, folder, record, chosen.nodes, chosen.register)
+        self.fleet = self.kind_of_fleet(chosen.programs, folder, record, chosen.nodes, chosen.register)
         self.load = Load(self.fleet, chosen.seed)
         self.stories = itertools.count()
 
@@ -55,9 +58,9 @@ class Trial:
 
     def recover(self):
         """Waits until every member votes again, since only then can the fleet spare others."""
-        began = self.record.note("healed", nodes=faults.names(self.fleet.members)).at
+        waiting = self.fleet.others(self.away)
+        began = self.record.note("healed", nodes=faults.names(waiting)).at
         position = max(status.get("position", 0) for status in self.statuses())
-        waiting = list(self.fleet.members)
 
         def is_back(node):
             status = node.get("/v1/status")
