@@ -104,7 +104,8 @@ pub fn node(folder: &Folder, step: Step) -> Result<()> {
                 .context("the key is switched, but the node must be started again by hand")?;
         }
         Ending::NextRules => {
-            info!("the fleet has moved on; starting afresh to hand over");
+            info!("members have moved on to another release; starting afresh to follow them");
+            next::ask_while_stopped(folder)?;
             start_afresh(socket).context("the node must be started again by hand")?;
         }
         Ending::NextRelease => {

@@ -9,7 +9,7 @@ use std::io::Seek;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, io};
 
 use anyhow::{Context, Result, ensure};
@@ -32,6 +32,10 @@ const HANDED_OVER: &str = "handed-over";
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const ASK_EVERY: Duration = Duration::from_secs(2);
 const ASK_TIME_MAX: Duration = Duration::from_secs(60);
+/// Before it stops to ask: several times what its attestation takes to become a certificate.
+const RUN_TIME_MIN: Duration = Duration::from_secs(15);
+/// Clients wait meanwhile. It is enough to ask two platforms.
+const STOP_TIME_MAX: Duration = Duration::from_secs(9);
 
 /// Its path, if it is installed and runs.
 pub fn program() -> Result<PathBuf> {
@@ -80,22 +84,45 @@ pub async fn await_handover(node: &Handle) {
     }
 }
 
-/// Returns once it has saved successions to the next rules, which the running node does not have.
+/// Returns once the node is to stop, for [`ask_while_stopped`] and a fresh start. Either successions
+/// to the next rules are saved, which the running node does not have, or it is worth stopping to ask.
+///
+/// While the node runs, the question goes out from another port than its own, which a site's filter
+/// may not allow. A liar can make it ask, so it stops for that only if the fleet counts on it.
 pub async fn await_news(folder: &Folder, node: &Handle) {
-    let mut mismatches = 0;
+    let (mut mismatches, began) = (0, Instant::now());
+    let is_adrift = || {
+        node.with(|node, now, _| {
+            node.state(now) != State::Live && node.chain().roster().rules <= RULES
+        })
+    };
     loop {
         sleep(ASK_EVERY).await;
-        let is_adrift = node.with(|node, now, _| {
-            node.state(now) != State::Live && node.chain().roster().rules <= RULES
-        });
         let before = std::mem::replace(&mut mismatches, node.meters().mismatches.get());
-        if mismatches > before && is_adrift.await.unwrap_or(false) {
+        if mismatches > before && is_adrift().await.unwrap_or(false) {
             match timeout(ASK_TIME_MAX, ask(folder)).await {
                 Ok(Ok(())) => return,
                 outcome => debug!("{PROGRAM} has no news of the next rules: {outcome:?}"),
             }
+            let is_counted_on = node.with(|node, _, _| node.promised_rules() > RULES);
+            if began.elapsed() > RUN_TIME_MIN
+                && is_counted_on.await.unwrap_or(false)
+                && is_adrift().await.unwrap_or(false)
+            {
+                return;
+            }
         }
     }
+}
+
+/// The node's own port is free meanwhile, and the next program asks from that.
+pub fn ask_while_stopped(folder: &Folder) -> Result<()> {
+    if !has_closed(folder) {
+        let executor = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        let outcome = executor.block_on(async { timeout(STOP_TIME_MAX, ask(folder)).await });
+        debug!("asked from this node's own port: {outcome:?}");
+    }
+    Ok(())
 }
 
 async fn ask(folder: &Folder) -> Result<()> {
