@@ -139,11 +139,16 @@ def assert_one_order(fleet, names, then):
 
 def what_was_stored_opens_whole(program):
     with handed_over(program) as (fleet, then):
+        closings = [json.loads((fleet.folder / name / "successions.json").read_text()) for name in PLATFORMS]
         fleet.start(*PLATFORMS)
         fleet.await_live(*PLATFORMS)
         for name in PLATFORMS:
             assert_holds_what_it_did(fleet, name, then)
         assert_one_order(fleet, PLATFORMS, then)
+        # What a stepping stone that missed the change has this program do for it.
+        fleet.run(VESSEL, "successions --help")
+        successions = json.loads(fleet.run(VESSEL, f"successions --dir {VESSEL}"))
+        assert successions in closings, successions
         repeated = fleet.run("p002", "lockout T1 @sam --idempotency-key first --json")
         assert json.loads(repeated)["id"] == then["order"][0]["id"]
         fleet.call("p001", "/v1/observed", {"updates": [{"key": "fleet/n", "add": 1}]}, "once")

@@ -23,6 +23,7 @@ Each note has a `kind`, and `at`: seconds into the run when it was written.
     mended    node: its disk has had room again for long enough
     rekey     node: about to get a new key, with which it will start itself again
     rekeyed   node: it has
+    handover  node, since: until now the stepping stone was to start the new program in its place
     liar      node: from here on, not honest
     outsider  node: it was never admitted
     shut_out  node, since, epoch: until now it ran with a key that this epoch does not have

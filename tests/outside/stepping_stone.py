@@ -133,7 +133,7 @@ class Watch:
     def __init__(self, trial, nodes):
         self.trial, self.position, self.grew, self.moved, self.is_over = trial, 0, [], {}, threading.Event()
         self.epoch = nodes[0].get("/v1/status")["epoch"]
-        self.has_closed = threading.Event()
+        self.has_closed, self.called_at = threading.Event(), None
         for node in nodes:
             threading.Thread(target=self.follow, args=[node], daemon=True).start()
 
@@ -147,6 +147,7 @@ class Watch:
                 self.has_closed.set()
             if "stone" not in status.get("version", "stone") and node not in self.moved:
                 self.moved[node] = now
+                self.trial.record.note("handover", node=node.name, since=self.called_at)
 
     def pause(self):
         times = [*self.grew, self.trial.record.now()]
@@ -156,6 +157,7 @@ class Watch:
 def bring_in_rules(trial, office, watch, kills):
     fleet, chance, present = trial.fleet, trial.side_chance, trial.fleet.others(trial.away)
     motion = approve(trial, office, "rules", 6)
+    watch.called_at = trial.record.now()
     proposing = fleet.command("motion", "propose", motion, "--wait", AGREED_WITHIN_S, at=office)
     trial.record.probe("new rules", f"the motion {proposing.stderr}", proposing.returncode, 0)
     trial.record.probe("new rules", "the epoch closes", watch.has_closed.wait(AGREED_WITHIN_S), True)

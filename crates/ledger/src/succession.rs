@@ -49,6 +49,11 @@ impl Succession {
         self.certificate.checkpoint.height.epoch
     }
 
+    /// Those of the epoch that it begins.
+    pub fn rules(&self) -> Rules {
+        self.rules
+    }
+
     /// Each member that is new or changed, and whether it is now active.
     pub fn changed(&self) -> impl Iterator<Item = (MemberId, bool)> {
         let others = self.members.iter().map(|(id, it)| (*id, it.standing == Standing::Active));

@@ -161,6 +161,8 @@ def writes_are_taken(history):
         is_shown = after and not after.answer["has_been_live"]
         if not is_shown and call.sent - before.at > STATUS_GAP_S:
             return False
+        if is_shown and history.is_handing_over(node, before.sent, call.at):
+            return True
         keys = (key for key in history.new_keys(node) if history.position_possible(call.at) >= key["position"])
         is_rekeyed = history.is_changing_key(node, before.sent) or history.is_changing_key(node, call.at)
         is_mending = history.is_mending(node, call.at) or is_shown and history.is_full(node, call.at)
@@ -184,7 +186,9 @@ def writes_are_taken(history):
                 "disk_low": history.is_full(call.node, call.at),
                 "history_missing": call.answer["code"] == "history_missing"
                 and (names_what_it_saved(call) or may_lack_its_key(call) or may_lie_in_a_gap(call)),
-                "stopping": history.is_changing_key(call.node, call.at) or history.is_mending(call.node, call.at),
+                "stopping": history.is_changing_key(call.node, call.at)
+                or history.is_mending(call.node, call.at)
+                or history.is_handing_over(call.node, call.sent, call.at),
             }
             if not excused.get(call.answer["code"]):
                 yield f"{where(call)} turns away a write: {call.answer}"

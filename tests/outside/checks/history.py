@@ -249,6 +249,9 @@ class History:
         """Its full disk has just got room, so it starts itself again."""
         return self.happened("mended", node, at, at + MENDS_WITHIN_S)
 
+    def is_handing_over(self, node, since, until):
+        return any(it.node == node and it.since <= until and since <= it.at for it in self.of("handover"))
+
     def new_keys(self, node):
         """The entries that gave it one."""
         granted = (entry for _, entry in sorted(self.order.items()) if not entry["code"])

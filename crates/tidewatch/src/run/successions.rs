@@ -26,7 +26,11 @@ const REMIND_EVERY: Duration = Duration::from_secs(60);
 
 /// `tidewatch successions`. The stepping stone runs it, so its name, argument and output are fixed.
 pub fn command(args: &Args) -> Result<ExitCode> {
-    println!("{}", serde_json::to_string(ask(&Folder::new(&args.dir))?.successions())?);
+    let chain = ask(&Folder::new(&args.dir))?;
+    // It has no need of any after the one that brings in these rules, and might not read them.
+    let all = chain.successions();
+    let last = all.iter().position(|it| it.rules() >= RULES);
+    println!("{}", serde_json::to_string(last.map_or(all, |last| &all[..=last]))?);
     Ok(ExitCode::SUCCESS)
 }
 

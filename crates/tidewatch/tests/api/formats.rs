@@ -99,7 +99,7 @@ fn says_all_of(now: &Value, then: &Value) -> bool {
 
 #[test]
 fn a_folder_in_every_disk_format_that_is_read_gives_the_answers_that_it_did() {
-    // Format 8 is of rules 5, and opens only once those are closed: see `stepping_stone`.
+    // Format 8 is of rules 5, and opens only once those are closed: see tests/cases/upgrades.py.
     for format in THIS.disk.iter().filter(|it| it.version > 8) {
         let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
         let fixture = fixtures.join(format!("disk-{}", format.version));

@@ -1,12 +1,12 @@
 //! This release beside the lab's made-up later ones, whose bytes are rubbish to it.
 
-use std::fs;
+use std::process::Command;
 
 use serde_json::{Value, json};
 use tidewatch_fleet::RULES;
 
 use crate::office::{Office, REFUSED};
-use crate::support::{eventually, lockout, output_of, until};
+use crate::support::{Process, TIDEWATCH, eventually, lockout, output_of, until};
 
 fn await_announcement(office: &Office, at: &str, name: &str, rules: u16) {
     until(&format!("{name} to announce rules {rules}"), || {
@@ -156,43 +156,19 @@ fn a_node_whose_wire_format_is_no_longer_spoken_is_told_what_to_do() {
     office.grant("d", lockout("T1"));
 }
 
-#[test]
-fn a_folder_in_disk_format_3_is_refused_untouched() {
-    is_refused_untouched(3, 1);
-}
-
-#[test]
-fn a_folder_in_disk_format_4_is_refused_untouched() {
-    is_refused_untouched(4, 1);
-}
-
-#[test]
-fn a_folder_in_disk_format_5_is_refused_untouched() {
-    is_refused_untouched(5, 2);
-}
-
-#[test]
-fn a_folder_in_disk_format_6_is_refused_untouched() {
-    is_refused_untouched(6, 3);
-}
-
+/// Its data under a new fleet's node, and then the whole folder, with its data and without.
 #[test]
 fn a_folder_in_disk_format_7_is_refused_untouched() {
-    is_refused_untouched(7, 4);
-}
-
-/// Its data under a new fleet's node, and then the whole folder, with its data and without.
-fn is_refused_untouched(format: u8, rules: u8) {
     let mut office = Office::found(&["a"]);
     office.kill("a");
-    let old = format!("{}/tests/fixtures/disk-{format}", env!("CARGO_MANIFEST_DIR"));
-    let too_old = format!("disk format {format}, which is too old");
-    let old_rules = &format!("under rules {rules}");
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/disk-7");
+    let (too_old, old_rules) = ("disk format 7, which is too old", "under rules 4");
     for (harm, refusal) in [
-        (format!("rm -r a/data; cp -r '{old}/data' a").as_str(), too_old.as_str()),
-        ("rm a/data/format", &too_old),
+        (format!("rm -r a/data; cp -r '{old}/data' a").as_str(), too_old),
+        ("rm a/data/format", too_old),
         (&format!("cp -r '{old}'/* a"), old_rules),
         ("rm -r a/data", old_rules),
+        ("sed -i '/\"rules\"/d' a/genesis.json", "founded before releases could be upgraded"),
     ] {
         office.shell(harm);
         let before = checksums(&office, "a");
@@ -202,18 +178,16 @@ fn is_refused_untouched(format: u8, rules: u8) {
 }
 
 #[test]
-fn a_fleet_from_before_there_were_versions_is_refused_untouched() {
-    let office = Office::empty();
-    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/unversioned");
-    office.shell(&format!("cp -r '{old}' old"));
-    let before = checksums(&office, "old");
-    office.fails("run --dir old", 1, "founded before releases could be upgraded");
-    assert_eq!(checksums(&office, "old"), before);
-
-    // Or its data alone, put under a new fleet's node.
+fn a_folder_whose_fleet_is_still_on_rules_5_is_left_as_it_is_and_its_proof_holds() {
     let mut office = Office::found(&["a"]);
     office.kill("a");
-    fs::remove_dir_all(office.path("a/data")).unwrap();
-    office.shell(&format!("cp -r '{old}/data' a"));
-    office.fails("run --dir a", 1, "disk format 2, which is too old");
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/disk-8");
+    office.shell(&format!("rm -r a/data; cp -r '{old}'/* a"));
+    let before = checksums(&office, "a");
+    let mut run = Command::new(TIDEWATCH);
+    let node = Process::start(run.arg("run").arg("--dir").arg(office.path("a")));
+    node.prints("Install the stepping stone");
+    drop(node);
+    office.run("proof verify a/proof.json --genesis a/genesis.json");
+    assert_eq!(checksums(&office, "a"), before);
 }

@@ -1,0 +1,32 @@
+# Builds programs from this repository's history, for the scripts that upgrade a fleet.
+#
+# PROFILE=dev builds them as the tests' are built, which is quicker.
+
+STEPPING_STONE=6a5435635eede5013f305881db20f27dea321842
+RELEASE_0_1_0=da2b0bdf72f548007961ee34d7afe43d5719e41c
+
+profile=${PROFILE:-release}
+target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+programs=$target/upgrade
+
+# build TARGET NAME PACKAGE...: leaves the programs in $programs/NAME.
+build() {
+  local from=$1/${profile/dev/debug} to=$programs/$2 package packages=()
+  for package in "${@:3}"; do packages+=(--package "$package"); done
+  cargo build --locked --profile "$profile" --target-dir "$1" "${packages[@]}"
+  rm -rf "$to"
+  for package in "${@:3}"; do install -D --strip -t "$to" "$from/$package"; done
+}
+
+# build_here NAME PACKAGE...
+build_here() { build "$target" "$@"; }
+
+# build_commit COMMIT NAME PACKAGE...: also leaves its files in $programs/source.
+build_commit() {
+  git cat-file -e "$1" || { echo "This needs a clone with its whole history." >&2; exit 1; }
+  rm -rf "$programs/source"
+  mkdir -p "$programs/source"
+  # Cargo goes by the files' times, so they are dated now, and built apart from today's code.
+  git archive "$1" | tar -xm -C "$programs/source"
+  (cd "$programs/source" && build "${EARLIER_TARGET_DIR:-$programs/target}" "${@:2}")
+}
