@@ -140,7 +140,10 @@ def assert_one_order(fleet, names, then):
 def what_was_stored_opens_whole(program):
     with handed_over(program) as (fleet, then):
         closings = [json.loads((fleet.folder / name / "successions.json").read_text()) for name in PLATFORMS]
-        fleet.start(*PLATFORMS)
+        fleet.start("p001")
+        assert_holds_what_it_did(fleet, "p001", then)
+        assert fleet.get("p001", "/v1/status")["pending"] > 0
+        fleet.start(*PLATFORMS[1:])
         fleet.await_live(*PLATFORMS)
         for name in PLATFORMS:
             assert_holds_what_it_did(fleet, name, then)
@@ -200,7 +203,8 @@ def a_kill_at_any_write_of_the_first_start_loses_nothing(program):
         for nth in range(1, 7):
             with handed_over(program) as (fleet, then):
                 tracer = ["strace", "-qqf", "-o", os.devnull, "-e", f"trace={calls}"]
-                fleet.start("p001", under=[*tracer, "-e", f"inject={calls}:signal=KILL:when={nth}", "timeout", "-sKILL", "4"])
+                tracer += ["-e", f"inject={calls}:signal=KILL:when={nth}"]
+                fleet.start("p001", under=[*tracer, "timeout", "-sKILL", "4"])
                 began = time.monotonic()
                 # These make it write to both of its logs.
                 while fleet.running["p001"].poll() is None:
