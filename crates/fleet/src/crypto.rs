@@ -28,6 +28,9 @@ pub enum Purpose {
     Approval,
     Word,
     Consent,
+    List,
+    Bid,
+    Candidacy,
 }
 
 /// That `key` signed `digest` for `purpose`, as yet unchecked.

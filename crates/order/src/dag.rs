@@ -15,7 +15,7 @@ use tidewatch_fleet::{
 
 use crate::event::print;
 use crate::layer::Layer;
-use crate::weights::WeightTable;
+use crate::weights::{WeightTable, median};
 use crate::{Body, Event, Hint, Print, Reading, parents_digest};
 
 /// Each guess costs a digest. This many cover three forkers with no hint at all.
@@ -258,17 +258,8 @@ impl<P> Dag<P> {
         })
     }
 
-    /// Liars weigh under half of any quorum, so they can't reach its middle from either end.
     fn median_time<'a>(&'a self, events: impl Iterator<Item = &'a Event<P>>) -> Option<Timestamp> {
-        let mut clocks: Vec<_> =
-            events.map(|event| (event.time, self.roster.weight(event.author))).collect();
-        clocks.sort_unstable_by_key(|&(time, _)| time);
-        let (total, mut below) = (clocks.iter().map(|(_, weight)| weight).sum::<Weight>(), 0);
-        let middle = clocks.into_iter().find(|(_, weight)| {
-            below += weight;
-            below * 2 > total
-        });
-        middle.map(|(time, _)| time)
+        median(events.map(|event| (event.time, self.roster.weight(event.author))).collect())
     }
 
     /// The authors of the events that cite a slot.

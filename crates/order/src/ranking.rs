@@ -8,10 +8,19 @@ use crate::Dag;
 ///
 /// The shuffle depends only on the epoch, the round and the weights, so nobody can grind it.
 pub fn ranking(roster: &Roster, round: Round) -> impl Iterator<Item = MemberId> + use<> {
+    shuffle("rank", roster, round)
+}
+
+/// Each `label` gives a ranking that has nothing to do with another's.
+pub(crate) fn shuffle(
+    label: &'static str,
+    roster: &Roster,
+    round: Round,
+) -> impl Iterator<Item = MemberId> + use<> {
     let mut left: Vec<Weight> = roster.members.iter().map(|member| member.weight.into()).collect();
     let (epoch, mut total) = (roster.epoch, roster.total_weight());
     (0u32..).map_while(move |rank| {
-        let draw = Hash::of("rank", &(epoch, round, rank)).0;
+        let draw = Hash::of(label, &(epoch, round, rank)).0;
         let mut ticket = Weight::from_le_bytes(*draw.first_chunk()?).checked_rem(total)?;
         let winner = left
             .iter()

@@ -1,0 +1,139 @@
+//! The events of one round. Beats are held by body, as sets of members, so that neither time nor
+//! memory is spent on each member.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Roster, Round, SignedClaim, Timestamp};
+
+use super::votes::Ballot;
+use super::{Beat, CANDIDATES, Cargo, Checked, Citation, Count, Lane, List, Parents, Slot};
+use crate::ranking::{ranking, shuffle};
+
+/// With a third dark, the first three who are heard are nearly always among these.
+const LISTERS_KEPT: usize = 12;
+
+#[derive(Clone)]
+pub(super) struct Layer<P> {
+    pub bodies: BTreeMap<Hash, Body>,
+    pub authors: MemberSet,
+    /// Those with two beats or more here.
+    pub forked: MemberSet,
+    /// Who cites each list, and any variant of each slot. With these a count need not go through the
+    /// bodies, of which liars can make hundreds.
+    pub list_citers: BTreeMap<Citation, MemberSet>,
+    pub slot_citers: BTreeMap<Slot, MemberSet>,
+    pub lists: BTreeMap<Citation, Listed<P>>,
+    pub cargo: BTreeMap<(Slot, Hash), Checked<Cargo<P>>>,
+    /// The first to come for each place, whether or not its event was taken.
+    pub headers: BTreeMap<(MemberId, Lane), SignedClaim>,
+    /// How many branches beyond the cap each member has had taken on its account.
+    pub sponsored: BTreeMap<MemberId, usize>,
+    pub candidates: Vec<MemberId>,
+    pub first_listers: Vec<MemberId>,
+}
+
+#[derive(Clone)]
+pub(super) struct Body {
+    pub beat: Beat,
+    pub signers: MemberSet,
+    /// The signers of whom this was the first beat to come.
+    pub firsts: MemberSet,
+}
+
+#[derive(Clone)]
+pub(super) struct Listed<P> {
+    pub list: Checked<List<P>>,
+    pub parents: Parents,
+    /// The weighted median of their clocks.
+    pub time: Timestamp,
+    /// How the beats that cite it vote, in each count that has been asked for.
+    pub ballots: RefCell<BTreeMap<Count, Ballot>>,
+}
+
+pub(super) fn candidates(roster: &Roster, round: Round) -> Vec<MemberId> {
+    ranking(roster, round).take(CANDIDATES).collect()
+}
+
+pub(super) fn listers(roster: &Roster, round: Round) -> impl Iterator<Item = MemberId> + use<> {
+    shuffle("lister", roster, round)
+}
+
+impl<P> Layer<P> {
+    pub fn new(roster: &Roster, round: Round) -> Layer<P> {
+        Layer {
+            bodies: BTreeMap::new(),
+            authors: MemberSet::new(),
+            forked: MemberSet::new(),
+            list_citers: BTreeMap::new(),
+            slot_citers: BTreeMap::new(),
+            lists: BTreeMap::new(),
+            cargo: BTreeMap::new(),
+            headers: BTreeMap::new(),
+            sponsored: BTreeMap::new(),
+            candidates: candidates(roster, round),
+            first_listers: listers(roster, round).take(LISTERS_KEPT).collect(),
+        }
+    }
+
+    /// None of `signers` may have this body here yet.
+    pub fn add(&mut self, hash: Hash, beat: &Beat, signers: &MemberSet) {
+        let (signed, firsts) = (MemberSet::new(), MemberSet::new());
+        let new = || Body { beat: beat.clone(), signers: signed, firsts };
+        let body = self.bodies.entry(hash).or_insert_with(new);
+        body.signers = body.signers.union(signers);
+        body.firsts = body.firsts.union(&signers.difference(&self.authors));
+        self.forked = self.forked.union(&signers.intersection(&self.authors));
+        self.authors = self.authors.union(signers);
+        if let Some(list) = beat.list {
+            self.list_citers.entry(list).or_default().extend(signers.iter());
+        }
+        for &(slot, _) in beat.cargo.iter() {
+            let citers = self.slot_citers.entry(slot).or_default();
+            *citers = citers.union(signers);
+        }
+    }
+
+    /// Those with a beat here that cites no variant of the slot.
+    pub fn not_citing(&self, slot: Slot) -> MemberSet {
+        let Some(citers) = self.slot_citers.get(&slot) else { return self.authors.clone() };
+        if citers.overlap(&self.forked) == 0 {
+            return self.authors.difference(citers);
+        }
+        let others = self.bodies.values().filter(|it| it.beat.cargo.iter().all(|it| it.0 != slot));
+        others.fold(MemberSet::new(), |all, body| all.union(&body.signers))
+    }
+
+    /// The first beat to come from each of `members`.
+    pub fn firsts_of(&self, members: &MemberSet) -> Parents {
+        let parts = self.bodies.iter().map(|(&hash, it)| (hash, it.firsts.intersection(members)));
+        Parents(parts.filter(|(_, signers)| !signers.is_empty()).collect())
+    }
+
+    /// Those of `parents` that are not here.
+    pub fn lacks(&self, parents: &Parents) -> Parents {
+        let lacking = parents.0.iter().map(|(hash, named)| match self.bodies.get(hash) {
+            Some(body) => (*hash, named.difference(&body.signers)),
+            None => (*hash, named.clone()),
+        });
+        Parents(lacking.filter(|(_, named)| !named.is_empty()).collect())
+    }
+
+    /// All of `parents` must be here.
+    pub fn beats<'a>(
+        &'a self,
+        parents: &'a Parents,
+    ) -> impl Iterator<Item = (&'a Beat, &'a MemberSet)> {
+        parents.0.iter().map(|(hash, named)| (&self.bodies[hash].beat, named))
+    }
+
+    pub fn lists_by(&self, author: MemberId) -> impl Iterator<Item = &Listed<P>> {
+        let from = self.lists.range(Citation { author, hash: Hash::ZERO }..);
+        from.take_while(move |(it, _)| it.author == author).map(|(_, listed)| listed)
+    }
+
+    pub fn cargo_in(&self, slot: Slot) -> impl Iterator<Item = &Checked<Cargo<P>>> {
+        let from = self.cargo.range((slot, Hash::ZERO)..);
+        from.take_while(move |((it, _), _)| *it == slot).map(|(_, cargo)| cargo)
+    }
+}

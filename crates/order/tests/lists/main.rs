@@ -1,0 +1,8 @@
+//! The rule of `RULE.md`, on histories that are drawn. `drawing.rs` says how to read them.
+
+mod conduct;
+mod drawing;
+mod elections;
+mod forks;
+mod returning;
+mod validity;
