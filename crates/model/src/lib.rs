@@ -13,9 +13,12 @@
 //! - [`Epochs`]: pruning, jumping to a checkpoint and changing the roster leave one order.
 //!
 //! Each takes a flaw to plant, and the tests show that each flaw is found.
+//!
+//! [`lists`] checks the rule of `crates/order/RULE.md`, which is to replace that one.
 
 mod epochs;
 mod heads;
+pub mod lists;
 mod restart;
 mod slot;
 
