@@ -213,6 +213,14 @@ def undo_retraction(record):
     append_entry(record, id="new", kind="isolation", isolated=True, reason=earlier.body["reason"])
 
 
+def safe_on_silence(record):
+    """A list from before a retraction turns out to have been given over a minute after it."""
+    *_, (call, entry) = boarding.platforms_retractions(History(record))
+    read = last_call(record, "/v1/lockouts")
+    read.sent = call.at + 2 * boarding.SILENCE_S
+    read.answer |= {"position": entry["position"] - 1, "safe_to_board": [entry["turbine"]]}
+
+
 def lose_held_proposal(record):
     history = History(record)
 
@@ -293,6 +301,7 @@ FORGERIES = {
     boarding.lists_are_fresh: old_list,
     boarding.turbines_are_fresh: call_it_free,
     boarding.permits_are_true: false_permit,
+    boarding.silence_is_not_safe: safe_on_silence,
     boarding.the_latest_word_stands: undo_retraction,
     currency.minority_decides_nothing: everyone_in_minority,
     currency.isolation_is_admitted: everyone_in_minority,

@@ -54,7 +54,7 @@ pub use ledger::{CLOCK_ERROR_MAX, Ledger};
 pub use lockouts::{Dispatch, Lock, Lockout, Owner, REFOUNDING_STEP};
 pub use membership::{Expulsion, LIABLE_FOR};
 pub use motion::{Act, Approval, Approved, Grant, Motion};
-pub use names::{canonical, has_same_readings, is_same_name};
+pub use names::{canonical, has_same_readings, is_same_name, skeleton};
 pub use passkey::{Assertion, Passkey};
 pub use permit::Permit;
 pub use proof::{EquivocationProof, FinalityProof, Proof, ProofError};

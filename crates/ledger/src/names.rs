@@ -32,7 +32,7 @@ pub fn has_same_readings(one: &str, other: &str) -> bool {
 }
 
 /// What every spelling of a name has.
-fn skeleton(name: &str) -> impl Iterator<Item = u8> {
+pub fn skeleton(name: &str) -> impl Iterator<Item = u8> {
     name.bytes().filter(|&it| !is_filler(it.into())).map(|it| it.to_ascii_uppercase())
 }
 

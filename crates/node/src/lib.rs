@@ -21,6 +21,7 @@ mod log;
 mod neighbours;
 mod node;
 mod pool;
+pub mod presence;
 mod rounds;
 pub mod sync;
 mod tuning;
@@ -36,7 +37,7 @@ pub use io::{
 };
 pub use log::{Record, Recovered, StartError, first_record};
 pub use node::{
-    Config, Contradiction, Known, LeftOut, Node, ProposeError, State, Status, vessels_of,
+    Config, Contact, Contradiction, Isolation, Known, LeftOut, Node, ProposeError, State, Status,
 };
 pub use rounds::Events;
 pub use tidewatch_mesh::{Capacity, Lane};

@@ -7,8 +7,8 @@ use tidewatch_mesh::{Budget, Class, PACKET_OVERHEAD_BYTES};
 use tidewatch_observed::Envelope;
 
 pub use crate::agreement::payload::Marker;
-pub use crate::node::{Hail, SignOfLife};
 pub use crate::pool::{Note, NoteId};
+pub use crate::presence::message as presence;
 pub use crate::rounds::message::{
     Branch, Bundle, Comparison, Draft, PackedItem, Response, Rumour, Sought, Want, Wanted,
 };
@@ -39,14 +39,11 @@ pub enum Message {
     Orphans(Height, Rumour),
     /// It follows the last response to a [`Wanted::Round`].
     RoundSent(Height),
-    SignOfLife(SignOfLife),
+    Presence(presence::Message),
     /// From a node that has long been without a new round. It is answered once, by `Whole`.
     WantWhole(Height, Sought),
     /// Events with nothing left out: every proposal, every parent's hash, and sums that hold as they are.
     Whole(Bundle),
-    /// For a follower: the members that the sender knows to be there.
-    Heard(MemberSet),
-    Hail(Hail),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.
@@ -75,14 +72,17 @@ impl Message {
                 | Message::Response(_)
                 | Message::Note(_)
                 | Message::Backlog(_)
-                | Message::SignOfLife(_)
+                | Message::Presence(presence::Message::Sign(_))
                 | Message::Whole(_)
         )
     }
 
     /// Whether it is of a kind that flows to every node unasked.
     pub(crate) fn is_push(&self) -> bool {
-        matches!(self, Message::Events(_) | Message::Note(_) | Message::SignOfLife(_))
+        matches!(
+            self,
+            Message::Events(_) | Message::Note(_) | Message::Presence(presence::Message::Sign(_))
+        )
     }
 }
 

@@ -1,5 +1,7 @@
 //! A permit as text and as a QR code.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use data_encoding::BASE32_NOPAD;
 use qrcode::{EcLevel, QrCode};
@@ -12,6 +14,9 @@ const PREFIX: &str = "TIDEWATCH-PERMIT:";
 /// About 130 modules a side, which a phone still reads from another's screen. Changes of roster
 /// come along only as far as this allows.
 const BYTES_USUAL_MAX: usize = 1400;
+
+/// Time to step across. A permit is paper, and can't follow a plant that falls silent afterwards.
+pub const BOARD_WITHIN: Duration = Duration::from_secs(5 * 60);
 
 pub const NOTICE: &str = "This proves that it was granted at that time. It does NOT prove that it \
                           still stands: check at a live node before boarding.";

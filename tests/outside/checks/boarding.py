@@ -8,6 +8,7 @@ from . import after_episode, check, with_register
 from .history import where
 from .rules import plain, replay
 
+SILENCE_S = 60
 Situation = namedtuple("Situation", "lockout crew people is_safe")
 
 
@@ -106,6 +107,31 @@ def called_safe_after(history, turbine, since):
         if since <= call.answer["position"] < min(later, default=math.inf)
     )
     return next((call for call in lists if turbine in map(plain, call.answer["safe_to_board"])), None)
+
+
+@check("L13", only=with_register)
+def silence_is_not_safe(history):
+    """A minute after a platform took a retraction, no node calls its turbine safe, though the order there lacks it."""
+    words = [one for one in history.order.values() if one.get("isolated") or one["kind"] == "prove_dead"]
+    lists = [call for call in history.reads("/v1/lockouts") if call.answer["safe_to_board"]]
+    for call, entry in history.each(platforms_retractions(history)):
+        turbine = plain(entry["turbine"])
+        later = (one["position"] for one in words if not one["code"] and plain(one["turbine"]) == turbine)
+        until = min((position for position in later if position > entry["position"]), default=math.inf)
+        for read in lists:
+            is_judged = read.sent > call.at + SILENCE_S + history.slack and read.answer["position"] < until
+            if is_judged and turbine in map(plain, read.answer["safe_to_board"]):
+                yield f"{where(read)} calls {turbine} safe, {read.sent - call.at:.0f} s after its retraction"
+                break
+
+
+def platforms_retractions(history):
+    """Those that became final in the end, each with the call that it was first saved by."""
+    for entry in history.order.values():
+        call = history.saved_ids.get(entry["id"])
+        if call and entry.get("isolated") is False and not entry["code"] and entry.get("turbine"):
+            if entry["author"] == history.platform_of(entry["turbine"]):
+                yield call, entry
 
 
 def swallowed_retractions(history):

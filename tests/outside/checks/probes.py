@@ -40,7 +40,8 @@ OF_SITES = {
     "mqtt": {"plant's state": "T4", "plant's word": "T5"},
     "opcua": {"plant's reading": "T3", "plant's state": "T4", "plant's word": "T5", "sessions": "T6"},
     "retention": {"retained": "B23 K3 O17"},
-    "persons": {"signatures": "L3", "keys": "L9", "passkeys": "L10", "roles": "L11", "alarms": "L12", "names": "D15"},
+    "persons": {"signatures": "L3", "keys": "L9", "passkeys": "L10", "roles": "L11", "alarms": "L12", "names": "D15",
+                "silence": "L13"},
     "office": {
         "names": "D15",
         "commands": "T2",

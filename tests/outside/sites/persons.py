@@ -8,7 +8,7 @@ from boarding import alone, grant, send_crew, their_platform
 from faults import FINAL_WITHIN_S
 from people import CONTROLLERS, SUPERVISORS, TECHNICIANS, story_crew, story_turbine
 
-from .common import comes_to, lockouts, verdict
+from .common import comes_to, is_safe, lockouts, verdict
 
 PRESENT, VERIFIED = 1, 4
 
@@ -199,14 +199,14 @@ def alarms(trial, here, there):
     fleet, giver, number = trial.fleet, their_platform(trial), next(trial.stories)
     turbine, vessel = story_turbine(number), fleet.members[-1]
 
-    def expect(when, *kinds, nodes=fleet.members):
+    def expect(when, *kinds, nodes=fleet.members, within_s=30):
         for node in nodes:
 
             def raised():
                 listed = node.get("/v1/alarms").get("alarms")
                 return listed if listed is None else sorted(one["kind"] for one in listed if one["turbine"] == turbine)
 
-            comes_to(trial, "alarms", f"{when}, at {node.name}", raised, sorted(kinds), 30)
+            comes_to(trial, "alarms", f"{when}, at {node.name}", raised, sorted(kinds), within_s)
 
     lockout = grant(trial, giver, kind="lockout", turbine=turbine)
     giver.outcome(giver.say(turbine, lockout, isolated=True), FINAL_WITHIN_S)
@@ -215,6 +215,12 @@ def alarms(trial, here, there):
     with alone(trial, [vessel]):
         expect("with the crew's vessel cut off", "vessel_dark", nodes=fleet.others([vessel]))
     expect("once it is back")
+    with alone(trial, [giver]):
+        expect("with its platform cut off", "isolation_unknown", nodes=fleet.others([giver]), within_s=60)
+        for node in fleet.others([giver]):
+            trial.record.probe("silence", f"safe to board at {node.name}", is_safe(node, turbine), False)
+    expect("once its platform is back")
+    comes_to(trial, "silence", "safe again, with no new word", lambda: is_safe(vessel, turbine), True, 30)
     giver.say(turbine, lockout, isolated=False)
     expect("after a retraction", "not_isolated")
     relief = grant(trial, here, kind="relieve", dispatch=dispatch, crew=story_crew(next(trial.stories)), due_in_s=2)

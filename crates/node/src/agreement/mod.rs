@@ -50,6 +50,11 @@ impl Decided {
         matches!(self.winner, Winner::Head(_)).then(|| self.winner.event().height)
     }
 
+    /// A head's hash, which nobody had before it was made.
+    pub fn beacon(&self) -> Option<Hash> {
+        self.head().map(|_| self.winner.event().hash())
+    }
+
     /// All that it carried, whether or not that left an entry.
     pub fn proposals(&self) -> impl Iterator<Item = &UnverifiedProposal> {
         self.winner.ordered().iter().flat_map(|event| payload::proposals(&event.payload))

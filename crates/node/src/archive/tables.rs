@@ -50,6 +50,8 @@ pub enum Key<'a> {
     SignedExtent,
     /// The time of alarms, and what the wall clock said then.
     AlarmClock,
+    /// What this node's words of isolation rest on.
+    Ties,
 }
 
 impl Key<'_> {
@@ -74,6 +76,7 @@ impl Key<'_> {
             Key::First(key) => [b"f".as_slice(), &key.0].concat(),
             Key::Searched => b"g".into(),
             Key::AlarmClock => b"t".into(),
+            Key::Ties => vec![IRREPLACEABLE],
             Key::Held => b"r".into(),
             Key::Unfiled => b"u".into(),
             Key::Certificate => b"c".into(),
@@ -147,7 +150,7 @@ impl Tables {
 
     /// Every `Key::Idempotency`, as its bytes, with its value.
     pub fn idempotency_keys(&self) -> impl Iterator<Item = (Vec<u8>, Keyed)> {
-        let pairs = self.0.scan(&[IDEMPOTENCY], &[IDEMPOTENCY + 1], usize::MAX);
+        let pairs = self.0.scan(&[IDEMPOTENCY, 0], &[IDEMPOTENCY + 1], usize::MAX);
         pairs.into_iter().filter_map(|(key, value)| Some((key, codec::decode(&value).ok()?)))
     }
 

@@ -119,6 +119,9 @@ impl Node {
                 self.clearance.marker_ordered(head);
                 self.save_fence(out);
             }
+            if let Some(beacon) = decided.beacon() {
+                self.presence.see_head(now.uptime, beacon, self.freshness.proven());
+            }
             decided.entries.iter().for_each(|entry| self.inquiry(now).see_entry(entry));
             for proposal in decided.proposals() {
                 self.inquiry(now).see_ordered(proposal);

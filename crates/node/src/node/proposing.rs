@@ -367,6 +367,7 @@ impl Node {
         idempotency: Option<Idempotency>,
         out: &mut Vec<Effect>,
     ) -> Hash {
+        self.note_own_word(now, &request.decision);
         let (origin, made) = self.next_origin(now, &request.decision);
         // Only these very signatures can have had such a key, and they serve once.
         let is_drafts = |key: &str| {

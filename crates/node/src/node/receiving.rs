@@ -69,9 +69,7 @@ impl Node {
                 ids.retain(|&id| self.is_lacking(now, id) && self.is_worth_fetching(now, id));
                 self.sync.offered(peer, ids.into_iter());
             }
-            Message::SignOfLife(sign) => self.receive_sign_of_life(now, peer, sign, out),
-            Message::Heard(members) => self.receive_heard(now, peer, members),
-            Message::Hail(hail) => self.receive_hail(now, peer, hail, out),
+            Message::Presence(said) => self.receive_presence(now, peer, said, out),
             message => {
                 match self.rounds.receive(now.uptime, (peer, message), &self.agreement, &self.mesh)
                 {

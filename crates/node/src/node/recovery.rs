@@ -13,9 +13,10 @@ use super::proposing::Proposals;
 use super::{Config, Node};
 use crate::agreement::Agreement;
 use crate::agreement::checkpoints::{Certified, Match};
-use crate::archive::{Archive, Report, Task};
+use crate::archive::{Archive, Key, Report, Task};
 use crate::freshness::Freshness;
 use crate::log::Log;
+use crate::presence::Presence;
 use crate::rounds::Rounds;
 use crate::sync::{Syncer, Trust};
 use crate::voting::clearance::{Clearance, Fence};
@@ -55,8 +56,7 @@ impl Node {
             log: Log::found(bytes, suspect),
             witness: Witness::load(&archive),
             vouching: Default::default(),
-            hailing: Default::default(),
-            signs_of_life: Default::default(),
+            presence: Presence::start(archive.kept(Key::Ties), now.wall, seed),
             owed: Default::default(),
             sync: Syncer::new(trust),
             rounds: Rounds::new(now, me, tuning.clone()),
@@ -84,7 +84,11 @@ impl Node {
             rng,
         };
         let fence = node.replay(now, records, &mut archive);
-        node.clearance = Clearance::at_start(Fence { suspect: fence.suspect || suspect, ..fence });
+        let suspect = fence.suspect || suspect;
+        node.clearance = Clearance::at_start(Fence { suspect, ..fence });
+        if suspect {
+            node.doubt_own_words();
+        }
         node.mesh.set_roster(now, node.latest_roster().clone());
         node.rounds.progress.frontier = node.agreement.frontier();
         node.log.position = node.ledger().position();

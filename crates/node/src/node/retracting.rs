@@ -128,18 +128,16 @@ impl Node {
         }
     }
 
-    /// Tells whether a lockout is safe to board: by the order, and with no retraction or hold pending here.
-    pub fn boardable(&self) -> impl Fn(&Lockout) -> bool {
-        let mut retracted = self.being_retracted();
-        retracted
-            .extend(self.pending().flat_map(|it| self.ledger().would_hold(it)).map(|it| it.id));
-        let now = self.ledger().agreed_time();
-        move |lockout| lockout.boarding(now).is_some() && !retracted.contains(&lockout.id)
-    }
-
     /// The lockouts for which a retraction is pending here.
     pub fn being_retracted(&self) -> BTreeSet<Hash> {
-        let retracted = self.rivals().flat_map(|it| self.ledger().would_retract(it));
+        self.retracted_by(self.rivals())
+    }
+
+    pub(super) fn retracted_by<'a>(
+        &self,
+        pending: impl Iterator<Item = &'a Proposal>,
+    ) -> BTreeSet<Hash> {
+        let retracted = pending.flat_map(|it| self.ledger().would_retract(it));
         let by_id = self.proposals.ended.values().filter_map(|it| self.ledger().lockout_on(it));
         retracted.chain(by_id).map(|lockout| lockout.id).collect()
     }

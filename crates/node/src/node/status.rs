@@ -136,24 +136,22 @@ impl Node {
         routed.difference(&unseen)
     }
 
-    /// Whom an alarm takes to be there. In a cut no rounds show who signs, so a voter must be linked.
-    /// So must everyone while this node is catching up, since it can't tell old news from new.
-    pub fn heard(&self, now: Now) -> MemberSet {
-        let in_reach = self.in_reach(now);
-        let mut linked = self.mesh.responsive().clone();
-        linked.insert(self.me);
-        if self.following.is_on() {
-            let told = self.heard_by_neighbours(now).difference(&self.unanswered_vessels(now));
-            return in_reach.intersection(&linked.union(&told));
-        } else if self.state(now) == State::CatchingUp {
-            return in_reach.intersection(&linked);
+    /// Those who are seen to sign rounds now. A node that is catching up can't tell old rounds from new.
+    pub(super) fn signers(&self, now: Now, state: State) -> MemberSet {
+        if state == State::CatchingUp || !self.rounds.progress.has_moved_within(now, MOVING) {
+            return MemberSet::new();
         }
-        // A voter that follows signs no rounds.
-        let seen = linked.union(&self.heard_by_signs(now).intersection(&self.mesh.reachable()));
-        match self.rounds.progress.has_moved_within(now, MOVING) {
-            true => in_reach.union(&seen),
-            false => in_reach.difference(&self.agreement.roster().voters()).union(&seen),
-        }
+        // Routes can only take away from the older round, since they fail whenever relays come and go.
+        let recent = self.agreement.recent_signers().unwrap_or_default();
+        recent.intersection(&self.mesh.reachable()).union(self.agreement.whole_round().signers)
+    }
+
+    /// The members of weight 0 of whom there is nothing but hearsay. A follower is sent no signs.
+    fn unheard_non_voters(&self, now: Now) -> MemberSet {
+        let heard = self.presence.signing(now.uptime).union(self.mesh.responsive());
+        let is_heard = |id| id == self.me || self.following.is_on() || heard.contains(id);
+        let members = self.agreement.roster().all_active();
+        members.filter(|&(id, member)| member.weight == 0 && !is_heard(id)).map(|it| it.0).collect()
     }
 
     /// Routes are hearsay, and a round may be slow. Both failing at once is a cut.

@@ -43,7 +43,8 @@ use crate::agreement::Agreement;
 use crate::agreement::payload::{self, Marker};
 use crate::neighbours::Neighbours;
 use crate::pool::{Note, Pool};
-use crate::wire::{Message, Post, SignOfLife};
+use crate::presence::message::Sign;
+use crate::wire::{Message, Post};
 use crate::{Effect, Tuning};
 
 pub(crate) struct Rounds {
@@ -250,7 +251,7 @@ impl Rounds {
         self.gossip.spread_note(from, note, mesh);
     }
 
-    pub fn spread_sign(&mut self, from: MemberId, sign: SignOfLife, mesh: &Mesh) {
+    pub fn spread_sign(&mut self, from: MemberId, sign: Sign, mesh: &Mesh) {
         self.gossip.spread_sign(from, sign, mesh);
     }
 

@@ -26,12 +26,15 @@ struct Options {
     /// Print a hash of all that each seed's nodes sent and logged. A refactoring must change none.
     #[arg(long)]
     fingerprints: bool,
+    /// Add plants and bridges that come and go, and draw longer faults.
+    #[arg(long)]
+    isolations: bool,
 }
 
 thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
 
 fn main() -> ExitCode {
-    let Options { seed, count, liars, fingerprints } = Options::parse();
+    let Options { seed, count, liars, fingerprints, isolations } = Options::parse();
     let liars = match &liars {
         Some(named) if named.is_empty() => Character::all(),
         named => named.as_deref().unwrap_or_default(),
@@ -45,11 +48,16 @@ fn main() -> ExitCode {
         }
     }));
 
+    let draw = if isolations { Trial::with_isolations } else { Trial::new };
     let began = Instant::now();
     let seeds = (seed..seed + count).par_bridge();
     let mut passed: Vec<(Duration, u64)> = seeds
         .filter_map(|seed| {
-            Some((catch_unwind(|| run(seed, liars, count == 1, fingerprints)).ok()??, seed))
+            Some((
+                catch_unwind(|| run(seed, || draw(seed, liars), count == 1, fingerprints))
+                    .ok()??,
+                seed,
+            ))
         })
         .collect();
     passed.sort_unstable();
@@ -63,9 +71,9 @@ fn main() -> ExitCode {
     ExitCode::from(u8::from(passed.len() as u64 != count))
 }
 
-fn run(seed: u64, liars: &[Character], tell: bool, fingerprint: bool) -> Option<Duration> {
+fn run(seed: u64, draw: impl Fn() -> Trial, tell: bool, fingerprint: bool) -> Option<Duration> {
     SEED.set(seed);
-    let mut trial = Trial::new(seed, liars);
+    let mut trial = draw();
     let outcome = trial.run();
     if tell {
         print!("{}", trial.story());

@@ -23,7 +23,8 @@ pub(crate) use self::examination::examine;
 use self::faults::{FAULTS, Fault, Remedy};
 use crate::tally::Tally;
 use crate::{
-    Backup, Crews, Fleet, Host, Layout, PROMISED, Profile, Readers, Stewards, Violation, Weather,
+    Backup, Crews, Fleet, Host, Isolations, Layout, PROMISED, Profile, Readers, Stewards,
+    Violation, Weather,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(300);
@@ -34,6 +35,7 @@ pub struct Trial {
     pub was_outrun: bool,
     /// Clients also read lockouts at every host, all through the faults.
     pub readers: Option<Readers>,
+    pub isolations: Option<Isolations>,
     deeds: Vec<(Duration, String)>,
     crews: Crews,
     stewards: Stewards,
@@ -52,8 +54,20 @@ pub struct Trial {
 impl Trial {
     /// About two thirds of the frail hosts lie, each as one of `liars`, if there are any.
     pub fn new(seed: u64, liars: &[Character]) -> Trial {
+        Trial::draw(seed, liars, (seed % 4 == 3).then_some(8))
+    }
+
+    /// With plants that come and go, and faults that may outlast the minute that a word is good for.
+    pub fn with_isolations(seed: u64, liars: &[Character]) -> Trial {
+        let trial = Trial::draw(seed, liars, None);
+        let isolations = Some(Isolations::new(&trial.fleet, seed));
+        let [between_faults, longest_fault] = [40, 150].map(Duration::from_secs);
+        Trial { isolations, between_faults, longest_fault, ..trial }
+    }
+
+    fn draw(seed: u64, liars: &[Character], register: Option<usize>) -> Trial {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let layout = Layout { register: (seed % 4 == 3).then_some(8), ..draw_layout(&mut rng) };
+        let layout = Layout { register, ..draw_layout(&mut rng) };
         let mut faults: Vec<Fault> =
             FAULTS.into_iter().filter(|_| rng.random_ratio(1, 3)).collect();
         faults.extend(FAULTS.choose(&mut rng));
@@ -89,6 +103,7 @@ impl Trial {
             fleet,
             was_outrun: false,
             readers: None,
+            isolations: None,
             deeds,
             crews,
             stewards: Stewards::default(),
@@ -143,6 +158,9 @@ impl Trial {
             self.apply(Remedy::Heal);
         }
         settled_in = settled_in.max(self.settle(&BTreeSet::new())?);
+        if let Some(isolations) = &mut self.isolations {
+            isolations.mend(&mut self.fleet)?;
+        }
         self.tell("settled, and the crews go back to work".into());
         self.crews.work(&mut self.fleet, Duration::from_secs(1))?;
         self.settle(&BTreeSet::new())?;
@@ -246,6 +264,10 @@ impl Trial {
             let mut span = next - now;
             if let Some(readers) = &mut self.readers {
                 readers.look(&mut self.fleet)?;
+                span = span.min(LOOK_EVERY);
+            }
+            if let Some(isolations) = &mut self.isolations {
+                isolations.look(&mut self.fleet)?;
                 span = span.min(LOOK_EVERY);
             }
             self.crews.work(&mut self.fleet, span)?;

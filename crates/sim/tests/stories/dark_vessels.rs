@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use tidewatch_fleet::{MemberId, MemberSet};
 use tidewatch_liars::Step;
 use tidewatch_node::Input;
-use tidewatch_node::wire::SignOfLife;
+use tidewatch_node::wire::presence::{Hearsay, Message as Said, Sign};
 
 use super::*;
 
@@ -37,15 +37,20 @@ fn hearing(fleet: &Fleet) -> usize {
     (1..VESSEL).filter(|&host| hears(fleet, host, VESSEL)).count()
 }
 
-fn sign_in(input: &Input) -> Option<(MemberId, SignOfLife)> {
+fn sign_in(input: &Input) -> Option<(MemberId, Sign)> {
     let Input::Received { peer, bytes } = input else { return None };
-    let Ok(Message::SignOfLife(sign)) = codec::decode(bytes) else { return None };
+    let Ok(Message::Presence(Said::Sign(sign))) = codec::decode(bytes) else { return None };
     Some((*peer, sign))
 }
 
-fn is_hail(input: &Input) -> bool {
+/// What a node gets when it asks, having missed a sign.
+fn is_repair(input: &Input) -> bool {
     let Input::Received { bytes, .. } = input else { return false };
-    matches!(codec::decode(bytes), Ok(Message::Hail(_)))
+    matches!(codec::decode(bytes), Ok(Message::Presence(Said::Signs(_) | Said::Hail(_))))
+}
+
+fn hearsay(heard: &MemberSet) -> Message {
+    Message::Presence(Said::Hearsay(Hearsay { heard: heard.clone(), unknown: Vec::new() }))
 }
 
 fn received(peer: MemberId, message: &Message) -> Input {
@@ -104,22 +109,22 @@ fn nor_do_those_that_it_lets_fall_behind_little_by_little() {
 fn signs_are_doled_out(every: Duration, span: Duration) -> Outcome {
     let mut fleet = fleet_with_a_liar()?;
     for host in &mut fleet.hosts[1..VESSEL] {
-        let (mut hoard, mut due_at) = (VecDeque::<(MemberId, SignOfLife)>::new(), Duration::ZERO);
+        let (mut hoard, mut due_at) = (VecDeque::<(MemberId, Sign)>::new(), Duration::ZERO);
         host.meddler = Some(Box::new(move |node, now, input, out| {
             match sign_in(&input) {
-                Some((peer, sign)) if peer != sign.author => {
-                    if hoard.back().is_none_or(|(_, last)| sign.date > last.date) {
+                Some((peer, sign)) if peer != sign.body.author => {
+                    if hoard.back().is_none_or(|(_, last)| sign.body.serial > last.body.serial) {
                         hoard.push_back((peer, sign));
                     }
                 }
-                _ if is_hail(&input) => {}
+                _ if is_repair(&input) => {}
                 _ => node.step(now, input, out),
             }
             if now.uptime >= due_at
                 && let Some((peer, sign)) = hoard.pop_front()
             {
                 due_at = now.uptime + every;
-                node.step(now, received(peer, &Message::SignOfLife(sign)), out);
+                node.step(now, received(peer, &Message::Presence(Said::Sign(sign))), out);
             }
         }));
     }
@@ -142,10 +147,10 @@ fn all_its_signs_come_late(its_clock_is_fast_by_ms: i64) -> Outcome {
         let mut held = VecDeque::new();
         host.meddler = Some(Box::new(move |node, now, input, out| {
             match sign_in(&input) {
-                Some((peer, sign)) if peer != sign.author => {
+                Some((peer, sign)) if peer != sign.body.author => {
                     held.push_back((now.uptime + seconds(12), input))
                 }
-                _ if is_hail(&input) => {}
+                _ if is_repair(&input) => {}
                 _ => node.step(now, input, out),
             }
             while let Some((_, late)) = held.pop_front_if(|(at, _)| *at <= now.uptime) {
@@ -168,14 +173,13 @@ fn nor_do_those_that_it_holds_back_from_the_very_first() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "it is still heard")] // Open: console-9
 fn nor_do_they_if_the_vessels_clock_is_fast() {
     all_its_signs_come_late(12_000).unwrap();
 }
 
-/// Its dates go back by half a minute, so all its later signs seem that late.
+/// Its serials go back by half a minute's worth.
 #[test]
-fn a_vessel_whose_signs_only_seem_late_is_hailed_and_heard_again() -> Outcome {
+fn a_vessel_that_restarts_on_an_earlier_clock_is_heard_again() -> Outcome {
     let mut fleet = started_with_a_liar();
     fleet.hosts[VESSEL].clock_skew_ms = 30_000;
     fleet.run(seconds(145))?;
@@ -195,9 +199,12 @@ fn a_sign_of_life_is_passed_on_though_a_liars_copy_came_first() -> Outcome {
     let mut fleet = fleet_with_a_liar()?;
     for host in &mut fleet.hosts[1..VESSEL] {
         host.meddler = Some(Box::new(|node, now, input, out| {
-            if let Some((_, sign)) = sign_in(&input).filter(|(peer, sign)| *peer == sign.author) {
-                let other = node.mesh().responsive().iter().find(|&it| it != sign.author).unwrap();
-                node.step(now, received(other, &Message::SignOfLife(sign)), out);
+            if let Some((_, sign)) =
+                sign_in(&input).filter(|(peer, sign)| *peer == sign.body.author)
+            {
+                let other =
+                    node.mesh().responsive().iter().find(|&it| it != sign.body.author).unwrap();
+                node.step(now, received(other, &Message::Presence(Said::Sign(sign))), out);
             }
             node.step(now, input, out);
         }));
@@ -319,7 +326,7 @@ fn told_of_hearing(members: MemberSet, mut step: Step) -> Step {
     Box::new(move |node, now, input, out| {
         step(node, now, input, out);
         let liar = node.mesh().responsive().iter().next();
-        liar.inspect(|&liar| node.step(now, received(liar, &Message::Heard(members.clone())), out));
+        liar.inspect(|&liar| node.step(now, received(liar, &hearsay(&members)), out));
     })
 }
 
@@ -364,7 +371,7 @@ fn last_signs_are_played_to_a_node_that_starts(kept_for: Duration) -> Outcome {
     let hoard = Arc::new(Mutex::new(BTreeMap::new()));
     let kept = hoard.clone();
     fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
-        kept.lock().unwrap().extend(sign_in(&input).map(|(_, sign)| (sign.date, sign)));
+        kept.lock().unwrap().extend(sign_in(&input).map(|(_, sign)| (sign.body.serial, sign)));
         node.step(now, input, out);
     }));
     fleet.run(kept_for)?;
@@ -380,7 +387,7 @@ fn last_signs_are_played_to_a_node_that_starts(kept_for: Duration) -> Outcome {
             && let Some((_, sign)) = hoard.lock().unwrap().pop_first()
         {
             due_at = now.uptime + seconds(3);
-            node.step(now, received(liar, &Message::SignOfLife(sign)), out);
+            node.step(now, received(liar, &Message::Presence(Said::Sign(sign))), out);
         }
     }));
     fleet.run(seconds(10))?;
@@ -437,13 +444,13 @@ fn liars_that_are_all_of_a_followers_neighbours_keep_no_dead_vessel_heard() -> O
     let mut due_at = Duration::ZERO;
     fleet.hosts[VESSEL].meddler = Some(Box::new(move |node, now, input, out| {
         if let Input::Received { bytes, .. } = &input
-            && let Ok(Message::Hail(_)) = codec::decode(bytes)
+            && let Ok(Message::Presence(Said::Hail(_))) = codec::decode(bytes)
         {
             answers.push(input.clone());
         }
         step(node, now, input, out);
         for liar in node.mesh().responsive().clone().iter() {
-            node.step(now, received(liar, &Message::Heard(everyone.clone())), out);
+            node.step(now, received(liar, &hearsay(&everyone)), out);
         }
         if now.uptime >= due_at {
             due_at = now.uptime + seconds(3);

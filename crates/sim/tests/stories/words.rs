@@ -67,7 +67,9 @@ impl Site {
 
     fn is_safe_at(&self, host: usize) -> bool {
         let node = self.fleet.hosts[host].node().unwrap();
-        node.ledger().lockout_on(TURBINE).is_some_and(node.boardable())
+        node.ledger()
+            .lockout_on(TURBINE)
+            .is_some_and(node.boardable(self.fleet.hosts[host].clock(self.fleet.now())))
             && status(&self.fleet, host).state == State::Live
     }
 

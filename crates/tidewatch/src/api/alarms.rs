@@ -1,42 +1,23 @@
 //! What someone should look at: people on a turbine whose vessel is dark, work that is overdue,
-//! and people on a turbine that is not known to be isolated.
+//! people on a turbine that is not known to be isolated, and locks where nobody was sent.
 //!
 //! An alarm is worked out from the ledger and from whom this node hears, each time that it is asked
 //! for. So every node raises it, with no word from the one that is dark, and it changes nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Roster, Timestamp};
-use tidewatch_ledger::{Hold, Ledger, Lockout};
-use tidewatch_node::{Node, vessels_of};
+use tidewatch_fleet::{Hash, MemberId, Now};
+use tidewatch_ledger::{Astray, Hold, Lockout, Stray};
+use tidewatch_node::presence::vessels_of;
+use tidewatch_node::{Isolation, Node};
 use utoipa::ToSchema;
 
 use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
 use super::record::name;
-use super::{Api, HEARTBEAT, Problem, Time};
-
-/// A vessel that misses a round, or one look, is not yet dark.
-const DARK_AFTER: Duration = HEARTBEAT.saturating_mul(2);
-/// A longer gap between two looks is a pause.
-const LOOKS_APART_MAX: Duration = HEARTBEAT.saturating_add(Duration::from_secs(3));
-
-/// When this node last heard each member, since it started.
-#[derive(Default)]
-pub struct LastHeard(Mutex<Heard>);
-
-#[derive(Default)]
-struct Heard {
-    /// The first look and the latest.
-    looks: Option<(Now, Now)>,
-    last: BTreeMap<MemberId, Now>,
-    /// The uptime of the latest look, even if it was skipped.
-    tried: Option<Duration>,
-}
+use super::{Api, IsolationState, Problem, Time};
 
 /// Whether this node hears a member. Unlike the ledger, this differs from node to node.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -47,65 +28,17 @@ pub struct Contact {
     pub last_heard: Option<Time>,
 }
 
-impl Heard {
-    fn is_stale(&self, now: Now) -> bool {
-        self.looks.is_some_and(|(_, latest)| now.uptime > latest.uptime + LOOKS_APART_MAX)
-    }
-}
-
-impl LastHeard {
-    /// Whether it is too soon after a start or a pause to tell that some crew's vessel is dark.
-    fn is_unsure(&self, node: &Node, now: Now) -> bool {
-        let (heard, ledger) = (self.heard(), node.ledger());
-        let is_new =
-            heard.looks.is_none_or(|(first, last)| last.uptime < first.uptime + DARK_AFTER);
-        let mut vessels = ledger.lockouts().flat_map(|it| vessels_of(ledger, it));
-        if heard.is_stale(now) {
-            return vessels.next().is_some();
-        }
-        is_new && {
-            let present = node.heard(now);
-            vessels.any(|it| !present.contains(it) && !heard.last.contains_key(&it))
-        }
-    }
-
-    fn heard(&self) -> MutexGuard<'_, Heard> {
-        self.0.lock().expect("no holder of this lock panics")
-    }
-
-    fn note(&self, now: Now, in_reach: &MemberSet) {
-        let mut heard = self.heard();
-        // What waited in the socket during a pause would pass for news.
-        if heard.tried.replace(now.uptime).is_some_and(|it| now.uptime > it + LOOKS_APART_MAX) {
-            return;
-        }
-        heard.looks = Some((heard.looks.map_or(now, |(first, _)| first), now));
-        heard.last.extend(in_reach.iter().map(|member| (member, now)));
-    }
-
-    pub fn contact(&self, roster: &Roster, member: MemberId) -> Contact {
-        let heard = self.heard();
-        let last = heard.last.get(&member);
-        let is_dark = |(first, latest): (Now, Now)| {
-            latest.uptime >= last.unwrap_or(&first).uptime + DARK_AFTER
-        };
-        let (dark, last_heard) = (heard.looks.is_some_and(is_dark), last.map(|it| it.wall.into()));
-        Contact { name: name(roster, member), dark, last_heard }
-    }
-}
-
-pub async fn listen(api: Api) -> Result<(), Problem> {
-    loop {
-        let (now, heard) = api.node.with(|node, now, _| (now, node.heard(now))).await?;
-        api.hearing.note(now, &heard);
-        tokio::time::sleep(HEARTBEAT).await;
+impl Contact {
+    pub(super) fn of(node: &Node, now: Now, member: MemberId) -> Contact {
+        let (contact, name) = (node.contact(now, member), name(node.ledger().roster(), member));
+        Contact { name, dark: contact.is_dark, last_heard: contact.last_heard.map(Into::into) }
     }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Alarms {
     /// Unless it is true, some may be missing, and a vessel may seem dark because this node is.
-    /// For ten seconds after a start or a pause, even a live node may not know who is dark.
+    /// For some seconds after a start, a pause or a cut, even a live node may not know who is silent.
     pub current: bool,
     pub as_of: Time,
     pub alarms: Vec<Alarm>,
@@ -116,6 +49,10 @@ pub struct Alarms {
 pub enum AlarmKind {
     /// People are recorded aboard, and their platform has taken back, or never gave, its word.
     NotIsolated,
+    /// People are recorded aboard, and for ten seconds its isolation has been `unknown`.
+    IsolationUnknown,
+    /// Someone has a lock on a turbine that they were not sent to, or on two.
+    StrayLock,
     VesselDark,
     Overdue,
     /// The fleet before a refounding had a lockout or people on it, which nobody has accounted for.
@@ -146,23 +83,46 @@ pub async fn alarms(
     State(api): State<Api>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Alarms>, Problem> {
-    let hearing = api.hearing.clone();
     api.read(Tense::Past, staleness, move |node, status, now| {
-        let current = status.state == tidewatch_node::State::Live && !hearing.is_unsure(node, now);
-        Ok(Json(Alarms {
-            current,
-            as_of: status.as_of.into(),
-            alarms: standing(node, &hearing, now),
-        }))
+        let current = status.state == tidewatch_node::State::Live && !is_unsure(node, now);
+        Ok(Json(Alarms { current, as_of: status.as_of.into(), alarms: standing(node, now) }))
     })
     .await
 }
 
-pub(super) fn standing(node: &Node, hearing: &LastHeard, now: Now) -> Vec<Alarm> {
-    let (ledger, time) = (node.ledger(), node.alarm_time(now));
-    let retracted = node.being_retracted();
-    let raised = |it: &Lockout| raised(ledger, (it, retracted.contains(&it.id)), hearing, time);
-    ledger.lockouts().flat_map(raised).collect()
+/// Whether it is too soon after a start, a pause or a cut to tell who is silent.
+fn is_unsure(node: &Node, now: Now) -> bool {
+    let (ledger, isolation) = (node.ledger(), node.isolation(now));
+    let is_manned = |it: &&Lockout| it.dispatch.is_some() || !it.locks.is_empty();
+    ledger.lockouts().filter(is_manned).any(|it| isolation(it).is_awaited())
+        || (ledger.lockouts().flat_map(|it| vessels_of(ledger, it)))
+            .any(|vessel| node.contact(now, vessel).is_unsure)
+}
+
+pub(super) fn standing(node: &Node, now: Now) -> Vec<Alarm> {
+    let (ledger, isolation) = (node.ledger(), node.isolation(now));
+    let strays = ledger.strays(node.alarm_time(now)).into_iter().map(stray_lock);
+    ledger.lockouts().flat_map(|it| raised(node, now, it, isolation(it))).chain(strays).collect()
+}
+
+fn stray_lock(Stray { lockout, lock, why }: Stray) -> Alarm {
+    let (turbine, person) = (&lockout.turbine, &lock.person);
+    let detail = match why {
+        Astray::NotDispatched => {
+            format!("{person} has a lock on {turbine}, and was not sent there.")
+        }
+        Astray::AlsoOn(other) => format!("{person} has locks on {turbine} and {}.", other.turbine),
+    };
+    Alarm {
+        kind: AlarmKind::StrayLock,
+        turbine: turbine.clone(),
+        lockout: lockout.id,
+        crew: lockout.dispatch.as_ref().map(|it| it.crew.clone()),
+        people: vec![person.clone()],
+        vessel: None,
+        since: Some(lock.since.into()),
+        detail,
+    }
 }
 
 /// How many are of a retraction that is pending here. In a cut, no live node has those.
@@ -173,13 +133,8 @@ pub(super) fn count_unordered(node: &Node, standing: &[Alarm]) -> usize {
 }
 
 /// A retraction counts while it is pending too: in a cut, those aboard can be told by no other node.
-fn raised(
-    ledger: &Ledger,
-    (lockout, is_being_retracted): (&Lockout, bool),
-    hearing: &LastHeard,
-    time: Timestamp,
-) -> Vec<Alarm> {
-    let Lockout { turbine, isolation, retraction, .. } = lockout;
+fn raised(node: &Node, now: Now, lockout: &Lockout, isolation: Isolation) -> Vec<Alarm> {
+    let (ledger, time, turbine) = (node.ledger(), node.alarm_time(now), &lockout.turbine);
     // Those for whom it is held may be aboard too.
     let grants = Vec::from_iter(lockout.as_holds());
     let crews = Vec::from_iter(grants.iter().filter(|it| it.crew().is_some()));
@@ -194,15 +149,23 @@ fn raised(
         Vec::from_iter(crews.iter().copied().filter(|it| !has_cause || is_cause(it)))
     };
     let mut alarms = Vec::new();
-    let isolation = isolation.as_ref();
-    let is_awaited = isolation.is_none() && lockout.basis(time).is_none();
-    // A removal or a refounding takes a word back, and leaves none in its place.
-    let is_taken_back = is_being_retracted
-        || isolation.map_or(is_awaited && retraction.is_some(), |word| !word.isolated);
-    if is_taken_back && !crews.is_empty() || (is_taken_back || is_awaited) && !people.is_empty() {
-        let detail = format!("People may be on {turbine}, and it is not known to be isolated.");
-        let since = isolation.filter(|word| !word.isolated).map(|word| word.said.into());
-        alarms.extend(for_each_crew(alarm(AlarmKind::NotIsolated, since, None, detail), &grants));
+    let is_manned = !crews.is_empty() || !people.is_empty();
+    let kind = match isolation {
+        Isolation::NotIsolated => Some(AlarmKind::NotIsolated),
+        // A crew may wait alongside for a first word. A removal or a refounding takes one back.
+        Isolation::NoWord if !people.is_empty() || lockout.retraction.is_some() => {
+            Some(AlarmKind::NotIsolated)
+        }
+        Isolation::Lapsed { .. } | Isolation::Unknown { is_alarming: true, .. } => {
+            Some(AlarmKind::IsolationUnknown)
+        }
+        _ => None,
+    };
+    if let Some(kind) = kind.filter(|_| is_manned) {
+        let IsolationState { since, detail, .. } = IsolationState::of(ledger, lockout, isolation);
+        let detail =
+            format!("People may be on {turbine}, and it is not known to be isolated. {detail}");
+        alarms.extend(for_each_crew(alarm(kind, since, None, detail), &grants));
     }
     if !lockout.holds.is_empty() {
         let detail = format!(
@@ -213,10 +176,14 @@ fn raised(
         alarms.extend(for_each_crew(held, &lockout.holds));
     }
     for vessel in vessels_of(ledger, lockout) {
-        let Contact { name, last_heard, dark } = hearing.contact(ledger.roster(), vessel);
+        let Contact { name, last_heard, dark } = Contact::of(node, now, vessel);
         if dark {
+            let how = match node.state(now) {
+                tidewatch_node::State::Live => "is dark",
+                _ => "may be dark: this node is not live, and does not hear it",
+            };
             let detail =
-                format!("People are recorded on {turbine}, and their vessel {name} is dark.");
+                format!("People are recorded on {turbine}, and their vessel {name} {how}.");
             let is_its = |it: &Hold| {
                 [it.crew().and_then(|crew| ledger.vessel_of(crew)), it.owner.member()]
                     .contains(&Some(vessel))

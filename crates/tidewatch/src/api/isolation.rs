@@ -12,9 +12,8 @@ use super::access::Reporter;
 use super::decisions::submit;
 use super::extract::{Json, Path};
 use super::short_id::ShortId;
-use super::{Api, Asked, HEARD_BY, Problem, Record};
+use super::{Api, Asked, HEARTBEAT, Problem, Record};
 use crate::folder::tokens::Bearer;
-use crate::runtime::WriteError;
 
 #[derive(Debug, Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -56,7 +55,7 @@ impl Word {
         (status = ACCEPTED, body = Record, description = "It is signed and flushed."),
         (status = CONFLICT, body = Problem, content_type = "application/problem+json",
             description = "With `superseded`: a `true` does not name the last `false`, or one is pending. \
-                With `not_listening`: its bridge has had a gap since it heard that."),
+                With `not_listening`: no bridge reports its `connection`."),
     ),
 )]
 pub async fn isolation(
@@ -68,22 +67,42 @@ pub async fn isolation(
     body: Bytes,
 ) -> Result<(StatusCode, Json<Record>), Problem> {
     let word = Word::read(&body);
-    let bridge = word.reason.as_ref().and_then(|it| it.strip_prefix(HEARD_BY)).map(String::from);
-    let (bridge, connection) = (bridge.filter(|_| word.isolated), word.connection);
-    let asked = Asked::word(turbine.clone(), word, None);
-    let Some(bridge) = bridge else { return submit(&api, asked, &name, &headers).await };
-    // A gap takes back only the words that came before it, and this one may have been long on its way.
-    if !api.listeners.heeds(&bridge, &turbine, connection) {
-        let detail = format!("the bridge {bridge} may have missed a later word on {turbine}");
-        return Err(Problem::new(StatusCode::CONFLICT, "not_listening", detail));
-    }
-    // The gap may also come while it is proposed. A task outlasts a bridge that hangs up.
-    let proposing = tokio::spawn(async move {
-        let answer = submit(&api, asked, &name, &headers).await;
-        if !api.listeners.heeds(&bridge, &turbine, connection) {
-            api.listeners.doubt(&turbine);
+    let source = match (word.isolated, word.lockout.clone(), word.connection) {
+        (true, Some(lockout), Some(connection)) => {
+            Some(bridge_of(&api, (lockout, turbine.clone()), connection).await?)
         }
-        answer
+        _ => None,
+    };
+    submit(&api, Asked::word(turbine, word, source), &name, &headers).await
+}
+
+/// The word is tied to that connection before it is proposed, so no gap can come between unseen.
+async fn bridge_of(
+    api: &Api,
+    (lockout, turbine): (ShortId, String),
+    connection: u32,
+) -> Result<String, Problem> {
+    let bridge = api.node.with(move |node, now, _| {
+        let live = node.ledger().lockout_on(&turbine).map(|it| it.id);
+        let lockout = live.filter(|id| lockout.range().contains(id));
+        node.take_plants_word(now, (lockout, &turbine), connection).ok_or_else(|| {
+            let detail = format!(
+                "no bridge hears {turbine} through connection {connection} now, so a later word may \
+                 have been missed. Report the connection at /v1/listening, and ask the plant again"
+            );
+            Problem::new(StatusCode::CONFLICT, "not_listening", detail)
+        })
     });
-    proposing.await.unwrap_or_else(|_| Err(WriteError::Stopped.into()))
+    bridge.await?
+}
+
+/// Words from before rules 6 do not say whether a bridge gave them. A node that had one kept this file.
+pub(super) async fn doubt_unnamed_bridges(api: Api) -> Result<(), Problem> {
+    let path = api.folder.path().join("listeners.json");
+    if path.exists() {
+        api.node.with(|node, _, _| node.doubt_own_words()).await?;
+        tokio::time::sleep(HEARTBEAT).await;
+        let _ = std::fs::remove_file(path);
+    }
+    Ok(())
 }

@@ -1,23 +1,23 @@
 //! The live lockouts, and the people on them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, Roster};
-use tidewatch_ledger::{self as ledger, Held, Ledger, Owner, is_same_name};
+use tidewatch_fleet::{Hash, Now, Roster};
+use tidewatch_ledger::{self as ledger, Held, Owner, is_same_name};
 use tidewatch_node::Node;
 use utoipa::{IntoParams, ToSchema};
 
-use super::alarms::{Contact, LastHeard};
+use super::alarms::Contact;
 use super::extract::{Json, Path, Query};
 use super::freshness::Staleness;
 use super::record::name;
 use super::register::explain;
 use super::short_id::ShortId;
-use super::{Api, Problem, Time};
+use super::{Api, IsolationState, Problem, Time};
 use crate::folder::tokens::Bearer;
 
 /// Never paged: a turbine missing from half a list would look free.
@@ -28,9 +28,12 @@ pub struct Lockouts {
     pub as_of: Time,
     pub position: u64,
     pub lockouts: Vec<Lockout>,
-    /// The turbines that have a crew, and whatever word the register asks of their platform.
+    /// The turbines that have a crew, and whose isolation is known or not needed.
     /// Empty unless `current`. One whose word is being taken back is left out at once.
     pub safe_to_board: Vec<String>,
+    /// By turbine, for each lockout.
+    #[serde(default)]
+    pub isolation_states: BTreeMap<String, IsolationState>,
     /// The turbines for which this node's own word of `true` is pending. Left out if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub being_isolated: Vec<String>,
@@ -157,6 +160,7 @@ pub struct Situation {
     pub current: bool,
     pub as_of: Time,
     pub lockout: Lockout,
+    pub isolation_state: IsolationState,
     /// Never true unless `current`. Each person must still hang their own lock.
     pub safe_to_board: bool,
     /// Its holder, its dispatcher, everyone with a lock on, and the owners of its holds.
@@ -251,9 +255,13 @@ pub async fn lockouts(
     Query(Names { registered }): Query<Names>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Lockouts>, Problem> {
-    api.read_latest(&bearer, staleness, move |node, status, _| {
+    let all = |node: &Node| node.ledger().lockouts().map(|it| it.id).collect();
+    api.read_isolation((&bearer, staleness), all, move |node, status, now| {
         let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
-        let is_safe = node.boardable();
+        let (is_safe, isolation) = (node.boardable(now), node.isolation(now));
+        let state = |it: &ledger::Lockout| {
+            (it.turbine.clone(), IsolationState::of(ledger, it, isolation(it)))
+        };
         let safe = ledger.lockouts().filter(|lockout| current && is_safe(lockout));
         Ok(Json(Lockouts {
             current,
@@ -261,6 +269,7 @@ pub async fn lockouts(
             position: status.position,
             lockouts: ledger.lockouts().map(|it| Lockout::of(it, ledger.roster())).collect(),
             safe_to_board: safe.map(|lockout| lockout.turbine.clone()).collect(),
+            isolation_states: ledger.lockouts().map(state).collect(),
             being_isolated: node.being_isolated().map(|it| it.turbine.clone()).collect(),
             registered: (ledger.register().filter(|_| registered))
                 .map(|register| register.turbines().map(|it| it.name.clone()).collect()),
@@ -291,6 +300,10 @@ pub(super) fn find<'a>(node: &'a Node, given: &str) -> Result<&'a ledger::Lockou
     })
 }
 
+pub(super) fn only(given: String) -> impl FnOnce(&Node) -> BTreeSet<Hash> + use<> {
+    move |node| find(node, &given).into_iter().map(|it| it.id).collect()
+}
+
 /// One live lockout: who is recorded aboard, and when each was last heard.
 ///
 /// It waits as a read of all lockouts does. Only a current node says that there is none.
@@ -305,8 +318,7 @@ pub async fn situation(
     Path(given): Path<String>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Situation>, Problem> {
-    let hearing = api.hearing.clone();
-    api.read_latest(&bearer, staleness, move |node, status, _| {
+    api.read_isolation((&bearer, staleness), only(given.clone()), move |node, status, now| {
         let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
         let lockout = find(node, &given).map_err(|absent| match current {
             true => absent,
@@ -326,13 +338,13 @@ pub async fn situation(
             person.crew.as_ref().zip(sent).is_some_and(|(own, sent)| is_same_name(own, sent))
         });
         let aboard: Vec<_> = grants.iter().filter_map(|it| it.person().cloned()).collect();
-        let whereabouts =
-            |name: &String| whereabouts(ledger, &hearing, name, aboard.contains(name));
+        let whereabouts = |name: &String| whereabouts(node, now, name, aboard.contains(name));
         Ok(Json(Situation {
             current,
             as_of: status.as_of.into(),
             lockout: Lockout::of(lockout, ledger.roster()),
-            safe_to_board: current && node.boardable()(lockout),
+            isolation_state: IsolationState::of(ledger, lockout, node.isolation(now)(lockout)),
+            safe_to_board: current && node.boardable(now)(lockout),
             people: names.into_iter().filter_map(whereabouts).collect(),
             without_lock: crew
                 .map(|it| it.name.clone())
@@ -343,12 +355,8 @@ pub async fn situation(
     .await
 }
 
-fn whereabouts(
-    ledger: &Ledger,
-    hearing: &LastHeard,
-    name: &str,
-    aboard: bool,
-) -> Option<Whereabouts> {
+fn whereabouts(node: &Node, now: Now, name: &str, aboard: bool) -> Option<Whereabouts> {
+    let ledger = node.ledger();
     let (person, last) = (ledger.register()?.person(name).ok()?, ledger.last_signed(name));
     let vessel = person.crew.as_ref().and_then(|crew| ledger.vessel_of(crew));
     Some(Whereabouts {
@@ -356,8 +364,8 @@ fn whereabouts(
         full_name: person.full_name.clone(),
         aboard,
         crew: person.crew.clone(),
-        vessel: vessel.map(|vessel| hearing.contact(ledger.roster(), vessel)),
+        vessel: vessel.map(|vessel| Contact::of(node, now, vessel)),
         last_signed: last.map(|(time, _)| time.into()),
-        last_signed_at: last.map(|(_, member)| hearing.contact(ledger.roster(), member)),
+        last_signed_at: last.map(|(_, member)| Contact::of(node, now, member)),
     })
 }

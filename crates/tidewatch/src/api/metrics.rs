@@ -16,6 +16,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use tidewatch_fleet::Standing;
 use tidewatch_mesh::{Class, Direction, Reading};
+use tidewatch_node::Isolation;
 use tidewatch_observed::Progress;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::timeout;
@@ -55,14 +56,18 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     let mut scrape = Scrape::of(&vitals, disk_failure.is_some());
     let is_outdated = vitals.must_upgrade.is_some();
     scrape.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
-    let hearing = api.hearing.clone();
     let alarms = api.node.with(move |node, now, _| {
-        let standing = alarms::standing(node, &hearing, now);
-        (standing.len(), alarms::count_unordered(node, &standing))
+        let standing = alarms::standing(node, now);
+        let isolation = node.isolation(now);
+        let is_unknown = |it: &_| matches!(isolation(it), Isolation::Unknown { .. });
+        let unknown = node.ledger().lockouts().filter(|it| is_unknown(it)).count();
+        (standing.len(), alarms::count_unordered(node, &standing), unknown)
     });
     // An old count could hide an alarm, so a stuck node gives none.
     if let Ok(alarms) = timeout(vitals::WAIT_MAX, alarms).await {
-        let (all, unordered) = alarms?;
+        let (all, unordered, unknown) = alarms?;
+        let help = "Lockouts whose platform, bridge or plant this node does not hear";
+        scrape.gauge("isolation_unknown", help, unknown as f64);
         let help = "Alarms that stand for crews, as /v1/alarms lists them";
         scrape.gauge("alarms", help, all as f64);
         let help = "Alarms of a turbine that is not isolated, by a retraction that is pending here";

@@ -17,6 +17,7 @@ pub mod freshness;
 mod gate;
 mod history;
 mod isolation;
+mod isolation_state;
 mod keeping;
 mod limits;
 mod listen;
@@ -33,6 +34,7 @@ mod register;
 mod retracting;
 mod search;
 mod short_id;
+pub mod sources;
 mod status;
 mod time;
 mod trend;
@@ -58,8 +60,9 @@ pub use self::alarms::{Alarm, AlarmKind, Alarms, Contact};
 pub use self::answers::*;
 pub use self::asked::Asked;
 pub use self::drafts::{Draft, OpenDrafts, Signing};
+pub use self::isolation_state::{Isolated, IsolationState, WhyUnknown};
 pub use self::listen::{Listener, security};
-pub use self::listening::{ANY_TURBINE, HEARD_BY, LISTENING_EVERY, Listened, Listening};
+pub use self::listening::{ANY_TURBINE, LISTENING_EVERY, Listened, Listening};
 pub use self::lockouts::{Hold, HoldKind, Lockout, Lockouts, Situation};
 pub use self::permits::Permit;
 pub use self::problem::Problem;
@@ -95,8 +98,6 @@ pub struct Api {
     history: Arc<history::Shared>,
     limits: Arc<limits::Limits>,
     drafts: Arc<drafts::Drafts>,
-    hearing: Arc<alarms::LastHeard>,
-    listeners: Arc<listening::Listeners>,
     start: u32,
 }
 
@@ -116,7 +117,6 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     let retention = folder.config().map_err(io::Error::other)?.history;
     let api = Api {
         node,
-        listeners: listening::Listeners::open(&folder).into(),
         folder,
         tokens,
         time_to_order: metrics::time_to_order(),
@@ -124,7 +124,6 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         history: Arc::default(),
         limits: Arc::default(),
         drafts: Arc::default(),
-        hearing: Arc::default(),
         start: rand::random(),
     };
     tokio::spawn(vitals::follow(api.clone()));
@@ -132,8 +131,8 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     tokio::spawn(keeping::share(api.clone()));
     tokio::spawn(keeping::keep(api.clone(), retention));
     tokio::spawn(history::expire(api.clone(), retention));
-    tokio::spawn(alarms::listen(api.clone()));
-    tokio::spawn(listening::watch(api.clone()));
+    tokio::spawn(sources::keep_list(api.clone()));
+    tokio::spawn(isolation::doubt_unnamed_bridges(api.clone()));
     tokio::spawn(metrics::time_proposals(api.clone()));
     Ok(router(api))
 }

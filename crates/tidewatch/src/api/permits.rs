@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::extract::{Json, Path, Query};
 use super::freshness::{Staleness, Tense};
-use super::{Api, Problem, Time, lockouts, proofs};
+use super::{Api, IsolationState, Problem, Time, lockouts, proofs};
 use crate::folder::tokens::Bearer;
 use crate::permit;
 
@@ -25,7 +25,12 @@ pub struct Permit {
     pub isolated: bool,
     /// Their word, if it rests on people's. It is void after that has lapsed.
     pub proved_dead: Option<lockouts::ProvedDead>,
+    /// When the lockout last changed.
     pub time: Time,
+    /// When this node found it safe to board. The code does not prove this.
+    pub checked: Time,
+    /// After this, check again at a live node before anyone steps across.
+    pub board_by: Time,
     pub position: u64,
     /// The decision that left things so.
     #[schema(value_type = String)]
@@ -53,27 +58,38 @@ pub async fn permit(
     Path(given): Path<String>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Permit>, Problem> {
-    api.read_latest(&bearer, staleness, |_, _, _| Ok(())).await?;
+    let only = lockouts::only(given.clone());
+    api.read_isolation((&bearer, staleness), only, |_, _, _| Ok(())).await?;
     let current = Staleness { stale: false };
     let last_change = || {
         let given = given.clone();
-        api.read(Tense::Present, current, move |node, _, _| {
+        api.read(Tense::Present, current, move |node, _, now| {
             let lockout = lockouts::find(node, &given)?;
-            node.boardable()(lockout).then_some(lockout.changed_at).ok_or_else(not_safe)
+            match node.isolation(now)(lockout) {
+                _ if node.boardable(now)(lockout) => Ok((lockout.changed_at, node.alarm_time(now))),
+                known if known.allows_boarding() => Err(not_safe()),
+                other => Err(refusal(IsolationState::of(node.ledger(), lockout, other).detail)),
+            }
         })
     };
-    let position = last_change().await?;
+    let (position, _) = last_change().await?;
     let entries = api.node.archive(move |archive| archive.page(position - 1, 1));
     let id = entries.await??.first().ok_or_else(not_safe)?.proposal.id();
     let Proof::Finality(proof) = proofs::prove(&api, id, current).await? else {
         return Err(not_safe());
     };
-    if last_change().await? != position {
+    let (latest, checked) = last_change().await?;
+    if latest != position {
         return Err(Problem::unavailable("not_certified", "it has just changed again; ask again"));
     }
     let permit = ledger::Permit::of(*proof);
+    if permit.has_lapsed(checked) {
+        return Err(refusal("the word that its last change rested on has lapsed: give one again"));
+    }
     let (leaf, code) = (permit.leaf.clone(), permit::encode(permit));
     let (turbine, boarding) = leaf.turbine.zip(leaf.boarding).ok_or_else(not_safe)?;
+    let board_by = checked.after(permit::BOARD_WITHIN);
+    let board_by = boarding.isolated.until().map_or(board_by, |until| until.min(board_by));
     let qr = permit::qr(&code).map_err(|it| Problem::unprocessable("too_large", it))?;
     Ok(Json(Permit {
         turbine,
@@ -85,6 +101,8 @@ pub async fn permit(
             _ => None,
         },
         time: leaf.agreed_time.into(),
+        checked: checked.into(),
+        board_by: board_by.into(),
         position,
         id,
         notice: permit::NOTICE.into(),
@@ -131,6 +149,9 @@ pub async fn attesters(
 }
 
 fn not_safe() -> Problem {
-    let detail = "it has no crew, or its platform has not said that it is isolated";
+    refusal("it has no crew, or is held")
+}
+
+fn refusal(detail: impl std::fmt::Display) -> Problem {
     Problem::new(StatusCode::CONFLICT, "not_safe_to_board", detail)
 }

@@ -20,7 +20,7 @@ use tidewatch_fleet::Hash;
 use tidewatch_ledger::has_same_readings;
 
 use super::{Backoff, View, Watch};
-use crate::api::{HEARD_BY, Lockout, OrderPage, Outcome, Record};
+use crate::api::{Lockout, OrderPage, Outcome, Record};
 use crate::cli::print::segment;
 use crate::client::{Client, ClientError};
 
@@ -283,10 +283,9 @@ impl IsolationWord {
                     && self.watch.is_heeded(&self.turbine, self.connection)
                     && !self.owes_retraction =>
             {
-                let reason = format!("{HEARD_BY}{}", self.watch.bridge);
                 let word = json!({
                     "isolated": true, "lockout": lockout, "after": after,
-                    "reason": reason, "connection": self.connection,
+                    "connection": self.connection,
                 });
                 match self.is_old {
                     true => self.owes_retraction = true,

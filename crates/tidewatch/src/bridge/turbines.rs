@@ -170,7 +170,13 @@ impl Known {
         let lively = self.connections.iter().filter(|(_, (connection, at))| {
             at.elapsed() < connection.map_or(ATTEMPT_MAX, |_| ROUND_MAX)
         });
-        lively.map(|(it, &(connection, _))| Listened { turbine: it.clone(), connection }).collect()
+        lively
+            .map(|(it, &(connection, _))| Listened {
+                turbine: it.clone(),
+                connection,
+                ..Listened::default()
+            })
+            .collect()
     }
 }
 
@@ -201,7 +207,8 @@ impl Watch {
         loop {
             self.known().is_urged = false;
             let (asked, turbines) = (Instant::now(), self.known().listening());
-            let told = Listening { bridge: self.bridge.to_string(), turbines };
+            let told =
+                Listening { bridge: self.bridge.to_string(), turbines, ..Listening::default() };
             if !told.turbines.is_empty() {
                 let answer = node.post::<Listening>("/v1/listening", &told);
                 if matches!(answer, Ok(_) | Err(ClientError::Problem(_))) {

@@ -4,9 +4,12 @@ use tidewatch_fleet::Hash;
 
 use super::print;
 use super::read::warn_unless_current;
-use crate::api::{Alarms, Contact, Hold, HoldKind, Lockout, Lockouts, Situation};
+use crate::api::{
+    Alarms, Contact, Hold, HoldKind, Isolated, IsolationState, Lockout, Lockouts, Situation, Time,
+};
 
-pub fn list(Lockouts { current, as_of, lockouts, safe_to_board, .. }: Lockouts, whole_ids: bool) {
+pub fn list(answer: Lockouts, whole_ids: bool) {
+    let Lockouts { current, as_of, lockouts, safe_to_board, isolation_states, .. } = answer;
     let id = |id: Hash| if whole_ids { id.to_string() } else { print::short(id) };
     warn_unless_current(current, as_of, "A turbine that is not listed may be locked out.");
     if current && lockouts.is_empty() {
@@ -15,7 +18,9 @@ pub fn list(Lockouts { current, as_of, lockouts, safe_to_board, .. }: Lockouts, 
     let holds = lockouts
         .iter()
         .flat_map(|it| it.holds.iter().map(|hold| held(&it.turbine, hold, id(hold.id))));
-    let holds = Vec::from_iter(holds);
+    let unknown = isolation_states.iter().filter(|(_, it)| unknown_since(it).is_some());
+    let unknown = unknown.map(|(turbine, it)| format!("{turbine}: {}", said(it)));
+    let notes = Vec::from_iter(holds.chain(unknown));
     let rows = lockouts.into_iter().map(|lockout| {
         let locks: Vec<_> = lockout.locks.iter().map(|lock| lock.person.as_str()).collect();
         let locks = if locks.is_empty() { "-".into() } else { locks.join(",") };
@@ -54,7 +59,17 @@ pub fn list(Lockouts { current, as_of, lockouts, safe_to_board, .. }: Lockouts, 
         "WHY",
     ];
     print::table(header, rows);
-    holds.iter().for_each(|line| print::line(print::plain(line)));
+    notes.iter().for_each(|line| print::line(print::plain(line)));
+}
+
+fn unknown_since(isolation: &IsolationState) -> Option<Time> {
+    isolation.since.filter(|_| isolation.state == Isolated::Unknown)
+}
+
+fn said(isolation: &IsolationState) -> String {
+    let since = unknown_since(isolation).map(print::time);
+    let unknown = since.map(|since| format!("Its isolation is UNKNOWN since {since}. "));
+    unknown.unwrap_or_default() + &isolation.detail
 }
 
 fn held(turbine: &str, hold: &Hold, id: String) -> String {
@@ -74,7 +89,8 @@ fn owner(name: String, token: Option<String>) -> String {
 }
 
 pub fn one(situation: Situation) {
-    let Situation { current, as_of, lockout, safe_to_board, people, without_lock } = situation;
+    let Situation { current, as_of, lockout, isolation_state, safe_to_board, people, without_lock } =
+        situation;
     warn_unless_current(current, as_of, "People may have boarded since.");
     let Lockout { turbine, id, holder, holder_token, since, reason, dispatch, .. } = lockout;
     let mut lines = vec![format!(
@@ -89,26 +105,7 @@ pub fn one(situation: Situation) {
             .map(|it| format!("Crew {} is there, due off at {}.", it.crew, print::time(it.due))),
     );
     lines.extend(lockout.holds.iter().map(|it| held(&turbine, it, print::short(it.id))));
-    lines.extend(match lockout.isolation {
-        Some(word) if word.isolated => Some(format!("{} says that it is isolated.", word.by)),
-        Some(word) => Some(format!(
-            "{} says that it is NOT isolated, at position {}.",
-            lockout.reported_by.unwrap_or(word.by),
-            lockout.retraction.unwrap_or_default()
-        )),
-        None => lockout.needs_isolation.then(|| {
-            let after =
-                lockout.retraction.map_or(String::new(), |it| format!(" since position {it}"));
-            format!("Its platform has NOT said that it is isolated{after}.")
-        }),
-    });
-    lines.extend(lockout.proved_dead.map(|it| {
-        let until = print::time(it.until);
-        format!(
-            "{} proved it dead, and {} countersigned, until {until}.",
-            it.by, it.countersigned_by
-        )
-    }));
+    lines.extend((isolation_state.state != Isolated::NotNeeded).then(|| said(&isolation_state)));
     lines.push(if safe_to_board { "It is safe to board." } else { "Do NOT board." }.into());
     lines.extend(
         (!without_lock.is_empty())

@@ -49,7 +49,9 @@ pub fn command(command: &Command) -> Result<ExitCode> {
                 return Ok(ExitCode::SUCCESS);
             }
             let decoded = permit::decode(&answer.code)?;
-            show("PERMIT", &decoded.leaf)?;
+            let (checked, by) = (print::time(answer.checked), print::time(answer.board_by));
+            let checked = format!("  checked   {checked}. Board by {by}, or check again");
+            show("PERMIT", &decoded.leaf, &checked)?;
             if svg.is_none() {
                 // Most terminals are dark, and a scanner wants dark modules on light.
                 let qr = permit::qr(&answer.code)?;
@@ -90,10 +92,11 @@ fn verify(file: &Path, genesis: &Path, rosters: Option<&Path>) -> Result<()> {
         !permit.has_lapsed(crate::clock::wall()),
         "the word that it rests on has lapsed"
     );
-    show("The permit holds", &permit.leaf)
+    let unchecked = "  checked   NOT NOW: with no network, its isolation now is unknown";
+    show("The permit holds", &permit.leaf, unchecked)
 }
 
-fn show(heading: &str, leaf: &Leaf) -> Result<()> {
+fn show(heading: &str, leaf: &Leaf, checked: &str) -> Result<()> {
     let shown = leaf.turbine.as_ref().zip(leaf.boarding.as_ref());
     let (turbine, Boarding { crew, people, isolated }) = shown.context("it permits nothing")?;
     let people =
@@ -115,6 +118,7 @@ fn show(heading: &str, leaf: &Leaf) -> Result<()> {
             print::time(leaf.agreed_time.into()),
             leaf.position
         ),
+        checked.into(),
         format!("  decision  {}", print::short(leaf.id)),
         permit::NOTICE.into(),
     ] {

@@ -8,7 +8,6 @@
 //! node.key          this member's secret key
 //! next.key          the key that it takes once a motion names it
 //! tokens.json       hashes of the API's tokens
-//! listeners.json    the bridges that have listened to turbines' plants
 //! volumes.json      each `data/` that the node has run on
 //! data/             all else that the running node writes
 //! ```
@@ -152,10 +151,6 @@ impl Folder {
 
     pub fn successions_path(&self) -> PathBuf {
         self.path.join("successions.json")
-    }
-
-    pub fn listeners_path(&self) -> PathBuf {
-        self.path.join("listeners.json")
     }
 
     pub fn volumes_path(&self) -> PathBuf {

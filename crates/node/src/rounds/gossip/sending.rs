@@ -16,7 +16,7 @@ use super::{Admitted, Bundle, Draft, Gossip, Surroundings, Timing, is_report, re
 use crate::agreement::Agreement;
 use crate::agreement::payload::LIGHT_BYTES_MAX;
 use crate::pool::Pool;
-use crate::wire::{Message, Note, Post, SignOfLife, Want, Wanted};
+use crate::wire::{Message, Note, Post, Want, Wanted, presence};
 use crate::{DATAGRAM_BYTES_MAX, Lane, Payload, TICK};
 
 /// A payload this small travels whole, so that reading it waits for nothing. It has room for a
@@ -135,24 +135,25 @@ impl Gossip {
     }
 
     /// A remote member's takes a hop more: a few of its neighbours each send it along their own row.
-    pub fn spread_sign(&mut self, from: MemberId, sign: SignOfLife, mesh: &Mesh) {
-        let (grid, message) = (mesh.grid(), Message::SignOfLife(sign));
-        if !sign.is_remote {
-            return self.spread((sign.author, from), 2, message, mesh);
+    pub fn spread_sign(&mut self, from: MemberId, sign: presence::Sign, mesh: &Mesh) {
+        let (author, is_remote) = (sign.body.author, sign.body.is_remote);
+        let (grid, message) = (mesh.grid(), Message::Presence(presence::Message::Sign(sign)));
+        if !is_remote {
+            return self.spread((author, from), 2, message, mesh);
         }
         let mut peers = MemberSet::new();
-        if sign.author == self.me {
+        if author == self.me {
             let mut neighbours = Vec::from_iter(mesh.responsive().iter());
             neighbours.sort_by_key(|&peer| !grid.is_relay(peer));
             peers.extend(neighbours.into_iter().take(SPONSORS));
         } else if let Some((relay, row)) = self.relays.iter().zip(grid.lines_of(self.me)).next() {
-            if from == sign.author {
+            if from == author {
                 peers.extend(grid.relays(row));
             }
-            if from == sign.author || grid.members(row).contains(from) {
+            if from == author || grid.members(row).contains(from) {
                 peers.extend(relay.subscribers.iter());
             }
-            peers.remove(sign.author);
+            peers.remove(author);
         }
         self.outbox.push((peers, message));
     }
@@ -245,7 +246,7 @@ impl Gossip {
         }
         let listeners = around.listeners();
         for (peers, message) in self.outbox.drain(..) {
-            if matches!(message, Message::Note(_) | Message::SignOfLife(_))
+            if matches!(message, Message::Note(_) | Message::Presence(_))
                 && !post.has_room(Class::Decisions)
             {
                 continue;

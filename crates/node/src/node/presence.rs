@@ -1,0 +1,243 @@
+//! [`Presence`]'s place in the node, and what is read off it and the ledger together.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Timestamp};
+use tidewatch_ledger::{Basis, Decision, Lockout, Proposal, ProvedDead};
+use tidewatch_mesh::Class;
+
+use super::{Node, State};
+use crate::archive::{Key, Task};
+use crate::presence::message::Message as Said;
+use crate::presence::{
+    DARK_AFTER, Doubt, Given, Output, Pending, Report, ReportTooLarge, Silence, World,
+};
+use crate::wire::{Message, Post};
+use crate::{Effect, Lane};
+
+/// What a node can say of a turbine that is locked out. Unlike the ledger, it differs from node to node.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Isolation {
+    /// The register asks for no word, and nothing that could speak against it is silent.
+    NotNeeded,
+    /// The order's last word is `true`, and its source has been heard within the minute.
+    Isolated { by: MemberId },
+    /// People's word from the worksite stands, whoever is silent.
+    ProvedDead(ProvedDead),
+    /// That word has run out, and there is no other.
+    Lapsed { since: Timestamp },
+    /// The last word is `false`, in the order or pending here.
+    NotIsolated,
+    /// Nobody has said either, or the word was voided by a removal or a refounding.
+    NoWord,
+    Unknown {
+        platform: MemberId,
+        why: Silence,
+        /// By this node's clock.
+        since: Timestamp,
+        /// It has lasted too long to be a bridge's restart or a sign that was lost.
+        is_alarming: bool,
+    },
+}
+
+/// Whether this node hears a member.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Contact {
+    pub is_dark: bool,
+    /// It is too soon after a start or a pause to tell.
+    pub is_unsure: bool,
+    /// By this node's clock. None if not since it started.
+    pub last_heard: Option<Timestamp>,
+}
+
+impl Isolation {
+    pub fn allows_boarding(&self) -> bool {
+        matches!(self, Isolation::NotNeeded | Isolation::Isolated { .. } | Isolation::ProvedDead(_))
+    }
+
+    /// A sign is on its way, so a read may as well wait a moment.
+    pub fn is_awaited(&self) -> bool {
+        matches!(self, Isolation::Unknown { why: Silence::Awaited, .. })
+    }
+}
+
+impl Node {
+    pub fn isolation(&self, now: Now) -> impl Fn(&Lockout) -> Isolation {
+        let (world, retracted) = (self.world(now), self.being_retracted());
+        let time = self.alarm_time(now);
+        move |lockout| {
+            let word = lockout.isolation.as_ref();
+            if retracted.contains(&lockout.id) || word.is_some_and(|it| !it.isolated) {
+                return Isolation::NotIsolated;
+            }
+            let silence = self.presence.silence(&world, lockout);
+            let is_contradicted =
+                silence.is_some_and(|it| it.1 == Silence::Doubt(Doubt::Retracting));
+            match (lockout.basis(time), silence) {
+                (None, _) => (lockout.proved_dead.as_ref())
+                    .map_or(Isolation::NoWord, |it| Isolation::Lapsed { since: it.until }),
+                (Some(Basis::ProvedDead(it)), _) if !is_contradicted => Isolation::ProvedDead(it),
+                (_, Some((platform, why))) => {
+                    let since = self.presence.silent_since(lockout.id).unwrap_or(now.uptime);
+                    let is_alarming = why != Silence::Awaited && now.uptime >= since + DARK_AFTER;
+                    Isolation::Unknown {
+                        platform,
+                        why,
+                        since: on_the_wall(now, since),
+                        is_alarming,
+                    }
+                }
+                _ => word.map_or(Isolation::NotNeeded, |it| Isolation::Isolated { by: it.by }),
+            }
+        }
+    }
+
+    /// Tells whether a lockout is safe to board: by the order, by its source, and by what is pending here.
+    pub fn boardable(&self, now: Now) -> impl Fn(&Lockout) -> bool {
+        let held = self.pending().flat_map(|it| self.ledger().would_hold(it)).map(|it| it.id);
+        let (held, isolation) = (BTreeSet::from_iter(held), self.isolation(now));
+        move |lockout| {
+            lockout.boarding(self.alarm_time(now)).is_some()
+                && !held.contains(&lockout.id)
+                && isolation(lockout).allows_boarding()
+        }
+    }
+
+    /// Those who are known to be there at this moment. No liar's route makes anyone so.
+    pub fn heard(&self, now: Now) -> MemberSet {
+        self.presence.heard(&self.world(now))
+    }
+
+    pub fn contact(&self, now: Now, member: MemberId) -> Contact {
+        let contacts = self.presence.contacts();
+        Contact {
+            is_dark: contacts.is_dark(member),
+            is_unsure: contacts.is_unsure_of(now.uptime, member),
+            last_heard: contacts.last_heard(member).map(|at| on_the_wall(now, at)),
+        }
+    }
+
+    /// The members whose lists of sessions may be believed.
+    pub fn sources_heard(&self, now: Now) -> MemberSet {
+        self.presence.sources_heard(&self.world(now))
+    }
+
+    /// The sessions that this node should list as current, given those that it does.
+    pub fn sessions(&mut self, now: Now, listed: &BTreeSet<u32>) -> BTreeSet<u32> {
+        self.presence.sessions(now.uptime, listed)
+    }
+
+    pub fn take_bridge_report(&mut self, now: Now, report: Report) -> Result<(), ReportTooLarge> {
+        self.presence.bridges().take(now.uptime, report)
+    }
+
+    /// For a word of "isolated" that is about to be proposed. Gives the bridge that heard it, or None if
+    /// no bridge now hears that turbine's plant through that connection.
+    pub fn take_plants_word(
+        &mut self,
+        now: Now,
+        (lockout, turbine): (Option<Hash>, &str),
+        connection: u32,
+    ) -> Option<String> {
+        self.presence.bridges().heard(now.uptime, (lockout, turbine), connection)
+    }
+
+    /// Has every word that this node has given so far be said afresh.
+    pub fn doubt_own_words(&mut self) {
+        self.presence.bridges().ties.lose_all();
+    }
+
+    /// For each decision that this node signs for a client.
+    pub(super) fn note_own_word(&mut self, now: Now, decision: &Decision) {
+        let (ledger, bridges) = (&self.agreement.ledger, self.presence.bridges());
+        if let Decision::Isolation { lockout, source: None, .. } = decision
+            && let Some(live) = ledger.lockouts().find(|it| it.id == *lockout)
+        {
+            bridges.said_by_hand(now.uptime, live.id, &live.turbine);
+        }
+    }
+
+    pub(super) fn tick_presence(&mut self, now: Now, out: &mut Vec<Effect>) {
+        if self.presence.is_due(now.uptime) {
+            let mut presence = std::mem::take(&mut self.presence);
+            let isolated = self.being_isolated().map(|it| (it, self.giver(it.id))).collect();
+            // Another's may cost a check of a person's signature, and is on its way to the order anyway.
+            let retracted = self.retracted_by(self.rivals().filter(|it| it.author() == self.me));
+            let pending = Pending { retracted, isolated };
+            let outputs = presence.look(&self.world(now), pending);
+            self.presence = presence;
+            self.carry_out(now, outputs, out);
+        }
+    }
+
+    /// Of this node's pending word on a lockout.
+    fn giver(&self, id: Hash) -> Given {
+        let is_by_hand = |it: &Proposal| matches!(it.decision(), Decision::Isolation { lockout, source: None, .. } if *lockout == id);
+        if self.rivals().any(is_by_hand) { Given::ByHand } else { Given::ByBridge }
+    }
+
+    pub(super) fn receive_presence(
+        &mut self,
+        now: Now,
+        from: MemberId,
+        message: Said,
+        out: &mut Vec<Effect>,
+    ) {
+        let mut presence = std::mem::take(&mut self.presence);
+        let outputs = presence.receive(&self.world(now), from, message);
+        self.presence = presence;
+        self.carry_out(now, outputs, out);
+    }
+
+    fn carry_out(&mut self, now: Now, outputs: Vec<Output>, out: &mut Vec<Effect>) {
+        let (linked, informed) = (self.mesh.responsive(), self.mesh.informed());
+        let post = &mut Post { now, budget: &mut self.budget, informed, out };
+        for output in outputs {
+            match output {
+                Output::Send(peer, said) if linked.contains(peer) => {
+                    post.send(peer, Lane::Control, &Message::Presence(said));
+                }
+                Output::Answer(peer, said) if post.may_answer(peer, Class::Decisions) => {
+                    post.answer(peer, Lane::Control, &Message::Presence(said));
+                }
+                Output::Send(..) | Output::Answer(..) => {}
+                Output::Towards(member, said) => {
+                    let next = linked.contains(member).then_some(member).or(self.mesh.feed(member));
+                    if let Some(next) = next.filter(|&it| linked.contains(it)) {
+                        post.send(next, Lane::Control, &Message::Presence(said));
+                    }
+                }
+                Output::Spread(from, sign) => self.rounds.spread_sign(from, sign, &self.mesh),
+                Output::Keep(ties) => {
+                    post.out
+                        .extend([Task::keep(Key::Ties, &ties), Task::Flush].map(Effect::Archive));
+                }
+            }
+        }
+    }
+
+    fn world(&self, now: Now) -> World<'_> {
+        let followers = self.neighbours.responsive(&self.mesh).filter(|(_, it)| it.following);
+        let state = self.state(now);
+        World {
+            now: now.uptime,
+            me: self.me,
+            crypto: &self.agreement.crypto,
+            key: &self.key,
+            ledger: self.ledger(),
+            roster: self.latest_roster(),
+            linked: self.mesh.responsive(),
+            followers: followers.map(|(peer, _)| peer).collect(),
+            signers: self.signers(now, state),
+            is_live: state == State::Live,
+            is_behind: self.is_behind(),
+            is_following: self.following.is_on(),
+            is_remote: self.rounds.is_remote(&self.mesh),
+        }
+    }
+}
+
+fn on_the_wall(now: Now, uptime: Duration) -> Timestamp {
+    Timestamp(now.wall.0.saturating_sub(now.uptime.saturating_sub(uptime).as_millis() as u64))
+}

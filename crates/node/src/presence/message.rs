@@ -1,0 +1,122 @@
+//! What members say to show that they are there, and that their plants are.
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{
+    Crypto, Hash, MemberId, MemberSet, Purpose, Roster, SecretKey, Signature, Statement,
+};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// It is on its way to every node.
+    Sign(Sign),
+    /// From a node that has missed these members' latest signs.
+    WantSigns(MemberSet),
+    Signs(Vec<Sign>),
+    /// From a node that is behind, and so has no recent head of its own to cite.
+    WantBeacon,
+    Beacon(Tag),
+    /// For a follower, which has no room for signs and no heads to date them by.
+    Hearsay(Hearsay),
+    Hail(Hail),
+}
+
+/// The start of a hash: of a head, or of a lockout. To find another with the same takes 2^64 tries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tag([u8; 8]);
+
+impl From<Hash> for Tag {
+    fn from(hash: Hash) -> Tag {
+        Tag(std::array::from_fn(|at| hash.0[at]))
+    }
+}
+
+/// A sign of life.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sign {
+    pub body: Body,
+    pub signature: Signature,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Body {
+    pub author: MemberId,
+    /// The author's last head, and its neighbours' if it is behind. The sign is no older than any.
+    pub beacons: Vec<Tag>,
+    /// Orders the signs that cite one head.
+    pub serial: u64,
+    /// For each lockout that rests on the author: how many seconds ago its source was last heard.
+    pub words: Vec<(Tag, Result<u8, Doubt>)>,
+    /// The author lists a session that has ended, and can't save a new list.
+    pub is_list_outdated: bool,
+    /// The author is linked to too few of its relays, as on a thin link.
+    pub is_remote: bool,
+}
+
+/// Why a platform does not stand by the order's last word on a turbine.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubt {
+    /// It holds a retraction that the order lacks.
+    Retracting,
+    BridgeSilent,
+    /// The bridge is there, and does not hear the plant or has had no word of it since a gap.
+    PlantSilent,
+    /// It may have lost a retraction with its disk.
+    DiskLost,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hearsay {
+    pub heard: MemberSet,
+    /// The lockouts whose isolation the speaker does not know.
+    pub unknown: Vec<Tag>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hail {
+    pub vessel: MemberId,
+    pub nonce: u64,
+    /// Whom its answer has yet to pass after the receiver, the follower first.
+    pub way_back: Vec<MemberId>,
+    pub answer: Option<Signature>,
+}
+
+impl Body {
+    pub fn sign(self, crypto: &Crypto, key: &SecretKey) -> Sign {
+        Sign { signature: crypto.sign(key, Purpose::Word, self.digest()), body: self }
+    }
+
+    fn digest(&self) -> Hash {
+        Hash::of("sign of life", self)
+    }
+}
+
+impl Sign {
+    pub fn verify(&self, crypto: &Crypto, roster: &Roster) -> bool {
+        is_signed(crypto, roster, self.body.author, (self.body.digest(), self.signature))
+    }
+}
+
+impl Hail {
+    pub fn answered(self, crypto: &Crypto, key: &SecretKey) -> Hail {
+        Hail { answer: Some(crypto.sign(key, Purpose::Word, self.digest())), ..self }
+    }
+
+    pub fn is_answered(&self, crypto: &Crypto, roster: &Roster) -> bool {
+        self.answer.is_some_and(|it| is_signed(crypto, roster, self.vessel, (self.digest(), it)))
+    }
+
+    fn digest(&self) -> Hash {
+        Hash::of("hail", &(self.vessel, self.nonce))
+    }
+}
+
+fn is_signed(
+    crypto: &Crypto,
+    roster: &Roster,
+    by: MemberId,
+    (digest, signature): (Hash, Signature),
+) -> bool {
+    roster.active(by).is_some_and(|member| {
+        crypto.verify(&Statement { key: member.key, purpose: Purpose::Word, digest, signature })
+    })
+}

@@ -1,0 +1,203 @@
+//! The latest sign of each member, and how long it counts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberId, MemberSet};
+
+use super::beacons::{Beacons, Date};
+use super::message::{Doubt, Sign, Tag};
+
+/// Nothing counts that can't be proved newer than this. What is left of the minute is for the read.
+const PROVEN_AGE_MAX: Duration = Duration::from_secs(58);
+/// A vessel signs every three seconds, so one sign may be late or lost.
+pub(super) const VESSEL_SPAN: Duration = Duration::from_secs(7);
+/// A platform signs every ten at most, so two may be.
+pub(super) const SOURCE_SPAN: Duration = Duration::from_secs(30);
+/// An author may be this much later than its reader to decide a head.
+const AUTHOR_LAG: Duration = Duration::from_secs(1);
+/// A reader that is further behind than this asks for the sign again.
+const EARLY_KEPT_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Signs {
+    pub beacons: Beacons,
+    held: BTreeMap<MemberId, Held>,
+    /// Those that cite no head known here, by neighbour and author, so that a liar's replay of an old
+    /// one can't push out one that is only a moment ahead.
+    early: BTreeMap<(MemberId, MemberId), (Sign, Duration)>,
+}
+
+struct Held {
+    sign: Sign,
+    date: Date,
+    came_at: Duration,
+}
+
+/// What a platform's signs say of a lockout.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Said {
+    Stands,
+    Doubt(Doubt),
+    /// Its sign counts, and is from before it knew of the lockout.
+    NotYet,
+    Nothing,
+}
+
+impl Signs {
+    /// The signature must have been checked.
+    pub fn take(&mut self, came_at: Duration, from: MemberId, sign: Sign) {
+        let author = sign.body.author;
+        let Some(date) = self.beacons.date(&sign.body.beacons) else {
+            self.early.insert((from, author), (sign, came_at));
+            return;
+        };
+        let rank = (date.head, sign.body.serial);
+        if self.held.get(&author).is_none_or(|it| rank > (it.date.head, it.sign.body.serial)) {
+            self.held.insert(author, Held { sign, date, came_at });
+        }
+    }
+
+    pub fn date_early(&mut self, now: Duration) {
+        for ((from, _), (sign, came_at)) in std::mem::take(&mut self.early) {
+            if now < came_at + EARLY_KEPT_FOR {
+                self.take(came_at, from, sign);
+            }
+        }
+    }
+
+    pub fn holds(&self, sign: &Sign) -> bool {
+        self.held.get(&sign.body.author).is_some_and(|it| it.sign.signature == sign.signature)
+            || self.early.values().any(|(it, _)| it.signature == sign.signature)
+    }
+
+    pub fn came_at(&self, author: MemberId) -> Option<Duration> {
+        self.held.get(&author).map(|it| it.came_at)
+    }
+
+    /// If it seems no older than `span`. In a stall no head is passed, so that proves nothing.
+    pub fn recent(&self, now: Duration, author: MemberId, span: Duration) -> Option<&Sign> {
+        self.held.get(&author).filter(|it| self.seems_within(now, it, span)).map(|it| &it.sign)
+    }
+
+    /// Those whose signs seem no older than `span`, and can be proved no older than a minute.
+    pub fn heard(&self, now: Duration, span: Duration) -> MemberSet {
+        let counts = |it: &&Held| self.seems_within(now, it, span) && it.is_proven(now, 0);
+        self.held.values().filter(counts).map(|it| it.sign.body.author).collect()
+    }
+
+    /// Those whose signs keep coming, whether or not the order has moved on to date them.
+    pub fn signing(&self, now: Duration) -> MemberSet {
+        let seems_new = |it: &&Held| self.seems_within(now, it, VESSEL_SPAN);
+        self.held.values().filter(seems_new).map(|it| it.sign.body.author).collect()
+    }
+
+    pub fn with_outdated_lists(&self, now: Duration) -> MemberSet {
+        let says_so = |it: &&Held| it.sign.body.is_list_outdated && now < it.came_at + SOURCE_SPAN;
+        self.held.values().filter(says_so).map(|it| it.sign.body.author).collect()
+    }
+
+    /// The time for which the plant had been quiet comes out of the same minute.
+    pub fn said(&self, now: Duration, platform: MemberId, lockout: Tag) -> Said {
+        let held = self.held.get(&platform).filter(|it| self.seems_within(now, it, SOURCE_SPAN));
+        let Some(held) = held else { return Said::Nothing };
+        let words = &held.sign.body.words;
+        match words.binary_search_by_key(&lockout, |it| it.0).map(|at| words[at].1) {
+            Ok(Ok(quiet_s)) if held.is_proven(now, quiet_s) => Said::Stands,
+            Ok(Ok(_)) if held.is_proven(now, 0) => Said::Doubt(Doubt::PlantSilent),
+            Ok(Ok(_)) => Said::Nothing,
+            Ok(Err(doubt)) => Said::Doubt(doubt),
+            Err(_) => Said::NotYet,
+        }
+    }
+
+    fn seems_within(&self, now: Duration, held: &Held, span: Duration) -> bool {
+        now < held.came_at + span && self.beacons.passed_for(now, held.date) < span + AUTHOR_LAG
+    }
+}
+
+impl Held {
+    fn is_proven(&self, now: Duration, quiet_s: u8) -> bool {
+        let quiet = Duration::from_secs(quiet_s.into());
+        self.date.made_after.is_some_and(|after| now + quiet < after + PROVEN_AGE_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::Signature;
+
+    use super::super::message::Body;
+    use super::super::rig::{at, head};
+    use super::*;
+
+    const PLATFORM: MemberId = MemberId(1);
+    const RELAY: MemberId = MemberId(2);
+    const LIAR: MemberId = MemberId(3);
+
+    fn sign(cites: u64, serial: u64, word: Result<u8, Doubt>) -> Sign {
+        let (beacons, words) = (vec![head(cites)], vec![(head(1000), word)]);
+        let (is_list_outdated, is_remote) = (false, false);
+        let body = Body { author: PLATFORM, beacons, serial, words, is_list_outdated, is_remote };
+        Sign { body, signature: Signature([0; 64]) }
+    }
+
+    /// Head n is decided at 3n seconds, and the proof is ten seconds behind.
+    fn run(signs: &mut Signs, heads: std::ops::RangeInclusive<u64>) {
+        heads.for_each(|n| signs.beacons.see(at(3 * n), head(n), at(3 * n).checked_sub(at(10))));
+    }
+
+    fn said(signs: &Signs, now: u64) -> Said {
+        signs.said(at(now), PLATFORM, head(1000))
+    }
+
+    #[test]
+    fn a_sign_that_was_held_back_counts_no_longer_than_if_it_had_come_at_once() {
+        let mut signs = Signs::default();
+        run(&mut signs, 1..=19);
+        signs.take(at(57), LIAR, sign(10, 0, Ok(0)));
+        run(&mut signs, 20..=21);
+        assert_eq!([said(&signs, 63), said(&signs, 64)], [Said::Stands, Said::Nothing]);
+    }
+
+    #[test]
+    fn in_a_stall_signs_keep_coming_and_soon_prove_nothing() {
+        let mut signs = Signs::default();
+        run(&mut signs, 1..=10);
+        signs.take(at(75), RELAY, sign(10, 0, Ok(0)));
+        assert_eq!([said(&signs, 77), said(&signs, 78)], [Said::Stands, Said::Nothing]);
+        assert!(signs.heard(at(78), VESSEL_SPAN).is_empty());
+        assert!(signs.signing(at(78)).contains(PLATFORM));
+    }
+
+    #[test]
+    fn a_quiet_plant_has_less_of_the_minute_left() {
+        let mut signs = Signs::default();
+        run(&mut signs, 1..=10);
+        signs.take(at(30), RELAY, sign(10, 0, Ok(30)));
+        let silent = Said::Doubt(Doubt::PlantSilent);
+        assert_eq!([said(&signs, 47), said(&signs, 48)], [Said::Stands, silent]);
+    }
+
+    #[test]
+    fn a_replay_undoes_no_doubt() {
+        let mut signs = Signs::default();
+        run(&mut signs, 1..=10);
+        signs.take(at(30), RELAY, sign(10, 8, Err(Doubt::Retracting)));
+        signs.take(at(31), LIAR, sign(10, 7, Ok(0)));
+        signs.take(at(31), LIAR, sign(9, 99, Ok(0)));
+        assert_eq!(said(&signs, 31), Said::Doubt(Doubt::Retracting));
+    }
+
+    #[test]
+    fn a_sign_from_a_moment_ahead_waits_for_its_head_whatever_a_liar_replays() {
+        let mut signs = Signs::default();
+        run(&mut signs, 5..=10);
+        signs.take(at(32), RELAY, sign(11, 9, Ok(0)));
+        signs.take(at(32), LIAR, sign(1, 0, Ok(0)));
+        assert_eq!(said(&signs, 32), Said::Nothing);
+        run(&mut signs, 11..=11);
+        signs.date_early(at(33));
+        assert_eq!(said(&signs, 33), Said::Stands);
+    }
+}

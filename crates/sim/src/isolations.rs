@@ -1,0 +1,236 @@
+//! Turbines whose plants, bridges and operators come and go, and the rule that their crews rely on.
+//!
+//! It keeps its own record of what each plant really said and when it was last heard. No honest host
+//! may call a turbine safe over a minute after that went wrong, and all must once it is put right.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewatch_ledger::{Decision, Lockout, Request, Retracted};
+use tidewatch_node::presence::{Listened, Report};
+
+use crate::{Fleet, Host, PROMISED, Violation};
+
+const MINUTE: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A plant, a bridge or an operator changes something once in so many looks.
+const CHANGE_ONE_IN: u32 = 40;
+/// A bridge hears its plant this often, and goes on reporting its connection however long that is ago.
+const PLANT_REPEATS_EVERY: Duration = Duration::from_secs(10);
+/// A request that has had no effect is made again.
+const RETRY_AFTER: Duration = Duration::from_secs(15);
+/// So that the crews' tokens can't end these lockouts.
+const TOKEN: &str = "plant";
+
+pub struct Isolations {
+    /// Looks at which the order said "isolated" somewhere, over a minute after that had stopped being known.
+    pub tempted: usize,
+    /// Looks at which a turbine was safe somewhere.
+    pub safe: usize,
+    sites: Vec<Site>,
+    look_at: Duration,
+    is_mended: bool,
+    rng: ChaCha8Rng,
+}
+
+struct Site {
+    turbine: String,
+    host: usize,
+    is_isolated: bool,
+    /// It has turned to "not isolated", and no node has taken that.
+    owes_retraction: bool,
+    /// None for a turbine whose operator gives its word by hand.
+    bridge: Option<Bridge>,
+    /// The last moment at which it was isolated, and all was there to tell if it had not been.
+    known_at: Duration,
+    ask_at: Duration,
+    /// The lost disks of its host that its operator has made sure of the turbine after.
+    disks_lost: usize,
+}
+
+struct Bridge {
+    is_running: bool,
+    is_plant_there: bool,
+    connection: u32,
+    /// When the plant last spoke, and whether that was "isolated" through this connection.
+    heard: (Duration, bool),
+}
+
+impl Isolations {
+    /// For a fleet with no register. The first turbine has no bridge.
+    pub fn new(fleet: &Fleet, seed: u64) -> Isolations {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let site = |number| {
+            let honest = fleet.hosts.iter().filter(|it| it.is_honest());
+            let heard = (Duration::ZERO, false);
+            let bridge = Bridge { is_running: true, is_plant_there: true, connection: 0, heard };
+            Site {
+                turbine: format!("W{number}"),
+                host: honest.choose(&mut rng).map_or(0, |it| it.index),
+                is_isolated: true,
+                owes_retraction: false,
+                bridge: (number > 0).then_some(bridge),
+                known_at: Duration::ZERO,
+                ask_at: Duration::ZERO,
+                disks_lost: 0,
+            }
+        };
+        let sites = (0..4).map(site).collect();
+        Isolations { tempted: 0, safe: 0, sites, look_at: Duration::ZERO, is_mended: false, rng }
+    }
+
+    pub fn look(&mut self, fleet: &mut Fleet) -> Result<(), Violation> {
+        let now = fleet.now();
+        if now < self.look_at {
+            return Ok(());
+        }
+        self.look_at = now + LOOK_EVERY;
+        for site in &mut self.sites {
+            if !self.is_mended && self.rng.random_ratio(1, CHANGE_ONE_IN) {
+                site.change(&mut self.rng);
+            }
+            site.work(fleet);
+            let is_unknown = now > site.known_at + MINUTE;
+            for host in fleet.hosts.iter().filter(|it| it.is_honest()) {
+                let is_safe = site.is_safe_at(host, now);
+                if is_safe && is_unknown {
+                    let (turbine, since) = (site.turbine.clone(), site.known_at);
+                    return Err(Violation::SafeOnSilence { host: host.index, turbine, since });
+                }
+                self.safe += usize::from(is_safe);
+                self.tempted +=
+                    usize::from(is_unknown && site.lockout_at(host).is_some_and(stands));
+            }
+        }
+        Ok(())
+    }
+
+    /// With the fleet healed, every plant comes back and says "isolated". That alone must be enough.
+    pub fn mend(&mut self, fleet: &mut Fleet) -> Result<(), Violation> {
+        self.is_mended = true;
+        for site in &mut self.sites {
+            site.is_isolated = true;
+            site.bridge.iter_mut().for_each(|it| (it.is_running, it.is_plant_there) = (true, true));
+        }
+        let until = fleet.now() + PROMISED;
+        loop {
+            self.look(fleet)?;
+            let members = || fleet.hosts.iter().filter(|it| fleet.audit().answers_for(it));
+            let readers = BTreeSet::from_iter(members().map(|it| it.index));
+            let sites = self.sites.iter().filter(|it| readers.contains(&it.host));
+            let mut pairs = sites.flat_map(|site| members().map(move |host| (site, host)));
+            match pairs.find(|(site, host)| !site.is_safe_at(host, fleet.now())) {
+                None => return Ok(()),
+                Some((site, host)) if fleet.now() >= until => {
+                    let known = host.node().zip(site.lockout_at(host));
+                    let known = known.map(|(it, live)| it.isolation(host.clock(fleet.now()))(live));
+                    let why = format!("{} is {known:?} at host {}", site.turbine, host.index);
+                    return Err(Violation::Stuck { limit: PROMISED, why });
+                }
+                Some(_) => fleet.run(LOOK_EVERY)?,
+            }
+        }
+    }
+}
+
+impl Site {
+    fn change(&mut self, rng: &mut impl Rng) {
+        match (&mut self.bridge, rng.random_range(0..3)) {
+            (Some(bridge), 0) => bridge.is_running = !bridge.is_running,
+            (Some(bridge), 1) => bridge.is_plant_there = !bridge.is_plant_there,
+            _ => {
+                self.is_isolated = !self.is_isolated;
+                self.owes_retraction |= !self.is_isolated;
+            }
+        }
+    }
+
+    fn work(&mut self, fleet: &mut Fleet) {
+        let now = fleet.now();
+        let is_heard = self.bridge.as_ref().is_none_or(|it| it.is_running && it.is_plant_there);
+        if let Some(bridge) = &mut self.bridge {
+            if !bridge.is_running || self.owes_retraction && is_heard {
+                (bridge.connection, bridge.heard.1) = (bridge.connection + 1, false);
+            } else if is_heard && now >= bridge.heard.0 + PLANT_REPEATS_EVERY {
+                bridge.heard = (now, self.is_isolated);
+            }
+        }
+        if self.is_isolated && is_heard && fleet.hosts[self.host].node().is_some() {
+            self.known_at = now;
+        }
+        let retraction = Decision::Retraction(Retracted::Turbine(self.turbine.clone()));
+        if self.owes_retraction && is_heard {
+            let answer = fleet.propose(self.host, Request::by(TOKEN, retraction));
+            self.owes_retraction = !matches!(answer, Some(Ok(_)));
+        }
+        self.report(&mut fleet.hosts[self.host], now);
+        if now >= self.ask_at
+            && let Some(decision) = self.next_step(&mut fleet.hosts[self.host], now)
+        {
+            self.ask_at = now + RETRY_AFTER;
+            let is_taken = fleet.propose(self.host, Request::by(TOKEN, decision));
+            if matches!(is_taken, Some(Ok(_)))
+                && self.lockout_at(&fleet.hosts[self.host]).is_some_and(stands)
+            {
+                self.disks_lost = fleet.hosts[self.host].disks_lost;
+            }
+        }
+    }
+
+    fn report(&self, host: &mut Host, now: Duration) {
+        let (clock, lockout) = (host.clock(now), self.lockout_at(host).map(|it| it.id));
+        let bridge = self.bridge.as_ref().filter(|it| it.is_running);
+        let Some((bridge, node)) = bridge.zip(host.node_mut()) else { return };
+        let turbines = vec![Listened {
+            turbine: self.turbine.clone(),
+            connection: Some(bridge.connection),
+            isolated: lockout.filter(|_| bridge.heard.1),
+            quiet: now - bridge.heard.0,
+        }];
+        let (bridge, made_after) = (self.turbine.clone(), clock.uptime);
+        let report = Report { bridge, made_after, turbines, sessions: BTreeSet::new() };
+        node.take_bridge_report(clock, report).expect("it is small");
+    }
+
+    /// The crew is sent only once the turbine has had a word, since this fleet asks for none.
+    fn next_step(&self, host: &mut Host, now: Duration) -> Option<Decision> {
+        let Some(live) = self.lockout_at(host).cloned() else {
+            return Some(Decision::Lockout { turbine: self.turbine.clone() });
+        };
+        let (lockout, after, clock) = (live.id, live.retraction, host.clock(now));
+        if live.isolation.is_some() && live.dispatch.is_none() {
+            return Some(Decision::Dispatch { lockout, crew: self.turbine.clone() });
+        }
+        let source = match &self.bridge {
+            _ if !self.is_isolated || self.owes_retraction => return None,
+            None if stands(&live) && self.disks_lost == host.disks_lost => return None,
+            None => None,
+            Some(it) if stands(&live) || !it.is_running || !it.heard.1 => return None,
+            Some(it) => {
+                let word = (Some(lockout), self.turbine.as_str());
+                Some(host.node_mut()?.take_plants_word(clock, word, it.connection)?)
+            }
+        };
+        Some(Decision::Isolation { lockout, after, source })
+    }
+
+    fn lockout_at<'a>(&self, host: &'a Host) -> Option<&'a Lockout> {
+        host.node()?.ledger().lockout_on(&self.turbine)
+    }
+
+    /// Whether or not that host is live, which only makes the rule stricter.
+    fn is_safe_at(&self, host: &Host, now: Duration) -> bool {
+        let both = host.node().zip(self.lockout_at(host));
+        // Another's crew may be sent before any word, and a fleet with no register then asks for none.
+        both.is_some_and(|(node, live)| {
+            live.isolation.is_some() && node.boardable(host.clock(now))(live)
+        })
+    }
+}
+
+fn stands(lockout: &Lockout) -> bool {
+    lockout.isolation.as_ref().is_some_and(|word| word.isolated)
+}

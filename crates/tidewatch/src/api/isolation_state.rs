@@ -1,0 +1,171 @@
+//! Whether a turbine is isolated, not isolated or unknown, as clients are told it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Hash, Now};
+use tidewatch_ledger::{Ledger, Lockout};
+use tidewatch_node::presence::{Doubt, Silence};
+use tidewatch_node::{Isolation, Node, PROOF_WAIT, Status};
+use tokio::time::{Instant, sleep};
+use utoipa::ToSchema;
+
+use super::freshness::{Staleness, Tense};
+use super::record::name;
+use super::{Api, Problem, Time};
+use crate::folder::tokens::Bearer;
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// What this node knows now. Unlike the lockout's `isolation`, which is the order's last word, it
+/// differs from node to node.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct IsolationState {
+    pub state: Isolated,
+    /// Only for `unknown`.
+    pub why: Option<WhyUnknown>,
+    pub since: Option<Time>,
+    /// The platform, or the person who proved it dead.
+    pub rests_on: Option<String>,
+    /// For people.
+    pub detail: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Isolated {
+    /// The last word is `true` and its source has been heard within a minute, or it is proved dead.
+    Isolated,
+    NotIsolated,
+    Unknown,
+    /// The register asks for no word, and nothing speaks against it.
+    NotNeeded,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WhyUnknown {
+    /// None has been given since the lockout, a removal or a refounding.
+    NoWord,
+    /// It was proved dead, for a time that is over.
+    Lapsed,
+    PlatformSilent,
+    BridgeSilent,
+    /// The bridge does not hear the plant, or the plant has not said it afresh since a gap.
+    PlantSilent,
+    /// The platform holds a `false` that is not yet final.
+    Retracting,
+    /// The platform may have lost a `false` with its disk.
+    DiskLost,
+    /// This node is not live, or is about to hear from the platform.
+    NotCurrent,
+}
+
+impl IsolationState {
+    pub(super) fn of(ledger: &Ledger, lockout: &Lockout, isolation: Isolation) -> IsolationState {
+        let (member, word) = (|id| name(ledger.roster(), id), lockout.isolation.as_ref());
+        let known = |state, detail: &str| {
+            let (why, since, rests_on) = (None, None, None);
+            IsolationState { state, why, since, rests_on, detail: detail.into() }
+        };
+        let unknown = |why, detail: &str| IsolationState {
+            why: Some(why),
+            ..known(Isolated::Unknown, detail)
+        };
+        match isolation {
+            Isolation::NotNeeded => known(Isolated::NotNeeded, "It needs no word of isolation."),
+            Isolation::Isolated { by } => IsolationState {
+                since: word.map(|it| it.said.into()),
+                rests_on: Some(member(by)),
+                ..known(Isolated::Isolated, &format!("{} says that it is isolated.", member(by)))
+            },
+            Isolation::ProvedDead(it) => {
+                let (by, second, until) = (it.by, it.countersigned_by, Time::from(it.until));
+                let detail =
+                    format!("{by} proved it dead, and {second} countersigned, until {until}.");
+                let (since, rests_on) = (Some(it.since.into()), Some(by));
+                IsolationState { since, rests_on, ..known(Isolated::Isolated, &detail) }
+            }
+            Isolation::NotIsolated => match word.filter(|it| !it.isolated) {
+                Some(word) => {
+                    let by = lockout.reported_by.clone().unwrap_or(member(word.by));
+                    let at = lockout.retraction.unwrap_or_default();
+                    let detail = format!("{by} says that it is NOT isolated, at position {at}.");
+                    let (since, rests_on) = (Some(word.said.into()), Some(by));
+                    IsolationState { since, rests_on, ..known(Isolated::NotIsolated, &detail) }
+                }
+                None => known(Isolated::NotIsolated, "A word that it is NOT isolated is pending."),
+            },
+            Isolation::NoWord => {
+                let after = lockout.retraction.map(|it| format!(" since position {it}"));
+                let after = after.unwrap_or_default();
+                let detail = format!("Its platform has NOT said that it is isolated{after}.");
+                unknown(WhyUnknown::NoWord, &detail)
+            }
+            Isolation::Lapsed { since } => IsolationState {
+                since: Some(since.into()),
+                ..unknown(WhyUnknown::Lapsed, "It was proved dead for a time that is over.")
+            },
+            Isolation::Unknown { platform, why, since, .. } => {
+                let (why, detail) = explain(why, &member(platform));
+                let (since, rests_on) = (Some(since.into()), Some(member(platform)));
+                IsolationState { since, rests_on, ..unknown(why, &detail) }
+            }
+        }
+    }
+}
+
+fn explain(silence: Silence, platform: &str) -> (WhyUnknown, String) {
+    let (why, detail) = match silence {
+        Silence::NotCurrent => {
+            (WhyUnknown::NotCurrent, "This node is not live, so it can't tell whether {} is heard.")
+        }
+        Silence::Awaited => (WhyUnknown::NotCurrent, "This node has yet to hear from {}."),
+        Silence::PlatformSilent => (WhyUnknown::PlatformSilent, "Its platform {} is not heard."),
+        Silence::Doubt(Doubt::BridgeSilent) => {
+            (WhyUnknown::BridgeSilent, "The bridge to its plant at {} is not heard.")
+        }
+        Silence::Doubt(Doubt::PlantSilent) => {
+            (WhyUnknown::PlantSilent, "Its plant is silent at {}, or has not said so since a gap.")
+        }
+        Silence::Doubt(Doubt::Retracting) => {
+            (WhyUnknown::Retracting, "{} holds a word that it is NOT isolated.")
+        }
+        Silence::Doubt(Doubt::DiskLost) => {
+            (WhyUnknown::DiskLost, "{} has lost its disk, and must be given the word again.")
+        }
+    };
+    (why, detail.replace("{}", platform))
+}
+
+impl Api {
+    /// As [`Api::read_latest`]. A plain read also waits for the signs that are on their way, for the
+    /// lockouts that are `of_interest` and have a crew.
+    pub(super) async fn read_isolation<T: Send + 'static>(
+        &self,
+        (bearer, staleness): (&Bearer, Staleness),
+        of_interest: impl FnOnce(&Node) -> BTreeSet<Hash> + Send + 'static,
+        read: impl FnOnce(&mut Node, &Status, Now) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        if staleness.stale {
+            return self.read(Tense::Present, staleness, read).await;
+        }
+        let deadline = Instant::now() + PROOF_WAIT;
+        let first = move |node: &mut Node, _: &_, now| Ok(awaited(node, now, of_interest(node)));
+        let mut ids = self.read_latest(bearer, staleness, first).await?;
+        while !ids.is_empty() && Instant::now() + LOOK_EVERY < deadline {
+            sleep(LOOK_EVERY).await;
+            let again = self.node.with(move |node, now, _| awaited(node, now, ids));
+            ids = self.limits.in_turn(Some(&bearer.name), again).await?;
+        }
+        self.limits.in_turn(Some(&bearer.name), self.read(Tense::Present, staleness, read)).await
+    }
+}
+
+fn awaited(node: &Node, now: Now, ids: BTreeSet<Hash>) -> BTreeSet<Hash> {
+    let crewed =
+        node.ledger().lockouts().filter(|it| it.dispatch.is_some() && ids.contains(&it.id));
+    let isolation = node.isolation(now);
+    crewed.filter(|it| isolation(it).is_awaited()).map(|it| it.id).collect()
+}
