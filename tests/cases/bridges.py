@@ -519,8 +519,8 @@ def opcua_retraction_beside_a_turbine_that_the_register_lacks(site):
     source = start_turbine(site) + "isolated = 'nsu=urn:example:wind;s=Isolated'\n"
     serve = f"[serve]\nhost = '{site.block}.201'\nport = 4840\nturbines = ['T050']\n"
     start_opcua(site, serve + source + source.replace("T042", "T050"))
-    # It does not trust the turbine, and so can't hear it.
-    is_ordered = bool(within(30, lambda: not site.is_safe("T042", "p002")))
+    trust_the_refused(site)
+    is_ordered = bool(within(30, lambda: not site.is_safe("T042", "p002") and site.plants_retractions("T042")))
     return is_ordered, f"T042's word was {'' if is_ordered else 'not '}taken back. {site.log('opcua')[-300:]}"
 
 
@@ -618,7 +618,7 @@ def opcua_server_says_that_it_has_failed(site):
         return False, f"its server's state is Failed. Whether T042 is safe to board, and its reading's quality: {shown()}"
     tell(site, "turbine", "State Running")
     until("its reading again", lambda: shown()[1] == "good")
-    return edges.stays_unsafe(site, "its server runs again, with its old word. Then")
+    return bool(within(30, lambda: shown() == (True, "good"))), f"its server runs again, and is read afresh: {shown()}"
 
 
 # A retraction from before the lockout
@@ -631,7 +631,6 @@ def stuck_story(site, saw_false=True, earlier_lockout=False, retracts=True):
         tell(site, "turbine", "Isolated true")
     start_opcua(site, settings)
     trust_the_refused(site)
-    until("the bridge to listen", lambda: site.value("p001/bridges"))
     if saw_false:
         until("its first false", lambda: site.plants_retractions("T042"))
         tell(site, "turbine", "Isolated true")
@@ -819,12 +818,12 @@ def power_cut_story(site, true_is_ordered):
     site.end("broker")
     site.start_broker()
     site.start_bridge(*WORDS)
-    retraction = within(30, lambda: site.state("T042")["retraction"])
-    if not retraction or site.is_safe("T042"):
-        return False, f"the broker lost the plant's NOT isolated. The retraction is {retraction}, and safe_to_board is {site.is_safe('T042')}"
-    site.publish("isolated/T042", json.dumps({"lockout": lockout, "isolated": True, "after": retraction}).encode(), "-q", "1", "-r")
+    until("the old word to fall", lambda: not site.is_safe("T042", "p002"), 30)
+    if not (said := edges.stays_unsafe(site, "the broker lost the plant's NOT isolated. Then"))[0]:
+        return said
+    site.say("T042", lockout, True)
     is_safe = bool(within(30, lambda: site.is_safe("T042")))
-    return is_safe, f"the old word was taken back. After the plant's answer, safe_to_board is {is_safe}"
+    return is_safe, f"the old word counted for nothing. After the plant's next, safe_to_board is {is_safe}"
 
 
 @case
@@ -864,6 +863,7 @@ def first_false_lost_before_the_lockout(site):
     # It comes back for a moment, in which the bridge does not.
     site.start_broker()
     site.say("T043", None, False)
+    site.repeat("isolated/T043", '{"isolated": false}')
     site.end("broker")
     site.start_broker()
     site.running["bridge"].send_signal(signal.SIGCONT)
@@ -895,11 +895,6 @@ def dead_bridge_story(site, harm, word_by="plant"):
 @case
 def bridge_stays_dead_and_the_disk_is_lost(site):
     return dead_bridge_story(site, lambda: shutil.rmtree(site.dir / "fleet/p001/data"), "operator")
-
-
-@case
-def bridge_stays_dead_and_the_list_of_bridges_is_damaged(site):
-    return dead_bridge_story(site, lambda: (site.dir / "fleet/p001/listeners.json").write_text("[["), "operator")
 
 
 @case
@@ -954,6 +949,7 @@ def bridge_is_stuck_on_its_log(site):
 def bridge_dies_again_and_again(site):
     edges.isolated_over_mqtt(site)
     until("the word at p002", lambda: site.is_safe("T042", "p002"))
+    site.hush()
     site.end("bridge")
     for _ in range(15):
         site.start_bridge(*WORDS)
@@ -967,8 +963,7 @@ def bridge_dies_again_and_again(site):
 def next_lockout_with_the_bridge_still_dead(site):
     listened_to(site, "T043")
     site.end("bridge")
-    until("the retraction", lambda: not site.is_safe("T043", "p002"))
-    give_the_word(site, "T043")
+    until("it to be unknown", lambda: not site.is_safe("T043", "p002"))
     site.must("clear", "C3", *SAM, node="p001")
     site.must("release", "T043", *SAM, node="p001")
     site.crew_sent("T043", "C3")
@@ -1026,19 +1021,18 @@ def node_dies_again_and_again(site):
 
 
 @case
-def retraction_for_a_dead_bridge_is_lost_with_the_disk(site):
+def bridge_dies_in_a_cut_and_the_disk_is_lost(site):
     listened_to(site, "T042")
     give_the_word(site, "T042")
     cut(site)
     site.end("bridge")
-    until("the retraction", lambda: any(it.get("turbine") == "T042" for it in site.get("/v1/pending?stale=true")["pending"]))
-    time.sleep(3)
+    time.sleep(15)
     site.end("p001")
     shutil.rmtree(site.dir / "fleet/p001/data")
     heal()
     site.start("p001")
     site.await_live("p001")
-    return turns_unsafe(site, "T042", "its bridge is dead, and the node has lost its retraction. Then")
+    return turns_unsafe(site, "T042", "its bridge is dead, and the node has lost all memory of it. Then")
 
 
 def early_backup_story(site, turbine):
@@ -1071,7 +1065,6 @@ def second_opcua_bridge_hides_the_death_of_the_first(site):
     (site.dir / "second.toml").write_text(f"pki = 'second'\n[[source]]\nname = 'T042'\nurl = 'opc.tcp://{site.block}.209:4840/'\n"
                                           "isolated = 'nsu=urn:example:wind;s=Isolated'")
     site.spawn("second", [edges.BIN / "tidewatch-opcua", "second.toml"], site.bridge_env())
-    until("its retraction", lambda: not site.is_safe("T042"))
     time.sleep(5)
     give_the_word(site, "T042")
     site.end("opcua")
@@ -1122,14 +1115,12 @@ def true_at_the_end_of_a_long_queue(site):
     site.publish("isolated/T042", said(True), "-q", "1")
     slowly = Meddler(site, lambda path: path == "/v1/turbines/T043/isolation" and time.sleep(0.3))
     site.spawn("bridge", site.bridge_command, {**site.bridge_env(), "TIDEWATCH_URL": slowly.url})
-    word = until("a word", lambda: site.get("/v1/lockouts/T042")["lockout"]["isolation"])
-    if word["isolated"]:
+    until("the queue", lambda: site.log("bridge").count("isolated=false") == 50 or site.is_safe("T042"), 120)
+    if within(10, lambda: site.get("/v1/lockouts/T042")["lockout"]["isolation"]):
         return False, "a true that had waited in the broker was passed on"
-    time.sleep(3)
-    retraction = site.get("/v1/lockouts/T042")["lockout"]["retraction"]
-    site.publish("isolated/T042", json.dumps({"lockout": lockout, "after": retraction, "isolated": True}).encode(), "-q", "1")
+    site.say("T042", lockout, True)
     is_heard = bool(within(30, lambda: site.is_safe("T042")))
-    return is_heard, f"the plant was asked again, and its answer was {'' if is_heard else 'not '}passed on"
+    return is_heard, f"the plant said it afresh, and that was {'' if is_heard else 'not '}passed on"
 
 
 @case
@@ -1164,11 +1155,10 @@ def bridges_that_have_gone_leave_no_room(site):
 
 
 @case
-def control_a_retired_bridge_is_taken_off_the_list(site):
+def control_an_operators_word_retires_a_dead_bridge(site):
     listened_to(site, "T043")
     site.end("bridge")
-    until("the retraction", lambda: not site.is_safe("T043", "p002"))
-    site.call("POST", "/v1/observed", {"updates": [{"key": "p001/bridges", "delete": True}]})
+    until("it to be unknown", lambda: not site.is_safe("T043", "p002"))
     give_the_word(site, "T043")
     site.must("clear", "C3", *SAM, node="p001")
     site.must("release", "T043", *SAM, node="p001")
@@ -2162,7 +2152,7 @@ def late_story(site, delay):
     def carry(source, sink):
         try:
             while data := source.recv(65536):
-                if b"heard by the bridge" in data and b'"status"' not in data and not held.is_set():
+                if b'"after"' in data and b'"connection"' in data and not held.is_set():
                     held.set()
                     time.sleep(delay)
                     sink.sendall(data)

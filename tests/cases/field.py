@@ -385,7 +385,8 @@ def tls_story(site, trusted, host=None, wanted="subscribed"):
     site.start_broker(settings=f"listener 8883 {host.strip('[]')}\ncertfile broker.pem\nkeyfile broker.key\n")
     work = "--broker", f"{host}:8883", "--broker-ca", "trusted.pem", "--map", "scada/=p001/"
     site.spawn("bridge", [edges.BIN / "tidewatch", "mqtt", *work], site.bridge_env())
-    said = until("the bridge", lambda: site.log("bridge").partition("\n")[1] and site.log("bridge").splitlines()[0])
+    is_outcome = lambda line: "subscribed" in line or "held up" in line
+    said = until("the bridge", lambda: next(filter(is_outcome, site.log("bridge").splitlines()), None))
     return wanted in said, f"the bridge says: {said}"
 
 

@@ -5,7 +5,8 @@
 //!
 //! Nor does it name a retraction, and one that stays true says nothing new. It answers a retraction
 //! only if it was read to be false after that, and has turned true since. That goes for one from
-//! before the lockout too, which only the order shows.
+//! before the lockout too, which only the order shows. One that stays true does confirm a word that stands,
+//! so a gap or a restart clears by itself.
 
 use std::convert::Infallible;
 use std::time::Instant;
@@ -13,7 +14,7 @@ use std::time::Instant;
 use anyhow::Result;
 use opcua::client::Session;
 use opcua::types::{AttributeId, StatusCode, Variant};
-use tidewatch::bridge::{IsolationWord, LOOK_EVERY, View, Watch, Word};
+use tidewatch::bridge::{IsolationWord, LOOK_EVERY, Reporter, View, Watch, Word};
 use tidewatch::client::Client;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::REFOUNDING_STEP;
@@ -30,7 +31,6 @@ pub struct Follower<'a> {
     answered: Option<Answered>,
     /// A lockout, and whether the turbine has answered every retraction from before it.
     earlier: Option<(Hash, bool)>,
-    was_isolated: bool,
 }
 
 /// If the turbine is true now, it has answered every retraction up to here.
@@ -53,6 +53,7 @@ impl<'a> Follower<'a> {
     pub fn new(
         node: &'a Client,
         watch: &'a Watch,
+        reporter: &Reporter,
         turbine: &'a str,
         variable: &'a Address,
     ) -> Self {
@@ -61,18 +62,14 @@ impl<'a> Follower<'a> {
             watch,
             turbine,
             variable,
-            word: IsolationWord::on(turbine, watch),
+            word: IsolationWord::on(turbine, watch, reporter),
             answered: None,
             earlier: None,
-            was_isolated: false,
         }
     }
 
-    /// After each session that ends, or does not begin. Silence is a fault like any other.
+    /// After each session that ends, or does not begin.
     pub fn lose_source(&mut self) {
-        if std::mem::take(&mut self.was_isolated) {
-            (self.answered, self.earlier) = (None, None);
-        }
         self.word.lose_plant();
         self.word.give(self.node, self.watch.view().as_deref(), Instant::now() + LOOK_EVERY);
     }
@@ -81,34 +78,37 @@ impl<'a> Follower<'a> {
         let id = self.variable.resolve(session).await?;
         let (mut last_status, mut was_stale) = (None, false);
         loop {
-            let view = self.watch.view();
+            let (view, asked) = (self.watch.view(), Some(Instant::now()));
             let read = browse::read(session, &id, AttributeId::Value);
             let (data, is_running) = tokio::try_join!(read, browse::is_running(session))?;
             let status = if is_running { data.status() } else { StatusCode::BadOutOfService };
-            if last_status.replace(status) != Some(status) && !status.is_good() {
-                tracing::warn!(turbine = self.turbine, %status, "its isolation can't be read");
+            let isolated = match data.value {
+                Some(Variant::Boolean(isolated)) if status.is_good() => Some(isolated),
+                _ => None,
+            };
+            if last_status.replace(status) != Some(status) && isolated.is_none() {
+                tracing::warn!(turbine = self.turbine, %status, "it gives no good boolean for its isolation");
             }
-            // A turbine that can't tell is not isolated.
-            let isolated = status.is_good() && data.value == Some(Variant::Boolean(true));
             let lockout = view.as_ref().and_then(|it| it.lockout_on(self.turbine));
             let retraction = lockout.and_then(|it| it.retraction);
-            if status.is_good() && data.value == Some(Variant::Boolean(false)) {
+            if isolated == Some(false) {
                 self.answered =
                     view.as_ref().map(|it| Answered { position: it.position(), retraction });
                 self.earlier = lockout.map(|it| (it.id, true));
-            } else if self.was_isolated && !isolated {
-                // To come back from a fault is no change of the turbine's.
-                (self.answered, self.earlier) = (None, None);
             }
             // Only a refounding shortens the order, and it gives those positions out again.
             let end = view.as_ref().filter(|it| it.is_current()).map(|it| it.position());
             self.answered.take_if(|it| end.is_some_and(|end| end < it.position));
-            self.was_isolated = isolated;
-            let word = self.meaning(isolated, view.as_deref());
-            let is_stale = match word {
-                Some(word) => matches!(word, Word::Isolated { after, .. } if after != retraction),
-                None => lockout.is_some_and(|it| self.earlier == Some((it.id, false))),
-            };
+            let word = isolated.and_then(|it| self.meaning(it, view.as_deref()));
+            let stands = lockout.and_then(|it| it.isolation.as_ref()).is_some_and(|it| it.isolated);
+            let is_stale = isolated == Some(true)
+                && !stands
+                && match word {
+                    Some(word) => {
+                        matches!(word, Word::Isolated { after, .. } if after != retraction)
+                    }
+                    None => lockout.is_some_and(|it| self.earlier == Some((it.id, false))),
+                };
             if !std::mem::replace(&mut was_stale, is_stale) && is_stale {
                 let remedy = "It must turn false and true again, or an operator give the word";
                 tracing::warn!(
@@ -116,9 +116,11 @@ impl<'a> Follower<'a> {
                     "its true does not answer the last retraction. {remedy}"
                 );
             }
-            match word {
-                Some(word) => _ = self.word.hear(word),
-                None => self.word.forget(),
+            let confirmation = lockout.map(|it| Word::StillIsolated { lockout: it.id });
+            match word.or(confirmation) {
+                _ if isolated.is_none() => self.word.lose_plant(),
+                Some(word) => _ = self.word.hear(word, asked),
+                None => self.word.listen(asked),
             }
             self.word.give(self.node, view.as_deref(), Instant::now() + LOOK_EVERY);
             tokio::time::sleep(LOOK_EVERY).await;

@@ -20,7 +20,7 @@ use std::thread;
 
 use anyhow::{Result, bail, ensure};
 use clap::Parser;
-use tidewatch::bridge::{self, Watch, Writer, for_ever};
+use tidewatch::bridge::{self, Reporter, Watch, Writer, for_ever};
 use tidewatch::cli::print;
 use tidewatch::client::Connection;
 use tidewatch::logging;
@@ -64,7 +64,9 @@ fn main() -> Result<()> {
     }
     // Its folder tells it from another on the same node, and outlasts its certificate.
     let folder = Hash::of("bridge", &pki.canonicalize()?.to_string_lossy());
-    let watch = &Watch::start(node, &format!("opcua.{}", print::short(folder)));
+    let start_reports = || Reporter::start(node, format!("opcua.{}", print::short(folder)));
+    let reporter = &(!sources.is_empty()).then(start_reports).unwrap_or_default();
+    let watch = &Watch::start(node);
     let dropped_key = format!("{name}/opcua/dropped");
     let writer = &Writer::new(node, dropped_key, *stale_after_s);
 
@@ -86,7 +88,7 @@ fn main() -> Result<()> {
                 threads.spawn(|| for_ever(&format!("reading {}", source.name), run));
             }
             let Some(variable) = &source.isolated else { continue };
-            let mut word = isolation::Follower::new(node, watch, &source.name, variable);
+            let mut word = isolation::Follower::new(node, watch, reporter, &source.name, variable);
             let run = move || {
                 let failure =
                     block_on(session::run(source, identity, async |it| word.follow(it).await));

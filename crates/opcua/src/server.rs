@@ -17,6 +17,7 @@ use opcua::types::{
     DataTypeId, DataValue, DateTime, MessageSecurityMode, NodeId, ObjectId, QualifiedName,
     StatusCode, VariableTypeId, Variant,
 };
+use tidewatch::api::Isolated;
 use tidewatch::bridge::{State, TurbineState, Watch};
 
 use crate::config::Serve;
@@ -30,10 +31,19 @@ type Nodes = InMemoryNodeManager<Values>;
 type Field = (&'static str, DataTypeId, fn(&TurbineState) -> Variant);
 
 /// Each boolean is a permission, so a client that takes no value for false errs on the safe side.
-const FIELDS: [Field; 5] = [
+const FIELDS: [Field; 6] = [
     ("State", DataTypeId::String, |it| format!("{:?}", it.state).to_lowercase().into()),
     ("Free", DataTypeId::Boolean, |it| (it.state == State::Free).into()),
     ("SafeToBoard", DataTypeId::Boolean, |it| it.safe_to_board.into()),
+    ("Isolation", DataTypeId::String, |it| {
+        match it.isolation {
+            Isolated::Isolated => "isolated",
+            Isolated::NotIsolated => "not_isolated",
+            Isolated::Unknown => "unknown",
+            Isolated::NotNeeded => "not_needed",
+        }
+        .into()
+    }),
     ("Lockout", DataTypeId::String, |it| {
         it.lockout.map_or(String::new(), |id| id.to_string()).into()
     }),

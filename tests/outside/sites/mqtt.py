@@ -125,6 +125,10 @@ def give_words(trial, plant, office, turbine, lockout, dispatch):
     plant.publish(WORDS + turbine, "rubbish", "-r")
     expect("after what can't be read", False)
     plant.say(turbine, **word)
+    expect("after the true is said afresh", True)
+    plant.say(turbine, isolated=False)
+    expect("after another false", False)
+    plant.say(turbine, **word)
     expect("after the old true again", False)
     with plant.bridge_killed():
         plant.say(turbine, **word | last_retraction())

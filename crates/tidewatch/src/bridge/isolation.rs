@@ -5,9 +5,9 @@
 //! retraction that it names, so the order refuses one that has been overtaken, however often a
 //! broker or a restart brings it back. It also waits for a current node.
 //!
-//! A plant that can't be heard may be saying "not isolated", so its silence takes back the word that
-//! stands. It does so once: an operator who has made sure may then give the word in its place. The node
-//! does the same for a bridge that is dead, and for a turbine that has had no word to take back.
+//! Only a real "not isolated" is proposed as that. Silence, a gap and a word that can't be read end the
+//! *connection* that is [reported](super::reports), and the fleet then calls the turbine unknown until the
+//! plant has said "isolated" afresh.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::has_same_readings;
 
-use super::{Backoff, View, Watch};
+use super::{Backoff, Hearing, Reporter, View, Watch};
 use crate::api::{Lockout, OrderPage, Outcome, Record};
 use crate::cli::print::segment;
 use crate::client::{Client, ClientError};
@@ -33,8 +33,10 @@ const NOT_OURS: [u16; 4] = [400, 404, 409, 422];
 const REFUSALS_MAX: u32 = 20;
 const REFUSED_WAIT: Duration = Duration::from_secs(2);
 
-/// The reason in the record for a retraction that is not the plant's own.
-const IN_DOUBT: &str = "the plant may have said NOT isolated unheard";
+/// No node counts on a word that is older.
+const WORD_LIFE: Duration = Duration::from_secs(30);
+/// Longer than a plant takes to repeat its word.
+const REPEAT_WAIT: Duration = Duration::from_secs(15);
 
 type Answer = Result<Record, ClientError>;
 type Retractions = Result<Vec<Record>, ClientError>;
@@ -42,8 +44,24 @@ type Retractions = Result<Vec<Record>, ClientError>;
 /// What a plant has said of a turbine.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Word {
-    Isolated { lockout: Hash, after: Option<u64> },
+    Isolated {
+        lockout: Hash,
+        after: Option<u64>,
+    },
+    /// It confirms an "isolated" that stands, and answers no retraction.
+    StillIsolated {
+        lockout: Hash,
+    },
     NotIsolated,
+}
+
+impl Word {
+    fn confirms(self) -> Option<Hash> {
+        match self {
+            Word::Isolated { lockout, .. } | Word::StillIsolated { lockout } => Some(lockout),
+            Word::NotIsolated => None,
+        }
+    }
 }
 
 /// A part of the order: from after a position, or from its start, to an entry or further.
@@ -57,13 +75,16 @@ enum Span {
 pub struct IsolationWord {
     turbine: String,
     watch: Watch,
+    reporter: Reporter,
+    /// A span in which no word of the plant was missed, and its word did not change.
+    connection: Option<u32>,
     heard: Option<Word>,
-    /// What was heard had waited in a broker, which may have lost what came after it.
-    is_old: bool,
+    /// The plant was there after this.
+    said_after: Option<Instant>,
+    /// The name in a "not isolated" of unknown age, and when that came.
+    old_retraction: Option<(String, Instant)>,
     /// The plant has said "not isolated", and the node has yet to be asked to save that.
     owes_retraction: bool,
-    /// It is the plant's own word that is owed or being saved, and not just a doubt.
-    is_said: bool,
     /// The plant's name for it in its last such word, if that has other readings than the node's.
     said_as: Option<String>,
     /// The node's answers to come, by whether they are to "isolated". Its disk may hang, and the plant
@@ -76,11 +97,6 @@ pub struct IsolationWord {
     patient_until: Instant,
     /// Its last proposal failed. The next is not waited for, since that may go on for good.
     has_failed: bool,
-    is_silent: bool,
-    /// By its change the node knows of a gap, however short.
-    connection: u32,
-    /// The plant has fallen silent, and the node has yet to show whether anyone's word stood.
-    is_in_doubt: bool,
     /// What it has proposed, until the view shows the outcome.
     awaited: Vec<Record>,
     /// The node's answers to come on those, for which it may have to read that disk.
@@ -93,23 +109,22 @@ pub struct IsolationWord {
 }
 
 impl IsolationWord {
-    pub fn on(turbine: &str, watch: &Watch) -> IsolationWord {
+    pub fn on(turbine: &str, watch: &Watch, reporter: &Reporter) -> IsolationWord {
         IsolationWord {
             turbine: turbine.into(),
             watch: watch.clone(),
+            reporter: reporter.clone(),
+            connection: None,
             heard: None,
-            is_old: false,
+            said_after: None,
+            old_retraction: None,
             owes_retraction: false,
-            is_said: false,
             said_as: None,
             answers: BTreeMap::new(),
             refused: None,
             asked_at: None,
             patient_until: Instant::now(),
             has_failed: false,
-            is_silent: false,
-            connection: rand::random(),
-            is_in_doubt: false,
             awaited: Vec::new(),
             looks: None,
             retractions: None,
@@ -118,25 +133,26 @@ impl IsolationWord {
         }
     }
 
-    /// For a plant whose "not isolated" may have been lost before the bridge started.
-    pub fn in_doubt(self) -> IsolationWord {
-        IsolationWord { is_in_doubt: true, ..self }
-    }
-
     /// Says whether it is a change. A plant that goes on saying "not isolated" has said it once.
-    pub fn hear(&mut self, word: Word) -> bool {
-        let is_change = self.heard.replace(word) != Some(word);
-        if is_change && word == Word::NotIsolated {
-            (self.owes_retraction, self.is_said, self.refused) = (true, true, None);
+    pub fn hear(&mut self, word: Word, said_after: Option<Instant>) -> bool {
+        let last = self.heard.replace(word);
+        let is_retraction = word == Word::NotIsolated && last != Some(word);
+        if is_retraction {
+            (self.owes_retraction, self.refused) = (true, None);
             self.watch.owe_retraction(&self.turbine);
         }
-        (self.is_silent, self.is_old) = (false, false);
-        is_change
+        let is_changed = |it: Hash| Some(it) != word.confirms();
+        if is_retraction || last.and_then(Word::confirms).is_some_and(is_changed) {
+            self.connection = None;
+        }
+        self.connection.get_or_insert_with(rand::random);
+        (self.said_after, self.old_retraction) = (said_after, None);
+        last != Some(word)
     }
 
     /// As [`IsolationWord::hear`]. A retraction is proposed under the plant's own `name`, since only the
     /// order knows all that it could mean.
-    pub fn hear_as(&mut self, name: &str, word: Word) -> bool {
+    pub fn hear_as(&mut self, name: &str, word: Word, said_after: Option<Instant>) -> bool {
         let is_like = |it: &String| has_same_readings(it, name);
         if word == Word::NotIsolated && !is_like(&self.turbine) {
             // Under another name it may have been said of fewer.
@@ -146,17 +162,26 @@ impl IsolationWord {
         } else if !self.owes_retraction() {
             self.said_as = None;
         }
-        self.hear(word)
+        self.hear(word, said_after)
     }
 
     pub fn says_not_isolated(&self) -> bool {
         self.heard == Some(Word::NotIsolated)
     }
 
-    /// What was last heard may not be the plant's last word. If it is "isolated", that is taken back in
-    /// place of being passed on, so that the plant is asked again.
-    pub fn doubt_what_was_heard(&mut self) {
-        self.is_old = true;
+    /// The plant said "not isolated" at some time, perhaps long before the "isolated" that stands. The
+    /// turbine is then unknown, and this is proposed unless the plant soon says otherwise.
+    pub fn hear_old_retraction(&mut self, name: &str) {
+        if self.heard.is_none() {
+            self.old_retraction.get_or_insert_with(|| (name.into(), Instant::now()));
+        }
+    }
+
+    fn weigh_old_retraction(&mut self, may_be_answered: bool) {
+        let is_due = |it: &mut (_, Instant)| !may_be_answered || it.1.elapsed() >= REPEAT_WAIT;
+        if let Some((name, _)) = self.old_retraction.take_if(is_due) {
+            self.hear_as(&name, Word::NotIsolated, None);
+        }
     }
 
     pub fn owes_retraction(&self) -> bool {
@@ -164,19 +189,22 @@ impl IsolationWord {
     }
 
     /// The plant is listened to, and has said nothing that counts.
-    pub fn forget(&mut self) {
-        (self.heard, self.is_silent) = (None, false);
+    pub fn listen(&mut self, said_after: Option<Instant>) {
+        (self.heard, self.said_after) = (None, said_after);
+        self.connection.get_or_insert_with(rand::random);
     }
 
-    /// The plant can't be listened to.
+    /// The plant can't be heard, or can't tell.
     pub fn lose_plant(&mut self) {
-        if !std::mem::replace(&mut self.is_silent, true) {
-            self.connection = rand::random();
-            match self.heard.take() {
-                Some(Word::Isolated { .. }) => self.owes_retraction = true,
-                _ => self.is_in_doubt = true,
-            }
+        (self.connection, self.heard, self.said_after) = (None, None, None);
+    }
+
+    fn hearing(&self) -> Hearing {
+        if self.owes_retraction() || self.old_retraction.is_some() {
+            return Hearing::default();
         }
+        let isolated = self.heard.and_then(Word::confirms);
+        Hearing { connection: self.connection, isolated, said_after: self.said_after }
     }
 
     /// Whether every retraction after one position is its own, the `last` among them. One that is
@@ -217,7 +245,11 @@ impl IsolationWord {
     /// fails, so that the plant is listened to while the node is away.
     pub fn give(&mut self, node: &Client, view: Option<&View>, patient_until: Instant) {
         self.patient_until = patient_until;
-        self.watch.listens(&self.turbine, (!self.is_silent).then_some(self.connection));
+        let has_word = |it: &&Lockout| it.isolation.as_ref().is_some_and(|word| word.isolated);
+        self.weigh_old_retraction(
+            view.is_none_or(|view| view.lockouts_on(&self.turbine).iter().any(has_word)),
+        );
+        self.reporter.hears(&self.turbine, self.hearing());
         if let Err(error) = self.try_to_give(node, view) {
             self.backoff.tell(error.context(self.turbine.clone()));
         }
@@ -231,6 +263,7 @@ impl IsolationWord {
     /// For a turbine that is not known to be this platform's. Fails if the node knows it not to be. It
     /// never waits, since a refusal takes seconds.
     pub fn give_as_a_stranger(&mut self, node: &Client, may_ask: bool) -> Result<()> {
+        self.weigh_old_retraction(false);
         let outcome =
             match may_ask && self.refused.is_none_or(|(_, at)| at.elapsed() >= REFUSED_WAIT) {
                 true => self.retract_if_owed(node),
@@ -257,40 +290,37 @@ impl IsolationWord {
         self.take_answer(true, Duration::ZERO)?;
         let Some(view) = view.filter(|_| self.answers.is_empty()) else { return Ok(()) };
         self.follow(node, view)?;
-        if self.is_in_doubt {
-            let stands = view.lockouts_on(&self.turbine).into_iter().any(|live| {
-                live.isolation.as_ref().is_some_and(|word| word.isolated)
-                    || view.is_being_isolated(live)
-            });
-            self.owes_retraction |= stands;
-            self.is_in_doubt = !stands && !view.is_current();
-        }
         let lockout = view.lockout_on(&self.turbine).filter(|_| self.awaited.is_empty());
-        let is_believed = |live| is_believed_isolated(live) || view.is_being_isolated(live);
+        let is_fresh = self.said_after.is_some_and(|at| at.elapsed() < WORD_LIFE);
+        // A turbine that is proved dead may have said "not isolated" last, before it was switched off.
+        let is_believed = |live: &Lockout| {
+            is_believed_isolated(live)
+                || view.is_being_isolated(live)
+                || is_fresh && live.proved_dead.is_some()
+        };
         match (self.heard, lockout) {
             // Someone else has said that it is, and the plant has not.
             (Some(Word::NotIsolated), _)
                 if self.awaited.is_empty()
                     && view.lockouts_on(&self.turbine).into_iter().any(is_believed) =>
             {
-                (self.owes_retraction, self.is_said) = (true, true);
+                self.owes_retraction = true;
             }
             (Some(Word::Isolated { lockout, after }), Some(live))
                 if live.id == lockout
                     && live.retraction.is_none_or(|last| after == Some(last))
                     && !live.isolation.as_ref().is_some_and(|word| word.isolated)
+                    // A machine can't overrule a person.
+                    && live.reported_by.is_none()
                     && view.is_current()
-                    && self.watch.is_heeded(&self.turbine, self.connection)
-                    && !self.owes_retraction =>
+                    && is_fresh
+                    && let Some(connection) = self.hearing().connection
+                    && self.reporter.has_told_of(connection) =>
             {
                 let word = json!({
-                    "isolated": true, "lockout": lockout, "after": after,
-                    "connection": self.connection,
+                    "isolated": true, "lockout": lockout, "after": after, "connection": connection,
                 });
-                match self.is_old {
-                    true => self.owes_retraction = true,
-                    false => self.propose(node, word)?,
-                }
+                self.propose(node, word)?;
             }
             _ => {}
         }
@@ -301,9 +331,8 @@ impl IsolationWord {
         self.take_answer(false, Duration::ZERO)?;
         if self.owes_retraction && !self.answers.contains_key(&false) {
             self.watch.owe_retraction(&self.turbine);
-            (self.owes_retraction, self.is_in_doubt) = (false, false);
-            let reason = (!self.is_said).then_some(IN_DOUBT);
-            self.propose(node, json!({"isolated": false, "reason": reason}))?;
+            self.owes_retraction = false;
+            self.propose(node, json!({"isolated": false}))?;
         }
         Ok(())
     }
@@ -311,7 +340,7 @@ impl IsolationWord {
     fn propose(&mut self, node: &Client, word: Value) -> Result<()> {
         let (node, isolated) = (node.clone(), word["isolated"] == true);
         let (turbine, said_as) = (self.turbine.clone(), self.said_as.clone());
-        let said_as = said_as.filter(|_| !isolated && self.is_said);
+        let said_as = said_as.filter(|_| !isolated);
         let post = move |name: &str| {
             node.post(&format!("/v1/turbines/{}/isolation", segment(name)), &word)
         };
@@ -340,7 +369,6 @@ impl IsolationWord {
         let record = answer?;
         tracing::info!(turbine = self.turbine, isolated, "proposed the plant's word");
         if !isolated && !self.owes_retraction {
-            self.is_said = false;
             self.watch.settle_retraction(&self.turbine);
         }
         if !self.own.contains(&record.id) {

@@ -8,6 +8,7 @@ mod down;
 mod gone;
 mod isolation;
 mod overflow;
+mod reports;
 mod turbines;
 mod writer;
 
@@ -20,6 +21,7 @@ use anyhow::{Result, ensure};
 pub use self::down::{Down, is_shared};
 pub use self::isolation::{IsolationWord, Word};
 pub use self::overflow::Overflow;
+pub use self::reports::{Hearing, Reporter};
 pub use self::turbines::{LOOK_EVERY, State, TurbineState, View, Watch, turbines};
 pub use self::writer::{Change, Writer, check_texts};
 use crate::api::{Identity, Status};

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,19 +15,13 @@ use serde::Serialize;
 use tidewatch_fleet::Hash;
 use tidewatch_ledger::{has_same_readings, is_same_name};
 
-use crate::api::{LISTENING_EVERY, Listened, Listening, Lockout, Lockouts, Register, Turbine};
+use crate::api::{Isolated, Lockout, Lockouts, Register, Time, Turbine, WhyUnknown};
 use crate::client::{Client, ClientError};
 
 /// Well under the time that a decision takes.
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A few looks may be slow without a false alarm.
 const AGE_MAX: Duration = LOOK_EVERY.saturating_mul(6);
-/// The node is no longer told of a turbine whose listener has not come round for this long.
-const ROUND_MAX: Duration = LISTENING_EVERY.saturating_mul(2);
-/// The same for one that has no connection, and may wait several times for each that it tries.
-const ATTEMPT_MAX: Duration = Duration::from_secs(15);
-/// Half the time in which a node gives up on a bridge.
-const HEEDED_FOR: Duration = LISTENING_EVERY.saturating_mul(5);
 
 /// The turbines that a bridge speaks for: all that those named could mean, or else those of its platform.
 pub fn turbines(node: &Client, platform: &str, named: &[String]) -> Result<Vec<String>> {
@@ -56,16 +50,15 @@ pub fn turbines(node: &Client, platform: &str, named: &[String]) -> Result<Vec<S
     Ok(all)
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
     Locked,
     Free,
-    #[default]
     Unknown,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct TurbineState {
     pub turbine: String,
     pub state: State,
@@ -73,12 +66,26 @@ pub struct TurbineState {
     /// The position of the lockout's last retraction, for the plant to name.
     pub retraction: Option<u64>,
     pub crew: Option<String>,
+    /// It is unknown unless the turbine is locked.
+    pub isolation: Isolated,
+    pub isolation_why: Option<WhyUnknown>,
+    pub isolation_since: Option<Time>,
     pub safe_to_board: bool,
 }
 
 impl TurbineState {
     pub fn unknown(turbine: &str) -> TurbineState {
-        TurbineState { turbine: turbine.into(), ..TurbineState::default() }
+        TurbineState {
+            turbine: turbine.into(),
+            state: State::Unknown,
+            lockout: None,
+            retraction: None,
+            crew: None,
+            isolation: Isolated::Unknown,
+            isolation_why: None,
+            isolation_since: None,
+            safe_to_board: false,
+        }
     }
 }
 
@@ -127,15 +134,21 @@ impl View {
             // It may be locked out under a new name, or be any of several that are.
             None if self.rows(turbine) == 0 || !self.lockouts_on(turbine).is_empty() => unknown,
             None => TurbineState { state: State::Free, ..unknown },
-            Some(lockout) => TurbineState {
-                state: State::Locked,
-                lockout: Some(lockout.id),
-                retraction: lockout.retraction,
-                crew: (lockout.dispatch.as_ref().map(|dispatch| dispatch.crew.clone()))
-                    .or_else(|| lockout.holds.iter().find_map(|hold| hold.crew.clone())),
-                safe_to_board: self.answer.safe_to_board.contains(&lockout.turbine),
-                ..unknown
-            },
+            Some(lockout) => {
+                let isolation = self.answer.isolation_states.get(&lockout.turbine);
+                TurbineState {
+                    state: State::Locked,
+                    lockout: Some(lockout.id),
+                    retraction: lockout.retraction,
+                    crew: (lockout.dispatch.as_ref().map(|dispatch| dispatch.crew.clone()))
+                        .or_else(|| lockout.holds.iter().find_map(|hold| hold.crew.clone())),
+                    isolation: isolation.map_or(Isolated::Unknown, |it| it.state),
+                    isolation_why: isolation.and_then(|it| it.why),
+                    isolation_since: isolation.and_then(|it| it.since),
+                    safe_to_board: self.answer.safe_to_board.contains(&lockout.turbine),
+                    ..unknown
+                }
+            }
         }
     }
 }
@@ -144,8 +157,6 @@ impl View {
 #[derive(Clone, Default)]
 pub struct Watch {
     known: Arc<Mutex<Known>>,
-    has_news: Arc<Condvar>,
-    pub(super) bridge: Arc<str>,
 }
 
 #[derive(Default)]
@@ -153,39 +164,11 @@ struct Known {
     view: Option<Arc<View>>,
     /// The turbines with a retraction that the view may lack, and when the node saved it, if it has.
     retracted: BTreeMap<String, Option<Instant>>,
-    /// For each turbine whose plant is listened to, the connection, if there is one, and when that
-    /// was last said.
-    connections: BTreeMap<String, (Option<u32>, Instant)>,
-    /// Those that the node has in no doubt, and when it was asked.
-    heeded: BTreeMap<String, (Option<u32>, Instant)>,
-    /// When the node last answered a report, if only to refuse a part of it.
-    told_at: Option<Instant>,
-    /// Whether the next report is waited for.
-    is_urged: bool,
-}
-
-impl Known {
-    /// Without those whose threads are stuck.
-    fn listening(&self) -> Vec<Listened> {
-        let lively = self.connections.iter().filter(|(_, (connection, at))| {
-            at.elapsed() < connection.map_or(ATTEMPT_MAX, |_| ROUND_MAX)
-        });
-        lively
-            .map(|(it, &(connection, _))| Listened {
-                turbine: it.clone(),
-                connection,
-                ..Listened::default()
-            })
-            .collect()
-    }
 }
 
 impl Watch {
-    /// It also tells the node that this `bridge` lives, for as long as it listens.
-    pub fn start(node: &Client, bridge: &str) -> Watch {
-        let watch = Watch { bridge: bridge.into(), ..Watch::default() };
-        let (to, reader) = (node.clone(), watch.clone());
-        thread::spawn(move || super::for_ever("telling the node", || reader.report(&to)));
+    pub fn start(node: &Client) -> Watch {
+        let watch = Watch::default();
         let (node, writer) = (node.clone(), watch.clone());
         thread::spawn(move || super::for_ever("watching lockouts", || writer.follow(&node)));
         watch
@@ -203,63 +186,12 @@ impl Watch {
         }
     }
 
-    fn report(&self, node: &Client) -> Result<Infallible> {
-        loop {
-            self.known().is_urged = false;
-            let (asked, turbines) = (Instant::now(), self.known().listening());
-            let told =
-                Listening { bridge: self.bridge.to_string(), turbines, ..Listening::default() };
-            if !told.turbines.is_empty() {
-                let answer = node.post::<Listening>("/v1/listening", &told);
-                if matches!(answer, Ok(_) | Err(ClientError::Problem(_))) {
-                    self.known().told_at = Some(Instant::now());
-                    self.has_news.notify_all();
-                }
-                let heeded = answer?.turbines.into_iter();
-                self.known().heeded =
-                    heeded.map(|it| (it.turbine, (it.connection, asked))).collect();
-            }
-            let is_told = |known: &mut Known| !known.is_urged && known.listening() == told.turbines;
-            drop(self.has_news.wait_timeout_while(self.known(), LISTENING_EVERY, is_told));
-        }
-    }
-
     fn known(&self) -> MutexGuard<'_, Known> {
         self.known.lock().expect("no holder panics")
     }
 
     pub fn view(&self) -> Option<Arc<View>> {
         self.known().view.clone()
-    }
-
-    /// Call it in every round of listening.
-    pub(crate) fn listens(&self, turbine: &str, connection: Option<u32>) {
-        let last = self.known().connections.insert(turbine.into(), (connection, Instant::now()));
-        if last.is_none_or(|(last, _)| last != connection) {
-            self.has_news.notify_all();
-        }
-    }
-
-    /// Whether the node has been told, since then, that the bridge listens.
-    pub(crate) fn has_told(&self, since: Instant) -> bool {
-        self.known().told_at >= Some(since)
-    }
-
-    /// The same, but if it has not, it is told now and given a moment to answer.
-    pub(crate) fn tell(&self, since: Instant) -> bool {
-        if !self.has_told(since) {
-            self.known().is_urged = true;
-            self.has_news.notify_all();
-            let is_untold = |known: &mut Known| known.told_at < Some(since);
-            drop(self.has_news.wait_timeout_while(self.known(), LOOK_EVERY, is_untold));
-        }
-        self.has_told(since)
-    }
-
-    /// Whether the node would take back a word that was given now, if this connection then ended.
-    pub(super) fn is_heeded(&self, turbine: &str, connection: u32) -> bool {
-        let is_it = |&(it, at): &(_, Instant)| it == Some(connection) && at.elapsed() < HEEDED_FOR;
-        self.known().heeded.get(turbine).is_some_and(is_it)
     }
 
     pub(super) fn owe_retraction(&self, turbine: &str) {
@@ -274,7 +206,10 @@ impl Watch {
         let Known { view, retracted, .. } = &*self.known();
         let mut state =
             view.as_ref().map_or_else(|| TurbineState::unknown(turbine), |it| it.state(turbine));
-        state.safe_to_board &= !retracted.keys().any(|it| is_same_name(it, turbine));
+        if state.state == State::Locked && retracted.keys().any(|it| is_same_name(it, turbine)) {
+            (state.isolation, state.safe_to_board) = (Isolated::NotIsolated, false);
+            (state.isolation_why, state.isolation_since) = (None, None);
+        }
         state
     }
 }

@@ -11,6 +11,7 @@ mod laps;
 pub mod mapping;
 pub mod outbound;
 mod payload;
+mod probes;
 mod replays;
 pub mod sparkplug;
 mod tls;
@@ -33,7 +34,7 @@ use self::mapping::Mapping;
 use self::outbound::Bookmark;
 use self::replays::Saved;
 use self::turbines::{Isolations, Ours};
-use crate::bridge::{self, Down, Overflow, Watch, Writer, for_ever};
+use crate::bridge::{self, Down, Overflow, Reporter, Watch, Writer, for_ever};
 use crate::cli::print;
 use crate::client::{Client, Connection, state_dir};
 use crate::files;
@@ -76,7 +77,7 @@ pub struct Args {
     #[arg(long, group = "work", value_name = "TOPIC/", value_parser = prefix)]
     #[arg(env = "TIDEWATCH_MQTT_STATE")]
     state: Option<String>,
-    /// Take the plant's word at TOPIC/TURBINE on whether it is isolated.
+    /// Take the plant's word at TOPIC/TURBINE on whether it is isolated. It must repeat that every 10 s.
     // Off, since whoever can publish there then speaks for the platform. It spares a person giving
     // the word, so set it where the broker lets only the plant do so. The gain was not measured.
     // See journal/what-a-plant-is-told.md.
@@ -166,6 +167,16 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             ensure!(!mapping.covers(own), "{own} is not for readings, and --map covers it");
         }
     }
+    if !args.map.is_empty() {
+        tracing::warn!(
+            "a broker that crashes can raise a cleared alarm again, as an `insert` has no time"
+        );
+    }
+    if !args.sparkplug.is_empty() {
+        tracing::warn!(
+            "keep aliases fixed: if a birth that moves one is lost, values go to wrong keys"
+        );
+    }
     let _name = claim_name(served.first_fleet, &bridge)?;
     let outbound = args.publish.as_ref().zip(args.bookmark.as_ref());
     let folder = args.notes.clone().unwrap_or_else(|| state_dir().join("mqtt"));
@@ -176,9 +187,11 @@ pub fn command(args: &Args) -> Result<ExitCode> {
         (!args.map.is_empty()).then(notes).transpose()?;
     }
     let ((turbines, sought), watch) = &match args.state.is_some() || args.isolation.is_some() {
-        true => (find_turbines(node, name, args)?, Watch::start(node, &format!("mqtt.{bridge}"))),
+        true => (find_turbines(node, name, args)?, Watch::start(node)),
         false => Default::default(),
     };
+    let start_reports = || Reporter::start(node, format!("mqtt.{bridge}"));
+    let reporter = &writes.then(start_reports).unwrap_or_default();
     let ours = &Ours::new(turbines, &args.turbine);
     let writer = || Writer::new(node, format!("{name}/mqtt/malformed"), args.stale_after);
     let (writer, counter) = (&writer(), &writer());
@@ -228,7 +241,7 @@ pub fn command(args: &Args) -> Result<ExitCode> {
             threads.spawn(move || for_ever("following the register", run));
         }
         if let Some(prefix) = &args.isolation {
-            let mut isolations = Isolations::of(ours, watch);
+            let mut isolations = Isolations::of(ours, watch, reporter);
             let run = move || isolations.follow(counter, broker, prefix);
             threads.spawn(|| counter.count_for_ever());
             threads.spawn(|| for_ever("bringing word of isolation", run));

@@ -1,4 +1,4 @@
-//! Each turbine's two retained topics: its state going out, and its isolation coming in.
+//! Each turbine's two topics: its state going out, and its isolation coming in.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -13,21 +13,19 @@ use tidewatch_ledger::{canonical, has_same_readings, is_same_name};
 
 use super::broker::{Broker, Delivery, KEEP_ALIVE, Message, OnDisconnect};
 use super::payload;
+use super::probes::Probes;
 use crate::api::{ANY_TURBINE, Time};
-use crate::bridge::{IsolationWord, LOOK_EVERY, TurbineState, View, Watch, Word, Writer};
+use crate::bridge::{
+    Hearing, IsolationWord, LOOK_EVERY, Reporter, TurbineState, View, Watch, Word, Writer,
+};
 
 /// A broker that crashes sends no wills, and may come back with what it had retained. So a state
 /// lasts only this long, and is said again several times within it.
 const STATE_LIFE: Duration = KEEP_ALIVE.saturating_mul(2);
 const REPEAT_EVERY: Duration = Duration::from_secs(STATE_LIFE.as_secs() / 3);
 
-/// For a plant that is never quiet. A queue is read in far less.
-const BACKLOG_MAX: Duration = Duration::from_secs(10);
-const RETAINED_WITHIN: Duration = LOOK_EVERY.saturating_mul(2);
-/// Fewer than the 20 that Mosquitto sends ahead in MQTT 3.1.1.
-const UNACKNOWLEDGED_MAX: usize = 16;
-/// Another broker sends only one, and the plant is unheard until that is acknowledged. So this is how
-/// long a node that believes in the bridge has, to save a retraction.
+/// A broker may send only one message ahead, and the plant is unheard until that is acknowledged. So this
+/// is how long a node that answers has, to save a retraction.
 const WITHHELD_MAX: Duration = Duration::from_secs(2);
 /// Each holds one of the token's connections, which its own turbines need too.
 const STRANGERS_ASKING_MAX: usize = 16;
@@ -71,12 +69,16 @@ struct Said {
     after: Option<u64>,
 }
 
-/// A `false` needs nothing else, so the rest is looked at only for a `true`.
+/// A `false` needs nothing else, and is taken however it is spelt. A `true` must be exact.
 fn word_in(message: &Message) -> Result<Word> {
-    let said: Value = serde_json::from_str(&payload::text(message.payload()?)?)?;
-    if !said["isolated"].as_bool().context("it has no boolean `isolated`")? {
+    let text = payload::text(message.payload()?)?;
+    let said = serde_json::from_str(&text).unwrap_or(Value::String(text));
+    let word = said.get("isolated").unwrap_or(&said);
+    let spelt = word.as_str().map_or_else(|| word.to_string(), str::to_lowercase);
+    if ["false", "0"].contains(&spelt.as_str()) {
         return Ok(Word::NotIsolated);
     }
+    ensure!(said["isolated"] == true, "it has no boolean `isolated`");
     let Said { lockout, after } = Said::deserialize(said)?;
     Ok(Word::Isolated { lockout, after })
 }
@@ -127,24 +129,31 @@ pub struct Isolations<'a> {
     words: BTreeMap<String, IsolationWord>,
     ours: &'a Ours,
     watch: &'a Watch,
+    reporter: &'a Reporter,
+    /// To the broker.
+    connection: Option<u32>,
+    /// A broker may hang up on a probe, so one that never came back is not followed by another at once.
+    probes: bool,
 }
 
 impl<'a> Isolations<'a> {
-    pub fn of(ours: &'a Ours, watch: &'a Watch) -> Isolations<'a> {
-        let mut isolations = Isolations { words: BTreeMap::new(), ours, watch };
+    pub fn of(ours: &'a Ours, watch: &'a Watch, reporter: &'a Reporter) -> Isolations<'a> {
+        let words = BTreeMap::new();
+        let mut all = Isolations { words, ours, watch, reporter, connection: None, probes: true };
         // The node knows them by these spellings, whatever the plant's are.
-        ours.names().iter().for_each(|turbine| _ = isolations.word_on(turbine));
-        isolations
+        ours.names().iter().for_each(|turbine| _ = all.word_on(turbine));
+        all
     }
 
     fn word_on(&mut self, turbine: &str) -> (&String, &mut IsolationWord) {
         let is_it = |it: &str| has_same_readings(it, turbine);
         if !self.words.keys().any(|it| is_it(it)) {
-            // Nothing tells what the broker has been through while the bridge was away.
-            let mut word = IsolationWord::on(turbine, self.watch).in_doubt();
+            let mut word = IsolationWord::on(turbine, self.watch, self.reporter);
             let mut alike = self.words.iter().filter(|(it, _)| is_same_name(it, turbine));
             if self.ours.has(turbine) && alike.any(|(_, other)| other.says_not_isolated()) {
-                word.hear(Word::NotIsolated);
+                word.hear(Word::NotIsolated, None);
+            } else if self.connection.is_some() {
+                word.listen(None);
             }
             self.words.insert(turbine.into(), word);
         }
@@ -168,66 +177,60 @@ impl<'a> Isolations<'a> {
             asking += usize::from(word.asking().0);
         }
         writer.note_dropped(&dropped);
+        // The register may give the platform a turbine while the bridge is away.
+        let hearing = Hearing { connection: self.connection, ..Hearing::default() };
+        let sought = self.ours.named.iter().filter(|it| self.ours.meant_by(it).is_empty());
+        let any = self.ours.named.is_empty().then_some(ANY_TURBINE);
+        sought.map(String::as_str).chain(any).for_each(|it| self.reporter.hears(it, hearing));
     }
 
-    /// The register may give the platform a turbine while the bridge is away.
-    fn listen_for_any(&self, connection: Option<u32>) {
-        if self.ours.named.is_empty() {
-            self.watch.listens(ANY_TURBINE, connection);
-        }
-        let has_own_word = |it: &String| self.words.contains_key(it) && self.ours.has(it);
-        let sought = self.ours.named.iter().filter(|it| !has_own_word(it));
-        sought.for_each(|turbine| self.watch.listens(turbine, connection));
-    }
-
-    /// A broker that is lost may have taken a retraction with it.
     pub fn follow(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
         let failure = self.listen(writer, broker, prefix);
-        self.ours.names().iter().for_each(|turbine| self.word_on(turbine).1.lose_plant());
+        self.connection = None;
+        self.words.values_mut().for_each(IsolationWord::lose_plant);
         let view = self.watch.view();
-        self.listen_for_any(None);
         self.give(writer, |_| view.as_deref());
         failure
     }
 
     /// The broker's queue brings the retractions that were made while the bridge was away, and keeps
-    /// each until the node has saved it, unless that would leave the plant unheard. If the bridge then
-    /// dies, the node retracts for the gap. A `true` from before this connection is never passed on.
+    /// each until the node has saved it, unless that would leave the plant unheard. A `true` counts only
+    /// from when it is known to have been said.
     fn listen(&mut self, writer: &Writer, broker: &Broker, prefix: &str) -> Result<Infallible> {
         let session = broker.connect("isolation", OnDisconnect::Queue)?;
-        self.words.values_mut().for_each(IsolationWord::forget);
-        let (connected, mut subscribed, mut owed_since) = (Instant::now(), None, None);
-        let (mut unacknowledged, mut heard, connection) = (Vec::new(), connected, rand::random());
-        let mut is_queue_read = false;
+        let mut probes = Probes::at(format!("{}/isolation", broker.own_topic()));
+        let is_probing = self.probes;
+        self.probes = !is_probing;
+        let filters = [format!("{prefix}#")].into_iter();
+        session
+            .requests
+            .subscribe(filters.chain(is_probing.then(|| probes.topic.clone())).collect())?;
+        self.connection = Some(rand::random());
+        self.words.values_mut().for_each(|word| word.listen(None));
+        let (mut unacknowledged, mut heard, mut owed_since) = (Vec::new(), Instant::now(), None);
         loop {
-            self.listen_for_any(Some(connection));
+            if is_probing && unacknowledged.is_empty() {
+                probes.send_if_due(&session)?;
+            }
             let awaited = Instant::now();
             let messages = session.messages(LOOK_EVERY)?;
             if !messages.is_empty() {
                 heard = Instant::now();
+            // The answer to a request ends a wait too, and may overtake the queue.
+            } else if unacknowledged.is_empty() && awaited.elapsed() >= LOOK_EVERY {
+                probes.published_after = Some(awaited);
             }
             let (mut changed, mut dropped) = (BTreeSet::new(), Vec::new());
             for message in &messages {
-                // What is retained comes behind the queue, unless it is sent at QoS 0.
-                is_queue_read |= subscribed.is_some() && message.is_retained && message.id != 0;
-                let is_old = message.is_retained || !is_queue_read;
-                if let Err(why) = self.hear(message, is_old, prefix, &mut changed) {
+                if message.topic == probes.topic {
+                    self.probes |= probes.hear(message);
+                } else if let Err(why) =
+                    self.hear(message, probes.published_after, prefix, &mut changed)
+                {
                     dropped.push((message.topic.as_str(), format!("{why:#}")));
                 }
             }
-            // Only behind the queue, since a broker drops what is retained too if that is full.
-            let is_quiet = messages.is_empty() && unacknowledged.is_empty();
-            // The answer to the subscription ends a wait too, and may overtake the queue.
-            is_queue_read |= is_quiet && awaited.elapsed() >= LOOK_EVERY;
-            if subscribed.is_none() && (is_quiet || connected.elapsed() >= BACKLOG_MAX) {
-                session.requests.subscribe(vec![format!("{prefix}#")])?;
-                subscribed = Some(Instant::now());
-            }
-            // Until that has come, a `true` may be far from the latest word.
-            let view = self
-                .watch
-                .view()
-                .filter(|_| subscribed.is_some_and(|at| at.elapsed() >= RETAINED_WITHIN));
+            let view = self.watch.view();
             // After a pause, its retraction or the end of the connection may be right behind it.
             self.give(writer, |turbine| view.as_deref().filter(|_| !changed.contains(turbine)));
             writer.note_dropped(&dropped);
@@ -235,13 +238,11 @@ impl<'a> Isolations<'a> {
             // One that the node refuses for good must not have the broker stop sending, or slow down.
             let is_owed = self.words.values().any(IsolationWord::owes_retraction);
             owed_since = is_owed.then(|| owed_since.unwrap_or_else(Instant::now));
-            let is_overdue = owed_since.is_some_and(|at| self.watch.has_told(at + WITHHELD_MAX));
+            let is_overdue =
+                owed_since.is_some_and(|at| self.reporter.is_answered(at + WITHHELD_MAX));
             // What came since the node last answered stays with the broker.
-            let is_node_there = || !unacknowledged.is_empty() && self.watch.tell(heard);
-            if !is_owed
-                || unacknowledged.len() >= UNACKNOWLEDGED_MAX
-                || is_overdue && is_node_there()
-            {
+            let is_node_there = || !unacknowledged.is_empty() && self.reporter.await_answer(heard);
+            if !is_owed || is_overdue && is_node_there() {
                 unacknowledged.drain(..).try_for_each(|id| session.requests.acknowledge(id))?;
             }
         }
@@ -250,7 +251,7 @@ impl<'a> Isolations<'a> {
     fn hear(
         &mut self,
         message: &Message,
-        is_old: bool,
+        said_after: Option<Instant>,
         prefix: &str,
         changed: &mut BTreeSet<String>,
     ) -> Result<()> {
@@ -266,19 +267,22 @@ impl<'a> Isolations<'a> {
             ensure!(is_plain, "it could mean {}", meant.join(" or "));
             Ok(said)
         });
-        let heard = *said.as_ref().unwrap_or(&Word::NotIsolated);
-        if meant.is_empty() || heard != Word::NotIsolated && meant.len() > 1 {
+        let is_true = matches!(said, Ok(Word::Isolated { .. }));
+        if meant.is_empty() || is_true && meant.len() > 1 {
             meant = vec![named.into()];
         }
         for turbine in &meant {
             let (turbine, word) = self.word_on(turbine);
-            if word.hear_as(named, heard) {
-                changed.insert(turbine.clone());
-            }
-            if is_old {
-                word.doubt_what_was_heard();
+            match said {
+                Ok(Word::NotIsolated) if message.is_retained => word.hear_old_retraction(named),
+                _ if message.is_retained => {}
+                Ok(_) if is_true && said_after.is_none() => word.listen(None),
+                Ok(said) => {
+                    changed.extend(word.hear_as(named, said, said_after).then(|| turbine.clone()))
+                }
+                Err(_) => word.lose_plant(),
             }
         }
-        said.map(drop).context("it is taken for NOT isolated")
+        said.map(drop).context("its isolation is unknown until it speaks again")
     }
 }

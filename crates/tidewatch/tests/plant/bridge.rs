@@ -514,7 +514,7 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
     let mut bridge = plant.bridge_for(&work);
     bridge.prints("subscribed");
     let (mut named, mut dropped) = (Value::Null, 0);
-    for plant_says in [None, Some(r#"{"lockout": null, "isolated": false}"#), Some("rubbish")] {
+    for plant_says in [None, Some(r#"{"lockout": null, "isolated": false}"#), Some("false")] {
         say(&isolated(&named));
         is_ordered(true);
         match plant_says {
@@ -524,10 +524,6 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
             }
         }
         let retraction = is_ordered(false);
-        if plant_says == Some("rubbish") {
-            dropped += 1;
-            until("the count", || plant.value("p001/mqtt/malformed") == dropped);
-        }
 
         // As a broker that crashed would bring it back.
         drop(bridge);
@@ -535,8 +531,9 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
         bridge = plant.bridge_for(&work);
         until("the state", || plant.retained("state/T1")["retraction"] == retraction);
         bridge.prints("subscribed");
-        // Until then it takes no `true` at all.
+        // The plant goes on repeating it.
         thread::sleep(Duration::from_secs(1));
+        say(&isolated(&named));
         for _ in 0..2 {
             plant.publish("isolated/T2", "true");
             dropped += 1;
@@ -545,6 +542,33 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
         assert_eq!(bridge.lines_with("the plant's word"), [""; 0]);
         named = retraction;
     }
+}
+
+#[test]
+fn a_gap_orders_nothing_and_only_a_fresh_word_ends_it() {
+    let plant = Plant::new();
+    let (_broker, node) = (plant.broker(""), plant.fleet.client(0));
+    let work = ["--isolation", "isolated/", "--turbine", "T1"];
+    let word = json!({"lockout": decide(&node, lockout("T1"))["id"], "isolated": true}).to_string();
+    let seen = || node.get::<Value>("/v1/lockouts/T1").unwrap_or_default();
+    let say_until_isolated = || {
+        until("the word", || {
+            plant.publish("isolated/T1", &word);
+            seen()["isolation_state"]["state"] == "isolated"
+        });
+    };
+    let bridge = plant.bridge_for(&work);
+    say_until_isolated();
+    let position = node.get::<Value>("/v1/status").unwrap()["position"].clone();
+
+    drop(bridge);
+    plant.publish("isolated/T1", &word);
+    let _bridge = plant.bridge_for(&work);
+    until("the gap", || seen()["isolation_state"]["why"] == "plant_silent");
+    thread::sleep(Duration::from_secs(3));
+    assert_eq!(seen()["isolation_state"]["state"], "unknown");
+    say_until_isolated();
+    assert_eq!(node.get::<Value>("/v1/status").unwrap()["position"], position);
 }
 
 #[test]

@@ -100,21 +100,22 @@ fn a_turbine_that_will_not_encrypt_is_not_read() {
 }
 
 #[test]
-fn a_turbines_word_of_isolation_is_ordered_and_taken_back_when_it_cannot_tell() {
+fn a_turbines_word_of_isolation_is_ordered_and_is_unknown_while_it_cannot_tell() {
     let (fleet, address) = (Fleet::live(1), own_address(4840));
     let (mut server, node) = (turbine(fleet.dir.path(), address, &[]), fleet.client(0));
     let bridge = bridge(&fleet, &source(address, "isolated = 'nsu=urn:example:wind;s=Isolated'"));
     trust_the_refused(&fleet);
     bridge.prints("proposed the plant's word");
     decide(&node, lockout("T042"));
-    for (said, isolated) in [("true", true), ("false", false), ("true", true), ("bad", false)] {
+    let (yes, no) = (("true", "isolated"), ("false", "not_isolated"));
+    for (said, state) in [yes, no, yes, ("bad", "unknown"), yes] {
         server.type_line(&format!("Isolated {said}"));
-        until("the word", || {
+        until(state, || {
             let situation: Value = node.get("/v1/lockouts/T042").unwrap_or_default();
-            situation["lockout"]["isolation"]["isolated"] == isolated
+            situation["isolation_state"]["state"] == state
         });
     }
-    assert_eq!(bridge.lines_with("proposed the plant's word").len(), 5);
+    assert_eq!(bridge.lines_with("proposed the plant's word").len(), 4);
 }
 
 #[test]
@@ -139,12 +140,12 @@ fn a_turbine_answers_its_operators_retraction_only_by_turning_false_and_true_aga
     let bridge = start();
     bridge.prints("does not answer");
     server.type_line("Isolated bad");
-    until("its retraction", || proposals(&bridge) == 1);
+    bridge.prints("no good boolean");
     server.type_line("Isolated true");
     until("it to be read", || bridge.lines_with("does not answer").len() == 2);
     assert!(!is_isolated());
     server.type_line("Isolated false");
-    until("its retraction", || proposals(&bridge) == 2);
+    until("its retraction", || proposals(&bridge) == 1);
     server.type_line("Isolated true");
     until("the word", is_isolated);
 }

@@ -1,0 +1,145 @@
+#!/usr/bin/env python3
+"""Stories of what a bridge hears, and what the fleet makes of its silence. They are played on the site of edges.py."""
+
+import json
+import signal
+import sys
+import time
+
+import edges
+from bridges import PLANT, SCADA, tell
+from edges import ISOLATED, UNKNOWN, WORDS, board, comes_to, start_opcua, stays_unsafe, trust_the_refused, until, within
+
+CASES = {}
+
+
+def case(story):
+    CASES[story.__name__] = story
+    return story
+
+
+def all_hold(*steps):
+    """Each is played only if those before it have held."""
+    for step in steps:
+        if not (said := step())[0]:
+            break
+    return said
+
+
+def stays_isolated(site, after):
+    time.sleep(20)
+    return comes_to(site, ISOLATED, after, 1)
+
+
+# Isolation
+
+
+@case
+def opcua_bridge_restart(site):
+    settings = edges.isolated_over_opcua(site)
+    board(site)
+    site.end("opcua", signal.SIGTERM)
+    start_opcua(site, settings)
+    return stays_isolated(site, "after a restart, with the plant still isolated")
+
+
+@case
+def mqtt_bridge_restart_beside_an_old_retained_false(site):
+    lockout = edges.isolated_over_mqtt(site)
+    board(site)
+    site.end("bridge", signal.SIGTERM)
+    site.publish("isolated/T042", b'{"isolated": false}', "-r")
+    site.repeat("isolated/T042", json.dumps({"lockout": lockout, "isolated": True}))
+    site.start_bridge(*WORDS)
+    return stays_isolated(site, "after a restart, with the plant repeating its true")
+
+
+@case
+def retained_false_that_the_plant_does_not_answer(site):
+    edges.isolated_over_mqtt(site)
+    board(site)
+    site.end("bridge", signal.SIGTERM)
+    site.publish("isolated/T042", b'{"isolated": false}', "-r")
+    site.start_bridge(*WORDS)
+    until("its word to fall", lambda: not site.is_safe("T042", "p002"), 10)
+    within(30, lambda: site.isolation("T042")[0] == "not_isolated" and site.plants_retractions("T042"))
+    return bool(site.plants_retractions("T042")), f"p002 has {site.isolation('T042')}"
+
+
+@case
+def controller_dies_behind_a_living_broker(site):
+    lockout = edges.isolated_over_mqtt(site)
+    board(site)
+    site.hush()
+    is_unsafe = bool(within(60, lambda: not site.is_safe("T042", "p002")))
+    told = lambda: tuple(map(site.state("T042").get, ("state", "isolation", "isolation_why", "safe_to_board")))
+    return all_hold(
+        lambda: (is_unsafe, "a minute after the plant's last word, T042 is safe to board"),
+        lambda: comes_to(site, UNKNOWN, "the plant is silent. Then"),
+        lambda: (told() == ("locked", "unknown", "plant_silent", False), f"its topic has {told()}"),
+        lambda: site.say("T042", lockout, True) or comes_to(site, ISOLATED, "the plant is back. Then"),
+    )
+
+
+@case
+def word_that_can_not_be_read(site):
+    lockout = edges.isolated_over_mqtt(site)
+    board(site)
+    site.publish("isolated/T042", b"offline", "-q", "1", "-r")
+    is_unsafe = bool(within(10, lambda: not site.is_safe("T042", "p002")))
+    return all_hold(
+        lambda: (is_unsafe, "10 s after the plant's will, T042 is safe to board"),
+        lambda: comes_to(site, UNKNOWN, "after the plant's will"),
+        lambda: site.say("T042", lockout, True) or comes_to(site, ISOLATED, "the plant is back. Then"),
+    )
+
+
+@case
+def trues_that_queued_beside_a_plant_that_is_never_quiet(site):
+    """T042's controller dies while the bridge is away. Another turbine's speaks ten times a second."""
+    lockout = edges.isolated_over_mqtt(site)
+    board(site)
+    site.end("bridge")
+    word = json.dumps({"lockout": lockout, "isolated": True})
+    site.repeat("isolated/T044", word, 0.1)
+    for _ in range(50):
+        site.publish("isolated/T042", word.encode(), "-q", "1")
+    until("its word to fall", lambda: not site.is_safe("T042", "p002"), 30)
+    site.start_bridge(*WORDS)
+    return all_hold(
+        lambda: stays_unsafe(site, "its trues have waited in the broker. Then"),
+        lambda: site.say("T042", lockout, True) or comes_to(site, ISOLATED, "the plant is back. Then"),
+    )
+
+
+@case
+def opcua_subscriber_is_told_that_isolation_is_unknown(site):
+    site.found(1)
+    host = f"{site.block}.201"
+    site.spawn("turbine", [sys.executable, PLANT + "/turbine.py", ".", host, 4841])
+    source = f"name = 'T042'\nurl = 'opc.tcp://{host}:4841/'\nisolated = 'nsu=urn:example:wind;s=Isolated'"
+    start_opcua(site, f"[serve]\nhost = '{host}'\nport = 4840\nturbines = ['T042']\n[[source]]\n{source}")
+    trust_the_refused(site)
+    until("its first false", lambda: site.plants_retractions("T042"))
+    site.must("lockout", "T042", node="p001")
+    site.must("dispatch", "T042", "C3", node="p001")
+    script = SCADA.replace('"Lockout"', '"Isolation"')
+    command = [sys.executable, "-c", script, PLANT, f"opc.tcp://{host}:4840/", 0, 100, "T042"]
+    site.spawn("refused", command).wait()
+    trust_the_refused(site)
+    site.spawn("scada", command)
+
+    def told():
+        last = json.loads(["{}", *(it for it in site.log("scada").splitlines() if it.endswith("}"))][-1])
+        return [last.get(f"T042.{it}") for it in ("Isolation", "SafeToBoard")]
+
+    tell(site, "turbine", "Isolated true")
+    until("SCADA to be told", lambda: told() == [["isolated", "Good"], [True, "Good"]])
+    site.end("turbine")
+    holds = within(30, lambda: told() == [["unknown", "Good"], [False, "Good"]])
+    return bool(holds), f"the turbine's server is dead, and SCADA has {told()}"
+
+
+if __name__ == "__main__":
+    edges.CASES = CASES
+    sys.exit(edges.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)
