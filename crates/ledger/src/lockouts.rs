@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Roster, Timestamp};
 
+use crate::ledger::time::Fall;
 use crate::names::Index;
 use crate::{Aboard, Held, Hold, Isolation, Override, ProvedDead, Refusal, canonical};
 
@@ -488,6 +489,24 @@ impl Lockouts {
                 lockout.doubt();
             }
             lockout.retraction = Some(retraction);
+        }
+    }
+
+    /// Nobody can tell how much is left of a proving, so each ends.
+    pub fn redate(&mut self, fall: Fall) {
+        for lockout in self.by_turbine.values_mut() {
+            lockout.proved_dead = None;
+            fall.redate(&mut lockout.since, lockout.due.as_mut());
+            lockout
+                .dispatch
+                .iter_mut()
+                .for_each(|it| fall.redate(&mut it.since, Some(&mut it.due)));
+            let locks = lockout
+                .locks
+                .iter_mut()
+                .flat_map(|it| it.relieved.iter_mut().chain([&mut it.since]));
+            let word = lockout.isolation.iter_mut().map(|it| &mut it.said);
+            locks.chain(word).for_each(|date| fall.redate(date, None));
         }
     }
 

@@ -14,6 +14,7 @@ use tidewatch_fleet::{
     Timestamp, Weight, without_zone,
 };
 
+use crate::ledger::time::Fall;
 use crate::{Act, Approval, Approved, Motion, Proposal, Readiness, Refusal, Succession};
 
 /// Of one member's motions that lacked approvals, this many are remembered one by one. An honest
@@ -89,7 +90,7 @@ impl Membership {
         Approved { motion, approvals }: &Approved,
         time: Timestamp,
     ) -> Result<(), Refusal> {
-        if time > motion.lapses {
+        if motion.lapses_at().is_some_and(|last| time > last) {
             return Err(Refusal::MotionLapsed);
         }
         if let Some(&Used { decision, .. }) = self.used.get(&motion.hash()) {
@@ -101,18 +102,28 @@ impl Membership {
     }
 
     /// Checks the approvals, and spends them whatever the verdict: stewards who have seen their
-    /// motion refused must be able to count on that.
+    /// motion refused must be able to count on that. So they must if the time is set back, and one that
+    /// is forgotten raises `all_lapsed`, before which no motion's time is taken to be.
     pub fn use_up(
         &mut self,
         crypto: &Crypto,
         approved: &Approved,
         proposal: &Proposal,
-        time: Timestamp,
+        (time, all_lapsed): (Timestamp, &mut Timestamp),
     ) -> Result<(), Refusal> {
+        let time = time.max(*all_lapsed);
         let verdict = self.check_approvals(crypto, approved, time);
-        self.used.retain(|_, used| time <= used.lapses);
+        let lapsed = self.used.extract_if(.., |_, used| time > used.lapses);
+        let lapsed =
+            lapsed.filter(|(_, it)| it.unapproved.is_none()).map(|(_, it)| it.lapses).max();
+        let is_refused_now = verdict == Err(Refusal::MotionLapsed)
+            && self.check_approvals(crypto, approved, Timestamp::default()).is_ok();
+        let lapsed = lapsed.max(is_refused_now.then_some(approved.motion.lapses));
+        *all_lapsed = lapsed.map_or(*all_lapsed, |it| Timestamp(it.0 + 1).max(*all_lapsed));
         self.barred.retain(|_, lapses| time <= *lapses);
-        let (motion, lapses) = (approved.motion.hash(), approved.motion.lapses);
+        let is_for_ever = verdict.is_ok() && approved.motion.lapses_at().is_none();
+        let lapses = if is_for_ever { Timestamp(u64::MAX) } else { approved.motion.lapses };
+        let motion = approved.motion.hash();
         if time > lapses || self.used.contains_key(&motion) {
             return verdict;
         }
@@ -173,7 +184,10 @@ impl Membership {
             }
             Act::Stewards(stewards) => roster.stewards = stewards.clone(),
             &Act::Rules { version } => next.readiness.call_for(version, roster, time)?,
-            Act::Handover { .. } | Act::Override { .. } | Act::Register(_) => {}
+            Act::Handover { .. }
+            | Act::Override { .. }
+            | Act::Register(_)
+            | Act::SetTime { .. } => {}
         }
         if let Some(rekeyed) = act.keys().and_then(|keys| roster.by_key(&keys.key)) {
             next.discredited.remove(rekeyed);
@@ -196,6 +210,11 @@ impl Membership {
             return Err(Refusal::TooManyChanges);
         }
         Ok(next)
+    }
+
+    pub fn redate(&mut self, Fall { to, .. }: Fall) {
+        self.liable.iter_mut().for_each(|(.., until)| *until = to.after(LIABLE_FOR).min(*until));
+        self.readiness.close_call();
     }
 
     pub fn hear_announcement(&mut self, member: MemberId, rules: Rules, time: Timestamp) {

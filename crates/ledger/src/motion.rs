@@ -67,6 +67,10 @@ pub enum Act {
     },
     /// It may also give people keys, and so is the way back if the controllers have none.
     Register(Box<Amendment>),
+    /// Sets the agreed time, and has the voters go by their clocks afresh.
+    SetTime {
+        to: Timestamp,
+    },
 }
 
 /// A lockout or a dispatch, as the stewards are shown it. If it is not so, the motion is refused.
@@ -125,6 +129,7 @@ impl Act {
             Act::Handover { .. } => "handover",
             Act::Override { .. } => "override",
             Act::Register(_) => "register",
+            Act::SetTime { .. } => "set_time",
         }
     }
 
@@ -150,6 +155,11 @@ pub struct Motion {
 impl Motion {
     pub fn hash(&self) -> Hash {
         Hash::of("motion", self)
+    }
+
+    /// One that sets the time can't be held to that time.
+    pub fn lapses_at(&self) -> Option<Timestamp> {
+        (!matches!(self.act, Act::SetTime { .. })).then_some(self.lapses)
     }
 
     pub fn validate(&self) -> Result<(), Invalid> {

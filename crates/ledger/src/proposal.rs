@@ -113,7 +113,7 @@ impl Request {
             decision => self.expires_in.or(decision.default_expiry()),
         };
         let lapses = match &self.decision {
-            Decision::Motion(approved) => Some(approved.motion.lapses),
+            Decision::Motion(approved) => approved.motion.lapses_at(),
             _ => None,
         };
         span.map(|span| self.intended(made).after(span)).into_iter().chain(lapses).min()

@@ -44,6 +44,10 @@ impl Readiness {
         self.call.as_ref().filter(|call| time <= call.until)
     }
 
+    pub(crate) fn close_call(&mut self) {
+        self.call = None;
+    }
+
     /// Gives the rules that come in by this announcement, if any do.
     pub(crate) fn hear(
         &mut self,

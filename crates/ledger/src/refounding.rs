@@ -80,6 +80,24 @@ impl Refounding {
         self
     }
 
+    /// Evidence does not hold in the new fleet, so those who have forked are given up with the lost.
+    /// That is no reason to refound, and must leave a fleet that can run.
+    pub fn without(
+        mut self,
+        forkers: &[String],
+        old: &Genesis,
+    ) -> Result<Refounding, RefoundingError> {
+        self.draft(old)?;
+        for name in forkers {
+            let is_named = self.lost.contains(name);
+            self.lost.push(name.clone());
+            if is_named || self.draft(old).is_err() {
+                self.lost.pop();
+            }
+        }
+        Ok(self)
+    }
+
     /// The genesis that the stewards are asked to approve. Members keep their ids and keys.
     pub fn draft(&self, old: &Genesis) -> Result<Genesis, RefoundingError> {
         let (crypto, checkpoint) = (Crypto::new(old.fleet()), &self.certificate.checkpoint);

@@ -171,6 +171,10 @@ pub enum Refusal {
          tell whether it was used. See what stands now, and sign again"
     )]
     TooOld,
+    #[error(
+        "it was asked for before the stewards set the fleet's time, so its age can't be told; ask again"
+    )]
+    TimeWasSet,
 }
 
 impl Refusal {
@@ -239,6 +243,7 @@ impl Refusal {
             Refusal::CrewLockedOn { .. } => "crew_locked_on",
             Refusal::SigningPageNeeded { .. } => "signing_page_needed",
             Refusal::TooOld => "too_old",
+            Refusal::TimeWasSet => "time_was_set",
         }
     }
 

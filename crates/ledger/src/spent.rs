@@ -82,6 +82,15 @@ impl Spent {
         }
     }
 
+    /// For a time that has been set back. A horizon ahead of it would bar every new signature. What
+    /// lay behind that horizon could now serve again, but only if it protects: the rest is void.
+    pub fn redate(&mut self, now: Timestamp) {
+        let horizons = self.by_key.values_mut().flat_map(|it| it.horizons.values_mut());
+        horizons
+            .chain(self.last.values_mut().map(|it| &mut it.0))
+            .for_each(|it| *it = now.min(*it));
+    }
+
     pub fn last(&self, person: &str) -> Option<(Timestamp, MemberId)> {
         self.last.get(person).copied()
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tidewatch_checker::{Lockouts, Step, Verdict, Word, require};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
 use tidewatch_ledger::{
-    Basis, Boarding, Decision, Entry, Person, Refusal, Register, Request, Retracted, trial,
+    Act, Basis, Boarding, Decision, Entry, Person, Refusal, Register, Request, Retracted, trial,
 };
 
 #[derive(Debug, Clone, PartialEq)]
@@ -24,6 +24,8 @@ pub(crate) struct Rules {
     /// What people have signed, and for which node, until the order has judged it.
     pub signed: Vec<(MemberId, Request)>,
     time: Timestamp,
+    /// The stewards have set the time, and no entry has had another since.
+    is_being_set: bool,
     lockouts: Lockouts<Hash, Who>,
     /// The turbines whose last word is that they are not isolated.
     retracted: BTreeSet<String>,
@@ -40,7 +42,8 @@ impl Rules {
 
     /// Takes the next entry, or says which rule it breaks.
     pub fn follow(&mut self, entry: &Entry) -> Verdict {
-        require(entry.agreed_time >= self.time, "agreed time never goes back")?;
+        let may_fall = entry.agreed_time != self.time && std::mem::take(&mut self.is_being_set);
+        require(entry.agreed_time >= self.time || may_fall, "agreed time never goes back")?;
         (self.position, self.time) = (entry.position, entry.agreed_time);
         let (proposal, request) = (&entry.proposal, entry.proposal.request());
         let is_it = |(via, it): &(MemberId, Request)| *via == proposal.author() && it == request;
@@ -157,6 +160,9 @@ impl Rules {
                 let may_speak =
                     proposal.author() == MemberId(0) || !self.has_register || is_a_persons;
                 require(may_speak, "only its platform speaks for a turbine")?;
+            }
+            Decision::Motion(it) if matches!(it.motion.act, Act::SetTime { .. }) => {
+                self.is_being_set = true;
             }
             Decision::ProveDead { person, .. } => {
                 let is_controller =

@@ -20,6 +20,7 @@ pub(super) enum Effect {
     Vouch(Vouch),
     Announce(Rules),
     Recall(Recall),
+    SetTime(Timestamp),
     /// With the id of its hold. What it encloses is judged in the next entry.
     Restore(Hash),
     /// The proposal that it encloses is refused, in the next entry.
@@ -213,7 +214,9 @@ impl Ledger {
 
     fn end_head(&mut self, before: &Arc<Roster>) {
         self.has_time_stopped = false;
-        if self.roster() != before {
+        let time_set = self.time_to_set.take().map(|to| self.set_time(to));
+        // Rounds that are under way carry the old time.
+        if self.roster() != before || time_set.is_some() {
             Arc::make_mut(&mut self.membership.roster).epoch += 1;
             for (id, member) in self.membership.roster.iter() {
                 if before.get(id).is_some_and(|was| was.key != member.key) {
@@ -314,7 +317,10 @@ impl Ledger {
     fn judge(&mut self, case: &Case, proposal: &Proposal) -> Result<Effect, Refusal> {
         // First, so that no other refusal leaves the approvals fit for another try.
         let approvals = match proposal.decision() {
-            Decision::Motion(it) => self.membership.use_up(case.crypto, it, proposal, case.time),
+            Decision::Motion(it) => {
+                let times = (case.time, &mut self.work.settings.motions_lapsed);
+                self.membership.use_up(case.crypto, it, proposal, times)
+            }
             _ => Ok(()),
         };
         if !(case.is_restored && self.work.lost.contains(case.author)) {
@@ -404,6 +410,7 @@ impl Ledger {
                 self.membership.hear_announcement(case.author, rules, case.time)
             }
             Ok(Effect::Recall(recall)) => self.hear_recall(case.author, recall),
+            Ok(Effect::SetTime(to)) => self.time_to_set = Some(to),
             Ok(Effect::Restore(hold)) => self.work.restored.insert(hold, case.author),
             Err(Refusal::FalseEvidence) => _ = self.membership.discredited.insert(case.author),
             Ok(Effect::Withdrawal) | Err(_) => {}
@@ -471,6 +478,7 @@ impl Ledger {
             }
             Act::Override { grant } => work.end(grant.id),
             Act::Register(amendment) => return work.amend(amendment, before).map(Effect::Work),
+            &Act::SetTime { to } => return Ok(Effect::SetTime(to)),
             act => return self.membership.amended(act, before, case.time).map(Effect::Membership),
         };
         change.map(work::Change::Lockouts).map(Effect::Work)

@@ -3,6 +3,7 @@
 mod judging;
 mod rules5;
 mod screening;
+pub(crate) mod time;
 mod waiting;
 
 use std::sync::Arc;
@@ -48,6 +49,9 @@ pub struct Ledger {
     /// Only while a head is judged: see [`STANDSTILL`].
     #[serde(skip)]
     has_time_stopped: bool,
+    /// Only while a head is judged: the time that a motion in it has set.
+    #[serde(skip)]
+    time_to_set: Option<Timestamp>,
 }
 
 impl Ledger {
@@ -74,6 +78,7 @@ impl Ledger {
             watermarks,
             under_rules_5: None,
             has_time_stopped: false,
+            time_to_set: None,
         })
     }
 
@@ -120,6 +125,7 @@ impl Ledger {
             watermarks,
             under_rules_5,
             has_time_stopped: _,
+            time_to_set: _,
         } = self;
         let rest = (fleet, order, agreed_time, membership, vouches, watermarks, under_rules_5);
         match work.register {

@@ -123,6 +123,7 @@ impl From<Work> for work::Work {
             older_grants: by_turbine.values().flat_map(crate::Lockout::grants).collect(),
             lockouts: Stored { by_turbine, retracted }.into(),
             ended_keys: Default::default(),
+            settings: Default::default(),
             offers: old.offers,
             spent: old.spent,
             withdrawn: old.withdrawn,
@@ -154,6 +155,7 @@ impl super::Ledger {
             watermarks: old.watermarks,
             under_rules_5: Some(Arc::new([register.into(), rest.into()])),
             has_time_stopped: false,
+            time_to_set: None,
         })
     }
 }

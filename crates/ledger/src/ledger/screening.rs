@@ -73,17 +73,24 @@ impl Ledger {
     /// What people are to sign along with a request that is drafted at this time.
     pub fn consent(&self, request: &Request, at: Timestamp) -> Consent {
         let (turbine, crew) = (self.scope(request).turbine, self.work.crew(&request.decision));
-        let after = self.work.retakes.last(&request.decision, None);
+        let mut after = self.work.retakes.last(&request.decision, None);
+        after.extend(self.setting_for(&request.decision));
         Consent { at, turbine, crew: crew.cloned(), after, signatures: Vec::new() }
     }
 
     /// What `author` is to put in [`Request::after`]. For a lockout it is the id of a refounded
     /// fleet, which none that is made again can name. Otherwise it is the receipt of its own tokens'
-    /// last withdrawal of the like.
+    /// last withdrawal of the like, or else of the last setting of the time.
     pub fn receipt(&self, author: MemberId, decision: &Decision) -> Option<Hash> {
         match decision {
             Decision::Lockout { .. } => self.work.first_fleet().map(|_| self.fleet),
-            _ => self.work.retakes.last(decision, Some(author)).first().copied(),
+            _ => self
+                .work
+                .retakes
+                .last(decision, Some(author))
+                .first()
+                .copied()
+                .or(self.setting_for(decision)),
         }
     }
 
@@ -155,7 +162,11 @@ impl Ledger {
         let (crypto, time) = (&Crypto::new(self.fleet), made.max(self.agreed_time));
         self.ensure_member(author, &request.decision)?;
         if let Decision::Motion(approved) = &request.decision {
-            self.membership.check_approvals(crypto, approved, time)?;
+            self.membership.check_approvals(
+                crypto,
+                approved,
+                time.max(self.work.settings.motions_lapsed),
+            )?;
             if !self.membership.may_bring(author, &approved.motion) {
                 return Err(Refusal::WrongProposer);
             }

@@ -147,6 +147,14 @@ impl Work {
             Authority::People(needed) => needed,
         };
         let Request { decision, consent, after, .. } = case.request;
+        // A setting clears all other receipts, so a token may name any that there is.
+        let is_since = |setting| match consent {
+            Some(consent) => consent.after.contains(&setting),
+            None => after.is_some_and(|it| it == setting || self.retakes.has(it)),
+        };
+        if !case.is_restored && !self.settings.receipt_for(decision).is_none_or(is_since) {
+            return Err(Refusal::TimeWasSet);
+        }
         let tokens = Asker::Tokens(case.author);
         let is_taken_back = self.retakes.voids(decision, &tokens, after.as_slice())
             || self.retakes.may_have_voided(decision, case.author, case.made);

@@ -18,6 +18,7 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 pub(crate) use self::retakes::Retakes;
 use self::retracting::EndedKeys;
 use crate::forwarded::Forwarded;
+use crate::ledger::time::{Fall, Settings};
 use crate::lockouts::{self, Lockouts};
 use crate::recalls::Recalls;
 use crate::repeats::Repeats;
@@ -64,6 +65,7 @@ pub(crate) struct Work {
     /// The grants that were live when the signing page came in. Their owners may have no key but a
     /// console's passkey, and must still be able to end them.
     pub older_grants: BTreeSet<Hash>,
+    pub settings: Settings,
 }
 
 /// A key that waits to be enrolled. It can do nothing yet.
@@ -133,9 +135,20 @@ impl Work {
             restored,
             ended_keys,
             older_grants,
+            settings,
         } = self;
         let judged = (spent, withdrawn, retakes, forwarded, repeats, recalls);
-        (lockouts, offers, judged, former_fleets, lost, restored, ended_keys, older_grants)
+        (
+            lockouts,
+            offers,
+            judged,
+            former_fleets,
+            lost,
+            restored,
+            ended_keys,
+            older_grants,
+            settings,
+        )
     }
 
     /// A small copy, on which to try what concerns one lockout.
@@ -196,6 +209,15 @@ impl Work {
             }
         }
         self.offers.retain(|offer| time <= offer.until);
+    }
+
+    /// Nothing may last longer because the time has been set back.
+    pub fn redate(&mut self, fall: Fall) {
+        self.lockouts.redate(fall);
+        self.spent.redate(fall.to);
+        self.ended_keys.redate(fall.to);
+        self.restored.since = self.restored.since.map(|it| it.min(fall.to));
+        (self.offers, self.retakes) = Default::default();
     }
 
     /// For a change of the roster at `position`. With no register, any member can take a word back.

@@ -80,6 +80,10 @@ impl Retakes {
         self.alike(decision, node).rev().take(NAMED_MAX).map(|it| it.receipt).collect()
     }
 
+    pub fn has(&self, receipt: Hash) -> bool {
+        self.kept.iter().any(|it| it.receipt == receipt)
+    }
+
     /// Whether they may have asked for it before they withdrew its like.
     pub fn voids(&self, decision: &Decision, by: &Asker, after: &[Hash]) -> bool {
         let mut since = self.alike(decision, by.node()).skip_while(|it| it.by != *by).peekable();

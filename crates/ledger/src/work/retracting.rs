@@ -24,6 +24,10 @@ const ENDED_KEY_KEPT: Duration = Duration::from_secs(30 * 24 * 3600);
 pub(crate) struct EndedKeys(BTreeMap<String, (PersonalKey, Timestamp)>);
 
 impl EndedKeys {
+    pub fn redate(&mut self, now: Timestamp) {
+        self.0.values_mut().for_each(|(_, ended)| *ended = now.min(*ended));
+    }
+
     pub fn note(&mut self, before: &Register, after: &Register, now: Timestamp) {
         self.0.retain(|_, (_, ended)| now.since(*ended) <= ENDED_KEY_KEPT);
         for person in before.people() {

@@ -169,7 +169,7 @@ fn subject(
                 | Act::Rotate { member, .. }
                 | Act::Readmit { member, .. } => (Some(member), None),
                 Act::Register(amendment) => return amending(&amendment, Subject { act, ..none }),
-                Act::Stewards(_) | Act::Rules { .. } => (None, None),
+                Act::Stewards(_) | Act::Rules { .. } | Act::SetTime { .. } => (None, None),
                 Act::Handover { grant, to } => (Some(to), Some(grant.id)),
                 Act::Override { grant } => (None, Some(grant.id)),
             };

@@ -1,7 +1,7 @@
 //! The order for an audit: by turbine, crew, person and time, and as CSV.
 //!
-//! There is no index. Times never go back, so `from` is found by halving, and the rest is read a
-//! page at a time, between the node's own steps.
+//! There is no index. Unless the stewards have set the time, it never goes back, so `from` is found by
+//! halving. The rest is read a page at a time, between the node's own steps.
 
 use axum::body::Body;
 use axum::extract::State;
@@ -75,8 +75,11 @@ impl Filter {
         after: u64,
         staleness: Staleness,
     ) -> Result<OrderPage, Problem> {
-        let after = self.skip(api, after, staleness).await?;
-        let register = api.node.with(|node, _, _| node.ledger().register().cloned()).await?;
+        let known = api
+            .node
+            .with(|node, _, _| (node.ledger().register().cloned(), node.ledger().times_set() == 0));
+        let (register, is_by_time) = known.await?;
+        let after = if is_by_time { self.skip(api, after, staleness).await? } else { after };
         let is_meant = |it: &&Person| {
             self.person
                 .as_ref()
@@ -100,7 +103,7 @@ impl Filter {
             if self.turbine.is_some() {
                 entries = with_turbines(api, entries).await?;
             }
-            found.next = next.filter(|_| !entries.iter().any(|record| self.is_past(record)));
+            found.next = next.filter(|_| !is_by_time || !entries.iter().any(|it| self.is_past(it)));
             found.entries.extend(
                 entries.into_iter().filter(|record| self.admits(record, &namesakes, &members)),
             );

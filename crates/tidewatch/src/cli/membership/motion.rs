@@ -11,7 +11,7 @@ use tidewatch_fleet::{Crypto, Genesis, Hash, PublicKey, PublicKeys, Purpose, Rul
 use tidewatch_ledger::{Act, Approval, Approved, Decision, Grant, Motion, Request, words};
 
 use super::founding::{Panel, member_keys, read_card};
-use crate::api::{HoldKind, Lockouts, Status};
+use crate::api::{HoldKind, Lockouts, Status, Time};
 use crate::cli::decide::Terms;
 use crate::cli::print;
 use crate::client::Connection;
@@ -115,6 +115,12 @@ pub enum Drafted {
     },
     /// Add to the register or replace rows of it, people's keys included.
     Register(Source),
+    /// Set the fleet's time, once its members' clocks have been put right. What is pending and would
+    /// free a turbine is void, and a turbine that was proved dead must be proved so again.
+    SetTime {
+        /// In RFC 3339. Unless told, what this machine's clock says now.
+        to: Option<Time>,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -268,6 +274,7 @@ impl Drafted {
             Drafted::Readmit { ref member, ref keys, weight } => {
                 Act::Readmit { member: member.clone(), keys: member_keys(member, keys)?, weight }
             }
+            Drafted::SetTime { to } => Act::SetTime { to: to.map_or_else(clock::wall, Into::into) },
             Drafted::Rules { version } => Act::Rules { version },
             Drafted::Stewards(ref panel) => Act::Stewards(panel.stewards()),
             Drafted::Handover { ref grant, ref to } => {
@@ -288,7 +295,10 @@ fn show(Approved { motion, approvals }: &Approved) {
         print::line(print::plain(&format!("Reason: {reason}")));
     }
     print::line(print::plain(&format!("Only {} may propose it.", motion.via)));
-    print::line(format!("It lapses at {}.", print::time(motion.lapses.into())));
+    print::line(match motion.lapses_at() {
+        Some(last) => format!("It lapses at {}.", print::time(last.into())),
+        None => "It never lapses, and serves once.".into(),
+    });
     for approval in approvals {
         print::line(format!("Signed by {}", approval.steward));
     }
@@ -326,6 +336,11 @@ pub fn in_words(act: &Act) -> String {
         Act::Override { grant } => {
             format!("END, with the protection that it gives, {}", described(grant))
         }
+        &Act::SetTime { to } => format!(
+            "set the fleet's time to {}, or to what its members' clocks say if that is later. All that is \
+             pending and would free a turbine is void, and so is every word that one was proved dead",
+            print::time(to.into())
+        ),
         Act::Register(changes) => {
             format!("change the register: {}", words::amendment(changes).join(" "))
         }

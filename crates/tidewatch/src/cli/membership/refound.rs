@@ -3,6 +3,7 @@
 //! It takes a deliberate step by enough stewards and another on every surviving node, and each is
 //! shown the risk. Nothing of the old fleet is deleted.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -10,13 +11,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tidewatch_fleet::{Genesis, Member, Roster};
-use tidewatch_ledger::{CLOCK_ERROR_MAX, Held, Hold, Ledger, Lockout, Proposal, Refounding};
+use tidewatch_ledger::{CLOCK_ERROR_MAX, Held, Hold, Ledger, Lockout, Proof, Proposal, Refounding};
 use tidewatch_node::{LeftOut, Node};
 
 use super::motion::Steward;
-use crate::api::Record;
+use crate::api::{Conviction, Equivocations, Record};
 use crate::cli::print;
-use crate::client::Connection;
+use crate::client::{Client, Connection};
 use crate::disk::{self, Databases, Log};
 use crate::files;
 use crate::folder::{self, Folder, Lock};
@@ -34,7 +35,8 @@ THE RISK
  2. Decisions that became final after that position are not in the new order, and only the lost
     members may know of some. A CREW MAY BE ABOARD A TURBINE THAT THE NEW FLEET SHOWS AS FREE.
     Account for every crew, by other means, before any turbine is restarted.
- 3. Each platform must say again that its turbines are isolated.
+ 3. Each platform must say again that its turbines are isolated. Whoever holds the lost members'
+    keys can FORGE a draft. Approve only one that was made at a survivor before they could reach it.
  4. Observed state starts empty. Proofs are checked with the genesis of the fleet that gave them.";
 
 #[derive(Debug, clap::Subcommand)]
@@ -46,6 +48,9 @@ pub enum Command {
         /// The members that are lost for good.
         #[arg(long, value_name = "NAME", num_args = 1.., required = true)]
         lost: Vec<String>,
+        /// Keep this member, though it is proven to have equivocated. Any other such is left out.
+        #[arg(long, value_name = "NAME", num_args = 1..)]
+        keep: Vec<String>,
         /// The present fleet's genesis file.
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
@@ -91,10 +96,25 @@ pub enum Command {
 
 pub fn command(command: &Command) -> Result<ExitCode> {
     match command {
-        Command::Draft { file, lost, genesis, connection } => {
-            let draft: Refounding = connection.client()?.get("/v1/checkpoint?stale=true")?;
-            let refounding = Refounding { lost: lost.clone(), ..draft }.trimmed();
-            show(&refounding, &refounding.draft(&folder::read_genesis(genesis)?)?)?;
+        Command::Draft { file, lost, keep, genesis, connection } => {
+            let (client, old) = (connection.client()?, folder::read_genesis(genesis)?);
+            let draft: Refounding = client.get("/v1/checkpoint?stale=true")?;
+            let draft = Refounding { lost: lost.clone(), ..draft }.trimmed();
+            let forkers = forkers(&client, &old, draft.base()?.roster());
+            let unwanted: Vec<_> =
+                forkers.iter().filter(|it| !keep.contains(it)).cloned().collect();
+            let refounding = draft.without(&unwanted, &old)?;
+            show(&refounding, &refounding.draft(&old)?)?;
+            for name in forkers {
+                print::line(match refounding.lost.contains(&name) {
+                    true => format!(
+                        "{name} HAS EQUIVOCATED, and is left out. To keep it, draft again with --keep {name}."
+                    ),
+                    false => {
+                        format!("{name} HAS EQUIVOCATED, and KEEPS its vote in the new fleet.")
+                    }
+                });
+            }
             files::create_json(file, &refounding)?;
         }
         Command::Extend { file, dir } => extend(file, &Folder::new(dir))?,
@@ -124,6 +144,22 @@ pub fn command(command: &Command) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Those who are still members, under a key that the node proves to have forked.
+fn forkers(client: &Client, genesis: &Genesis, roster: &Roster) -> Vec<String> {
+    let known = client.get("/v1/equivocations?stale=true").inspect_err(|trouble| {
+        print::line(print::plain(&format!("This node can't say who has equivocated: {trouble}")))
+    });
+    let proven = |Conviction { proof, .. }| {
+        let (theirs, Proof::Equivocation(proof)) = (proof.verify(genesis).ok()?, proof) else {
+            return None;
+        };
+        let id = roster.by_name(&proof.member)?;
+        (proof.evidence.key_of(id, &theirs) == Some(roster.active(id)?.key)).then_some(proof.member)
+    };
+    let all = known.into_iter().flat_map(|it: Equivocations| it.equivocations);
+    Vec::from_iter(all.filter_map(proven).collect::<BTreeSet<_>>())
+}
+
 fn extend(file: &Path, folder: &Folder) -> Result<()> {
     let draft: Refounding = files::read_json(file, "a refounding")?;
     let (_lock, old) = (Lock::take(folder)?, folder.genesis()?);
@@ -144,6 +180,7 @@ fn extend(file: &Path, folder: &Folder) -> Result<()> {
             draft.base()?
         }
     };
+    name_accused(&node, &draft.draft(&old)?.roster(), "Draft again, and name it with --lost");
     if let later @ 1.. = node.left_out(&archive, &base).decisions() {
         print::line(format!(
             "It has {later} later decisions that can't be checked. Unless another survivor adds them, \
@@ -219,7 +256,7 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     }
     verdict?;
     let base = &show(refounding, &new)?;
-    name_accused(&node, &roster);
+    name_accused(&node, &roster, "Have the stewards remove it");
 
     if let later @ 1.. = left_out.decisions() {
         list(&left_out, node.latest_roster());
@@ -256,11 +293,10 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     swap.finish(&new)
 }
 
-fn name_accused(node: &Node, new: &Roster) {
+fn name_accused(node: &Node, new: &Roster, advice: &str) {
     for member in node.accused().iter().filter_map(|id| new.active(id)) {
         print::line(format!(
-            "{} HAS EQUIVOCATED, and the evidence does not hold in the new fleet. Have the stewards \
-             remove it.",
+            "{} HAS EQUIVOCATED, and the evidence does not hold in the new fleet. {advice}.",
             member.name
         ));
     }
