@@ -232,7 +232,7 @@ fn found(genesis: Option<&Genesis>) -> Fleet {
 }
 
 /// Four of ten are lost, and the survivors refound.
-fn refounded(has_a_fork_in_the_stall: bool) -> Result<Fleet, Violation> {
+fn refounded(has_a_fork_in_the_stall: bool, keeps_forkers: bool) -> Result<Fleet, Violation> {
     const SURVIVORS: Range<usize> = 0..6;
     let mut old = found(None);
     (0..10).for_each(|host| old.start(host));
@@ -248,10 +248,16 @@ fn refounded(has_a_fork_in_the_stall: bool) -> Result<Fleet, Violation> {
 
     let draft = old.hosts[0].node().unwrap().draft_refounding().unwrap().unwrap();
     let lost = old.genesis.members[SURVIVORS.end..].iter().map(|it| it.name.clone()).collect();
-    let refounding = Refounding { lost, ..draft };
+    let accused = old.hosts[0].node().unwrap().accused();
+    let forkers = accused
+        .iter()
+        .filter(|_| !keeps_forkers)
+        .map(|it| old.genesis.members[it.index()].name.clone());
+    let refounding =
+        Refounding { lost, ..draft }.without(&Vec::from_iter(forkers), &old.genesis).unwrap();
     let genesis = refounding.draft(&old.genesis).unwrap();
     let mut new = found(Some(&genesis));
-    for host in SURVIVORS {
+    for host in SURVIVORS.filter(|&it| genesis.members[it].weight > 0) {
         let store = || Box::new(std::collections::BTreeMap::new());
         let mut archive =
             tidewatch_node::archive::Archive::open(store(), &old.genesis, old.crypto.clone());
@@ -277,13 +283,14 @@ fn refounded(has_a_fork_in_the_stall: bool) -> Result<Fleet, Violation> {
 }
 
 #[test]
-#[should_panic(expected = "the forker still has weight 1")] // Open: votes-6
 fn a_fork_in_the_stall_before_a_refounding_costs_the_vote_in_the_new_fleet() {
-    assert_expelled(&refounded(true).unwrap(), FORKER);
+    let new = refounded(true, false).unwrap();
+    let roster = new.hosts[0].node().unwrap().ledger().roster();
+    assert_eq!((roster.active(FORKER), roster.weight(FORKER), roster.total_weight()), (None, 0, 5));
 }
 
 fn a_liar_forks_after_a_refounding(also_in_the_stall: bool) -> Outcome {
-    let mut new = refounded(also_in_the_stall)?;
+    let mut new = refounded(also_in_the_stall, true)?;
     let sums = fork(&new, FORKER, lately(&new, 3));
     show(&mut new, FORKER, sums);
     new.run(LONG)?;
