@@ -452,7 +452,7 @@ fn two_events_of_a_round_far_ahead_meet_though_each_was_shown_to_one_node() {
 }
 
 #[test]
-#[should_panic(expected = "the forker still has weight 1")] // Open: votes-11
+#[should_panic(expected = "the forker still has weight 1")] // A limit: docs/limits.md
 fn so_do_they_after_twenty_decoys() {
     show_each_half_to_one_node_after(20);
 }

@@ -173,7 +173,7 @@ fn a_rollback_that_the_disk_does_not_show_is_harmless_while_the_fleet_runs() -> 
 
 /// Only host 3 has heard the last event of host 0, and is dark when that is needed to end the stall.
 #[test]
-#[should_panic(expected = "SignedTwice { host: 0")] // Open: a36
+#[should_panic(expected = "SignedTwice { host: 0")] // A limit: docs/limits.md
 fn so_is_one_in_a_stall() {
     for seed in 0..8 {
         let (mut fleet, mut crews) = settled(4).unwrap();

@@ -172,7 +172,7 @@ fn a_refounding_that_goes_round_a_final_roster_is_refused() {
 /// The survivor is cut off. The rest release T1, certify that, and are lost. Or they are lost at
 /// once, and a thief signs the very same with two of their keys.
 #[test]
-#[should_panic(expected = "the forgery passes")] // Open: rosters-10
+#[should_panic(expected = "the forgery passes")] // A limit: docs/limits.md
 fn a_third_of_the_present_keys_can_not_forge_a_later_checkpoint() {
     let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), 1);
     fleet.settle(PROMISED).unwrap();

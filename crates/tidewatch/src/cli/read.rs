@@ -131,7 +131,10 @@ fn status(status: Status) {
     match status.standing {
         Standing::Active => {}
         Standing::Removed => print::line("It was REMOVED from the fleet."),
-        Standing::Expelled => print::line("It was EXPELLED for signing two conflicting messages."),
+        Standing::Expelled => print::line(
+            "It was EXPELLED for signing two conflicting messages. A second copy of it, a restored \
+             snapshot or a stolen key does that. Stop it, and have the stewards readmit it under a new key.",
+        ),
     }
     if let Some(need) = &status.must_upgrade {
         print::line(print::plain(&format!("It MUST BE UPGRADED: {need}.")));

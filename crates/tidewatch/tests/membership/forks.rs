@@ -44,6 +44,36 @@ fn a_proof_is_served_while_no_quorum_can_order_it() {
     until("the expulsion", || listed(&office, "a") == json!([["e", true]]));
 }
 
+#[test]
+fn a_refounding_leaves_out_a_proven_forker_unless_it_is_told_to_keep_it() {
+    let mut office = Office::found(&["a", "b", "c", "d", "e"]);
+    office.grant("e", lockout("T1"));
+    office.await_status("a", "certified_position", 1);
+    ["c", "d", "e"].iter().for_each(|name| office.kill(name));
+    office.start_liar("e", "fork-stream");
+    until("the proof", || {
+        office.get("a", "/v1/equivocations?stale=true")["equivocations"][0]["member"] == "e"
+    });
+    let draft = |file: &str, flags: &str| {
+        let said = office.run(&format!(
+            "refound draft {file} --genesis genesis.json {} {flags}",
+            office.at("a")
+        ));
+        let draft: Value = serde_json::from_slice(&fs::read(office.path(file)).unwrap()).unwrap();
+        (said, draft["lost"].clone())
+    };
+    let (said, lost) = draft("strict.json", "--lost c d");
+    assert!(
+        said.contains("e HAS EQUIVOCATED, and is left out") && lost == json!(["c", "d", "e"]),
+        "{said}"
+    );
+    let (said, lost) = draft("lenient.json", "--lost c d --keep e");
+    assert!(
+        said.contains("e HAS EQUIVOCATED, and KEEPS its vote") && lost == json!(["c", "d"]),
+        "{said}"
+    );
+}
+
 /// `sides` are where the evidence has the two things that were signed.
 fn a_later_member_is_proven(character: &str, having_signed: &str, sides: [&str; 2]) {
     let mut office = Office::found(&FOUNDERS);
