@@ -1552,7 +1552,7 @@ def waiting_null_story(site, bridge_restarts):
     heal()
     until("the heal", lambda: reading(site, "p001/mark", "p002")["value"] == 2 and site.get("/v1/status")["observed_caught_up"])
     both = lambda: [shown(site, key, "p002") for key in ("p001/gas", "p001/oil")]
-    return bool(within(30, lambda: both() == [(0, "bad"), (1, "good")])), f"gas is down and oil is back, and p002 shows {both()}"
+    return bool(within(30, lambda: both() == [(0, "bad"), (1, "stale" if bridge_restarts else "good")])), f"gas is down and oil is back, and p002 shows {both()}"
 
 
 @case
@@ -1832,7 +1832,7 @@ def old_null_in_a_crashed_brokers_queue(site):
     site.end("broker")
     site.start_broker()
     mark(site, 3)
-    return shown(site, "p001/rpm") == (11.4, "good"), f"11.4 was said last, and the node shows {shown(site, 'p001/rpm')}"
+    return shown(site, "p001/rpm") == (11.4, "stale"), f"11.4 was said last, before the broker's crash, and the node shows {shown(site, 'p001/rpm')}"
 
 
 def half_signed_story(site, keys):
@@ -3029,6 +3029,13 @@ def null_above_a_picked_field(site):
     return bool(within(20, lambda: both() == [(11, "bad"), (900, "good")])), f"the rotor's sensor is down, and the node shows {both()}"
 
 
+def hear_probes(site):
+    """Gives whether the plant has been asked, from now on, to say everything again."""
+    site.spawn("probes", ["mosquitto_sub", "-h", site.broker_at[0], "-t", "tidewatch-probe/+", "-t", "ready", "-F", "%t"])
+    until("a subscriber", lambda: site.publish("ready", b"1") or "ready" in site.log("probes"))
+    return lambda: "tidewatch-probe/" in site.log("probes")
+
+
 def outliving_story(site, protocol, harm):
     """The rotor starts during a cut. The node comes back without that, and the bridge and the plant go on."""
     site.found(4)
@@ -3056,11 +3063,17 @@ def outliving_story(site, protocol, harm):
     if protocol == "map":
         scada(site, "alarms", {"insert": "GAS"})
         until("the alarm", lambda: site.value("p001/alarms"))
+    is_asked = hear_probes(site) if protocol == "map" else None
     site.end("p001")
     restore(site) if harm == "restored" else shutil.rmtree(site.dir / "fleet/p001/data")
     heal()
     site.start("p001")
     site.await_live("p001")
+    if protocol == "map":
+        if not within(60, lambda: is_asked() and shown(site, key, "p002") == (0, "stale")) or within(10, lambda: shown(site, key, "p002")[1] == "good"):
+            return False, f"the rotor turns at 14.5, and p002 shows {shown(site, key, 'p002')}. The plant was {'' if is_asked() else 'NOT '}asked again"
+        say(14.5)
+        scada(site, "alarms", {"insert": "GAS"})
     seen = lambda: (shown(site, key, "p002"), reading(site, "p001/alarms", "p002").get("value"))
     holds = within(60, lambda: seen() == ((14.5, "good"), ["GAS"] if protocol == "map" else None))
     return bool(holds), f"the rotor turns at 14.5. Of that and the alarms, p002 shows {seen()}"
@@ -3115,7 +3128,7 @@ def control_a_restart_brings_back_nothing_that_others_have_changed(site):
     time.sleep(5)
     changes = [{"key": "p001/alarms", "remove": "GAS"}, {"key": "p001/changed", "set": 2}, {"key": "p001/deleted", "delete": True}]
     assert site.call("POST", "/v1/observed", {"updates": changes})[0] == 200
-    all_values = lambda: site.get("/v1/observed?prefix=p001/")["values"]
+    all_values = lambda: [it for it in site.get("/v1/observed?prefix=p001/")["values"] if it["key"] != "p001/$sessions"]
     before = all_values()
     site.end("p001")
     site.start("p001")
@@ -3204,12 +3217,14 @@ def first_alarm_is_all_that_a_lost_disk_had(site):
     cut(site)
     scada(site, "alarms", {"insert": "GAS"})
     until("the alarm", lambda: site.value("p001/alarms"))
+    is_asked = hear_probes(site)
     site.end("p001")
     restore(site)
     heal()
     site.start("p001")
     site.await_live("p001")
-    until("p001 to catch up", lambda: site.get("/v1/status")["observed_caught_up"])
+    if within(30, is_asked):
+        scada(site, "alarms", {"insert": "GAS"})
     return bool(within(10, lambda: site.value("p001/alarms"))), f"the alarms are {site.value('p001/alarms')}"
 
 

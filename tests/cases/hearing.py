@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Stories of what a bridge hears, and what the fleet makes of its silence. They are played on the site of edges.py."""
 
+import http.client
 import json
 import signal
 import sys
 import time
 
 import edges
-from bridges import PLANT, SCADA, tell
+from bridges import MAP, PLANT, ROTOR_KEY, SCADA, birth, cut, heal, reading, scada, start_turbine, tell
 from edges import ISOLATED, UNKNOWN, WORDS, board, comes_to, start_opcua, stays_unsafe, trust_the_refused, until, within
 
 CASES = {}
@@ -32,15 +33,6 @@ def stays_isolated(site, after):
 
 
 # Isolation
-
-
-@case
-def opcua_bridge_restart(site):
-    settings = edges.isolated_over_opcua(site)
-    board(site)
-    site.end("opcua", signal.SIGTERM)
-    start_opcua(site, settings)
-    return stays_isolated(site, "after a restart, with the plant still isolated")
 
 
 @case
@@ -138,6 +130,106 @@ def opcua_subscriber_is_told_that_isolation_is_unknown(site):
     site.end("turbine")
     holds = within(30, lambda: told() == [["unknown", "Good"], [False, "Good"]])
     return bool(holds), f"the turbine's server is dead, and SCADA has {told()}"
+
+
+# Values
+
+
+def turn(site, is_stale, keys, after, seconds=60):
+    stale = lambda: {key: reading(site, key, "p002").get("stale") for key in keys}
+    return bool(within(seconds, lambda: set(stale().values()) == {is_stale})), f"{after}, stale at p002 are {stale()}"
+
+
+def mapped_values(site, **broker):
+    site.found(4)
+    site.start_broker(**broker)
+    site.start_bridge(*MAP, "--sparkplug", "wind", "--stale-after", "0")
+    until("both jobs", lambda: site.log("bridge").count("subscribed") == 2)
+    scada(site, "plain", 0.0)
+    scada(site, "shared/limit", 80)
+    scada(site, "alarms", {"remove": "OIL"}, {"insert": "GAS"})
+    birth(site, "NBIRTH/gw", 0, b"rpm", 7)
+    keys = "p001/plain", "fleet/limit", "p001/alarms", "p001/wind/gw/rpm"
+    until("the values", lambda: turn(site, False, keys, "")[0])
+    return keys
+
+
+@case
+def values_of_a_bridge_that_dies_and_starts_again(site):
+    keys = mapped_values(site)
+    site.end("bridge")
+    site.publish("scada/plain", b"14.5", "-q", "1")
+    return all_hold(
+        lambda: turn(site, True, keys, "after the bridge died"),
+        lambda: site.start_bridge(*MAP) or turn(site, False, keys[:1], "the plant has said one again. Then"),
+        lambda: turn(site, True, keys[1:], "it has not said the others. Then", 1),
+    )
+
+
+@case
+def values_behind_a_dead_broker(site):
+    keys = mapped_values(site)
+    site.running["broker"].send_signal(signal.SIGSTOP)
+    return turn(site, True, keys, "the broker hangs. Then")
+
+
+@case
+def values_of_a_platform_that_is_cut_off(site):
+    keys = mapped_values(site)
+    cut(site)
+    return all_hold(
+        lambda: turn(site, True, keys, "in the cut"),
+        lambda: heal() or turn(site, False, keys, "after the cut, with nothing said again"),
+    )
+
+
+@case
+def stream_tells_of_values_that_turn_stale(site):
+    keys = mapped_values(site)
+
+    def follow(after=""):
+        connection = http.client.HTTPConnection(*site.address("p002"), timeout=60)
+        authorization = {"Authorization": f"Bearer {site.nodes['p002']['token']}"}
+        connection.request("GET", f"/v1/observed/stream?prefix={after and '&after=' + after}", None, authorization)
+        return (line.decode().strip().partition(": ")[::2] for line in connection.getresponse())
+
+    lines, stale, began = follow(), set(), time.monotonic()
+    first_id = next(text for name, text in lines if name == "id")
+    site.end("bridge")
+    for name, text in lines:
+        if name == "data" and json.loads(text).get("stale"):
+            stale.add(json.loads(text)["key"])
+        if stale == set(keys) or time.monotonic() - began > 60:
+            break
+    resumed = next(text for name, text in follow(first_id) if name in ("event", "data"))
+    return (stale, resumed) == (set(keys), "lagged"), f"it sent {stale} as stale, and to one who resumed, {resumed}"
+
+
+@case
+def value_that_a_full_queue_has_lost(site):
+    mapped_values(site, queue_max=50)
+    site.end("bridge")
+    scada(site, "gas", 0)
+    scada(site, "wind", *range(200))
+    scada(site, "gas", 90)
+    site.start_bridge(*MAP)
+    until("the queue", lambda: reading(site, "p001/wind", "p002"))
+    time.sleep(5)
+    return turn(site, True, ["p001/gas"], "gas rose to 90, which the broker dropped. Then", 20)
+
+
+@case
+def value_of_a_dead_opcua_bridge(site):
+    site.found(4)
+    settings = "stale_after_s = 0\n" + start_turbine(site) + "nodes = ['nsu=urn:example:wind;s=WROT']"
+    start_opcua(site, settings)
+    trust_the_refused(site)
+    until("the value", lambda: turn(site, False, [ROTOR_KEY], "")[0])
+    site.end("opcua")
+    return all_hold(
+        lambda: turn(site, True, [ROTOR_KEY], "after the bridge died"),
+        lambda: start_opcua(site, settings) and turn(site, False, [ROTOR_KEY], "the bridge is back. Then"),
+    )
 
 
 if __name__ == "__main__":

@@ -68,7 +68,7 @@ fn main() -> Result<()> {
     let reporter = &(!sources.is_empty()).then(start_reports).unwrap_or_default();
     let watch = &Watch::start(node);
     let dropped_key = format!("{name}/opcua/dropped");
-    let writer = &Writer::new(node, dropped_key, *stale_after_s);
+    let writer = &Writer::new(node, reporter, dropped_key, *stale_after_s);
 
     thread::scope(|threads| {
         if let Some(serve) = serve {

@@ -17,9 +17,8 @@ use opcua::types::{
 };
 use tidewatch::api::{Quality, Scalar, Update};
 use tidewatch::bridge::{Change, Writer};
-use tidewatch::files;
+use tidewatch_observed::Value;
 use tidewatch_observed::state::limits::{TEXT_BYTES_MAX, UNIT_BYTES_MAX};
-use tidewatch_observed::{STALE_AFTER, Value};
 
 use crate::browse::{self, Found, Variable};
 use crate::clock::{Clock, Skew};
@@ -46,10 +45,6 @@ pub async fn follow(
     writer: &Writer,
     undecodable: &mut Undecodable,
 ) -> Result<Infallible> {
-    // Others may write under the same prefix, and a source that is off can't say which keys are its.
-    let list = &identity.pki.join(format!("{}.keys.json", source.name));
-    writer.own(files::read_json::<Vec<String>>(list, "a list of keys").unwrap_or_default());
-    writer.apply([Change::Gone(keys.into())]);
     let mut has_subscribed = false;
     let mut job = async |session: &Session| {
         ensure!(browse::is_running(session).await?, NOT_RUNNING);
@@ -59,12 +54,7 @@ pub async fn follow(
         writer.apply(
             left_out.iter().map(|(path, why)| Change::dropped(&format!("{keys}{path}"), why)),
         );
-        let own = Vec::from_iter(variables.iter().map(|it| format!("{keys}{}", it.path)));
-        if let Err(error) = files::write_json(list, &own) {
-            tracing::warn!(?error, "after a restart, its readings may turn stale only with age");
-        }
-        writer.own(own);
-        writer.apply([Change::Gone(keys.into())]);
+        let _heard = writer.hear_source();
         let ending = subscribe(session, source, &variables, keys, writer).await?;
         has_subscribed = true;
         watch_over(session, &ending, &shut, writer).await
@@ -162,8 +152,9 @@ async fn watch_over(
     let mut shut = shut.iter().cycle();
     loop {
         tokio::time::sleep(PUBLISH_EVERY).await;
-        writer.apply([]);
         ensure!(browse::is_running(session).await?, NOT_RUNNING);
+        writer.apply([]);
+        ensure!(!writer.take_loss(), "the node has lost values, which takes a new session");
         if let Ok(status) = ending.try_recv() {
             bail!("it ended the subscription, or changed what a variable means: {status}");
         }
@@ -275,8 +266,6 @@ fn take(last: &mut Update, data: &DataValue, skew: Skew, changes: &mut Vec<Chang
     // A bad reading comes with no value, and the last one stands in.
     last.set = value.map(Scalar).or(last.set.take());
     last.source_time = data.source_timestamp.and_then(|it| skew.source_time(it));
-    // The node's default is only for a reading that has a time.
-    last.stale_after_s = last.source_time.is_none().then_some(STALE_AFTER.as_secs() as u32);
     if last.set.is_none() {
         return changes.push(Change::Down(last.key.clone()));
     }

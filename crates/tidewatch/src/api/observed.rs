@@ -26,6 +26,7 @@ use super::decisions::idempotency_key;
 use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
 use super::record::name;
+use super::sources::Sources;
 use super::{
     Api, Batch, HEARTBEAT, LateUpdates, Problem, Reading, Readings, Saved, TICKET_HEADER, limits,
 };
@@ -34,6 +35,8 @@ use crate::runtime::{Sender, Written};
 const PAGE_VALUES_MAX: usize = 2000;
 /// So one slow read holds up no other, and all together leave the cores to decisions.
 const READERS_MAX: usize = 2;
+/// How often a stream asks the voting thread whom it hears.
+const HEARD_EVERY: Duration = Duration::from_secs(1);
 const READER_NICENESS: i32 = 10;
 /// How long a read waits for a live node to catch up. An empty disk should need no longer.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(300);
@@ -147,7 +150,9 @@ pub async fn read(
     await_freshness(&api, staleness, key.as_ref().unwrap_or(&prefix)).await?;
     let view = api.node.telemetry().with(|replica, _, _| replica.view()).await?;
     let incomplete = incomplete(&api, &view.roster, key.as_ref().unwrap_or(&prefix));
-    let page = move || Readings { incomplete, ..page(&view, key.as_deref(), &prefix, &after) };
+    let heard = api.sources_heard().await?;
+    let page =
+        move || Readings { incomplete, ..page(&view, &heard, key.as_deref(), &prefix, &after) };
     aside(move || Json(page()).into_response()).await
 }
 
@@ -192,7 +197,8 @@ async fn aside<T: Send + 'static>(read: impl FnOnce() -> T + Send + 'static) -> 
     answered.await.map_err(|_| Problem::unavailable("overloaded", "no thread could read it"))
 }
 
-fn page(view: &View, key: Option<&str>, prefix: &str, after: &str) -> Readings {
+fn page(view: &View, heard: &MemberSet, key: Option<&str>, prefix: &str, after: &str) -> Readings {
+    let sources = &Sources::of(view, heard, key.unwrap_or(prefix));
     let keys = match key {
         Some(key) => [key].into(),
         None => view.keys(prefix, after, PAGE_VALUES_MAX + 1),
@@ -200,7 +206,7 @@ fn page(view: &View, key: Option<&str>, prefix: &str, after: &str) -> Readings {
     let last_known = keys.last().copied();
     let mut taken = None;
     let keys = keys.into_iter().take(PAGE_VALUES_MAX).inspect(|&key| taken = Some(key));
-    let values = limits::page(&mut keys.filter_map(|key| Reading::of(view, key)), |it| it);
+    let values = limits::page(&mut keys.filter_map(|key| Reading::of(view, sources, key)), |it| it);
     let next = taken.filter(|_| taken != last_known).map(hex::encode);
     Readings { values, incomplete: Vec::new(), next }
 }
@@ -262,6 +268,7 @@ pub struct Following {
 /// Values as they change, as server-sent events.
 ///
 /// Each unnamed event holds one key's current value, so quick changes to a key may come as one.
+/// A value is sent again when its bridge is no longer heard, or is heard again.
 /// An event named `deleted` holds the `key` of a value that is gone.
 /// An event named `begun` comes first, to give an `id` to resume from. One named `lagged` says that
 /// changes were missed, by a slow client or across the node's restart: read the values afresh.
@@ -280,23 +287,28 @@ pub async fn stream(
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Problem> {
     let resumed = headers.get("last-event-id").map(|id| id.to_str().unwrap_or_default());
     let bad_id = || Problem::invalid("to resume, give the id of an event of this stream");
-    let cursor =
+    let resumed =
         resumed.or(after.as_deref()).map(|id| parse_id(id).ok_or_else(bad_id)).transpose()?;
     await_freshness(&api, staleness, &prefix).await?;
 
     // The first look is made before the answer, so that nothing written after it is missed.
-    let (first, cursor) = changes(&api, &prefix, cursor).await?;
-    let rest = stream::unfold(cursor, move |mut cursor| {
+    let mut told = Told {
+        cursor: resumed.map(|it| it.0),
+        digest: resumed.map(|it| it.1),
+        sources: None,
+        heard: None,
+    };
+    let first = changes(&api, &prefix, &mut told).await?;
+    let rest = stream::unfold(told, move |mut told| {
         let (api, headers, prefix) = (api.clone(), headers.clone(), prefix.clone());
         async move {
             loop {
                 authenticate(&api.tokens, &headers).await.ok()?;
                 check_disk(&api, staleness, &prefix).await.ok()?;
-                let (events, next) = changes(&api, &prefix, Some(cursor)).await.ok()?;
+                let events = changes(&api, &prefix, &mut told).await.ok()?;
                 if !events.is_empty() {
-                    return Some((stream::iter(events), next));
+                    return Some((stream::iter(events), told));
                 }
-                cursor = next;
                 sleep(LOOK_EVERY).await;
             }
         }
@@ -305,42 +317,93 @@ pub async fn stream(
     Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(HEARTBEAT)))
 }
 
-async fn changes(
-    api: &Api,
-    prefix: &str,
+/// What a stream's client has been told. An event's id is the cursor and the digest of the sources.
+struct Told {
     cursor: Option<Cursor>,
-) -> Result<(Vec<Event>, Cursor), Problem> {
-    let prefix = prefix.to_owned();
-    let event = |at: Cursor| Event::default().id(format!("{:x}-{}", at.start.0, at.changes));
-    let changed = api.node.telemetry().with(move |replica, now, _| {
-        let changed = replica.changes(now, cursor, &prefix, PAGE_VALUES_MAX);
-        changed.map(|(keys, next)| ((!keys.is_empty()).then(|| (keys, replica.view())), next))
-    });
-    Ok(match changed.await? {
-        Err(Lagged { resume }) => (vec![event(resume).event("lagged").data("{}")], resume),
-        Ok((_, next)) if cursor.is_none() => (vec![event(next).event("begun").data("{}")], next),
-        Ok((None, next)) => (Vec::new(), next),
-        Ok((Some((keys, view)), next)) => {
-            let read = move || {
-                let value = |(at, key): (Cursor, String)| (at, Reading::of(&view, &key), key);
-                let mut values = keys.into_iter().map(value);
-                let page = limits::page(&mut values, |(_, reading, _)| reading);
-                let next = values.next().and(page.last()).map_or(next, |&(at, ..)| at);
-                let events = page.into_iter().filter_map(|(at, reading, key)| match reading {
-                    Some(reading) => event(at).json_data(reading).ok(),
-                    None => event(at).event("deleted").json_data(json!({"key": key})).ok(),
-                });
-                (events.collect(), next)
-            };
-            aside(read).await?
-        }
-    })
+    digest: Option<u32>,
+    sources: Option<Sources>,
+    /// With when the voting thread was asked.
+    heard: Option<(MemberSet, Instant)>,
 }
 
-fn parse_id(id: &str) -> Option<Cursor> {
-    let (start, changes) = id.split_once('-')?;
-    Some(Cursor {
-        start: StartId(u64::from_str_radix(start, 16).ok()?),
-        changes: changes.parse().ok()?,
-    })
+async fn changes(api: &Api, prefix: &str, told: &mut Told) -> Result<Vec<Event>, Problem> {
+    let known = told.heard.take().filter(|(_, asked)| asked.elapsed() < HEARD_EVERY);
+    let (cursor, is_due, keys) = (told.cursor, known.is_none(), prefix.to_owned());
+    let (heard, _) = told.heard.insert(match known {
+        Some(known) => known,
+        None => (api.sources_heard().await?, Instant::now()),
+    });
+    let changed = api.node.telemetry().with(move |replica, now, _| {
+        let changed = replica.changes(now, cursor, &keys, PAGE_VALUES_MAX);
+        let is_idle = !is_due && changed.as_ref().is_ok_and(|(keys, _)| keys.is_empty());
+        (changed, (!is_idle).then(|| replica.view()))
+    });
+    let (changed, view) = changed.await?;
+    let Some(view) = view else {
+        told.cursor = changed.ok().map(|(_, next)| next);
+        return Ok(Vec::new());
+    };
+    let (heard, prefix, before, digest) =
+        (heard.clone(), prefix.to_owned(), told.sources.take(), told.digest);
+    let read = move || {
+        let sources = Sources::of(&view, &heard, &prefix);
+        let turned = match before {
+            Some(before) => sources.turned(&before, &view, &prefix),
+            None => digest.is_none_or(|it| it == sources.digest()).then(Vec::new),
+        };
+        let notice = |name, at| (vec![event(at, sources.digest()).event(name).data("{}")], at);
+        let told = match (changed, cursor.zip(digest), turned) {
+            (Err(Lagged { resume }), ..) => notice("lagged", resume),
+            (Ok((_, next)), None, _) => notice("begun", next),
+            (Ok((_, next)), _, None) => notice("lagged", next),
+            (Ok((keys, next)), Some(last), Some(turned)) => {
+                values(&view, &sources, last, turned, keys, next)
+                    .unwrap_or_else(|| notice("lagged", next))
+            }
+        };
+        (told, sources)
+    };
+    let ((events, next), sources) = aside(read).await?;
+    (told.cursor, told.digest) = (Some(next), Some(sources.digest()));
+    told.sources = Some(sources);
+    Ok(events)
+}
+
+/// The events for keys that have `turned` and then for those `written`, and the cursor after them. `None` if
+/// the former are more than a page.
+fn values(
+    view: &View,
+    sources: &Sources,
+    (cursor, digest): (Cursor, u32),
+    turned: Vec<String>,
+    written: Vec<(Cursor, String)>,
+    next: Cursor,
+) -> Option<(Vec<Event>, Cursor)> {
+    let turned_count = turned.len();
+    let keys = turned.into_iter().map(|key| (cursor, key)).chain(written);
+    let mut values = keys.map(|(at, key)| (at, Reading::of(view, sources, &key), key));
+    let page = limits::page(&mut values, |(_, reading, _)| reading);
+    (page.len() >= turned_count).then_some(())?;
+    let next = values.next().and(page.last()).map_or(next, |&(at, ..)| at);
+    let events = page.into_iter().zip(1..).filter_map(|((at, reading, key), count)| {
+        // A client that resumes before it has had all that turned is told that it has lagged.
+        let event = event(at, if count < turned_count { digest } else { sources.digest() });
+        match reading {
+            Some(reading) => event.json_data(reading).ok(),
+            None => event.event("deleted").json_data(json!({"key": key})).ok(),
+        }
+    });
+    Some((events.collect(), next))
+}
+
+fn event(at: Cursor, digest: u32) -> Event {
+    let digest = if digest == 0 { String::new() } else { format!("-{digest:x}") };
+    Event::default().id(format!("{:x}-{}{digest}", at.start.0, at.changes))
+}
+
+fn parse_id(id: &str) -> Option<(Cursor, u32)> {
+    let (start, rest) = id.split_once('-')?;
+    let (changes, digest) = rest.split_once('-').unwrap_or((rest, "0"));
+    let start = StartId(u64::from_str_radix(start, 16).ok()?);
+    Some((Cursor { start, changes: changes.parse().ok()? }, u32::from_str_radix(digest, 16).ok()?))
 }

@@ -5,11 +5,11 @@
 //! changes. A reader believes a list only while it hears the list's author.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet};
-use tidewatch_observed::{Action, Content, Update, Value, View};
+use tidewatch_observed::state::dictionary::SHARED;
+use tidewatch_observed::{Action, Content, Reading, Update, Value, View};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -20,36 +20,73 @@ use crate::runtime::Sender;
 /// After the node's name.
 pub const SESSIONS_KEY: &str = "/$sessions";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Past so many, a stream's client may as well read them all again.
+const SCANNED_KEYS_MAX: usize = 10_000;
 /// The name that the node's own writes go by.
 const WRITER: &str = "node";
 
-pub struct Sources<'a> {
-    view: &'a View,
-    heard: MemberSet,
-    lists: Mutex<BTreeMap<MemberId, BTreeSet<u32>>>,
-}
+/// The sessions that are current, of the members that may have written keys that begin in some way.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Sources(BTreeMap<MemberId, BTreeSet<u32>>);
 
-impl<'a> Sources<'a> {
-    pub fn new(view: &'a View, heard: MemberSet) -> Sources<'a> {
-        Sources { view, heard, lists: Mutex::default() }
+impl Sources {
+    pub fn of(view: &View, heard: &MemberSet, keys: &str) -> Sources {
+        let owner = keys.split_once('/').map(|it| it.0).filter(|_| !keys.starts_with(SHARED));
+        let named = heard.iter().map(|it| (it, name(&view.roster, it)));
+        let writers = named.filter(|(_, name)| owner.is_none_or(|owner| owner == name));
+        let lists = writers.map(|(member, name)| (member, listed(view, &name)));
+        Sources(lists.filter(|(_, list)| !list.is_empty()).collect())
     }
 
     pub fn is_current(&self, author: MemberId, session: u32) -> bool {
-        let mut lists = self.lists.lock().expect("no holder of this lock panics");
-        let read = || listed(self.view, &name(&self.view.roster, author));
-        self.heard.contains(author) && lists.entry(author).or_insert_with(read).contains(&session)
+        self.0.get(&author).is_some_and(|list| list.contains(&session))
+    }
+
+    /// Zero if no session is current.
+    pub fn digest(&self) -> u32 {
+        self.0.values().flatten().fold(0, |sum, &session| sum.wrapping_add(session))
+    }
+
+    /// The keys with this prefix that have turned stale or fresh since `before`, though nobody wrote them.
+    /// `None` if too many would have to be read.
+    pub fn turned(&self, before: &Sources, view: &View, prefix: &str) -> Option<Vec<String>> {
+        let members = self.0.keys().chain(before.0.keys());
+        let changed = members.filter(|it| self.0.get(it) != before.0.get(it));
+        let own = changed.map(|&it| format!("{}/", name(&view.roster, it)));
+        let mut keys = BTreeSet::new();
+        for folder in BTreeSet::from_iter(own.flat_map(|it| [it, SHARED.into()])) {
+            let both = [&folder, prefix]
+                .into_iter()
+                .find(|it| it.starts_with(&folder) && it.starts_with(prefix));
+            keys.extend(both.into_iter().flat_map(|it| view.keys(it, "", SCANNED_KEYS_MAX + 1)));
+            (keys.len() <= SCANNED_KEYS_MAX).then_some(())?;
+        }
+        let has_turned = |it: &Reading| {
+            it.session.is_some_and(|id| {
+                self.is_current(it.author, id) != before.is_current(it.author, id)
+            })
+        };
+        Some(
+            keys.into_iter()
+                .filter_map(|key| view.get(key))
+                .filter(has_turned)
+                .map(|it| it.key)
+                .collect(),
+        )
     }
 }
 
 impl Api {
     /// The members whose lists may be believed.
-    pub async fn sources_heard(&self) -> Result<MemberSet, Problem> {
-        Ok(self.node.with(|node, now, _| node.sources_heard(now)).await?)
+    pub(super) async fn sources_heard(&self) -> Result<MemberSet, Problem> {
+        let heard = self.node.with(|node, now, _| node.sources_heard(now)).await?;
+        Ok(heard.difference(&self.node.telemetry().glance().incomplete))
     }
 }
 
 fn listed(view: &View, node: &str) -> BTreeSet<u32> {
-    match view.get(&format!("{node}{SESSIONS_KEY}")).map(|it| it.content) {
+    match view.get(&format!("{node}{SESSIONS_KEY}")).filter(|it| !it.in_doubt).map(|it| it.content)
+    {
         Some(Content::Register(Value::Text(list))) => {
             list.split(' ').filter_map(|it| it.parse().ok()).collect()
         }

@@ -9,6 +9,7 @@ use tidewatch_observed::{self as observed, Action, Content, Source, Value, View}
 use utoipa::ToSchema;
 
 use super::record::name;
+use super::sources::Sources;
 use super::{Problem, Time};
 use crate::clock;
 
@@ -112,7 +113,7 @@ pub struct Reading {
     pub quality: Option<Quality>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unit: Option<String>,
-    /// Its source has gone quiet, by this node's clock. Absent for a value that never turns stale.
+    /// It is too old by this node's clock, or its bridge's session is not heard to go on. Absent for a value that never turns stale.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stale: Option<bool>,
     /// When it turns stale unless it is written again. No event is sent for that.
@@ -293,9 +294,14 @@ impl From<observed::Quality> for Quality {
 }
 
 impl Reading {
-    pub(super) fn of(view: &View, key: &str) -> Option<Reading> {
-        let reading = view.get(key)?;
+    pub(super) fn of(view: &View, sources: &Sources, key: &str) -> Option<Reading> {
+        let mut reading = view.get(key)?;
+        let is_unheard = reading.session.map(|it| !sources.is_current(reading.author, it));
         let stale_at = reading.stale_at();
+        let is_good = matches!(reading.source.quality, None | Some(observed::Quality::Good));
+        if is_unheard == Some(true) && is_good && matches!(reading.content, Content::Register(_)) {
+            reading.source.quality = Some(observed::Quality::Stale);
+        }
         let observed::Reading { key, content, source, author, time, conflicts, in_doubt, .. } =
             reading;
         let (kind, value) = typed(content);
@@ -317,7 +323,8 @@ impl Reading {
             quality: source.quality.map(Into::into),
             unit: source.unit,
             stale: stale_at
-                .map(|at| at <= clock::wall() || source.quality == Some(observed::Quality::Stale)),
+                .map(|at| at <= clock::wall() || source.quality == Some(observed::Quality::Stale))
+                .max(is_unheard),
             stale_at: stale_at.map(Into::into),
             conflicts: conflicts.into_iter().map(typed).map(conflict).collect(),
             in_doubt,

@@ -77,6 +77,14 @@ impl Aside {
         Vec::from_iter(std::mem::take(&mut self.unmarked))
     }
 
+    pub fn keep_unmarked(&mut self, keys: Vec<String>) {
+        self.unmarked.extend(keys);
+    }
+
+    pub fn is_all_marked(&self) -> bool {
+        self.unmarked.is_empty()
+    }
+
     /// The last reading of each key under a prefix, made stale, unless it is so already.
     pub fn as_stale(&self, prefix: &str) -> Vec<Update> {
         let under = self.updates.iter().filter(|it| it.key.starts_with(prefix));

@@ -4,11 +4,10 @@
 //! sends can stall or stop a voter, and a telemetry token is all the power it has.
 
 mod aside;
-mod down;
-mod gone;
 mod isolation;
 mod overflow;
 mod reports;
+mod session;
 mod turbines;
 mod writer;
 
@@ -18,7 +17,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-pub use self::down::{Down, is_shared};
 pub use self::isolation::{IsolationWord, Word};
 pub use self::overflow::Overflow;
 pub use self::reports::{Hearing, Reporter};
@@ -29,8 +27,6 @@ use crate::client::{Client, ClientError};
 use crate::folder::tokens::Role;
 
 const RETRY: Duration = Duration::from_secs(1);
-/// For a value that is to be marked, and that its node may yet be brought.
-const RESCAN_EVERY: Duration = Duration::from_secs(15);
 const REMIND_EVERY: Duration = Duration::from_secs(60);
 
 /// Waits for the node. One that is down will be back, but one that refuses the token won't change

@@ -13,7 +13,7 @@ use anyhow::Result;
 use tidewatch_fleet::Hash;
 
 use super::LOOK_EVERY;
-use crate::api::{LISTENING_EVERY, Listened, Listening};
+use crate::api::{LISTENING_EVERY, Listened, Listening, Status};
 use crate::cli::print;
 use crate::client::{Client, ClientError};
 
@@ -42,6 +42,9 @@ pub struct Reporter {
 struct Known {
     /// Each with when its job last came round.
     turbines: BTreeMap<String, (Hearing, Instant)>,
+    sessions: BTreeMap<u32, Instant>,
+    /// It changes when the node may have lost what it had saved.
+    memory: Option<String>,
     /// The connections in the last report that counted.
     told: BTreeSet<u32>,
     /// When the node last answered a report, if only to refuse it.
@@ -63,6 +66,10 @@ impl Known {
         };
         self.turbines.iter().map(listened).collect()
     }
+
+    fn sessions(&self) -> BTreeSet<u32> {
+        self.sessions.iter().filter(|(_, at)| at.elapsed() < ROUND_MAX).map(|it| *it.0).collect()
+    }
 }
 
 impl Reporter {
@@ -79,12 +86,20 @@ impl Reporter {
     }
 
     fn report(&self, node: &Client, bridge: &str, last: &mut Listening) -> Result<Infallible> {
+        let mut is_memory_known = false;
         loop {
             self.known().is_urged = false;
+            // No session is reported to a start of the node that may have lost some of its values.
+            if !is_memory_known && !self.known().sessions.is_empty() {
+                let memory =
+                    node.get::<Status>("/v1/status").ok().and_then(|it| it.observed_memory);
+                is_memory_known = memory.map(|it| self.note_memory(it)).is_some();
+            }
+            let sessions = if is_memory_known { self.known().sessions() } else { BTreeSet::new() };
             // An empty report gets the first ticket.
             let turbines = last.ticket.as_ref().map_or(Vec::new(), |_| self.known().turbines());
             let (bridge, ticket) = (bridge.into(), last.ticket.clone());
-            let report = Listening { bridge, ticket, turbines, ..Listening::default() };
+            let report = Listening { bridge, ticket, turbines, sessions, start: None };
             let answer = node.post::<Listening>("/v1/listening", &report);
             if matches!(answer, Ok(_) | Err(ClientError::Problem(_))) {
                 self.known().answered_at = Some(Instant::now());
@@ -93,6 +108,7 @@ impl Reporter {
             let start = std::mem::replace(last, answer?).start;
             // A report counts only with a ticket of the node's present start.
             if last.start != start {
+                is_memory_known = false;
                 continue;
             }
             let mut known = self.known();
@@ -116,6 +132,37 @@ impl Reporter {
         let gist = |it: Hearing| (it.connection, it.isolated);
         if last.is_none_or(|(last, _)| gist(last) != gist(hearing)) {
             self.urge();
+        }
+    }
+
+    pub(super) fn begin_session(&self) -> u32 {
+        let id = rand::random();
+        self.known().sessions.insert(id, Instant::now());
+        self.urge();
+        id
+    }
+
+    pub(super) fn has_session(&self, id: u32) -> bool {
+        self.known().sessions.contains_key(&id)
+    }
+
+    /// Its source is heard, and all that it has said is written.
+    pub(super) fn keep_session(&self, id: u32) {
+        self.known().sessions.entry(id).and_modify(|at| *at = Instant::now());
+    }
+
+    pub(super) fn end_session(&self, id: u32) {
+        self.known().sessions.remove(&id);
+        self.urge();
+    }
+
+    pub(super) fn note_memory(&self, memory: String) {
+        let mut known = self.known();
+        if known.memory.replace(memory.clone()).is_some_and(|last| last != memory) {
+            tracing::warn!(
+                "the node may have lost values. They are stale until the plant says them again"
+            );
+            known.sessions.clear();
         }
     }
 

@@ -3,20 +3,19 @@
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde_json::json;
-use tidewatch_fleet::Timestamp;
 use tidewatch_observed::state::Flaw;
-use tidewatch_observed::state::dictionary::SHARED;
 use tidewatch_observed::state::limits::{TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 use tidewatch_observed::{STALE_AFTER, Value, WriteError};
 
 use super::aside::Aside;
-use super::down::Down;
-use super::gone::Gone;
-use super::{Backoff, LOOK_EVERY, Overflow, RETRY};
-use crate::api::{Kind, Problem, Quality, Reading, Readings, Scalar, Status, Update};
+use super::session::Session;
+use super::{Backoff, LOOK_EVERY, Overflow, RETRY, Reporter};
+use crate::api::sources::SESSIONS_KEY;
+use crate::api::{Kind, Problem, Quality, Reading, Readings, Saved, Scalar, Status, Update};
 use crate::client::{Client, ClientError};
 
 /// The statuses that blame the update itself. Any other, such as a revoked token's or a full
@@ -29,12 +28,13 @@ const BATCH_UPDATES_MAX: usize = 1000;
 const BATCH_BYTES_MAX: usize = 256 << 10;
 /// Of those that were set aside. With the longest texts they make a batch's bytes.
 const ASIDE_UPDATES_MAX: usize = BATCH_BYTES_MAX / TEXT_BYTES_MAX;
+const LISTING_WAIT: Duration = Duration::from_secs(3);
 const LOGGED_CHARS_MAX: usize = 256;
 
 #[derive(Debug)]
 pub enum Change {
     Update(Update),
-    /// The source of the keys with this prefix has gone, so their last values are stale.
+    /// The part of the source whose keys have this prefix has gone, so their last values are stale.
     Gone(String),
     /// The source of this key has no value just now, so its last one is bad.
     Down(String),
@@ -98,53 +98,93 @@ pub struct Writer {
     /// Drops that the node had no room to count yet.
     uncounted: Arc<AtomicI64>,
     when_full: WhenFull,
-    gone: Arc<Mutex<Gone>>,
-    down: Arc<Mutex<Down>>,
-    /// In place of the node's default.
-    stale_after_s: Option<u32>,
+    reporter: Reporter,
+    session: Arc<Mutex<Session>>,
+    /// The node's latest, with which it applies a batch once or says that it can't tell.
+    ticket: Arc<Mutex<Option<String>>>,
+    stale_after_s: u32,
+}
+
+/// The source is heard until this is dropped.
+#[must_use]
+pub struct Heard<'a>(&'a Writer);
+
+impl Drop for Heard<'_> {
+    fn drop(&mut self) {
+        self.0.session().end(&self.0.reporter);
+    }
 }
 
 impl Writer {
-    pub fn new(node: &Client, dropped_key: String, stale_after_s: Option<u32>) -> Writer {
-        let (node, uncounted, gone) = (node.clone(), Arc::default(), Arc::default());
-        let (down, when_full) = (Arc::default(), WhenFull::GiveUp);
-        Writer { node, dropped_key, uncounted, gone, down, when_full, stale_after_s }
-    }
-
-    /// For a source that keeps what is not yet saved. Call [`Writer::apply`] now and then, if only
-    /// with nothing.
-    pub fn waiting_for_room(&self, overflow: Overflow, down: Down) -> Writer {
-        let when_full = WhenFull::Wait(Arc::new(Mutex::new(overflow)));
-        Writer { when_full, down: Arc::new(Mutex::new(down)), ..self.clone() }
-    }
-
-    /// For one that keeps nothing, and would lose all its readings while one of them waited for room.
-    /// Call [`Writer::apply`] now and then.
-    pub fn setting_aside(&self) -> Writer {
+    pub fn new(
+        node: &Client,
+        reporter: &Reporter,
+        dropped_key: String,
+        stale_after_s: Option<u32>,
+    ) -> Writer {
         Writer {
-            when_full: WhenFull::SetAside(Arc::default()),
-            gone: Arc::default(),
-            down: Arc::default(),
-            ..self.clone()
+            node: node.clone(),
+            dropped_key,
+            uncounted: Arc::default(),
+            when_full: WhenFull::GiveUp,
+            reporter: reporter.clone(),
+            session: Arc::default(),
+            ticket: Arc::default(),
+            // A sensor can fall silent behind a source that is heard.
+            stale_after_s: stale_after_s.unwrap_or(STALE_AFTER.as_secs() as u32),
         }
     }
 
-    /// From now on it marks no keys stale but those that it has been given here.
-    pub fn own(&self, keys: impl IntoIterator<Item = String>) {
-        self.gone().own.get_or_insert_default().extend(keys);
+    /// For a source that keeps what is not yet saved.
+    pub fn waiting_for_room(&self, overflow: Overflow) -> Writer {
+        let when_full = WhenFull::Wait(Arc::new(Mutex::new(overflow)));
+        Writer { when_full, session: Arc::default(), ..self.clone() }
     }
 
-    /// Whether marks are waiting for the node to catch up.
-    pub fn owes_marks(&self) -> bool {
-        !self.gone().is_empty()
+    /// For one that keeps nothing, and would lose all its readings while one of them waited for room.
+    pub fn setting_aside(&self) -> Writer {
+        let when_full = WhenFull::SetAside(Arc::default());
+        Writer { when_full, session: Arc::default(), ..self.clone() }
     }
 
-    fn gone(&self) -> MutexGuard<'_, Gone> {
-        self.gone.lock().expect("no holder panics")
+    /// Call [`Writer::apply`] every two seconds meanwhile, if only with nothing.
+    pub fn hear_source(&self) -> Heard<'_> {
+        self.begin_session();
+        // Values that came before the node's list would be stale for a moment.
+        let (began, id) = (Instant::now(), self.session().id(&self.reporter).unwrap_or_default());
+        let node = self.dropped_key.split('/').next().unwrap_or_default();
+        let is_listed =
+            |it: &Reading| it.value.as_str().is_some_and(|it| it.contains(&id.to_string()));
+        while began.elapsed() < LISTING_WAIT
+            && !self.read(&format!("{node}{SESSIONS_KEY}")).iter().any(is_listed)
+        {
+            thread::sleep(LISTING_WAIT / 40);
+        }
+        Heard(self)
     }
 
-    fn down(&self) -> MutexGuard<'_, Down> {
-        self.down.lock().expect("no holder panics")
+    /// Something of the source may have been missed, so its values are stale until it gives them again.
+    pub fn begin_session(&self) {
+        if let Some(mut aside) = self.aside() {
+            let unsaved = aside.as_stale("");
+            aside.extend(&unsaved);
+        }
+        self.session().begin(&self.reporter);
+    }
+
+    /// Says once that the node has lost values, so that the source must be asked for them all.
+    pub fn take_loss(&self) -> bool {
+        let mut session = self.session();
+        session.id(&self.reporter);
+        std::mem::take(&mut session.follows_a_loss)
+    }
+
+    fn session(&self) -> MutexGuard<'_, Session> {
+        self.session.lock().expect("no holder panics")
+    }
+
+    fn ticket(&self) -> MutexGuard<'_, Option<String>> {
+        self.ticket.lock().expect("no holder panics")
     }
 
     fn aside(&self) -> Option<MutexGuard<'_, Aside>> {
@@ -191,10 +231,11 @@ impl Writer {
                     1
                 }
                 (Err(Unsaved::NoRoom(_)), [_]) => {
-                    let unmarked = aside.take_unmarked();
-                    unmarked
-                        .chunks(ASIDE_UPDATES_MAX)
-                        .for_each(|keys| _ = self.mark_overtaken(keys));
+                    let mut unmarked = aside.take_unmarked();
+                    let is_settled =
+                        |key: &String| self.mark_overtaken(key) || !self.has_value(key);
+                    let settled = unmarked.iter().take_while(|it| is_settled(it)).count();
+                    aside.keep_unmarked(unmarked.split_off(settled));
                     match aside.is_full() {
                         true => thread::sleep(RETRY),
                         false => aside.put_off(RETRY),
@@ -207,11 +248,9 @@ impl Writer {
         self.uncounted.fetch_add(dropped, Ordering::Relaxed);
     }
 
-    /// The node's values of these keys are not the latest, which wait for room. Says whether all were marked.
-    fn mark_overtaken(&self, keys: &[String]) -> bool {
-        let marks = Vec::from_iter(keys.iter().map(|key| marked(key.clone(), Quality::Stale)));
-        self.giving_up().post(&marks).is_ok()
-            || keys.len() > 1 && keys.chunks(1).filter(|it| !self.mark_overtaken(it)).count() == 0
+    /// The node's value of this key is not the latest, which waits for room. A mark may find none either.
+    fn mark_overtaken(&self, key: &str) -> bool {
+        self.giving_up().post(&[marked(key.into(), Quality::Stale)]).is_ok()
     }
 
     /// Returns once each change is saved, set aside or dropped, however long the node is away.
@@ -227,36 +266,23 @@ impl Writer {
                         dropped += log_drop(&update.key, &why);
                         unit.clear();
                     }
-                    // The usual age is said too, since the key may keep another from an earlier run.
-                    let usual = update.source_time.map(|_| STALE_AFTER.as_secs() as u32);
-                    let age = self.stale_after_s.or(update.stale_after_s).or(usual);
-                    let stale_after_s = update.set.as_ref().and(age);
-                    let update = Update { stale_after_s, ..update };
-                    if matches!(self.when_full, WhenFull::SetAside(_)) {
-                        self.gone().note(&update);
+                    update.stale_after_s = update.set.as_ref().map(|_| self.stale_after_s);
+                    if self.aside().is_some() && check_texts(&update).is_ok() {
+                        self.session().written.insert(update.key.clone());
                     }
                     dropped += self.add(&mut batch, update);
                 }
                 Change::Gone(prefix) => {
                     dropped += self.save(&std::mem::take(&mut batch).updates);
-                    let unsaved = self.aside().map_or(Vec::new(), |it| it.as_stale(&prefix));
-                    let mut written = self.gone().add(prefix);
-                    written.retain(|it| !self.is_aside(it));
-                    dropped += unsaved.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
-                    dropped += self.mark(&mut batch);
-                    // Otherwise they have been marked with the rest.
-                    written.retain(|_| self.owes_marks());
-                    dropped += written.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
+                    let is_under = |key: &String| key.starts_with(&prefix);
+                    let keys = Vec::from_iter(self.session().written.extract_if(.., is_under));
+                    let mut marks =
+                        Vec::from_iter(keys.into_iter().map(|it| marked(it, Quality::Stale)));
+                    marks.retain(|it| !self.is_aside(it));
+                    marks.extend(self.aside().map_or(Vec::new(), |it| it.as_stale(&prefix)));
+                    dropped += marks.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
                 }
-                // Such a source says it again in its next session, and may say thousands at once.
-                Change::Down(key) if matches!(self.when_full, WhenFull::SetAside(_)) => {
-                    self.gone().note_down(&key);
-                    dropped += self.add(&mut batch, marked(key, Quality::Bad));
-                }
-                Change::Down(key) => {
-                    dropped += self.save(&std::mem::take(&mut batch).updates);
-                    dropped += self.take_null(key, &mut batch);
-                }
+                Change::Down(key) => dropped += self.add(&mut batch, marked(key, Quality::Bad)),
                 Change::Spoilt(key) => {
                     dropped += self.save(&std::mem::take(&mut batch).updates);
                     self.spoil(&key);
@@ -264,27 +290,32 @@ impl Writer {
                 Change::Dropped { source, why } => dropped += log_drop(&source, &why),
             }
         }
-        dropped += self.mark(&mut batch);
-        dropped += self.mark_bad(&mut batch);
         dropped += self.save(&batch.updates);
         self.look_for_room();
         self.overflow().into_iter().for_each(|mut overflow| self.tend(&mut overflow));
-        let mut backoff = Backoff::of("keeping nulls");
-        while let Err(error) = self.down().flush() {
-            backoff.back_off(error);
+        let session = self.session().id(&self.reporter);
+        // Otherwise an old value would pass for the present one.
+        if let Some(id) = session.filter(|_| self.aside().is_none_or(|it| it.is_all_marked())) {
+            self.reporter.keep_session(id);
         }
         self.count(dropped);
     }
 
     /// Rubbish must take no room, so a key is marked only if it has a value, or may turn out to have one.
     fn spoil(&self, key: &str) {
-        let has_value = persist(|| match self.pages(&[("key", key), ("stale", "true")]) {
+        if (self.has_value(key) || !self.has_caught_up())
+            && let Err(Unsaved::NoRoom(_)) =
+                self.giving_up().post(&[marked(key.into(), Quality::Bad)])
+        {
+            self.session().abandon(&self.reporter);
+        }
+    }
+
+    fn has_value(&self, key: &str) -> bool {
+        persist(|| match self.pages(&[("key", key), ("stale", "true")]) {
             Err(ClientError::Problem(it)) if UPDATE_AT_FAULT.contains(&it.status) => Ok(false),
             values => Ok(values?.iter().any(|it| it.kind == Kind::Register)),
-        });
-        if has_value || !self.read_status().1 {
-            _ = self.giving_up().post(&[marked(key.into(), Quality::Bad)]);
-        }
+        })
     }
 
     /// Returns 1, for the count.
@@ -295,65 +326,9 @@ impl Writer {
         log_drop(&update.key, why)
     }
 
-    /// Adds the marks that are due. Returns how many updates were dropped.
-    fn mark(&self, batch: &mut Batch) -> i64 {
-        let dropped = self.save(&std::mem::take(batch).updates);
-        let marks = self.gone().settle(|prefix| {
-            let mut saved = self.read_latest("prefix", prefix)?;
-            saved.retain(|it| !self.aside().is_some_and(|aside| aside.has(&it.key)));
-            Some(saved)
-        });
-        dropped + marks.into_iter().map(|it| self.add(batch, it)).sum::<i64>()
-    }
-
-    /// Marks its value, or has it wait. Returns how many updates were dropped.
-    fn take_null(&self, key: String, batch: &mut Batch) -> i64 {
-        let (now, has_caught_up) = self.read_status();
-        let written = self.last_written(&key);
-        // A mark that is dated later would move to what a dark member writes meanwhile.
-        let is_early = !has_caught_up && key.starts_with(SHARED);
-        if is_early && self.save(&[marked(key.clone(), Quality::Bad)]) > 0 {
-            return 1;
-        }
-        match written {
-            Some(_) if has_caught_up => self.add(batch, marked(key, Quality::Bad)),
-            // A clock may have been put back since that was written.
-            written if self.down().add(&key, written.unwrap_or(now).max(now)) => 0,
-            _ => log_drop(&key, "too many nulls wait for the node to catch up"),
-        }
-    }
-
-    /// As [`Writer::mark`], for the nulls that have waited.
-    fn mark_bad(&self, batch: &mut Batch) -> i64 {
-        let mut dropped = self.save(&std::mem::take(batch).updates);
-        if !self.down().has_due() {
-            return dropped;
-        }
-        let (_, true) = self.read_status() else { return dropped };
-        let due = self.down().take_due();
-        for (key, said) in due {
-            // The mark that a shared key was given at once may have the null's very time.
-            let is_later = |it: Timestamp| it > said || it == said && key.starts_with(SHARED);
-            dropped += match self.last_written(&key) {
-                // A time that has yet to come proves nothing.
-                Some(written) if is_later(written) && written <= self.read_status().0 => 0,
-                Some(_) => self.add(batch, marked(key, Quality::Bad)),
-                None if self.down().await_value(&key, said) => 0,
-                None => log_drop(&key, "too many nulls are of keys that have no value"),
-            };
-        }
-        dropped
-    }
-
-    /// The node's time, and whether it has caught up.
-    fn read_status(&self) -> (Timestamp, bool) {
-        let Status { time, observed_caught_up, .. } = persist(|| self.node.get("/v1/status"));
-        self.down().follow_clock(time.into());
-        (time.into(), observed_caught_up)
-    }
-
-    fn last_written(&self, key: &str) -> Option<Timestamp> {
-        persist(|| self.pages(&[("key", key), ("stale", "true")])).pop().map(|it| it.time.into())
+    /// Until then, the node may know of only some of its keys.
+    pub fn has_caught_up(&self) -> bool {
+        persist(|| self.node.get::<Status>("/v1/status")).observed_caught_up
     }
 
     /// Logs what was dropped, for a caller that must not wait for the node's disk. It is left to
@@ -389,18 +364,13 @@ impl Writer {
         persist(|| self.pages(&[("prefix", prefix), ("stale", "true")]))
     }
 
-    /// The values of a `key` or a `prefix`, unless the node may yet learn of later ones. A bridge
-    /// keeps no copy, which a restart would lose.
-    pub fn read_latest(&self, by: &str, name: &str) -> Option<Vec<Reading>> {
-        persist(|| {
-            // Otherwise the read might wait for minutes.
-            if !self.node.get::<Status>("/v1/status")?.observed_caught_up {
-                return Ok(None);
-            }
-            match self.pages(&[(by, name)]) {
-                Err(ClientError::Problem(problem)) if problem.code == "not_current" => Ok(None),
-                values => values.map(Some),
-            }
+    /// A key's value, unless the node may yet learn of a later one.
+    pub fn read_latest(&self, key: &str) -> Option<Vec<Reading>> {
+        // Otherwise the read might wait for minutes.
+        self.has_caught_up().then_some(())?;
+        persist(|| match self.pages(&[("key", key)]) {
+            Err(ClientError::Problem(problem)) if problem.code == "not_current" => Ok(None),
+            values => values.map(Some),
         })
     }
 
@@ -447,10 +417,7 @@ impl Writer {
             }
         }
         match (self.post(batch), batch) {
-            (Ok(()), _) => {
-                batch.iter().for_each(|saved| self.down().remove(&saved.key));
-                0
-            }
+            (Ok(()), _) => 0,
             (Err(Unsaved::NoRoom(why)), [update]) if let Some(mut aside) = self.aside() => {
                 if aside.is_empty() {
                     tracing::warn!(key = ?update.key, why, "readings are set aside until there is room");
@@ -482,11 +449,47 @@ impl Writer {
         self.aside().is_some_and(|aside| aside.has(&update.key))
     }
 
+    /// The ticket for a first try.
+    fn await_ticket(&self) -> String {
+        loop {
+            if let Some(ticket) = self.ticket().clone() {
+                return ticket;
+            }
+            let status: Status = persist(|| self.node.get("/v1/status"));
+            match status.observed_ticket.zip(status.observed_memory) {
+                Some((ticket, memory)) => self.note_answer(ticket, memory),
+                None => thread::sleep(LOOK_EVERY),
+            }
+        }
+    }
+
+    fn note_answer(&self, ticket: String, memory: String) {
+        self.reporter.note_memory(memory);
+        *self.ticket() = Some(ticket);
+    }
+
+    /// A batch that a lost disk may have had is sent anew. Only a count of drops can be the higher for that.
     fn post(&self, updates: &[Update]) -> Result<(), Unsaved> {
+        loop {
+            let Some(saved) = self.post_once(updates)? else {
+                *self.ticket() = None;
+                continue;
+            };
+            if let Some((ticket, memory)) = saved.ticket.zip(saved.memory) {
+                self.note_answer(ticket, memory);
+            }
+            return Ok(());
+        }
+    }
+
+    /// `None` if the node can't tell whether an attempt was saved.
+    fn post_once(&self, updates: &[Update]) -> Result<Option<Saved>, Unsaved> {
         // With one key for every attempt, one that timed out can't land on top of later readings.
-        let (batch, key) = (json!({"updates": updates}), hex::encode(rand::random::<[u8; 16]>()));
+        let (ticket, key) = (self.await_ticket(), hex::encode(rand::random::<[u8; 16]>()));
+        let batch = json!({"updates": updates, "session": self.session().id(&self.reporter)});
         let mut is_marked = false;
-        persist(|| match self.node.write(&batch, &key, None) {
+        persist(|| match self.node.write(&batch, &key, Some(&ticket)) {
+            Err(ClientError::Problem(problem)) if problem.code == "outcome_unknown" => Ok(Ok(None)),
             Err(ClientError::Problem(problem)) if is_for_a_full_set(updates, &problem) => {
                 Ok(Err(Unsaved::SetIsFull(problem.to_string())))
             }
@@ -494,8 +497,7 @@ impl Writer {
                 match self.when_full {
                     WhenFull::Wait(_) => {
                         let Update { key, set, .. } = &updates[0];
-                        is_marked = is_marked
-                            || set.is_some() && self.mark_overtaken(std::slice::from_ref(key));
+                        is_marked = is_marked || set.is_some() && self.mark_overtaken(key);
                         Err(ClientError::Problem(problem))
                     }
                     _ => Ok(Err(Unsaved::NoRoom(problem.to_string()))),
@@ -504,7 +506,7 @@ impl Writer {
             Err(ClientError::Problem(problem)) if UPDATE_AT_FAULT.contains(&problem.status) => {
                 Ok(Err(Unsaved::Refused(problem.to_string())))
             }
-            answer => answer.map(|_| Ok(())),
+            answer => answer.map(|saved| Ok(Some(saved))),
         })
     }
 }
@@ -537,6 +539,6 @@ fn log_drop(source: &str, why: &str) -> i64 {
     1
 }
 
-pub(super) fn marked(key: String, quality: Quality) -> Update {
+fn marked(key: String, quality: Quality) -> Update {
     Update { key, mark: Some(quality), ..Update::default() }
 }

@@ -10,10 +10,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
+use tidewatch_observed::state::dictionary::SHARED;
 
 use super::mapping::Null;
 use crate::api::{Kind, Quality, Reading, Update};
-use crate::bridge::{Change, LOOK_EVERY, Writer, is_shared};
+use crate::bridge::{Change, LOOK_EVERY, Writer};
 
 /// For a node that started with the broker. One that is cut off must not hold up the news for days.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(60);
@@ -37,7 +38,7 @@ impl Doubts {
             return vec![drop_shared(key)];
         }
         while !self.before.contains_key(key) {
-            if let Some(mut values) = writer.read_latest("key", key) {
+            if let Some(mut values) = writer.read_latest(key) {
                 self.before.insert(key.clone(), values.pop());
             } else if self.began.get_or_insert_with(Instant::now).elapsed() < CATCH_UP_WAIT {
                 thread::sleep(LOOK_EVERY);
@@ -77,6 +78,10 @@ impl Doubts {
 /// An old null must not mark what another node has written since.
 pub fn weigh_null(Null { key, is_timed }: Null) -> Option<Change> {
     (!is_timed).then(|| if is_shared(&key) { drop_shared(&key) } else { Change::Down(key) })
+}
+
+pub fn is_shared(key: &str) -> bool {
+    key.starts_with(SHARED)
 }
 
 fn drop_shared(key: &str) -> Change {

@@ -8,19 +8,23 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::broker::{Broker, Delivery, Message, OnDisconnect};
-use super::doubts::{Doubts, weigh_null};
+use super::doubts::{Doubts, is_shared, weigh_null};
 use super::laps::Laps;
 use super::mapping::{self, Mapping, Said};
 use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
-use crate::bridge::{Change, Writer, is_shared};
+use crate::bridge::{Change, Writer};
 
 /// A broker that has had every acknowledgement and sends nothing for this long has no queue left.
 const QUIET: Duration = Duration::from_secs(2);
+const CATCHING_UP_LOOK: Duration = Duration::from_secs(5);
 
 /// A broker that crashed has gone back in its count, and the next number can't be known until a
 /// message has come. So each connection begins with a *probe* from the bridge to itself. A broker may
 /// hang up on that, so one that never came back is not followed by another at once.
+///
+/// No broker says whether it has lost messages, so each connection is a new session. A plant that
+/// subscribes to the probes learns when to say everything again.
 pub fn save_messages(
     writer: &Writer,
     broker: &Broker,
@@ -34,11 +38,14 @@ pub fn save_messages(
     let mut filters = mapping::filters(map);
     filters.extend(is_probing.then(|| own.clone()));
     session.requests.subscribe(filters)?;
-    if is_probing {
-        session.requests.publish(&own, probe.into(), Delivery::AtLeastOnce)?;
-    }
+    let _heard = writer.hear_source();
+    let send_probe = || match is_probing {
+        true => session.requests.publish(&own, probe.into(), Delivery::AtLeastOnce),
+        false => Ok(()),
+    };
+    send_probe()?;
     saved.reconnect();
-    let mut is_probed = false;
+    let (mut is_probed, mut has_probed_again) = (false, false);
     laps.reconnect();
     let (mut doubts, mut last_batch) = (Doubts::default(), None::<Instant>);
     loop {
@@ -47,6 +54,11 @@ pub fn save_messages(
         let messages = messages?;
         if messages.is_empty() && last_batch.is_none_or(|at| at.elapsed() >= QUIET) {
             saved.end_queue();
+            // A queue that was full has dropped the first, and the number of the next shows that.
+            if !is_probed && last_batch.is_some() && !std::mem::replace(&mut has_probed_again, true)
+            {
+                send_probe()?;
+            }
         }
         let judged = messages.iter().map(|it| (saved.judge(it, || laps.has_gone_back(broker)), it));
         // Saving a retained message would make it look new.
@@ -71,6 +83,12 @@ pub fn save_messages(
         }
         saved.note();
         session.acknowledge(&messages)?;
+        if saved.take_skip() {
+            writer.begin_session();
+            send_probe()?;
+        } else if writer.take_loss() {
+            send_probe()?;
+        }
         // Its probe came behind the queue, and shows that the broker lets it publish there.
         if is_probed {
             laps.publish(broker, &session)?;
@@ -109,14 +127,18 @@ fn changes(
 /// two connections. Values are stale from the end of one until their births in the next.
 pub fn follow_group(writer: &Writer, broker: &Broker, node: &str, id: &str) -> Result<Infallible> {
     let mut group = Group::new(node, id);
-    writer.apply([Change::Gone(group.keys.clone())]);
     let session = broker.connect(&format!("sparkplug-{id}"), OnDisconnect::Forget)?;
     session.requests.subscribe(vec![group.filter()])?;
-    let mut was_owing = writer.owes_marks();
-    want_births(writer, &mut group);
+    let _heard = writer.hear_source();
+    let mut next_look = Some(Instant::now());
     loop {
-        // A node that has caught up may know of more edge nodes.
-        if std::mem::replace(&mut was_owing, writer.owes_marks()) && !was_owing {
+        if writer.take_loss() {
+            group.want_all_births();
+            next_look = Some(Instant::now());
+        }
+        // A node that has yet to catch up may come to know of more edge nodes.
+        if next_look.is_some_and(|at| at <= Instant::now()) {
+            next_look = (!writer.has_caught_up()).then(|| Instant::now() + CATCHING_UP_LOOK);
             want_births(writer, &mut group);
         }
         for (topic, command) in group.rebirths(Instant::now()) {

@@ -34,7 +34,7 @@ use self::mapping::Mapping;
 use self::outbound::Bookmark;
 use self::replays::Saved;
 use self::turbines::{Isolations, Ours};
-use crate::bridge::{self, Down, Overflow, Reporter, Watch, Writer, for_ever};
+use crate::bridge::{self, Overflow, Reporter, Watch, Writer, for_ever};
 use crate::cli::print;
 use crate::client::{Client, Connection, state_dir};
 use crate::files;
@@ -53,7 +53,7 @@ pub struct Args {
     #[arg(long, group = "work", value_name = "GROUP", value_parser = level)]
     #[arg(env = "TIDEWATCH_MQTT_SPARKPLUG", value_delimiter = ',')]
     sparkplug: Vec<String>,
-    /// How old a reading may get before it is stale, and 0 for any age.
+    /// How old a reading may get before it is stale: 900 unless told, and 0 for any age.
     #[arg(long, env = "TIDEWATCH_MQTT_STALE_AFTER", value_name = "SECONDS")]
     stale_after: Option<u32>,
     /// Publish final decisions to this topic, in order.
@@ -121,13 +121,13 @@ fn claim_name(fleet: Hash, bridge: &str) -> Result<UnixDatagram> {
 }
 
 /// Without notes, a power cut that took bridge and broker would put old readings over new ones.
-fn open_notes(folder: &Path, fleet: Hash, bridge: &str) -> Result<(Saved, Laps, Overflow, Down)> {
+fn open_notes(folder: &Path, fleet: Hash, bridge: &str) -> Result<(Saved, Laps, Overflow)> {
     let file = |kind| folder.join(format!("{}-{bridge}.{kind}", print::short(fleet)));
     let open = || -> Result<_> {
         fs::create_dir_all(folder)?;
         files::flush_folder_of(folder)?;
         let (saved, laps) = (Saved::open(&file("saved")), Laps::open(&file("milestone")));
-        Ok((saved, laps, Overflow::open(&file("inserts"))?, Down::open(&file("nulls"))?))
+        Ok((saved, laps, Overflow::open(&file("inserts"))?))
     };
     open().with_context(|| format!("--map can't keep its --notes in {}", folder.display()))
 }
@@ -193,14 +193,14 @@ pub fn command(args: &Args) -> Result<ExitCode> {
     let start_reports = || Reporter::start(node, format!("mqtt.{bridge}"));
     let reporter = &writes.then(start_reports).unwrap_or_default();
     let ours = &Ours::new(turbines, &args.turbine);
-    let writer = || Writer::new(node, format!("{name}/mqtt/malformed"), args.stale_after);
+    let writer = || Writer::new(node, reporter, format!("{name}/mqtt/malformed"), args.stale_after);
     let (writer, counter) = (&writer(), &writer());
 
     thread::scope(|threads| {
         if !args.map.is_empty() {
             let run = move || {
-                let ((mut saved, mut laps, overflow, down), mut probes) = (notes()?, true);
-                let writer = writer.waiting_for_room(overflow, down);
+                let ((mut saved, mut laps, overflow), mut probes) = (notes()?, true);
+                let writer = writer.waiting_for_room(overflow);
                 for_ever("saving messages", || {
                     inbound::save_messages(
                         &writer,

@@ -25,6 +25,9 @@ use crate::files;
 /// Mosquitto writes its queue down every half hour. This is that long at 580 a second, in 8 MB.
 const SAVED_MAX: usize = 1 << 20;
 
+/// So many numbers in a row show that a broker counts, and does not just take any that is free.
+const RUN_MIN: usize = 8;
+
 /// In a print's place in the file, above a number: messages were in doubt, and may not have been weighed.
 const DOUBTS: u64 = 1;
 /// Between attempts at a file that can't be written.
@@ -46,6 +49,8 @@ pub struct Saved {
     run: usize,
     /// The count has gone far back, or as far on, with no long run since.
     has_leapt: bool,
+    /// The broker has skipped numbers, so it has dropped messages.
+    has_skipped: bool,
     place: Place,
     /// This connection has brought all that the broker had queued.
     is_past_queue: bool,
@@ -170,6 +175,10 @@ impl Saved {
         }
     }
 
+    pub fn take_skip(&mut self) -> bool {
+        std::mem::take(&mut self.has_skipped)
+    }
+
     pub fn end_queue(&mut self) {
         self.is_past_queue = true;
     }
@@ -232,6 +241,7 @@ impl Saved {
             self.prints.pop_front();
         }
         self.prints.push_back(print);
+        self.has_skipped |= self.place == Place::News && rises && !follows && self.run >= RUN_MIN;
         self.run = if follows { self.run + 1 } else { 0 };
         (self.place, self.last_id, self.has_doubts) = (Place::News, message.id, false);
         Verdict::New

@@ -572,6 +572,23 @@ fn a_gap_orders_nothing_and_only_a_fresh_word_ends_it() {
 }
 
 #[test]
+fn a_dead_bridges_values_are_stale_until_they_are_said_again() {
+    let plant = Plant::new();
+    let (_broker, bridge) = (plant.broker(""), plant.bridge());
+    let are_stale = |wanted: [bool; 2]| {
+        let stale = || ["p001/gas", "p001/oil"].map(|key| plant.reading(key)["stale"].clone());
+        until(&format!("{wanted:?}"), || stale() == wanted);
+    };
+    ["scada/gas", "scada/oil"].into_iter().for_each(|topic| plant.publish(topic, "1"));
+    are_stale([false, false]);
+    drop(bridge);
+    are_stale([true, true]);
+    let _bridge = plant.bridge();
+    plant.publish("scada/gas", "1");
+    are_stale([false, true]);
+}
+
+#[test]
 fn a_set_that_is_full_holds_up_no_removal_behind_it() {
     let plant = Plant::new();
     let (_broker, _bridge) = (plant.broker(""), plant.bridge());

@@ -106,6 +106,10 @@ impl Group {
         }
     }
 
+    pub fn want_all_births(&mut self) {
+        self.edges.values_mut().for_each(|edge| edge.wants_birth = true);
+    }
+
     fn edge(&mut self, name: &str) -> Result<&mut Edge> {
         ensure!(!name.is_empty() && !name.contains(['+', '#']), "that is no edge node's name");
         if self.edges.len() >= EDGES_MAX && !self.edges.contains_key(name) {
