@@ -13,7 +13,8 @@ use support::Fleet;
 use tidewatch::api::{Batch, Saved, Scalar, Update};
 use tidewatch_observed::Value;
 
-const KEYS: usize = 150_000;
+/// As many as one token may hold.
+const KEYS: usize = 100_000;
 const SPAN: Duration = Duration::from_secs(5);
 
 fn batch(keys: impl Iterator<Item = usize>) -> Batch {
