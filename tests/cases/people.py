@@ -160,7 +160,7 @@ def not_isolated_ends_a_proving_and_one_that_was_begun_before_it(site):
     seen = site.get("/v1/lockouts/T042", "p002")
     late = site.command("sign", draft["id"], "--yes", *keys("cy"), node="p002")[1]
     checks = [
-        ("before and after", (was_safe, seen["safe_to_board"], seen["lockout"]["proved_dead"]), (True, False, None)),
+        ("before and after", (was_safe, seen["safe_to_board"], "proved_dead" in seen["lockout"]), (True, False, False)),
         ("the earlier signing", ("superseded" in late, site.is_safe("T042", "p003")), (True, False)),
     ]
     site.must(*prove, "--after", seen["lockout"]["retraction"], *keys("sam", "cat"), node="p002")
@@ -177,11 +177,15 @@ def a_second_crews_locks(site):
     away = "dispatch", "T044", "C4", *keys("sue")
     checks = [
         ("the permit lists", permit(site, "T043")["people"], ["ada"]),
+        ("the alarms", alarms(site), ["stray_lock"]),
         ("Dag's crew is kept", "crew_locked_on" in site.command(*away, node="p002")[1], True),
         ("its log has his lock", "lock_on" in site.must("log", "--crew", "C4", node="p003"), True),
     ]
     site.must("lock-off", "T043", *keys("dag"), node="p002")
-    return expect(*checks, ("once it is off", site.command(*away, node="p002")[0], 0))
+    checks.append(("once it is off", (site.command(*away, node="p002")[0], alarms(site)), (0, [])))
+    site.must("lock-on", "T044", *keys("ada"), node="p002")
+    site.get("/v1/lockouts", "p003")
+    return expect(*checks, ("with Ada on two turbines", alarms(site), ["stray_lock"] * 2))
 
 
 def passkey(site, person):

@@ -4,14 +4,15 @@
 //! each of them once, at its place, by rules that look at nothing but the order so far. It can be
 //! summed up in a [`Checkpoint`], which members attest to, and a [`Certificate`] of attestations
 //! lets a returning node, or an outsider with a [`Proof`], believe it without replaying anything.
+//!
+//! `ledger` takes a head, and `work` holds the rules for turbines and people. `once` sees that nothing
+//! is granted twice, and `refounding` carries a fleet's ledger over to the one that takes its place.
 
 mod chain;
 mod checkpoint;
 mod consent;
 mod decision;
-mod doubt;
 mod entry;
-mod forwarded;
 mod grown;
 mod isolation;
 mod ledger;
@@ -20,6 +21,7 @@ mod membership;
 pub mod merkle;
 mod motion;
 mod names;
+mod once;
 mod passkey;
 mod permit;
 mod proof;
@@ -29,16 +31,11 @@ mod recalls;
 mod refounding;
 mod refusal;
 mod register;
-mod repeats;
-mod restoring;
-mod spent;
 mod strays;
 mod succession;
 pub mod trial;
 mod unverified;
 mod vouches;
-mod watermarks;
-mod withdrawn;
 pub mod words;
 mod work;
 
@@ -46,15 +43,16 @@ pub use chain::Chain;
 pub use checkpoint::{Certificate, CertificateError, Checkpoint, Listing, PIECE_BYTES};
 pub use consent::{Consent, MalformedKey, PersonalKey, PersonalSignature, Signer};
 pub use decision::{Aboard, Decision, Enclosed, Override, Retracted};
-pub use doubt::Doubt;
 pub use entry::{Boarding, Entry, Leaf, Scope};
-pub use forwarded::Forward;
 pub use isolation::{Basis, Isolation, PROVED_DEAD_MAX, ProvedDead};
 pub use ledger::{CLOCK_ERROR_MAX, Ledger};
 pub use lockouts::{Dispatch, Lock, Lockout, Owner, REFOUNDING_STEP};
 pub use membership::{Expulsion, LIABLE_FOR};
 pub use motion::{Act, Approval, Approved, Grant, Motion};
 pub use names::{canonical, has_same_readings, is_same_name, skeleton};
+pub use once::forwarded::Forward;
+pub use once::repeats::{KeyHash, Once};
+pub use once::watermarks::{Memory, SEQUENCE_WINDOW, start_under};
 pub use passkey::{Assertion, Passkey};
 pub use permit::Permit;
 pub use proof::{EquivocationProof, FinalityProof, Proof, ProofError};
@@ -63,14 +61,13 @@ pub use proposal::{
 };
 pub use readiness::{Call, Readiness};
 pub use recalls::{FINDINGS_MAX, Finding, Question, RECALLED_MAX, Recall};
+pub use refounding::doubt::Doubt;
+pub use refounding::restoring::{Held, Hold, Restore, Void};
 pub use refounding::{Refounding, RefoundingError};
 pub use refusal::Refusal;
 pub use register::{Amendment, Crew, Flaw, Person, Register, Replaced, Role, Turbine};
-pub use repeats::{KeyHash, Once};
-pub use restoring::{Held, Hold, Restore, Void};
 pub use strays::{Astray, Stray};
 pub use succession::Succession;
 pub use unverified::UnverifiedProposal;
 pub use vouches::{VOUCHED_SNAPSHOTS_MAX, Vouch, Vouches};
-pub use watermarks::{Memory, SEQUENCE_WINDOW, start_under};
 pub use work::Offer;

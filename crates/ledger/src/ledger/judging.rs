@@ -6,7 +6,7 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster, Rules, Timestam
 
 use super::{LEAD_MAX, Ledger, STANDSTILL};
 use crate::membership::Membership;
-use crate::repeats::Bars;
+use crate::once::repeats::Bars;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
 use crate::{
     Act, Decision, Doubt, Entry, Forward, Owner, Proposal, Question, Recall, Refusal, Request,

@@ -17,7 +17,7 @@ use tidewatch_fleet::{
 
 use crate::membership::{Expulsion, Membership};
 use crate::merkle::Peaks;
-use crate::watermarks::{Watermarks, has_its_marks};
+use crate::once::watermarks::{Watermarks, has_its_marks};
 use crate::work::Work;
 use crate::{
     Checkpoint, Decision, Doubt, KeyHash, Lockout, Offer, Origin, Proposal, Readiness, Register,

@@ -14,17 +14,18 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::codec::{self, DecodeError};
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Timestamp};
 
-use crate::forwarded::Forwarded;
 use crate::lockouts::Stored;
 use crate::membership::Membership;
 use crate::merkle::Peaks;
+use crate::once::forwarded::Forwarded;
+use crate::once::repeats::Repeats;
+use crate::once::retakes::Retakes;
+use crate::once::spent::Spent;
+use crate::once::watermarks::Watermarks;
+use crate::once::withdrawn::Withdrawn;
 use crate::recalls::Recalls;
-use crate::repeats::Repeats;
-use crate::restoring::Restored;
-use crate::spent::Spent;
-use crate::watermarks::Watermarks;
-use crate::withdrawn::Withdrawn;
-use crate::work::{self, Retakes};
+use crate::refounding::restoring::Restored;
+use crate::work;
 use crate::{Crew, Dispatch, Hold, Offer, Owner, Person, Turbine, Vouches};
 
 #[derive(Serialize, Deserialize)]

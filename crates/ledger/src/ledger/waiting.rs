@@ -3,7 +3,7 @@
 use tidewatch_fleet::MemberId;
 
 use super::Ledger;
-use crate::repeats::Bars;
+use crate::once::repeats::Bars;
 use crate::{Decision, Entry, KeyHash, Proposal, Question, Recall, Refusal, Retracted};
 
 impl Ledger {

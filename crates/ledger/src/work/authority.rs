@@ -5,10 +5,10 @@
 
 use tidewatch_fleet::{Crypto, Hash, MemberId};
 
-use super::retakes::Asker;
 use super::{Case, Work};
 use crate::consent::Signatory;
-use crate::spent::Signed;
+use crate::once::retakes::Asker;
+use crate::once::spent::Signed;
 use crate::{
     Approval, Decision, Doubt, Owner, Person, PersonalKey, PersonalSignature, Proposal, Refusal,
     Request, Role, Signer, Void,

@@ -5,7 +5,6 @@
 //! token stands where a person would.
 
 mod authority;
-mod retakes;
 mod retracting;
 
 use std::collections::BTreeSet;
@@ -15,16 +14,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 
-pub(crate) use self::retakes::Retakes;
 use self::retracting::EndedKeys;
-use crate::forwarded::Forwarded;
 use crate::ledger::time::{Fall, Settings};
 use crate::lockouts::{self, Lockouts};
+use crate::once::forwarded::Forwarded;
+use crate::once::repeats::Repeats;
+use crate::once::retakes::Retakes;
+use crate::once::spent::Spent;
+use crate::once::withdrawn::Withdrawn;
 use crate::recalls::Recalls;
-use crate::repeats::Repeats;
-use crate::restoring::Restored;
-use crate::spent::Spent;
-use crate::withdrawn::Withdrawn;
+use crate::refounding::restoring::Restored;
 use crate::{
     Aboard, Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold,
     Isolation, Lock, Lockout, Owner, PersonalKey, Proposal, ProvedDead, REFOUNDING_STEP, Refusal,

@@ -8,6 +8,11 @@
 //! No certificate covers the tail. Each of its entries must be signed, and be just what the rules give
 //! in that order. That it is the order which the fleet had rests on the stewards, who are shown it,
 //! and on each survivor, which holds it against its own.
+//!
+//! What a survivor that was dark brings later is in `restoring` and `doubt`.
+
+pub(crate) mod doubt;
+pub(crate) mod restoring;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Genesis, GenesisError, Hash, Height, MemberId, MemberSet, Standing};

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster, Standing};
 
-use crate::watermarks::began_after;
+use crate::once::watermarks::began_after;
 use crate::{Decision, Enclosed, Proposal};
 
 /// No id can be forgotten. So each member has this many forwards in its life, and each retired key as
