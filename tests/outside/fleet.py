@@ -129,6 +129,7 @@ class Node(Client):
 
 class Fleet:
     people = None
+    pages = "--domain", "localhost", "--signing-origin", "http://sign.localhost:7399"
     # Processes that are not nodes, such as bridges.
     beside = ()
 
@@ -141,8 +142,7 @@ class Fleet:
         if has_register:
             self.people = People(folder / "register", count, count - vessels)
             record.note("register", platforms=self.people.platforms)
-            pages = "--domain", "localhost", "--signing-origin", "http://sign.localhost:7399"
-            self.command(*init, "--register", folder / "register", *pages).check_returncode()
+            self.command(*init, "--register", folder / "register", *self.pages).check_returncode()
             self.people.take_keys(self.folder / "people")
         else:
             self.command(*init).check_returncode()

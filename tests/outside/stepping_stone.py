@@ -37,7 +37,13 @@ PAUSE_S_MAX = 120
 MACHINE = "10.9.0.1"
 
 
-class GeoFleet(Fleet):
+class OldFleet(Fleet):
+    """Release 0.1.0 founds it, and has no signing page."""
+
+    pages = "--domain", "localhost"
+
+
+class GeoFleet(OldFleet):
     """Behind the lab's emulator of geostationary links, which tells nodes apart by their ports."""
 
     def __init__(self, programs, folder, record, count, has_register):
@@ -69,6 +75,10 @@ class GeoFleet(Fleet):
         rules += "udp sport > 9400 udp dport 7400-9400 drop\n" * bool(blocked and name == "late")
         chain = f"chain cut {{ type filter hook input priority 0\n{rules}}}"
         shell("nft", "-f", "-", input=f"table ip {name}\ndelete table ip {name}\ntable ip {name} {{\n{chain}\n}}\n")
+
+
+class OldTrial(Trial):
+    kind_of_fleet = OldFleet
 
 
 class GeoTrial(Trial):
@@ -217,7 +227,7 @@ def play(chosen, folder):
     record = Record()
     record.begin()
     record.note("site", name="upgrade", is_loaded=True)
-    trial = (GeoTrial if chosen.geo else Trial)(chosen, folder, record)
+    trial = (GeoTrial if chosen.geo else OldTrial)(chosen, folder, record)
     trial.load = LightLoad(trial.fleet, chosen.seed)
     try:
         for node in trial.fleet.members:
