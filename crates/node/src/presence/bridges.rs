@@ -80,6 +80,8 @@ pub struct Ties {
 enum Tie {
     Connection(u32),
     Lost,
+    /// It was said by hand, with no bridge connected.
+    Hand,
 }
 
 /// What all spellings of the turbine's name share, the bridge, and its own spelling.
@@ -164,10 +166,7 @@ impl Bridges {
         let is_of_it = |name: &str| name == ANY_TURBINE || is_same_name(name, turbine);
         self.listeners.retain(|key, (_, date)| counts(now, *date) || !is_of_it(&key.2));
         let connection = self.connected(now, turbine).next().map(|it| it.connection);
-        match connection {
-            Some(connection) => self.ties.by_lockout.insert(lockout, Tie::Connection(connection)),
-            None => self.ties.by_lockout.remove(&lockout),
-        };
+        self.ties.by_lockout.insert(lockout, connection.map_or(Tie::Hand, Tie::Connection));
     }
 
     /// How long ago the source of this lockout's word was heard, if the word stands.
@@ -179,7 +178,7 @@ impl Bridges {
     ) -> Result<Duration, Doubt> {
         let lost = self.ties.is_all_lost.then_some(Tie::Lost);
         let tie = self.ties.by_lockout.get(&lockout).copied().or(lost);
-        let is_untied = tie.is_none() && given != Given::ByBridge;
+        let is_untied = matches!(tie, None | Some(Tie::Hand)) && given != Given::ByBridge;
         let is_tied = |it: &Connected| tie == Some(Tie::Connection(it.connection));
         let carriers = self.connected(now, turbine);
         let carriers =
@@ -352,6 +351,14 @@ mod tests {
         assert_eq!(bridges.vouch(at(1), (Hash([2; 32]), "T1"), Given::ByHand), Ok(at(0)));
         bridges.said_by_hand(at(2), LOCKOUT.0, LOCKOUT.1);
         assert_eq!(doubt(&mut bridges, 2, Given::ByHand), None);
+    }
+
+    #[test]
+    fn a_word_by_hand_counts_before_a_lost_disk_has_caught_up() {
+        let mut bridges = Bridges::default();
+        bridges.ties.lose_all();
+        bridges.said_by_hand(at(1), LOCKOUT.0, LOCKOUT.1);
+        assert_eq!(doubt(&mut bridges, 1, Given::ByHand), None);
     }
 
     #[test]

@@ -44,13 +44,16 @@ pub struct Body {
     pub beacons: Vec<Tag>,
     /// Orders the signs that cite one head.
     pub serial: u64,
-    /// For each lockout that rests on the author: how many seconds ago its source was last heard.
-    pub words: Vec<(Tag, Result<u8, Doubt>)>,
+    /// In order, one for each lockout that rests on the author.
+    pub words: Vec<Word>,
     /// The author lists a session that has ended, and can't save a new list.
     pub is_list_outdated: bool,
     /// The author is linked to too few of its relays, as on a thin link.
     pub is_remote: bool,
 }
+
+/// A lockout, and how many seconds ago its source was last heard.
+pub type Word = (Tag, Result<u8, Doubt>);
 
 /// Why a platform does not stand by the order's last word on a turbine.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ pub mod message;
 mod pace;
 #[cfg(test)]
 mod rig;
+mod signer;
 mod signs;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,8 +41,9 @@ pub use self::duties::vessels_of;
 use self::duties::{Duties, Duty};
 use self::following::Following;
 pub use self::message::Doubt;
-use self::message::{Body, Hearsay, Message, Sign, Tag};
+use self::message::{Body, Hearsay, Message, Sign, Word};
 use self::pace::Pace;
+use self::signer::{LENDERS_MAX, Say, Signer};
 use self::signs::{SOURCE_SPAN, Said, Signs, VESSEL_SPAN};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -50,9 +52,7 @@ const VESSEL_SIGNS_EVERY: Duration = Duration::from_secs(3);
 const SOURCE_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(50);
 /// up to a third of the time that one counts for.
 const SOURCE_INTERVAL_MAX: Duration = Duration::from_secs(10);
-/// A change is signed at once, unless there have just been several.
-const OWN_SIGNS: Pace = Pace { every: Duration::from_secs(2), burst: 4 };
-const RELAYED_SIGNS: Pace = Pace { every: OWN_SIGNS.every, burst: OWN_SIGNS.burst + 2 };
+const RELAYED_SIGNS: Pace = Pace { burst: signer::SIGNS.burst + 2, ..signer::SIGNS };
 /// Checks of signatures. A relay of 2,000 members passes on a few dozen signs a second at most.
 const CHECKS_OF_A_NEIGHBOUR: Pace = Pace { every: Duration::from_millis(10), burst: 200 };
 const WANTS: Pace = Pace { every: Duration::from_secs(1), burst: 1 };
@@ -60,14 +60,12 @@ const WANTS_OF_A_NEIGHBOUR: Pace = Pace { burst: 4, ..WANTS };
 const SIGNS_IN_AN_ANSWER_MAX: usize = 32;
 /// Two hops on a slow link. A sign that is later than this is asked for.
 const DELAY_MAX: Duration = Duration::from_secs(2);
-/// For a round trip on a thin link.
-const BEACON_WAIT: Duration = Duration::from_millis(1200);
-/// All the neighbours of the thinnest link. One honest one is enough.
-const LENDERS_MAX: usize = 4;
 /// A platform has a few turbines. Past so many, the rest are unknown.
 const WORDS_MAX: usize = 2048;
 /// A sign may list words that have yet to be final here.
 const WORDS_PENDING_MAX: usize = 16;
+/// A follower is never live, but it stops following unless certificates come twice as often as this.
+const FOLLOWED: Duration = Duration::from_secs(120);
 /// A flush, and the chore that asks for it.
 const LISTING_WAIT: Duration = Duration::from_secs(3);
 
@@ -121,6 +119,7 @@ pub enum Silence {
 
 #[derive(Default)]
 pub(crate) struct Presence {
+    signer: Signer,
     signs: Signs,
     bridges: Bridges,
     contacts: Contacts,
@@ -128,25 +127,21 @@ pub(crate) struct Presence {
     following: Following,
     look_at: Duration,
     live_since: Option<Duration>,
+    following_since: Option<Duration>,
     /// The lockouts whose sources are not heard, and since when.
     silent_since: BTreeMap<Hash, Duration>,
     kept: Ties,
-    /// Since when the saved list of sessions has had one that is over.
+    /// The saved list of sessions, and since when it has had one that is over.
+    listed: BTreeSet<u32>,
     outdated_since: Option<Duration>,
-    words: Vec<(Tag, Result<u8, Doubt>)>,
-    /// This node's latest sign, and when it was made.
-    given: Option<(Body, Duration)>,
-    serial: u64,
-    /// Secret.
+    words: Vec<Word>,
+    /// Secret, since hails' nonces are drawn from it.
     seed: [u8; 32],
-    /// When the neighbours were asked for their heads for the next sign, and what they have said.
-    borrowed: Option<(Duration, BTreeMap<MemberId, Option<Tag>>)>,
     spent_until: BTreeMap<Spending, Duration>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Spending {
-    OwnSigns,
     OwnWants,
     Relayed(MemberId),
     Checks(MemberId),
@@ -158,7 +153,7 @@ impl Presence {
     pub fn start(kept: Option<Ties>, wall: Timestamp, seed: [u8; 32]) -> Presence {
         let (kept, mut bridges) = (kept.unwrap_or_default(), Bridges::default());
         bridges.ties = kept.clone();
-        Presence { bridges, kept, serial: wall.0, seed, ..Presence::default() }
+        Presence { bridges, kept, signer: Signer::from_serial(wall.0), seed, ..Presence::default() }
     }
 
     /// `proven` is the uptime that the order is proved no older than, once it has this head.
@@ -179,10 +174,8 @@ impl Presence {
 
     /// The sessions that this node should list, given those that it does.
     pub fn sessions(&mut self, now: Duration, listed: &BTreeSet<u32>) -> BTreeSet<u32> {
-        let current = self.bridges.sessions(now);
-        let is_outdated = !listed.is_subset(&current);
-        self.outdated_since = self.outdated_since.or(Some(now)).filter(|_| is_outdated);
-        current
+        self.listed.clone_from(listed);
+        self.bridges.sessions(now)
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
@@ -193,6 +186,7 @@ impl Presence {
         let (now, mut out, rng) = (world.now, Vec::new(), &mut self.draw());
         self.look_at = now + LOOK_EVERY;
         self.live_since = self.live_since.or(Some(now)).filter(|_| world.is_live);
+        self.following_since = self.following_since.or(Some(now)).filter(|_| world.is_following);
         self.duties.follow(world.ledger);
         self.signs.date_early(now);
         self.review_words(world, pending, &mut out);
@@ -214,7 +208,7 @@ impl Presence {
         let own = self.duties.of(world.me).map(|(id, it)| (id, (&it.turbine, it.given)));
         let coming = pending.isolated.iter().map(|&(it, given)| (it.id, (&it.turbine, given)));
         let own: BTreeMap<_, _> = own.chain(coming).collect();
-        if world.is_live {
+        if world.is_live || self.following_since.is_some_and(|at| world.now >= at + FOLLOWED) {
             self.bridges.ties.review(&self.duties.lockouts, own.keys().copied());
         }
         let word = |(id, (turbine, given)): (Hash, (&String, Given))| {
@@ -241,7 +235,7 @@ impl Presence {
         if is_unseen && is_watched_as_a_vessel(world, &self.duties, world.me) {
             return Some(VESSEL_SIGNS_EVERY);
         }
-        let was_outdated = self.given.as_ref().is_some_and(|it| it.0.is_list_outdated);
+        let was_outdated = self.signer.said_list_is_outdated();
         let has_values = || is_missed && !self.bridges.sessions(world.now).is_empty();
         (!self.words.is_empty() || is_list_outdated || was_outdated || has_values())
             .then(|| source_interval(world))
@@ -249,45 +243,13 @@ impl Presence {
 
     fn sign(&mut self, world: &World, rng: &mut impl Rng, out: &mut Vec<Output>) {
         let now = world.now;
+        let is_outdated = !self.listed.is_subset(&self.bridges.sessions(now));
+        self.outdated_since = self.outdated_since.or(Some(now)).filter(|_| is_outdated);
         let is_list_outdated = self.outdated_since.is_some_and(|at| now >= at + LISTING_WAIT);
-        let Some(interval) = self.interval(world, is_list_outdated) else {
-            self.borrowed = None;
-            return;
-        };
-        let verdict = |it: &(Tag, Result<u8, Doubt>)| (it.0, it.1.err());
-        let is_unchanged = |last: &Body| {
-            last.is_list_outdated == is_list_outdated
-                && last.words.iter().map(verdict).eq(self.words.iter().map(verdict))
-        };
-        let due_at = self.given.as_ref().filter(|it| is_unchanged(&it.0)).map(|it| it.1 + interval);
-        let is_lagging = world.is_behind || !world.is_live;
-        if is_lagging && self.borrowed.is_none() && Some(now + BEACON_WAIT) >= due_at {
-            let lenders = world.linked.difference(&world.followers);
-            let lenders = lenders.iter().choose_multiple(rng, LENDERS_MAX);
-            out.extend(lenders.iter().map(|&peer| Output::Send(peer, Message::WantBeacon)));
-            self.borrowed = Some((now, lenders.into_iter().map(|peer| (peer, None)).collect()));
-        }
-        let is_borrowing = self.borrowed.as_ref().is_some_and(|(asked_at, lent)| {
-            now < *asked_at + BEACON_WAIT && lent.values().any(Option::is_none)
-        });
-        if Some(now) < due_at || is_borrowing || !self.spend(now, Spending::OwnSigns, OWN_SIGNS) {
-            return;
-        }
-        let lent = self.borrowed.take().into_iter().flat_map(|it| it.1.into_values());
-        let beacons = BTreeSet::from_iter(lent.chain([self.signs.beacons.latest()]).flatten());
-        self.serial += 1;
-        let body = Body {
-            author: world.me,
-            beacons: beacons.into_iter().collect(),
-            serial: self.serial,
-            words: self.words.clone(),
-            is_list_outdated,
-            is_remote: world.is_remote,
-        };
-        self.given = Some((body.clone(), now));
-        let sign = body.sign(world.crypto, world.key);
-        self.signs.take(now, world.me, sign.clone());
-        out.push(Output::Spread(world.me, sign));
+        let (head, every) = (self.signs.beacons.latest(), self.interval(world, is_list_outdated));
+        let say = Say { words: &self.words, is_list_outdated, head, every };
+        let sign = self.signer.sign(world, say, rng, out);
+        out.extend(sign.map(|it| Output::Spread(world.me, it)));
     }
 
     fn note_silences(&mut self, world: &World) {
@@ -358,11 +320,7 @@ impl Presence {
                 let latest = self.signs.beacons.latest();
                 out.extend(latest.map(|it| Output::Send(from, Message::Beacon(it))));
             }
-            Message::Beacon(beacon) => {
-                if let Some((_, lent)) = &mut self.borrowed {
-                    lent.entry(from).and_modify(|it| *it = Some(beacon));
-                }
-            }
+            Message::Beacon(head) => self.signer.take_loan(from, head),
             Message::Hearsay(hearsay) => self.following.take_hearsay(now, from, hearsay),
             Message::Hail(hail) => self.following.take_hail(world, from, hail, &mut out),
         }
