@@ -141,7 +141,7 @@ impl Node {
         if state == State::CatchingUp || !self.rounds.progress.has_moved_within(now, MOVING) {
             return MemberSet::new();
         }
-        // Routes can only take away from the older round, since they fail whenever relays come and go.
+        // Routes are hearsay, so they only take away, and only from the older round.
         let recent = self.agreement.recent_signers().unwrap_or_default();
         recent.intersection(&self.mesh.reachable()).union(self.agreement.whole_round().signers)
     }
