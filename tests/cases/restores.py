@@ -349,6 +349,12 @@ def is_t1_safe(site):
     return "T1" in site.get("/v1/lockouts?stale=true", "p002")["safe_to_board"]
 
 
+def is_t1_retracted(site):
+    """In the order. A platform's silence, or its sign, would make T1 unsafe without that."""
+    situation = site.get("/v1/lockouts/T1?stale=true", "p002")
+    return not situation["lockout"]["isolation"]["isolated"] and not situation["safe_to_board"]
+
+
 def crew_aboard(site):
     site.found(4), site.level()
     lockout = site.grant("p002", kind="lockout", turbine="T1")
@@ -367,10 +373,10 @@ def retraction_on_a_slow_disk(site, flush_s):
             silent.append(round(time.monotonic() - began))
         time.sleep(2)
     said, answers = time.monotonic(), set()
-    while is_t1_safe(site) and time.monotonic() < said + 90:
+    while not is_t1_retracted(site) and time.monotonic() < said + 90:
         answers.add(retract_t1(site, 5)), time.sleep(1)
     took, permit = time.monotonic() - said, site.call("GET", "/v1/lockouts/T1/permit", node="p002")[0]
-    return not is_t1_safe(site), (f"status went unanswered at {silent} s. The plant said NOT isolated for {took:.0f} s and got {answers}. "
+    return is_t1_retracted(site), (f"status went unanswered at {silent} s. The plant said NOT isolated for {took:.0f} s and got {answers}. "
                                f"p002 then answers {permit} for a permit, and p001's status is {ask_briefly(site, 'GET', '/v1/status', None, 5)}")
 
 
@@ -384,16 +390,16 @@ def retraction_after_repeats(site, repeats):
     spoil_flushes(site, HANG)
     for _ in range(repeats):
         retract_t1(site, 0.02)
-    until("T1 to be unsafe", lambda: not is_t1_safe(site)), time.sleep(6)
+    until("T1 to be unsafe", lambda: is_t1_retracted(site)), time.sleep(6)
     last = [it for it in site.order("turbine=T1", "p002") if it["status"] == "final"][-1]
     word = site.verdict(site.propose("p002", kind="isolation", isolated=True, lockout=lockout, after=last["position"]), "p002")
     if not within(5, lambda: is_t1_safe(site)):
         raise streams.Unplayable(word)
     time.sleep(2)
     said, answer = time.monotonic(), retract_t1(site, 2)
-    is_heard = within(15, lambda: not is_t1_safe(site))
+    is_heard = within(15, lambda: is_t1_retracted(site))
     permit = site.call("GET", "/v1/lockouts/T1/permit", node="p002")[0]
-    within(90, lambda: not is_t1_safe(site))
+    within(90, lambda: is_t1_retracted(site))
     return bool(is_heard), f"NOT isolated got {answer}, p002 then answered {permit} for a permit, and T1 was safe for {time.monotonic() - said:.0f} s"
 
 
@@ -503,7 +509,7 @@ def start_on_a_bad_disk(site, spoil, mend):
     """`spoil` gives the command to start p001 under."""
     crew_aboard(site), site.end("p001")
     site.spawn("p001", [*spoil(), streams.BIN / "tidewatch", "run", "--dir", site.folder("p001")])
-    is_heard = within(60, lambda: retract_t1(site, 5) and not is_t1_safe(site))
+    is_heard = within(60, lambda: retract_t1(site, 5) and is_t1_retracted(site))
     if not is_heard:
         return False, f"T1 is still safe to board, and p001 last said: {site.log('p001').splitlines()[-1]}"
     time.sleep(12)

@@ -22,6 +22,8 @@ pub(super) struct AlarmClock {
     /// The time at this start, and the uptime then.
     started: (Timestamp, Duration),
     keep_at: Duration,
+    /// The wall clock said less at this start than before it, so it has not measured the time between.
+    has_gone_back: bool,
     /// The latest agreed time, and how many have been seen since the start.
     seen: (Timestamp, u8),
 }
@@ -31,7 +33,8 @@ impl AlarmClock {
         let kept: Option<(Timestamp, Timestamp)> = archive.kept(Key::AlarmClock);
         let time = kept.map(|(time, wall)| time.after(now.wall.since(wall))).unwrap_or_default();
         let (keep_at, seen) = (now.uptime + KEEP_EVERY, Default::default());
-        AlarmClock { started: (time, now.uptime), keep_at, seen }
+        let has_gone_back = kept.is_some_and(|(_, wall)| now.wall < wall);
+        AlarmClock { started: (time, now.uptime), keep_at, has_gone_back, seen }
     }
 }
 
@@ -40,10 +43,19 @@ impl Node {
         self.fleet_time(now).max(self.time_counted(now))
     }
 
+    /// Whether [`Node::alarm_time`] may be behind by any length of time.
+    pub fn is_alarm_time_unknown(&self) -> bool {
+        self.alarm_clock.has_gone_back && !self.has_seen_the_fleet_go_on()
+    }
+
+    fn has_seen_the_fleet_go_on(&self) -> bool {
+        self.has_been_live() || self.alarm_clock.seen.1 >= TIMES_TO_SEE
+    }
+
     /// It owes nothing to what the wall clock says now, so a fast one is not remembered.
     fn time_counted(&self, now: Now) -> Timestamp {
         let (time, at) = self.alarm_clock.started;
-        match self.has_been_live() || self.alarm_clock.seen.1 >= TIMES_TO_SEE {
+        match self.has_seen_the_fleet_go_on() {
             true => self.time_reached(now),
             false => self.time_reached(now).max(time.after(now.uptime.saturating_sub(at))),
         }

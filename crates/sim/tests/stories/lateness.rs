@@ -121,6 +121,24 @@ fn nor_does_a_restart_in_that_cut() -> Outcome {
     Ok(())
 }
 
+#[test]
+fn a_clock_that_is_seen_to_have_gone_back_leaves_the_time_unknown_until_the_cut_ends() -> Outcome {
+    for (skew_ms, is_unknown) in [(0, false), (-3_600_000, true)] {
+        let (mut fleet, _) = at_work(1)?;
+        fleet.cut(&BTreeSet::from([HERE]));
+        fleet.run(seconds(60))?;
+        fleet.hosts[HERE].crash();
+        fleet.hosts[HERE].clock_skew_ms = skew_ms;
+        fleet.start(HERE);
+        fleet.run(seconds(30))?;
+        assert_eq!(fleet.hosts[HERE].node().unwrap().is_alarm_time_unknown(), is_unknown);
+        fleet.heal();
+        fleet.settle(seconds(120))?;
+        assert!(!fleet.hosts[HERE].node().unwrap().is_alarm_time_unknown());
+    }
+    Ok(())
+}
+
 /// The clock goes back by as long as the node was down, so it seems that no time has passed.
 #[test]
 #[should_panic(expected = "its alarms are late")] // Open: console-7
