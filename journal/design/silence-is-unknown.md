@@ -55,7 +55,15 @@ and to board within five minutes, and `permit verify` says that it can't know th
 
 ## Cost
 
-COST
+Simulated, on geostationary links, with a crew of each vessel on a turbine whose platform signs. A message is counted with a packet of its own, which overstates it.
+
+| Members | Platforms that sign | Each node takes | Signatures checked a second |
+|---|---|---|---|
+| 49 | 6, every 3 s | 4.6 kbit/s | 2.0 |
+| 480 | 60, every 10 s | 14 kbit/s, against 620 for all else | 6.0 |
+| 2,000, by arithmetic | 250, every 10 s | 58 kbit/s | 25 |
+
+At some 50 µs a check, that is 0.0003 of a core at 480. Bridges with no lockout cost nothing on the links. Each vessel that is out of the rounds adds about 0.7 kbit/s, as it did before.
 
 ## What went wrong on the way
 
