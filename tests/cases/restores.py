@@ -352,7 +352,8 @@ def is_t1_safe(site):
 def is_t1_retracted(site):
     """In the order. A platform's silence, or its sign, would make T1 unsafe without that."""
     situation = site.get("/v1/lockouts/T1?stale=true", "p002")
-    return not situation["lockout"]["isolation"]["isolated"] and not situation["safe_to_board"]
+    word = situation["lockout"]["isolation"]
+    return bool(word) and not word["isolated"] and not situation["safe_to_board"]
 
 
 def crew_aboard(site):
