@@ -1481,7 +1481,7 @@ def a_follower_whose_clock_was_fast_for_three_seconds(site):
     return follower_started_with(site, 86400)
 
 
-def signed_lockout_on_an_empty_disk(site, clock, may_refuse=False):
+def signed_lockout_on_an_empty_disk(site, clock):
     """Sam has worked at p004, and two days pass for the whole fleet. Then p004 gets a new disk."""
     founded = time.time()
     site.write_fleet(4, register=True), set_clocks(site, site.nodes, 0), start_with_clock(site, *site.nodes), site.await_live(*site.nodes)
@@ -1493,28 +1493,21 @@ def signed_lockout_on_an_empty_disk(site, clock, may_refuse=False):
     time.sleep(20), job(), job(), job()
     library = next(streams.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     os.environ.update(LD_PRELOAD=str(library), FAKETIME_TIMESTAMP_FILE=str(site.dir / "p001.clock"), FAKETIME_DONT_FAKE_MONOTONIC="1")  # Sam's own
-    set_clocks(site, site.nodes, later), time.sleep(15), site.await_live(*site.nodes), job()
+    site.end(*site.nodes), set_clocks(site, site.nodes, later), start_with_clock(site, *site.nodes)
+    time.sleep(15), site.await_live(*site.nodes), job()
     site.end("p004"), shutil.rmtree(site.folder("p004") / "data"), site.cut(["p004"])
     set_clocks(site, ["p004"], round(clock(founded, later) - time.time())), start_with_clock(site, "p004"), until("an answer", lambda: site.status("p004"))
     code, printed = site.command("lockout", "T042", *sam, "--wait", 1, node="p004")
+    if "Ask another node" not in printed or site.get("/v1/pending?stale=true", "p004")["pending"] != []:
+        return False, f"on an empty disk, a lockout exits {code}: {printed}"
+    site.heal(), site.await_live("p004")
+    code, printed = site.command("lockout", "T042", *sam, "--wait", 60, node="p004")
     del os.environ["LD_PRELOAD"]
-    if "its clock is not set" in printed:
-        return may_refuse and site.get("/v1/pending?stale=true", "p004")["pending"] == [], printed
-    if code != 4:
-        raise streams.Unplayable(printed)
-    [pending] = site.get("/v1/pending?stale=true", "p004")["pending"]
-    set_clocks(site, ["p004"], later), site.heal()
-    record = site.verdict(pending["id"], "p004")
-    return record["status"] == "final", f"the saved lockout is {record['status']}: {record['code']}, {record['detail']}"
+    return code == 0, f"once its node has been live, with the same clock, the lockout exits {code}: {printed}"
 
 
 @case
 def a_signed_lockout_on_an_empty_disk_with_an_unset_clock(site):
-    return signed_lockout_on_an_empty_disk(site, lambda founded, _: founded - 5 * 365 * 86400, may_refuse=True)
-
-
-@case
-def a_lockout_is_taken_on_an_empty_disk_with_an_unset_clock(site):
     return signed_lockout_on_an_empty_disk(site, lambda founded, _: founded - 5 * 365 * 86400)
 
 

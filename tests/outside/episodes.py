@@ -157,9 +157,11 @@ def new_machine(trial):
             spoil(trial, node, lose)
             node.set_clock(-86400)
         until(lambda: node.get("/v1/status"), FINAL_WITHIN_S)
-        proposal = node.lock_out_unused_turbine()
-    outcome = node.outcome(proposal, 120)
-    trial.record.probe("progress", f"what {node.name} proposed before it caught up", outcome, "final", "refused")
+        early = node.lock_out_unused_turbine()
+        trial.record.probe("progress", f"what {node.name} is asked before it has caught up", early.status, 503)
+    proposal = until(saved_proposal, 120)
+    outcome = proposal and node.outcome(proposal, FINAL_WITHIN_S)
+    trial.record.probe("progress", f"what {node.name} proposes as soon as it can", outcome, "final", "refused")
     node.set_clock(0)
 
 

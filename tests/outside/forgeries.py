@@ -111,6 +111,18 @@ def turn_away(record):
     call.at, call.status, call.answer = record.of("ended")[0].at, 503, {"code": "not_current"}
 
 
+def take_on_a_lost_disk(record):
+    ended = record.of("ended")[0]
+    node, at = ended.nodes[0], ended.at + 1
+    proposal, status = copy.copy(last_call(record, "/v1/decisions", method="POST")), last_call(record, "/v1/status")
+    proposal.node, proposal.sent, proposal.at, proposal.status = node, at + 2, at + 3, 409
+    proposal.body, proposal.answer = {"kind": "lockout", "turbine": "T1", "reason": "forged"}, {"code": "forged"}
+    status = copy.copy(status)
+    status.node, status.sent, status.at, status.answer = node, at + 4, at + 5, status.answer | {"has_been_live": False}
+    lost = Note(kind="forget", at=at, node=node, how="lose")
+    record.notes += [lost, Note(kind="start", at=at + 1, node=node), proposal, status]
+
+
 def lagging_follower(record):
     spell = record.of("following")[-1]
     call = last_call(record, "/v1/status", lambda call: call.node in spell.nodes)
@@ -311,6 +323,7 @@ FORGERIES = {
     currency.rejoins_in_two_minutes: lambda record: record.notes.append(Note(kind="healed", at=1, nodes=["absent"])),
     currency.followers_keep_up: lagging_follower,
     currency.writes_are_taken: turn_away,
+    currency.a_lost_disk_takes_no_proposal: take_on_a_lost_disk,
     currency.nobody_hangs: lambda record: setattr(last_call(record, "/v1/status"), "status", None),
     currency.nobody_errs: lambda record: setattr(last_call(record, "/v1/status"), "status", 500),
     currency.nobody_crashes: lambda record: record.notes.append(Note(kind="exit", at=1, node="p001", code=101)),

@@ -253,6 +253,36 @@ def not_current_with_no_status_to_show_it(story):
 
 
 @near_miss(currency.writes_are_taken)
+def not_current_on_its_own_disk(story):
+    story.note("start")
+    story.turn_away("not_current", turbine="U1-p001")
+    story.status(has_been_live=False)
+
+
+@near_miss(currency.writes_are_taken)
+def not_current_for_a_disk_that_was_lost_before_it_was_last_live(story):
+    story.lose_disk()
+    story.status()
+    story.now += 60
+    story.status()
+    not_current_on_its_own_disk(story)
+
+
+@near_miss(currency.writes_are_taken)
+def not_current_for_a_retraction_on_a_lost_disk(story):
+    story.lose_disk()
+    story.turn_away("not_current", kind="isolation", isolated=False)
+    story.status(has_been_live=False)
+
+
+@near_miss(currency.writes_are_taken)
+def just_resumed_long_after_it_was_live(story):
+    story.now += 60
+    story.status()
+    story.turn_away("not_current", "the fleet has only just resumed", kind="release")
+
+
+@near_miss(currency.writes_are_taken)
 def not_current_once_it_votes_with_its_new_key(story):
     story.note("rekey")
     story.change_roster("rotate")

@@ -17,7 +17,8 @@ use tidewatch_ledger::{Decision, Entry, KeyHash, Origin, Proof, Proposal, Refoun
 use tidewatch_node::archive::Archive;
 use tidewatch_node::wire::Message;
 use tidewatch_node::{
-    Config, Effect, Events, Input, Node, Record, Recovered, StartError, Tuning, first_record,
+    Config, Effect, Events, Input, Node, ProposeError, Record, Recovered, StartError, Tuning,
+    first_record,
 };
 use tidewatch_observed::{Action, Chore, Output, Replica, Update, Value};
 
@@ -229,9 +230,11 @@ fn connected(peer: u16) -> Input {
 
 fn work(host: &mut Host, now: Now, step: u32, out: &mut Vec<Effect>) {
     let decision = Decision::Lockout { turbine: format!("T{step}") };
-    host.node
-        .propose(now, Request::by("crew", decision), None, out)
-        .expect("no node has heard of this turbine");
+    let answer = host.node.propose(now, Request::by("crew", decision), None, out);
+    assert!(
+        matches!(answer, Ok(_) | Err(ProposeError::LostDisk)),
+        "no node has heard of this turbine"
+    );
     let mut outputs = Vec::new();
     host.replica.write(now, &updates(step), &mut outputs).expect("the keys are shared");
     host.flush(now, outputs);

@@ -54,11 +54,16 @@ impl FleetClock {
         time.after(elapsed - elapsed / DRIFT_PARTS)
     }
 
+    /// Whether the reading is far behind the last proof's round. It is so only at a node that was
+    /// restarted in a stall, until it has seen a head from after that.
+    pub fn has_missed_a_stall(&self, now: Duration) -> bool {
+        self.median > self.read(now).after(LAG_MAX)
+    }
+
     /// The wall clock, unless that can be seen to be wrong.
     pub fn guess(&self, now: Now, is_current: bool) -> Timestamp {
         let reading = self.read(now.uptime);
-        // It is that far behind only at a node that was restarted in a stall.
-        let least = if self.median > reading.after(LAG_MAX) { self.median } else { reading };
+        let least = if self.has_missed_a_stall(now.uptime) { self.median } else { reading };
         let is_fast = is_current && now.wall > least.max(self.upper).after(CLOCK_ERROR_MAX);
         if is_fast { least } else { now.wall.max(least) }
     }

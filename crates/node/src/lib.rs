@@ -3,7 +3,7 @@
 //! [`Node::step`] is given the time and one [`Input`], and answers with [`Effect`]s. It does no
 //! I/O, so the same code runs a platform and a simulated three-day cut.
 //!
-//! A proposal is signed and flushed (`node::proposing`), spreads to every node's `pool`, and is put
+//! A proposal is signed and flushed (`proposals`), spreads to every node's `pool`, and is put
 //! in an event by its author or a carrier, once `voting` has cleared that member to sign. The `rounds`
 //! make events and bring them to `agreement`, which reads winners off the DAG and has the ledger
 //! judge their payloads, for the `archive`.
@@ -22,6 +22,7 @@ mod neighbours;
 mod node;
 mod pool;
 pub mod presence;
+mod proposals;
 mod rounds;
 pub mod sync;
 mod tuning;
@@ -36,9 +37,8 @@ pub use io::{
     Ticket,
 };
 pub use log::{Record, Recovered, StartError, first_record};
-pub use node::{
-    Config, Contact, Contradiction, Isolation, Known, LeftOut, Node, ProposeError, State, Status,
-};
+pub use node::{Config, Contact, Contradiction, Isolation, Known, LeftOut, Node, State, Status};
+pub use proposals::ProposeError;
 pub use rounds::Events;
 pub use tidewatch_mesh::{Capacity, Lane};
 pub use tuning::Tuning;

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use tidewatch_fleet::{Crypto, Now, trial};
 use tidewatch_ledger::{Decision, Request};
 use tidewatch_node::archive::Archive;
-use tidewatch_node::{Config, Effect, Input, Node, ProposeError, Recovered, Ticket};
+use tidewatch_node::{Config, Effect, Input, Node, ProposeError, Recovered, Ticket, first_record};
 
 fn lone_node() -> (Node, Archive) {
     let genesis = trial::genesis(&[1]);
+    let records = vec![first_record(&genesis, &trial::member_key(0).public())];
     let config = Config {
         rules: tidewatch_fleet::RULES,
         crypto: Crypto::new(genesis.fleet()),
@@ -18,7 +19,8 @@ fn lone_node() -> (Node, Archive) {
         tuning: Default::default(),
         seed: [0; 32],
     };
-    Node::start(config, Recovered::default(), Box::new(BTreeMap::new()), Now::default()).unwrap()
+    let disk = Recovered { records, suspect: false };
+    Node::start(config, disk, Box::new(BTreeMap::new()), Now::default()).unwrap()
 }
 
 #[test]

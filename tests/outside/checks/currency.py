@@ -6,8 +6,8 @@ from collections import defaultdict
 
 from people import is_unused
 
-from . import after, always, at_full_size, check
-from .history import STATUS_GAP_S, where
+from . import after, after_episode, always, at_full_size, check
+from .history import LEAVINGS, STATUS_GAP_S, where
 
 NOTICE_S = 30
 REJOIN_S = 120
@@ -15,6 +15,8 @@ FOLLOW_S = 60
 # The ledger knows the idempotency keys of this many entries.
 LEDGER_KEYS = 4096
 START_S = 5
+# After a stall, until a node that was started in it has seen the fleet agree on the time.
+RESUME_S = 30
 
 
 def claims_to_be_current(history):
@@ -128,9 +130,43 @@ def followers_keep_up(history):
                     yield f"{where(call)} is at {call.answer['position']}, {FOLLOW_S} s after {due} was final"
 
 
+def is_proposal(call):
+    """Anything for the order but NOT isolated."""
+    return call.path == "/v1/decisions" and call.body.get("isolated") is not False
+
+
+def unmended_losses(history, call):
+    """Of its node's disk, if no status since has shown the node to have been live for long enough to save that."""
+    losses = [it for it in history.of("forget") if it.node == call.node and it.at < call.at and it.how not in LEAVINGS]
+    since = losses[-1].at if losses else math.inf
+    live = [it for it in history.statuses[call.node] if since < it.sent and it.answer["has_been_live"]]
+    starts = [at for at in history.times["start", call.node] if at <= call.at]
+    # A crash just after it was first live may have come before the flush that says so.
+    is_mended = any(
+        live[0].at + START_S < it.sent and it.at < starts[-1] and it.answer["disk_failure"] is None for it in live
+    )
+    return [] if is_mended else losses
+
+
+@check("C5", due=after_episode("new_machine"))
+def a_lost_disk_takes_no_proposal(history):
+    """On an empty or restored disk, a node signs and refuses nothing new but NOT isolated until it has been live."""
+    for call in filter(is_proposal, history.proposals):
+        losses = unmended_losses(history, call)
+        if not losses or losses[-1].how not in ("lose", "put_back") or history.is_lying(call.node, call.at):
+            continue
+        later = history.next_status(call.node, call.at)
+        starts = [at for at in history.times["start", call.node] if losses[-1].at < at <= call.sent]
+        is_new = history.asked[call.body["reason"]] is call
+        if is_new and len(starts) == 1 and later and not later.answer["has_been_live"]:
+            history.examined += 1
+            if call.status in (202, 409):
+                yield f"{where(call)} has not been live on its new disk, but answers {call.body} with {call.status}"
+
+
 @check("C5")
 def writes_are_taken(history):
-    """A node takes writes in every state, bar overload, a bad disk or a restart of its own."""
+    """A node takes writes in every state, bar overload, a bad disk, a restart of its own or the loss of its past."""
     saved = {(call.body["reason"], call.answer["id"]) for call in history.proposals if call.status == 202}
 
     def names_what_it_saved(call):
@@ -147,7 +183,20 @@ def writes_are_taken(history):
     def may_lack_its_key(call):
         """B21: until a lost disk has the old entries again, it does not refuse what may repeat one of them."""
         is_said = "may repeat a decision" in call.answer.get("detail", "") and len(history.order) > LEDGER_KEYS
-        return is_said and could_be_refused(call) and history.is_refilling(call)
+        return is_said and is_proposal(call) and history.is_refilling(call)
+
+    def has_lost_its_past(call):
+        """C5: on a lost, old or damaged disk a node takes no proposal until it has been live."""
+        is_new = history.was_still(call, lambda status: not status["has_been_live"])
+        return is_proposal(call) and is_new and unmended_losses(history, call) != []
+
+    def has_just_resumed(call):
+        """D10: it does not sign what would expire at once, for want of an agreed time since it was started."""
+        is_said = "only just resumed" in call.answer.get("detail", "")
+        before = history.last_status(call.node, call.sent - RESUME_S)
+        is_settled = before and before.answer["has_been_live"]
+        is_settled = is_settled and not history.happened("start", call.node, before.sent, call.at)
+        return is_said and is_proposal(call) and call.body["kind"] not in ("lockout", "lock_on") and not is_settled
 
     def may_doubt_its_disk(call):
         """B21: until it has been live, a node neither signs nor refuses what only its disk speaks against."""
@@ -180,7 +229,8 @@ def writes_are_taken(history):
     for call in history.each(call for call in writes if not call.path.startswith(("/v1/drafts", "/v1/turbines"))):
         if (call.status or 0) >= 500:
             excused = {
-                "not_current": call.answer["code"] == "not_current" and may_doubt_its_disk(call),
+                "not_current": call.answer["code"] == "not_current"
+                and (may_doubt_its_disk(call) or has_lost_its_past(call) or has_just_resumed(call)),
                 "overloaded": True,
                 "disk_failed": history.is_full(call.node, call.at),
                 "disk_low": history.is_full(call.node, call.at),

@@ -4,7 +4,7 @@
 //! no other between the two, and where to look next, whatever else of the order is missing.
 
 use rangemap::RangeSet;
-use tidewatch_ledger::{Entry, KeyHash, Recall};
+use tidewatch_ledger::Entry;
 
 use super::tables::Key;
 use super::{Archive, Keyed};
@@ -25,9 +25,6 @@ impl Archive {
             self.tables.put(Key::Idempotency(key), &Keyed::of(proposal));
         }
         let Some(earlier) = scope.earlier_keyed else { return };
-        if self.tables.get::<u64>(Key::First(key)).is_none_or(|first| *position < first) {
-            self.tables.put(Key::First(key), position);
-        }
         self.searched.insert(earlier + 1..position + 1);
         self.tables.put(Key::Searched, &self.searched);
         if earlier > 0 && !self.searched.contains(&earlier) {
@@ -35,8 +32,8 @@ impl Archive {
         }
     }
 
-    /// Nothing until every key up to `forgotten` has been noted. That is the position of one.
-    pub(super) fn search(&mut self, key: KeyHash, forgotten: u64) -> Option<Recall> {
+    /// Fetches first the keyed entries that are missing up to `forgotten`, which is the position of one.
+    pub(super) fn find_keys(&mut self, forgotten: u64) {
         let gaps: RangeSet<_> = self.searched.gaps(&(1..forgotten + 1)).collect();
         for last in gaps.iter().map(|gap| gap.end - 1) {
             match self.entry_at(last) {
@@ -44,7 +41,5 @@ impl Archive {
                 None => self.hurry(last),
             }
         }
-        let (searched, first) = (self.keys_searched(), self.tables.get(Key::First(key)));
-        (searched >= forgotten).then_some(Recall::Key { key, searched, first })
     }
 }

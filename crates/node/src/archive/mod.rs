@@ -20,7 +20,6 @@ mod tables;
 mod tasks;
 #[cfg(test)]
 mod tests;
-mod walks;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -46,7 +45,6 @@ pub use self::stretch::{Span, Stretch};
 pub(crate) use self::tables::Key;
 use self::tables::Tables;
 pub use self::tasks::{Report, Task};
-use self::walks::Walk;
 use crate::Store;
 
 /// Hashes below this level are computed from the entries, which halves what the store holds.
@@ -126,7 +124,6 @@ pub struct Archive {
     pub(crate) owner: Option<MemberId>,
     /// The positions at which it has no keyed entry that has not been noted.
     searched: RangeSet<u64>,
-    walks: BTreeMap<MemberId, Walk>,
 }
 
 impl Archive {
@@ -152,7 +149,6 @@ impl Archive {
             filed: Vec::new(),
             rivals: Rivals::default(),
             owner: None,
-            walks: BTreeMap::new(),
         };
         archive.reopen_unfiled();
         archive

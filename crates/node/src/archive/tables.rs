@@ -35,9 +35,7 @@ pub enum Key<'a> {
     Certificate,
     Succession(Epoch),
     Idempotency(KeyHash),
-    /// The position of our own first entry under it.
-    First(KeyHash),
-    /// The positions at which we have no such entry that is not noted.
+    /// The positions at which we have no keyed entry that is not noted.
     Searched,
     /// Our own proposal with this id, which has an idempotency key.
     Proposed(&'a Hash),
@@ -73,7 +71,6 @@ impl Key<'_> {
                     .concat()
             }
             Key::SignedExtent => vec![SIGNED_EXTENT],
-            Key::First(key) => [b"f".as_slice(), &key.0].concat(),
             Key::Searched => b"g".into(),
             Key::AlarmClock => b"t".into(),
             Key::Ties => vec![IRREPLACEABLE],

@@ -3,7 +3,6 @@
 //! The archive reads a disk, so it has a thread of its own. It is given the node's tasks in order,
 //! and the node never waits for a report.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, SignedClaim, Sum, codec};
 use tidewatch_ledger::merkle::Peaks;
-use tidewatch_ledger::{Certificate, Chain, Entry, Finding, KeyHash, Proposal, Question, Recall};
+use tidewatch_ledger::{Certificate, Chain, Entry, KeyHash, Proposal};
 use tidewatch_mesh::fetch::{Receipt, Request, Verdict};
 
 use super::tables::Key;
@@ -33,13 +32,8 @@ pub enum Task {
     Find(Vec<Hash>),
     /// A client waits for the entry at this position.
     Hurry(u64),
-    /// The ledger has forgotten this member's idempotency keys up to the position `forgotten`.
-    Recall {
-        questions: BTreeSet<Question>,
-        forgotten: u64,
-    },
-    /// Twice a second: keys to look for, by author, with the position of that one's last keyed entry.
-    Search(BTreeMap<MemberId, (u64, BTreeSet<KeyHash>)>),
+    /// A client waits for all this member's keyed entries up to this position, which is that of one.
+    FindKeys(u64),
     /// Proposals whose origins are spent, to be compared with what the order holds there.
     Compare(Vec<Arc<Proposal>>),
     /// Sums that the node is about to forget, with those of one height together.
@@ -67,8 +61,6 @@ pub enum Report {
     Read(Request<Want>, Answer),
     Found(Vec<Hash>),
     Remembered(String),
-    Recalled(Vec<Recall>),
-    Searched(Vec<Finding>),
     /// Pairs of proposals under one origin.
     Rivals(Vec<[SignedClaim; 2]>),
     /// Sums of that neighbour, each before a kept one that it conflicts with. None has been checked.
@@ -120,27 +112,7 @@ impl Archive {
                 return Some(Report::Found(ids));
             }
             Task::Hurry(position) => self.hurry(position),
-            Task::Recall { questions, forgotten } => {
-                let found = questions.into_iter().filter_map(|question| match question {
-                    Question::Key(key) => self.search(key, forgotten),
-                    Question::Lockout(id) => {
-                        let range = id.unpadded();
-                        let whole = match range.start() == range.end() {
-                            true => None,
-                            false => self.find_ids(&range).ok()?.first().copied(),
-                        };
-                        let entry = self.find(&whole.unwrap_or(id)).ok()?;
-                        let turbine = entry.and_then(|entry| entry.scope.turbine);
-                        Some(Recall::Lockout { id, turbine })
-                    }
-                    Question::Others => None,
-                });
-                return Some(Report::Recalled(found.collect()));
-            }
-            Task::Search(sought) => {
-                let findings = self.walk_on(sought);
-                return (!findings.is_empty()).then_some(Report::Searched(findings));
-            }
+            Task::FindKeys(last) => self.find_keys(last),
             Task::Compare(proposals) => proposals.iter().for_each(|it| self.compare(it)),
             Task::KeepSums(sums) => self.keep_sums(&sums),
             Task::CompareSums(peer, sums, suspects) => {

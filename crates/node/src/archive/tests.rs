@@ -1,7 +1,7 @@
 use std::sync::{Arc, Mutex};
 
 use tidewatch_fleet::{StartId, Timestamp, codec, trial};
-use tidewatch_ledger::{Decision, Finding, Ledger, Once, Origin, Refusal, Request};
+use tidewatch_ledger::{Decision, Ledger, Once, Origin, Refusal, Request};
 
 use tidewatch_mesh::Class;
 
@@ -202,52 +202,37 @@ fn returning_together() {
     println!("{took:?}, {bytes} bytes for {needed}, in up to {runs_max} separate runs");
 }
 
-/// An archive that has all of one member's 3,000 keyed entries but `lacking`, and a search of it.
-fn searches_without(lacking: u64) -> impl FnMut() -> Option<Report> {
+#[test]
+fn its_members_keys_count_as_known_only_up_to_the_first_keyed_entry_that_is_missing() {
     let genesis = trial::genesis(&[1]);
     let (crypto, author) = (Crypto::simulated(genesis.fleet()), MemberId(0));
     let mut ledger = Ledger::found(&genesis);
     let mut archive = Archive::open(Box::new(Memory::default()), &genesis, crypto.clone());
-    for sequence in 1..=3000 {
+    archive.owner = Some(author);
+    let mut lacking = Vec::new();
+    for sequence in 1..=30 {
         let once = Once { key: KeyHash::of(&sequence.to_string()), searched: u64::MAX };
         let request = Request::by("ada", Decision::Release { lockout: Hash::ZERO });
         let (origin, key) = (Origin { author, start: StartId(1), sequence }, trial::member_key(0));
         let proposal =
             Proposal::sign_once(&crypto, &key, origin, genesis.founded, request, Some(once));
         for entry in ledger.apply(&crypto, genesis.founded, [&proposal]) {
-            match entry.position == lacking {
-                true => archive.anchor(ledger.order()),
-                false => archive.append(&entry),
+            match entry.position {
+                20 => {
+                    archive.anchor(ledger.order());
+                    lacking.push(entry);
+                }
+                _ => archive.append(&entry),
             }
         }
     }
-    let sought = BTreeMap::from([(author, (3000, [KeyHash::of("7")].into()))]);
-    move || archive.run(Task::Search(sought.clone()))
-}
-
-fn found_at(first: Option<u64>) -> Option<Report> {
-    let finding = Finding { author: MemberId(0), key: KeyHash::of("7"), searched: 3000, first };
-    Some(Report::Searched(vec![finding]))
-}
-
-#[test]
-fn anothers_key_is_found_a_stretch_at_a_time() {
-    let mut search = searches_without(0);
-    assert_eq!([search(), search()], [None, found_at(Some(7))]);
-}
-
-#[test]
-fn a_search_waits_a_minute_for_an_entry_that_nobody_brings() {
-    for (lacking, first) in [(2000, None), (3, Some(7))] {
-        let mut search = searches_without(lacking);
-        assert!((0..119).all(|_| search().is_none()));
-        assert_eq!(search().or_else(search), found_at(first));
+    for _ in 0..1000 {
+        archive.run(Task::FindKeys(30));
     }
-}
+    let Idempotency { earlier, searched, .. } = archive.recall("20".into());
+    assert_eq!((earlier, searched, archive.wanted.contains(&20)), (None, 19, true));
 
-#[test]
-#[should_panic(expected = "it is taken for new")] // Open: order-4
-fn nor_is_a_key_beyond_that_entry_taken_for_new() {
-    let mut search = searches_without(2000);
-    assert!((0..1000).all(|_| search() != found_at(None)), "it is taken for new");
+    archive.keep_fetched(&lacking);
+    let Idempotency { earlier, searched, .. } = archive.recall("20".into());
+    assert_eq!((earlier.map(|it| it.id), searched), (Some(lacking[0].proposal.id()), 30));
 }

@@ -52,7 +52,9 @@ impl Node {
         let (me, after) = (self.me, self.agreement.roster().clone());
         // What is in its own log it signs again. What a former disk had saved, it only holds.
         let own = self.pool.proposals().map(|(it, _)| it).filter(|it| it.author() == me);
-        let own = own.filter(|it| self.must_hold(it) && !it.verify(&self.agreement.crypto, &after));
+        let own = own.filter(|it| {
+            self.proposals.must_hold(it) && !it.verify(&self.agreement.crypto, &after)
+        });
         let of_a_former_disk: BTreeSet<_> = own.map(|it| it.origin()).collect();
         let key = |roster: &Roster, author| roster.get(author).map(|member| member.key);
         self.strand(now, |it| {

@@ -9,7 +9,6 @@ use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 
 use super::alarm_clock::AlarmClock;
-use super::proposing::Proposals;
 use super::{Config, Node};
 use crate::agreement::Agreement;
 use crate::agreement::checkpoints::{Certified, Match};
@@ -17,6 +16,7 @@ use crate::archive::{Archive, Key, Report, Task};
 use crate::freshness::Freshness;
 use crate::log::Log;
 use crate::presence::Presence;
+use crate::proposals::Proposals;
 use crate::rounds::Rounds;
 use crate::sync::{Syncer, Trust};
 use crate::voting::clearance::{Clearance, Fence};
@@ -64,11 +64,10 @@ impl Node {
             agreement,
             pool: Default::default(),
             proposals: Proposals::new(
+                me,
                 start_under(StartId(rng.random()), key.public()),
                 genesis.founded,
             ),
-            forwarding: Default::default(),
-            searching: Default::default(),
             following: Default::default(),
             clearance: Clearance::at_start(Fence::default()),
             freshness: Freshness::new(now.uptime),
@@ -175,7 +174,7 @@ impl Node {
         let mut own = Vec::from_iter(self.proposals.saved().cloned());
         own.retain(|it| !self.ledger().is_spent(it));
         own.sort_by_key(|it| it.origin());
-        self.note_restores(&own);
+        self.proposals.forwarding.note_restores(&own, &self.agreement.ledger);
         for proposal in &own {
             self.pool.insert_backlog(now.uptime, proposal.clone());
             self.pool.heed_withdrawal(proposal, &self.agreement.ledger);
@@ -200,8 +199,10 @@ impl Node {
             Record::Fence(self.clearance.fence()),
         ];
         records.extend(self.proposals.records());
-        let pending = self.forwarding.proposals().chain(self.pool.proposals().map(|(it, _)| it));
-        records.extend(pending.filter(|it| self.must_hold(it)).cloned().map(Record::Held));
+        let pending =
+            self.proposals.forwarding.proposals().chain(self.pool.proposals().map(|(it, _)| it));
+        records
+            .extend(pending.filter(|it| self.proposals.must_hold(it)).cloned().map(Record::Held));
         records.extend(
             agreement
                 .certified()

@@ -17,9 +17,9 @@ use tidewatch_ledger::{
 };
 
 use super::Node;
-use super::forwarding::forward_of;
 use crate::agreement::Certified;
 use crate::archive::{Archive, Missing};
+use crate::proposals::forward_of;
 use crate::witness::evidence_in;
 use crate::{Record, Store, first_record};
 
@@ -227,7 +227,8 @@ impl Node {
             !last.is_spent(it) && may_have_lost(it, base, &last) && seen.insert(it.id())
         });
         // A thief of its key could have signed these, so it does not sign them again.
-        let heard = self.pending().filter(|it| it.author() == self.me && self.must_hold(it));
+        let heard =
+            self.pending().filter(|it| it.author() == self.me && self.proposals.must_hold(it));
         let heard = heard.filter(|it| !last.is_spent(it) && !it.decision().is_guard());
         pending.extend(heard.filter(|it| seen.insert(it.id())).cloned());
         let doubts = last.doubts_of(base);
@@ -366,7 +367,7 @@ impl Node {
         let accused = self.accused();
         let is_due = |it: &&Proposal| {
             it.decision().is_brought()
-                && self.must_hold(it)
+                && self.proposals.must_hold(it)
                 && !last.is_spent(it)
                 && !accused.contains(it.author())
         };

@@ -20,10 +20,10 @@ use std::sync::Arc;
 use tidewatch_fleet::{Hash, Now};
 use tidewatch_ledger::{Decision, Lockout, Proposal, Refusal, Request, Retracted, SEQUENCE_WINDOW};
 
-use super::{Node, ProposeError, State};
-use crate::Effect;
+use super::{Node, State};
 use crate::archive::Idempotency;
 use crate::pool::NOTES_PER_AUTHOR_MAX;
+use crate::{Effect, ProposeError};
 
 /// For one turbine: a plant, its operator, and a retry of each.
 const SENT_MAX: usize = 4;
@@ -64,7 +64,12 @@ impl Node {
         };
         let held = self.held_retractions().find(is_alike).cloned();
         if let Some(held) = held {
-            return Ok(self.answer_with(held, idempotency.map(|it| it.key), out));
+            return Ok(self.proposals.answer_with(
+                held,
+                idempotency.map(|it| it.key),
+                &mut self.log,
+                out,
+            ));
         }
         if !self.has_room_to_retract(decision) {
             return Err(ProposeError::Overloaded);
@@ -98,7 +103,7 @@ impl Node {
         }
     }
 
-    pub(super) fn sign_unsaved(&mut self, now: Now, request: Request) -> Arc<Proposal> {
+    fn sign_unsaved(&mut self, now: Now, request: Request) -> Arc<Proposal> {
         let (origin, made) = self.next_origin(now, &request.decision);
         Proposal::sign(&self.agreement.crypto, &self.key, origin, made, request).into()
     }
@@ -138,8 +143,7 @@ impl Node {
         pending: impl Iterator<Item = &'a Proposal>,
     ) -> BTreeSet<Hash> {
         let retracted = pending.flat_map(|it| self.ledger().would_retract(it));
-        let by_id = self.proposals.ended.values().filter_map(|it| self.ledger().lockout_on(it));
-        retracted.chain(by_id).map(|lockout| lockout.id).collect()
+        retracted.map(|lockout| lockout.id).collect()
     }
 
     /// The lockouts that a pending word of this node's own may yet call isolated.

@@ -174,7 +174,8 @@ impl Node {
         let alone =
             self.neighbours.members().is_empty() && roster.weight(self.me) < roster.quorum();
         // Until then it knows of people on a turbine that its ledger may call free.
-        let is_whole = self.restores().next().is_none() && self.missing_rules().is_none();
+        let is_whole = self.proposals.forwarding.restores(self.ledger()).next().is_none()
+            && self.missing_rules().is_none();
         if self.freshness.is_current(now.uptime) && !alone && is_whole {
             State::Live
         } else if gaining || self.freshness.proven().is_none() {

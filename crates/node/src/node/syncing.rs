@@ -29,8 +29,6 @@ impl Node {
         self.sync.ask(context, &mut self.rng, post);
         if self.proposals.is_time_to_look(now.uptime) {
             self.proposals.look_for_verdicts(&self.agreement.ledger, out);
-            self.ask_questions(out);
-            self.search_for_others(now, out);
         }
     }
 
@@ -79,8 +77,6 @@ impl Node {
             }
             Report::Found(ids) => ids.iter().for_each(|id| self.proposals.resolve(id)),
             Report::Remembered(key) => self.proposals.remembered(&key),
-            Report::Recalled(found) => self.propose_recalls(now, found, out),
-            Report::Searched(findings) => self.searching.note(findings),
             report => self.sync.reported(
                 report,
                 &mut Post { now, budget: &mut self.budget, informed: self.mesh.informed(), out },

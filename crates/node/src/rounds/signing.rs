@@ -98,14 +98,14 @@ impl Rounds {
     }
 
     fn make_event(&mut self, key: &SecretKey, round: Round, scene: &Scene) -> Events {
-        let (now, Agreement { dag, crypto, ledger, .. }) = (scene.now, &*scene.agreement);
+        let (now, Agreement { dag, crypto, .. }) = (scene.now, &*scene.agreement);
         let link_bytes_s =
             scene.budget.capacity().up_bits_s / 8 / scene.neighbours.members().len().max(1) as u64;
         self.voter.whole_bytes_max = (link_bytes_s as f32 * WHOLE_TIME.as_secs_f32()) as usize;
         self.voter.is_congested = scene.budget.is_congested();
         self.voter.is_slow = self.progress.is_slow(now);
         let (roles, rounds) = (self.roles(round, scene), (scene.agreement.head().round, round));
-        let payload = self.voter.load(now, self.me, dag, rounds, (scene.pool, ledger), roles);
+        let payload = self.voter.load(now, self.me, dag, rounds, scene.pool, roles);
         let time =
             Timestamp(now.wall.0.checked_next_multiple_of(CLOCK_GRAIN_MS).unwrap_or(u64::MAX));
         let body = dag.compose(round, time, payload);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Now, Round, codec};
-use tidewatch_ledger::{Decision, EXPULSION_BYTES_MAX, Ledger, Origin, Proposal};
+use tidewatch_ledger::{Decision, EXPULSION_BYTES_MAX, Origin, Proposal};
 use tidewatch_order::{Dag, Pacer, REACH_ROUNDS};
 
 use super::Events;
@@ -102,7 +102,7 @@ impl Voter {
         me: MemberId,
         dag: &Dag<Payload>,
         (head, round): (Round, Round),
-        (pool, ledger): (&Pool, &Ledger),
+        pool: &Pool,
         Roles { is_carrier, may_bid }: Roles,
     ) -> Payload {
         let room = if self.is_slow || is_round_for_markers(dag, round) { MARKERS_MAX } else { 0 };
@@ -148,7 +148,6 @@ impl Voter {
             .filter(|(it, _)| !withheld.contains(&it.origin()))
             .filter(may_go)
             .filter(is_ours_to_carry)
-            .filter(|(it, _)| !ledger.must_wait(it))
             .map(|(proposal, _)| proposal)
             .collect();
         if waiting.is_empty() {

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Hash, codec};
-use tidewatch_ledger::Request;
+use tidewatch_ledger::{Decision, Request};
 use tidewatch_node::archive::Task;
 use tidewatch_node::sync::Want;
 use tidewatch_node::wire::{Message, Response};
 use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, Ticket};
 use tidewatch_observed::{Chore, Output, Receipt, Update};
 
-use super::{Host, Process, Report, World};
+use super::{Host, Past, Process, Report, World};
 use crate::disk::Write;
 use crate::endpoint::Packet;
 
@@ -31,7 +31,26 @@ impl Host {
         let (clock, mut effects) = (self.clock(now), Vec::new());
         let idempotency = key.and_then(|key| Some(self.archive()?.recall(key)));
         let process = self.process.as_mut().filter(|process| !process.paused)?;
+        let (retracts, is_new) =
+            (matches!(request.decision, Decision::Retraction(_)), idempotency.is_none());
         let answer = process.node.propose(clock, request, idempotency, &mut effects);
+        let wrong = match answer {
+            Err(ProposeError::LostDisk) if retracts || self.past == Past::Kept => {
+                Some("turned away")
+            }
+            Ok(_) | Err(ProposeError::Refused(_))
+                if is_new && !retracts && self.past == Past::Lost =>
+            {
+                Some("answered")
+            }
+            _ => None,
+        };
+        if let Some(wrong) = wrong {
+            self.reports.push((
+                now,
+                Report::Broke(format!("by its disk, it should not have {wrong} a request")),
+            ));
+        }
         self.carry_out(now, effects, world);
         Some(answer)
     }
@@ -139,6 +158,9 @@ impl Host {
                 Some(step) => step(node, clock, input, &mut effects),
                 None => node.step(clock, input, &mut effects),
             }
+        }
+        if self.past == Past::Lost && node.has_been_live() {
+            self.past = Past::Unsure;
         }
         if self.lacks_slow_path {
             effects.retain(|effect| {

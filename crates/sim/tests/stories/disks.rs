@@ -8,6 +8,8 @@ use tidewatch_ledger::{Decision, Memory, Origin, Proposal, Request};
 use tidewatch_node::sync::Answer;
 use tidewatch_node::{Effect, Events, Input, Node, Recovered};
 
+use tidewatch_ledger::Retracted;
+
 use super::*;
 
 #[test]
@@ -53,7 +55,8 @@ fn a_copied_disk_is_still_suspect_after_another_crash() -> Outcome {
     for life in 0..2 {
         fleet.start(0);
         // Its flush makes the rewritten log durable, which no longer looks like a copy.
-        lock_out(&mut fleet, 0, &format!("T{life}")).unwrap();
+        let retraction = Decision::Retraction(Retracted::Turbine(format!("T{life}")));
+        fleet.propose(0, Request::by("ada", retraction)).unwrap().unwrap();
         fleet.run(seconds(40))?;
         assert!(!status(&fleet, 0).voting);
         fleet.hosts[0].crash();
@@ -77,8 +80,10 @@ fn a_proposal_from_an_empty_disk_with_an_unset_clock_is_ordered_after_many_start
     fleet.replace_disk(0, Backup::default());
     fleet.hosts[0].clock_skew_ms = -86_400_000;
     fleet.start(0);
-    for turbine in ["Before it is live", "Once it is live"] {
-        let id = lock_out(&mut fleet, 0, turbine).unwrap();
+    assert_eq!(lock_out(&mut fleet, 0, "Before it is live"), Err(ProposeError::LostDisk));
+    let retraction = Decision::Retraction(Retracted::Turbine("T1".into()));
+    for decision in [retraction, Decision::Lockout { turbine: "Once it is live".into() }] {
+        let id = fleet.propose(0, Request::by("ada", decision)).unwrap().unwrap();
         fleet.run(seconds(40))?;
         assert_eq!((verdict(&fleet, 0, id), status(&fleet, 0).pending), (Some(Ok(())), 0));
     }

@@ -9,6 +9,7 @@ mod disks;
 mod false_alarms;
 mod lateness;
 mod long_chains;
+mod lost_pasts;
 mod misled;
 mod poor_links;
 mod power_cuts;

@@ -30,8 +30,8 @@ const RENEWAL_WAIT: Duration = Duration::from_secs(5);
 
 /// Propose a decision.
 ///
-/// It is taken in every state of the node. It grants nothing until its `status` is `final`. With a
-/// register, most decisions need people's signatures, and go through `POST /v1/drafts`.
+/// It is taken in a cut too, unless the node has lost its disk. It grants nothing until its `status` is
+/// `final`. With a register, most decisions need people's signatures, and go through `POST /v1/drafts`.
 #[utoipa::path(
     post, path = "/v1/decisions", tag = "decisions", request_body = Asked,
     params(("Idempotency-Key" = Option<String>, Header,
@@ -43,7 +43,8 @@ const RENEWAL_WAIT: Duration = Duration::from_secs(5);
             description = "It breaks a rule. It was never signed, so it can never become final."),
         (status = SERVICE_UNAVAILABLE, body = Problem, content_type = "application/problem+json",
             description = "With `not_current`: the node has not been live since it started, and its \
-                           disk alone speaks against the request. It was never signed. Ask again."),
+                           disk alone speaks against the request, or is lost or restored. It was never \
+                           signed. Ask again, or ask another node."),
     ),
 )]
 pub async fn propose(
@@ -159,9 +160,12 @@ impl From<WriteError> for Problem {
         match error {
             WriteError::Refused(ProposeError::Invalid(invalid)) => Problem::invalid(invalid),
             WriteError::Refused(ProposeError::Refused(refusal)) => explain(refusal, None),
-            WriteError::Refused(ProposeError::NotCurrent(_) | ProposeError::NoDate) => {
-                Problem::unavailable("not_current", error)
-            }
+            WriteError::Refused(
+                ProposeError::NotCurrent(_)
+                | ProposeError::LostDisk
+                | ProposeError::JustResumed
+                | ProposeError::NoDate,
+            ) => Problem::unavailable("not_current", error),
             WriteError::Refused(ProposeError::SentUnsaved(_)) => {
                 Problem::unavailable("sent_unsaved", error)
             }
@@ -173,7 +177,7 @@ impl From<WriteError> for Problem {
                 // A conflict would say that it never enters the order.
                 Problem::new(StatusCode::GONE, "left_out", error)
             }
-            WriteError::Refused(ProposeError::Fetching(_)) => {
+            WriteError::Refused(ProposeError::Fetching(_) | ProposeError::LacksKeys) => {
                 Problem::unavailable("history_missing", error)
             }
             WriteError::Refused(ProposeError::Overloaded) => {

@@ -6,10 +6,11 @@ use jiff::SignedDuration;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewatch::disk::{DATABASE, SPARE_DATABASE};
+use tidewatch::folder::Folder;
 use tidewatch_fleet::{Hash, SecretKey};
 
 use crate::commands::run;
-use crate::http::{Caller, time};
+use crate::http::{Answer, Caller, time};
 use crate::support::{Fleet, decide, eventually, lockout, output_of, until};
 
 #[test]
@@ -142,7 +143,7 @@ fn a_repeat_with_its_key_gives_the_same_decision_after_the_database_is_destroyed
 }
 
 /// Sends a crew under a key and clears it. Then `lose` takes the disk, and the dispatch is repeated.
-fn repeat_a_dispatch(lose: impl FnOnce(&mut Fleet, &dyn Fn() -> Value)) {
+fn repeat_a_dispatch(lose: impl FnOnce(&mut Fleet, &dyn Fn() -> Answer)) {
     let mut fleet = Fleet::live(4);
     let plain = Caller::operator(&fleet, 0);
     let held = plain.grant(lockout("T1"))["id"].clone();
@@ -161,7 +162,7 @@ fn repeat_a_dispatch(lose: impl FnOnce(&mut Fleet, &dyn Fn() -> Value)) {
         eventually("an answer", || Some(node.propose(&sent)).filter(|it| it.status != 503))
             .expect(202)
     };
-    lose(&mut fleet, &repeat);
+    lose(&mut fleet, &|| node.propose(&sent));
     assert_eq!(repeat()["id"], first);
     node.propose(&lockout("T2")).problem(422, "idempotency_key_reused");
     assert_eq!(plain.get("/v1/lockouts/T1").expect(200)["lockout"]["dispatch"], Value::Null);
@@ -176,16 +177,21 @@ fn a_repeat_with_its_key_gives_the_same_decision_on_an_empty_disk() {
 }
 
 #[test]
-fn a_repeat_that_an_old_disk_takes_in_a_cut_is_refused_by_the_order() {
-    repeat_a_dispatch(|fleet, repeat| {
+fn a_repeat_that_an_old_disk_is_asked_in_a_cut_is_turned_away_and_later_gives_the_same_decision() {
+    repeat_a_dispatch(|fleet, ask| {
         fs::rename(fleet.folder(0).join("old"), fleet.folder(0).join("data")).unwrap();
         (1..4).for_each(|node| fleet.stop(node));
         fleet.start(0);
-        let second = repeat();
+        ask().problem(503, "not_current");
         (1..4).for_each(|node| fleet.start(node));
         fleet.await_state(0, "live");
-        assert_eq!(Caller::operator(fleet, 0).outcome(&second)["code"], "repeated");
     });
+}
+
+/// Gives the first node an empty disk that it can't tell from one of its own.
+fn pass_for_unused(fleet: &Fleet) {
+    let folder = Folder::new(fleet.folder(0));
+    folder.create_data(&folder.genesis().unwrap(), &folder.key().unwrap().public()).unwrap();
 }
 
 /// More than the ledger keeps keys of.
@@ -210,7 +216,7 @@ fn ask_thousands(plain: &Caller, has_keys: bool, decision: fn(usize) -> Value) {
 }
 
 #[test]
-fn a_new_disk_that_takes_an_old_repeat_has_it_refused_and_a_new_request_granted() {
+fn a_new_disk_turns_an_old_repeat_away_until_it_can_answer_with_the_first() {
     let mut fleet = Fleet::live(4);
     let plain = Caller::operator(&fleet, 0);
     let [old, new] = ["17", "18"].map(|key| plain.with("Idempotency-Key", key));
@@ -220,13 +226,18 @@ fn a_new_disk_that_takes_an_old_repeat_has_it_refused_and_a_new_request_granted(
     (0..4).for_each(|node| fleet.stop(node));
     fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
     fleet.start(0);
-    let [repeat, fresh] = [(&old, "T0"), (&new, "T9999")]
-        .map(|(node, turbine)| node.propose(&lockout(turbine)).expect(202));
+    old.propose(&lockout("T0")).problem(503, "not_current");
+    new.propose(&lockout("T9999")).problem(503, "not_current");
     (1..4).for_each(|node| fleet.start(node));
     fleet.await_state(0, "live");
-    assert_eq!(plain.outcome(&repeat)["code"], "repeated");
+    let [repeat, fresh] = [(&old, "T0"), (&new, "T9999")].map(|(node, turbine)| {
+        eventually("an answer", || {
+            let answer = node.propose(&lockout(turbine));
+            (!answer.text.contains("history_missing")).then(|| answer.expect(202))
+        })
+    });
+    assert_eq!(repeat["id"], first["id"]);
     assert_eq!(plain.outcome(&fresh)["status"], "final");
-    assert_eq!(old.propose(&lockout("T0")).expect(202)["id"], first["id"]);
 }
 
 fn delete_the_archive(fleet: &Fleet, node: usize) {
@@ -286,7 +297,7 @@ fn nor_is_the_signature_on_a_draft_that_may_be_one_and_a_draft_with_no_key_does_
 }
 
 #[test]
-fn a_new_disk_does_not_refuse_a_repeat_for_another_that_it_has_just_taken() {
+fn a_new_disk_neither_takes_nor_refuses_two_repeats_that_conflict() {
     let mut fleet = Fleet::live(4);
     let plain = Caller::operator(&fleet, 0);
     let [monday, tuesday] = ["monday", "tuesday"].map(|key| plain.with("Idempotency-Key", key));
@@ -295,9 +306,9 @@ fn a_new_disk_does_not_refuse_a_repeat_for_another_that_it_has_just_taken() {
     (0..4).for_each(|node| fleet.stop(node));
     fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
     fleet.start(0);
-    monday.propose(&lockout("T1")).expect(202);
-    tuesday.propose(&lockout("T1")).problem(503, "history_missing");
-    plain.propose(&lockout("T1")).problem(409, "turbine_locked");
+    for node in [&monday, &tuesday, &plain] {
+        node.propose(&lockout("T1")).problem(503, "not_current");
+    }
 }
 
 #[test]
@@ -432,6 +443,7 @@ fn a_withdrawal_that_was_refused_as_repeated_keeps_its_key_on_its_disk_and_the_n
     node.grant(lockout("T1"));
     (0..4).for_each(|node| fleet.stop(node));
     fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+    pass_for_unused(&fleet);
     fleet.start(0);
     let twin = node.propose(&lockout("T1")).expect(202);
     let withdrawal = json!({"kind": "withdraw", "decision": twin["id"]});
@@ -454,6 +466,7 @@ fn a_repeat_of_a_withdrawal_that_was_refused_as_repeated_gives_the_same_decision
     node.grant(lockout("T1"));
     (0..4).for_each(|node| fleet.stop(node));
     fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
+    pass_for_unused(&fleet);
     fleet.start(0);
     let twin = node.propose(&lockout("T1")).expect(202);
     let withdrawal = json!({"kind": "withdraw", "decision": twin["id"]});

@@ -141,8 +141,8 @@ fn an_old_disk_does_not_vote_even_when_the_fleet_is_stalled_without_it() {
     [1, VICTIM].into_iter().for_each(|node| fleet.kill(node));
     shell(&fleet, "rm -r data; mv old data");
     fleet.start(VICTIM);
-    let lockout = json!({"kind": "lockout", "turbine": "A1"});
-    let proposed: Record = fleet.client(VICTIM).post("/v1/decisions", &lockout).unwrap();
+    let retraction = json!({"kind": "isolation", "isolated": false, "turbine": "A1"});
+    let proposed: Record = fleet.client(VICTIM).post("/v1/decisions", &retraction).unwrap();
     for _ in 0..3 {
         let path = format!("/v1/decisions/{}?wait=5&stale=true", proposed.id);
         assert_eq!(fleet.client(VICTIM).get::<Value>(&path).unwrap()["status"], "pending");

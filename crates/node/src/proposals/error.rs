@@ -1,0 +1,53 @@
+//! Why a node turns a request away.
+
+use tidewatch_fleet::Hash;
+use tidewatch_ledger::{Invalid, Refusal};
+
+/// In every case nothing new was signed, but for a retraction that is sent unsaved.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("this node has yet to catch up, and by what it has so far, {0}. Ask again")]
+    NotCurrent(Refusal),
+    #[error(
+        "this node is not current, and by what it has, {0}. In case that has changed, it sends the \
+         retraction, but has not saved it. Check the name, and ask again"
+    )]
+    SentUnsaved(Refusal),
+    #[error(
+        "this node's disk was lost or restored, and it has yet to catch up. Until then it takes only \
+         NOT isolated. Ask another node, or ask again"
+    )]
+    LostDisk,
+    #[error(
+        "the fleet has only just resumed, and this node has yet to see it agree on the time. This \
+         request would expire at once. Ask again in a few seconds"
+    )]
+    JustResumed,
+    #[error("this node has yet to catch up, and its clock is not set. Set it, and ask again")]
+    NoDate,
+    #[error("this idempotency key was used for a different request, decision {0}")]
+    KeyReused(Hash),
+    #[error(
+        "this idempotency key is of decision {0}, which a refounding left out. It may have been \
+         final. If it was a lockout, a crew, a lock or a revocation, a survivor that was dark may yet \
+         bring it back. Check who is aboard before you ask again, under a new key"
+    )]
+    LeftOut(Hash),
+    #[error(
+        "this idempotency key is of the decision at position {0}, which this node is still \
+         fetching. Ask again"
+    )]
+    Fetching(u64),
+    #[error(
+        "this may repeat a decision that this node has yet to fetch. Ask again, or ask another node"
+    )]
+    LacksKeys,
+    #[error("this node has too many proposals pending; try again once some are final")]
+    Overloaded,
+    #[error("this node can't save anything, so it takes no proposals: {0}")]
+    Disk(String),
+}

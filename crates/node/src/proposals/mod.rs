@@ -1,0 +1,325 @@
+//! The proposals that this node answers for: its own, from their signing until their outcome is known
+//! here, and those of others that it may have to see into the order (`forwarding`).
+//!
+//! A proposal is acknowledged, and sent, only once it is flushed. Whether to sign one is for the node
+//! to say, which knows how current it is.
+
+mod error;
+mod forwarding;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewatch_fleet::{Hash, MemberId, StartId, Timestamp};
+use tidewatch_ledger::{Decision, Ledger, Memory, Origin, Proposal, Request, SEQUENCE_WINDOW};
+
+pub use self::error::ProposeError;
+use self::forwarding::Forwarding;
+pub(crate) use self::forwarding::forward_of;
+use crate::archive::{Idempotency, Keyed, Task};
+use crate::log::Log;
+use crate::pool::{NOTES_PER_AUTHOR_MAX, Pool};
+use crate::{Effect, Record, Ticket};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Of "isolated". A platform needs one for each of its turbines, and this leaves most of the list.
+const WORDS_PENDING_MAX: usize = NOTES_PER_AUTHOR_MAX / 8;
+
+pub(crate) struct Proposals {
+    me: MemberId,
+    drawn: StartId,
+    /// When the fleet was. A clock that says earlier is not set.
+    pub founded: Timestamp,
+    /// How many this process has signed under each of its two start ids, one for each [`Memory`].
+    signed: BTreeMap<Memory, u64>,
+    /// Kept until the archive has the entry: a jump to a checkpoint can skip the verdict.
+    open: BTreeMap<Hash, Own>,
+    /// Idempotency keys, until the archive says that it has them.
+    keys: BTreeMap<String, Keyed>,
+    /// Retractions that have never left this process, and wait for earlier ones to be judged.
+    pub held: BTreeSet<Hash>,
+    /// The last retraction of each turbine that was sent and not saved.
+    pub unsaved: Vec<Arc<Proposal>>,
+    /// Another key waits in the node's folder, under which its member may be taken back.
+    pub has_next_key: bool,
+    /// Further keys for those that are held, until they are flushed.
+    repeats: Vec<Own>,
+    look_at: Duration,
+    pub forwarding: Forwarding,
+}
+
+struct Own {
+    proposal: Arc<Proposal>,
+    /// Until it is flushed, nothing else may learn of its idempotency key, nor of it, unless it is a
+    /// retraction.
+    unflushed: Option<(Ticket, Option<String>)>,
+}
+
+impl Proposals {
+    pub fn new(me: MemberId, drawn: StartId, founded: Timestamp) -> Proposals {
+        Proposals {
+            me,
+            drawn,
+            founded,
+            signed: BTreeMap::new(),
+            open: BTreeMap::new(),
+            keys: BTreeMap::new(),
+            held: BTreeSet::new(),
+            unsaved: Vec::new(),
+            has_next_key: false,
+            repeats: Vec::new(),
+            look_at: Duration::ZERO,
+            forwarding: Forwarding::default(),
+        }
+    }
+
+    /// The start of this process.
+    pub fn drawn(&self) -> StartId {
+        self.drawn
+    }
+
+    pub fn restore(&mut self, proposal: Arc<Proposal>) {
+        self.open.insert(proposal.id(), Own { proposal, unflushed: None });
+    }
+
+    pub fn saved(&self) -> impl Iterator<Item = &Arc<Proposal>> {
+        self.open.values().filter(|own| own.unflushed.is_none()).map(|own| &own.proposal)
+    }
+
+    pub fn saved_as(&self, id: &Hash) -> Option<&Arc<Proposal>> {
+        self.open.get(id).filter(|own| own.unflushed.is_none()).map(|own| &own.proposal)
+    }
+
+    pub fn open_as(&self, id: &Hash) -> Option<&Arc<Proposal>> {
+        self.open.get(id).map(|own| &own.proposal)
+    }
+
+    pub fn is_open(&self, id: &Hash) -> bool {
+        self.open.contains_key(id)
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = &Proposal> {
+        self.open.values().map(|own| own.proposal.as_ref())
+    }
+
+    pub fn unflushed(&self) -> impl Iterator<Item = &Arc<Proposal>> {
+        self.open.values().filter(|own| own.unflushed.is_some()).map(|own| &own.proposal)
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        self.open.values().chain(&self.repeats).map(Own::record)
+    }
+
+    /// All who wait for one id are answered together, so that must wait for the last of their keys.
+    fn is_flushed(&self, id: Hash) -> bool {
+        self.open.get(&id).is_none_or(|own| own.unflushed.is_none())
+            && self.repeats.iter().all(|own| own.proposal.id() != id)
+    }
+
+    pub fn remembered(&mut self, key: &str) {
+        self.keys.remove(key);
+    }
+
+    pub fn resolve(&mut self, id: &Hash) {
+        // A retraction can be ordered before its flush, which its client is still waiting for.
+        self.repeats.extend(self.open.remove(id).filter(|own| own.unflushed.is_some()));
+    }
+
+    pub fn is_time_to_look(&mut self, now: Duration) -> bool {
+        let is_time = now >= self.look_at;
+        self.look_at = if is_time { now + LOOK_EVERY } else { self.look_at };
+        is_time
+    }
+
+    /// Has the archive look for the verdicts that it lacks.
+    pub fn look_for_verdicts(&mut self, ledger: &Ledger, out: &mut Vec<Effect>) {
+        let judged = self.judged(ledger);
+        out.extend((!judged.is_empty()).then_some(Effect::Archive(Task::Find(judged))));
+    }
+
+    /// Those whose verdict only the archive can give.
+    /// A vouch or a needless accusation leaves no entry, and nobody is waiting for one.
+    pub fn judged(&mut self, ledger: &Ledger) -> Vec<Hash> {
+        self.open.retain(|_, Own { proposal, .. }| {
+            !ledger.is_spent(proposal) || !proposal.decision().is_unasked()
+        });
+        self.open().filter(|it| ledger.is_spent(it)).map(Proposal::id).collect()
+    }
+
+    fn unjudged<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = Origin> {
+        self.open().filter(|it| !ledger.is_spent(it)).map(Proposal::origin)
+    }
+
+    /// Whether this process signed it.
+    pub fn is_since_start(&self, id: Hash) -> bool {
+        let start = self.open.get(&id).map(|own| own.proposal.origin().start);
+        start.is_some_and(|start| start == Memory::of(start).start(self.drawn))
+    }
+
+    /// Retractions have room of their own. A plant's token can say "isolated", so that has a share.
+    pub fn has_room_for(&self, decision: &Decision, ledger: &Ledger) -> bool {
+        let count =
+            |is_it: fn(&Decision) -> bool| self.open().filter(|it| is_it(it.decision())).count();
+        let is_word = |it: &Decision| matches!(it, Decision::Isolation { .. });
+        count(|it| !matches!(it, Decision::Retraction(_))) < NOTES_PER_AUTHOR_MAX
+            && (!is_word(decision) || count(is_word) < WORDS_PENDING_MAX)
+            && !self.is_ahead_by(SEQUENCE_WINDOW / 2, ledger)
+    }
+
+    /// Whether more could push one that is pending out of its start's window. The rest of the window
+    /// is left for retractions, and its end for accusations and vouches, which are never turned away.
+    pub fn is_ahead_by(&self, sequences: u64, ledger: &Ledger) -> bool {
+        self.unjudged(ledger).any(|Origin { start, sequence, .. }| {
+            let memory = Memory::of(start);
+            let ahead = self.signed.get(&memory).map_or(0, |count| count.saturating_sub(sequence));
+            start == memory.start(self.drawn) && ahead > sequences
+        })
+    }
+
+    /// Uses up an origin. `has_been_live` says whether the node knows where the ledger stands.
+    pub fn next_origin(&mut self, made: Timestamp, ledger: &Ledger, has_been_live: bool) -> Origin {
+        let memory = if has_been_live { self.memory_needed(made, ledger) } else { Memory::Lasting };
+        let signed = self.signed.entry(memory).or_default();
+        let (start, sequence) = (memory.start(self.drawn), *signed);
+        *signed += 1;
+        Origin { author: self.me, start, sequence }
+    }
+
+    /// How long the ledger must remember that a proposal was judged. It forgets a *passing* start as
+    /// later ones come, which is safe only if this node's clock agrees with the ledger's, and no
+    /// earlier passing start still has something to be judged.
+    fn memory_needed(&self, made: Timestamp, ledger: &Ledger) -> Memory {
+        let ours = Memory::Passing.start(self.drawn);
+        let is_earlier = |it: Origin| Memory::of(it.start) == Memory::Passing && it.start != ours;
+        let will_do = ledger.is_well_dated(self.me, made) && !self.unjudged(ledger).any(is_earlier);
+        if will_do { Memory::Passing } else { Memory::Lasting }
+    }
+
+    /// Logs a proposal, which is open from now on. [`Effect::Saved`] follows its flush.
+    pub fn save(
+        &mut self,
+        proposal: Arc<Proposal>,
+        key: Option<String>,
+        log: &mut Log,
+        out: &mut Vec<Effect>,
+    ) {
+        let own = self.log(proposal, key, log, out);
+        self.open.insert(own.proposal.id(), own);
+    }
+
+    /// Answers a request with a proposal that is signed already, once that and its own key are saved.
+    pub fn answer_with(
+        &mut self,
+        proposal: Arc<Proposal>,
+        key: Option<String>,
+        log: &mut Log,
+        out: &mut Vec<Effect>,
+    ) -> Hash {
+        let id = proposal.id();
+        if key.is_some() {
+            let own = self.log(proposal, key, log, out);
+            self.repeats.push(own);
+        }
+        out.extend(self.is_flushed(id).then_some(Effect::Saved(id)));
+        id
+    }
+
+    fn log(
+        &mut self,
+        proposal: Arc<Proposal>,
+        key: Option<String>,
+        log: &mut Log,
+        out: &mut Vec<Effect>,
+    ) -> Own {
+        self.keys.extend(key.clone().map(|key| (key, Keyed::of(&proposal))));
+        log.append(
+            &Record::Proposed { proposal: proposal.clone(), idempotency_key: key.clone() },
+            out,
+        );
+        Own { proposal, unflushed: Some((log.flush(out), key)) }
+    }
+
+    /// What this disk has under an idempotency key.
+    pub fn noted(&self, idempotency: &Idempotency) -> Option<Keyed> {
+        self.keys.get(&idempotency.key).copied().or(idempotency.earlier)
+    }
+
+    /// Answers a request whose key was used before.
+    pub fn repeat(
+        &self,
+        earlier: Keyed,
+        request: &Request,
+        log: &Log,
+        out: &mut Vec<Effect>,
+    ) -> Result<Hash, ProposeError> {
+        let id = earlier.id;
+        if !earlier.was_for(request) {
+            return Err(ProposeError::KeyReused(id));
+        }
+        if self.is_flushed(id) {
+            out.push(Effect::Saved(id));
+        } else if let Some(failure) = &log.failure {
+            return Err(ProposeError::Disk(failure.clone()));
+        }
+        Ok(id)
+    }
+
+    /// Acknowledges what a flush has saved, and gives what may now be sent.
+    pub fn flushed(&mut self, flushed: Ticket, out: &mut Vec<Effect>) -> Vec<Arc<Proposal>> {
+        let is_due = |own: &mut Own| own.unflushed.as_ref().is_some_and(|it| it.0 <= flushed);
+        for own in Vec::from_iter(self.repeats.extract_if(.., is_due)) {
+            let (id, keys) = (own.proposal.id(), own.idempotency_key().cloned().into_iter());
+            out.extend(
+                keys.flat_map(|key| Task::remember(key, &own.proposal)).map(Effect::Archive),
+            );
+            out.extend(self.is_flushed(id).then_some(Effect::Saved(id)));
+        }
+        let mut released = Vec::new();
+        for (&id, own) in &mut self.open {
+            if let Some((_, idempotency_key)) =
+                own.unflushed.take_if(|(ticket, _)| *ticket <= flushed)
+            {
+                if let Some(key) = idempotency_key {
+                    out.extend(Task::remember(key, &own.proposal).map(Effect::Archive));
+                }
+                out.push(Effect::Saved(id));
+                released.extend((!self.held.contains(&id)).then(|| own.proposal.clone()));
+            }
+        }
+        released
+    }
+
+    /// Whether a client may be waiting for it or it was final once, and it is another member's or a former disk's.
+    pub fn must_hold(&self, proposal: &Proposal) -> bool {
+        let is_logged = proposal.author() == self.me && self.is_open(&proposal.id());
+        !is_logged && (!proposal.decision().is_unasked() || proposal.decision().is_brought())
+    }
+
+    /// Others' proposals that it is now for this node to forward.
+    pub fn forwards_due(
+        &mut self,
+        now: Duration,
+        ledger: &Ledger,
+        pool: &Pool,
+        log: &Log,
+    ) -> Vec<Decision> {
+        let own = self.open.values().map(|own| own.proposal.as_ref());
+        self.forwarding.due(now, log.failure.is_none().then_some(self.me), own, (ledger, pool))
+    }
+}
+
+impl Own {
+    fn idempotency_key(&self) -> Option<&String> {
+        self.unflushed.as_ref()?.1.as_ref()
+    }
+
+    fn record(&self) -> Record {
+        Record::Proposed {
+            proposal: self.proposal.clone(),
+            idempotency_key: self.idempotency_key().cloned(),
+        }
+    }
+}
