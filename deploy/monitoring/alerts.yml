@@ -108,4 +108,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The clock of {{ $labels.instance }} differs from the fleet's.
-          action: Repair its time service. Until then, its proposals expire early or late.
+          action: Run `tidewatch doctor` there. It says whose time is wrong, and what to do.

@@ -11,13 +11,12 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Now, Timestamp};
-use tidewatch_ledger::CLOCK_ERROR_MAX;
+use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger};
+
+use crate::steady_clock::{Bearings, LAG_MAX, SteadyClock};
 
 /// Uptime is taken to gain up to one part in this many, which is twice a poor crystal's error.
 const DRIFT_PARTS: u32 = 10_000;
-/// The proof of a current node is no older than this. A reading that is further ahead of it comes
-/// from an uptime that has raced, or from before the fleet's clocks were put back.
-const LAG_MAX: Duration = Duration::from_secs(25);
 
 #[derive(Default)]
 pub(crate) struct FleetClock {
@@ -28,21 +27,37 @@ pub(crate) struct FleetClock {
     median: Timestamp,
     /// and one that no liars can have put before the making of its evidence.
     upper: Timestamp,
+    pub steady: SteadyClock,
+    /// How often the stewards had set the time, when it last looked.
+    times_set: u64,
 }
 
 impl FleetClock {
+    /// To be called on each tick, once all has been decided that can be.
+    pub fn step(&mut self, now: Now, ledger: &Ledger, is_current: bool) {
+        // Nothing that was reckoned before holds, so the node goes by its wall clock as at a cold start.
+        if self.times_set != 0 {
+            *self = FleetClock { times_set: 0, ..FleetClock::default() };
+        }
+        self.see(now.uptime, ledger.agreed_time(), is_current);
+        let has_round = is_current && self.upper != Timestamp::default();
+        let round = has_round.then_some((self.median, self.upper));
+        // Agreed time runs slow while the fleet slews back, and the reading must not get ahead of it.
+        self.set.1 += self.steady.step(now, Bearings { reached: self.read(now.uptime), round });
+    }
+
     /// To be called with each new proof that the node is current.
     pub fn see_round(&mut self, (median, upper): (Timestamp, Timestamp)) {
         (self.median, self.upper) = (median, upper);
     }
 
-    /// To be called whenever the ledger may have moved on.
-    pub fn see(&mut self, now: Duration, agreed: Timestamp, is_current: bool) {
+    fn see(&mut self, now: Duration, agreed: Timestamp, is_current: bool) {
         if agreed <= self.agreed {
             return;
         }
         self.agreed = agreed;
         let reading = self.read(now);
+        // One that is far ahead of a proof comes from an uptime that has raced.
         if reading < agreed || is_current && reading > agreed.max(self.upper).after(LAG_MAX) {
             self.set = (agreed, now);
         }

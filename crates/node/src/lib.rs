@@ -24,6 +24,7 @@ mod pool;
 pub mod presence;
 mod proposals;
 mod rounds;
+mod steady_clock;
 pub mod sync;
 mod tuning;
 mod voting;
@@ -37,9 +38,12 @@ pub use io::{
     Ticket,
 };
 pub use log::{Record, Recovered, StartError, first_record};
-pub use node::{Config, Contact, Contradiction, Isolation, Known, LeftOut, Node, State, Status};
+pub use node::{
+    ClockStep, Config, Contact, Contradiction, Isolation, Known, LeftOut, Node, State, Status,
+};
 pub use proposals::ProposeError;
 pub use rounds::Events;
+pub use steady_clock::Skew;
 pub use tidewatch_mesh::{Capacity, Lane};
 pub use tuning::Tuning;
 pub use voting::clearance::Fence;

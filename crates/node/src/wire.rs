@@ -13,7 +13,7 @@ pub use crate::rounds::message::{
     Branch, Bundle, Comparison, Draft, PackedItem, Response, Rumour, Sought, Want, Wanted,
 };
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
-use crate::{Effect, Lane, sync};
+use crate::{Effect, Lane, Skew, sync};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -61,6 +61,8 @@ pub struct Summary {
     pub relays: bool,
     /// Whether it takes the receiver's row, and its column.
     pub lines: [bool; 2],
+    /// Of its wall clock, so that an alarm can say whose clock is wrong.
+    pub skew: Skew,
 }
 
 impl Message {

@@ -25,6 +25,7 @@ mod readers;
 mod rules;
 mod stewards;
 mod tally;
+mod timekeeping;
 mod trial;
 
 pub use audit::{Acknowledged, Audit, Violation};

@@ -94,6 +94,7 @@ impl Node {
     fn absorb(&mut self, now: Now, unverified: &UnverifiedProposal) {
         if let Some(proposal) = self.verify_if_new(now, unverified) {
             // One dated ahead would be fresh whenever it came, and never get backlog's turn.
+            let now = self.steadied(now);
             match now.wall.since(proposal.made()).max(proposal.made().since(now.wall)) > FRESH {
                 true => self.take_backlog(now, proposal),
                 false => self.take_fresh(now, None, proposal),
@@ -137,8 +138,7 @@ impl Node {
             }
         }
         self.time_proof(proven);
-        let is_current = self.freshness.is_current(now.uptime);
-        self.clock.see(now.uptime, self.agreement.ledger.agreed_time(), is_current);
+        self.keep_time(now);
     }
 
     /// Shows the clock the round that has renewed the proof, if one has.
@@ -163,6 +163,7 @@ impl Node {
             self.save_fence(out);
         }
         self.time_proof(proven);
+        self.keep_time(now);
     }
 
     /// Takes a verified certificate for a height that this node has passed.

@@ -72,7 +72,7 @@ impl Node {
             let round_time = self.rounds.period(&self.agreement, &self.pool)
                 + self.neighbours.typical().round_trip * 2;
             let made = self.agreement.time_of_last_round();
-            made.is_none_or(|made| now.wall.since(made) > round_time * 3 / 2)
+            made.is_none_or(|made| self.steadied(now).wall.since(made) > round_time * 3 / 2)
         };
         let is_gaining = self.rounds.progress.has_moved_within(now, GAINING);
         self.sync.progress().is_some()

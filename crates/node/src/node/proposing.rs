@@ -171,22 +171,6 @@ impl Node {
         self.pending().chain(unpooled.map(Arc::as_ref))
     }
 
-    /// What a request is dated by. One that must not be granted late owes nothing to the wall clock.
-    pub fn date_for(&self, now: Now, decision: &Decision) -> Timestamp {
-        if decision.goes_stale() { self.time_reached(now) } else { self.fleet_time(now) }
-    }
-
-    /// A time that the fleet's has surely reached.
-    pub fn time_reached(&self, now: Now) -> Timestamp {
-        self.clock.read(now.uptime)
-    }
-
-    /// The best guess, for where late is worse than early: this node's clock, unless it can see that
-    /// to be wrong. Only a current node can see that it is fast.
-    pub fn fleet_time(&self, now: Now) -> Timestamp {
-        self.clock.guess(now, self.freshness.is_current(now.uptime))
-    }
-
     /// Uses up an origin, and gives the date that goes with it.
     pub(super) fn next_origin(&mut self, now: Now, decision: &Decision) -> (Origin, Timestamp) {
         let made = self.date_for(now, decision);

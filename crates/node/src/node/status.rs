@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Epoch, Hash, MemberSet, Now, Round, Standing, Timestamp, Weight};
 use tidewatch_mesh::Reading;
 
-use super::Node;
+use super::{ClockStep, Node};
 
 /// A node that has moved on this recently is not cut off, even if it can't yet prove it is current.
 const MOVING: Duration = Duration::from_secs(5);
@@ -53,6 +53,7 @@ pub struct Status {
     pub history_missing: (u64, Duration),
     pub link: Reading,
     pub disk_failure: Option<String>,
+    pub clock_step: Option<ClockStep>,
 }
 
 impl Node {
@@ -92,6 +93,7 @@ impl Node {
             following: self.following.is_on(),
             fetching: self.sync.progress(),
             link: self.budget.reading().clone(),
+            clock_step: self.clock_step(now),
             disk_failure: self.log.failure.clone(),
             history_missing: self.sync.history_missing(self.budget.capacity().down_bits_s),
         }

@@ -11,6 +11,7 @@ use crate::wire::Post;
 
 impl Node {
     pub(super) fn tick_sync(&mut self, now: Now, out: &mut Vec<Effect>) {
+        let now = self.steadied(now);
         let neighbour =
             |(peer, summary)| Neighbour { peer, proven: self.mesh.proven(peer), summary };
         let context = &Context {

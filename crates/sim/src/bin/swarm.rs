@@ -23,6 +23,9 @@ struct Options {
     /// Have some members lie, each as a character drawn from those named, or else from all.
     #[arg(long, num_args = 0..)]
     liars: Option<Vec<Character>>,
+    /// Also step every clock at once, now and then.
+    #[arg(long)]
+    glitches: bool,
     /// Print a hash of all that each seed's nodes sent and logged. A refactoring must change none.
     #[arg(long)]
     fingerprints: bool,
@@ -34,7 +37,7 @@ struct Options {
 thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
 
 fn main() -> ExitCode {
-    let Options { seed, count, liars, fingerprints, isolations } = Options::parse();
+    let Options { seed, count, liars, glitches, fingerprints, isolations } = Options::parse();
     let liars = match &liars {
         Some(named) if named.is_empty() => Character::all(),
         named => named.as_deref().unwrap_or_default(),
@@ -49,15 +52,12 @@ fn main() -> ExitCode {
     }));
 
     let draw = if isolations { Trial::with_isolations } else { Trial::new };
+    let draw = |seed| if glitches { draw(seed, liars).with_glitches() } else { draw(seed, liars) };
     let began = Instant::now();
     let seeds = (seed..seed + count).par_bridge();
     let mut passed: Vec<(Duration, u64)> = seeds
         .filter_map(|seed| {
-            Some((
-                catch_unwind(|| run(seed, || draw(seed, liars), count == 1, fingerprints))
-                    .ok()??,
-                seed,
-            ))
+            Some((catch_unwind(|| run(seed, || draw(seed), count == 1, fingerprints)).ok()??, seed))
         })
         .collect();
     passed.sort_unstable();

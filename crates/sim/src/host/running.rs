@@ -9,7 +9,7 @@ use tidewatch_ledger::{Decision, Request};
 use tidewatch_node::archive::Task;
 use tidewatch_node::sync::Want;
 use tidewatch_node::wire::{Message, Response};
-use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, Ticket};
+use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, State, Ticket};
 use tidewatch_observed::{Chore, Output, Receipt, Update};
 
 use super::{Host, Past, Process, Report, World};
@@ -152,13 +152,15 @@ impl Host {
 
     fn feed(&mut self, now: Duration, inputs: Vec<Input>, world: &World) {
         let (clock, mut effects) = (self.clock(now), Vec::new());
-        let Some(Process { node, .. }) = &mut self.process else { return };
+        self.has_started_on_a_wrong_clock = self.has_started_on_a_wrong_clock();
+        let Some(Process { node, was_live, .. }) = &mut self.process else { return };
         for input in inputs {
             match self.liar.as_mut().map(|(_, step)| step).or(self.meddler.as_mut()) {
                 Some(step) => step(node, clock, input, &mut effects),
                 None => node.step(clock, input, &mut effects),
             }
         }
+        *was_live = *was_live || node.state(clock) == State::Live;
         if self.past == Past::Lost && node.has_been_live() {
             self.past = Past::Unsure;
         }

@@ -36,6 +36,8 @@ pub(super) enum Fault {
     ThinLink,
     Burst,
     Fade,
+    /// The source of time that all hosts share is wrong for a while. It is drawn only on request.
+    Glitch,
 }
 
 pub(super) const FAULTS: [Fault; 16] = {
@@ -63,12 +65,27 @@ pub(super) enum Remedy {
     FreeDisk(usize),
     WidenLink(usize),
     ClearSky(usize),
+    SetClocks,
 }
 
 impl Trial {
+    /// About a third of its faults then step every clock at once.
+    pub fn with_glitches(mut self) -> Trial {
+        self.faults.extend(vec![Fault::Glitch; self.faults.len().div_ceil(2)]);
+        self
+    }
+
     pub(super) fn inflict(&mut self, fault: Fault) {
         if fault.loses_data() {
             self.pass_on_frailty();
+        }
+        if fault == Fault::Glitch {
+            let size_s = [4, 20, 240, 86_400][self.rng.random_range(0..4)];
+            let skew_ms = if self.rng.random_ratio(2, 3) { 1000 } else { -1000 } * size_s;
+            self.tell(format!("Glitch of {skew_ms} ms"));
+            self.fleet.hosts.iter_mut().for_each(|host| host.clock_skew_ms = skew_ms);
+            let ends_at = self.fleet.now() + self.longest_fault.mul_f64(self.rng.random());
+            return self.remedies.push((ends_at, Remedy::SetClocks));
         }
         let hosts = self.fleet.hosts.len();
         let victims: BTreeSet<usize> = match fault {
@@ -119,6 +136,7 @@ impl Trial {
                 Remedy::Resume(index)
             }
             Fault::Cut => Remedy::Heal,
+            Fault::Glitch => Remedy::SetClocks,
             Fault::OneWayCut => {
                 host.deaf_to.extend((0..hosts).filter(|_| rng.random_ratio(2, 3)));
                 Remedy::Heal
@@ -204,6 +222,7 @@ impl Trial {
         match remedy {
             Remedy::Start(host) => self.start(host),
             Remedy::Resume(host) => hosts[host].pause(false),
+            Remedy::SetClocks => hosts.iter_mut().for_each(|host| host.clock_skew_ms = 0),
             Remedy::Heal => self.fleet.heal(),
             Remedy::MendLink(host) => (hosts[host].loss, hosts[host].delay) = Default::default(),
             Remedy::SpeedUpDisk(host) => hosts[host].disk_lag = Duration::ZERO,

@@ -101,6 +101,8 @@ pub struct Status {
     pub first_fleet: Hash,
     /// Why it can save nothing, if it can't.
     pub disk_failure: Option<String>,
+    /// Whose clock is wrong and what to do, if its own is over 35 s from the time that the fleet keeps.
+    pub clock_alarm: Option<String>,
     /// The release that it runs.
     pub version: String,
     /// Why, and what to do, if the fleet has left that release behind.

@@ -142,6 +142,12 @@ impl Scrape {
         let lead = (now.wall.0 as f64 - vitals.agreed_time.0 as f64) / 1000.;
         let help = "The node's clock less agreed time. A few rounds, while it is live";
         scrape.gauge("clock_lead_seconds", help, lead);
+        let (step, is_shared) =
+            status.clock_step.map_or((0, false), |it| (it.lead_s, it.is_shared));
+        let help = "The node's clock less the time that it signs, if they are over 35 s apart";
+        scrape.gauge("clock_step_seconds", help, step as f64);
+        let help = "1 while most of its neighbours' clocks are off the same way";
+        scrape.gauge("clock_step_shared", help, u8::from(is_shared).into());
         scrape
     }
 

@@ -73,6 +73,7 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
             history_s: status.history_missing.1.as_secs(),
         },
         fleet,
+        clock_alarm: status.clock_step.map(|step| step.to_string()),
         disk_failure: status.disk_failure.or(disk_failure),
         version: release::running().name.into(),
         must_upgrade,

@@ -11,6 +11,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use tidewatch_node::ClockStep;
 use ureq::Agent;
 use ureq::tls::TlsConfig;
 
@@ -223,6 +224,8 @@ fn reach(metrics: &Metrics, config: &Config) -> Result<Finding> {
 }
 
 fn clock_against_fleet(metrics: &Metrics) -> Result<Finding> {
+    let lead_s = metrics.get("clock_step_seconds") as i64;
+    ensure!(lead_s == 0, ClockStep { lead_s, is_shared: metrics.get("clock_step_shared") == 1. });
     let lead = metrics.get("clock_lead_seconds");
     ensure!(lead >= -CLOCK_LAG_MAX_S, "{:.0} s behind the fleet. Repair the time service", -lead);
     if metrics.choice("state") != Some("live") {

@@ -152,6 +152,9 @@ fn status(status: Status) {
         );
         print::line(print::plain(&late));
     }
+    if let Some(alarm) = &status.clock_alarm {
+        print::line(print::plain(&format!("A CLOCK IS WRONG: {alarm}.")));
+    }
     let margin = match weight.margin() {
         spare @ 0.. => format!("{spare} to spare"),
         short => format!("{} SHORT", -short),

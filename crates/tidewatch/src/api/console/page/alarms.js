@@ -37,6 +37,7 @@ export function showAlarms(trust) {
     ...peopleAtRisk(trust),
     trust.current && outOfReach(),
     diskFailure(),
+    wrongClock(),
     equivocation(),
   ];
   showList(byId("alarms"), alarms.filter(Boolean), ({ kind, headline, detail, aged, endedBy }) =>
@@ -81,6 +82,11 @@ function peopleAtRisk({ current }) {
 function diskFailure() {
   const detail = view.status.disk_failure;
   return detail && { kind: "danger", headline: "This node can save nothing, so it takes no proposals.", detail };
+}
+
+function wrongClock() {
+  const detail = view.status.clock_alarm;
+  return detail && { kind: "warning", headline: "This node's clock differs from the fleet's time.", detail };
 }
 
 function outOfReach() {

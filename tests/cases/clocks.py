@@ -1,0 +1,82 @@
+#!/usr/bin/env python3
+"""Stories in which every clock of a fleet goes wrong at once. It is run as streams.py is, and needs libfaketime."""
+
+import sys
+import time
+
+import restores
+import streams
+from restores import set_clocks, start_with_clock
+
+CASES = {}
+SAM, ADA = ("--key", "fleet/people/sam.key"), ("--key", "fleet/people/ada.key")
+YEAR = 365 * 86400
+
+
+def case(story):
+    CASES[story.__name__] = story
+    return story
+
+
+def start_on_false_clocks(site, **options):
+    site.write_fleet(4, **options)
+    set_clocks(site, site.nodes, 0)
+    start_with_clock(site, *site.nodes)
+    site.await_live(*site.nodes)
+
+
+def glitch(site, ahead):
+    set_clocks(site, site.nodes, ahead)
+    time.sleep(15)
+    set_clocks(site, site.nodes, 0)
+    time.sleep(10)
+    site.await_live(*site.nodes)
+
+
+def doctor_on_the_clock(site, name):
+    printed = site.command("doctor", "--dir", site.folder(name))[1]
+    return next(line for line in printed.splitlines() if line.split()[1:2] == ["clock"])
+
+
+@case
+def clocks_a_year_fast(site):
+    start_on_false_clocks(site, register=True)
+    site.must("lockout", "T043", *SAM, node="p001")
+    site.must("dispatch", "T043", "C3", *SAM, node="p001")
+    site.must("lock-on", "T043", *ADA, node="p001")
+    glitch(site, YEAR)
+    lockout = site.command("lockout", "T042", *SAM, "--wait", 20, node="p001")[0]
+    lock_off = site.command("lock-off", "T043", *ADA, "--wait", 20, node="p001")[0]
+    return lockout == lock_off == 0, f"after 15 s of wrong clocks, a lockout exits {lockout} and a lock-off {lock_off}"
+
+
+@case
+def clocks_stretch_a_release(site):
+    start_on_false_clocks(site)
+    lockout = site.grant("p004", kind="lockout", turbine="T1")
+    glitch(site, 240)
+    site.cut(["p004"])
+    time.sleep(1)
+    release = site.propose("p004", kind="release", lockout=lockout)
+    time.sleep(240)
+    site.heal()
+    verdict = site.verdict(release, "p004")
+    return verdict["status"] != "final", f"a release that waited four minutes is {verdict['code'] or verdict['status']}"
+
+
+@case
+def doctor_blames_one_clock_or_the_source_that_all_share(site):
+    start_on_false_clocks(site)
+    said = []
+    for names, ahead in (["p002"], 600), (site.nodes, 600), (site.nodes, 0):
+        set_clocks(site, names, ahead)
+        time.sleep(6)
+        said += [doctor_on_the_clock(site, "p001"), doctor_on_the_clock(site, "p002")]
+        said.append(site.status("p002")["clock_alarm"] or "none")
+    own, shared = "Repair its time service", "time source that they share"
+    expected = "ok ", own, own, shared, shared, shared, "ok ", "ok ", "none"
+    return all(part in line for part, line in zip(expected, said, strict=True)), f"doctor and status said {said}"
+
+
+if __name__ == "__main__":
+    sys.exit(streams.main(*sys.argv[1:], cases=CASES, new_site=restores.Site) if sys.argv[1:] else __doc__)
