@@ -4,7 +4,7 @@ use tidewatch_fleet::MemberId;
 
 use super::Ledger;
 use crate::once::repeats::Bars;
-use crate::{Decision, Entry, KeyHash, Proposal, Question, Recall, Refusal, Retracted};
+use crate::{Decision, Entry, KeyHash, Proposal, Question, Recall, Refusal};
 
 impl Ledger {
     /// The position of the last of a member's idempotency keys that only the order still has.
@@ -22,10 +22,6 @@ impl Ledger {
         let (repeats, author) = (&self.work.repeats, proposal.author());
         self.roster().active(author)?;
         match proposal.decision() {
-            // With a register it stands for all its platform's turbines.
-            &Decision::Retraction(Retracted::Lockout(id)) if self.register().is_none() => {
-                self.work.lockouts.all_like(id).next().is_none().then_some(Question::Lockout(id))
-            }
             // It repeats no withdrawal that was granted. But it must not tell a client that nothing
             // was freed, if an earlier try may have been granted.
             Decision::Withdraw(it) if let Some(it) = it.open().filter(|it| !self.is_spent(it)) => {

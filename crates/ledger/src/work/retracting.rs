@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Timestamp;
 
 use super::{Case, Work};
-use crate::{PersonalKey, Question, Recall, Refusal, Register, Retracted, Role, Signer};
+use crate::{PersonalKey, Refusal, Register, Retracted, Role, Signer};
 
 /// Ten times the longest cut that we plan for.
 const ENDED_KEY_KEPT: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -104,13 +104,9 @@ impl Work {
                 let own = register.turbines().filter(|it| it.platform.as_ref() == name);
                 own.map(|turbine| &turbine.name).collect()
             }
-            (Err(Refusal::NoSuchLockout), None)
-                if let &Retracted::Lockout(id) = retracted
-                    && let Some(Recall::Lockout { turbine: Some(name), .. }) =
-                        self.recalls.get(author, Question::Lockout(id)) =>
-            {
-                let live = self.lockouts.all_on(name).map(|lockout| &lockout.turbine);
-                live.chain([name]).collect()
+            // With no register it speaks for every turbine.
+            (Err(Refusal::NoSuchLockout), None) if self.lockouts.iter().next().is_some() => {
+                self.lockouts.iter().map(|lockout| &lockout.turbine).collect()
             }
             // It could be several rows, which are added below.
             (Err(Refusal::UnknownTurbine { name }), Some(register))

@@ -98,14 +98,10 @@ impl Node {
     /// A node that has lost its past can't tell a repeat from a new request, nor date either, and what
     /// it left pending would protect nobody. A retraction does protect, and is right however often it comes.
     fn ensure_fit_for(&self, now: Now, decision: &Decision) -> Result<(), ProposeError> {
-        let is_current = self.freshness.is_current(now.uptime);
         match decision {
             Decision::Retraction(_) => Ok(()),
             _ if self.is_on_a_suspect_disk() => Err(ProposeError::LostDisk),
-            _ if decision.goes_stale()
-                && is_current
-                && self.clock.has_missed_a_stall(now.uptime) =>
-            {
+            _ if decision.goes_stale() && self.clock.has_missed_a_stall(now.uptime) => {
                 Err(ProposeError::JustResumed)
             }
             _ => Ok(()),

@@ -1,6 +1,7 @@
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Crypto, Genesis, Standing, trial};
+use tidewatch_ledger::start_under;
 
 use super::*;
 use crate::agreement::Agreement;
@@ -74,6 +75,24 @@ fn what_is_signed_before_the_node_has_been_live_is_remembered_for_good() {
         Memory::of(proposals.next_origin(proposals.founded, &agreement.ledger, has_been_live).start)
     };
     assert_eq!([memory(false), memory(true)], [Memory::Lasting, Memory::Passing]);
+}
+
+/// The ledger would forget a start with a true date before those.
+#[test]
+fn a_start_after_many_that_were_dated_ahead_is_remembered_for_good() {
+    let Rig { agreement: Agreement { crypto, mut ledger, .. }, .. } =
+        Rig::new(&trial::genesis(&[1; 4]));
+    let (time, key) = (ledger.agreed_time(), trial::member_key(0));
+    for life in 0..17 {
+        let mut proposals =
+            Proposals::new(ME, start_under(StartId(life << 32), key.public()), time);
+        let made = time.after(Duration::from_secs(if life < 16 { 86_400 } else { 1 }));
+        let origin = proposals.next_origin(made, &ledger, true);
+        let needed = if life < 16 { Memory::Passing } else { Memory::Lasting };
+        assert_eq!(Memory::of(origin.start), needed, "in life {life}");
+        let request = Request::by("ada", lockout(&format!("T{life}")));
+        ledger.apply(&crypto, time, [&Proposal::sign(&crypto, &key, origin, made, request)]);
+    }
 }
 
 #[test]

@@ -97,27 +97,20 @@ fn a_proposal_from_an_empty_disk_with_an_unset_clock_is_ordered_after_many_start
     Ok(())
 }
 
-/// Cut off, a node can't see that its clock is fast. The ledger would forget a start with a true date before those.
 #[test]
-fn a_start_after_many_that_were_dated_ahead_is_remembered_for_good() -> Outcome {
+fn a_clock_that_steps_in_a_cut_does_not_misdate_a_lockout() -> Outcome {
     let (mut fleet, _) = settled(4)?;
-    for life in 0..17 {
-        fleet.hosts[0].crash();
-        fleet.start(0);
-        fleet.settle(seconds(60))?;
-        if life < 16 {
-            fleet.cut(&BTreeSet::from([0]));
-            fleet.run(seconds(30))?;
-            fleet.hosts[0].clock_skew_ms = 86_400_000;
-        }
-        let id = lock_out(&mut fleet, 0, &format!("T{life}")).unwrap();
-        fleet.hosts[0].clock_skew_ms = 0;
-        fleet.heal();
-        fleet.run(seconds(1))?;
-        fleet.settle(seconds(120))?;
-        let needed = if life < 16 { Memory::Passing } else { Memory::Lasting };
-        assert_eq!(memory_of(&fleet, id), needed, "in life {life}");
-    }
+    fleet.cut(&BTreeSet::from([0]));
+    fleet.run(seconds(30))?;
+    fleet.hosts[0].clock_skew_ms = 86_400_000;
+    let time = fleet.genesis.founded.after(fleet.now());
+    let id = lock_out(&mut fleet, 0, "T1").unwrap();
+    fleet.heal();
+    fleet.run(seconds(1))?;
+    fleet.settle(seconds(120))?;
+    let made = fleet.audit().entry_of(&id).expect("it is ordered").proposal.made();
+    assert!(made.since(time).max(time.since(made)) < seconds(1));
+    assert_eq!(memory_of(&fleet, id), Memory::Passing);
     Ok(())
 }
 

@@ -260,7 +260,7 @@ fn a_node_on_an_empty_disk_takes_a_retraction_and_refuses_nothing_by_that_disk()
     site.settle()?;
     site.cut();
     site.restart(Some(Backup::default()));
-    assert_eq!(site.isolate(None), Err(ProposeError::NotCurrent(Refusal::NoSuchLockout)));
+    assert_eq!(site.isolate(None), Err(ProposeError::LostDisk));
     site.say(Decision::Retraction(Retracted::Lockout(site.lockout))).unwrap();
     site.fleet.heal();
     site.settle()?;
@@ -290,7 +290,7 @@ fn a_retraction_by_the_id_of_a_lockout_that_has_ended_stands_for_the_next() -> O
 }
 
 #[test]
-fn with_no_register_it_stands_for_that_turbine_alone() -> Outcome {
+fn with_no_register_it_stands_for_every_turbine_since_its_own_is_forgotten() -> Outcome {
     let mut site =
         Site { fleet: Fleet::started(Layout::new(4, Profile::GEO), 1), lockout: Hash::ZERO };
     let ask = |site: &mut Site, decision| {
@@ -302,18 +302,16 @@ fn with_no_register_it_stands_for_that_turbine_alone() -> Outcome {
     let ended = ask(&mut site, lock_out(TURBINE))?;
     site.cut();
     site.restart(Some(Backup::default()));
-    let [by_id, slip] = [ended, Hash([7; 32])]
-        .map(|id| site.say(Decision::Retraction(Retracted::Lockout(id))).unwrap());
+    let by_id = site.say(Decision::Retraction(Retracted::Lockout(ended))).unwrap();
     for decision in [Decision::Release { lockout: ended }, lock_out(TURBINE), lock_out("T1")] {
         ask(&mut site, decision)?;
     }
     site.fleet.heal();
     site.settle()?;
     assert_eq!(verdict(&site.fleet, 1, by_id), Some(Ok(())));
-    assert_eq!(verdict(&site.fleet, 1, slip), Some(Err(Refusal::NoSuchLockout)));
     assert!(site.retraction_at(1).is_some(), "the next lockout has no retraction");
     let other = site.fleet.hosts[1].node().unwrap().ledger().lockout_on("T1").unwrap();
-    assert_eq!(other.retraction, None);
+    assert_eq!(other.retraction, site.retraction_at(1));
     Ok(())
 }
 
