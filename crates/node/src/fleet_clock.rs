@@ -29,15 +29,15 @@ pub(crate) struct FleetClock {
     upper: Timestamp,
     pub steady: SteadyClock,
     /// How often the stewards had set the time, when it last looked.
-    times_set: u64,
+    times_set: u32,
 }
 
 impl FleetClock {
     /// To be called on each tick, once all has been decided that can be.
     pub fn step(&mut self, now: Now, ledger: &Ledger, is_current: bool) {
         // Nothing that was reckoned before holds, so the node goes by its wall clock as at a cold start.
-        if self.times_set != 0 {
-            *self = FleetClock { times_set: 0, ..FleetClock::default() };
+        if self.times_set != ledger.times_set() {
+            *self = FleetClock { times_set: ledger.times_set(), ..FleetClock::default() };
         }
         self.see(now.uptime, ledger.agreed_time(), is_current);
         let has_round = is_current && self.upper != Timestamp::default();

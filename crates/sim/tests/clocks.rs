@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{Decision, Refusal, Request};
+use tidewatch_ledger::{Act, Decision, Refusal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::ClockStep;
-use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Trial, Violation};
+use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Trial, Violation};
 
 type Outcome = Result<(), Violation>;
 
@@ -184,6 +184,38 @@ fn after_a_cold_start_on_fast_clocks_deadlines_hold_though_they_are_put_right() 
         assert!(alarm(&fleet, 0).is_some_and(|it| it.is_shared && it.lead_s < 60 - YEAR_S));
     }
     Ok(())
+}
+
+#[test]
+fn the_stewards_put_right_a_time_that_a_cold_start_has_put_ahead_or_behind() -> Outcome {
+    [YEAR_S, 240, -3000].into_par_iter().try_for_each(|error_s| {
+        let mut fleet = running()?;
+        let lockout = lock_out(&mut fleet, "T1")?;
+        fleet.hosts.iter_mut().for_each(|host| host.crash());
+        run(&mut fleet, 3600)?;
+        set_clocks(&mut fleet, &ALL, error_s);
+        restart(&mut fleet, &ALL);
+        lock_out(&mut fleet, "T2")?;
+        set_clocks(&mut fleet, &ALL, 0);
+        // It misses the setting, and comes back with the wrong time and a request that is dated by that.
+        fleet.cut(&BTreeSet::from([0]));
+        let release = ask(&mut fleet, Decision::Release { lockout });
+        run(&mut fleet, 30)?;
+        assert!((lead(&fleet, 1) - error_s).abs() < 30, "the step was followed");
+        let to = fleet.genesis.founded.after(fleet.now());
+        assert!(Stewards::default().propose(&mut fleet, 1, Act::SetTime { to }));
+        run(&mut fleet, 40)?;
+        fleet.heal();
+        lock_out(&mut fleet, "T3")?;
+        assert!(refusal(&fleet, release).is_some());
+        assert_time_is_true(&fleet);
+        assert_eq!(ALL.map(|host| alarm(&fleet, host)), [None; 4]);
+        assert_deadlines_hold(&mut fleet)?;
+        restart(&mut fleet, &ALL);
+        lock_out(&mut fleet, "T4")?;
+        assert_time_is_true(&fleet);
+        Ok(())
+    })
 }
 
 #[test]
