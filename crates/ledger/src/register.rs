@@ -4,7 +4,7 @@
 //! ledgers share it, and it is hashed once for each change and not for each checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, Roster};
@@ -17,6 +17,8 @@ const ENTRIES_MAX: usize = 16_384;
 /// An override names all who are aboard, and must fit a proposal.
 pub(crate) const PERSON_BYTES_MAX: usize = 20;
 const TEXT_BYTES_MAX: usize = 100;
+/// About 3 MB.
+const SIGNATURES_KEPT_MAX: usize = 65_536;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -142,24 +144,28 @@ pub struct Register {
     domain: Option<String>,
     signing_origin: Option<String>,
     #[serde(skip)]
-    pub(crate) piece_hashes: Cache,
+    pub(crate) piece_hashes: Cache<OnceLock<Vec<Hash>>>,
+    #[serde(skip)]
+    signatures: Cache<Mutex<BTreeMap<Hash, bool>>>,
 }
 
 /// What was computed from one register. A copy is made to be changed, so it starts afresh.
-#[derive(Debug, Default, Eq)]
-pub(crate) struct Cache(pub OnceLock<Vec<Hash>>);
+#[derive(Debug, Default)]
+pub(crate) struct Cache<T>(pub T);
 
-impl Clone for Cache {
-    fn clone(&self) -> Cache {
+impl<T: Default> Clone for Cache<T> {
+    fn clone(&self) -> Cache<T> {
         Cache::default()
     }
 }
 
-impl PartialEq for Cache {
-    fn eq(&self, _: &Cache) -> bool {
+impl<T> PartialEq for Cache<T> {
+    fn eq(&self, _: &Cache<T>) -> bool {
         true
     }
 }
+
+impl<T> Eq for Cache<T> {}
 
 impl Register {
     pub(crate) fn of(
@@ -223,6 +229,16 @@ impl Register {
         self.vessel_of_crew(self.person(person).ok()?.crew.as_ref()?)
     }
 
+    /// Whether a signature holds. Every read asks that of each pending retraction, so a liar's
+    /// forgeries must not each be checked again. `signed` is a hash of all that `check` looks at.
+    pub(crate) fn check_once(&self, signed: Hash, check: impl FnOnce() -> bool) -> bool {
+        let mut known = self.signatures.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if known.len() >= SIGNATURES_KEPT_MAX {
+            known.clear();
+        }
+        *known.entry(signed).or_insert_with(check)
+    }
+
     /// Those who keep their keys under a row that looks like somebody else's.
     pub fn replaced_by(&self, amendment: &Amendment) -> Vec<Replaced> {
         let replaced = amendment.people.iter().filter_map(|row| {
@@ -269,7 +285,7 @@ impl Register {
                 .signing_origin
                 .clone()
                 .or_else(|| self.signing_origin.clone()),
-            piece_hashes: Cache::default(),
+            ..Register::default()
         };
         if let Some(origin) = next.signing_origin() {
             let host = host_of(origin).filter(|_| origin.len() <= TEXT_BYTES_MAX);

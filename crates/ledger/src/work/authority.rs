@@ -250,8 +250,10 @@ impl Work {
     ) -> bool {
         let first = self.first_fleet().map(Crypto::new);
         let (crypto, challenge) = (first.as_ref().unwrap_or(case.crypto), self.challenge(case).0);
-        self.register()
-            .is_ok_and(|register| signature.holds(crypto, register, key, (case.request, challenge)))
+        let signed = Hash::of("personal signature", &(challenge, signature, key));
+        self.register().is_ok_and(|it| {
+            it.check_once(signed, || signature.holds(crypto, it, key, (case.request, challenge)))
+        })
     }
 
     pub(super) fn challenge(&self, case: &Case) -> (Hash, Signed) {
