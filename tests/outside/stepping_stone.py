@@ -244,6 +244,23 @@ def play(chosen, folder):
     return record
 
 
+def in_todays_words(record):
+    """This release adds `of` to some records, and words some refusals anew. In nothing else may a record differ."""
+    moved, old, new = set(), [], {}
+    for call in (call for call in record.of("call") if call.status == 200):
+        if call.path == "/v1/status" and call.answer["version"] not in ("0.1.0", "0.1.0+stepping.stone"):
+            moved.add(call.node)
+        is_record = call.path.startswith("/v1/decisions/") and call.answer.get("position") and "kind" in call.answer
+        entries = call.answer["entries"] if call.path.startswith("/v1/order") else [call.answer] if is_record else []
+        if call.node in moved:
+            new |= {entry["id"]: entry for entry in entries}
+        else:
+            old += entries
+    for entry in old:
+        entry |= {field: value for field, value in new.get(entry["id"], {}).items() if field in ("of", "detail")}
+    return record
+
+
 def main():
     parser = argparse.ArgumentParser(prog="scripts/try-upgrade", description=__doc__.splitlines()[0])
     parser.add_argument("programs", type=Path, help="a folder with the programs of release 0.1.0")
@@ -261,7 +278,7 @@ def main():
         os.execvp("unshare", [*unshare, sys.executable, "-uB", *sys.argv, "--seed", str(chosen.seed)])
     folder = Path(tempfile.mkdtemp(prefix=f"upgrade-{chosen.seed}-"))
     print(f"Seed {chosen.seed}, {chosen.nodes} nodes, in {folder}")
-    clean = verdict.report(play(chosen, folder))
+    clean = verdict.report(in_todays_words(play(chosen, folder)))
     print(f"Seed {chosen.seed}: " + ("clean" if clean else f"NOT CLEAN. The record and the logs are in {folder}"))
     if clean:
         shutil.rmtree(folder)
