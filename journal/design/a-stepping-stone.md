@@ -53,6 +53,3 @@ leaves the old file or the new, and a copied or damaged log stays suspect. That 
 The cost is that the new program must not touch a folder too soon. It waits, serving nothing, until a certified roster has rules 6. A vessel that is
 given it while dark takes no readings until it is back. The guide says to give that vessel the stone.
 
-## Figures
-
-@FIGURES@

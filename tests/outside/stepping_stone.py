@@ -245,7 +245,7 @@ def play(chosen, folder):
 
 
 def in_todays_words(record):
-    """This release adds `of` to some records, and words some refusals anew. In nothing else may a record differ."""
+    """This release adds fields to some records, and words some refusals anew. In nothing else may a record differ."""
     moved, old, new = set(), [], {}
     for call in (call for call in record.of("call") if call.status == 200):
         if call.path == "/v1/status" and call.answer["version"] not in ("0.1.0", "0.1.0+stepping.stone"):
@@ -257,7 +257,8 @@ def in_todays_words(record):
         else:
             old += entries
     for entry in old:
-        entry |= {field: value for field, value in new.get(entry["id"], {}).items() if field in ("of", "detail")}
+        today = new.get(entry["id"], entry)
+        entry |= today | entry | {"detail": today["detail"]}
     return record
 
 
