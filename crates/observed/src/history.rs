@@ -15,6 +15,7 @@
 //! passed over by its own date, but only when the snapshots around it show that its updates all lie
 //! outside the span: each says its time, and how far its author's clock had gone back by then.
 
+mod carried;
 mod scan;
 mod shelf;
 mod sieve;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{MemberId, Roster, StartId, Timestamp, codec};
 
+pub use self::carried::{CARRIED_BYTES_MAX, Carried, carried};
 use self::scan::Scan;
 use self::shelf::Shelf;
 use self::turns::Turns;

@@ -28,6 +28,7 @@ pub use idempotency::{BadTicket, IdempotencyKey, Ticket};
 pub use port::{Briefing, Envelope, Port, Report, Routes, Vouched};
 pub use replica::copies::{Label, Parcel, Part};
 pub use replica::enquiry::{Enquiry, Question};
+pub use replica::errands::{Done, Errand};
 pub use replica::message::{Message, Reply, Request, Span};
 pub use replica::{
     Chore, Client, Config, Output, Progress, Receipt, Recovered, Replica, STARTS_LISTED_MAX, Taken,

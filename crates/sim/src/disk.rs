@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::codec;
+use tidewatch_fleet::{Timestamp, codec};
 use tidewatch_node::wire::Bundle;
 use tidewatch_node::{Effect, Events, Record, Recovered, Store, Ticket};
 
@@ -26,12 +26,18 @@ pub fn events_logged(effects: &[Effect]) -> Vec<Bundle> {
 pub(crate) enum Write {
     Append(Vec<u8>),
     Rewrite(Vec<Vec<u8>>),
-    Flush { ticket: Ticket, done_at: Duration },
+    /// The same, and what it replaces is set aside under this name.
+    Roll(Timestamp, Vec<Vec<u8>>),
+    Flush {
+        ticket: Ticket,
+        done_at: Duration,
+    },
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Log {
     pub durable: Recovered,
+    pub closed: BTreeMap<Timestamp, Vec<Vec<u8>>>,
     unflushed: VecDeque<Write>,
     /// What the first flush to fail covered. As in the real log, nothing is written after that.
     failed: Option<VecDeque<Write>>,
@@ -89,6 +95,10 @@ impl Log {
         match write {
             Write::Append(record) => self.durable.records.push(record),
             Write::Rewrite(records) => self.durable = Recovered { records, ..Recovered::default() },
+            Write::Roll(name, records) => {
+                let opened = Recovered { records, ..Recovered::default() };
+                self.closed.insert(name, std::mem::replace(&mut self.durable, opened).records);
+            }
             Write::Flush { .. } => {}
         }
     }

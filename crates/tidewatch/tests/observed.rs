@@ -337,8 +337,9 @@ fn history_that_a_node_missed_comes_from_its_author_or_is_called_a_gap() {
     thread::sleep(Duration::from_millis(10));
     write(&fleet.client(0), json!([{"key": "p001/noise", "set": 0}]));
     await_one_digest(&fleet, 0..4);
-    fleet.kill(0);
-    assert_eq!(all(&fleet.client(3), &format!("{path}&to={to}"), "gaps")[0]["author"], "p001");
+    (0..3).for_each(|node| fleet.kill(node));
+    let gaps = all(&fleet.client(3), &format!("{path}&to={to}&stale=true"), "gaps");
+    assert_eq!(gaps[0]["author"], "p001");
     let trend = |node| {
         all(
             &fleet.client(node),
@@ -347,6 +348,30 @@ fn history_that_a_node_missed_comes_from_its_author_or_is_called_a_gap() {
         )
     };
     assert_eq!(trend(3)[0]["gap"], true);
+}
+
+#[test]
+fn history_that_one_member_has_carried_reaches_the_rest_though_its_author_stays_dark() {
+    let mut fleet = Fleet::live(4);
+    (2..4).for_each(|node| fleet.kill(node));
+    for value in 0..200 {
+        write(&fleet.client(0), json!([{"key": "p001/r", "set": value}]));
+        thread::sleep(Duration::from_millis(20));
+    }
+    let path = "/v1/observed/history?key=p001/r&stale=true";
+    let values = |node: &Client| {
+        Vec::from_iter(all(node, path, "updates").iter().map(|past| past["update"]["set"].clone()))
+    };
+    await_one_digest(&fleet, 0..2);
+    fleet.kill(0);
+    assert_eq!(values(&fleet.client(1)), Vec::from_iter(0..200));
+
+    (2..4).for_each(|node| fleet.start(node));
+    (1..4).for_each(|node| fleet.await_state(node, "live"));
+    await_one_digest(&fleet, 1..4);
+    assert_eq!(values(&fleet.client(3)), Vec::from_iter(0..200));
+    let gaps = all(&fleet.client(3), path, "gaps");
+    assert!(matches!(&gaps[..], [since] if since["open"] == true), "{gaps:?}");
 }
 
 #[test]

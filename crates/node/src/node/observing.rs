@@ -20,6 +20,7 @@ impl Node {
             me: self.me,
             roster: self.latest_roster().clone(),
             crypto: self.agreement.crypto.clone(),
+            former_fleets: self.ledger().former_fleets().into(),
             key: self.key.clone(),
             seed: self.rng.random(),
         }

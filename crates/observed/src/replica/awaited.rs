@@ -53,7 +53,8 @@ impl Replica {
             {
                 continue;
             }
-            if !self.crypto.verify(&seal.signed_claim(author).statement(key)) {
+            let signed = seal.signed_claim(author).statement(key);
+            if ![&self.crypto].into_iter().chain(&self.former_fleets).any(|it| it.verify(&signed)) {
                 return;
             }
             awaited.insert(place.start, place);

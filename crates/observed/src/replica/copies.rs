@@ -193,8 +193,8 @@ pub struct Copies {
     /// Secret, and so is the order of keepers that it gives.
     salt: Hash,
     /// Of others' copies: what waits for the disk, and what that has said.
-    unwritten: BTreeMap<MemberId, Part>,
-    receipts: BTreeMap<MemberId, (Label, u64)>,
+    pub unwritten: BTreeMap<MemberId, Part>,
+    pub receipts: BTreeMap<MemberId, (Label, u64)>,
 }
 
 impl Copies {
@@ -212,6 +212,28 @@ impl Copies {
             unwritten: BTreeMap::new(),
             receipts: BTreeMap::new(),
         }
+    }
+
+    /// Sends this to keepers, until it is [finished](Copies::finish).
+    pub fn begin(&mut self, parcel: Parcel) {
+        (self.transfers, self.keepers) = Default::default();
+        (self.parcel, self.given_at) = (Some(parcel), self.turn_at);
+    }
+
+    /// None while a parcel is being sent. Otherwise whether those that say they have flushed it, who are as many as
+    /// can be had, may all be liars.
+    pub fn finish(&mut self, (me, roster): (MemberId, &Roster)) -> Option<bool> {
+        let is_doubted = self.parcel.is_some() && !are_enough(&self.keepers, me, roster);
+        if is_doubted && (self.keepers.len() < KEEPERS || self.may_be_enough) {
+            return None;
+        }
+        self.parcel = None;
+        Some(is_doubted)
+    }
+
+    /// Whether the present neighbours would be enough.
+    pub fn has_enough_keepers(&self, (me, roster): (MemberId, &Roster)) -> bool {
+        are_enough(&self.ready, me, roster)
     }
 
     pub fn forget(&mut self, peer: MemberId) {
@@ -311,42 +333,6 @@ pub(super) fn are_enough(keepers: &MemberSet, me: MemberId, roster: &Roster) -> 
 }
 
 impl Replica {
-    /// Sends this to keepers, in place of the last, until [`Replica::is_shared`] or
-    /// [`Replica::is_copied_in_doubt`].
-    pub fn share(&mut self, parcel: Parcel) {
-        (self.copies.transfers, self.copies.keepers) = Default::default();
-        (self.copies.parcel, self.copies.given_at) = (Some(parcel), self.copies.turn_at);
-    }
-
-    /// Whether enough others have flushed the last parcel.
-    pub fn is_shared(&mut self) -> bool {
-        let is_shared = are_enough(&self.copies.keepers, self.me, &self.roster);
-        self.copies.parcel.take_if(|_| is_shared);
-        is_shared
-    }
-
-    /// Whether as many say so as can be had, though they may all be liars.
-    pub fn is_copied_in_doubt(&mut self) -> bool {
-        let is_copied = self.copies.keepers.len() >= KEEPERS && !self.copies.may_be_enough;
-        self.copies.parcel.take_if(|_| is_copied);
-        is_copied
-    }
-
-    /// Whether the present neighbours would be enough.
-    pub fn has_enough_keepers(&self) -> bool {
-        are_enough(&self.copies.ready, self.me, &self.roster)
-    }
-
-    /// What has come of others' copies, for the caller to write down.
-    pub fn take_parts(&mut self) -> BTreeMap<MemberId, Part> {
-        std::mem::take(&mut self.copies.unwritten)
-    }
-
-    /// Answers such a part with how many bytes are `held`. All of them means flushed.
-    pub fn copied(&mut self, author: MemberId, label: Label, held: u64) {
-        self.copies.receipts.insert(author, (label, held));
-    }
-
     /// One that does not follow on from what waits is dropped, and will be sent again.
     pub(super) fn take_part(&mut self, author: MemberId, part: Part) {
         let end = part.offset.saturating_add(part.bytes.len() as u64);

@@ -1,4 +1,4 @@
-//! Asking an author for a page of its history.
+//! Asking an author for a page of its history, or another member for what it has carried of that.
 //!
 //! The question climbs the author's feeds, and the answer comes back the way it went. A relay
 //! passes on only an answer to a question that it passed on, so nobody can aim answers at a third
@@ -14,7 +14,7 @@ use tidewatch_mesh::Class;
 use super::message::Message;
 use super::outbox::Outbox;
 use super::{Output, Replica};
-use crate::history::{Bookmark, Item, PAGE_BYTES_MAX, Page, Query};
+use crate::history::{Bookmark, CARRIED_BYTES_MAX, Carried, Item, PAGE_BYTES_MAX, Page, Query};
 use crate::state::dictionary::KEY_BYTES_MAX;
 
 /// Long enough for three satellite hops each way, and for the author to read its disk.
@@ -27,9 +27,17 @@ const ANSWER_BYTES_MAX: usize = 2 * PAGE_BYTES_MAX;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
     pub id: u64,
+    /// Who is to answer, and sign that.
     pub author: MemberId,
     pub query: Query,
     pub bookmark: Option<Bookmark>,
+}
+
+impl Question {
+    /// Whether it is about another member than is asked.
+    pub fn is_for_a_carrier(&self) -> bool {
+        self.query.author.is_some_and(|it| it != self.author)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +103,8 @@ impl Enquiries {
 pub enum Enquiry {
     Waiting,
     Answered(Page),
+    /// Nobody has checked it yet.
+    Carried(Carried),
     /// The author is out of reach, too busy, or silent.
     Failed,
 }
@@ -114,20 +124,33 @@ impl Replica {
     }
 
     pub fn enquiry(&mut self, id: u64) -> Enquiry {
-        match self.enquiries.open.get(&id).map(|open| &open.stage) {
-            Some(Stage::Unsent | Stage::Asked(_)) => Enquiry::Waiting,
-            Some(Stage::Answered(answer)) => {
-                let page = codec::decode(&answer.page).ok().filter(is_within_limits);
-                self.enquiries.open.remove(&id);
-                page.map_or(Enquiry::Failed, Enquiry::Answered)
-            }
-            None => Enquiry::Failed,
-        }
+        let Some(open) = self.enquiries.open.get(&id) else { return Enquiry::Failed };
+        let Stage::Answered(Answer { page, .. }) = &open.stage else { return Enquiry::Waiting };
+        let answer = match open.question.is_for_a_carrier() {
+            true => codec::decode(page).ok().map(Enquiry::Carried),
+            false => codec::decode(page).ok().filter(is_within_limits).map(Enquiry::Answered),
+        };
+        self.enquiries.open.remove(&id);
+        answer.unwrap_or(Enquiry::Failed)
+    }
+
+    /// The first to ask for what an absent `author` wrote, and this node was not sent.
+    pub fn source_of(&self, author: MemberId) -> Option<MemberId> {
+        self.skipped.source(author).filter(|&it| it != author)
+    }
+
+    /// What our own disk has for a question that [is for a carrier](Question::is_for_a_carrier).
+    pub fn hand_over(&mut self, question: &Question, records: Vec<Vec<u8>>) {
+        let source = question.query.author.and_then(|it| self.source_of(it));
+        self.sign_answer(question, codec::encode(&Carried { records, source }));
     }
 
     /// What our own disk has to say to an [`Output::Question`].
     pub fn answer(&mut self, question: &Question, page: &Page) {
-        let page = codec::encode(page);
+        self.sign_answer(question, codec::encode(page));
+    }
+
+    fn sign_answer(&mut self, question: &Question, page: Vec<u8>) {
         let signature = self.writer.sign_history(digest(question, &page));
         self.take_answer(self.me, Answer { id: question.id, page, signature });
     }
@@ -162,8 +185,13 @@ impl Replica {
     pub(super) fn take_answer(&mut self, from: MemberId, answer: Answer) {
         let Some(open) = self.enquiries.open.get_mut(&answer.id) else { return };
         let Some(author) = self.roster.get(open.question.author) else { return };
+        let bytes_max = if open.question.is_for_a_carrier() {
+            CARRIED_BYTES_MAX + 16
+        } else {
+            ANSWER_BYTES_MAX
+        };
         if !matches!(open.stage, Stage::Asked(asked) if asked == from)
-            || answer.page.len() > ANSWER_BYTES_MAX
+            || answer.page.len() > bytes_max
         {
             return;
         }

@@ -119,7 +119,7 @@ impl Replica {
 
     /// For a seal that one of its author's keys has signed.
     pub(super) fn shuts_out(&self, author: MemberId, seal: &Seal) -> bool {
-        let is_by = |key| self.crypto.verify(&seal.signed_claim(author).statement(key));
+        let is_by = |key| self.holds(&seal.signed_claim(author).statement(key));
         self.roster.get(author).is_some_and(|member| member.retired_keys() > 0)
             && !self.retired.vouched.contains(&(author, seal.content.half()))
             && !self.roster.active(author).is_some_and(|member| is_by(member.key))

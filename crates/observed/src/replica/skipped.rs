@@ -53,6 +53,11 @@ impl Skipped {
         self.sources.insert(author, Source { peer, passed_back: Vec::new() });
     }
 
+    /// The neighbour that brought the author's last change, if that came without its runs.
+    pub fn source(&self, author: MemberId) -> Option<MemberId> {
+        self.sources.get(&author).map(|it| it.peer)
+    }
+
     /// Takes a seal whose signature holds.
     pub fn pass_back(&mut self, author: MemberId, seal: Seal) {
         if let Some(Source { peer, passed_back }) = self.sources.get_mut(&author)

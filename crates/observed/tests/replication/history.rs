@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Hash, Timestamp, codec};
+use tidewatch_fleet::{Hash, Member, Timestamp, codec};
 use tidewatch_mesh::Capacity;
-use tidewatch_observed::history::{self, Bookmark, Item, Page, Query};
+use tidewatch_observed::history::{self, Bookmark, Carried, Item, Page, Query};
 use tidewatch_observed::record::Record;
 use tidewatch_observed::state::pack::Pack;
 use tidewatch_observed::state::run::Run;
 use tidewatch_observed::trend::Trend;
-use tidewatch_observed::{Enquiry, Label, Message, Parcel, Quality, Source, record};
+use tidewatch_observed::{Done, Enquiry, Errand, Label, Message, Parcel, Quality, Source, record};
 
 use super::network::{Disk, Network, VESSEL, id};
 use super::*;
@@ -113,6 +113,77 @@ fn what_a_cut_hid_is_a_gap_that_the_author_fills_exactly() {
     assert_eq!(ask(&mut network, 4, &query, None), Enquiry::Failed);
 }
 
+/// Member 1 alone is sent 2,000 readings as they are written. Their author stays dark, and member 3 is two hops on.
+fn after_a_vessels_visit() -> (Network, Query) {
+    let mut network = Network::ring(4, &[]);
+    network.link(vec![(0, 1)]);
+    for value in 0..2000 {
+        network.write(0, &[set("p001/r", value), set("p001/other", value << 40)]);
+        network.run(0.3);
+        (value == 1500).then(|| network.uptime += record::SEGMENT_AGE_MAX * 2);
+    }
+    network.link(vec![(1, 2), (2, 3)]);
+    network.settle(|node| node > 0, 30);
+    network.run(2.0);
+    let [Item::Gap(gap)] = &local(&network, 3, &all_of("p001/r"))[..] else { panic!("no gap") };
+    let gap = gap.clone();
+    (network, gap)
+}
+
+fn ask_carrier(network: &mut Network, carrier: usize, gap: &Query) -> Carried {
+    let (now, question) = (network.uptime, (id(carrier), gap.clone()));
+    let asked = network.nodes[3].replica.ask_author(now, question, None, &mut Vec::new());
+    loop {
+        network.tick();
+        match network.nodes[3].replica.enquiry(asked) {
+            Enquiry::Waiting => {}
+            Enquiry::Carried(carried) => return carried,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn what_a_vessel_has_carried_is_found_by_the_way_that_its_sum_came_and_fills_the_gap() {
+    let (mut network, gap) = after_a_vessels_visit();
+    assert_eq!(network.nodes[3].replica.source_of(id(0)), Some(id(2)));
+    assert_eq!(
+        ask_carrier(&mut network, 2, &gap),
+        Carried { records: Vec::new(), source: Some(id(1)) }
+    );
+    let (mut values, mut rest, mut answers) = (Vec::new(), Some(gap), 0);
+    while let Some(gap) = rest.take() {
+        let carried = ask_carrier(&mut network, 1, &gap);
+        let mut items = carried.read(&gap, &network.roster.members[0], &network.crypto).unwrap();
+        if let Some(Item::Gap(gap)) = items.pop_if(|it| matches!(it, Item::Gap(_))) {
+            rest = Some(gap);
+        }
+        assert!(!items.is_empty());
+        values.extend(items.iter().map(value));
+        answers += 1;
+    }
+    assert_eq!((values, answers > 2), (Vec::from_iter(0..2000), true));
+}
+
+#[test]
+fn a_carrier_can_neither_change_a_reading_nor_sign_one() {
+    let (mut network, gap) = after_a_vessels_visit();
+    let true_one = ask_carrier(&mut network, 1, &gap);
+    let read = |it: Carried, signer: usize| {
+        let member = Member { name: "p001".into(), ..network.roster.members[signer].clone() };
+        it.read(&gap, &member, &network.crypto).unwrap_or_default()
+    };
+    let true_items = read(true_one.clone(), 0);
+    assert!(true_items.len() > 100 && read(true_one.clone(), 1).is_empty());
+    for at in 0..true_one.records[2].len() {
+        let mut changed = Carried { records: true_one.records[..4].to_vec(), source: None };
+        changed.records[2][at] ^= 1;
+        assert!(
+            read(changed, 0).iter().all(|it| matches!(it, Item::Gap(_)) || true_items.contains(it))
+        );
+    }
+}
+
 /// What a node's disk has of a copy, and whether it only says that it has it all.
 #[derive(Default)]
 struct Keeper {
@@ -120,21 +191,58 @@ struct Keeper {
     lies: bool,
 }
 
+fn answer(network: &mut Network, node: usize, done: Done) {
+    let mut outputs = Vec::new();
+    network.nodes[node].replica.done(network.uptime, done, &mut outputs);
+    network.carry_out(node, outputs);
+}
+
+fn take_errand(
+    network: &mut Network,
+    node: usize,
+    is_wanted: fn(&Errand) -> bool,
+) -> Option<Errand> {
+    network.nodes[node].errands.extract_if(.., |it| is_wanted(it)).next()
+}
+
+/// Member 0 finds that it has a segment to share, which is this parcel.
+fn share(network: &mut Network, parcel: Parcel) {
+    while take_errand(network, 0, |it| matches!(it, Errand::List { .. })).is_none() {
+        network.tick();
+    }
+    let segment = parcel.label().segment;
+    answer(network, 0, Done::Listed { unshared: vec![segment], doubted: None });
+    take_errand(network, 0, |it| matches!(it, Errand::Pack(_))).unwrap();
+    answer(network, 0, Done::Packed(segment, vec![parcel]));
+}
+
 /// Gives whether member 0 then counts its parcel as shared.
 fn keep_for(network: &mut Network, keepers: &mut [Keeper], seconds: u32) -> bool {
     for _ in 0..seconds * 25 {
         network.tick();
-        for (node, keeper) in network.nodes.iter_mut().zip(&mut *keepers) {
-            for (author, part) in node.replica.take_parts() {
-                if !node.disk_is_stuck && !keeper.lies && part.offset == keeper.bytes.len() as u64 {
+        for (node, keeper) in keepers.iter_mut().enumerate() {
+            let Some(Errand::Keep(parts)) =
+                take_errand(network, node, |it| matches!(it, Errand::Keep(_)))
+            else {
+                continue;
+            };
+            let is_stuck = network.nodes[node].disk_is_stuck;
+            let receipts = parts.into_iter().map(|(author, part)| {
+                if !is_stuck && !keeper.lies && part.offset == keeper.bytes.len() as u64 {
                     keeper.bytes.extend(part.bytes);
                 }
                 let held = if keeper.lies { part.label.bytes } else { keeper.bytes.len() as u64 };
-                node.replica.copied(author, part.label, held);
-            }
+                (author, (part.label, held))
+            });
+            let receipts = receipts.collect();
+            answer(network, node, Done::Kept(receipts));
         }
     }
-    network.nodes[0].replica.is_shared()
+    is_noted(network, |it| matches!(it, Errand::Note { is_doubted: false, .. }))
+}
+
+fn is_noted(network: &mut Network, how: fn(&Errand) -> bool) -> bool {
+    take_errand(network, 0, how).map(|_| answer(network, 0, Done::Noted)).is_some()
 }
 
 #[test]
@@ -166,13 +274,14 @@ fn neighbours_that_weigh_too_little_get_sixteen_copies_that_stay_in_doubt() {
     for (linked, copies) in [(24, 16), (27, 27)] {
         network.link((1..=linked).map(|other| (0, other)).collect());
         let parcel = parcel(&network);
-        network.nodes[0].replica.share(parcel);
+        share(&mut network, parcel);
         keepers.iter_mut().for_each(|keeper| keeper.bytes.clear());
         let is_shared = keep_for(&mut network, &mut keepers, 10);
         assert_eq!(keepers.iter().filter(|it| !it.bytes.is_empty()).count(), copies);
-        let replica = &mut network.nodes[0].replica;
-        assert_eq!([is_shared, replica.has_enough_keepers()], [linked == 27; 2]);
-        assert!(is_shared || replica.is_copied_in_doubt());
+        assert_eq!(is_shared, linked == 27);
+        assert!(is_shared || is_noted(&mut network, |it| matches!(it, Errand::Note { .. })));
+        let asks_again = |it: &Errand| matches!(it, Errand::List { wants_doubted: true });
+        assert_eq!(network.nodes[0].errands.iter().any(asks_again), linked == 27);
     }
 }
 
@@ -187,7 +296,7 @@ fn share_beside_liars(members: usize, liars: usize) {
     let (&name, records) = network.nodes[0].disk.history.last_key_value().unwrap();
     let own = record::thin(records.clone(), id(0));
     let parcel = Parcel::of(name, records.clone(), id(0)).remove(0);
-    network.nodes[0].replica.share(parcel);
+    share(&mut network, parcel);
     assert!(!keep_for(&mut network, &mut keepers, 5), "in a cut");
 
     network.link((1..members).map(|other| (0, other)).collect());
@@ -212,7 +321,7 @@ fn share_a_large_parcel(network: &mut Network) -> Label {
     (0..20).for_each(|seed| network.write(0, &noise(0, 2000, 60, seed)));
     let parcel = Parcel::of(Timestamp(1), network.nodes[0].disk.log.clone(), id(0)).remove(0);
     let label = parcel.label();
-    network.nodes[0].replica.share(parcel);
+    share(network, parcel);
     label
 }
 
@@ -266,7 +375,7 @@ fn a_segment_of_over_64_mb_is_shared_and_read_back_whole() {
     let mut copies = BTreeMap::new();
     for parcel in Parcel::of(record::opened(&records).unwrap(), records, id(0)) {
         let (label, mut keepers) = (parcel.label(), [(); 2].map(|()| Keeper::default()));
-        network.nodes[0].replica.share(parcel);
+        share(&mut network, parcel);
         assert!((0..60).any(|_| keep_for(&mut network, &mut keepers, 10)), "it is never shared");
         copies.insert(label.segment, label.unpack(&keepers[1].bytes, id(0)).unwrap());
     }

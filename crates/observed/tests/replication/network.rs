@@ -16,8 +16,8 @@ use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
-    Chore, Config, Content, Envelope, IdempotencyKey, Message, Output, Port, Receipt, Recovered,
-    Replica, Reply, Report, Routes, Taken, Ticket, Update, Value, Vouched, WriteError,
+    Chore, Config, Content, Envelope, Errand, IdempotencyKey, Message, Output, Port, Receipt,
+    Recovered, Replica, Reply, Report, Routes, Taken, Ticket, Update, Value, Vouched, WriteError,
 };
 
 /// As in a node.
@@ -62,6 +62,8 @@ pub struct Node {
     pub starts: Vec<StartId>,
     pub saved: Option<Receipt>,
     pub proofs: Vec<Evidence>,
+    /// They wait for a test that cares.
+    pub errands: Vec<Errand>,
     /// Bytes that arrived in each second.
     pub arrived: BTreeMap<u64, usize>,
     /// Of the pushes that arrived.
@@ -477,6 +479,7 @@ impl Network {
             roster: self.roster.clone(),
             // The first node checks every signature itself, so its time is that of a real node.
             crypto: if index == 0 { Crypto::new(self.crypto.fleet()) } else { self.crypto.clone() },
+            former_fleets: Vec::new(),
             key: self.keys.get(&index).cloned().unwrap_or_else(|| trial::member_key(member)),
             seed: self.rng.random(),
         };
@@ -496,6 +499,7 @@ impl Network {
             starts,
             saved: None,
             proofs: Vec::new(),
+            errands: Vec::new(),
             arrived: BTreeMap::new(),
             pushed_bytes: 0,
             withholds: false,
@@ -524,6 +528,12 @@ impl Network {
             let node = &mut self.nodes[index];
             match output {
                 Output::Saved(receipt) => node.saved = node.saved.max(Some(receipt)),
+                Output::Errand(errand) => node.errands.push(errand),
+                Output::Question(question) if question.is_for_a_carrier() => {
+                    let (segments, read) = node.disk.segments();
+                    node.replica
+                        .hand_over(&question, history::carried(&question.query, &segments, read));
+                }
                 Output::Question(question) => {
                     let page = node.disk.page(&question.query, question.bookmark.clone());
                     node.replica.answer(&question, &page);
@@ -535,6 +545,12 @@ impl Network {
 }
 
 impl Disk {
+    /// Their names, and what reads each.
+    fn segments(&self) -> (Vec<Timestamp>, impl Fn(Timestamp) -> Vec<Vec<u8>>) {
+        let names = self.history.keys().copied().chain(record::opened(&self.log)).collect();
+        (names, |opened| self.history.get(&opened).unwrap_or(&self.log).clone())
+    }
+
     pub fn page(&self, query: &Query, bookmark: Option<Bookmark>) -> Page {
         self.page_by((&trial::genesis(&[1]).roster().into(), &Eras::default()), query, bookmark)
     }
@@ -546,9 +562,7 @@ impl Disk {
         query: &Query,
         bookmark: Option<Bookmark>,
     ) -> Page {
-        let segments: Vec<_> =
-            self.history.keys().copied().chain(record::opened(&self.log)).collect();
-        let read = |opened| self.history.get(&opened).unwrap_or(&self.log).clone();
+        let (segments, read) = self.segments();
         history::page_by(
             (roster, Some(eras)),
             query,

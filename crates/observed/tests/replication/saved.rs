@@ -782,7 +782,9 @@ fn history(network: &mut Network, node: usize, query: &Query) -> Vec<Item> {
             match network.nodes[node].replica.enquiry(id) {
                 Enquiry::Waiting => {}
                 Enquiry::Answered(page) => return page,
-                Enquiry::Failed => return Page { items: vec![Item::Gap(gap.clone())], next: None },
+                Enquiry::Failed | Enquiry::Carried(_) => {
+                    return Page { items: vec![Item::Gap(gap.clone())], next: None };
+                }
             }
         }
     };

@@ -100,6 +100,7 @@ impl Fleet {
             me: MemberId(member as u16),
             roster: self.roster.clone(),
             crypto: self.crypto.clone(),
+            former_fleets: Vec::new(),
             key: KEYS[member][folder.key].clone(),
             seed: rng.random(),
         };

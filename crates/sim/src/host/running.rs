@@ -219,10 +219,18 @@ impl Host {
                     let done_at = now + world.flush_time + self.disk_lag;
                     self.observed_log.write(Write::Flush { ticket: Ticket::default(), done_at });
                 }
-                Output::Disk(Chore::Roll { opening, .. }) => {
-                    self.observed_log.write(Write::Rewrite(opening));
+                Output::Disk(Chore::Roll { closed, opening }) => {
+                    self.observed_log.write(Write::Roll(closed, opening));
                 }
-                // A simulated disk keeps no closed segments to answer from.
+                Output::Errand(errand) => {
+                    let done = self.history.run(errand, self.member, &mut self.observed_log.closed);
+                    let (uptime, mut outputs) = (self.clock(now).uptime, Vec::new());
+                    if let Some(Process { replica, .. }) = &mut self.process {
+                        replica.done(uptime, done, &mut outputs);
+                    }
+                    self.serve_replica(now, outputs, world);
+                }
+                // No simulated client asks for history.
                 Output::Question(_) => {}
                 Output::Saved(receipt) => self.reports.push((now, Report::Written(receipt))),
             }

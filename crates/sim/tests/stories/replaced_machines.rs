@@ -114,3 +114,29 @@ fn control_an_empty_disk_answers_whole_if_no_key_was_retired() -> Result<(), Vio
     assert_eq!(first_answers(false)?, vec![Some(Content::Counter(101)); 8]);
     Ok(())
 }
+
+#[test]
+fn a_closed_segment_counts_as_shared_only_once_a_cut_has_healed_and_keepers_have_it_all()
+-> Result<(), Violation> {
+    let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), 1);
+    fleet.settle(PROMISED)?;
+    fleet.cut(&BTreeSet::from([AUTHOR]));
+    add(&mut fleet, "first");
+    fleet.run(WHILE)?;
+    let shared = fleet.hosts[AUTHOR].history.shared.len();
+    // A segment that is over six hours old is closed at the next flush.
+    fleet.hosts[AUTHOR].clock_skew_ms = 7 * 3600 * 1000;
+    add(&mut fleet, "second");
+    fleet.run(WHILE)?;
+    fleet.hosts[AUTHOR].clock_skew_ms = 0;
+    add(&mut fleet, "third");
+    fleet.run(WHILE)?;
+    assert_eq!(fleet.hosts[AUTHOR].history.shared.len(), shared);
+
+    fleet.heal();
+    fleet.run(WHILE * 4)?;
+    let copies = fleet.hosts.iter().flat_map(|it| it.history.copies.values());
+    assert!(copies.filter(|(label, held)| label.bytes == *held).count() >= 2);
+    assert_eq!(fleet.hosts[AUTHOR].history.shared.len(), shared + 1);
+    Ok(())
+}

@@ -1,5 +1,5 @@
-//! A key's past updates: from this node's disk, from their author where that has a gap, and from
-//! the copies that the author left here where it has one too.
+//! A key's past updates: from this node's disk, from their author where that has a gap, from the
+//! copies that the author left here where it has one too, and from whoever has carried an absent author's.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use tracing::warn;
 use utoipa::IntoParams;
 
+use super::carriers::Search;
 use super::extract::{Json, Query};
 use super::freshness::Staleness;
 use super::record::name;
@@ -24,7 +25,6 @@ use super::{Api, Gap, History, LastWrite, PastUpdate, Problem, Time, observed};
 use crate::disk::{Retention, Room, Segments};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-const EXPIRE_EVERY: Duration = Duration::from_secs(60);
 const MEASURE_DISK_EVERY: Duration = Duration::from_secs(1);
 /// So that ordinary writes to a full disk are refused, and do not wait.
 const ALLOWANCE_MIN: u64 = 1 << 20;
@@ -47,6 +47,7 @@ pub struct Shared {
     queue: Arc<Mutex<()>>,
     files: Arc<Mutex<()>>,
     is_closed: AtomicBool,
+    is_expiry_due: AtomicBool,
     /// Bytes of updates that may come before the disk is measured again.
     allowance: AtomicU64,
     /// What that was at the last measurement, if there has been one.
@@ -56,6 +57,11 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// At the next measurement of the disk.
+    pub fn expire_soon(&self) {
+        self.is_expiry_due.store(true, Ordering::Relaxed);
+    }
+
     /// More updates would take the room that is kept for decisions.
     fn is_closed(&self) -> bool {
         self.is_closed.load(Ordering::Relaxed)
@@ -125,26 +131,38 @@ pub(super) struct Filling {
     of_author: Option<(history::Query, Option<Bookmark>)>,
     /// A part that the author did not supply, which comes before the rest.
     of_copies: Option<(history::Query, Option<Bookmark>)>,
+    /// The author gave no answer. Then a part that the copies lack is asked of carriers, before the rest.
+    is_absent: bool,
+    of_carriers: Option<Search>,
 }
 
 impl Filling {
     pub fn of(gap: history::Query) -> Filling {
-        Filling { of_author: Some((gap, None)), of_copies: None }
+        Filling { of_author: Some((gap, None)), ..Filling::default() }
     }
 
     pub fn is_done(&self) -> bool {
-        self.of_author.is_none() && self.of_copies.is_none()
+        self.of_author.is_none() && self.of_copies.is_none() && self.of_carriers.is_none()
     }
 
     /// The next page of it. Any gaps in that are final. The author is waited for `until` then.
     pub async fn step(&mut self, api: &Api, until: Option<Instant>) -> Result<Vec<Item>, Problem> {
+        if let Some(search) = self.of_carriers.take() {
+            let items;
+            (items, self.of_carriers) = search.step(api, until).await?;
+            return Ok(items);
+        }
         if let Some((gap, bookmark)) = self.of_copies.take() {
             if gap.through.is_none()
                 || until.is_some_and(|until| Instant::now() >= until + COPIES_MAX)
             {
                 return Ok(vec![Item::Gap(gap)]);
             }
-            let page = read_copies(api, gap.clone(), bookmark).await?;
+            let mut page = read_copies(api, gap.clone(), bookmark).await?;
+            let is_sought = |it: &mut Item| self.is_absent && matches!(it, Item::Gap(_));
+            if let Some(Item::Gap(part)) = page.items.pop_if(is_sought) {
+                self.of_carriers = Some(Search::of(part));
+            }
             self.of_copies = page.next.map(|next| (gap, Some(next)));
             return Ok(page.items);
         }
@@ -159,7 +177,7 @@ impl Filling {
             return Ok(match bookmark {
                 Some(_) => vec![Item::Gap(gap)],
                 None => {
-                    self.of_copies = Some((gap, None));
+                    (self.of_copies, self.is_absent) = (Some((gap, None)), true);
                     Vec::new()
                 }
             });
@@ -396,21 +414,33 @@ async fn ask_author(
     bookmark: Option<Bookmark>,
     until: Option<Instant>,
 ) -> Result<Option<Page>, Problem> {
-    let is_late = || until.is_some_and(|until| Instant::now() >= until);
-    let Some(author) = gap.author.filter(|_| !is_late()) else { return Ok(None) };
-    let telemetry = api.node.telemetry();
-    let asked =
-        telemetry.with(move |it, now, out| it.ask_author(now.uptime, (author, gap), bookmark, out));
-    let id = asked.await?;
+    let Some(author) = gap.author else { return Ok(None) };
+    let Enquiry::Answered(mut page) = ask(api, (author, gap), bookmark, until).await? else {
+        return Ok(None);
+    };
+    page.items.retain(|item| speaker(item) == Some(author));
+    Ok(Some(page))
+}
+
+pub(super) async fn ask(
+    api: &Api,
+    question: (MemberId, history::Query),
+    bookmark: Option<Bookmark>,
+    until: Option<Instant>,
+) -> Result<Enquiry, Problem> {
+    let (telemetry, is_late) =
+        (api.node.telemetry(), || until.is_some_and(|it| Instant::now() >= it));
+    if is_late() {
+        return Ok(Enquiry::Failed);
+    }
+    let id = telemetry
+        .with(move |it, now, out| it.ask_author(now.uptime, question, bookmark, out))
+        .await?;
     loop {
         sleep(LOOK_EVERY).await;
         match telemetry.with(move |replica, _, _| replica.enquiry(id)).await? {
             Enquiry::Waiting if !is_late() => {}
-            Enquiry::Waiting | Enquiry::Failed => return Ok(None),
-            Enquiry::Answered(mut page) => {
-                page.items.retain(|item| speaker(item) == Some(author));
-                return Ok(Some(page));
-            }
+            outcome => return Ok(outcome),
         }
     }
 }
@@ -423,7 +453,7 @@ fn speaker(item: &Item) -> Option<MemberId> {
     }
 }
 
-/// Answers the fleet's questions about this node's own history.
+/// Answers the fleet's questions about this node's own history, and about what it has carried.
 pub async fn answer_questions(api: Api) -> Result<(), Problem> {
     let mut questions = api.node.telemetry().questions();
     loop {
@@ -433,19 +463,24 @@ pub async fn answer_questions(api: Api) -> Result<(), Problem> {
             Err(RecvError::Closed) => return Ok(()),
         };
         let began = Instant::now();
-        let query = history::Query { author: Some(question.author), ..question.query.clone() };
-        let Ok(page) = read(&api, (query, None), question.bookmark.clone(), PAGE_BYTES_MAX).await
-        else {
-            continue;
-        };
-        api.node.telemetry().with(move |replica, _, _| replica.answer(&question, &page)).await?;
+        let (query, telemetry) = (question.query.clone(), api.node.telemetry());
+        if question.is_for_a_carrier() {
+            let records = with_files(&api, move |it| it.carried(&query)).await?;
+            telemetry.with(move |replica, _, _| replica.hand_over(&question, records)).await?;
+        } else {
+            let own = (history::Query { author: Some(question.author), ..query }, None);
+            let Ok(page) = read(&api, own, question.bookmark.clone(), PAGE_BYTES_MAX).await else {
+                continue;
+            };
+            telemetry.with(move |replica, _, _| replica.answer(&question, &page)).await?;
+        }
         sleep(began.elapsed() * REST_SHARE).await;
     }
 }
 
 /// Applies the retention limits and keeps room on the disk, for as long as the node runs.
 pub async fn expire(api: Api, retention: Retention) -> Result<(), Problem> {
-    let (room, mut due) = (api.folder.room(), Instant::now());
+    let room = api.folder.room();
     // Even asking after a disk can hang, and this thread takes retractions.
     let measure = || {
         let (room, history) = (room.clone(), api.history.clone());
@@ -453,7 +488,8 @@ pub async fn expire(api: Api, retention: Retention) -> Result<(), Problem> {
     };
     let _ = measure().await;
     loop {
-        let (is_due, disk) = (Instant::now() >= due, room.clone());
+        let (is_due, disk) =
+            (api.history.is_expiry_due.swap(false, Ordering::Relaxed), room.clone());
         let is_short = spawn_blocking(move || disk.is_short()).await.unwrap_or_default();
         if is_due || is_short || api.history.is_closed() {
             let (me, segments) = (api.node.with(|node, _, _| node.me()).await?, segments(&api));
@@ -471,9 +507,6 @@ pub async fn expire(api: Api, retention: Retention) -> Result<(), Problem> {
             {
                 warn!("old history was not removed: {error}");
             }
-        }
-        if is_due {
-            due = Instant::now() + EXPIRE_EVERY;
         }
         let _ = measure().await;
         sleep(MEASURE_DISK_EVERY).await;

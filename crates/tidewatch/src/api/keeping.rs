@@ -1,113 +1,104 @@
-//! Giving this node's own history to other nodes, and keeping theirs.
+//! Carrying out the replica's errands on this node's files: giving its own history to other nodes, and keeping theirs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewatch_fleet::{MemberId, Timestamp};
-use tidewatch_observed::Parcel;
+use tidewatch_observed::{Done, Errand, Part};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::timeout;
 use tracing::warn;
 
 use super::{Api, Problem, history};
-use crate::disk::{DiskError, Keeper, Retention};
+use crate::disk::{DiskError, Keeper, Retention, Segments};
 
-/// While a copy is under way, and while none is.
-const LOOK_EVERY: Duration = Duration::from_millis(20);
-const IDLE_LOOK_EVERY: Duration = Duration::from_millis(500);
-const BUSY_FOR: Duration = Duration::from_secs(2);
-/// A folder may hold months of segments, and listing it takes no more than this part of the time.
-const LISTING_ONE_IN: u32 = 200;
-const RETRY_EVERY: Duration = Duration::from_secs(5);
-/// After a segment has been sent again, and is still doubted.
-const DOUBT_LASTS: Duration = Duration::from_secs(600);
+/// The keeper must see for how long the disk has been short, even while nothing is sent to it.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-/// Has each closed segment copied, the oldest first, and notes how far that has come.
-pub async fn share(api: Api) -> Result<(), Problem> {
-    let (me, mut failed) = (api.node.with(|node, _, _| node.me()).await?, BTreeSet::new());
-    let mut retried: Option<(Timestamp, Instant)> = None;
-    loop {
-        let may_retry = api.node.telemetry().with(|replica, _, _| replica.has_enough_keepers());
-        let (may_retry, segments, began) =
-            (may_retry.await?, history::segments(&api), Instant::now());
-        let list = move || (segments.unshared(), may_retry.then(|| segments.oldest_doubted()));
-        let (mut unshared, doubted) = spawn_blocking(list).await.unwrap_or_default();
-        if let Some(name) = doubted.flatten()
-            && retried.is_none_or(|(last, at)| last != name || at.elapsed() >= DOUBT_LASTS)
-        {
-            retried = Some((name, Instant::now()));
-            unshared.push(name);
-        }
-        let mut rest = (began.elapsed() * LISTING_ONE_IN).max(IDLE_LOOK_EVERY);
-        for name in unshared {
-            if let Err(error) = share_one(&api, name, me).await? {
-                if failed.insert(name) {
-                    warn!("some history can't be shared, so it will not be removed: {error}");
-                }
-                rest = rest.max(RETRY_EVERY);
-                if history::with_files(&api, move |it| it.skip(name)).await?.is_err() {
-                    break;
-                }
-            }
-        }
-        sleep(rest).await;
-    }
-}
-
-async fn share_one(
-    api: &Api,
-    name: Timestamp,
+#[derive(Clone)]
+struct Runner {
+    api: Api,
     me: MemberId,
-) -> Result<Result<(), DiskError>, Problem> {
-    let telemetry = api.node.telemetry();
+    keeper: Arc<Mutex<Keeper>>,
+    /// Those that the operator has been told can't be shared.
+    failed: Arc<Mutex<BTreeSet<Timestamp>>>,
+}
+
+/// Each has a task of its own, so that a disk which hangs in one holds up no other.
+pub async fn run_errands(api: Api, retention: Retention) -> Result<(), Problem> {
+    let (me, telemetry) =
+        (api.node.with(|node, _, _| node.me()).await?, api.node.telemetry().clone());
+    let keeper = Mutex::new(Keeper::new(api.folder.room(), retention)).into();
+    let runner = Runner { api, me, keeper, failed: Arc::default() };
     loop {
-        let parcels = match history::with_files(api, move |it| it.parcels(name, me)).await? {
-            Ok(parcels) => parcels,
-            Err(error) => return Ok(Err(error)),
-        };
-        let sent = Vec::from_iter(parcels.iter().map(Parcel::label));
-        let mut is_doubted = false;
-        for parcel in parcels {
-            telemetry.with(|replica, _, _| replica.share(parcel)).await?;
-            let began = Instant::now();
-            while !telemetry.with(|replica, _, _| replica.is_shared()).await? {
-                if telemetry.with(|replica, _, _| replica.is_copied_in_doubt()).await? {
-                    is_doubted = true;
-                    break;
+        let (runner, telemetry) = (runner.clone(), telemetry.clone());
+        match timeout(LOOK_EVERY, telemetry.errand()).await {
+            Ok(errand) => {
+                let errand = errand?;
+                tokio::spawn(async move {
+                    Ok::<_, Problem>(telemetry.done(runner.run(errand).await).await?)
+                });
+            }
+            Err(_) => {
+                if let Ok(mut keeper) = runner.keeper.try_lock_owned() {
+                    spawn_blocking(move || keeper.keep(Instant::now(), BTreeMap::new()));
                 }
-                sleep(pause(began)).await;
             }
         }
-        match history::with_files(api, move |it| it.note_sent(name, me, &sent, is_doubted)).await? {
-            Ok(false) => {}
-            noted => return Ok(noted.map(drop)),
-        }
     }
 }
 
-/// Writes down what neighbours send. Those that get no receipt look elsewhere.
-pub async fn keep(api: Api, retention: Retention) -> Result<(), Problem> {
-    let (telemetry, new_keeper) =
-        (api.node.telemetry(), || Keeper::new(api.folder.room(), retention));
-    let (mut keeper, mut receipts, mut busy_at) = (new_keeper(), BTreeMap::new(), Instant::now());
-    loop {
-        let parts = telemetry.with(|replica, _, _| {
-            receipts
-                .into_iter()
-                .for_each(|(author, (label, held))| replica.copied(author, label, held));
-            replica.take_parts()
-        });
-        let parts = parts.await?;
-        let is_idle = parts.is_empty();
-        let written = spawn_blocking(move || (keeper.keep(Instant::now(), parts), keeper));
-        (receipts, keeper) = written.await.unwrap_or_else(|_| (BTreeMap::new(), new_keeper()));
-        match is_idle {
-            true => sleep(pause(busy_at)).await,
-            false => busy_at = Instant::now(),
+impl Runner {
+    async fn run(self, errand: Errand) -> Done {
+        let (segments, me) = (history::segments(&self.api), self.me);
+        let pack = move |it: &Segments, name| Ok(Done::Packed(name, it.parcels(name, me)?));
+        match errand {
+            Errand::List { wants_doubted } => {
+                let doubted = move |it: &Segments| wants_doubted.then(|| it.oldest_doubted())?;
+                let listed = spawn_blocking(move || (segments.unshared(), doubted(&segments)));
+                let (unshared, doubted) = listed.await.unwrap_or_default();
+                Done::Listed { unshared, doubted }
+            }
+            Errand::Pack(name) => self.share(name, move |it| pack(&it, name)).await,
+            Errand::Note { segment, sent, is_doubted } => {
+                let note = move |it: Segments| match it.note_sent(segment, me, &sent, is_doubted)? {
+                    true => Ok(Done::Noted),
+                    false => pack(&it, segment),
+                };
+                self.share(segment, note).await
+            }
+            Errand::Keep(parts) => self.keep(parts).await,
+            Errand::Expire => {
+                self.api.history.expire_soon();
+                Done::Expired
+            }
         }
     }
-}
 
-fn pause(busy_at: Instant) -> Duration {
-    if busy_at.elapsed() < BUSY_FOR { LOOK_EVERY } else { IDLE_LOOK_EVERY }
+    async fn share(
+        &self,
+        name: Timestamp,
+        step: impl FnOnce(Segments) -> Result<Done, DiskError> + Send + 'static,
+    ) -> Done {
+        let error = match history::with_files(&self.api, step).await {
+            Ok(Ok(done)) => return done,
+            Ok(Err(error)) => error.to_string(),
+            Err(problem) => problem.detail,
+        };
+        if self.failed.lock().await.insert(name) {
+            warn!("some history can't be shared, so it will not be removed: {error}");
+        }
+        let skipped = history::with_files(&self.api, move |it| it.skip(name)).await;
+        Done::Failed { is_set_aside: matches!(skipped, Ok(Ok(()))) }
+    }
+
+    /// Those that get no receipt look elsewhere.
+    async fn keep(&self, parts: BTreeMap<MemberId, Part>) -> Done {
+        let mut keeper = self.keeper.clone().lock_owned().await;
+        Done::Kept(
+            spawn_blocking(move || keeper.keep(Instant::now(), parts)).await.unwrap_or_default(),
+        )
+    }
 }

@@ -8,6 +8,7 @@ mod alarms;
 mod answers;
 mod asked;
 mod body;
+mod carriers;
 mod connections;
 mod console;
 mod decisions;
@@ -128,8 +129,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     };
     tokio::spawn(vitals::follow(api.clone()));
     tokio::spawn(history::answer_questions(api.clone()));
-    tokio::spawn(keeping::share(api.clone()));
-    tokio::spawn(keeping::keep(api.clone(), retention));
+    tokio::spawn(keeping::run_errands(api.clone(), retention));
     tokio::spawn(history::expire(api.clone(), retention));
     tokio::spawn(sources::keep_list(api.clone()));
     tokio::spawn(isolation::doubt_unnamed_bridges(api.clone()));

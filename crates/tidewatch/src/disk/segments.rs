@@ -139,6 +139,30 @@ impl Segments {
         }))
     }
 
+    /// What this node has of a `gap` in another member's history, as that member signed it.
+    pub fn carried(&self, gap: &Query) -> Vec<Vec<u8>> {
+        // The open log comes last, under a name that no segment has.
+        let names = [self.names(&[WHOLE]), vec![Timestamp(u64::MAX)]].concat();
+        history::carried(gap, &names, |name| {
+            let path = if name.0 == u64::MAX { self.log.clone() } else { self.path(name, WHOLE) };
+            Log::read(&path).unwrap_or_default()
+        })
+    }
+
+    /// Gives `other`, which is on the same disk, the log and all history under second names.
+    pub fn link_into(&self, other: &Segments) -> Result<(), DiskError> {
+        let link = || {
+            fs::create_dir(&other.folder)?;
+            for (name, kind, _) in self.list_where(|_| true) {
+                fs::hard_link(self.path(name, &kind), other.path(name, &kind))?;
+            }
+            self.log.exists().then(|| fs::hard_link(&self.log, &other.log)).transpose()?;
+            fs::File::open(&other.folder)?.sync_all()?;
+            flush_folder_of(&other.folder)
+        };
+        link().map_err(DiskError::at("create", &other.folder))
+    }
+
     /// Another node holds what we wrote in the segments opened before `shared_before`.
     pub fn expire(
         &self,

@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 
 use tidewatch_fleet::{MemberSet, Now};
 use tidewatch_observed::{
-    Briefing, Chore, Config, IdempotencyKey, Output, Progress, Question, Receipt, Recovered,
-    Replica, Report, Taken, Ticket, Update, View, WriteError,
+    Briefing, Chore, Config, Done, Errand, IdempotencyKey, Output, Progress, Question, Receipt,
+    Recovered, Replica, Report, Taken, Ticket, Update, View, WriteError,
 };
-use tokio::sync::{Semaphore, broadcast, oneshot, watch};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::{Mutex, Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout;
 use tracing::{error, warn};
 
@@ -76,6 +77,8 @@ pub struct Written {
 pub struct Telemetry {
     inbox: mpsc::Sender<Message>,
     questions: broadcast::Sender<Question>,
+    /// The replica has at most three under way.
+    errands: Arc<Mutex<UnboundedReceiver<Errand>>>,
     glance: watch::Sender<Glance>,
     calls: Arc<Semaphore>,
     writes: Arc<Semaphore>,
@@ -134,6 +137,15 @@ impl Telemetry {
         self.questions.subscribe()
     }
 
+    /// The next that the replica asks for. It waits for each to be [`Telemetry::done`].
+    pub async fn errand(&self) -> Result<Errand, Stopped> {
+        self.errands.lock().await.recv().await.ok_or(Stopped)
+    }
+
+    pub async fn done(&self, done: Done) -> Result<(), Stopped> {
+        self.with(|replica, now, out| replica.done(now.uptime, done, out)).await
+    }
+
     async fn call<T: Send + 'static>(
         &self,
         turns: &Arc<Semaphore>,
@@ -173,7 +185,9 @@ impl Thread {
     /// The log is replayed on the new thread, so decisions don't wait for that either.
     pub fn spawn(config: Config, clock: Clock, disk: Disk) -> Thread {
         let ((post, inbox), (report, reports)) = (mpsc::channel(), mpsc::channel());
+        let (errands, asked) = unbounded_channel();
         let telemetry = Telemetry {
+            errands: Mutex::new(asked).into(),
             inbox: post.clone(),
             questions: broadcast::Sender::new(QUESTIONS_UNREAD_MAX),
             glance: watch::Sender::default(),
@@ -208,6 +222,7 @@ impl Thread {
                 shares,
                 on_failure,
                 questions,
+                errands,
                 glance,
                 unsaved,
             };
@@ -247,6 +262,7 @@ struct Worker {
     shares: SavedShares,
     on_failure: Box<dyn Fn(&DiskError) -> String + Send>,
     questions: broadcast::Sender<Question>,
+    errands: UnboundedSender<Errand>,
     glance: watch::Sender<Glance>,
     /// Clients who wait to hear that a batch is saved, the oldest first.
     unsaved: VecDeque<(Receipt, Client)>,
@@ -322,6 +338,7 @@ impl Worker {
                 self.log.replace(opening, move || segments.close(closed));
             }
             Output::Question(question) => drop(self.questions.send(question)),
+            Output::Errand(errand) => drop(self.errands.send(errand)),
             Output::Saved(saved) => {
                 while let Some((_, client)) = self.unsaved.pop_front_if(|(it, _)| *it <= saved) {
                     let _ = client.send(Ok(()));

@@ -120,6 +120,48 @@ fn what_a_lost_member_saved_and_a_survivor_holds_outlives_a_refounding() {
     assert!(office.order("a").iter().all(|it| it["id"] != ended));
 }
 
+/// Member d is lost for good, and a has lost its disk. So b alone has what the old fleet signed.
+#[test]
+fn observed_state_and_its_history_outlive_a_refounding() {
+    let mut office = Office::found(&["a", "b", "c", "d"]);
+    let add = |office: &Office, name: &str, amount: i64| {
+        let updates =
+            json!([{"key": "fleet/n", "add": amount}, {"key": format!("{name}/r"), "set": amount}]);
+        let batch = json!({"updates": updates});
+        until("it is saved", || {
+            office.client(name).write(&batch, &amount.to_string(), None).is_ok()
+        });
+    };
+    let shows = |office: &Office, name: &str, values: Value| {
+        until("it has every value", || {
+            let page: Value =
+                office.client(name).get("/v1/observed?stale=true").unwrap_or_default();
+            let shown = page["values"].as_array().into_iter().flatten().map(|it| &it["value"]);
+            json!(Vec::from_iter(shown)) == values && !page.to_string().contains("doubt")
+        })
+    };
+    [("a", 1), ("b", 10), ("d", 100)].into_iter().for_each(|(name, it)| add(&office, name, it));
+    shows(&office, "b", json!([1, 10, 100, 111]));
+    let history = "/v1/observed/history?key=d/r&stale=true";
+    let past = office.get("b", history)["updates"].take();
+    grant_and_certify(&office, lockout("T1"));
+    ["c", "d"].iter().for_each(|name| office.kill(name));
+    approved_refounding(&office, "c d");
+    office.lose_disk("a");
+    office.kill("b");
+    for name in ["a", "b"] {
+        office.run(&format!("refound adopt new.json --dir {name}"));
+        office.start(name);
+    }
+    shows(&office, "a", json!([1, 10, 100, 111]));
+    [("a", 1000), ("b", 10)].into_iter().for_each(|(name, it)| add(&office, name, it));
+    shows(&office, "b", json!([1000, 10, 100, 1111]));
+    assert_eq!(
+        (&office.get("b", history)["updates"], past[0]["update"]["set"].as_i64()),
+        (&past, Some(100))
+    );
+}
+
 fn approved_refounding(office: &Office, lost: &str) {
     let at = office.at("a");
     office.run(&format!("refound draft new.json --genesis genesis.json {at} --lost {lost}"));

@@ -35,7 +35,7 @@ THE RISK
     members may know of some. A CREW MAY BE ABOARD A TURBINE THAT THE NEW FLEET SHOWS AS FREE.
     Account for every crew, by other means, before any turbine is restarted.
  3. Each platform must say again that its turbines are isolated.
- 4. Observed state starts empty. Proofs are checked with the genesis of the fleet that gave them.";
+ 4. Observed state is kept. Proofs are checked with the genesis of the fleet that gave them.";
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -245,6 +245,7 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     databases.flush()?;
     drop((databases, archive));
     Log::create(&data.join(disk::DECISION_LOG), &records)?;
+    disk::Segments::at(&folder.data()).link_into(&disk::Segments::at(data))?;
     files::write_json(&swap.genesis, &new)?;
     if !is_in {
         let act = if roster.active(node.me()).is_some() { "rotate" } else { "readmit" };

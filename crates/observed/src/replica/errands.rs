@@ -1,0 +1,150 @@
+//! The work on closed segments that a replica asks of its host, and what it does with the answers.
+//!
+//! It has its own segments copied to keepers, the oldest first, writes down the copies that neighbours send, and
+//! lets old history expire. At most one errand of each of those three kinds is under way, and none holds up another.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberId, Timestamp};
+
+use super::copies::{Label, Parcel, Part};
+use super::{Output, Replica};
+
+const LIST_EVERY: Duration = Duration::from_millis(500);
+/// A folder may hold months of segments, and listing it takes no more than this part of the time.
+const LISTING_ONE_IN: u32 = 200;
+/// Nor does one slow listing put off the next for longer than this.
+const LISTING_REST_MAX: Duration = Duration::from_secs(300);
+const RETRY_EVERY: Duration = Duration::from_secs(5);
+/// After a segment has been sent again, and is still doubted.
+const DOUBT_LASTS: Duration = Duration::from_secs(600);
+const EXPIRE_EVERY: Duration = Duration::from_secs(60);
+
+/// Each is answered once, by [`Replica::done`].
+#[derive(Debug, Clone)]
+pub enum Errand {
+    /// Which closed segments are yet to be shared, and if it `wants_doubted`, which is the oldest that was sent only
+    /// to keepers that may all be liars.
+    List { wants_doubted: bool },
+    /// Read this segment, and make [parcels](Parcel::of) of it.
+    Pack(Timestamp),
+    /// Keepers have flushed these parcels of a segment. If it no longer packs to just those, answer as to `Pack`.
+    Note { segment: Timestamp, sent: Vec<Label>, is_doubted: bool },
+    /// Write down these parts of others' copies.
+    Keep(BTreeMap<MemberId, Part>),
+    /// Apply the limits on how much history is kept.
+    Expire,
+}
+
+#[derive(Debug)]
+pub enum Done {
+    /// The oldest first.
+    Listed {
+        unshared: Vec<Timestamp>,
+        doubted: Option<Timestamp>,
+    },
+    Packed(Timestamp, Vec<Parcel>),
+    Noted,
+    /// A segment could not be packed or noted. Later ones may go on without it only if it `is_set_aside`, so that
+    /// it does not pass for shared.
+    Failed {
+        is_set_aside: bool,
+    },
+    /// How many bytes of each copy are held. All of them means flushed.
+    Kept(BTreeMap<MemberId, (Label, u64)>),
+    Expired,
+}
+
+#[derive(Debug, Default)]
+pub struct Errands {
+    /// When the errand of sharing that is under way was asked for.
+    asked_at: Option<Duration>,
+    list_at: Duration,
+    unshared: VecDeque<Timestamp>,
+    sending: Option<Sending>,
+    /// The doubted segment that was last sent again, and when.
+    retried: Option<(Timestamp, Duration)>,
+    is_keeping: bool,
+    is_expiring: bool,
+    expire_at: Duration,
+}
+
+#[derive(Debug)]
+struct Sending {
+    segment: Timestamp,
+    labels: Vec<Label>,
+    unsent: VecDeque<Parcel>,
+    is_doubted: bool,
+}
+
+impl Replica {
+    pub fn done(&mut self, now: Duration, done: Done, out: &mut Vec<Output>) {
+        let errands = &mut self.errands;
+        let is_of_sharing = !matches!(done, Done::Kept(_) | Done::Expired);
+        let took = errands.asked_at.take_if(|_| is_of_sharing).map(|it| now.saturating_sub(it));
+        match done {
+            Done::Listed { unshared, doubted } => {
+                let rest = took.unwrap_or_default() * LISTING_ONE_IN;
+                errands.list_at = now + rest.clamp(LIST_EVERY, LISTING_REST_MAX);
+                errands.unshared = unshared.into();
+                let is_due = |it: &Timestamp| {
+                    errands.retried.is_none_or(|(last, at)| last != *it || now >= at + DOUBT_LASTS)
+                };
+                if let Some(segment) = doubted.filter(is_due) {
+                    errands.retried = Some((segment, now));
+                    errands.unshared.push_back(segment);
+                }
+            }
+            Done::Packed(segment, parcels) => {
+                let labels = parcels.iter().map(Parcel::label).collect();
+                errands.sending =
+                    Some(Sending { segment, labels, unsent: parcels.into(), is_doubted: false });
+            }
+            Done::Noted => {}
+            Done::Failed { is_set_aside } => {
+                errands.list_at = errands.list_at.max(now + RETRY_EVERY);
+                errands.unshared.retain(|_| is_set_aside);
+            }
+            Done::Kept(receipts) => {
+                errands.is_keeping = false;
+                self.copies.receipts.extend(receipts);
+            }
+            Done::Expired => (errands.is_expiring, errands.expire_at) = (false, now + EXPIRE_EVERY),
+        }
+        self.ask_errands(now, out);
+    }
+
+    pub(super) fn ask_errands(&mut self, now: Duration, out: &mut Vec<Output>) {
+        let errands = &mut self.errands;
+        if now >= errands.expire_at && !mem::replace(&mut errands.is_expiring, true) {
+            out.push(Output::Errand(Errand::Expire));
+        }
+        if !self.copies.unwritten.is_empty() && !mem::replace(&mut errands.is_keeping, true) {
+            out.push(Output::Errand(Errand::Keep(mem::take(&mut self.copies.unwritten))));
+        }
+        if errands.asked_at.is_none()
+            && let Some(errand) = self.next_in_sharing(now)
+        {
+            self.errands.asked_at = Some(now);
+            out.push(Output::Errand(errand));
+        }
+    }
+
+    fn next_in_sharing(&mut self, now: Duration) -> Option<Errand> {
+        let (errands, fleet) = (&mut self.errands, (self.me, &*self.roster));
+        let Some(sending) = &mut errands.sending else {
+            let list = || Errand::List { wants_doubted: self.copies.has_enough_keepers(fleet) };
+            let next = errands.unshared.pop_front().map(Errand::Pack);
+            return next.or((now >= errands.list_at).then(list));
+        };
+        sending.is_doubted |= self.copies.finish(fleet)?;
+        if let Some(parcel) = sending.unsent.pop_front() {
+            self.copies.begin(parcel);
+            return None;
+        }
+        let Sending { segment, labels, is_doubted, .. } = errands.sending.take()?;
+        Some(Errand::Note { segment, sent: labels, is_doubted })
+    }
+}
