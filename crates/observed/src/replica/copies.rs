@@ -58,7 +58,7 @@ pub struct Part {
 }
 
 /// One author's records of one segment, put end to end.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Parcel {
     label: Label,
     bytes: Vec<u8>,

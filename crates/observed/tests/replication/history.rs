@@ -122,6 +122,7 @@ fn after_a_vessels_visit() -> (Network, Query) {
         network.run(0.3);
         (value == 1500).then(|| network.uptime += record::SEGMENT_AGE_MAX * 2);
     }
+    network.run(5.0);
     network.link(vec![(1, 2), (2, 3)]);
     network.settle(|node| node > 0, 30);
     network.run(2.0);
@@ -213,6 +214,7 @@ fn share(network: &mut Network, parcel: Parcel) {
     let segment = parcel.label().segment;
     answer(network, 0, Done::Listed { unshared: vec![segment], doubted: None });
     take_errand(network, 0, |it| matches!(it, Errand::Pack(_))).unwrap();
+    network.nodes[0].sharing = Some((parcel.clone(), false));
     answer(network, 0, Done::Packed(segment, vec![parcel]));
 }
 
@@ -220,6 +222,7 @@ fn share(network: &mut Network, parcel: Parcel) {
 fn keep_for(network: &mut Network, keepers: &mut [Keeper], seconds: u32) -> bool {
     for _ in 0..seconds * 25 {
         network.tick();
+        send_again_if_doubted(network);
         for (node, keeper) in keepers.iter_mut().enumerate() {
             let Some(Errand::Keep(parts)) =
                 take_errand(network, node, |it| matches!(it, Errand::Keep(_)))
@@ -239,6 +242,23 @@ fn keep_for(network: &mut Network, keepers: &mut [Keeper], seconds: u32) -> bool
         }
     }
     is_noted(network, |it| matches!(it, Errand::Note { is_doubted: false, .. }))
+}
+
+/// As its host does, if member 0 asks for that.
+fn send_again_if_doubted(network: &mut Network) {
+    let is_noted = is_noted(network, |it| matches!(it, Errand::Note { is_doubted: true, .. }));
+    let Some((parcel, is_doubted)) = &mut network.nodes[0].sharing else { return };
+    *is_doubted |= is_noted;
+    let Some(parcel) = is_doubted.then(|| parcel.clone()) else { return };
+    let segment = parcel.label().segment;
+    match take_errand(network, 0, |it| matches!(it, Errand::List { .. } | Errand::Pack(_))) {
+        Some(Errand::List { wants_doubted }) => {
+            let doubted = wants_doubted.then_some(segment);
+            answer(network, 0, Done::Listed { unshared: Vec::new(), doubted });
+        }
+        Some(_) => answer(network, 0, Done::Packed(segment, vec![parcel])),
+        None => {}
+    }
 }
 
 fn is_noted(network: &mut Network, how: fn(&Errand) -> bool) -> bool {
@@ -279,9 +299,7 @@ fn neighbours_that_weigh_too_little_get_sixteen_copies_that_stay_in_doubt() {
         let is_shared = keep_for(&mut network, &mut keepers, 10);
         assert_eq!(keepers.iter().filter(|it| !it.bytes.is_empty()).count(), copies);
         assert_eq!(is_shared, linked == 27);
-        assert!(is_shared || is_noted(&mut network, |it| matches!(it, Errand::Note { .. })));
-        let asks_again = |it: &Errand| matches!(it, Errand::List { wants_doubted: true });
-        assert_eq!(network.nodes[0].errands.iter().any(asks_again), linked == 27);
+        assert_eq!(network.nodes[0].sharing.as_ref().unwrap().1, linked != 27);
     }
 }
 
@@ -789,6 +807,7 @@ fn history_gives_a_reading_the_unit_that_it_kept_through_a_new_key() {
     }
     let (found, mut trend) =
         (local(&network, 1, &all_of(key)), Trend::new(Timestamp(0), u64::MAX, 1));
+    println!("{found:#?}");
     let units = found.iter().map(|it| match it {
         Item::Update { action: Action::Measure(_, source), .. } => source.unit.as_deref().unwrap(),
         _ => "",

@@ -16,7 +16,7 @@ use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
-    Chore, Config, Content, Envelope, Errand, IdempotencyKey, Message, Output, Port, Receipt,
+    Chore, Config, Content, Envelope, Errand, IdempotencyKey, Message, Output, Parcel, Port, Receipt,
     Recovered, Replica, Reply, Report, Routes, Taken, Ticket, Update, Value, Vouched, WriteError,
 };
 
@@ -64,6 +64,8 @@ pub struct Node {
     pub proofs: Vec<Evidence>,
     /// They wait for a test that cares.
     pub errands: Vec<Errand>,
+    /// The segment that it was last given to share, and whether it has noted that its keepers may all be liars.
+    pub sharing: Option<(Parcel, bool)>,
     /// Bytes that arrived in each second.
     pub arrived: BTreeMap<u64, usize>,
     /// Of the pushes that arrived.
@@ -500,6 +502,7 @@ impl Network {
             saved: None,
             proofs: Vec::new(),
             errands: Vec::new(),
+            sharing: None,
             arrived: BTreeMap::new(),
             pushed_bytes: 0,
             withholds: false,
