@@ -807,7 +807,6 @@ fn history_gives_a_reading_the_unit_that_it_kept_through_a_new_key() {
     }
     let (found, mut trend) =
         (local(&network, 1, &all_of(key)), Trend::new(Timestamp(0), u64::MAX, 1));
-    println!("{found:#?}");
     let units = found.iter().map(|it| match it {
         Item::Update { action: Action::Measure(_, source), .. } => source.unit.as_deref().unwrap(),
         _ => "",
