@@ -327,18 +327,17 @@ impl Writer {
         self.open.is_some() || !self.logged.is_empty()
     }
 
-    /// Signs and logs the open batches. If nobody can be counted on to have what they follow, their snapshot
-    /// stands by itself.
+    /// Signs and logs the open batches. If a twin's snapshot has replaced the one that they follow, no run
+    /// leads on from the log, so theirs stands by itself.
     pub fn commit(&mut self, store: &mut Store) {
         let Some(run) = self.open.take() else { return };
-        // Others may never take a retired key's last snapshot, and a twin's may have replaced ours.
         let is_uprooted = run.base().is_some_and(|base| {
             let has_replaced = |it: &Snapshot| {
                 it.seal.place != base
                     && it.seal.place.start != self.start
                     && it.vector().covers(base)
             };
-            base.key() != self.key_id() || store.snapshots(Some(self.me)).any(has_replaced)
+            store.snapshots(Some(self.me)).any(has_replaced)
         });
         let snapshot = self.sign();
         let run = Arc::new(Run { signature: snapshot.seal.signature, ..run });
