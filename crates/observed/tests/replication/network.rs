@@ -16,8 +16,9 @@ use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
-    Chore, Config, Content, Envelope, Errand, IdempotencyKey, Message, Output, Parcel, Port, Receipt,
-    Recovered, Replica, Reply, Report, Routes, Taken, Ticket, Update, Value, Vouched, WriteError,
+    Chore, Config, Content, Envelope, Errand, IdempotencyKey, Message, Output, Parcel, Port,
+    Receipt, Recovered, Replica, Reply, Report, Routes, Taken, Ticket, Update, Value, Vouched,
+    WriteError,
 };
 
 /// As in a node.
