@@ -12,7 +12,8 @@ const ME: MemberId = MemberId(0);
 fn replica(records: Vec<Vec<u8>>) -> Replica {
     let (crypto, key) = (Crypto::new(Hash::ZERO), trial::member_key(0));
     let roster = Arc::new(trial::genesis(&[1, 1]).roster());
-    let config = Config { me: ME, roster, crypto, key, seed: rand::random() };
+    let config =
+        Config { me: ME, roster, crypto, key, seed: rand::random(), former_fleets: vec![] };
     Replica::start(config, tidewatch_observed::Recovered { records, ..Default::default() })
 }
 
