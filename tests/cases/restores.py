@@ -1288,7 +1288,9 @@ def refound_beside_a_failed_disk(site, drafter):
     tamper(site, "pwrite64", "error=EIO")
     until("the failure", lambda: site.call("POST", "/v1/decisions", dict(kind="lockout", turbine="T2"))[1].get("code") == "disk_failed")
     site.grant("p002", kind="dispatch", lockout=lockout, crew="C1")
-    until("the crew", lambda: "T1" in site.get("/v1/lockouts")["safe_to_board"])
+    dispatch = until("the crew", lambda: site.get("/v1/lockouts/T1")["lockout"]["dispatch"])["id"]
+    is_final = site.call("GET", f"/v1/decisions/{dispatch}")[1].get("status") == "final"
+    is_vouched = is_final or "T1" in site.get("/v1/lockouts")["safe_to_board"]
     site.end(*lost), site.start("p005"), until("p005", lambda: site.status("p005"))
     site.must("refound", "draft", "new.json", "--genesis", "fleet/genesis.json", "--lost", *lost, node=drafter)
     site.end(*survivors), site.end("strace")
@@ -1299,7 +1301,9 @@ def refound_beside_a_failed_disk(site, drafter):
         site.must("refound", "adopt", "new.json", "--dir", site.folder(name))
     site.start(*survivors), site.await_live(*survivors)
     live = site.get("/v1/lockouts/T1")
-    return "C1" in json.dumps(live), f"p001 had called T1 safe for C1 to board, and the new fleet has {'that' if 'C1' in json.dumps(live) else 'no'} crew there"
+    has_crew = "C1" in json.dumps(live)
+    said = f"p001 had called C1's dispatch final or safe: {is_vouched}. The new fleet has {'that' if has_crew else 'no'} crew there"
+    return not is_vouched and (has_crew or drafter != "p001"), said
 
 
 @case

@@ -132,6 +132,8 @@ pub(crate) struct Log {
     added_bytes: usize,
     /// Why a flush failed. From then on nothing is acknowledged or signed.
     pub failure: Option<String>,
+    /// The ledger's position when it first did. A refounding would find nothing later on this disk.
+    pub failed_at: Option<u64>,
     /// It holds a [`Record::Diverged`], which no rewrite may take out.
     has_diverged: bool,
 }

@@ -55,7 +55,7 @@ const WANTS_MAX: usize = 256;
 
 /// The answer is not on this node yet, and neighbours are being asked for it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("this node is still fetching that part of the order from its neighbours")]
+#[error("this node is still fetching that part of the order from its neighbours, or can't save it")]
 pub struct Missing;
 
 /// A client's idempotency key, with what the archive knew of it.
@@ -124,6 +124,9 @@ pub struct Archive {
     pub(crate) owner: Option<MemberId>,
     /// The positions at which it has no keyed entry that has not been noted.
     searched: RangeSet<u64>,
+    /// No client is told that a later entry is final, but for a retraction. This node would forget
+    /// it, and may be all that a refounding has.
+    shown_max: u64,
 }
 
 impl Archive {
@@ -132,6 +135,7 @@ impl Archive {
         let mut archive = Archive {
             unfiled: Unfiled::default(),
             held: tables.get(Key::Held).unwrap_or_default(),
+            shown_max: u64::MAX,
             searched: tables.get(Key::Searched).unwrap_or_default(),
             certificate: tables.get(Key::Certificate),
             successions: (0..).map_while(|epoch| tables.get(Key::Succession(epoch))).collect(),
@@ -246,6 +250,13 @@ impl Archive {
         let is_sure = self.entry(id).is_some() || self.missing() == 0 && self.is_index_sure(id);
         // The census may have filed it again, or found a gap.
         let entry = self.entry(id);
+        let protects = |it: &Entry| matches!(it.proposal.decision(), Decision::Retraction(_));
+        if entry
+            .as_ref()
+            .is_some_and(|it| it.position > self.shown_max && it.refusal.is_none() && !protects(it))
+        {
+            return Err(Missing);
+        }
         if entry.is_some() || is_sure && self.missing() == 0 && self.is_unharmed() {
             return Ok(entry);
         }
@@ -261,6 +272,7 @@ impl Archive {
         if after >= last {
             return Ok(Vec::new());
         }
+        let last = last.min(self.shown_max);
         let entries: Vec<_> = (after + 1..=last).map_while(|at| self.entry_at(at)).collect();
         let reached = after + entries.len() as u64;
         if reached < last {

@@ -34,6 +34,8 @@ pub enum Task {
     Hurry(u64),
     /// A client waits for all this member's keyed entries up to this position, which is that of one.
     FindKeys(u64),
+    /// The node can save nothing after this position.
+    Withhold(u64),
     /// Proposals whose origins are spent, to be compared with what the order holds there.
     Compare(Vec<Arc<Proposal>>),
     /// Sums that the node is about to forget, with those of one height together.
@@ -112,6 +114,7 @@ impl Archive {
                 return Some(Report::Found(ids));
             }
             Task::Hurry(position) => self.hurry(position),
+            Task::Withhold(position) => self.shown_max = position,
             Task::FindKeys(last) => self.find_keys(last),
             Task::Compare(proposals) => proposals.iter().for_each(|it| self.compare(it)),
             Task::KeepSums(sums) => self.keep_sums(&sums),

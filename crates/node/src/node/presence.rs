@@ -94,12 +94,14 @@ impl Node {
     }
 
     /// Tells whether a lockout is safe to board: by the order, by its source, and by what is pending here.
+    /// A node that can save nothing does not say so of one that has changed since.
     pub fn boardable(&self, now: Now) -> impl Fn(&Lockout) -> bool {
         let held = self.pending().flat_map(|it| self.ledger().would_hold(it)).map(|it| it.id);
         let (held, isolation) = (BTreeSet::from_iter(held), self.isolation(now));
         move |lockout| {
             lockout.boarding(self.alarm_time(now)).is_some()
                 && !held.contains(&lockout.id)
+                && self.log.failed_at.is_none_or(|saved| lockout.changed_at <= saved)
                 && isolation(lockout).allows_boarding()
         }
     }

@@ -19,6 +19,7 @@ mod replaced_machines;
 mod rosters;
 mod signs;
 mod stranded;
+mod unsaved;
 mod upgrades;
 mod waiting;
 mod words;

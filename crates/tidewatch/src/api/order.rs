@@ -65,7 +65,9 @@ pub(super) async fn whole_page(
 ) -> Result<OrderPage, Problem> {
     let page = page(api, after, staleness).await?;
     if page.entries.is_empty() && page.next.is_some() {
-        let detail = format!("this node is still fetching the order after position {after}");
+        let detail = format!(
+            "this node is still fetching the order after position {after}, or can't save it"
+        );
         return Err(Problem::unavailable("history_missing", detail));
     }
     Ok(page)

@@ -1,0 +1,56 @@
+//! A node that can save nothing calls nothing new final or safe: a refounding would not find it there.
+
+use tidewatch_ledger::Retracted;
+use tidewatch_node::archive::Missing;
+use tidewatch_sim::PROMISED;
+
+use super::*;
+
+const FULL: usize = 0;
+
+fn grant(fleet: &mut Fleet, decision: Decision) -> Result<Hash, Violation> {
+    let id = fleet.propose(1, Request::by("ada", decision)).unwrap().unwrap();
+    fleet.run(seconds(20))?;
+    assert_eq!(verdict(fleet, 1, id), Some(Ok(())));
+    Ok(id)
+}
+
+fn send_crew(fleet: &mut Fleet, turbine: &str) -> Result<Hash, Violation> {
+    let lockout = grant(fleet, Decision::Lockout { turbine: turbine.into() })?;
+    grant(fleet, Decision::Dispatch { lockout, crew: format!("For {turbine}") })
+}
+
+fn is_safe(fleet: &Fleet, host: usize, turbine: &str) -> bool {
+    let (node, now) = (fleet.hosts[host].node().unwrap(), fleet.hosts[host].clock(fleet.now()));
+    node.boardable(now)(node.ledger().lockout_on(turbine).expect("it follows the order"))
+}
+
+#[test]
+fn a_node_that_can_not_save_calls_no_new_crew_final_or_safe_but_still_heeds_retractions() -> Outcome
+{
+    let (mut fleet, _) = settled(5)?;
+    let saved = send_crew(&mut fleet, "T1")?;
+    fleet.hosts[FULL].disk_is_full = true;
+    fleet.run(seconds(10))?;
+    let unsaved = send_crew(&mut fleet, "T2")?;
+    assert_eq!(["T1", "T2"].map(|it| is_safe(&fleet, FULL, it)), [true, false]);
+    assert!(is_safe(&fleet, 1, "T2"));
+
+    let retraction = grant(&mut fleet, Decision::Retraction(Retracted::Turbine("T1".into())))?;
+    assert!(!is_safe(&fleet, FULL, "T1"));
+    let archive = fleet.hosts[FULL].archive().unwrap();
+    let found = [saved, unsaved, retraction].map(|id| archive.find(&id).map(|it| it.is_some()));
+    assert_eq!(found, [Ok(true), Err(Missing), Ok(true)]);
+    assert_eq!(
+        [0, 2].map(|after| archive.page(after, 9).map(|it| it.len())),
+        [Ok(2), Err(Missing)]
+    );
+
+    fleet.hosts[FULL].crash();
+    fleet.hosts[FULL].disk_is_full = false;
+    fleet.start(FULL);
+    fleet.settle(PROMISED)?;
+    fleet.run(seconds(20))?;
+    assert!(is_safe(&fleet, FULL, "T2"));
+    Ok(())
+}
