@@ -114,10 +114,10 @@ def turn_away(record):
 def take_on_a_lost_disk(record):
     ended = record.of("ended")[0]
     node, at = ended.nodes[0], ended.at + 1
-    proposal, status = copy.copy(last_call(record, "/v1/decisions", method="POST")), last_call(record, "/v1/status")
+    proposal = copy.copy(last_call(record, "/v1/decisions", method="POST", status=202))
     proposal.node, proposal.sent, proposal.at, proposal.status = node, at + 2, at + 3, 409
     proposal.body, proposal.answer = {"kind": "lockout", "turbine": "T1", "reason": "forged"}, {"code": "forged"}
-    status = copy.copy(status)
+    status = copy.copy(last_call(record, "/v1/status"))
     status.node, status.sent, status.at, status.answer = node, at + 4, at + 5, status.answer | {"has_been_live": False}
     lost = Note(kind="forget", at=at, node=node, how="lose")
     record.notes += [lost, Note(kind="start", at=at + 1, node=node), proposal, status]

@@ -252,11 +252,15 @@ def not_current_with_no_status_to_show_it(story):
     story.turn_away("not_current")
 
 
-@near_miss(currency.writes_are_taken)
-def not_current_on_its_own_disk(story):
+def turn_away_after_a_start(story):
     story.note("start")
     story.turn_away("not_current", turbine="U1-p001")
     story.status(has_been_live=False)
+
+
+@near_miss(currency.writes_are_taken)
+def not_current_on_its_own_disk(story):
+    turn_away_after_a_start(story)
 
 
 @near_miss(currency.writes_are_taken)
@@ -265,7 +269,7 @@ def not_current_for_a_disk_that_was_lost_before_it_was_last_live(story):
     story.status()
     story.now += 60
     story.status()
-    not_current_on_its_own_disk(story)
+    turn_away_after_a_start(story)
 
 
 @near_miss(currency.writes_are_taken)
