@@ -71,7 +71,8 @@ That change also stopped a member from weighing a list of its own when the best 
 ## What went wrong in the checker
 
 - **Rounds took no time.** Liars pass things on at once, and two honest members with them ran 240 rounds in one instant, while the third's due work never got its turn.
-  That showed as `Censored` and `Halt` in three searches, though the others had ordered the proposal. An honest member now takes 10 ms to act on what a liar shows it.
+  That showed as `Censored` and `Halt` in three searches, though the others had ordered the proposal. We gave an honest member 10 ms to act on what a liar shows it.
+  That hid a flaw of the rule, which [its review](the-rule-of-lists-under-review.md) mended.
 - **Strategies leak.** `Splitter` and `Rusher` at first found nothing without the repairs. The victim's own beat, or a liar's list in the other chain, carried the hidden events to
   everyone. A search that passes means little until it has been seen to fail. `Rusher` still halts the flawed rule only in some seeds.
 - **Random liars find safety flaws, and few halts.** Every attack on the waits took a plan. So one that nobody has thought of would be missed.

@@ -11,9 +11,12 @@ struct Options {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     from: u64,
-    /// How many seeds each search has.
+    /// How many seeds each search has. The hunt has one for each hundred.
     #[arg(long, default_value_t = 1000)]
     histories: u64,
+    /// How many trials in a row may gain nothing before a hunt ends.
+    #[arg(long, default_value_t = 3000)]
+    trials: u32,
     #[arg(long, default_value_t = 2)]
     threads: usize,
     /// Plant each mistake in turn, and look for it.
@@ -25,9 +28,10 @@ struct Options {
 }
 
 fn main() -> ExitCode {
-    let Options { from, histories, threads, planted, only } = Options::parse();
+    let Options { from, histories, trials, threads, planted, only } = Options::parse();
     let cases = |search| match search {
         Search::Election => 0..electorate_count(),
+        Search::Hunt(_) => from..from + histories.div_ceil(100),
         _ if Search::SCRIPTS.contains(&search) => from..from + histories.min(100),
         _ => from..from + histories,
     };
@@ -44,7 +48,7 @@ fn main() -> ExitCode {
         }
         is_well &= found.is_some();
     }
-    let others = Search::SCRIPTS.into_iter().chain([Search::Election]);
+    let others = Search::SCRIPTS.into_iter().chain([Search::Election, Search::Hunt(trials)]);
     for search in Search::HISTORIES
         .into_iter()
         .chain(others)

@@ -65,6 +65,17 @@ fn liars_can_keep_out_neither_a_proposal_nor_every_head() {
 }
 
 #[test]
+fn nor_can_liars_that_search_for_their_moves() {
+    assert!(holds(Search::Hunt(500), 2).longest_calm > 30);
+}
+
+#[test]
+fn the_smallest_fleets_keep_one_order_through_crashes_and_a_change_of_epoch() {
+    let seen = holds(Search::Tiny, 70);
+    assert!(seen.roll_calls > 0 && seen.epochs_closed > 0, "{seen:?}");
+}
+
+#[test]
 fn a_bid_with_two_faces_is_proven() {
     assert!(holds(Search::TwoFaced, 20).disputes > 0);
 }

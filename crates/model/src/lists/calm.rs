@@ -11,9 +11,9 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberSet, Now, Round};
 use tidewatch_order::lists::{CARGO_REACH, Conduct, Due, Lane, Leave, Role};
 
-use super::plots::{Liars, PROMPT};
+use super::plots::Liars;
 use super::world::{Freight, Id, Item, Kind, World, checked, member};
-use super::{Slip, Violation};
+use super::{Slip, Tally, Violation};
 
 /// Patience is at its longest after 100, and then two honest listers in a row are all that it takes.
 const ROUNDS_MAX: Round = 240;
@@ -29,9 +29,10 @@ enum Task {
     Wake,
 }
 
-pub struct Calm<'a> {
-    world: &'a mut World,
-    liars: Liars,
+#[derive(Clone)]
+pub struct Calm {
+    pub world: World,
+    pub liars: Liars,
     /// The honest members that are not dark.
     up: Vec<usize>,
     tasks: BTreeSet<(Duration, usize, Task)>,
@@ -41,11 +42,13 @@ pub struct Calm<'a> {
     /// How many rounds have passed, in any epoch, and the frontier when that was last counted.
     rounds: Round,
     frontier: Round,
+    /// How many entries the order had before it.
+    first: usize,
 }
 
-impl Calm<'_> {
-    pub fn run(world: &mut World, liars: Liars) -> Result<(), Violation> {
-        let up = Vec::from_iter((0..world.honest).filter(|&it| Some(it) != liars.dark(world)));
+impl Calm {
+    pub fn begin(mut world: World, liars: Liars) -> Result<Calm, Violation> {
+        let up = Vec::from_iter((0..world.honest).filter(|&it| Some(it) != liars.dark(&world)));
         // A liar's certificate is as good as any, and one that an honest member holds travels.
         let helped = world.nodes[world.honest..].iter().filter_map(|it| it.disk.certificate).max();
         if let Some(head) = world.best_certificate().max(helped.filter(|_| liars.are_helpful())) {
@@ -53,19 +56,34 @@ impl Calm<'_> {
         }
         let (frontier, relayed) = (world.all().view.frontier(), vec![0; world.honest]);
         let (tasks, offered, first) = (BTreeSet::new(), HashSet::new(), world.entries.len());
-        let mut calm = Calm { world, liars, up, tasks, offered, relayed, rounds: 0, frontier };
+        let mut calm =
+            Calm { world, liars, up, tasks, offered, relayed, rounds: 0, frontier, first };
         calm.wake_all()?;
-        while !calm.has_ended() {
-            if calm.tasks.is_empty() {
-                calm.call_rolls()?;
+        Ok(calm)
+    }
+
+    /// Goes on until another round has a quorum. Says false if the calm has ended well before that.
+    pub fn play_round(&mut self) -> Result<bool, Violation> {
+        let round = self.rounds;
+        while self.rounds == round && !self.has_ended() {
+            if self.tasks.is_empty() {
+                self.call_rolls()?;
             }
-            match calm.tasks.pop_first().filter(|_| calm.rounds < ROUNDS_MAX) {
-                Some((when, at, task)) => calm.perform(when, at, task)?,
-                None => return Err(calm.failure(first)),
+            match self.tasks.pop_first().filter(|_| self.rounds < ROUNDS_MAX) {
+                Some((when, at, task)) => self.perform(when, at, task)?,
+                None => return Err(self.failure()),
             }
         }
-        calm.world.tally.longest_calm = calm.world.tally.longest_calm.max(calm.rounds);
-        calm.check_forks()
+        Ok(!self.has_ended())
+    }
+
+    /// Plays the rest, and checks every node.
+    pub fn finish(mut self) -> Result<Tally, Violation> {
+        while self.play_round()? {}
+        self.check_forks()?;
+        self.world.check_everyone()?;
+        let events = self.world.events.len() as u64;
+        Ok(Tally { events, longest_calm: self.rounds, ..self.world.tally })
     }
 
     fn has_ordered(&self, at: usize, item: Item) -> bool {
@@ -84,10 +102,10 @@ impl Calm<'_> {
         self.rounds >= PROPOSED_AFTER_ROUNDS && self.up.iter().all(is_well)
     }
 
-    fn failure(&self, first: usize) -> Violation {
+    fn failure(&self) -> Violation {
         let reached = self.up.iter().map(|&at| self.world.nodes[at].position).min().unwrap_or(0);
         let heads =
-            self.world.entries[..reached].iter().skip(first).filter(|it| it.is_head()).count();
+            self.world.entries[..reached].iter().skip(self.first).filter(|it| it.is_head()).count();
         match self.up.iter().all(|&at| self.has_ordered(at, Item::Proposal)) {
             true if self.world.markers().next().is_some() => Violation::NeverCleared,
             false if heads >= CENSORING_HEADS => Violation::Censored,
@@ -122,7 +140,7 @@ impl Calm<'_> {
 
     /// Liars move, and then all that any honest member has newly taken is sent on its way.
     fn react(&mut self) -> Result<(), Violation> {
-        self.liars.react(self.world)?;
+        self.liars.react(&mut self.world)?;
         let frontier = self.world.all().view.frontier();
         self.rounds += frontier.saturating_sub(self.frontier);
         self.frontier = frontier;
@@ -131,7 +149,7 @@ impl Calm<'_> {
             self.relayed[from] = unsent.end;
             for index in unsent {
                 let id = self.world.nodes[from].log[index];
-                self.tasks.insert((self.world.uptime + PROMPT, from, Task::Wake));
+                self.tasks.insert((self.world.uptime, from, Task::Wake));
                 // Nobody is sure to pass on a liar's cargo, or to ask for it unless it wins.
                 let event = &self.world.events[id];
                 if matches!(event.kind, Kind::Cargo(_)) && !self.world.is_honest(event.author) {
@@ -139,7 +157,7 @@ impl Calm<'_> {
                 }
                 for &to in self.up.iter().filter(|&&to| to != from) {
                     if self.offered.insert((to, id)) {
-                        let when = self.world.uptime + self.liars.delay(self.world, to, id);
+                        let when = self.world.uptime + self.liars.delay(&mut self.world, to, id);
                         self.tasks.insert((when, to, Task::Offer { id, from }));
                     }
                 }
@@ -201,7 +219,7 @@ impl Calm<'_> {
         }
         match self.conduct(at).next_beat() {
             Due::Now(beat) => {
-                if !self.liars.slip_in(self.world, at, Lane::Beat, beat.height.round) {
+                if !self.liars.slip_in(&mut self.world, at, Lane::Beat, beat.height.round) {
                     self.stand(at, beat.height.round)?;
                     assert!(self.world.reserve(at, Lane::Beat, beat.height));
                     self.world.add_beat(member(at), beat)?;
@@ -215,7 +233,7 @@ impl Calm<'_> {
     }
 
     fn publish(&mut self, at: usize, round: Round) -> Result<(), Violation> {
-        self.liars.slip_in(self.world, at, Lane::of_list(round), round);
+        self.liars.slip_in(&mut self.world, at, Lane::of_list(round), round);
         let carries = round.is_multiple_of(2) || !self.world.has(Slip::ListsCarryInOneChain);
         let items = if carries { self.pending(at, OVERDUE_ROUNDS) } else { Vec::new() };
         let list = self.conduct(at).list(round, self.world.freight(items));

@@ -8,12 +8,14 @@
 
 mod calm;
 mod election;
+mod hunt;
 mod planted;
 mod plots;
 mod record;
 mod restarts;
 mod stall;
 mod storm;
+mod whims;
 mod wire;
 mod world;
 
@@ -68,11 +70,16 @@ pub enum Search {
     PowerCutOnReturn,
     /// The liars crowd everyone with branches as one member sees the epoch close, and are gone.
     EpochEnd,
+    /// Fleets of one to four, some with a liar of no weight or a member that is a quorum by itself.
+    Tiny,
     Splitter,
     Rusher,
     Censor,
     TwoFaced,
     Beheader,
+    /// The liars have no plan, and search for the moves that keep a proposal pending longest.
+    /// They give up after so many trials in a row that gain nothing.
+    Hunt(u32),
     StallInMidRound,
     HeavyLists,
     SpoiltTotal,
@@ -135,7 +142,7 @@ pub fn electorate_count() -> u64 {
 }
 
 impl Search {
-    pub const HISTORIES: [Search; 11] = {
+    pub const HISTORIES: [Search; 12] = {
         use Search::*;
         [
             Forks,
@@ -144,6 +151,7 @@ impl Search {
             PowerCut,
             PowerCutOnReturn,
             EpochEnd,
+            Tiny,
             Splitter,
             Rusher,
             Censor,
@@ -217,6 +225,7 @@ impl Search {
             Search::StallInMidRound => stall::in_mid_round(slip, case).map(most),
             Search::HeavyLists => wire::heavy_lists(case).map(most),
             Search::SpoiltTotal => wire::spoilt_total(case).map(most),
+            Search::Hunt(trials) => hunt::hunt(slip, case, trials),
             _ => self.history(slip, case),
         })
     }
@@ -224,22 +233,26 @@ impl Search {
     fn history(self, slip: Option<Slip>, seed: u64) -> Result<Tally, Violation> {
         // Liars come last. In the third fleet one outweighs most honest members.
         const FLEETS: [&[u32]; 4] = [&[1; 4], &[1; 7], &[3, 2, 1, 1, 3], &[1; 4]];
-        // Only with ten are some members no candidates. They take longest, so they are few.
-        let weights = if seed % 16 == 3 { &[1; 10] } else { FLEETS[seed as usize % FLEETS.len()] };
-        let world = &mut World::new(weights, slip, seed);
+        const TINY: [&[u32]; 7] =
+            [&[1], &[1; 2], &[1; 3], &[1, 0], &[1, 1, 1, 0], &[9, 1, 1, 1], &[2, 2, 1]];
+        let weights = match self {
+            Search::Tiny => TINY[seed as usize % TINY.len()],
+            // Only with ten are some members no candidates. They take longest, so they are few.
+            _ if seed % 16 == 3 => &[1; 10],
+            _ => FLEETS[seed as usize % FLEETS.len()],
+        };
+        let mut world = World::new(weights, slip, seed);
         let plot = match self {
             Search::Splitter => Plot::Splitter,
             Search::Rusher => Plot::Rusher,
             Search::Censor => Plot::Censor,
             Search::TwoFaced => Plot::TwoFaced,
             Search::Beheader => Plot::Beheader,
-            _ => self.storm(world)?,
+            _ => self.storm(&mut world)?,
         };
         // The last is about all that the longest patience is sure to survive.
         let lateness = world.pick([100, 100, 1000, 3000]).map(Duration::from_millis);
-        Calm::run(world, Liars::new(plot, lateness.unwrap_or_default()))?;
-        world.check_everyone()?;
-        Ok(Tally { events: world.events.len() as u64, ..world.tally.clone() })
+        Calm::begin(world, Liars::new(plot, lateness.unwrap_or_default()))?.finish()
     }
 
     /// Gives what the liars do after it.
@@ -252,6 +265,7 @@ impl Search {
                 let motions = world.pick([0.0, 0.3]).unwrap_or_default();
                 Storm { certificates, motions, crashes: 0.01, disk_faults: 0.01, ..plain }
             }
+            Search::Tiny => Storm { certificates, motions: 0.1, crashes: 0.01, ..plain },
             Search::PowerCut => Storm { certificates, crashes: 0.003, ..plain },
             Search::PowerCutOnReturn => {
                 world.restart(world.honest - 1, Disk::default())?;
@@ -273,6 +287,7 @@ impl Search {
                 storm.crowd(world)?;
                 &[Plot::Silent]
             }
+            Search::Tiny => &[Plot::Silent, Plot::Noisy],
             _ => &[Plot::Silent, Plot::Noisy, Plot::Noisy, Plot::Splitter, Plot::Rusher],
         };
         Ok(plots[world.rng.random_range(..plots.len())])

@@ -54,6 +54,7 @@ pub const IN_THE_RULE: &[Planted] = {
         (Rule(CitesListOfAnyRound), Search::Forks, TwoVerdicts),
         (Rule(FloorTooHigh), Search::Forks, TwoOrders),
         (Rule(StepsOverOpenBid), Search::Forks, TwoOrders),
+        (Rule(StepsOverOpenBid), Search::Hunt(100), TwoOrders),
         (Rule(TimeFromView), Search::Forks, TwoOrders),
         (Rule(OrdersEveryListHeld), Search::Forks, TwoOrders),
         (Rule(OrdersOnlyItsOwnList), Search::Censor, Censored),
@@ -92,5 +93,7 @@ pub const IN_THE_REPAIRS: &[Planted] = {
         (Rule(CurrentTooEarly), Search::Forks, StaleRead),
         (Rule(RollCallOfBeatsOnly), Search::Restarts, SignsTwice),
         (Rule(SuspectCallsRoll), Search::Restarts, SignsTwice),
+        (Rule(NoPace), Search::Restarts, Halt),
+        (Rule(PatienceNeverGrows), Search::Splitter, Halt),
     ]
 };

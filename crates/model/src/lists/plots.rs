@@ -12,10 +12,11 @@ use tidewatch_order::lists::{
 
 use super::Violation;
 use super::storm::Storm;
+use super::whims::Whims;
 use super::world::{Id, Item, Kind, World, member};
 
-/// The quickest that an honest member hears from another, or acts on what a liar shows it.
-pub const PROMPT: Duration = Duration::from_millis(10);
+/// The quickest that an honest member hears from another.
+const PROMPT: Duration = Duration::from_millis(10);
 /// A censor would rather have no head than an honest list, but not for so long that the fleet seems halted.
 const HEADLESS_ROUNDS_MAX: Round = 40;
 
@@ -40,6 +41,8 @@ pub enum Plot {
     TwoFaced,
     /// Nothing is pending. They cite no cargo, and each candidacy is late to one honest member.
     Beheader,
+    /// They have no plan. A search draws their [`Whims`] for each round, and keeps those that do most harm.
+    Free,
 }
 
 /// A liar's bid, whose election is to stay open.
@@ -65,8 +68,10 @@ impl Contest {
     }
 }
 
+#[derive(Clone)]
 pub struct Liars {
     plot: Plot,
+    pub whims: Whims,
     /// The bound on delay.
     lateness: Duration,
     contest: Option<Contest>,
@@ -84,6 +89,7 @@ impl Liars {
         let (signed, listed) = (HashSet::new(), HashSet::new());
         Liars {
             plot,
+            whims: Whims::default(),
             lateness,
             contest: None,
             signed,
@@ -125,6 +131,7 @@ impl Liars {
                 to == victim(world, if contest.has_row(round) { round + 2 } else { round + 1 })
                     || contest.has_row(round) && to == victim(world, round)
             }
+            (Plot::Free, _) => self.whims.is_late(world, event, to),
             (Plot::Beheader, _) => {
                 event.lane == Lane::Candidacy && to == (event.author.index() + 1) % world.honest
             }
@@ -136,6 +143,9 @@ impl Liars {
 
     /// A member is about to sign. Says whether it has been given anything new.
     pub fn slip_in(&self, world: &mut World, at: usize, lane: Lane, round: Round) -> bool {
+        if self.plot == Plot::Free {
+            return self.whims.slip_in(world, at, lane, round);
+        }
         let row = if lane == Lane::Beat { round } else { round + 2 };
         let is_row = self.contest.is_some_and(|it| row >= 2 && it.has_row(row - 2));
         self.plot == Plot::Splitter
@@ -147,6 +157,7 @@ impl Liars {
     pub fn react(&mut self, world: &mut World) -> Result<(), Violation> {
         match self.plot {
             Plot::Silent => Ok(()),
+            Plot::Free => self.whims.react(world),
             Plot::Noisy => self.make_noise(world),
             Plot::Splitter | Plot::Rusher => self.keep_open(world),
             Plot::Helpful => {
@@ -376,7 +387,7 @@ fn sign(
     world.liars().map(|liar| world.add_beat(liar, beat.clone())).collect()
 }
 
-fn cargo(
+pub fn cargo(
     world: &mut World,
     author: MemberId,
     round: Round,

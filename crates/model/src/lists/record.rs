@@ -25,6 +25,7 @@ pub struct Handed {
     pub loads: Vec<Freight>,
 }
 
+#[derive(Clone)]
 pub struct Entry {
     pub handed: Handed,
     pub agreed_time: Timestamp,
@@ -70,10 +71,9 @@ impl World {
     fn fetch(&mut self, to: usize, cargo: (Round, Slot, Hash), among: Option<&[usize]>) -> bool {
         let (round, slot, hash) = cargo;
         let Some(&id) = self.ids.get(&(slot.author, hash)) else { return false };
-        let mut above = self.nodes[to].view.beats(round + 1);
-        let citer =
-            above.find(|it| it.1.cargo.contains(&(slot, hash))).and_then(|it| it.2.iter().next());
-        drop(above);
+        let view = &self.nodes[to].view;
+        let citing = view.beats(round + 1).filter(|it| it.1.cargo.contains(&(slot, hash)));
+        let citer = citing.flat_map(|it| it.2.iter()).find(|&it| !view.forkers().contains(it));
         let leave = citer.map_or(Leave::Unasked, Leave::Of);
         let holder =
             |among: &[usize]| among.iter().copied().find(|&it| self.nodes[it].held.contains(&id));

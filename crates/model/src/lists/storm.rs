@@ -254,14 +254,10 @@ impl Storm {
         world.markers().filter(|_| carries).chain(motion).collect()
     }
 
-    /// The oldest election that is open even for the liars, of those that `round` is a row of.
+    /// The election in which it takes a side, if it does.
     fn contested(&self, world: &mut World, actor: Actor, round: Round) -> Option<(Count, Slot)> {
         let schemes = world.chance(self.schemes);
-        let all = &world.nodes[world.oracle(world.nodes[actor.node].epoch())];
-        let rounds = (all.order.open_round()..round).filter(|it| schemes && (round - it) % 2 == 1);
-        let cargo = rounds.flat_map(|round| all.view.all_cargo(round));
-        let mut elections = cargo.map(|it| (Count::first(it.height.round), it.slot));
-        elections.find(|&(count, slot)| all.view.verdict(count, slot).is_none())
+        schemes.then(|| world.oldest_open(actor.node, round))?
     }
 
     /// Each vote is as likely, however few lists give it. A liar may cite what is not valid, is of

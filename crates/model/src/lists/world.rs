@@ -58,6 +58,7 @@ pub enum Kind {
     Cargo(Checked<Cargo<Freight>>),
 }
 
+#[derive(Clone)]
 pub struct Event {
     pub author: MemberId,
     pub height: Height,
@@ -113,6 +114,7 @@ impl Node {
     }
 }
 
+#[derive(Clone)]
 pub struct World {
     pub slip: Option<Slip>,
     pub rng: ChaCha8Rng,
@@ -331,6 +333,15 @@ impl World {
     pub fn beats(&self, node: usize, round: Round) -> Vec<(MemberId, Hash)> {
         let bodies = self.nodes[node].view.beats(round);
         bodies.flat_map(|(hash, _, signers)| signers.iter().map(move |it| (it, hash))).collect()
+    }
+
+    /// The oldest election of a node's epoch that is open even for the liars, and has `round` as a row.
+    pub fn oldest_open(&self, node: usize, round: Round) -> Option<(Count, Slot)> {
+        let all = &self.nodes[self.oracle(self.nodes[node].epoch())];
+        let rounds = (all.order.open_round()..round).filter(|it| (round - it) % 2 == 1);
+        let cargo = rounds.flat_map(|round| all.view.all_cargo(round));
+        let mut elections = cargo.map(|it| (Count::first(it.height.round), it.slot));
+        elections.find(|&(count, slot)| all.view.verdict(count, slot).is_none())
     }
 
     /// How a beat votes, going by what the liars know.

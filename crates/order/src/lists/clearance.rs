@@ -12,13 +12,13 @@
 //!   not take this way.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Height, MemberId, Purpose, Round};
+use tidewatch_fleet::{Epoch, Height, MemberId, Purpose, Round};
 
 use super::flaws::{Flaw, one_if, planted};
 use super::{CARGO_REACH, Order, Role, View};
 
 /// Odd and even lists go apart, since a round may need its list after the next has one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     Beat,
     EvenList,
@@ -57,6 +57,12 @@ impl Lane {
 pub struct Fences([Height; Lane::ALL.len()]);
 
 impl Fences {
+    /// A member's first fences, where this rule begins in `epoch`. The sums of its earlier events look
+    /// just like those of beats, and anyone can replay them to [`Clearance::note_own`].
+    pub fn before(epoch: Epoch) -> Fences {
+        Fences([Height { epoch, round: 0 }; Lane::ALL.len()])
+    }
+
     pub fn of(&self, lane: Lane) -> Height {
         self.0[lane as usize]
     }

@@ -22,6 +22,9 @@ use super::{
     BIDS_MAX, Beat, CARGO_REACH, Cargo, Citation, Clearance, Lane, List, Order, Role, Slot, View,
 };
 
+/// The least that two rounds take, and far less than any satellite link allows. Without it, liars and
+/// a few members on quick links could run rounds faster than the rest can ever follow.
+pub const PACE: Duration = Duration::from_millis(100);
 /// W: a little over one satellite hop, which is how late a straggler usually is.
 pub const PATIENCE: Duration = Duration::from_millis(400);
 /// A quarter of this is the longest lateness that progress is sure to survive, whatever liars do.
@@ -102,6 +105,7 @@ impl<P> Conduct<'_, P> {
     /// W, which doubles while the member stays stuck.
     pub fn patience(&self) -> Duration {
         let age = self.open_rounds().max(self.rounds_wanting_a_head());
+        let age = if planted(Flaw::PatienceNeverGrows) { 0 } else { age };
         (PATIENCE * (1 << (age / DOUBLING_ROUNDS).min(16))).min(PATIENCE_MAX)
     }
 
@@ -116,7 +120,8 @@ impl<P> Conduct<'_, P> {
             let overtaken = self.quorums.of_any_from(round).map(|at| at + self.patience() / 2);
             let beat = self.beat(round);
             let wanted = beat.as_ref().map(|beat| self.waits_until(beat));
-            match (wanted.into_iter().chain(overtaken).min(), beat) {
+            let until = wanted.into_iter().chain(overtaken).min();
+            match (until.map(|it| it.max(self.paced_until(round))), beat) {
                 (Some(until), _) if until > self.now.uptime => return Due::At(until),
                 (_, Some(beat)) => return Due::Now(beat),
                 (_, None) => {}
@@ -255,6 +260,12 @@ impl<P> Conduct<'_, P> {
             lists = weighed.into_iter().filter(|it| it.0 == hardest).map(|it| it.1).collect();
         }
         self.best_ranked(round, lists)
+    }
+
+    /// Every quorum has an honest member, so this paces the whole fleet.
+    fn paced_until(&self, round: Round) -> Duration {
+        let since = round.checked_sub(2).and_then(|below| self.quorums.of(below));
+        since.filter(|_| !planted(Flaw::NoPace)).map_or(Duration::ZERO, |since| since + PACE)
     }
 
     /// Until when it holds out for a better beat than this.

@@ -171,11 +171,13 @@ pub struct Signed<T> {
 pub struct Checked<T>(Arc<(Signed<T>, Claim)>);
 
 impl<T: Claimed> Signed<T> {
-    /// Nothing unless its author signed it, with the key that it had in the event's epoch.
+    /// Nothing unless its author signed it, with the key that it had in the event's epoch. A roster
+    /// can't tell that for a later epoch than its own.
     pub fn check(self, crypto: &Crypto, roster: &Roster) -> Option<Checked<T>> {
         let checked = Checked::from_own_disk(self);
         let header = checked.header();
-        let key = roster.get(header.claim.author)?.key_in(header.claim.place.0)?;
+        let epoch = Some(header.claim.place.0).filter(|&it| it <= roster.epoch)?;
+        let key = roster.get(header.claim.author)?.key_in(epoch)?;
         crypto.verify(&header.statement(key)).then_some(checked)
     }
 }

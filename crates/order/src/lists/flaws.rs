@@ -35,6 +35,8 @@ pub enum Flaw {
     JumpsWhenStuck,
     ContentWithoutHeads,
     OneTotal,
+    NoPace,
+    PatienceNeverGrows,
 }
 
 #[cfg(feature = "flaws")]

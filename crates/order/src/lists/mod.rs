@@ -46,7 +46,7 @@
 //!   at just that distance behind. Its list is then from before a stall, and no clock is wrong.
 //! - **What one honest member's view has taken reaches the others**, with all that it rests on. Each
 //!   is taken under the [`Leave`] of the author of the event that was first offered, and a winner under
-//!   that of one who cites it.
+//!   that of any who cites it and has room.
 //!
 //! # What is left to the node
 //!
@@ -55,7 +55,9 @@
 //!   voter's list is valid, but only those of the first few [`View::listers`] are usually worth it.
 //! - Never offering a list or cargo before all of its load is here, and never vouching for it in any
 //!   other way: a beat's citation is a promise to serve the cargo and all that it would order.
-//! - Calling [`Clearance::note_own`] for every event or header of its own that comes from a peer.
+//! - Calling [`Clearance::note_own`] for every event or header of its own that comes from a peer,
+//!   having started from [`Fences::before`] the first epoch of this rule.
+//! - Calling [`View::widen`] in a stall, and a longer period than [`PACE`] if bytes call for one.
 
 mod clearance;
 mod conduct;
@@ -71,7 +73,7 @@ mod view;
 mod votes;
 
 pub use clearance::{Clearance, Fences, Lane};
-pub use conduct::{Conduct, Due, PATIENCE, PATIENCE_MAX, Quorums};
+pub use conduct::{Conduct, Due, PACE, PATIENCE, PATIENCE_MAX, Quorums};
 pub use events::{
     BIDS_MAX, BULK_BYTES_MAX, Beat, CANDIDATES, CARGO_REACH, Cargo, Checked, Citation, Claimed,
     HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, List, Load, Parents, Role, Signed, Slot,

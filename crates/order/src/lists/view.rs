@@ -27,6 +27,8 @@ use crate::weights::{WeightTable, median};
 
 /// Of one author, kind and round, unasked. Two prove the fork, and more show nothing new.
 pub const BRANCHES_MAX: usize = 2;
+/// Small, since all other accounts grow with it. But a quorum may need forkers while a member returns.
+const FORKERS_ACCOUNT: usize = 8;
 
 #[derive(Clone)]
 pub struct View<P> {
@@ -38,8 +40,7 @@ pub struct View<P> {
     frontier: Round,
     /// Those below the floor are kept only for peers that lag.
     pub(super) layers: BTreeMap<Round, Layer<P>>,
-    /// For each sponsor, in each round.
-    sponsored_max: usize,
+    forkers_account: usize,
     pub(super) forkers: MemberSet,
     pub(super) proofs: Vec<Equivocation>,
 }
@@ -209,7 +210,7 @@ impl<P> View<P> {
         View {
             weights: WeightTable::of(&roster),
             table: Table::new(roster.quorum()),
-            sponsored_max: BRANCHES_MAX * voters.len(),
+            forkers_account: FORKERS_ACCOUNT,
             voters,
             roster,
             floor,
@@ -227,11 +228,11 @@ impl<P> View<P> {
         self.layers = self.layers.split_off(&self.floor.saturating_sub(SERVED_ROUNDS));
     }
 
-    /// Doubles every sponsor's account. It is for a node that has long been unable to go on, and is
-    /// refusing events as [`Unfit::Crowded`]: many liars can make an honest event rest on more
-    /// branches than one account holds.
+    /// About doubles every account. It is for a node that has long been unable to go on, and is
+    /// refusing events as [`Unfit::Crowded`]: a forker with an accomplice can make an honest event
+    /// rest on more branches than one account holds.
     pub fn widen(&mut self) {
-        self.sponsored_max = self.sponsored_max.saturating_mul(2);
+        self.forkers_account = self.forkers_account.saturating_mul(2);
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -407,11 +408,21 @@ impl<P> View<P> {
     fn has_room(&self, round: Round, leave: Leave, branches: usize) -> bool {
         let spent = |sponsor| self.layers.get(&round)?.sponsored.get(&sponsor).copied();
         match leave {
-            Leave::Of(sponsor) if self.voters.contains(sponsor) => {
-                spent(sponsor).unwrap_or(0) + branches <= self.sponsored_max
+            Leave::Of(sponsor) if branches > 0 && self.voters.contains(sponsor) => {
+                spent(sponsor).unwrap_or(0) + branches <= self.account_of(sponsor)
             }
             Leave::Always => true,
             _ => branches == 0,
+        }
+    }
+
+    /// In each round. A lone forker can have each member build on two of its beats, two of its lists,
+    /// and what its own account holds. An honest event may rest on all of those.
+    fn account_of(&self, sponsor: MemberId) -> usize {
+        let of_each = self.forkers_account.saturating_add(2 * BRANCHES_MAX);
+        match self.forkers.contains(sponsor) {
+            true => self.forkers_account,
+            false => of_each.saturating_mul(self.voters.len()),
         }
     }
 

@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, Now, Round, trial};
 use tidewatch_order::lists::{
-    Beat, Checked, Clearance, Conduct, Due, Fences, Lane, Leave, Order, PATIENCE, PATIENCE_MAX,
-    Quorums, Role, View,
+    Beat, Checked, Clearance, Conduct, Due, Fences, Lane, Leave, Order, PACE, PATIENCE,
+    PATIENCE_MAX, Quorums, Role, View,
 };
 
 use crate::drawing::{
@@ -105,7 +105,7 @@ fn it_signs_above_its_highest_quorum_and_cites_all_cargo_but_a_forkers() {
         member.after(Duration::from_millis(999)).next_beat(),
         Due::Now(drawing.beat("a2").clone())
     );
-    let closed = Conduct { cites_bids: false, ..member.after(Duration::ZERO) }.next_beat();
+    let closed = Conduct { cites_bids: false, ..member.after(PACE) }.next_beat();
     assert!(matches!(closed, Due::Now(beat) if beat.cargo.len() == 1));
     member.clearance = Clearance::at_start(Fences::default(), false);
     assert_eq!(member.after(Duration::ZERO).next_beat(), Due::Idle);
@@ -115,7 +115,7 @@ fn it_signs_above_its_highest_quorum_and_cites_all_cargo_but_a_forkers() {
 fn it_prefers_a_hard_vote_to_rank_and_waits_a_little_for_one() {
     let (drawing, lists) = close_election();
     let cites = |missed| Member::new(member("d"), drawing.without(missed)).cites(&drawing);
-    assert_eq!(cites(""), (Duration::ZERO, &*lists[1]));
+    assert_eq!(cites(""), (PACE, &*lists[1]));
     assert_eq!(cites(&lists[1]), (PATIENCE, &*lists[0]));
 }
 
@@ -128,7 +128,7 @@ fn when_stuck_it_goes_by_rank_alone_and_waits_twice_as_long_as_a_lister() {
         member
     };
     let patience = stuck("").after(Duration::ZERO).patience();
-    assert_eq!(stuck("").cites(&drawing), (Duration::ZERO, &*lists[0]));
+    assert_eq!(stuck("").cites(&drawing), (PACE, &*lists[0]));
     assert_eq!(stuck(&lists[0]).cites(&drawing), (patience * 2, &*lists[1]));
     assert_eq!(stuck("h").cites(&drawing), (patience * 2, &*lists[0]));
 }
@@ -209,4 +209,10 @@ fn the_two_best_ranked_who_are_heard_stand_on_the_newest_list() {
     let on =
         |round| member.after(Duration::ZERO).cargo(round, Role::Candidacy, Name(String::new()));
     assert_eq!([3, 5, 6].map(|round| on(round).map(|it| it.list_round)), [Some(1), Some(1), None]);
+}
+
+#[test]
+fn liars_can_not_hurry_it_through_rounds_that_take_no_time() {
+    let member = Member::new(member("a"), draw("calm 0 5").whole());
+    assert_eq!(member.signs().0, PACE);
 }

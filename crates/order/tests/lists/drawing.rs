@@ -168,6 +168,11 @@ impl Drawing {
         self.names.push(name.into());
     }
 
+    /// In the order of the drawing.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.names.iter().map(String::as_str)
+    }
+
     pub fn beat(&self, name: &str) -> &Beat {
         let Some(Event::Beat(_, beat)) = self.events.get(name) else { panic!("no beat {name}") };
         beat

@@ -52,20 +52,22 @@ fn two_bids_shown_to_two_halves_are_proven_by_a_node_that_has_neither() {
 
 #[test]
 fn a_third_branch_is_taken_only_on_some_voters_account_and_that_runs_out() {
-    let branches = Vec::from_iter((0..12).map(|primes| format!("d0{}", "'".repeat(primes))));
+    let branches = Vec::from_iter((0..60).map(|primes| format!("d0{}", "'".repeat(primes))));
     let drawing = draw(&branches.join(" "));
     let mut view = drawing.whole();
     assert_eq!(view.beats(0).count(), 2);
 
-    branches.iter().for_each(|it| _ = drawing.offer(&mut view, it, Leave::Of(member("d"))));
-    assert_eq!(view.beats(0).count(), 2 + 8);
+    for (sponsor, room) in [("d", 8), ("c", 8 + 48)] {
+        branches.iter().for_each(|it| _ = drawing.offer(&mut view, it, Leave::Of(member(sponsor))));
+        assert_eq!(view.beats(0).count(), 2 + room);
+    }
     assert_eq!(
-        drawing.offer(&mut view, &branches[10], Leave::Of(member("d"))),
+        drawing.offer(&mut view, &branches[58], Leave::Of(member("c"))),
         Err(Unfit::Crowded)
     );
-    assert_eq!(drawing.offer(&mut view, &branches[10], Leave::Of(member("a"))), Ok(()));
+    assert_eq!(drawing.offer(&mut view, &branches[58], Leave::Of(member("a"))), Ok(()));
     view.widen();
-    assert_eq!(drawing.offer(&mut view, &branches[11], Leave::Of(member("d"))), Ok(()));
+    assert_eq!(drawing.offer(&mut view, &branches[59], Leave::Of(member("c"))), Ok(()));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The rule of `RULE.md`, on histories that are drawn. `drawing.rs` says how to read them.
 
+mod bombs;
 mod conduct;
 mod drawing;
 mod elections;

@@ -101,3 +101,14 @@ fn a_roll_call_shows_an_event_of_any_kind_that_the_disk_lacks() {
     assert!(!clearance.note_own(Lane::Beat, at(1)) && clearance.note_own(Lane::Bid, at(3)));
     assert!(!clearance.may_call_roll() && !clearance.clear_by_roll_call());
 }
+
+/// Their sums look just like those of beats. If replaying them made a third of the fleet suspect, no
+/// marker would be followed, and none of those members could call the roll.
+#[test]
+fn its_own_events_from_before_this_rule_do_not_make_a_member_suspect() {
+    let mut clearance = Clearance::at_start(Fences::before(3), false);
+    assert!(!clearance.note_own(Lane::Beat, Height { epoch: 2, round: 900 }));
+    assert!(clearance.clear_by_roll_call());
+    assert!(clearance.may_sign(Lane::Beat, Height { epoch: 3, round: 0 }));
+    assert!(clearance.note_own(Lane::Beat, Height { epoch: 3, round: 0 }));
+}

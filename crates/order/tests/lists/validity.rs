@@ -157,3 +157,15 @@ fn a_sum_that_would_spoil_a_total_goes_beside_it() {
     assert_eq!(totals.len(), 3);
     assert!(totals.iter().all(|total| crypto().check_sums(&roster, &[total]).is_some()));
 }
+
+/// Its author may have another key by then, and a thief the old one.
+#[test]
+fn a_roster_vouches_for_no_signature_of_a_later_epoch() {
+    let list = draw("calm 0 0").list("A0").signed().event.clone();
+    let list = List { height: Height { epoch: 1, round: 0 }, ..list };
+    let list = Checked::sign(list, &crypto(), &trial::member_key(0));
+    let mut roster = trial::genesis(&[1; 4]).roster();
+    assert!(list.signed().clone().check(&crypto(), &roster).is_none());
+    roster.epoch = 1;
+    assert!(list.signed().clone().check(&crypto(), &roster).is_some());
+}
