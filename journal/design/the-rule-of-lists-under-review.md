@@ -54,6 +54,11 @@ It keeps the longest calm, goes back some rounds, and tries other moves. Half of
 **It never drove a flawed rule to the limit of 240**, as `Splitter` and `Rusher` do. Against members that wait no longer than listers, it reached only 79.
 It does find a planted flaw of safety at once. So it is weaker than a good plan, and that it finds no halt in the true rule says little.
 
+## The long run
+
+With the repairs, on seeds 8,000,000 to 8,001,999, **nothing was found** in the twelve kinds of history, in 20 hunts of 1,500 vain trials, or in the full search of 380 fleets.
+The longest hunt took 83 rounds. The pace has blunted `Rusher`: its longest calm is 24 rounds where it was 40, and it first halts a rule that jumps in seed 225, where it did in 25.
+
 ## The long `Censor` run
 
 Seeds 7,003,475 and 7,009,347 take 193 rounds. Both have ten members, with the last head before the gap in round 21 or 22 and the next in 186. The plot's liar gives in
