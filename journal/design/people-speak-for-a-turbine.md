@@ -37,9 +37,10 @@ that came between the proving and the signing without having seen it.
 
 ## Strays
 
-A lock is always taken. Whether it is a stray is worked out at the read, from the register's crews. The first version forbade any change of crew with a lock on. An
-existing test moved a person from no crew into one, which is also how controllers would settle an alarm for a visitor, so only leaving is forbidden. A relieved crew would have been
-an alarm at every change of shift, so it has an hour.
+A lock is always taken. Whether it is a stray is worked out at the read, from the register's crews. The first version forbade a change of crew with a lock on, so that nothing could shift under a permit.
+Two existing tests did just that, and it is also how controllers settle the alarm for a borrowed technician. So the ban went: one who is moved out becomes a stray. A relieved crew would have been
+an alarm at every change of shift, so it has an hour. And a register that leaves the `crew` column empty, as the outside check's does, made a
+stray of everyone. So a crew with no people listed is taken to be whoever is of no other.
 
 ## Old bytes
 

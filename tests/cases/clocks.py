@@ -3,6 +3,7 @@
 
 import sys
 import time
+from datetime import datetime
 
 import restores
 import streams
@@ -62,6 +63,28 @@ def clocks_stretch_a_release(site):
     site.heal()
     verdict = site.verdict(release, "p004")
     return verdict["status"] != "final", f"a release that waited four minutes is {verdict['code'] or verdict['status']}"
+
+
+@case
+def the_stewards_set_the_time_after_a_start_a_year_ahead(site):
+    site.write_fleet(4, register=True)
+    restores.set_clocks(site, site.nodes, 365 * 86400)
+    restores.start_with_clock(site, *site.nodes)
+    site.await_live(*site.nodes)
+    restores.set_clocks(site, site.nodes, 0)
+    lockout = "lockout", "T042", "--key", "fleet/people/sam.key"
+    before = site.command(*lockout, node="p001")[0]
+    site.must("motion", "draft", "time.json", "set-time", node="p001")
+    for steward in sorted((site.dir / "fleet/stewards").glob("*.key"))[:2]:
+        site.must("motion", "approve", "time.json", "--key", steward, "--genesis", "fleet/genesis.json")
+    site.must("motion", "propose", "time.json", node="p001")
+    time.sleep(10)
+    site.await_live(*site.nodes)
+    work = [lockout, ("release", *lockout[1:])]
+    after = [site.command(*step, node="p002") for step in work]
+    lead = datetime.fromisoformat(site.get("/v1/order", "p002")["entries"][-1]["agreed_time"]).timestamp() - time.time()
+    is_right = before != 0 and [code for code, _ in after] == [0, 0] and abs(lead) < 30
+    return is_right, f"a lockout exits {before} before, and then {after}, with agreed time {lead:.0f} s ahead"
 
 
 @case

@@ -85,7 +85,7 @@ pub enum Decision {
     Retraction(Retracted),
     /// Another member's proposal, whose key was replaced while it was pending.
     Forward(Box<Forward>),
-    /// What its author has found in the order, of what the ledger has forgotten.
+    /// Only rules 5 made these.
     Recall(Recall),
     /// A grant that was live at its author, and that a refounding left out.
     Restore(Box<Restore>),

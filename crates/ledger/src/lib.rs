@@ -27,7 +27,6 @@ mod permit;
 mod proof;
 mod proposal;
 mod readiness;
-mod recalls;
 mod refounding;
 mod refusal;
 mod register;
@@ -45,6 +44,7 @@ pub use consent::{Consent, MalformedKey, PersonalKey, PersonalSignature, Signer}
 pub use decision::{Aboard, Decision, Enclosed, Override, Retracted};
 pub use entry::{Boarding, Entry, Leaf, Scope};
 pub use isolation::{Basis, Isolation, PROVED_DEAD_MAX, ProvedDead};
+pub use ledger::rules5::Recall;
 pub use ledger::{CLOCK_ERROR_MAX, Ledger};
 pub use lockouts::{Dispatch, Lock, Lockout, Owner, REFOUNDING_STEP};
 pub use membership::{Expulsion, LIABLE_FOR};
@@ -60,7 +60,6 @@ pub use proposal::{
     EXPULSION_BYTES_MAX, Invalid, Origin, PROPOSAL_BYTES_MAX, Proposal, REASON_BYTES_MAX, Request,
 };
 pub use readiness::{Call, Readiness};
-pub use recalls::{FINDINGS_MAX, Finding, Question, RECALLED_MAX, Recall};
 pub use refounding::doubt::Doubt;
 pub use refounding::restoring::{Held, Hold, Restore, Void};
 pub use refounding::{Refounding, RefoundingError};

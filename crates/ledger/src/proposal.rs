@@ -12,8 +12,8 @@ use crate::consent::SIGNATURES_MAX;
 use crate::lockouts::LOCKS_MAX;
 use crate::names::{self, NAME_BYTES_MAX};
 use crate::{
-    CLOCK_ERROR_MAX, Consent, Decision, FINDINGS_MAX, KeyHash, Once, Owner, PROVED_DEAD_MAX,
-    PersonalSignature, Recall, Retracted, VOUCHED_SNAPSHOTS_MAX,
+    CLOCK_ERROR_MAX, Consent, Decision, KeyHash, Once, Owner, PROVED_DEAD_MAX, PersonalSignature,
+    Retracted, VOUCHED_SNAPSHOTS_MAX,
 };
 
 /// An everyday proposal takes about 120 bytes, and 90 to 150 more with a person's signature.
@@ -124,9 +124,7 @@ impl Request {
             return Err(Invalid::Operator);
         }
         match &self.decision {
-            Decision::Lockout { turbine }
-            | Decision::Retraction(Retracted::Turbine(turbine))
-            | Decision::Recall(Recall::Lockout { turbine: Some(turbine), .. }) => {
+            Decision::Lockout { turbine } | Decision::Retraction(Retracted::Turbine(turbine)) => {
                 check_name("turbine", turbine)?
             }
             Decision::Isolation { source: Some(it), .. } if it.len() > NAME_BYTES_MAX => {
@@ -160,9 +158,6 @@ impl Request {
                     }
                     Owner::Token(..) => {}
                 }
-            }
-            Decision::Recall(Recall::Others(findings)) if findings.len() > FINDINGS_MAX => {
-                return Err(Invalid::TooLarge);
             }
             Decision::Doubt(doubt) => check_name("name", doubt.name())?,
             Decision::Vouch(vouch) if vouch.snapshots.len() > VOUCHED_SNAPSHOTS_MAX => {

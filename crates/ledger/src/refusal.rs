@@ -167,8 +167,8 @@ pub enum Refusal {
     )]
     SigningPageNeeded { origin: Option<String> },
     #[error(
-        "that signature is older than the fleet remembers of its signer at this node, so nobody can \
-         tell whether it was used. See what stands now, and sign again"
+        "its signature or its idempotency key is older than the fleet remembers, so nobody can tell \
+         whether it was used. See what stands now, and ask again"
     )]
     TooOld,
     #[error(

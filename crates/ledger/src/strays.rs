@@ -2,7 +2,7 @@
 //!
 //! A lock can only make its owner safer, so it is always taken. But it may show that a second crew
 //! is on a turbine. So such a lock is an alarm and is on no permit, and its owner's crew is sent
-//! nowhere else until it is off. Nobody leaves a crew with a lock on, so none of this shifts under them.
+//! nowhere else until it is off. Who is of which crew is as the register has it now.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, Timestamp};
 
 use crate::work::Work;
-use crate::{Lock, Lockout, Refusal, is_same_name};
+use crate::{Lock, Lockout, Owner, Refusal, is_same_name};
 
 /// For a crew that has been relieved to climb down and step across.
 const LEAVING_MAX: Duration = Duration::from_secs(3600);
@@ -37,14 +37,20 @@ impl Work {
         Some(&register.crew(register.person(person).ok()?.crew.as_ref()?).ok()?.name)
     }
 
-    /// They are of its crew, or are of none and in charge of it.
+    /// They are of its crew. One who is of none counts if they are in charge of it, or if the
+    /// register does not say who is of it.
     pub(crate) fn is_dispatched(&self, lockout: &Lockout, person: &String) -> bool {
-        lockout.dispatch.as_ref().is_some_and(|sent| match self.crew_of(person) {
-            Some(crew) => is_same_name(crew, &sent.crew),
-            None => {
-                [&lockout.holder, &sent.dispatcher].iter().any(|it| it.person() == Some(person))
-            }
-        })
+        let Some(sent) = &lockout.dispatch else { return false };
+        let is_sent = |crew: &String| is_same_name(crew, &sent.crew);
+        self.crew_of(person).map_or_else(
+            || {
+                let in_charge = [&lockout.holder, &sent.dispatcher].map(Owner::person);
+                let mut people = self.register.iter().flat_map(|it| it.people());
+                in_charge.contains(&Some(person))
+                    || !people.any(|it| it.crew.as_ref().is_some_and(is_sent))
+            },
+            is_sent,
+        )
     }
 
     pub(crate) fn strays(&self, now: Timestamp) -> Vec<Stray<'_>> {

@@ -4,8 +4,8 @@ use tidewatch_fleet::{
     Crypto, Evidence, Hash, Height, MemberId, Purpose, SecretKey, StartId, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{
-    Act, Approved, Certificate, Decision, Enclosed, FINDINGS_MAX, Finding, KeyHash, Ledger, Memory,
-    Motion, Origin, Proposal, Recall, Request, Vouch,
+    Act, Approved, Certificate, Decision, Enclosed, Ledger, Memory, Motion, Origin, Proposal,
+    Request, Vouch,
 };
 use tidewatch_node::MESSAGE_BYTES_MAX;
 use tidewatch_node::sync::{Answer, Want};
@@ -74,15 +74,6 @@ fn the_ledger_can_be_offered_after(liars: u16, marks: Marks) {
 
     let own = start(Memory::Lasting, 5000);
     for liar in 0..liars {
-        let recall =
-            |it| Recall::Lockout { id: padding((liar, 0, it)), turbine: Some("T".repeat(64)) };
-        order.take(liar, (0..32).map(|it| ((own, 1000 + it), Decision::Recall(recall(it)))));
-        let finding = |it| {
-            let (author, key) = (MemberId(u16::MAX), KeyHash::of(&format!("{liar} {it}")));
-            Finding { author, key, searched: u64::MAX, first: Some(u64::MAX) }
-        };
-        let findings = Recall::Others((0..FINDINGS_MAX as u64).map(finding).collect());
-        order.take(liar, [((own, 1032), Decision::Recall(findings))]);
         for it in 0..33 {
             let release = Request::by("x", Decision::Release { lockout: padding((liar, 1, it)) });
             let origin = Origin { author: MemberId(liar), start: own, sequence: 2000 + it };

@@ -7,7 +7,12 @@ from .history import KINDS, seconds, where
 
 ASKED_FIELDS = "kind", "turbine", "lockout", "crew", "dispatch", "decision", "person", "lock", "grant", "to"
 # A record also says what its ids meant. `rules_hold` checks that.
-DERIVED_FIELDS = {"lockout": (), "dispatch": ("turbine",), "relieve": ("turbine",)}
+DERIVED_FIELDS = {
+    "lockout": (),
+    "dispatch": ("turbine",),
+    "relieve": ("turbine",),
+    "lock_off": ("turbine", "crew", "person"),
+}
 # A node may show what it has heard a second before it has flushed it.
 FLUSHES_WITHIN_S = 2
 SHORT_ID_DIGITS = 12

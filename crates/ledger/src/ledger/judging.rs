@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Crypto, Hash, MemberId, PublicKey, Roster, Rules, Timestamp};
 
-use super::{LEAD_MAX, Ledger, STANDSTILL};
+use super::{LEAD_MAX, Ledger};
 use crate::membership::Membership;
 use crate::once::repeats::Bars;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
 use crate::{
-    Act, Decision, Doubt, Entry, Forward, Owner, Proposal, Question, Recall, Refusal, Request,
-    Restore, Retracted, UnverifiedProposal, Vouch,
+    Act, Decision, Doubt, Entry, Forward, Owner, Proposal, Refusal, Request, Restore,
+    UnverifiedProposal, Vouch,
 };
 
 /// What granting a decision would do.
@@ -19,7 +19,6 @@ pub(super) enum Effect {
     Membership(Membership),
     Vouch(Vouch),
     Announce(Rules),
-    Recall(Recall),
     SetTime(Timestamp),
     /// With the id of its hold. What it encloses is judged in the next entry.
     Restore(Hash),
@@ -29,8 +28,8 @@ pub(super) enum Effect {
 
 impl Ledger {
     /// Judges what one winner orders. Replays, forgeries, stray motions, vouches, announcements,
-    /// forwards, recalls and needless expulsions leave no entry, nor does what must wait. If the roster
-    /// changes, its epoch goes up by one. The whole head is judged by the rules that it began with.
+    /// forwards and needless expulsions leave no entry. If the roster changes or the time is
+    /// set, the epoch goes up by one. The whole head is judged by the rules that it began with.
     pub fn apply(
         &mut self,
         crypto: &Crypto,
@@ -48,7 +47,6 @@ impl Ledger {
         });
         let dates = proposals.iter().filter(|it| !self.is_spent(it)).flat_map(|it| dates(it));
         let time = dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max);
-        self.has_time_stopped = self.agreed_time > time.after(STANDSTILL);
         let (before, mut entries) = (self.begin_head(time), Vec::new());
         proposals.iter().for_each(|it| self.judge_one(crypto, &before, it, &mut entries));
         self.end_head(&before);
@@ -72,9 +70,6 @@ impl Ledger {
                 self.record(&case, proposal, Err(Refusal::KeyReplaced), Some(Bars::Nothing));
                 continue;
             }
-            self.infer_recall(entry);
-            // Nor does it show its winner's own time.
-            self.has_time_stopped = *refusal == Some(Refusal::DatedAhead);
             self.judge_one(crypto, &before, proposal, &mut Vec::new());
         }
         self.end_head(&before);
@@ -125,7 +120,6 @@ impl Ledger {
         if self.watermarks.cover(&proposal.origin(), proposal.made())
             || self.work.withdrawn.contains(proposal)
             || self.work.forwarded.contains(proposal)
-            || !self.has_judged(&proposal.origin()) && self.must_wait(proposal)
         {
             return;
         }
@@ -213,7 +207,6 @@ impl Ledger {
     }
 
     fn end_head(&mut self, before: &Arc<Roster>) {
-        self.has_time_stopped = false;
         let time_set = self.time_to_set.take().map(|to| self.set_time(to));
         // Rounds that are under way carry the old time.
         if self.roster() != before || time_set.is_some() {
@@ -221,8 +214,6 @@ impl Ledger {
             for (id, member) in self.membership.roster.iter() {
                 if before.get(id).is_some_and(|was| was.key != member.key) {
                     self.watermarks.rekey(id, member);
-                    // Or the words of one thief after another would add up.
-                    self.work.recalls.remove(id, Question::Others);
                 }
             }
         }
@@ -245,15 +236,7 @@ impl Ledger {
             ..self.case(crypto, before, proposal)
         };
         let mut verdict = self.judge(&case, proposal);
-        // Nobody is left to recall its key, unless it is a guard. What a former fleet's key signed
-        // may have been in force.
-        let may_repeat = |key| {
-            !proposal.decision().is_guard()
-                && self.must_wait(proposal)
-                && proposal.is_by(crypto, key)
-        };
-        let protects = proposal.decision().protects();
-        if forwarded_by.is_some_and(|(_, key)| !protects || may_repeat(key)) {
+        if forwarded_by.is_some() && !proposal.decision().protects() {
             verdict = verdict.and(Err(Refusal::KeyReplaced));
         }
         let is_granted = verdict.is_ok();
@@ -328,12 +311,16 @@ impl Ledger {
         }
         self.ensure_first(proposal)?;
         approvals?;
+        if self.work.repeats.may_have_forgotten(proposal)
+            && !proposal.decision().protects()
+            && !case.is_restored
+        {
+            return Err(Refusal::TooOld);
+        }
         if proposal.has_expired(case.time) && !self.is_a_former_fleets_revocation(proposal) {
             return Err(Refusal::Expired);
         }
-        let is_ageless =
-            self.has_time_stopped && proposal.decision().goes_stale() && !case.is_restored;
-        if is_ageless || Some(case.time) < proposal.earliest() {
+        if Some(case.time) < proposal.earliest() {
             return Err(Refusal::DatedAhead);
         }
         self.ensure_signed(case)?;
@@ -350,7 +337,8 @@ impl Ledger {
     }
 
     fn ensure_first(&self, proposal: &Proposal) -> Result<(), Refusal> {
-        self.first(proposal).map_or(Ok(()), |position| Err(Refusal::Repeated { position }))
+        let first = self.work.repeats.first(proposal);
+        first.map_or(Ok(()), |position| Err(Refusal::Repeated { position }))
     }
 
     /// What a member that was lost had saved still counts, if it makes people safer.
@@ -409,7 +397,6 @@ impl Ledger {
             Ok(Effect::Announce(rules)) => {
                 self.membership.hear_announcement(case.author, rules, case.time)
             }
-            Ok(Effect::Recall(recall)) => self.hear_recall(case.author, recall),
             Ok(Effect::SetTime(to)) => self.time_to_set = Some(to),
             Ok(Effect::Restore(hold)) => self.work.restored.insert(hold, case.author),
             Err(Refusal::FalseEvidence) => _ = self.membership.discredited.insert(case.author),
@@ -419,13 +406,11 @@ impl Ledger {
             // Hundreds of nodes may report one fork, and the order needs it once.
             Decision::Expel(_) if refusal.is_some() => return None,
             Decision::Vouch(_) | Decision::Announce(_) | Decision::Recall(_) => return None,
-            &Decision::Retraction(Retracted::Lockout(id)) => {
-                self.work.recalls.remove(case.author, Question::Lockout(id))
-            }
             _ => {}
         }
         scope.is_hold = case.is_restored && self.work.lockouts.hold(case.id).is_some();
-        scope.earlier_keyed = bars.and_then(|it| self.use_key(proposal, it));
+        let bars = bars.filter(|_| self.work.repeats.first(proposal).is_none());
+        scope.earlier_keyed = bars.and_then(|it| self.work.repeats.insert(proposal, position, it));
         scope.boarding =
             scope.turbine.as_ref().and_then(|it| self.work.boarding(it, position, case.time));
         let entry = Entry { position, proposal: proposal.clone(), agreed_time, refusal, scope };
@@ -442,7 +427,7 @@ impl Ledger {
                 .map(Effect::Membership),
             Decision::Forward(_) => Err(Refusal::KeyReplaced),
             &Decision::Announce(rules) => Ok(Effect::Announce(rules)),
-            Decision::Recall(recall) => Ok(Effect::Recall(recall.clone())),
+            Decision::Recall(_) => Err(Refusal::TooOld),
             Decision::Restore(restore) => match self.work.restored.has_room(case.author) {
                 true => Ok(Effect::Restore(restore.hold().id)),
                 false => Err(Refusal::TooManyLockouts),

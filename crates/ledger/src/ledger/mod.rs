@@ -1,10 +1,9 @@
 //! The state that the order builds, one head at a time.
 
 mod judging;
-mod rules5;
+pub(crate) mod rules5;
 mod screening;
 pub(crate) mod time;
-mod waiting;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,10 +27,6 @@ use crate::{
 /// time goes up to meet those that are no later than this. Any other is from a wrong clock.
 pub(crate) const LEAD_MAX: Duration = Duration::from_secs(5);
 
-/// Agreed time never falls. If it is further ahead of a winner's time than this, many clocks were
-/// fast and have been put right. It then stands still, and can tell the age of nothing.
-const STANDSTILL: Duration = Duration::from_secs(300);
-
 /// What must expire is refused if it is dated further ahead than this.
 pub const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 
@@ -46,9 +41,6 @@ pub struct Ledger {
     watermarks: Watermarks,
     /// Its bytes as rules 5 certified them, its register's and the rest, until it is given a head.
     pub(crate) under_rules_5: Option<Arc<[Vec<u8>; 2]>>,
-    /// Only while a head is judged: see [`STANDSTILL`].
-    #[serde(skip)]
-    has_time_stopped: bool,
     /// Only while a head is judged: the time that a motion in it has set.
     #[serde(skip)]
     time_to_set: Option<Timestamp>,
@@ -77,7 +69,6 @@ impl Ledger {
             vouches: Vouches::default(),
             watermarks,
             under_rules_5: None,
-            has_time_stopped: false,
             time_to_set: None,
         })
     }
@@ -124,7 +115,6 @@ impl Ledger {
             vouches,
             watermarks,
             under_rules_5,
-            has_time_stopped: _,
             time_to_set: _,
         } = self;
         let rest = (fleet, order, agreed_time, membership, vouches, watermarks, under_rules_5);
@@ -275,6 +265,11 @@ impl Ledger {
     /// Where a member's proposal with this idempotency key was judged, if that was lately.
     pub fn position_under(&self, author: MemberId, key: KeyHash) -> Option<u64> {
         self.work.repeats.position(author, key)
+    }
+
+    /// The position of the last of a member's idempotency keys that only the order still has.
+    pub fn keys_forgotten(&self, author: MemberId) -> u64 {
+        self.work.repeats.forgotten(author)
     }
 
     /// Whether `member` can still forward what was signed with `key`.

@@ -23,10 +23,9 @@ use crate::once::retakes::Retakes;
 use crate::once::spent::Spent;
 use crate::once::watermarks::Watermarks;
 use crate::once::withdrawn::Withdrawn;
-use crate::recalls::Recalls;
 use crate::refounding::restoring::Restored;
 use crate::work;
-use crate::{Crew, Dispatch, Hold, Offer, Owner, Person, Turbine, Vouches};
+use crate::{Crew, Dispatch, Hold, KeyHash, Offer, Owner, Person, Turbine, Vouches};
 
 #[derive(Serialize, Deserialize)]
 struct Ledger {
@@ -49,7 +48,7 @@ struct Work {
     retakes: Retakes,
     forwarded: Forwarded,
     repeats: Repeats,
-    recalls: Recalls,
+    recalls: BTreeMap<MemberId, Vec<Recall>>,
     former_fleets: Vec<Hash>,
     lost: MemberSet,
     restored: Restored,
@@ -85,6 +84,25 @@ struct Lockout {
     isolation: Option<(bool, MemberId, Timestamp)>,
     retraction: Option<u64>,
     changed_at: u64,
+}
+
+/// What a member had found in the order, of what the ledger had forgotten. One may still be pending, so
+/// it must be read, but it does nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Recall {
+    Key { key: KeyHash, searched: u64, first: Option<u64> },
+    Lockout { id: Hash, turbine: Option<String> },
+    Others(Vec<Finding>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Finding {
+    author: MemberId,
+    key: KeyHash,
+    searched: u64,
+    first: Option<u64>,
 }
 
 impl From<Lockout> for crate::Lockout {
@@ -131,7 +149,6 @@ impl From<Work> for work::Work {
             retakes: old.retakes,
             forwarded: old.forwarded,
             repeats: old.repeats,
-            recalls: old.recalls,
             former_fleets: old.former_fleets,
             lost: old.lost,
             restored: old.restored,
@@ -155,7 +172,6 @@ impl super::Ledger {
             vouches: old.vouches,
             watermarks: old.watermarks,
             under_rules_5: Some(Arc::new([register.into(), rest.into()])),
-            has_time_stopped: false,
             time_to_set: None,
         })
     }

@@ -1,12 +1,11 @@
 //! The idempotency keys that have had a verdict, so that the fleet remembers them and not one disk.
 //!
-//! A node on an old or empty disk takes requests before it can know what it had proposed. So a key
-//! is signed into its proposal, and of two that one member signed with one key, only the first to be
-//! ordered is judged.
+//! A key is signed into its proposal, and of two that one member signed with one key, only the first
+//! to be ordered is judged.
 //!
 //! Memory is bounded, but the order is not. Each of a member's keyed entries names its last, so its
-//! node can tell how far it knows them all, and it signs that in too. If the ledger has forgotten a
-//! later key than that, nobody has looked, and the proposal waits (see `recalls`).
+//! node can tell how far it knows them all. It signs nothing under a key until it knows all that the
+//! ledger has forgotten. One from rules 5 may have, and what does not protect is then refused.
 
 use std::collections::BTreeMap;
 
@@ -83,13 +82,13 @@ impl Repeats {
     }
 
     /// The position of a member's last, which is 0 if there is none.
-    pub fn last(&self, author: MemberId) -> u64 {
+    fn last(&self, author: MemberId) -> u64 {
         self.judged.iter().rfind(|it| it.author == author).map_or(0, |it| it.position)
     }
 
-    /// Its key, if the first under that may be one that neither its author nor the ledger knows.
-    pub fn unsearched(&self, proposal: &Proposal) -> Option<KeyHash> {
-        proposal.key().filter(|_| proposal.searched() < self.forgotten(proposal.author()))
+    /// Whether the first under its key may be one that neither its author nor the ledger knows.
+    pub fn may_have_forgotten(&self, proposal: &Proposal) -> bool {
+        proposal.key().is_some() && proposal.searched() < self.forgotten(proposal.author())
     }
 
     /// Where the proposal that this one repeats was judged, if that was lately.

@@ -22,12 +22,11 @@ use crate::once::repeats::Repeats;
 use crate::once::retakes::Retakes;
 use crate::once::spent::Spent;
 use crate::once::withdrawn::Withdrawn;
-use crate::recalls::Recalls;
 use crate::refounding::restoring::Restored;
 use crate::{
     Aboard, Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold,
     Isolation, Lock, Lockout, Owner, PersonalKey, Proposal, ProvedDead, REFOUNDING_STEP, Refusal,
-    Register, Request, Restore, Retracted, Role, Scope, canonical, has_same_readings, is_same_name,
+    Register, Request, Restore, Retracted, Role, Scope, has_same_readings, is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -54,7 +53,6 @@ pub(crate) struct Work {
     pub retakes: Retakes,
     pub forwarded: Forwarded,
     pub repeats: Repeats,
-    pub recalls: Recalls,
     /// Those from which this one was refounded, oldest first.
     pub former_fleets: Vec<Hash>,
     /// The members that those refoundings gave up, until they are readmitted.
@@ -128,7 +126,6 @@ impl Work {
             retakes,
             forwarded,
             repeats,
-            recalls,
             former_fleets,
             lost,
             restored,
@@ -136,7 +133,7 @@ impl Work {
             older_grants,
             settings,
         } = self;
-        let judged = (spent, withdrawn, retakes, forwarded, repeats, recalls);
+        let judged = (spent, withdrawn, retakes, forwarded, repeats);
         (
             lockouts,
             offers,
@@ -525,10 +522,6 @@ impl Work {
                 }
                 if let Some(person) = grant.person() {
                     keeps_vessel(person, Register::vessel_of_person)?;
-                    let crew_in =
-                        |it: &Register| Some(canonical(it.person(person).ok()?.crew.as_ref()?));
-                    let stays = crew_in(before).is_none_or(|it| crew_in(&after) == Some(it));
-                    Flaw::InUse.unless(stays, person)?;
                 }
                 if let Some(person) = grant.owner.person() {
                     let stays = !amendment.remove_people.iter().any(|it| is_same_name(it, person));

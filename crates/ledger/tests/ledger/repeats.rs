@@ -2,7 +2,7 @@
 
 use tidewatch_fleet::{MemberId, codec, trial};
 use tidewatch_ledger::{
-    Act, Decision, Enclosed, Finding, Forward, KeyHash, Once, Proposal, Recall, Refusal,
+    Act, Decision, Enclosed, Forward, KeyHash, Once, Proposal, Recall, Refusal,
 };
 
 use crate::fleet::{Fleet, dispatch, keys, lockout, retraction};
@@ -72,160 +72,29 @@ fn long_after_a_lockout() -> (Fleet, Proposal) {
     (fleet, first)
 }
 
-fn recall(fleet: &mut Fleet, author: u16, key: &str, searched: u64, first: Option<u64>) {
-    let recall = Recall::Key { key: KeyHash::of(key), searched, first };
-    let proposal = fleet.sign(author, Decision::Recall(recall));
-    assert_eq!(fleet.order(&[&proposal]), []);
-}
-
-/// What `witnesses` say of a key of member 0.
-fn find(fleet: &mut Fleet, witnesses: &[u16], key: &str, searched: u64, first: Option<u64>) {
-    let finding = Finding { author: MemberId(0), key: KeyHash::of(key), searched, first };
-    for &witness in witnesses {
-        let proposal = fleet.sign(witness, Decision::Recall(Recall::Others(vec![finding; 2])));
-        assert_eq!(fleet.order(&[&proposal]), []);
-    }
-}
-
+/// As one that rules 5 left pending on a new disk. A node now looks its keys up before it signs.
 #[test]
-fn a_repeat_is_not_granted_again_however_many_keys_came_between() {
+fn what_may_repeat_a_forgotten_key_is_granted_only_if_it_protects() {
     let (mut fleet, _) = long_after_a_lockout();
-    let repeat = fleet.sign_once(0, "K", lockout("T1"));
-    assert_ne!(fleet.order(&[&repeat]), [Ok(repeat.id())], "it is granted twice");
-
-    let (mut replayed, position) = (fleet.ledger.clone(), fleet.ledger.position());
-    recall(&mut fleet, 0, "K", position, Some(1));
-    assert_eq!(fleet.order(&[&repeat]), [Err(Refusal::Repeated { position: 1 })]);
-    replayed.replay(&fleet.crypto, fleet.time, &fleet.entries[position as usize..]);
+    let mut replayed = fleet.ledger.clone();
+    let spare = fleet.sign_once(0, "K", lockout("T1"));
+    let sends = fleet.sign_once(0, "D", dispatch(spare.id(), "C1"));
+    assert_eq!(fleet.order(&[&spare, &sends]), [Ok(spare.id()), Err(Refusal::TooOld)]);
+    let searched = Once { key: KeyHash::of("E"), searched: u64::MAX };
+    let sends = fleet.sign_under(0, searched, dispatch(spare.id(), "C1"));
+    assert_eq!(fleet.order(&[&sends]), [Ok(sends.id())]);
+    replayed.replay(&fleet.crypto, fleet.time, &fleet.entries[replayed.position() as usize..]);
     assert_eq!(replayed.order_hash(), fleet.ledger.order_hash());
 }
 
 #[test]
-fn a_new_key_waits_until_its_own_author_has_searched_all_that_is_forgotten() {
-    let (mut fleet, _) = long_after_a_lockout();
-    let forgotten = fleet.ledger.keys_forgotten(MemberId(0));
-    let [new, anothers] = [0, 1].map(|it| fleet.sign_once(it, "N", lockout(&format!("T{it}"))));
-    recall(&mut fleet, 0, "N", forgotten - 1, None);
-    recall(&mut fleet, 1, "N", forgotten, None);
-    assert_eq!(fleet.order(&[&new, &anothers]), [Ok(anothers.id())]);
-    let forgotten = fleet.ledger.keys_forgotten(MemberId(0));
-    recall(&mut fleet, 0, "N", forgotten, None);
-    let twin = fleet.sign_once(0, "N", lockout("T0"));
-    assert_eq!(fleet.order(&[&new, &twin]), [Ok(new.id())], "one recall has served twice");
-}
-
-#[test]
-fn a_recall_that_came_after_its_proposals_verdict_answers_no_later_repeat() {
-    let (mut fleet, first) = long_after_a_lockout();
-    let (new, searched) = (fleet.sign_once(0, "N", lockout("T1")), fleet.ledger.position());
-    let withdrawal = fleet.sign(0, Decision::Withdraw(Enclosed::of(&new)));
-    assert_eq!(fleet.order(&[&withdrawal]), [Ok(withdrawal.id()), Err(Refusal::Withdrawn)]);
-    recall(&mut fleet, 0, "N", searched, None);
-    let once = |it: u32| Once { key: KeyHash::of(&format!("later {it}")), searched: u64::MAX };
-    let release = Decision::Release { lockout: first.id() };
-    let later = Vec::from_iter((0..4200).map(|it| fleet.sign_under(0, once(it), release.clone())));
-    assert_eq!(fleet.order(&Vec::from_iter(&later)).len(), 4200);
-    let repeat = fleet.sign_once(0, "N", lockout("T1"));
-    assert_eq!(fleet.order(&[&repeat]), [], "what was withdrawn is granted");
-}
-
-#[test]
-fn what_waits_is_judged_on_the_word_of_over_a_third_and_of_no_fewer() {
-    let (mut fleet, _) = long_after_a_lockout();
-    let [repeat, new] =
-        [("K", "T1"), ("N", "T2")].map(|it| fleet.sign_once(0, it.0, lockout(it.1)));
-    let (mut replayed, end) = (fleet.ledger.clone(), fleet.ledger.position());
-    find(&mut fleet, &[1, 1], "K", end, None);
-    find(&mut fleet, &[2], "K", end, Some(1));
-    assert_eq!(fleet.order(&[&repeat]), []);
-    find(&mut fleet, &[3], "K", end, Some(1));
-    assert_eq!(fleet.order(&[&repeat]), [Err(Refusal::Repeated { position: 1 })]);
-
-    find(&mut fleet, &[1, 1], "N", end, Some(1));
-    find(&mut fleet, &[2], "N", end, None);
-    assert_eq!(fleet.order(&[&new]), []);
-    find(&mut fleet, &[3], "N", end, None);
-    assert_eq!(fleet.order(&[&new]), [Ok(new.id())]);
-    replayed.replay(&fleet.crypto, fleet.time, &fleet.entries[end as usize..]);
-    assert_eq!(replayed.order_hash(), fleet.ledger.order_hash());
-}
-
-#[test]
-fn a_liar_neither_lengthens_nor_shortens_an_honest_search() {
-    let (mut fleet, _) = long_after_a_lockout();
-    let new = fleet.sign_once(0, "N", lockout("T2"));
-    let forgotten = fleet.ledger.keys_forgotten(MemberId(0));
-    find(&mut fleet, &[1], "N", u64::MAX, None);
-    find(&mut fleet, &[2], "N", forgotten - 1, None);
-    assert_eq!(fleet.order(&[&new]), []);
-    find(&mut fleet, &[1], "N", 0, None);
-    find(&mut fleet, &[2, 3], "N", forgotten, None);
-    assert_eq!(fleet.order(&[&new]), [Ok(new.id())]);
-}
-
-#[test]
-fn what_a_thief_has_said_of_anothers_key_goes_with_the_key_that_it_stole() {
-    let (mut fleet, _) = long_after_a_lockout();
-    let (new, end) = (fleet.sign_once(0, "N", lockout("T2")), fleet.ledger.position());
-    find(&mut fleet, &[1], "N", end, Some(1));
-    fleet.enact(Act::Rotate { member: "p002".into(), keys: keys(9), stolen: true }).unwrap();
-    find(&mut fleet, &[2], "N", end, Some(1));
-    assert_eq!(fleet.order(&[&new]), []);
-}
-
-#[test]
-fn nothing_that_waits_under_a_present_key_can_be_forwarded() {
-    let (mut fleet, _) = long_after_a_lockout();
-    let held = fleet.decide(0, lockout("T2")).unwrap();
-    let [locks, frees] = [lockout("T3"), Decision::Release { lockout: held }]
-        .map(|it| fleet.sign_once(0, it.kind(), it));
-    let forged = locks.clone().signed_with(&fleet.crypto, &trial::member_key(2));
-    for proposal in [&forged, &frees, &locks] {
-        let forward = Forward::of(proposal, trial::member_key(0).public()).unwrap();
-        let forward = fleet.sign(2, Decision::Forward(forward.into()));
-        assert_eq!(fleet.order(&[&forward]), []);
-    }
-}
-
-#[test]
-fn a_withdrawal_waits_only_with_its_nodes_own_try_at_what_does_not_protect() {
-    let (mut fleet, _) = long_after_a_lockout();
-    let held = fleet.decide(0, lockout("T2")).unwrap();
-    let tries = [lockout("T3"), dispatch(held, "C1")].map(|it| fleet.sign_once(0, it.kind(), it));
-    let [one, other] = tries
-        .map(|it| fleet.sign_once(0, &it.id().to_string(), Decision::Withdraw(Enclosed::of(&it))));
-    assert_eq!(fleet.order(&[&one, &other]), [Ok(one.id()), Err(Refusal::Withdrawn)]);
-    let position = fleet.ledger.position();
-    recall(&mut fleet, 0, "dispatch", position, Some(3));
-    assert_eq!(fleet.order(&[&other]), [Err(Refusal::Repeated { position: 3 })]);
-}
-
-#[test]
-fn of_what_waits_under_a_retired_key_only_a_guard_is_granted_by_way_of_a_forward() {
-    let (mut fleet, first) = long_after_a_lockout();
-    let [locks, repeat] = ["N", "K"].map(|key| fleet.sign_once(0, key, lockout("T1")));
-    let frees = fleet.sign_once(0, "R", Decision::Release { lockout: first.id() });
-    let withdraws = fleet.sign(0, Decision::Withdraw(Enclosed::of(&frees)));
-    fleet.enact(Act::Rotate { member: "p001".into(), keys: keys(9), stolen: true }).unwrap();
-    let [withdraws, forward, repeat] = [&withdraws, &locks, &repeat].map(|proposal| {
-        let forward = Forward::of(proposal, trial::member_key(0).public()).unwrap();
-        fleet.sign(2, Decision::Forward(forward.into()))
-    });
-    assert_eq!(fleet.order(&[&withdraws, &forward, &repeat]), [Err(Refusal::KeyReplaced)]);
-    let end = fleet.ledger.position();
-    find(&mut fleet, &[1, 2], "K", end, Some(1));
-    find(&mut fleet, &[1, 2], "N", end, None);
-    let verdicts = [Err(Refusal::Repeated { position: 1 }), Ok(locks.id())];
-    assert_eq!(fleet.order(&[&repeat, &forward]), verdicts);
-}
-
-#[test]
-fn a_repeat_that_waits_is_not_granted_by_way_of_a_forward() {
-    let (mut fleet, _) = long_after_a_lockout();
-    let repeat = fleet.sign_once(0, "K", lockout("T1"));
-    let forward = Forward::of(&repeat, trial::member_key(0).public()).unwrap();
-    let forward = fleet.sign(2, Decision::Forward(forward.into()));
-    assert_ne!(fleet.order(&[&forward]), [Ok(repeat.id())], "it is granted twice");
+fn a_recall_that_rules_5_left_pending_is_spent_and_leaves_no_entry() {
+    let mut fleet = Fleet::of(4);
+    let recall = Recall::Key { key: KeyHash::of("K"), searched: 9, first: Some(1) };
+    let (recall, first) =
+        (fleet.sign(0, Decision::Recall(recall)), fleet.sign_once(0, "K", lockout("T1")));
+    assert_eq!(fleet.order(&[&recall, &first]), [Ok(first.id())]);
+    assert!(fleet.ledger.is_spent(&recall));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Locks of people who were not sent there.
 
 use tidewatch_fleet::{Hash, MemberId};
-use tidewatch_ledger::{Amendment, Astray, Decision, Flaw, Person, Refusal, Role};
+use tidewatch_ledger::{Amendment, Astray, Decision, Person, Refusal, Role};
 
 use crate::fleet::{Fleet, MINUTE, dispatch, lockout};
 use crate::site::{founding, person};
@@ -59,8 +59,6 @@ fn a_crew_is_sent_nowhere_else_while_one_of_its_locks_is_on_or_pending() {
     assert_eq!(screened, Err(refusal.clone()));
     fleet.order(&[&lock]);
     assert_eq!(fleet.submit(0, away), Err(refusal));
-    let in_use = Refusal::UnsoundRegister { name: "bo".into(), flaw: Flaw::InUse };
-    assert_eq!(change(&mut fleet, vec![of_crew("bo", "C1")]), Err(in_use));
 
     fleet.ask(0, &["sam"], Decision::Relieve { dispatch: crew, crew: "C2".into() }).unwrap();
     assert_eq!((on_the_permit(&fleet), strays(&fleet)), (vec!["bo".into()], vec![]));
@@ -96,4 +94,15 @@ fn one_crew_may_hang_its_locks_before_it_is_sent_but_not_two() {
     assert!(strays(&fleet).is_empty());
     fleet.lock_on(other, "ada");
     assert_eq!(strays(&fleet), ["ada on T001"]);
+}
+
+#[test]
+fn a_crew_that_the_register_gives_no_people_is_whoever_is_of_no_other() {
+    let (mut fleet, id, _) = Fleet::at_work();
+    change(&mut fleet, vec![of_crew("bo", "C2")]).unwrap();
+    ["ada", "bo"].into_iter().for_each(|person| _ = fleet.lock_on(id, person));
+    assert_eq!(
+        (on_the_permit(&fleet), strays(&fleet)),
+        (vec!["ada".into()], vec!["bo on T002".into()])
+    );
 }

@@ -215,8 +215,7 @@ pub struct Record {
     pub agreed_time: Option<Time>,
     /// Why it was refused, for programs: as in a 409, or `expired`, `withdrawn`, `key_replaced`, `too_old` or `dated_ahead`.
     /// With `repeated`, another proposal under its idempotency key was judged first, and may have been granted.
-    /// The last is for a kind that expires unless told, dated over a minute after its `agreed_time`, or
-    /// judged while that is over five minutes ahead of the fleet's clocks.
+    /// The last is for a kind that expires unless told, dated over a minute after its `agreed_time`.
     pub code: Option<String>,
     /// Why it was refused, for people.
     pub detail: Option<String>,

@@ -122,7 +122,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             let mut refounding: Refounding = files::read_json(file, "a refounding")?;
             let new = refounding.draft(&steward.genesis()?)?;
             show(&refounding, &new)?;
-            // Agreed time never falls, and nothing but the drafter vouches for the tail's.
+            // Agreed time never falls by itself, and nothing but the drafter vouches for the tail's.
             ensure!(
                 refounding.tail.is_empty() || new.founded <= clock::wall().after(CLOCK_ERROR_MAX),
                 "nothing was signed. Its last decision is dated ahead of this machine's clock"
