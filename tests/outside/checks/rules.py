@@ -284,6 +284,8 @@ def against_the_rules(history, kinds):
         cites = kind not in ("lockout", "withdraw", "isolation")
         if cites and (entry.get("turbine"), entry.get("crew")) != turbines.meaning(entry):
             yield f"it is about {turbines.meaning(entry)}, and does not say so: {entry}"
+        if kind == "lock_off" and entry["status"] == "final" and entry.get("person") not in (None, *entry["signed_by"]):
+            yield f"it names another than the lock's owner: {entry}"
         is_granted_word = kind == "isolation" and entry["status"] == "final" and history.has_register
         if is_granted_word and entry["author"] != history.platform_of(entry["turbine"]):
             objection = "it is not the turbine's platform"
