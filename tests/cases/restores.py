@@ -349,6 +349,13 @@ def is_t1_safe(site):
     return "T1" in site.get("/v1/lockouts?stale=true", "p002")["safe_to_board"]
 
 
+def is_t1_retracted(site):
+    """In the order. A platform's silence, or its sign, would make T1 unsafe without that."""
+    situation = site.get("/v1/lockouts/T1?stale=true", "p002")
+    word = situation["lockout"]["isolation"]
+    return bool(word) and not word["isolated"] and not situation["safe_to_board"]
+
+
 def crew_aboard(site):
     site.found(4), site.level()
     lockout = site.grant("p002", kind="lockout", turbine="T1")
@@ -367,10 +374,10 @@ def retraction_on_a_slow_disk(site, flush_s):
             silent.append(round(time.monotonic() - began))
         time.sleep(2)
     said, answers = time.monotonic(), set()
-    while is_t1_safe(site) and time.monotonic() < said + 90:
+    while not is_t1_retracted(site) and time.monotonic() < said + 90:
         answers.add(retract_t1(site, 5)), time.sleep(1)
     took, permit = time.monotonic() - said, site.call("GET", "/v1/lockouts/T1/permit", node="p002")[0]
-    return not is_t1_safe(site), (f"status went unanswered at {silent} s. The plant said NOT isolated for {took:.0f} s and got {answers}. "
+    return is_t1_retracted(site), (f"status went unanswered at {silent} s. The plant said NOT isolated for {took:.0f} s and got {answers}. "
                                f"p002 then answers {permit} for a permit, and p001's status is {ask_briefly(site, 'GET', '/v1/status', None, 5)}")
 
 
@@ -384,16 +391,16 @@ def retraction_after_repeats(site, repeats):
     spoil_flushes(site, HANG)
     for _ in range(repeats):
         retract_t1(site, 0.02)
-    until("T1 to be unsafe", lambda: not is_t1_safe(site)), time.sleep(6)
+    until("T1 to be unsafe", lambda: is_t1_retracted(site)), time.sleep(6)
     last = [it for it in site.order("turbine=T1", "p002") if it["status"] == "final"][-1]
     word = site.verdict(site.propose("p002", kind="isolation", isolated=True, lockout=lockout, after=last["position"]), "p002")
     if not within(5, lambda: is_t1_safe(site)):
         raise streams.Unplayable(word)
     time.sleep(2)
     said, answer = time.monotonic(), retract_t1(site, 2)
-    is_heard = within(15, lambda: not is_t1_safe(site))
+    is_heard = within(15, lambda: is_t1_retracted(site))
     permit = site.call("GET", "/v1/lockouts/T1/permit", node="p002")[0]
-    within(90, lambda: not is_t1_safe(site))
+    within(90, lambda: is_t1_retracted(site))
     return bool(is_heard), f"NOT isolated got {answer}, p002 then answered {permit} for a permit, and T1 was safe for {time.monotonic() - said:.0f} s"
 
 
@@ -503,7 +510,7 @@ def start_on_a_bad_disk(site, spoil, mend):
     """`spoil` gives the command to start p001 under."""
     crew_aboard(site), site.end("p001")
     site.spawn("p001", [*spoil(), streams.BIN / "tidewatch", "run", "--dir", site.folder("p001")])
-    is_heard = within(60, lambda: retract_t1(site, 5) and not is_t1_safe(site))
+    is_heard = within(60, lambda: retract_t1(site, 5) and is_t1_retracted(site))
     if not is_heard:
         return False, f"T1 is still safe to board, and p001 last said: {site.log('p001').splitlines()[-1]}"
     time.sleep(12)
@@ -1281,7 +1288,9 @@ def refound_beside_a_failed_disk(site, drafter):
     tamper(site, "pwrite64", "error=EIO")
     until("the failure", lambda: site.call("POST", "/v1/decisions", dict(kind="lockout", turbine="T2"))[1].get("code") == "disk_failed")
     site.grant("p002", kind="dispatch", lockout=lockout, crew="C1")
-    until("the crew", lambda: "T1" in site.get("/v1/lockouts")["safe_to_board"])
+    dispatch = until("the crew", lambda: site.get("/v1/lockouts/T1")["lockout"]["dispatch"])["id"]
+    is_final = site.call("GET", f"/v1/decisions/{dispatch}")[1].get("status") == "final"
+    is_vouched = is_final or "T1" in site.get("/v1/lockouts")["safe_to_board"]
     site.end(*lost), site.start("p005"), until("p005", lambda: site.status("p005"))
     site.must("refound", "draft", "new.json", "--genesis", "fleet/genesis.json", "--lost", *lost, node=drafter)
     site.end(*survivors), site.end("strace")
@@ -1292,7 +1301,9 @@ def refound_beside_a_failed_disk(site, drafter):
         site.must("refound", "adopt", "new.json", "--dir", site.folder(name))
     site.start(*survivors), site.await_live(*survivors)
     live = site.get("/v1/lockouts/T1")
-    return "C1" in json.dumps(live), f"p001 had called T1 safe for C1 to board, and the new fleet has {'that' if 'C1' in json.dumps(live) else 'no'} crew there"
+    has_crew = "C1" in json.dumps(live)
+    said = f"p001 had called C1's dispatch final or safe: {is_vouched}. The new fleet has {'that' if has_crew else 'no'} crew there"
+    return not is_vouched and (has_crew or drafter != "p001"), said
 
 
 @case
@@ -1474,7 +1485,7 @@ def a_follower_whose_clock_was_fast_for_three_seconds(site):
     return follower_started_with(site, 86400)
 
 
-def signed_lockout_on_an_empty_disk(site, clock, may_refuse=False):
+def signed_lockout_on_an_empty_disk(site, clock):
     """Sam has worked at p004, and two days pass for the whole fleet. Then p004 gets a new disk."""
     founded = time.time()
     site.write_fleet(4, register=True), set_clocks(site, site.nodes, 0), start_with_clock(site, *site.nodes), site.await_live(*site.nodes)
@@ -1486,28 +1497,21 @@ def signed_lockout_on_an_empty_disk(site, clock, may_refuse=False):
     time.sleep(20), job(), job(), job()
     library = next(streams.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     os.environ.update(LD_PRELOAD=str(library), FAKETIME_TIMESTAMP_FILE=str(site.dir / "p001.clock"), FAKETIME_DONT_FAKE_MONOTONIC="1")  # Sam's own
-    set_clocks(site, site.nodes, later), time.sleep(15), site.await_live(*site.nodes), job()
+    site.end(*site.nodes), set_clocks(site, site.nodes, later), start_with_clock(site, *site.nodes)
+    time.sleep(15), site.await_live(*site.nodes), job()
     site.end("p004"), shutil.rmtree(site.folder("p004") / "data"), site.cut(["p004"])
     set_clocks(site, ["p004"], round(clock(founded, later) - time.time())), start_with_clock(site, "p004"), until("an answer", lambda: site.status("p004"))
     code, printed = site.command("lockout", "T042", *sam, "--wait", 1, node="p004")
+    if "Ask another node" not in printed or site.get("/v1/pending?stale=true", "p004")["pending"] != []:
+        return False, f"on an empty disk, a lockout exits {code}: {printed}"
+    site.heal(), site.await_live("p004")
+    code, printed = site.command("lockout", "T042", *sam, "--wait", 60, node="p004")
     del os.environ["LD_PRELOAD"]
-    if "its clock is not set" in printed:
-        return may_refuse and site.get("/v1/pending?stale=true", "p004")["pending"] == [], printed
-    if code != 4:
-        raise streams.Unplayable(printed)
-    [pending] = site.get("/v1/pending?stale=true", "p004")["pending"]
-    set_clocks(site, ["p004"], later), site.heal()
-    record = site.verdict(pending["id"], "p004")
-    return record["status"] == "final", f"the saved lockout is {record['status']}: {record['code']}, {record['detail']}"
+    return code == 0, f"once its node has been live, with the same clock, the lockout exits {code}: {printed}"
 
 
 @case
 def a_signed_lockout_on_an_empty_disk_with_an_unset_clock(site):
-    return signed_lockout_on_an_empty_disk(site, lambda founded, _: founded - 5 * 365 * 86400, may_refuse=True)
-
-
-@case
-def a_lockout_is_taken_on_an_empty_disk_with_an_unset_clock(site):
     return signed_lockout_on_an_empty_disk(site, lambda founded, _: founded - 5 * 365 * 86400)
 
 

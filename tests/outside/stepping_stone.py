@@ -37,7 +37,13 @@ PAUSE_S_MAX = 120
 MACHINE = "10.9.0.1"
 
 
-class GeoFleet(Fleet):
+class OldFleet(Fleet):
+    """Release 0.1.0 founds it, and has no signing page."""
+
+    pages = "--domain", "localhost"
+
+
+class GeoFleet(OldFleet):
     """Behind the lab's emulator of geostationary links, which tells nodes apart by their ports."""
 
     def __init__(self, programs, folder, record, count, has_register):
@@ -69,6 +75,10 @@ class GeoFleet(Fleet):
         rules += "udp sport > 9400 udp dport 7400-9400 drop\n" * bool(blocked and name == "late")
         chain = f"chain cut {{ type filter hook input priority 0\n{rules}}}"
         shell("nft", "-f", "-", input=f"table ip {name}\ndelete table ip {name}\ntable ip {name} {{\n{chain}\n}}\n")
+
+
+class OldTrial(Trial):
+    kind_of_fleet = OldFleet
 
 
 class GeoTrial(Trial):
@@ -217,7 +227,7 @@ def play(chosen, folder):
     record = Record()
     record.begin()
     record.note("site", name="upgrade", is_loaded=True)
-    trial = (GeoTrial if chosen.geo else Trial)(chosen, folder, record)
+    trial = (GeoTrial if chosen.geo else OldTrial)(chosen, folder, record)
     trial.load = LightLoad(trial.fleet, chosen.seed)
     try:
         for node in trial.fleet.members:
@@ -231,6 +241,24 @@ def play(chosen, folder):
     finally:
         trial.fleet.stop()
         record.save(folder / "record.jsonl.xz")
+    return record
+
+
+def in_todays_words(record):
+    """This release adds fields to some records, and words some refusals anew. In nothing else may a record differ."""
+    moved, old, new = set(), [], {}
+    for call in (call for call in record.of("call") if call.status == 200):
+        if call.path == "/v1/status" and call.answer["version"] not in ("0.1.0", "0.1.0+stepping.stone"):
+            moved.add(call.node)
+        is_record = call.path.startswith("/v1/decisions/") and call.answer.get("position") and "kind" in call.answer
+        entries = call.answer["entries"] if call.path.startswith("/v1/order") else [call.answer] if is_record else []
+        if call.node in moved:
+            new |= {entry["id"]: entry for entry in entries}
+        else:
+            old += entries
+    for entry in old:
+        today = new.get(entry["id"], entry)
+        entry |= today | entry | {"detail": today["detail"]}
     return record
 
 
@@ -251,7 +279,7 @@ def main():
         os.execvp("unshare", [*unshare, sys.executable, "-uB", *sys.argv, "--seed", str(chosen.seed)])
     folder = Path(tempfile.mkdtemp(prefix=f"upgrade-{chosen.seed}-"))
     print(f"Seed {chosen.seed}, {chosen.nodes} nodes, in {folder}")
-    clean = verdict.report(play(chosen, folder))
+    clean = verdict.report(in_todays_words(play(chosen, folder)))
     print(f"Seed {chosen.seed}: " + ("clean" if clean else f"NOT CLEAN. The record and the logs are in {folder}"))
     if clean:
         shutil.rmtree(folder)

@@ -3,7 +3,7 @@
 //! [`Node::step`] is given the time and one [`Input`], and answers with [`Effect`]s. It does no
 //! I/O, so the same code runs a platform and a simulated three-day cut.
 //!
-//! A proposal is signed and flushed (`node::proposing`), spreads to every node's `pool`, and is put
+//! A proposal is signed and flushed (`proposals`), spreads to every node's `pool`, and is put
 //! in an event by its author or a carrier, once `voting` has cleared that member to sign. The `rounds`
 //! make events and bring them to `agreement`, which reads winners off the DAG and has the ledger
 //! judge their payloads, for the `archive`.
@@ -22,7 +22,9 @@ mod neighbours;
 mod node;
 mod pool;
 pub mod presence;
+mod proposals;
 mod rounds;
+mod steady_clock;
 pub mod sync;
 mod tuning;
 mod voting;
@@ -37,9 +39,11 @@ pub use io::{
 };
 pub use log::{Record, Recovered, StartError, first_record};
 pub use node::{
-    Config, Contact, Contradiction, Isolation, Known, LeftOut, Node, ProposeError, State, Status,
+    ClockStep, Config, Contact, Contradiction, Isolation, Known, LeftOut, Node, State, Status,
 };
+pub use proposals::ProposeError;
 pub use rounds::Events;
+pub use steady_clock::Skew;
 pub use tidewatch_mesh::{Capacity, Lane};
 pub use tuning::Tuning;
 pub use voting::clearance::Fence;

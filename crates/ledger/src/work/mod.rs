@@ -5,7 +5,6 @@
 //! token stands where a person would.
 
 mod authority;
-mod retakes;
 mod retracting;
 
 use std::collections::BTreeSet;
@@ -15,20 +14,19 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 
-pub(crate) use self::retakes::Retakes;
 use self::retracting::EndedKeys;
-use crate::forwarded::Forwarded;
 use crate::ledger::time::{Fall, Settings};
 use crate::lockouts::{self, Lockouts};
-use crate::recalls::Recalls;
-use crate::repeats::Repeats;
-use crate::restoring::Restored;
-use crate::spent::Spent;
-use crate::withdrawn::Withdrawn;
+use crate::once::forwarded::Forwarded;
+use crate::once::repeats::Repeats;
+use crate::once::retakes::Retakes;
+use crate::once::spent::Spent;
+use crate::once::withdrawn::Withdrawn;
+use crate::refounding::restoring::Restored;
 use crate::{
     Aboard, Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold,
     Isolation, Lock, Lockout, Owner, PersonalKey, Proposal, ProvedDead, REFOUNDING_STEP, Refusal,
-    Register, Request, Restore, Retracted, Role, Scope, canonical, has_same_readings, is_same_name,
+    Register, Request, Restore, Retracted, Role, Scope, has_same_readings, is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -55,7 +53,6 @@ pub(crate) struct Work {
     pub retakes: Retakes,
     pub forwarded: Forwarded,
     pub repeats: Repeats,
-    pub recalls: Recalls,
     /// Those from which this one was refounded, oldest first.
     pub former_fleets: Vec<Hash>,
     /// The members that those refoundings gave up, until they are readmitted.
@@ -129,7 +126,6 @@ impl Work {
             retakes,
             forwarded,
             repeats,
-            recalls,
             former_fleets,
             lost,
             restored,
@@ -137,7 +133,7 @@ impl Work {
             older_grants,
             settings,
         } = self;
-        let judged = (spent, withdrawn, retakes, forwarded, repeats, recalls);
+        let judged = (spent, withdrawn, retakes, forwarded, repeats);
         (
             lockouts,
             offers,
@@ -526,10 +522,6 @@ impl Work {
                 }
                 if let Some(person) = grant.person() {
                     keeps_vessel(person, Register::vessel_of_person)?;
-                    let crew_in =
-                        |it: &Register| Some(canonical(it.person(person).ok()?.crew.as_ref()?));
-                    let stays = crew_in(before).is_none_or(|it| crew_in(&after) == Some(it));
-                    Flaw::InUse.unless(stays, person)?;
                 }
                 if let Some(person) = grant.owner.person() {
                     let stays = !amendment.remove_people.iter().any(|it| is_same_name(it, person));

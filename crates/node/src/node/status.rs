@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Epoch, Hash, MemberSet, Now, Round, Standing, Timestamp, Weight};
 use tidewatch_mesh::Reading;
 
-use super::Node;
+use super::{ClockStep, Node};
 
 /// A node that has moved on this recently is not cut off, even if it can't yet prove it is current.
 const MOVING: Duration = Duration::from_secs(5);
@@ -53,6 +53,7 @@ pub struct Status {
     pub history_missing: (u64, Duration),
     pub link: Reading,
     pub disk_failure: Option<String>,
+    pub clock_step: Option<ClockStep>,
 }
 
 impl Node {
@@ -92,6 +93,7 @@ impl Node {
             following: self.following.is_on(),
             fetching: self.sync.progress(),
             link: self.budget.reading().clone(),
+            clock_step: self.clock_step(now),
             disk_failure: self.log.failure.clone(),
             history_missing: self.sync.history_missing(self.budget.capacity().down_bits_s),
         }
@@ -141,7 +143,7 @@ impl Node {
         if state == State::CatchingUp || !self.rounds.progress.has_moved_within(now, MOVING) {
             return MemberSet::new();
         }
-        // Routes can only take away from the older round, since they fail whenever relays come and go.
+        // Routes are hearsay, so they only take away, and only from the older round.
         let recent = self.agreement.recent_signers().unwrap_or_default();
         recent.intersection(&self.mesh.reachable()).union(self.agreement.whole_round().signers)
     }
@@ -174,7 +176,8 @@ impl Node {
         let alone =
             self.neighbours.members().is_empty() && roster.weight(self.me) < roster.quorum();
         // Until then it knows of people on a turbine that its ledger may call free.
-        let is_whole = self.restores().next().is_none() && self.missing_rules().is_none();
+        let is_whole = self.proposals.forwarding.restores(self.ledger()).next().is_none()
+            && self.missing_rules().is_none();
         if self.freshness.is_current(now.uptime) && !alone && is_whole {
             State::Live
         } else if gaining || self.freshness.proven().is_none() {

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Hash, codec};
-use tidewatch_ledger::Request;
+use tidewatch_ledger::{Decision, Request};
 use tidewatch_node::archive::Task;
 use tidewatch_node::sync::Want;
 use tidewatch_node::wire::{Message, Response};
-use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, Ticket};
+use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, State, Ticket};
 use tidewatch_observed::{Chore, Output, Receipt, Update};
 
-use super::{Host, Process, Report, World};
+use super::{Host, Past, Process, Report, World};
 use crate::disk::Write;
 use crate::endpoint::Packet;
 
@@ -31,7 +31,26 @@ impl Host {
         let (clock, mut effects) = (self.clock(now), Vec::new());
         let idempotency = key.and_then(|key| Some(self.archive()?.recall(key)));
         let process = self.process.as_mut().filter(|process| !process.paused)?;
+        let (retracts, is_new) =
+            (matches!(request.decision, Decision::Retraction(_)), idempotency.is_none());
         let answer = process.node.propose(clock, request, idempotency, &mut effects);
+        let wrong = match answer {
+            Err(ProposeError::LostDisk) if retracts || self.past == Past::Kept => {
+                Some("turned away")
+            }
+            Ok(_) | Err(ProposeError::Refused(_))
+                if is_new && !retracts && self.past == Past::Lost =>
+            {
+                Some("answered")
+            }
+            _ => None,
+        };
+        if let Some(wrong) = wrong {
+            self.reports.push((
+                now,
+                Report::Broke(format!("by its disk, it should not have {wrong} a request")),
+            ));
+        }
         self.carry_out(now, effects, world);
         Some(answer)
     }
@@ -133,12 +152,17 @@ impl Host {
 
     fn feed(&mut self, now: Duration, inputs: Vec<Input>, world: &World) {
         let (clock, mut effects) = (self.clock(now), Vec::new());
-        let Some(Process { node, .. }) = &mut self.process else { return };
+        self.has_started_on_a_wrong_clock = self.has_started_on_a_wrong_clock();
+        let Some(Process { node, was_live, .. }) = &mut self.process else { return };
         for input in inputs {
             match self.liar.as_mut().map(|(_, step)| step).or(self.meddler.as_mut()) {
                 Some(step) => step(node, clock, input, &mut effects),
                 None => node.step(clock, input, &mut effects),
             }
+        }
+        *was_live = *was_live || node.state(clock) == State::Live;
+        if self.past == Past::Lost && node.has_been_live() {
+            self.past = Past::Unsure;
         }
         if self.lacks_slow_path {
             effects.retain(|effect| {
@@ -219,10 +243,18 @@ impl Host {
                     let done_at = now + world.flush_time + self.disk_lag;
                     self.observed_log.write(Write::Flush { ticket: Ticket::default(), done_at });
                 }
-                Output::Disk(Chore::Roll { opening, .. }) => {
-                    self.observed_log.write(Write::Rewrite(opening));
+                Output::Disk(Chore::Roll { closed, opening }) => {
+                    self.observed_log.write(Write::Roll(closed, opening));
                 }
-                // A simulated disk keeps no closed segments to answer from.
+                Output::Errand(errand) => {
+                    let done = self.history.run(errand, self.member, &mut self.observed_log.closed);
+                    let (uptime, mut outputs) = (self.clock(now).uptime, Vec::new());
+                    if let Some(Process { replica, .. }) = &mut self.process {
+                        replica.done(uptime, done, &mut outputs);
+                    }
+                    self.serve_replica(now, outputs, world);
+                }
+                // No simulated client asks for history.
                 Output::Question(_) => {}
                 Output::Saved(receipt) => self.reports.push((now, Report::Written(receipt))),
             }
