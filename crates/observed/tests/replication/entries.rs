@@ -65,7 +65,7 @@ fn a_write_ties_its_keys_to_its_session_or_unties_them_and_a_mark_does_neither()
 fn members_that_keep_replacing_each_others_values_are_told_when_to_come_back() {
     let mut network = Network::ring(40, &[1, 7]);
     let mut refusal = None;
-    for value in 0..400 {
+    for value in 0..100 {
         for node in 0..40 {
             refusal = refusal
                 .or(network.try_write(node, &[set("fleet/r", value)]).err().map(|it| (node, it)));

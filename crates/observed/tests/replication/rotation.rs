@@ -109,7 +109,7 @@ fn outlast_a_retired_keys_branches_of(streams: usize) {
         snapshots.partition(|it| it.manifest().vector.reached(successor) > 0);
     bring_in(&mut network, own);
     assert!(streams < STARTS_MAX || network.nodes[2].replica.view().roots().count() > BRANCHES_MAX);
-    bring_in(&mut network, of_successor);
+    of_successor.into_iter().for_each(|it| bring_in(&mut network, vec![it]));
 
     for value in [3, 4] {
         assert_eq!(network.read(2, "p001/r"), register(value - 1));

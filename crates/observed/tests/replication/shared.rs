@@ -118,6 +118,8 @@ fn a_tombstone_outlasts_its_authors_lost_knowledge_of_the_insertion() {
     let log = tidewatch_observed::record::thin(network.nodes[1].disk.log.clone(), id(1));
     network.link(Vec::new());
     network.restart_on(1, Disk { log, ..Disk::default() });
+    // It drops no tombstone until it has been live for a while.
+    network.run(20.0);
     network.write(1, &[insert("fleet/s", "y")]);
     network.link(vec![(0, 1), (1, 2)]);
     network.settle(all, 20);

@@ -99,6 +99,18 @@ fn what_is_written_after_a_branch_has_used_its_starts_stands_over_it_whatever_th
 }
 
 #[test]
+fn a_node_that_has_caught_up_keeps_the_trace_of_what_it_removes_from_such_a_branch() {
+    let mut network = after_full_branches(1);
+    // That start found no record of the one before, and so keeps all its traces for a month.
+    network.nodes[0].clock_ahead = Duration::from_secs(31 * 24 * 3600);
+    network.run(20.0);
+    network.write(0, &[crate::remove("p001/s", "a"), crate::delete("p001/r")]);
+    network.run(20.0);
+    let expected = [crate::elements(&[]), None, crate::counter(1)].map(crate::sure);
+    assert_eq!(["p001/s", "p001/r", "p001/n"].map(|key| network.shown(0, key)), expected);
+}
+
+#[test]
 fn after_25_000_starts_under_one_key_a_node_asks_for_a_new_one_and_then_takes_writes() {
     let mut network = after_full_branches(6);
     let refusal = network.try_write(0, &set(1)).unwrap_err();
