@@ -111,12 +111,13 @@ fn a_tombstone_outlasts_its_authors_lost_knowledge_of_the_insertion() {
     network.write(0, &[insert("fleet/s", "x")]);
     network.link(vec![(0, 1)]);
     network.settle(|node| node < 2, 10);
+    // Its inserter does not hear of it, and so keeps the element.
+    network.link(Vec::new());
     network.write(1, &[remove("fleet/s", "x")]);
     network.run(30.0);
 
     // Its own records are all that is left of its disk.
     let log = tidewatch_observed::record::thin(network.nodes[1].disk.log.clone(), id(1));
-    network.link(Vec::new());
     network.restart_on(1, Disk { log, ..Disk::default() });
     // It drops no tombstone until it has been live for a while.
     network.run(20.0);
