@@ -9,7 +9,7 @@ For values it marked each key stale. Both went wrong in the same way.
   turbine was switched false and true again.
 - A bridge that is dead, stuck or cut off writes nothing. So its values stayed `good`, and those with no time for ever.
 - To mark a key, a bridge must know of it. After a lost disk it didn't, so it scanned the node every 15 s, kept a list of keys
-  in `pki`, and kept nulls in a file until the node had caught up (`gone.rs` and `down.rs`, 214 lines, and 100 in `writer.rs`).
+  in `pki`, and kept nulls in a file until the node had caught up (`gone.rs` and `down.rs`, 214 lines, and their part of `writer.rs`).
 - A controller that died behind a living broker was never noticed.
 
 ## What we chose

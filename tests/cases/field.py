@@ -194,6 +194,31 @@ def opcua_clock_that_began_in_1601(site):
 
 
 @case
+def opcua_server_with_no_clock(site):
+    """It dates everything, its channel's token too, by the null time."""
+
+    async def undate(turbine):
+        from asyncua.common import connection
+        from asyncua.server import uaprocessor
+
+        class Null(datetime.datetime):
+            now = classmethod(lambda *_: datetime.datetime(1601, 1, 1, tzinfo=datetime.UTC))
+
+        send = uaprocessor.UaProcessor.send_response
+
+        def send_undated(processor, handle, sequence, response, *rest, **named):
+            response.ResponseHeader.Timestamp = Null.now()
+            return send(processor, handle, sequence, response, *rest, **named)
+
+        connection.datetime, uaprocessor.UaProcessor.send_response = Null, send_undated
+
+    was_read, said = is_read(site, adapt=undate)
+    time.sleep(20)
+    sessions = site.log("opcua").count("subscribed")
+    return was_read and sessions == 1, f"in {sessions} sessions, {said} {last_complaint(site)}"
+
+
+@case
 def opcua_chain(site):
     async def send_chain(turbine):
         set_up = turbine.server._setup_server_nodes

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use serde_json::json;
 use tidewatch_observed::state::Flaw;
 use tidewatch_observed::state::limits::{TEXT_BYTES_MAX, UNIT_BYTES_MAX};
@@ -451,6 +451,7 @@ impl Writer {
 
     /// The ticket for a first try.
     fn await_ticket(&self) -> String {
+        let mut backoff = Backoff::of("saving");
         loop {
             if let Some(ticket) = self.ticket().clone() {
                 return ticket;
@@ -458,7 +459,8 @@ impl Writer {
             let status: Status = persist(|| self.node.get("/v1/status"));
             match status.observed_ticket.zip(status.observed_memory) {
                 Some((ticket, memory)) => self.note_answer(ticket, memory),
-                None => thread::sleep(LOOK_EVERY),
+                None => backoff
+                    .back_off(anyhow!("the node is reading its log, or is of an older release")),
             }
         }
     }
