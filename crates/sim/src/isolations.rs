@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewatch_fleet::MemberId;
 use tidewatch_ledger::{Decision, Lockout, Request, Retracted};
 use tidewatch_node::presence::{Listened, Report};
 
@@ -39,12 +40,15 @@ pub struct Isolations {
 struct Site {
     turbine: String,
     host: usize,
+    member: MemberId,
     is_isolated: bool,
     /// It has turned to "not isolated", and no node has taken that.
     owes_retraction: bool,
     /// None for a turbine whose operator gives its word by hand.
     bridge: Option<Bridge>,
-    /// The last moment at which it was isolated, and all was there to tell if it had not been.
+    /// The last moment at which it was isolated, and its bridge was there to hear if it had not been.
+    heard_at: Duration,
+    /// The last such moment that its host can have been told of.
     known_at: Duration,
     ask_at: Duration,
     /// The lost disks of its host that its operator has made sure of the turbine after.
@@ -65,14 +69,17 @@ impl Isolations {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let site = |number| {
             let honest = fleet.hosts.iter().filter(|it| it.is_honest());
+            let host = honest.choose(&mut rng).map_or(0, |it| it.index);
             let heard = (Duration::ZERO, false);
             let bridge = Bridge { is_running: true, is_plant_there: true, connection: 0, heard };
             Site {
                 turbine: format!("W{number}"),
-                host: honest.choose(&mut rng).map_or(0, |it| it.index),
+                host,
+                member: fleet.hosts[host].member,
                 is_isolated: true,
                 owes_retraction: false,
                 bridge: (number > 0).then_some(bridge),
+                heard_at: Duration::ZERO,
                 known_at: Duration::ZERO,
                 ask_at: Duration::ZERO,
                 disks_lost: 0,
@@ -101,8 +108,9 @@ impl Isolations {
                     return Err(Violation::SafeOnSilence { host: host.index, turbine, since });
                 }
                 self.safe += usize::from(is_safe);
-                self.tempted +=
-                    usize::from(is_unknown && site.lockout_at(host).is_some_and(stands));
+                self.tempted += usize::from(
+                    is_unknown && site.lockout_at(host).is_some_and(|it| site.stands(it)),
+                );
             }
         }
         Ok(())
@@ -158,8 +166,12 @@ impl Site {
                 bridge.heard = (now, self.is_isolated);
             }
         }
-        if self.is_isolated && is_heard && fleet.hosts[self.host].node().is_some() {
-            self.known_at = now;
+        if self.is_isolated && is_heard {
+            self.heard_at = now;
+        }
+        let is_told = self.bridge.as_ref().map_or(self.is_isolated, |it| it.is_running);
+        if is_told && fleet.hosts[self.host].node().is_some() {
+            self.known_at = self.heard_at;
         }
         let retraction = Decision::Retraction(Retracted::Turbine(self.turbine.clone()));
         if self.owes_retraction && is_heard {
@@ -173,7 +185,7 @@ impl Site {
             self.ask_at = now + RETRY_AFTER;
             let is_taken = fleet.propose(self.host, Request::by(TOKEN, decision));
             if matches!(is_taken, Some(Ok(_)))
-                && self.lockout_at(&fleet.hosts[self.host]).is_some_and(stands)
+                && self.lockout_at(&fleet.hosts[self.host]).is_some_and(|it| self.stands(it))
             {
                 self.disks_lost = fleet.hosts[self.host].disks_lost;
             }
@@ -206,9 +218,9 @@ impl Site {
         }
         let source = match &self.bridge {
             _ if !self.is_isolated || self.owes_retraction => return None,
-            None if stands(&live) && self.disks_lost == host.disks_lost => return None,
+            None if self.stands(&live) && self.disks_lost == host.disks_lost => return None,
             None => None,
-            Some(it) if stands(&live) || !it.is_running || !it.heard.1 => return None,
+            Some(it) if self.stands(&live) || !it.is_running || !it.heard.1 => return None,
             Some(it) => {
                 let word = (Some(lockout), self.turbine.as_str());
                 Some(host.node_mut()?.take_plants_word(clock, word, it.connection)?)
@@ -224,13 +236,11 @@ impl Site {
     /// Whether or not that host is live, which only makes the rule stricter.
     fn is_safe_at(&self, host: &Host, now: Duration) -> bool {
         let both = host.node().zip(self.lockout_at(host));
-        // Another's crew may be sent before any word, and a fleet with no register then asks for none.
-        both.is_some_and(|(node, live)| {
-            live.isolation.is_some() && node.boardable(host.clock(now))(live)
-        })
+        // With no register a crew may be sent before any word, and a liar may give a word of its own.
+        both.is_some_and(|(node, live)| self.stands(live) && node.boardable(host.clock(now))(live))
     }
-}
 
-fn stands(lockout: &Lockout) -> bool {
-    lockout.isolation.as_ref().is_some_and(|word| word.isolated)
+    fn stands(&self, lockout: &Lockout) -> bool {
+        lockout.isolation.as_ref().is_some_and(|word| word.isolated && word.by == self.member)
+    }
 }
