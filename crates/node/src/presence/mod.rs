@@ -125,7 +125,9 @@ pub(crate) struct Presence {
     contacts: Contacts,
     duties: Duties,
     following: Following,
-    look_at: Duration,
+    looked_at: Duration,
+    /// A bridge has spoken since.
+    has_news: bool,
     live_since: Option<Duration>,
     following_since: Option<Duration>,
     /// The lockouts whose sources are not heard, and since when.
@@ -168,7 +170,7 @@ impl Presence {
 
     /// For a change that the next tick should sign.
     pub fn bridges(&mut self) -> &mut Bridges {
-        self.look_at = Duration::ZERO;
+        self.has_news = true;
         &mut self.bridges
     }
 
@@ -179,12 +181,12 @@ impl Presence {
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
-        now >= self.look_at
+        self.has_news || now >= self.looked_at + LOOK_EVERY
     }
 
     pub fn look(&mut self, world: &World, pending: Pending) -> Vec<Output> {
         let (now, mut out, rng) = (world.now, Vec::new(), &mut self.draw());
-        self.look_at = now + LOOK_EVERY;
+        (self.looked_at, self.has_news) = (now, false);
         self.live_since = self.live_since.or(Some(now)).filter(|_| world.is_live);
         self.following_since = self.following_since.or(Some(now)).filter(|_| world.is_following);
         self.duties.follow(world.ledger);
@@ -421,7 +423,7 @@ impl Presence {
         }
         match self.words.binary_search_by_key(&lockout.into(), |it| it.0) {
             // What it heard before a pause is no longer so.
-            _ if now > self.look_at + DELAY_MAX && self.look_at > Duration::ZERO => Said::Nothing,
+            _ if now > self.looked_at + DELAY_MAX => Said::Nothing,
             Ok(at) => self.words[at].1.map_or_else(Said::Doubt, |_| Said::Stands),
             Err(_) => Said::NotYet,
         }
