@@ -267,7 +267,8 @@ fn a_repeat_that_is_older_than_the_ledgers_keys_is_not_refused_while_its_entry_i
     // It can't tell a new key from one that it has lost.
     fresh.propose(&lockout("T0")).problem(503, "history_missing");
     plain.propose(&lockout("T0")).problem(409, "turbine_locked");
-    fresh.propose(&lockout("T9999")).expect(202);
+    fresh.propose(&lockout("T9999")).problem(503, "history_missing");
+    plain.grant(lockout("T9999"));
     plain
         .propose(&json!({"kind": "withdraw", "decision": first["id"]}))
         .problem(503, "history_missing");
