@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Height, Now, Round};
+use tidewatch_mesh::Owed;
 use tidewatch_order::SERVED_ROUNDS;
 
 use super::Node;
@@ -29,6 +30,8 @@ pub(super) struct Lag {
     pub least_gap: Option<Round>,
     /// When this node was last *adrift*: behind its neighbours, or long without a new round.
     pub adrift_at: Option<Duration>,
+    /// What it is waiting for, as the transport was last told.
+    pub owed: Owed,
 }
 
 impl Node {

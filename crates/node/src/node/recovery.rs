@@ -58,7 +58,6 @@ impl Node {
             witness: Witness::load(&archive),
             vouching: Default::default(),
             presence: Presence::start(archive.kept(Key::Ties), now.wall, seed),
-            owed: Default::default(),
             sync: Syncer::new(trust),
             rounds: Rounds::new(now, me, tuning.clone()),
             lag: Default::default(),

@@ -39,8 +39,8 @@ impl Node {
         for (peer, bytes) in self.sync.owed().chain(self.rounds.owed()) {
             *owed.bytes.entry(peer).or_default() += bytes;
         }
-        if owed != self.owed {
-            self.owed = owed.clone();
+        if owed != self.lag.owed {
+            self.lag.owed = owed.clone();
             out.push(Effect::Expect(owed));
         }
     }
