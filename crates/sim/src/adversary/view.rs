@@ -80,8 +80,9 @@ impl View {
         }
         let tree = Tree::of(&codec::decode::<Message>(bytes).ok()?);
         let variants = tree.kind();
-        self.kinds.insert(bytes[..variants.len()].to_vec(), variants.join("."));
-        Some(variants.join("."))
+        self.kinds
+            .insert(bytes[..variants.len()].to_vec(), variants.join(".").replace("Rounds.", ""));
+        Some(variants.join(".").replace("Rounds.", ""))
     }
 }
 
