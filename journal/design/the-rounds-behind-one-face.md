@@ -7,8 +7,6 @@ Eleven files of the crate imported each other in a circle.
 It reads winners from `Decided`, and asks its few questions of the DAG through `agreement/views.rs`. Clearance and the roll call stay outside, since they prevent double signing under any rule.
 `Witness` owns the eight fields about forks, and `Proposals` owns saving and forwarding. Each has tests that need no fleet.
 
-Its ten messages are nested as `Message::Rounds`, for a byte more on each. Liars and tests make them with a few builders on `Message`.
-
 **How we know that it was a pure move.** `swarm --fingerprints` hashes every message and log record of every host, with its time. On 150 seeds without liars and 150 with, the fingerprints were the same
 before (2e002c5b) and after (c93bf9cd). All simulated.
 

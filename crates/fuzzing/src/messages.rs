@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewatch_fleet::{MemberId, MemberSet, Purpose, Timestamp, codec, trial};
 use tidewatch_node::archive::{Excerpt, Packed, Stretch};
 use tidewatch_node::sync::{Answer, BOOTSTRAP, Want};
-use tidewatch_node::wire::{Draft, Message, Note, Response, RoundMessage};
+use tidewatch_node::wire::{Draft, Message, Note, Response};
 use tidewatch_node::{Effect, Input, Recovered};
 use tidewatch_observed::history::Query;
 use tidewatch_observed::state::delta::Delta;
@@ -154,9 +154,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 fn as_the_liars(bytes: &[u8]) -> Vec<Vec<u8>> {
     let mut message = codec::decode(bytes).expect("honest nodes sent it");
     match &mut message {
-        Message::Rounds(
-            RoundMessage::Events(bundle) | RoundMessage::Response(Response { bundle, .. }),
-        ) => {
+        Message::Events(bundle) | Message::Response(Response { bundle, .. }) => {
             let (crypto, key) = (&REHEARSAL.crypto, trial::member_key(LIAR.index()));
             let sign = |draft: &Draft| {
                 crypto.sign_sum(&key, LIAR, Purpose::Event, bundle.height, draft.hash).into_inner()

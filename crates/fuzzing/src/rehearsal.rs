@@ -221,7 +221,7 @@ impl Rehearsal {
 /// The events of a record, with their payload whole, so that a node needs to ask for nothing more.
 fn as_messages(record: &[u8]) -> Vec<Vec<u8>> {
     let Ok(Record::Events(Events(bundle))) = codec::decode(record) else { return Vec::new() };
-    vec![codec::encode(&Message::events(bundle))]
+    vec![codec::encode(&Message::Events(bundle))]
 }
 
 fn connected(peer: u16) -> Input {

@@ -6,7 +6,7 @@ use rand::Rng;
 use tidewatch_fleet::{
     Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Round, Signature, codec,
 };
-use tidewatch_node::wire::{Answer, Bundle, Call, Crowd, Message, Note, RoundMessage, Word};
+use tidewatch_node::wire::{Answer, Bundle, Call, Crowd, Message, Note, Word};
 use tidewatch_node::{Config, Input, Lane};
 
 use crate::Step;
@@ -29,7 +29,7 @@ pub(crate) struct Padder {
 
 impl Lie for Padder {
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, mut message: Message) {
-        if let Message::Rounds(RoundMessage::Events(own)) = &mut message
+        if let Message::Events(own) = &mut message
             && stage.is_own(own)
             && self.spent_until < stage.now.uptime + Duration::from_secs(1)
         {
@@ -74,7 +74,7 @@ impl Lie for Forerunner {
             let (Config { crypto, key, .. }, height) = (stage.config, self.signed);
             let sum = crypto.sign_sum(key, stage.me(), Purpose::Event, height, Hash::ZERO);
             let event = Bundle { height, sums: vec![sum.into_inner()], drafts: Vec::new() };
-            let (event, mesh) = (Message::events(event), stage.node.mesh());
+            let (event, mesh) = (Message::Events(event), stage.node.mesh());
             for relay in mesh.partners().intersection(mesh.neighbours()).iter() {
                 stage.send(relay, Lane::Control, &event);
             }

@@ -64,7 +64,7 @@ impl Lie for Requests {
                 1..8 => {
                     Message::Request(vec![sync::Want::Certificate { above: Height::default() }])
                 }
-                8..16 => Message::want(Want {
+                8..16 => Message::Want(Want {
                     height,
                     wanted: Wanted::Authors(voters.clone()),
                     known: MemberSet::new(),
@@ -74,7 +74,7 @@ impl Lie for Requests {
                 _ => {
                     let authors =
                         voters.iter().choose_multiple(stage.rng, 24).into_iter().collect();
-                    Message::want(Want {
+                    Message::Want(Want {
                         height,
                         wanted: Wanted::Authors(authors),
                         known: MemberSet::new(),

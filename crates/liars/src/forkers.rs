@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_fleet::{Height, MemberId};
 use tidewatch_ledger::{Decision, Lockout, UnverifiedProposal};
-use tidewatch_node::wire::{
-    Bundle, Comparison, Draft, Message, Note, PackedItem, Response, RoundMessage,
-};
+use tidewatch_node::wire::{Bundle, Comparison, Draft, Message, Note, PackedItem, Response};
 use tidewatch_node::{Item, Lane};
 
 use crate::stage::{Lie, Stage, side};
@@ -52,25 +50,24 @@ impl Lie for Forker {
 
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         match &message {
-            Message::Rounds(RoundMessage::Events(own))
+            Message::Events(own)
                 if stage.is_own(own) && self.branches.contains_key(&own.height) =>
             {
                 let branch = self.branches[&own.height][side(peer) as usize].clone();
-                stage.send(peer, lane, &Message::events(branch));
+                stage.send(peer, lane, &Message::Events(branch));
             }
             // These would show its node's own event beside the branches.
-            Message::Rounds(
-                RoundMessage::Events(bundle) | RoundMessage::Response(Response { bundle, .. }),
-            ) if bundle.height.round > 0
-                && bundle.sums.iter().any(|sum| sum.signers().contains(stage.me())) => {}
-            Message::Rounds(RoundMessage::LastRounds(_)) => {}
+            Message::Events(bundle) | Message::Response(Response { bundle, .. })
+                if bundle.height.round > 0
+                    && bundle.sums.iter().any(|sum| sum.signers().contains(stage.me())) => {}
+            Message::LastRounds(_) => {}
             // It offers proof against everyone, and gives none.
-            Message::Rounds(RoundMessage::Forks(epoch, _)) => {
+            Message::Forks(epoch, _) => {
                 let offer = Comparison::Offer(
                     stage.frontier().round,
                     stage.node.ledger().roster().voters(),
                 );
-                stage.send(peer, lane, &Message::Rounds(RoundMessage::Forks(*epoch, offer)));
+                stage.send(peer, lane, &Message::Forks(*epoch, offer));
             }
             // Its own node is honest, and would turn it in.
             Message::Note(Note::Proposal(proposal)) | Message::Backlog(proposal)
@@ -99,7 +96,7 @@ impl Lie for Bomber {
         let variant = |serial| {
             let mut draft = draft.clone();
             draft.body.time.0 += 1 + u64::from(stage.me().0) * BOMB_VARIANTS + serial;
-            Message::events(stage.sign(draft))
+            Message::Events(stage.sign(draft))
         };
         let mut variants: Vec<_> = (0..BOMB_VARIANTS).map(variant).collect();
         for peer in stage.node.mesh().neighbours().clone().iter() {

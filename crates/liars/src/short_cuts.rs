@@ -11,7 +11,7 @@ use tidewatch_fleet::{
     SignedClaim, Timestamp,
 };
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
-use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem, RoundMessage};
+use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem};
 use tidewatch_node::{Item, Lane, Payload, State};
 use tidewatch_order::{Body, Hint, parents_digest};
 
@@ -57,7 +57,7 @@ fn show_to_halves(stage: &mut Stage, mut events: [Bundle; 2]) {
         let row = mesh.grid().lines_of(me).take(1).flat_map(|row| mesh.grid().relays(row));
         row.filter(|&relay| relay != me).collect()
     };
-    for (peer, event) in told.into_iter().zip(events.map(Message::events).iter().cycle()) {
+    for (peer, event) in told.into_iter().zip(events.map(Message::Events).iter().cycle()) {
         stage.send(peer, Lane::Control, event);
     }
 }
@@ -125,7 +125,7 @@ impl Hinter {
     fn spread(stage: &mut Stage, mut bundle: Bundle) {
         let named = vec![(stage.me(), Hash::ZERO)];
         bundle.drafts.iter_mut().for_each(|draft| draft.hint.named.clone_from(&named));
-        let message = Message::events(bundle);
+        let message = Message::Events(bundle);
         for peer in stage.node.mesh().neighbours().clone().iter() {
             stage.send(peer, Lane::Express, &message);
         }
@@ -184,9 +184,7 @@ impl Lie for Hinter {
 
     fn hear(&mut self, stage: &mut Stage, peer: MemberId, message: Message) {
         match message {
-            Message::Rounds(RoundMessage::Events(bundle))
-                if Some(bundle.height) == self.above_fork() =>
-            {
+            Message::Events(bundle) if Some(bundle.height) == self.above_fork() => {
                 Hinter::spread(stage, bundle)
             }
             message => stage.hear_after(Duration::ZERO, peer, &message),

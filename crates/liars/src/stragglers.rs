@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use tidewatch_fleet::{Height, MemberId};
 use tidewatch_node::Lane;
 use tidewatch_node::sync::{Answer, Want};
-use tidewatch_node::wire::{Message, RoundMessage, Summary};
+use tidewatch_node::wire::{Message, Summary};
 
 use crate::stage::{Lie, Stage};
 
@@ -33,16 +33,14 @@ impl Lie for Dribbler {
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         let is_tardy = stage.me().0.is_multiple_of(2);
         let delay = match &message {
-            Message::Rounds(
-                RoundMessage::Response(_) | RoundMessage::RoundSent(_) | RoundMessage::Whole(_),
-            ) if is_tardy => TARDY,
-            Message::Rounds(RoundMessage::Response(it)) => {
+            Message::Response(_) | Message::RoundSent(_) | Message::Whole(_) if is_tardy => TARDY,
+            Message::Response(it) => {
                 if self.begun.insert(peer, it.bundle.height) == Some(it.bundle.height) {
                     return;
                 }
                 PROMPT
             }
-            Message::Rounds(RoundMessage::RoundSent(_) | RoundMessage::Whole(_)) => {
+            Message::RoundSent(_) | Message::Whole(_) => {
                 self.begun.remove(&peer);
                 PROMPT
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Weight};
 use tidewatch_ledger::Decision;
-use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem, Response, RoundMessage};
+use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem, Response};
 use tidewatch_node::{Item, Lane};
 
 use crate::Step;
@@ -35,10 +35,9 @@ impl Lie for Censor {
     fn hear(&mut self, stage: &mut Stage, peer: MemberId, message: Message) {
         match message {
             Message::Note(Note::Proposal(_)) | Message::Backlog(_) | Message::OfferNotes(_) => {}
-            Message::Rounds(
-                RoundMessage::Events(ref bundle)
-                | RoundMessage::Response(Response { ref bundle, .. }),
-            ) if carries_proposals(bundle) => {
+            Message::Events(ref bundle) | Message::Response(Response { ref bundle, .. })
+                if carries_proposals(bundle) =>
+            {
                 stage.hear_after(LOOK_AWAY, peer, &message);
             }
             _ => stage.hear_after(Duration::ZERO, peer, &message),
@@ -48,9 +47,8 @@ impl Lie for Censor {
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         match message {
             Message::Note(Note::Proposal(_)) | Message::Backlog(_) | Message::OfferNotes(_) => {}
-            Message::Rounds(
-                RoundMessage::Events(bundle) | RoundMessage::Response(Response { bundle, .. }),
-            ) if carries_proposals(&bundle) && !stage.is_own(&bundle) => {}
+            Message::Events(bundle) | Message::Response(Response { bundle, .. })
+                if carries_proposals(&bundle) && !stage.is_own(&bundle) => {}
             _ => stage.send(peer, lane, &message),
         }
     }
@@ -99,9 +97,7 @@ impl Lie for Straddler {
 
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         let mut due = Duration::ZERO;
-        if let Message::Rounds(
-            RoundMessage::Events(bundle) | RoundMessage::Response(Response { bundle, .. }),
-        ) = &message
+        if let Message::Events(bundle) | Message::Response(Response { bundle, .. }) = &message
             && bundle.sums.iter().any(|sum| sum.signers().contains(stage.me()))
         {
             due = self.own.get(&bundle.height).map_or(due, |&(due, _)| due);
@@ -117,9 +113,9 @@ pub(crate) struct Scatterer;
 impl Lie for Scatterer {
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         match &message {
-            Message::Rounds(RoundMessage::Response(_)) => {}
-            Message::Rounds(RoundMessage::Events(_)) if stage.rng.random() => {}
-            Message::Rounds(RoundMessage::Events(_)) => {
+            Message::Response(_) => {}
+            Message::Events(_) if stage.rng.random() => {}
+            Message::Events(_) => {
                 let delay = SCATTER_MAX.mul_f32(stage.rng.random());
                 stage.send_after(delay, peer, lane, &message);
             }

@@ -1,7 +1,7 @@
 //! What neighbours say to each other.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Height, MemberId, MemberSet, Now, Sum, codec};
+use tidewatch_fleet::{Epoch, Height, MemberId, MemberSet, Now, Sum, codec};
 use tidewatch_ledger::UnverifiedProposal;
 use tidewatch_mesh::{Budget, Class, PACKET_OVERHEAD_BYTES};
 use tidewatch_observed::Envelope;
@@ -10,15 +10,19 @@ pub use crate::agreement::payload::Marker;
 pub use crate::pool::{Note, NoteId};
 pub use crate::presence::message as presence;
 pub use crate::rounds::message::{
-    Branch, Bundle, Comparison, Draft, PackedItem, Response, RoundMessage, Rumour, Sought, Want,
-    Wanted,
+    Branch, Bundle, Comparison, Draft, PackedItem, Response, Rumour, Sought, Want, Wanted,
 };
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 use crate::{Effect, Lane, Skew, sync};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    Rounds(RoundMessage),
+    /// The sender's own event, a line's sum, or a sum that no event cites. Each holds as it is.
+    Events(Bundle),
+    Want(Want),
+    Response(Response),
+    /// The sender's own, those of a line, or some to a checkpoint that differs from the sender's.
+    Attestations(Sum),
     Summary(Summary),
     Note(Note),
     /// Notes that are overdue, in case the neighbour missed them.
@@ -27,9 +31,19 @@ pub enum Message {
     Answer(sync::Want, sync::Answer),
     Mesh(tidewatch_mesh::Message),
     Observed(Envelope),
+    /// The signatures of the last rounds that the sender held before an absence.
+    LastRounds(Vec<Sum>),
     /// A proposal that was asked for, and has been pending too long to be hurried on.
     Backlog(UnverifiedProposal),
+    Forks(Epoch, Comparison),
+    Orphans(Height, Rumour),
+    /// It follows the last response to a [`Wanted::Round`].
+    RoundSent(Height),
     Presence(presence::Message),
+    /// From a node that has long been without a new round. It is answered once, by `Whole`.
+    WantWhole(Height, Sought),
+    /// Events with nothing left out: every proposal, every parent's hash, and sums that hold as they are.
+    Whole(Bundle),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.
@@ -52,54 +66,25 @@ pub struct Summary {
 }
 
 impl Message {
-    pub fn events(bundle: Bundle) -> Message {
-        Message::Rounds(RoundMessage::Events(bundle))
-    }
-
-    /// Signatures on events of one round, without their bodies.
-    pub fn sums(height: Height, sums: Vec<Sum>) -> Message {
-        Message::events(Bundle { height, sums, drafts: Vec::new() })
-    }
-
-    pub fn attestations(sum: Sum) -> Message {
-        Message::Rounds(RoundMessage::Attestations(sum))
-    }
-
-    pub fn want(want: Want) -> Message {
-        Message::Rounds(RoundMessage::Want(want))
-    }
-
-    pub fn response(response: Response) -> Message {
-        Message::Rounds(RoundMessage::Response(response))
-    }
-
-    /// The events that it pushes, or answers a want with.
-    pub fn bundle(&self) -> Option<&Bundle> {
-        match self {
-            Message::Rounds(
-                RoundMessage::Events(bundle) | RoundMessage::Response(Response { bundle, .. }),
-            ) => Some(bundle),
-            _ => None,
-        }
-    }
-
     /// Whether its receiver would pass it on.
     pub(crate) fn is_for_members_only(&self) -> bool {
-        match self {
-            Message::Rounds(message) => message.has_events(),
-            Message::Backlog(_) => true,
-            message => message.is_push(),
-        }
+        matches!(
+            self,
+            Message::Events(_)
+                | Message::Response(_)
+                | Message::Note(_)
+                | Message::Backlog(_)
+                | Message::Presence(presence::Message::Sign(_))
+                | Message::Whole(_)
+        )
     }
 
     /// Whether it is of a kind that flows to every node unasked.
     pub(crate) fn is_push(&self) -> bool {
-        match self {
-            Message::Rounds(message) => message.is_push(),
-            message => {
-                matches!(message, Message::Note(_) | Message::Presence(presence::Message::Sign(_)))
-            }
-        }
+        matches!(
+            self,
+            Message::Events(_) | Message::Note(_) | Message::Presence(presence::Message::Sign(_))
+        )
     }
 }
 

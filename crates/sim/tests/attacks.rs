@@ -58,7 +58,7 @@ fn events_taken(payload_bytes: usize) -> Result<BTreeSet<bool>, Violation> {
                 let payload = vec![marker.clone(); payload_bytes / codec::encoded_len(&marker)];
                 let event = signed_by(&crypto, liar, &draft, payload);
                 unsigned.insert(event.drafts[0].hash);
-                let bytes = codec::encode(&Message::events(event));
+                let bytes = codec::encode(&Message::Events(event));
                 node.step(now, Input::Received { peer: MemberId(2), bytes }, out);
             }
         }
@@ -236,10 +236,10 @@ fn a_third_branch_is_taken_only_from_a_neighbour_that_has_seen_the_epoch_end() -
         let branches = [&second, &third].map(|branch| branch.drafts[0].hash);
         let from_neighbour =
             |message| Input::Received { peer: neighbour, bytes: codec::encode(&message) };
-        let second = from_neighbour(Message::events(second));
+        let second = from_neighbour(Message::Events(second));
         let third = [
-            Message::events(third.clone()),
-            Message::response(Response { bundle: third, elided: vec![] }),
+            Message::Events(third.clone()),
+            Message::Response(Response { bundle: third, elided: vec![] }),
         ]
         .map(from_neighbour);
         let (tell, taken) = mpsc::channel();

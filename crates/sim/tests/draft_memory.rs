@@ -50,7 +50,7 @@ fn megabytes_for(mentions: usize) -> Result<usize, Violation> {
     let event = Bundle { height: sum.height, sums: vec![sum.clone(), sum], drafts: vec![draft] };
 
     let (before, began) = (peak_megabytes(), Instant::now());
-    for message in [Message::Note(Note::Proposal((&proposal).into())), Message::events(event)] {
+    for message in [Message::Note(Note::Proposal((&proposal).into())), Message::Events(event)] {
         let input = Input::Received { peer: LIAR, bytes: codec::encode(&message) };
         fleet.hosts[0].node_mut().unwrap().step(now, input, &mut Vec::new());
     }

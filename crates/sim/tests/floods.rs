@@ -11,7 +11,7 @@ use tidewatch_fleet::codec;
 use tidewatch_ledger::{Act, Decision, Proposal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::Effect;
-use tidewatch_node::wire::{Message, RoundMessage};
+use tidewatch_node::wire::Message;
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -122,7 +122,7 @@ fn vessel_alone_holds(
         node.step(now, input, out);
         for effect in &out[before..] {
             if let Effect::Send { peer, bytes, .. } = effect
-                && let Ok(Message::Rounds(RoundMessage::Response(answer))) = codec::decode(bytes)
+                && let Ok(Message::Response(answer)) = codec::decode(bytes)
             {
                 let heavy = answer.bundle.drafts.iter().filter(|it| !it.body.payload.is_empty());
                 heavy.for_each(|draft| tell.send((*peer, draft.hash)).unwrap());

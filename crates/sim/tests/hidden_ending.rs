@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Height, MemberId, Purpose, Round, Timestamp, codec, trial};
 use tidewatch_ledger::Act;
-use tidewatch_node::wire::{Bundle, Draft, Message, Response, RoundMessage};
+use tidewatch_node::wire::{Bundle, Draft, Message, Response};
 use tidewatch_node::{Effect, Input, Payload};
 use tidewatch_order::{Body, Hint, parents_digest, ranking};
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation, events_logged};
@@ -35,9 +35,7 @@ fn about_to_change_its_roster() -> Result<Fleet, Violation> {
 
 fn bundle(bytes: &[u8]) -> Option<Bundle> {
     match codec::decode(bytes).ok()? {
-        Message::Rounds(
-            RoundMessage::Events(bundle) | RoundMessage::Response(Response { bundle, .. }),
-        ) => Some(bundle),
+        Message::Events(bundle) | Message::Response(Response { bundle, .. }) => Some(bundle),
         _ => None,
     }
 }
@@ -68,7 +66,7 @@ fn show(fleet: &mut Fleet, round: Round, parents: Slots) -> Hash {
     let sum = fleet.crypto.sign_sum(&key, FORKER, Purpose::Event, height, hash);
     let hint = Hint { named: parents.into_iter().collect(), ..Hint::default() };
     let draft = Draft { hash, body: body.with_payload(Vec::new()), hint };
-    let bytes = codec::encode(&Message::events(Bundle::single(sum.into_inner(), draft)));
+    let bytes = codec::encode(&Message::Events(Bundle::single(sum.into_inner(), draft)));
     let now = fleet.hosts[VICTIM].clock(fleet.now());
     let node = fleet.hosts[VICTIM].node_mut().unwrap();
     node.step(now, Input::Received { peer: FORKER, bytes }, &mut Vec::new());

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use tidewatch_fleet::{Hash, Height, MemberId, Purpose, Round, Standing, Timestamp, codec, trial};
 use tidewatch_ledger::Proof;
-use tidewatch_node::wire::{Bundle, Draft, Message, RoundMessage};
+use tidewatch_node::wire::{Bundle, Draft, Message};
 use tidewatch_node::{Capacity, Input, Payload};
 use tidewatch_order::{Body, Hint, parents_digest};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation, events_logged};
@@ -97,7 +97,7 @@ impl Story {
 
     /// By the forker's link.
     fn show(&mut self, (_, event): &Event, hosts: impl IntoIterator<Item = usize>) {
-        self.tell(&Message::events(event.clone()), hosts);
+        self.tell(&Message::Events(event.clone()), hosts);
     }
 
     fn tell(&mut self, message: &Message, hosts: impl IntoIterator<Item = usize>) {
@@ -243,7 +243,7 @@ fn two_attestations_meet_though_each_was_shown_to_one_node() -> Outcome {
             checkpoint.position += u64::from(lies);
             let (crypto, key) = (&story.fleet.crypto, trial::member_key(HIDER.index()));
             let attestation = checkpoint.attest(crypto, HIDER, &key);
-            story.tell(&Message::attestations(attestation.into_inner()), [half.start]);
+            story.tell(&Message::Attestations(attestation.into_inner()), [half.start]);
         }
         assert_eq!(story.expelled_in_the_end()?, expelled);
     }
@@ -260,13 +260,13 @@ fn two_attestations_meet_if_there_is_any_honest_way_between_them() -> Outcome {
         for host in [holder, MEMBERS - 1] {
             let (crypto, key) = (&story.fleet.crypto, trial::member_key(HIDER.index()));
             let attestation = checkpoint.attest(crypto, HIDER, &key);
-            story.tell(&Message::attestations(attestation.into_inner()), [host]);
+            story.tell(&Message::Attestations(attestation.into_inner()), [host]);
             checkpoint.position += 1;
         }
         assert!(story.fleet.hosts[holder].node().unwrap().mesh().neighbours().contains(MemberId(honest)));
         story.fleet.hosts[holder].meddler = Some(Box::new(move |node, now, input, out| {
             let is_withheld = matches!(&input, Input::Received { peer, bytes } if peer.0 != honest
-                && matches!(codec::decode(bytes), Ok(Message::Rounds(RoundMessage::Attestations(sum))) if sum.signers().contains(HIDER)));
+                && matches!(codec::decode(bytes), Ok(Message::Attestations(sum)) if sum.signers().contains(HIDER)));
             if !is_withheld {
                 node.step(now, input, out);
             }
@@ -285,7 +285,7 @@ fn two_attestations_meet_though_a_flood_of_lies_keeps_the_false_one_from_its_riv
         let mut checkpoint = draft.certificate.checkpoint;
         checkpoint.position += error;
         let sum = checkpoint.attest(&story.fleet.crypto, HIDER, &trial::member_key(HIDER.index()));
-        story.tell(&Message::attestations(sum.into_inner()), [host]);
+        story.tell(&Message::Attestations(sum.into_inner()), [host]);
         checkpoint.height
     };
     let first = attest(&mut story, 1, MEMBERS - 1);
@@ -294,7 +294,7 @@ fn two_attestations_meet_though_a_flood_of_lies_keeps_the_false_one_from_its_riv
     attest(&mut story, 1, MEMBERS - 1);
     story.fleet.hosts[holder].meddler = Some(Box::new(move |node, now, input, out| {
         let is_withheld = matches!(&input, Input::Received { bytes, .. }
-            if matches!(codec::decode(bytes), Ok(Message::Rounds(RoundMessage::Attestations(sum))) if sum.signers().contains(HIDER)));
+            if matches!(codec::decode(bytes), Ok(Message::Attestations(sum)) if sum.signers().contains(HIDER)));
         if !is_withheld {
             node.step(now, input, out);
         }

@@ -90,14 +90,13 @@ fn an_accusation_that_was_overtaken_is_not_brought_back_by_a_restart() -> Result
     };
     fleet.hosts[liar].corrupt(Character::Silence);
     fleet.hosts[0].meddler = Some(Box::new(|node, now, input, out| {
-        use Message::{Note, OfferNotes, Rounds};
-        use tidewatch_node::wire::RoundMessage::{Events, Response, Whole};
+        use Message::{Events, Note, OfferNotes, Response, Whole};
         node.step(now, input, out);
         out.retain(|effect| {
             let Effect::Send { bytes, .. } = effect else { return true };
             !matches!(
                 codec::decode(bytes),
-                Ok(Note(_) | OfferNotes(_) | Rounds(Events(_) | Response(_) | Whole(_)))
+                Ok(Events(_) | Note(_) | OfferNotes(_) | Response(_) | Whole(_))
             )
         });
     }));

@@ -23,7 +23,7 @@ fn wants_for_a_round_that_never_comes_do_not_fill_a_nodes_memory() -> Result<(),
     let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
     fleet.settle(PROMISED)?;
     let last = MemberSet::from_iter([MemberId(MEMBERS_MAX as u16 - 1)]);
-    let bytes = codec::encode(&Message::want(Want {
+    let bytes = codec::encode(&Message::Want(Want {
         height: Height { epoch: u64::MAX, round: 0 },
         wanted: Wanted::Events(vec![(Hash::ZERO, last); 7200]),
         known: MemberSet::new(),

@@ -70,7 +70,7 @@ impl Node {
                 self.sync.offered(peer, ids.into_iter());
             }
             Message::Presence(said) => self.receive_presence(now, peer, said, out),
-            Message::Rounds(message) => {
+            message => {
                 match self.rounds.receive(now.uptime, (peer, message), &self.agreement, &self.mesh)
                 {
                     Some(Unplaced::OutOfReach(sums)) => {

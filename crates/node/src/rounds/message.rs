@@ -1,39 +1,9 @@
 //! What neighbours say to each other of the rounds.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Epoch, Hash, Height, MemberId, MemberSet, Round, Sum, SumSignature};
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round, SumSignature};
 
 pub use super::gossip::bundle::{Bundle, Draft, PackedItem};
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RoundMessage {
-    /// The sender's own event, a line's sum, or a sum that no event cites. Each holds as it is.
-    Events(Bundle),
-    Want(Want),
-    Response(Response),
-    /// The sender's own, those of a line, or some to a checkpoint that differs from the sender's.
-    Attestations(Sum),
-    /// The signatures of the last rounds that the sender held before an absence.
-    LastRounds(Vec<Sum>),
-    Forks(Epoch, Comparison),
-    Orphans(Height, Rumour),
-    /// It follows the last response to a [`Wanted::Round`].
-    RoundSent(Height),
-    /// From a node that has long been without a new round. It is answered once, by `Whole`.
-    WantWhole(Height, Sought),
-    /// Events with nothing left out: every proposal, every parent's hash, and sums that hold as they are.
-    Whole(Bundle),
-}
-
-impl RoundMessage {
-    pub(crate) fn has_events(&self) -> bool {
-        matches!(self, Self::Events(_) | Self::Response(_) | Self::Whole(_))
-    }
-
-    pub(crate) fn is_push(&self) -> bool {
-        matches!(self, Self::Events(_))
-    }
-}
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Want {

@@ -33,7 +33,7 @@ use tidewatch_order::Signatures;
 pub use self::events::Events;
 pub(crate) use self::gossip::RUMOUR_FAN_OUT;
 use self::gossip::{Gossip, Standing, Timing};
-use self::message::{RoundMessage, Rumour};
+use self::message::Rumour;
 pub(crate) use self::news::News;
 pub(crate) use self::progress::{ADRIFT, Progress};
 use self::resting::Resting;
@@ -44,7 +44,7 @@ use crate::agreement::payload::{self, Marker};
 use crate::neighbours::Neighbours;
 use crate::pool::{Note, Pool};
 use crate::presence::message::Sign;
-use crate::wire::Post;
+use crate::wire::{Message, Post};
 use crate::{Effect, Tuning};
 
 pub(crate) struct Rounds {
@@ -124,35 +124,28 @@ impl Rounds {
     pub fn receive(
         &mut self,
         now: Duration,
-        (peer, message): (MemberId, RoundMessage),
+        (peer, message): (MemberId, Message),
         Agreement { dag, .. }: &Agreement,
         mesh: &Mesh,
     ) -> Option<Unplaced> {
         let gossip = &mut self.gossip;
         match message {
-            RoundMessage::Events(bundle) if !gossip.is_in_reach(bundle.height, dag) => {
+            Message::Events(bundle) if !gossip.is_in_reach(bundle.height, dag) => {
                 return Some(Unplaced::OutOfReach(bundle.sums));
             }
-            RoundMessage::LastRounds(sums) => return Some(Unplaced::LastRounds(sums)),
-            RoundMessage::Events(bundle) => {
-                gossip.receive_push(now, peer, bundle, dag, mesh.grid())
-            }
-            RoundMessage::Response(answer) => gossip.receive_answer(now, peer, answer, dag),
-            RoundMessage::WantWhole(height, sought) => {
-                gossip.receive_want_whole(peer, height, sought)
-            }
-            RoundMessage::Whole(answer) => gossip.receive_whole(peer, answer, dag),
-            RoundMessage::RoundSent(height) => gossip.receive_round_sent(peer, height),
-            RoundMessage::Attestations(sum) => {
-                gossip.receive_attestations(now, peer, sum, mesh.grid())
-            }
-            RoundMessage::Want(want) => gossip.receive_want(now, peer, want),
-            RoundMessage::Forks(epoch, told) => gossip.receive_comparison(now, peer, (epoch, told)),
+            Message::LastRounds(sums) => return Some(Unplaced::LastRounds(sums)),
+            Message::Events(bundle) => gossip.receive_push(now, peer, bundle, dag, mesh.grid()),
+            Message::Response(answer) => gossip.receive_answer(now, peer, answer, dag),
+            Message::WantWhole(height, sought) => gossip.receive_want_whole(peer, height, sought),
+            Message::Whole(answer) => gossip.receive_whole(peer, answer, dag),
+            Message::RoundSent(height) => gossip.receive_round_sent(peer, height),
+            Message::Attestations(sum) => gossip.receive_attestations(now, peer, sum, mesh.grid()),
+            Message::Want(want) => gossip.receive_want(now, peer, want),
+            Message::Forks(epoch, told) => gossip.receive_comparison(now, peer, (epoch, told)),
             // A lean link has no room for latecomers. What it holds, it still offers.
-            RoundMessage::Orphans(_, Rumour::Offer(_)) if mesh.is_lean() => {}
-            RoundMessage::Orphans(height, rumour) => {
-                gossip.receive_rumour((peer, height, rumour), dag)
-            }
+            Message::Orphans(_, Rumour::Offer(_)) if mesh.is_lean() => {}
+            Message::Orphans(height, rumour) => gossip.receive_rumour((peer, height, rumour), dag),
+            _ => {}
         }
         None
     }

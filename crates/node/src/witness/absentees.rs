@@ -23,7 +23,7 @@ use tidewatch_order::{Dag, Signatures};
 use crate::agreement::Agreement;
 use crate::archive::{Archive, Key, Task};
 use crate::rounds::Rounds;
-use crate::wire::{Message, Post, RoundMessage};
+use crate::wire::{Message, Post};
 use crate::{Effect, Lane, MESSAGE_BYTES_MAX, Payload};
 
 /// A stalled node's last rounds. It may have gone on hearing for some after it was last heard, so
@@ -202,11 +202,7 @@ impl LastRounds {
         {
             self.told.insert(peer);
             self.tell_at = post.now.uptime + TELL_EVERY;
-            post.send(
-                peer,
-                Lane::Bulk,
-                &Message::Rounds(RoundMessage::LastRounds(self.sums.clone())),
-            );
+            post.send(peer, Lane::Bulk, &Message::LastRounds(self.sums.clone()));
         }
     }
 }

@@ -36,7 +36,7 @@ use crate::archive::Archive;
 use crate::neighbours::Neighbours;
 use crate::pool::Pool;
 use crate::rounds::Rounds;
-use crate::wire::{Message, Post};
+use crate::wire::{Bundle, Message, Post};
 
 /// All that a node keeps about forks.
 #[derive(Default)]
@@ -133,7 +133,7 @@ impl Witness {
             if post.has_room(Class::History)
                 && let Some((peers, sum)) = rumours.next(now, mesh.responsive(), is_suspect, rng)
             {
-                post.send_to_all(&peers, Lane::Bulk, &Message::attestations(sum));
+                post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(sum));
             }
         }
         let listeners = neighbours.responsive(mesh).filter(|it| !it.1.following);
@@ -141,7 +141,8 @@ impl Witness {
         if post.has_room(Class::History)
             && let Some((peers, sum)) = self.early_strays.next(now, &listeners, is_suspect, rng)
         {
-            post.send_to_all(&peers, Lane::Bulk, &Message::sums(sum.height, vec![sum]));
+            let bundle = Bundle { height: sum.height, sums: vec![sum], drafts: Vec::new() };
+            post.send_to_all(&peers, Lane::Bulk, &Message::Events(bundle));
         }
     }
 }

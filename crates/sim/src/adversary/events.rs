@@ -63,7 +63,7 @@ impl Events {
         let digest = parents_digest(&cites, parents.into_iter());
         let hint = Hint { named: parent.into_iter().collect(), ..Hint::default() };
         let bundle = single(keys, author, Body { height, time, cites, payload }, digest, hint)?;
-        Some((bundle.drafts[0].hash, codec::encode(&Message::events(bundle))))
+        Some((bundle.drafts[0].hash, codec::encode(&Message::Events(bundle))))
     }
 
     /// An altered event of its own is signed as it now is. So is any sum of its own members alone.

@@ -21,9 +21,9 @@ pub(super) fn frame(fleet: &Fleet, host: usize, halves: Halves, accuser: usize) 
     let messages = match halves {
         Halves::Events => {
             let sums = Vec::from(sums(Purpose::Event));
-            vec![Message::events(Bundle { height: sums[0].height, sums, drafts: Vec::new() })]
+            vec![Message::Events(Bundle { height: sums[0].height, sums, drafts: Vec::new() })]
         }
-        Halves::Attestations => sums(Purpose::Attestation).map(Message::attestations).into(),
+        Halves::Attestations => sums(Purpose::Attestation).map(Message::Attestations).into(),
         Halves::Accusation => {
             let [first, second] = contents.map(|content| {
                 let claim = Claim { purpose: Purpose::Stream, author, place: (1, 1), content };

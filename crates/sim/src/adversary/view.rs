@@ -80,9 +80,8 @@ impl View {
         }
         let tree = Tree::of(&codec::decode::<Message>(bytes).ok()?);
         let variants = tree.kind();
-        self.kinds
-            .insert(bytes[..variants.len()].to_vec(), variants.join(".").replace("Rounds.", ""));
-        Some(variants.join(".").replace("Rounds.", ""))
+        self.kinds.insert(bytes[..variants.len()].to_vec(), variants.join("."));
+        Some(variants.join("."))
     }
 }
 

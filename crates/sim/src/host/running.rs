@@ -8,7 +8,7 @@ use tidewatch_fleet::{Hash, codec};
 use tidewatch_ledger::{Decision, Request};
 use tidewatch_node::archive::Task;
 use tidewatch_node::sync::Want;
-use tidewatch_node::wire::{Message, Response, RoundMessage};
+use tidewatch_node::wire::{Message, Response};
 use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, State, Ticket};
 use tidewatch_observed::{Chore, Output, Receipt, Update};
 
@@ -167,7 +167,7 @@ impl Host {
         if self.lacks_slow_path {
             effects.retain(|effect| {
                 !matches!(effect, Effect::Send { bytes, .. }
-                    if matches!(codec::decode(bytes), Ok(Message::Rounds(RoundMessage::WantWhole(..)))))
+                    if matches!(codec::decode(bytes), Ok(Message::WantWhole(..))))
             });
         }
         self.carry_out(now, effects, world);
@@ -263,12 +263,8 @@ impl Host {
 
     /// Looks at a message on its way out. A signature counts once it has left the machine.
     fn inspect(&mut self, now: Duration, lane: Lane, bytes: &[u8], world: &World) {
-        let kind = match *bytes {
-            [0, of_rounds, ..] => of_rounds,
-            [other, ..] => other.saturating_add(100),
-            [] => 0,
-        };
-        *self.bytes_by_kind.entry(kind).or_default() += bytes.len() as u64;
+        *self.bytes_by_kind.entry(bytes.first().copied().unwrap_or(0)).or_default() +=
+            bytes.len() as u64;
         if lane == Lane::Bulk
             && matches!(codec::decode(bytes), Ok(Message::Answer(Want::Piece { .. }, _)))
         {
@@ -286,9 +282,8 @@ impl Host {
         }
         if world.watches_signatures
             && lane == Lane::Express
-            && let Ok(Message::Rounds(
-                RoundMessage::Events(bundle) | RoundMessage::Response(Response { bundle, .. }),
-            )) = codec::decode(bytes)
+            && let Ok(Message::Events(bundle) | Message::Response(Response { bundle, .. })) =
+                codec::decode(bytes)
         {
             for own in bundle.sums.iter().flat_map(|sum| sum.contents_of(self.member)) {
                 if self.last_signed.replace(own) != Some(own) {

@@ -57,7 +57,7 @@ fn tell(fleet: &mut Fleet, liar: MemberId, message: &Message) {
 
 fn show(fleet: &mut Fleet, liar: MemberId, sums: Vec<Sum>) {
     let bundle = Bundle { height: sums[0].height, sums, drafts: Vec::new() };
-    tell(fleet, liar, &Message::events(bundle));
+    tell(fleet, liar, &Message::Events(bundle));
 }
 
 /// Their nodes keep their links, and neither release nor fetch a proposal, nor sign again.
@@ -319,7 +319,7 @@ fn both_halves_come_together(purpose: Purpose, height: impl Fn(Height) -> Height
     );
     match purpose {
         Purpose::Event => show(&mut fleet, FORKER, sums.into()),
-        _ => sums.into_iter().for_each(|it| tell(&mut fleet, FORKER, &Message::attestations(it))),
+        _ => sums.into_iter().for_each(|it| tell(&mut fleet, FORKER, &Message::Attestations(it))),
     }
     crews.work(&mut fleet, LONG)?;
     assert_expelled(&fleet, FORKER);
@@ -403,7 +403,7 @@ fn a_second_half_of_either_kind_convicts_after_300_rounds_and_a_start_of_every_n
         let second = sign(&fleet, FORKER, purpose, height, 1).into_inner();
         match purpose {
             Purpose::Event => show_second_branches(&mut fleet, height),
-            _ => tell(&mut fleet, FORKER, &Message::attestations(second)),
+            _ => tell(&mut fleet, FORKER, &Message::Attestations(second)),
         }
         crews.work(&mut fleet, WHILE)?;
         assert_expelled(&fleet, FORKER);
@@ -469,7 +469,7 @@ fn show_each_half_to_one_node_after(decoys: u64) {
     for (host, sum) in Vec::from_iter(decoys.chain(halves)) {
         let bundle = Bundle { height: sum.height, sums: vec![sum], drafts: Vec::new() };
         let input =
-            Input::Received { peer: FORKER, bytes: codec::encode(&Message::events(bundle)) };
+            Input::Received { peer: FORKER, bytes: codec::encode(&Message::Events(bundle)) };
         let clock = fleet.hosts[host].clock(fleet.now());
         fleet.hosts[host].node_mut().unwrap().step(clock, input, &mut Vec::new());
     }

@@ -9,7 +9,7 @@ use tidewatch_fleet::{
     SignedClaim, StartId, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{Act, Certificate, Decision, Origin, Proposal, Request};
-use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem, RoundMessage};
+use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem};
 use tidewatch_node::{Effect, Input, Item, Lane, Payload, Record};
 use tidewatch_order::{Body, Hint, floor_below, parents_digest};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation, events_logged};
@@ -92,7 +92,7 @@ fn a_bulky_forgery_is_carried(members: usize, shares_the_origin: bool) -> Outcom
             let draft = Draft { hash, body: body.with_payload(vec![item]), hint: Hint::default() };
             // With its sum twice over, no relay takes it for the sender's own and passes it on.
             let sums = vec![sum.clone(); if is_small { 2 } else { 1 }];
-            Message::events(Bundle { height, sums, drafts: vec![draft] })
+            Message::Events(Bundle { height, sums, drafts: vec![draft] })
         });
 
         let (grid, peers) = (node.mesh().grid(), node.mesh().neighbours());
@@ -154,13 +154,13 @@ fn a_fork_is_shown_to_two_halves(adds_a_false_hint: bool) -> Outcome {
         let peers = node.mesh().neighbours().clone();
         if let Some(forked) = forked {
             if let Input::Received { bytes, .. } = &input
-                && let Ok(Message::Rounds(RoundMessage::Events(mut bundle))) = codec::decode(bytes)
+                && let Ok(Message::Events(mut bundle)) = codec::decode(bytes)
                 && bundle.height.round == forked.round + 1
             {
                 for draft in bundle.drafts.iter_mut().filter(|_| adds_a_false_hint) {
                     draft.hint.named = vec![(LIAR, Hash::ZERO)];
                 }
-                out.extend(peers.iter().map(|peer| send(peer, &Message::events(bundle.clone()))));
+                out.extend(peers.iter().map(|peer| send(peer, &Message::Events(bundle.clone()))));
             }
             return;
         }
@@ -175,7 +175,7 @@ fn a_fork_is_shown_to_two_halves(adds_a_false_hint: bool) -> Outcome {
             let hash = body.hash(drafts[0].hint.digest.unwrap());
             let sum = crypto.sign_sum(&key, LIAR, Purpose::Event, height, hash).into_inner();
             let drafts = vec![Draft { hash, body, hint: Hint::default() }];
-            Message::events(Bundle { height, sums: vec![sum.clone(), sum], drafts })
+            Message::Events(Bundle { height, sums: vec![sum.clone(), sum], drafts })
         });
         out.extend(peers.iter().zip(branches.iter().cycle()).map(|(peer, it)| send(peer, it)));
     }));
@@ -215,7 +215,7 @@ fn a_machine_is_replaced(replays: bool) -> Outcome {
         for mut bundle in events_logged(&out[before..]) {
             bundle.drafts.clear();
             if old.is_none() && bundle.sums.iter().any(|sum| sum.signers().contains(replaced)) {
-                *old = Some(Message::events(bundle));
+                *old = Some(Message::Events(bundle));
             }
         }
         if silent && replays && is_tick && node.mesh().neighbours().contains(replaced) {
@@ -307,7 +307,7 @@ fn half_of_the_fleet_has_a_higher_floor(checkpoints_later: Round) -> Outcome {
         fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
             if *is_lossy.lock().unwrap()
                 && let Input::Received { peer, bytes } = &input
-                && let Ok(Message::Rounds(RoundMessage::Attestations(sum))) = codec::decode(bytes)
+                && let Ok(Message::Attestations(sum)) = codec::decode(bytes)
             {
                 return held.push((sum.height, *peer, bytes.clone()));
             }
@@ -355,7 +355,7 @@ fn half_of_the_fleet_has_a_higher_floor(checkpoints_later: Round) -> Outcome {
         let sum = fleet.crypto.sign_sum(&key, LIAR, Purpose::Event, height, hash).into_inner();
         let hint = Hint { digest: Some(digest), ..Hint::default() };
         let drafts = vec![Draft { hash, body: body.with_payload(Vec::new()), hint }];
-        let event = Message::events(Bundle { height, sums: vec![sum.clone(), sum], drafts });
+        let event = Message::Events(Bundle { height, sums: vec![sum.clone(), sum], drafts });
         for host in HALF {
             let (now, bytes) = (fleet.hosts[host].clock(fleet.now()), codec::encode(&event));
             let node = fleet.hosts[host].node_mut().unwrap();

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidewatch_fleet::{Height, MemberId, Purpose, codec, trial};
-use tidewatch_node::wire::{Message, RoundMessage};
+use tidewatch_node::wire::Message;
 use tidewatch_node::{Effect, Input};
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
@@ -36,7 +36,7 @@ fn after_an_admission(newcomer_attests: bool) -> Result<Fleet, Violation> {
         node.step(now, input, out);
         for effect in &mut out[before..] {
             if let Effect::Send { bytes, .. } = effect
-                && let Ok(Message::Rounds(RoundMessage::Attestations(sum))) = codec::decode(bytes)
+                && let Ok(Message::Attestations(sum)) = codec::decode(bytes)
                 && newcomer_attests
                 && (sum.height.epoch, node.ledger().roster().epoch) == (0, 1)
             {
@@ -45,7 +45,7 @@ fn after_an_admission(newcomer_attests: bool) -> Result<Fleet, Violation> {
                     crypto.sign_sum(&key, id, Purpose::Attestation, sum.height, sum.parts[0].0)
                 };
                 let both = crypto.add_sums(&[&sign(node.me()), &sign(NEWCOMER)]);
-                *bytes = codec::encode(&Message::attestations(both.into_inner()));
+                *bytes = codec::encode(&Message::Attestations(both.into_inner()));
             }
         }
     }));
@@ -119,15 +119,12 @@ fn no_relay_passes_on_what_a_newcomer_attests_of_the_epoch_before_it() -> Outcom
             node.step(now, input, out);
             for effect in &mut out[before..] {
                 let Effect::Send { bytes, .. } = effect else { continue };
-                let Ok(Message::Rounds(RoundMessage::Attestations(sum))) = codec::decode(bytes)
-                else {
-                    continue;
-                };
+                let Ok(Message::Attestations(sum)) = codec::decode(bytes) else { continue };
                 if node.me() == NEWCOMER {
                     let (key, past) = (trial::member_key(MEMBERS), Height { epoch: 0, round: 12 });
                     let own =
                         crypto.sign_sum(&key, NEWCOMER, Purpose::Attestation, past, sum.parts[0].0);
-                    *bytes = codec::encode(&Message::attestations(own.into_inner()));
+                    *bytes = codec::encode(&Message::Attestations(own.into_inner()));
                     sent.store(true, Relaxed);
                 } else if sum.height.epoch == 0 && sum.signers().contains(NEWCOMER) {
                     passed_on.store(true, Relaxed);

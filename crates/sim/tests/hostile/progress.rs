@@ -13,7 +13,7 @@ use tidewatch_ledger::{Certificate, Ledger};
 use tidewatch_liars::Step;
 use tidewatch_node::archive::Task;
 use tidewatch_node::sync::{Answer, Want};
-use tidewatch_node::wire::{Bundle, Crowd, Draft, Message, Note, RoundMessage, Summary, Word};
+use tidewatch_node::wire::{Bundle, Crowd, Draft, Message, Note, Summary, Word};
 use tidewatch_node::{Capacity, Config, Effect, Input, Lane, Node, State, Status};
 use tidewatch_order::{Body, Hint};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
@@ -230,9 +230,7 @@ fn relay_abuser(config: Config, from: u64, abuse: Abuse) -> Step {
                 relays: false,
                 ..summary
             })),
-            Message::Mesh(_) | Message::Rounds(RoundMessage::Want(_)) | Message::Request(_) => {
-                Some(message)
-            }
+            Message::Mesh(_) | Message::Want(_) | Message::Request(_) => Some(message),
             _ => None,
         });
         if !is_tick {
@@ -255,7 +253,7 @@ fn relay_abuser(config: Config, from: u64, abuse: Abuse) -> Step {
             Abuse::Early { rounds } => {
                 while signed < frontier + rounds {
                     signed += 1;
-                    let early = Message::events(event(&config, me, at(signed), 0));
+                    let early = Message::Events(event(&config, me, at(signed), 0));
                     out.extend(relays.iter().map(|&relay| send(relay, Lane::Control, &early)));
                 }
             }
@@ -267,7 +265,7 @@ fn relay_abuser(config: Config, from: u64, abuse: Abuse) -> Step {
                     if abuse != (Abuse::Padded { names }) {
                         padded.drafts[0].hint.prints.push([0; 2]);
                     }
-                    let message = Message::events(padded);
+                    let message = Message::Events(padded);
                     let takes = codec::encoded_len(&message) as f64 / BYTES_S;
                     spent_until = now.uptime + Duration::from_secs_f64(takes);
                     out.push(send(relays[turn % relays.len()], Lane::Control, &message));
@@ -403,7 +401,7 @@ fn two_liars_in_a_line_can_not_make_its_relay_send_too_long_a_message() -> Outco
         let host = &mut fleet.hosts[liar];
         let (peer, config) = (host.member, host.config.clone());
         host.is_captured = true;
-        let bytes = codec::encode(&Message::events(event(&config, peer, height, 4096)));
+        let bytes = codec::encode(&Message::Events(event(&config, peer, height, 4096)));
         assert!(bytes.len() < tidewatch_node::MESSAGE_BYTES_MAX);
         let clock = fleet.hosts[relay].clock(fleet.now());
         let node = fleet.hosts[relay].node_mut().unwrap();
@@ -436,7 +434,7 @@ fn claimant(claims_progress: bool) -> Step {
                 let fields = (terms, Some((&everyone, &everyone)));
                 Some(Message::Mesh(codec::decode(&codec::encode(&fields)).unwrap()))
             }
-            Message::Rounds(RoundMessage::Want(_)) | Message::Request(_) => Some(message),
+            Message::Want(_) | Message::Request(_) => Some(message),
             _ => None,
         });
     })

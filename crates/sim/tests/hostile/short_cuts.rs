@@ -9,7 +9,7 @@ use tidewatch_fleet::{
     Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Sum, Timestamp, codec, trial,
 };
 use tidewatch_liars::Character;
-use tidewatch_node::wire::{Bundle, Draft, Message, Note, RoundMessage, Rumour};
+use tidewatch_node::wire::{Bundle, Draft, Message, Note, Rumour};
 use tidewatch_node::{Effect, Input, Lane};
 use tidewatch_order::{Body, Hint};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
@@ -62,12 +62,12 @@ fn signed(fleet: &Fleet, signer: usize, height: Height, body: Hash) -> Sum {
 }
 
 fn pushed(sum: Sum) -> Message {
-    Message::events(Bundle { height: sum.height, sums: vec![sum], drafts: Vec::new() })
+    Message::Events(Bundle { height: sum.height, sums: vec![sum], drafts: Vec::new() })
 }
 
 fn sums_in(sent: &Receiver<Message>) -> Vec<Sum> {
     let sums = |message| match message {
-        Message::Rounds(RoundMessage::Events(bundle)) => bundle.sums,
+        Message::Events(bundle) => bundle.sums,
         _ => Vec::new(),
     };
     sent.try_iter().flat_map(sums).collect()
@@ -92,7 +92,7 @@ fn longest_round(fleet: &mut Fleet, span: Duration) -> Result<Duration, Violatio
 fn without_repair(members: usize, character: Character) -> Outcome {
     let mut fleet = live_fleet(members)?;
     for host in (0..members).filter(|&host| host != LIAR) {
-        lose(&mut fleet, host, |message| matches!(message, Message::Rounds(RoundMessage::Want(_))));
+        lose(&mut fleet, host, |message| matches!(message, Message::Want(_)));
     }
     fleet.hosts[LIAR].corrupt(character);
     let longest = longest_round(&mut fleet, MINUTE)?;
@@ -116,7 +116,7 @@ fn the_slow_path_alone_ends_the_halt_of_a_fork_with_false_hints() -> Outcome {
 fn a_needed_member_that_gets_no_event_by_any_other_way_keeps_decisions_going() -> Outcome {
     let mut fleet = live_fleet(4)?;
     fleet.hosts[LIAR].crash();
-    lose(&mut fleet, 0, |message| message.bundle().is_some());
+    lose(&mut fleet, 0, |message| matches!(message, Message::Events(_) | Message::Response(_)));
     let id = fleet.lock_out(2, "T042").unwrap().unwrap();
     fleet.run(PROMISED)?;
     assert!(fleet.audit().entry_of(&id).is_some());
@@ -131,11 +131,7 @@ fn an_island_with_no_quorum_spends_next_to_nothing_on_ways_out() -> Outcome {
     let sent = tap(&mut fleet, 0);
     fleet.run(20 * MINUTE)?;
     let is_a_way_out = |message: &Message| {
-        matches!(
-            message,
-            Message::Rounds(RoundMessage::WantWhole(..) | RoundMessage::Whole(_))
-                | Message::Note(Note::Word(_))
-        )
+        matches!(message, Message::WantWhole(..) | Message::Whole(_) | Message::Note(Note::Word(_)))
     };
     let sizes =
         Vec::from_iter(sent.try_iter().filter(is_a_way_out).map(|it| codec::encoded_len(&it)));
@@ -196,10 +192,9 @@ fn false_hints_do_not_make_a_node_ask_for_branches_without_limit() -> Outcome {
         bundle.sums.push(sum.into_inner());
         bundle.drafts.push(Draft { hash, body, hint: Hint { named, ..Hint::default() } });
     }
-    slip_in(&mut fleet, LIAR, &Message::events(bundle));
+    slip_in(&mut fleet, LIAR, &Message::Events(bundle));
     fleet.run(Duration::from_secs(10))?;
-    let wants =
-        sent.try_iter().filter(|message| matches!(message, Message::Rounds(RoundMessage::Want(_))));
+    let wants = sent.try_iter().filter(|message| matches!(message, Message::Want(_)));
     let longest = wants.map(|want| codec::encoded_len(&want)).max().unwrap();
     assert!((1000..5000).contains(&longest), "a want of {longest} bytes");
     Ok(())
@@ -226,7 +221,7 @@ fn a_newcomers_signature_on_the_epoch_before_it_gets_into_no_sum_that_a_node_pas
     slip_in(&mut fleet, LIAR, &event);
     fleet.run(Duration::from_secs(5))?;
     let everyone = (0..=newcomer as u16).map(MemberId).collect();
-    slip_in(&mut fleet, 2, &Message::Rounds(RoundMessage::Orphans(last, Rumour::Want(everyone))));
+    slip_in(&mut fleet, 2, &Message::Orphans(last, Rumour::Want(everyone)));
     fleet.run(Duration::from_secs(1))?;
     let mut old = sums_in(&sent);
     old.retain(|sum| sum.height == last);
@@ -266,18 +261,12 @@ fn a_flood_of_offers_of_orphans_buys_few_replies() -> Outcome {
     let sent = tap(&mut fleet, 0);
     let height = Height { epoch: 0, round: fleet.hosts[0].status(fleet.now()).unwrap().round + 9 };
     let everyone = (0..MEMBERS_MAX as u16).map(MemberId).collect();
-    let offer =
-        Message::Rounds(RoundMessage::Orphans(height, Rumour::Offer(vec![(Hash::ZERO, everyone)])));
+    let offer = Message::Orphans(height, Rumour::Offer(vec![(Hash::ZERO, everyone)]));
     (0..100).for_each(|_| slip_in(&mut fleet, LIAR, &offer));
     fleet.run(Duration::from_secs(1))?;
-    let replies = sent
-        .try_iter()
-        .filter(|it| matches!(it, Message::Rounds(RoundMessage::Orphans(_, Rumour::Want(_)))));
+    let replies = sent.try_iter().filter(|it| matches!(it, Message::Orphans(_, Rumour::Want(_))));
     let voters = fleet.genesis.roster().voters();
-    assert_eq!(
-        Vec::from_iter(replies),
-        [Message::Rounds(RoundMessage::Orphans(height, Rumour::Want(voters)))]
-    );
+    assert_eq!(Vec::from_iter(replies), [Message::Orphans(height, Rumour::Want(voters))]);
     Ok(())
 }
 
@@ -308,7 +297,7 @@ fn a_latecomer_is_fetched(after: Duration) -> Outcome {
                 Effect::Send { peer, lane, bytes }
                     if is_unheard || (peer.index(), *lane) == (0, Lane::Express) =>
                 {
-                    !codec::decode::<Message>(bytes).is_ok_and(|it| it.bundle().is_some())
+                    !matches!(codec::decode(bytes), Ok(Message::Events(_) | Message::Response(_)))
                 }
                 _ => true,
             });

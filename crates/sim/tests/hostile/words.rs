@@ -25,13 +25,8 @@ fn overhear(fleet: &mut Fleet, host: usize, is_deaf: bool) -> Receiver<Arc<Word>
             if let Message::Note(Note::Word(word)) = &message {
                 let _ = tell.send(word.clone());
             }
-            use tidewatch_node::wire::RoundMessage::{Events, Response, Whole};
-            if is_deaf
-                && matches!(
-                    message,
-                    Message::Note(_) | Message::Rounds(Events(_) | Response(_) | Whole(_))
-                )
-            {
+            use Message::{Events, Response, Whole};
+            if is_deaf && matches!(message, Message::Note(_) | Events(_) | Response(_) | Whole(_)) {
                 return;
             }
         }

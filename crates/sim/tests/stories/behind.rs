@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
 use tidewatch_node::sync::Answer;
-use tidewatch_node::wire::{Response, RoundMessage, Want, Wanted};
+use tidewatch_node::wire::{Response, Want, Wanted};
 use tidewatch_node::{Input, Lane};
 use tidewatch_sim::Weather;
 
@@ -74,7 +74,7 @@ fn a_node_that_gets_no_datagram_of_a_round_keeps_up_on_streams() -> Outcome {
     lose(
         &mut fleet,
         0,
-        move |message| matches!(message, Message::Rounds(RoundMessage::RoundSent(height)) if tell.send(height.round).is_err()),
+        move |message| matches!(message, Message::RoundSent(height) if tell.send(height.round).is_err()),
     );
     for _ in 0..40 {
         crews.work(&mut fleet, seconds(1))?;
@@ -105,11 +105,9 @@ fn rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it() -> Outc
     for host in 1..16 {
         let tell = tell.clone();
         lose(&mut fleet, host, move |message| match message {
-            Message::Rounds(RoundMessage::Want(Want {
-                height,
-                wanted: Wanted::Round(authors),
-                ..
-            })) => authors.len() > 8 && tell.send(height.round).is_err(),
+            Message::Want(Want { height, wanted: Wanted::Round(authors), .. }) => {
+                authors.len() > 8 && tell.send(height.round).is_err()
+            }
             _ => false,
         });
     }
@@ -138,7 +136,7 @@ fn a_jump_to_a_checkpoint_just_ahead_keeps_the_rounds_that_are_held() -> Outcome
         crews.work(&mut fleet, Duration::from_millis(100))?;
     }
     fleet.close_slow_path();
-    lose(&mut fleet, 0, |it| it.bundle().is_some());
+    lose(&mut fleet, 0, |it| matches!(it, Message::Events(_) | Message::Response(_)));
     crews.work(&mut fleet, seconds(1))?;
     let before = status(&fleet, 0);
     while status(&fleet, 0).certified_position == before.certified_position {
@@ -245,14 +243,12 @@ fn a_member_whose_events_hung_on_a_hole_is_read_from_the_floor_when_its_vote_is_
     lose(
         &mut fleet,
         1,
-        |message| matches!(message, Message::Rounds(RoundMessage::Want(it)) if matches!(it.wanted, tidewatch_node::wire::Wanted::Round(_))),
+        |message| matches!(message, Message::Want(it) if matches!(it.wanted, tidewatch_node::wire::Wanted::Round(_))),
     );
     let (unread, hole) = (fleet.hosts[1].member, status(&fleet, 0).round + 2);
     for host in [0, 2, 3] {
         lose(&mut fleet, host, move |message| match message {
-            Message::Rounds(
-                RoundMessage::Events(bundle) | RoundMessage::Response(Response { bundle, .. }),
-            ) => {
+            Message::Events(bundle) | Message::Response(Response { bundle, .. }) => {
                 bundle.height.round == hole
                     && bundle.sums.iter().any(|sum| sum.signers().contains(unread))
             }

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 
 use tidewatch_fleet::Height;
 use tidewatch_node::Input;
-use tidewatch_node::wire::{RoundMessage, Want, Wanted};
+use tidewatch_node::wire::{Want, Wanted};
 
 use super::*;
 
@@ -206,11 +206,8 @@ fn a_node_that_can_not_see_an_epoch_end_asks_again_for_the_slots_that_it_holds()
         node.step(now, input, out);
         for effect in out.iter() {
             if let Effect::Send { bytes, .. } = effect
-                && let Ok(Message::Rounds(RoundMessage::Want(Want {
-                    height,
-                    wanted: Wanted::Authors(authors),
-                    ..
-                }))) = codec::decode(bytes)
+                && let Ok(Message::Want(Want { height, wanted: Wanted::Authors(authors), .. })) =
+                    codec::decode(bytes)
             {
                 tell.send((height.round, authors)).unwrap();
             }
@@ -251,5 +248,5 @@ fn the_log_replays_through_a_closed_epoch_in_which_a_member_went_unheard() -> Ou
 
 fn carries_events(effect: &Effect) -> bool {
     let Effect::Send { bytes, .. } = effect else { return false };
-    codec::decode::<Message>(bytes).is_ok_and(|it| it.bundle().is_some())
+    matches!(codec::decode(bytes), Ok(Message::Events(_) | Message::Response(_)))
 }

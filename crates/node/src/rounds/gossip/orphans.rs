@@ -20,7 +20,7 @@ use super::inbox::Inbox;
 use super::{Bundle, Surroundings, checking};
 use crate::agreement::Agreement;
 use crate::rounds::message::Rumour;
-use crate::wire::{Message, Post, RoundMessage};
+use crate::wire::{Message, Post};
 use crate::{Lane, Payload};
 
 /// With a third lying, a rumour that is told to this many dies at its source once in 700 times.
@@ -83,10 +83,7 @@ impl Orphans {
         self.offered.retain(|&(height, peer), new| {
             let may_ask = post.may_answer(peer, Class::Decisions);
             if may_ask {
-                let want = Message::Rounds(RoundMessage::Orphans(
-                    height,
-                    Rumour::Want(std::mem::take(new)),
-                ));
+                let want = Message::Orphans(height, Rumour::Want(std::mem::take(new)));
                 post.answer(peer, Lane::Express, &want);
             }
             !may_ask && Some(height) >= oldest
@@ -126,11 +123,7 @@ impl Orphans {
                 let parts = parts.map(|(&hash, signers)| (hash, signers.intersection(&orphans)));
                 let offer = Rumour::Offer(parts.filter(|(_, it)| !it.is_empty()).collect());
                 let peers = around.listeners().iter().choose_multiple(rng, FAN_OUT);
-                post.send_to_all(
-                    &peers,
-                    Lane::Bulk,
-                    &Message::Rounds(RoundMessage::Orphans(height, offer)),
-                );
+                post.send_to_all(&peers, Lane::Bulk, &Message::Orphans(height, offer));
                 inbox.orphans.extend(orphans.iter());
                 let (peers, lost) = (peers.into_iter().collect(), MemberSet::new());
                 self.in_doubt.insert(height, Told { at: now, peers, lost });
@@ -147,7 +140,7 @@ impl Orphans {
             }
             for sum in sums_of(authors.clone(), inbox) {
                 let bundle = Bundle { height, sums: vec![sum], drafts: vec![] };
-                post.answer(peer, Lane::Bulk, &Message::events(bundle));
+                post.answer(peer, Lane::Bulk, &Message::Events(bundle));
             }
             false
         });

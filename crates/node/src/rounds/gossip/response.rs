@@ -18,8 +18,6 @@ use crate::{DATAGRAM_BYTES_MAX, MESSAGE_BYTES_MAX, Payload};
 const PAYLOAD_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
 /// A sum's signature and framing take about as many bytes as this many of its parts.
 const SUM_COST: usize = 2;
-/// Those that say what kind a message is.
-const TAG_BYTES: usize = 2;
 /// An answer has one sum, or as many as fit a datagram. Each may expand to a whole round.
 const SUMS_MAX: usize = DATAGRAM_BYTES_MAX / size_of::<SumSignature>();
 
@@ -113,7 +111,7 @@ pub(super) fn responses(want: &Want, dag: &Dag<Payload>, inbox: &Inbox) -> Vec<R
         let answer = Response::of(sum, drafts, &known);
         let bytes = codec::encoded_len(&answer);
         match answers.last_mut() {
-            Some(last) if used.saturating_add(bytes) <= DATAGRAM_BYTES_MAX - TAG_BYTES => {
+            Some(last) if used.saturating_add(bytes) < DATAGRAM_BYTES_MAX => {
                 last.bundle.sums.extend(answer.bundle.sums);
                 last.bundle.drafts.extend(answer.bundle.drafts);
                 last.elided.extend(answer.elided);

@@ -16,7 +16,7 @@ use super::{Admitted, Bundle, Draft, Gossip, Surroundings, Timing, is_report, re
 use crate::agreement::Agreement;
 use crate::agreement::payload::LIGHT_BYTES_MAX;
 use crate::pool::Pool;
-use crate::wire::{Message, Note, Post, RoundMessage, Want, Wanted, presence};
+use crate::wire::{Message, Note, Post, Want, Wanted, presence};
 use crate::{DATAGRAM_BYTES_MAX, Lane, Payload, TICK};
 
 /// A payload this small travels whole, so that reading it waits for nothing. It has room for a
@@ -52,7 +52,7 @@ impl Gossip {
         let own =
             self.rounds.get(&height).into_iter().flat_map(|it| response::responses(&want, dag, it));
         self.outbox
-            .extend(own.map(|own| (MemberSet::from_iter([peer]), Message::events(own.bundle))));
+            .extend(own.map(|own| (MemberSet::from_iter([peer]), Message::Events(own.bundle))));
     }
 
     pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
@@ -88,7 +88,7 @@ impl Gossip {
         if let Some(inbox) = self.rounds.get_mut(&event.height) {
             inbox.pushed.insert(me);
         }
-        self.send_to_relays(Message::events(event), dag, around);
+        self.send_to_relays(Message::Events(event), dag, around);
     }
 
     /// It follows the path of this node's events, and shares their packets.
@@ -100,7 +100,7 @@ impl Gossip {
         around: &Surroundings,
     ) {
         self.receive_attestations(now, self.me, attestation.clone(), around.mesh.grid());
-        self.send_to_relays(Message::attestations(attestation), dag, around);
+        self.send_to_relays(Message::Attestations(attestation), dag, around);
     }
 
     /// One line after the other, so that a thin uplink has reached everyone when it is half done.
@@ -210,10 +210,10 @@ impl Gossip {
                     self.echoes.push((now, subscribers.clone(), bundle.clone()));
                 }
                 let pieces = bundle.split().into_iter();
-                self.outbox.extend(pieces.map(|it| (subscribers.clone(), Message::events(it))));
+                self.outbox.extend(pieces.map(|it| (subscribers.clone(), Message::Events(it))));
             }
             for sum in attestations {
-                self.outbox.push((subscribers.clone(), Message::attestations(Sum::clone(&sum))));
+                self.outbox.push((subscribers.clone(), Message::Attestations(Sum::clone(&sum))));
             }
             forgers.iter().for_each(|forger| self.catch_forger(now, forger, true));
         }
@@ -286,7 +286,7 @@ impl Gossip {
         // A tick later, and so in a packet of its own.
         for (_, peers, bundle) in self.echoes.extract_if(.., |(at, ..)| now >= *at + TICK / 2) {
             let peers = peers.iter().filter(|&peer| around.has_room_for_echoes(peer));
-            self.outbox.push((peers.collect(), Message::events(bundle)));
+            self.outbox.push((peers.collect(), Message::Events(bundle)));
         }
         let sent = self.flush(around, rng, post);
         let (frontier, grid) = (agreement.frontier(), around.mesh.grid());
@@ -334,7 +334,7 @@ impl Gossip {
             };
             for (peer, height, authors) in self.catch_up.ask(&held, around, peers, rng) {
                 let want = self.repair.want(peer, (height, Wanted::Round(authors)), false, &held);
-                post.send(peer, Lane::Control, &Message::want(want));
+                post.send(peer, Lane::Control, &Message::Want(want));
             }
             // On the word of a few, a liar could hold off repair by saying nothing.
             // Neighbours keep rounds that a jump would throw away, and those would hold it up.
@@ -343,7 +343,7 @@ impl Gossip {
             let fetched_from = jumped_over.or(self.catch_up.lowest());
             let fetched_from = fetched_from.filter(|_| around.is_behind);
             for (peer, want) in self.repair.wants(&held, fetched_from, around, rng) {
-                post.send(peer, Lane::Express, &Message::want(want));
+                post.send(peer, Lane::Express, &Message::Want(want));
             }
         }
         let stall = Stall {
@@ -374,17 +374,13 @@ impl Gossip {
         let epoch = dag.roster().epoch;
         for news in self.forks.take_news() {
             let listeners = Vec::from_iter(around.listeners().intersection(&peers).iter());
-            post.send_to_all(
-                &listeners,
-                Lane::Control,
-                &Message::Rounds(RoundMessage::Forks(epoch, news)),
-            );
+            post.send_to_all(&listeners, Lane::Control, &Message::Forks(epoch, news));
         }
         for (peer, want) in self.forks.ask((post.now.uptime, around.timing), &peers, rng) {
-            post.send(peer, Lane::Control, &Message::Rounds(RoundMessage::Forks(epoch, want)));
+            post.send(peer, Lane::Control, &Message::Forks(epoch, want));
         }
         for (peer, answer) in self.forks.answer(|peer| post.may_answer(peer, Class::Decisions)) {
-            post.answer(peer, Lane::Control, &Message::Rounds(RoundMessage::Forks(epoch, answer)));
+            post.answer(peer, Lane::Control, &Message::Forks(epoch, answer));
         }
     }
 

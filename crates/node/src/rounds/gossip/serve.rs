@@ -14,7 +14,7 @@ use super::bundle::{heap_bytes, parts_bytes};
 use super::inbox::Inbox;
 use super::response::responses;
 use crate::agreement::Agreement;
-use crate::wire::{Message, Post, RoundMessage, Want, Wanted};
+use crate::wire::{Message, Post, Want, Wanted};
 use crate::{DATAGRAM_BYTES_MAX, Lane, Payload};
 
 /// For each neighbour: two for each round that it may be fetching.
@@ -109,7 +109,7 @@ impl Server {
                     } else {
                         Lane::Bulk
                     };
-                    post.answer(peer, lane, &Message::response(answer));
+                    post.answer(peer, lane, &Message::Response(answer));
                 }
                 is_live && strike_off(want, dag)
             });
@@ -137,9 +137,9 @@ fn send_round(
     let may_answer = post.may_answer(peer, Class::DecisionCatchUp);
     if may_answer {
         for answer in held.into_iter().flat_map(|(dag, inbox)| responses(want, dag, inbox)) {
-            post.answer(peer, Lane::Bulk, &Message::response(answer));
+            post.answer(peer, Lane::Bulk, &Message::Response(answer));
         }
-        post.answer(peer, Lane::Bulk, &Message::Rounds(RoundMessage::RoundSent(want.height)));
+        post.answer(peer, Lane::Bulk, &Message::RoundSent(want.height));
     }
     may_answer
 }

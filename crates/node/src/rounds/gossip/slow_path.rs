@@ -25,7 +25,7 @@ use super::inbox::{Admitted, Inbox};
 use super::{Bundle, Draft, response};
 use crate::agreement::Agreement;
 use crate::rounds::message::Sought;
-use crate::wire::{Message, Post, RoundMessage};
+use crate::wire::{Message, Post};
 use crate::{DATAGRAM_BYTES_MAX, Lane, Payload};
 
 /// For a round that is overdue. Repair has had several tries by then.
@@ -113,7 +113,7 @@ impl SlowPath {
         (inquiry.asked_at, inquiry.count) = (Some(now), inquiry.count + 1);
         self.inquiries.push_back(inquiry);
         self.owed_bytes += usual_bytes(dag) as f64;
-        Some((peer, Message::Rounds(RoundMessage::WantWhole(height, sought))))
+        Some((peer, Message::WantWhole(height, sought)))
     }
 
     fn begin(&mut self, (now, me): (Duration, MemberId), dag: &Dag<Payload>, peers: &MemberSet) {
@@ -185,7 +185,7 @@ impl SlowPath {
                 if let Some((dag, inbox)) = agreement.dag_of(height.epoch).zip(rounds.get(height)) {
                     fill(&mut answer, sought, dag, inbox);
                 }
-                post.answer(peer, Lane::Bulk, &Message::Rounds(RoundMessage::Whole(answer)));
+                post.answer(peer, Lane::Bulk, &Message::Whole(answer));
             }
             !may_answer
         });
