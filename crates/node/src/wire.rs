@@ -66,6 +66,19 @@ pub struct Summary {
 }
 
 impl Message {
+    /// Signatures on events of one round, without their bodies.
+    pub fn sums(height: Height, sums: Vec<Sum>) -> Message {
+        Message::Events(Bundle { height, sums, drafts: Vec::new() })
+    }
+
+    /// The events that it pushes, or answers a want with.
+    pub fn bundle(&self) -> Option<&Bundle> {
+        match self {
+            Message::Events(bundle) | Message::Response(Response { bundle, .. }) => Some(bundle),
+            _ => None,
+        }
+    }
+
     /// Whether its receiver would pass it on.
     pub(crate) fn is_for_members_only(&self) -> bool {
         matches!(

@@ -36,7 +36,7 @@ use crate::archive::Archive;
 use crate::neighbours::Neighbours;
 use crate::pool::Pool;
 use crate::rounds::Rounds;
-use crate::wire::{Bundle, Message, Post};
+use crate::wire::{Message, Post};
 
 /// All that a node keeps about forks.
 #[derive(Default)]
@@ -141,8 +141,7 @@ impl Witness {
         if post.has_room(Class::History)
             && let Some((peers, sum)) = self.early_strays.next(now, &listeners, is_suspect, rng)
         {
-            let bundle = Bundle { height: sum.height, sums: vec![sum], drafts: Vec::new() };
-            post.send_to_all(&peers, Lane::Bulk, &Message::Events(bundle));
+            post.send_to_all(&peers, Lane::Bulk, &Message::sums(sum.height, vec![sum]));
         }
     }
 }

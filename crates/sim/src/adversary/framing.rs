@@ -5,7 +5,7 @@ use tidewatch_fleet::{
     Claim, Equivocation, Hash, Height, MemberId, Purpose, SignedClaim, StartId, codec, trial,
 };
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
-use tidewatch_node::wire::{Bundle, Message, Note};
+use tidewatch_node::wire::{Message, Note};
 
 use super::plan::Halves;
 use crate::Fleet;
@@ -21,7 +21,7 @@ pub(super) fn frame(fleet: &Fleet, host: usize, halves: Halves, accuser: usize) 
     let messages = match halves {
         Halves::Events => {
             let sums = Vec::from(sums(Purpose::Event));
-            vec![Message::Events(Bundle { height: sums[0].height, sums, drafts: Vec::new() })]
+            vec![Message::sums(sums[0].height, sums)]
         }
         Halves::Attestations => sums(Purpose::Attestation).map(Message::Attestations).into(),
         Halves::Accusation => {

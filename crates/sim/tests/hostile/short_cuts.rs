@@ -62,7 +62,7 @@ fn signed(fleet: &Fleet, signer: usize, height: Height, body: Hash) -> Sum {
 }
 
 fn pushed(sum: Sum) -> Message {
-    Message::Events(Bundle { height: sum.height, sums: vec![sum], drafts: Vec::new() })
+    Message::sums(sum.height, vec![sum])
 }
 
 fn sums_in(sent: &Receiver<Message>) -> Vec<Sum> {
@@ -116,7 +116,7 @@ fn the_slow_path_alone_ends_the_halt_of_a_fork_with_false_hints() -> Outcome {
 fn a_needed_member_that_gets_no_event_by_any_other_way_keeps_decisions_going() -> Outcome {
     let mut fleet = live_fleet(4)?;
     fleet.hosts[LIAR].crash();
-    lose(&mut fleet, 0, |message| matches!(message, Message::Events(_) | Message::Response(_)));
+    lose(&mut fleet, 0, |message| message.bundle().is_some());
     let id = fleet.lock_out(2, "T042").unwrap().unwrap();
     fleet.run(PROMISED)?;
     assert!(fleet.audit().entry_of(&id).is_some());
@@ -297,7 +297,7 @@ fn a_latecomer_is_fetched(after: Duration) -> Outcome {
                 Effect::Send { peer, lane, bytes }
                     if is_unheard || (peer.index(), *lane) == (0, Lane::Express) =>
                 {
-                    !matches!(codec::decode(bytes), Ok(Message::Events(_) | Message::Response(_)))
+                    !codec::decode::<Message>(bytes).is_ok_and(|it| it.bundle().is_some())
                 }
                 _ => true,
             });

@@ -136,7 +136,7 @@ fn a_jump_to_a_checkpoint_just_ahead_keeps_the_rounds_that_are_held() -> Outcome
         crews.work(&mut fleet, Duration::from_millis(100))?;
     }
     fleet.close_slow_path();
-    lose(&mut fleet, 0, |it| matches!(it, Message::Events(_) | Message::Response(_)));
+    lose(&mut fleet, 0, |it| it.bundle().is_some());
     crews.work(&mut fleet, seconds(1))?;
     let before = status(&fleet, 0);
     while status(&fleet, 0).certified_position == before.certified_position {

@@ -35,7 +35,7 @@ fn with_a_member_that_went_unheard() -> Result<Fleet, Violation> {
         node.step(now, input, out);
         out.retain(|effect| {
             !matches!(effect, Effect::Send { bytes, .. }
-                if matches!(codec::decode(bytes), Ok(Message::Events(_) | Message::Response(_))))
+                if codec::decode::<Message>(bytes).is_ok_and(|it| it.bundle().is_some()))
         });
     }));
     crews.work(&mut fleet, seconds(40))?;

@@ -248,5 +248,5 @@ fn the_log_replays_through_a_closed_epoch_in_which_a_member_went_unheard() -> Ou
 
 fn carries_events(effect: &Effect) -> bool {
     let Effect::Send { bytes, .. } = effect else { return false };
-    matches!(codec::decode(bytes), Ok(Message::Events(_) | Message::Response(_)))
+    codec::decode::<Message>(bytes).is_ok_and(|it| it.bundle().is_some())
 }
