@@ -1,4 +1,4 @@
-# disks-20: a refounding misses what a survivor with a failed disk had called final (open)
+# disks-20: a refounding misses what a survivor with a failed disk had called final
 
 **How it showed.** A tester suspected it, and it shows on real processes. A survivor whose disk had failed called a turbine safe to board. The members that had ordered its crew were then lost.
 The refounding was drafted at another survivor and extended at both. The new fleet had no crew there (M13).
@@ -10,3 +10,5 @@ A draft is taken from a running node, and one from this node keeps the crew: the
 Nothing makes anyone do so, and it does not help once the node has stopped.
 
 **Test.** The case `a_crew_that_only_a_survivor_with_a_failed_disk_knows_of` is expected to fail.
+
+**Since.** It was ended by [a change of design](design/a-lost-disk-waits.md).

@@ -15,3 +15,5 @@ A draft's own key can repeat nothing, so it does not wait at all.
 A liar can forward it sooner. Other members' archives could answer in the author's place, but none keeps an index of others' keys.
 
 **Since.** That second grant was a wrong answer, so the forward under a present key has been [replaced by a search](order-11-a-repeat-granted-for-a-dark-author.md), and the two tests in the ledger with it.
+
+**Since.** It was ended by [a change of design](design/a-lost-disk-waits.md).

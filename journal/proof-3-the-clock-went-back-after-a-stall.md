@@ -16,3 +16,5 @@ The case `slow_rounds_after_a_stall`, which showed it in about half its runs, is
 
 **Limits.** What frees a turbine is still dated only by agreed times, since a round's median is not one. So at a node that was restarted in the stall it can expire at once, until the first head with a later time: some 10 s after that node is live, in such rounds.
 `so_is_one_at_a_node_that_was_restarted_in_the_stall` shows that in the simulator, and is expected to fail. With no restart, the same release is granted.
+
+**Since.** It was ended by [a change of design](design/a-lost-disk-waits.md).

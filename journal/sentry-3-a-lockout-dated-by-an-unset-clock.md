@@ -1,4 +1,4 @@
-# sentry-3: a saved lockout was refused as `signature_used` (partly mended)
+# sentry-3: a saved lockout was refused as `signature_used`
 
 **How it showed.** A tester had a supervisor sign a lockout at a cut-off node with an empty disk and an unset clock. It was saved. After the cut it was refused, though its signature had never been used (D9, D14).
 
@@ -13,3 +13,5 @@
 **What is left.** A clock that is over a day slow, on a disk that is empty or as old, and that the node can't see to be wrong. The date is signed, so the node can't put it right later.
 The ledger could take a lockout or a lock whatever its date, but a captured node could then play anyone's old ones again. That was weighed and not built.
 `a_signed_lockout_on_an_empty_disk_with_a_clock_two_days_slow` is expected to fail.
+
+**Since.** It was ended by [a change of design](design/a-lost-disk-waits.md).

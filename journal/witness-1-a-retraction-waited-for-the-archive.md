@@ -13,3 +13,5 @@ Calls that go by way of the archive have turns of their own. A put waits five se
 **Cost.** Behind a slow archive a retraction is ordered up to three times. The first have no key, so a repeat is not answered with them. The archive's memory grows while its disk hangs, as its queue did.
 
 **What is left.** While reads hang, a retraction that names a lockout which has ended is sent, but gets no verdict. Nodes that hold it look its turbine up for themselves.
+
+**Since.** It was ended by [a change of design](design/a-lost-disk-waits.md).

@@ -14,3 +14,5 @@
 To let agreed time fall would revive whatever had expired, and has not been tried. An error of under five minutes can still stretch an expiry by as much.
 
 A second tester twice in some 250 tries saw a sound dispatch refused as `dated_ahead` after a stall of over five minutes, with all clocks stepped to skip the wait. A winner from before the stall had probably followed one from after it, which this fix takes for a standstill. It has no test.
+
+**Since.** It was ended by [a steady clock](design/a-steady-clock.md).
