@@ -70,7 +70,7 @@ The machine was shared and loaded throughout, so bytes are exact and times are g
 | `--bench ingest`, real, median of three in updates a second: one at a time | 215 | 209 |
 | Batches of 100, and of 1,000, scattered | 63,900, 110,500 | 63,800, 111,300 |
 | Batches of 1,000 neighbours | 322,000 | 327,000 |
-| Lines of the crate's source | 15,501 | 13,576 |
+| Lines of the crate's source | 15,501 | 13,576, and 13,872 once copying and expiry had moved into it |
 
 The ingest benchmark was refused before it began, since its 150,000 keys are over one token's share. Both sides were measured with 100,000.
 The aim was 12,500 lines, and the estimate 12,000. The estimate left out what the model lacked: the order of starts under a liar's input, the room that a thief
