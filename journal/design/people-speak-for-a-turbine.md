@@ -19,7 +19,8 @@ if it signed before it ended. The price is that a node can replay a report once 
 A node on a lost disk has the founding register, and may not know the key. It signs the report anyway, and the order judges it. `--person` gives the name that it can't look up.
 
 **A wrong first thought** was that the platform's next `true` could answer a person, as it answers the platform's own `false`. But a plant may answer each retraction by
-itself, within a second, from the sensor that the person has just found to be wrong. So the answer needs a supervisor's signature.
+itself, within a second, from the sensor that the person has just found to be wrong. So the answer needs a supervisor's signature. That was first kept on the lockout alone,
+and a review found that a report made before the lockout was lost. It is now kept by turbine.
 
 **A mistake that reading found.** "Whoever gave the last word may take it back" let a node that had once passed on a person's report retract that turbine unsigned. It now goes only for a `true`.
 

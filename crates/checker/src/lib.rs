@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The rule that is broken, in words.
 pub type Verdict = Result<(), &'static str>;
@@ -83,8 +83,6 @@ pub struct Lockout<Id, Who> {
     pub is_isolated: bool,
     /// The position of its last.
     pub retraction: Option<u64>,
-    /// A person has retracted, and no person has answered.
-    pub is_reported: bool,
     /// By whom, and until when.
     pub proved_dead: Option<(Vec<Who>, u64)>,
 }
@@ -108,13 +106,15 @@ pub struct Dispatch<Id, Who> {
 #[derive(Debug, Clone)]
 pub struct Lockouts<Id, Who> {
     live: BTreeMap<Id, Lockout<Id, Who>>,
+    /// The turbines that a person has retracted, and no person has answered for.
+    reported: BTreeSet<String>,
     /// Each person's, as far as the caller knows them.
     pub crews: Vec<(Who, String)>,
 }
 
 impl<Id, Who> Default for Lockouts<Id, Who> {
     fn default() -> Self {
-        Lockouts { live: BTreeMap::new(), crews: Vec::new() }
+        Lockouts { live: BTreeMap::new(), reported: BTreeSet::new(), crews: Vec::new() }
     }
 }
 
@@ -163,7 +163,6 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
                     locks: Vec::new(),
                     is_isolated: false,
                     retraction: None,
-                    is_reported: false,
                     proved_dead: None,
                 };
                 self.live.insert(id, lockout);
@@ -223,8 +222,11 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
                 let live = self.live(&lockout)?;
                 let names_it = live.retraction.is_none_or(|last| after == Some(last));
                 require(names_it, "a word of isolation names the last retraction")?;
-                require(is_signed || !live.is_reported, "only a person answers a person")?;
-                (live.is_isolated, live.is_reported) = (true, false);
+                let turbine = live.turbine.clone();
+                let was_reported = self.reported.contains(&turbine);
+                require(is_signed || !was_reported, "only a person answers a person")?;
+                self.reported.remove(&turbine);
+                self.live(&lockout)?.is_isolated = true;
             }
             Step::ProveDead { lockout, after, until } => {
                 let live = self.live(&lockout)?;
@@ -233,13 +235,16 @@ impl<Id: Ord + Clone, Who: PartialEq + Clone> Lockouts<Id, Who> {
                     matches!(askers, [one, other] if one != other),
                     "two people prove it dead",
                 )?;
-                (live.proved_dead, live.is_reported) = (Some((askers.into(), until)), false);
+                live.proved_dead = Some((askers.into(), until));
+                let turbine = live.turbine.clone();
+                self.reported.remove(&turbine);
             }
             Step::Retraction { turbine, position, is_signed } => {
                 for live in self.live.values_mut().filter(|it| it.turbine == turbine) {
                     (live.is_isolated, live.retraction) = (false, Some(position));
-                    (live.proved_dead, live.is_reported) = (None, live.is_reported || is_signed);
+                    live.proved_dead = None;
                 }
+                self.reported.extend(is_signed.then_some(turbine));
             }
         }
         Ok(())

@@ -214,6 +214,8 @@ pub(crate) struct Lockouts {
     by_turbine: BTreeMap<String, Lockout>,
     /// The name of each turbine whose last word is a retraction. It outlasts a lockout.
     retracted: BTreeSet<String>,
+    /// By a turbine's canonical name, the person whose retraction nobody has answered. So does this.
+    reported: BTreeMap<String, String>,
     /// Counting afresh for each lockout of a flood would take seconds in every round.
     #[serde(skip)]
     held: BTreeMap<Option<MemberId>, usize>,
@@ -232,14 +234,15 @@ pub(crate) struct Lockouts {
 pub(crate) struct Stored {
     pub by_turbine: BTreeMap<String, Lockout>,
     pub retracted: BTreeSet<String>,
+    pub reported: BTreeMap<String, String>,
 }
 
 impl From<Stored> for Lockouts {
-    fn from(Stored { by_turbine, retracted }: Stored) -> Lockouts {
+    fn from(Stored { by_turbine, retracted, reported }: Stored) -> Lockouts {
         let mut lockouts = Lockouts::default();
         by_turbine.iter().for_each(|(key, lockout)| lockouts.index(key, lockout));
         retracted.iter().for_each(|name| _ = lockouts.retracted_as.insert(name, name.clone()));
-        Lockouts { by_turbine, retracted, ..lockouts }
+        Lockouts { by_turbine, retracted, reported, ..lockouts }
     }
 }
 
@@ -286,6 +289,10 @@ impl Lockouts {
         self.retracted_as.get(turbine).is_some()
     }
 
+    pub fn reported_by(&self, turbine: &str) -> Option<String> {
+        self.reported.get(&canonical(turbine)).cloned()
+    }
+
     pub fn make(&mut self, change: Change, position: u64) {
         match change {
             Change::Put(lockout) => {
@@ -303,6 +310,7 @@ impl Lockouts {
             }
             Change::ProvedDead(lockout) => {
                 self.remember(&lockout.turbine, false);
+                self.reported.remove(&canonical(&lockout.turbine));
                 self.make(Change::Put(lockout), position);
             }
         }
@@ -333,11 +341,16 @@ impl Lockouts {
     }
 
     fn note(&mut self, turbine: &str, word: &Isolation, person: &Option<String>, position: u64) {
+        match person {
+            Some(person) => _ = self.reported.insert(canonical(turbine), person.clone()),
+            None if word.isolated => _ = self.reported.remove(&canonical(turbine)),
+            None => {}
+        }
+        let reported_by = self.reported_by(turbine);
         if let Some(lockout) = self.by_turbine.get_mut(&self.key(turbine)) {
             (lockout.isolation, lockout.changed_at) = (Some(word.clone()), position);
-            let earlier = lockout.reported_by.take();
+            lockout.reported_by = reported_by;
             if !word.isolated {
-                lockout.reported_by = person.clone().or(earlier);
                 lockout.retract_at(position);
             }
         }

@@ -419,7 +419,7 @@ impl Work {
                 || listed.is_some_and(|it| it.needs_isolation),
             isolation: None,
             proved_dead: None,
-            reported_by: None,
+            reported_by: self.lockouts.reported_by(listed.map_or(turbine, |it| &it.name)),
             retraction: is_made_again.then(|| self.step()),
             changed_at: 0,
         })
@@ -448,7 +448,7 @@ impl Work {
             needs_isolation: true,
             isolation: None,
             proved_dead: None,
-            reported_by: None,
+            reported_by: self.lockouts.reported_by(&name),
             retraction: Some(self.step()),
             changed_at: 0,
         });

@@ -106,3 +106,20 @@ fn it_holds_for_the_next_lockout_even_of_a_turbine_with_no_platform() {
     fleet.ask(VESSEL, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
     assert!(fleet.live().is_safe_to_board() && !fleet.ledger.is_retracted("T003"));
 }
+
+#[test]
+fn no_plant_overrules_a_person_under_a_later_lockout_either() {
+    let mut fleet = Fleet::with(&founding());
+    let word = |lockout| Decision::Isolation { lockout, after: None, source: None };
+    fleet.ask(VESSEL, &["ada"], retraction("t1")).unwrap();
+    for is_answered in [false, true] {
+        let id = fleet.ask(0, &["sam"], lockout("T001")).unwrap();
+        assert_eq!(fleet.decide(PLATFORM, word(id)).unwrap_err().code(), "reported_live");
+        if is_answered {
+            fleet.ask(PLATFORM, &["sam"], word(id)).unwrap();
+        }
+        fleet.ask(0, &["sam"], Decision::Release { lockout: id }).unwrap();
+    }
+    let id = fleet.ask(0, &["sam"], lockout("T001")).unwrap();
+    fleet.decide(PLATFORM, word(id)).unwrap();
+}
