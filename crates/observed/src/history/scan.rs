@@ -150,22 +150,17 @@ impl<'a> Scan<'a> {
         {
             return Vec::new();
         }
-        let shown = || {
-            let holdings = self.authors.values().map(|it| &it.holding);
-            updates::shown_before(run, key, self.turns.roster?, holdings)
-        };
         if let Record::Run(..) = record {
-            return updates::of(run, ends, key, shown());
+            let holdings = self.authors.values().map(|it| &it.holding);
+            let shown =
+                self.turns.roster.and_then(|it| updates::shown_before(run, key, it, holdings));
+            return updates::of(run, ends, key, shown);
         }
         // In that format a cell had a copy of whatever unit it kept, but for a private key's under a later signing key.
-        let has_former =
-            own.iter().flat_map(|it| it.holding.branches()).any(|it| it.key() != run.end().key());
-        let actions = format8::actions(
-            run,
-            ends,
-            key,
-            (has_former && !key.starts_with(SHARED)).then(shown).flatten(),
-        );
+        let kept = own.filter(|_| !key.starts_with(SHARED)).and_then(|own| {
+            updates::left_by_former_keys(run, base, key, self.turns.roster?, &own.holding)
+        });
+        let actions = format8::actions(run, ends, key, kept);
         let past = |(place, time, action)| Past { place, time, action, is_inherited: false };
         actions.into_iter().map(past).collect()
     }

@@ -111,6 +111,25 @@ pub fn shown_before<'a>(
     Some(View::of(roster.clone(), holdings).get(key)?.source)
 }
 
+/// The same for a run of format 8, which kept a unit only from its `base` and from keys that came before its own.
+pub fn left_by_former_keys(
+    run: &Run,
+    base: &Contribution,
+    key: &str,
+    roster: &Arc<Roster>,
+    own: &Holding,
+) -> Option<Source> {
+    let (keys, mut earlier) = (KeyId::all_of(roster.get(run.author)?), Holding::default());
+    let former = &keys[..keys.iter().position(|&it| it == run.end().key())?];
+    own.branches().iter().find(|it| former.contains(&it.key()))?;
+    for branch in own.branches() {
+        if former.contains(&branch.key()) || std::ptr::eq(&branch.contribution, base) {
+            earlier.admit(branch, None);
+        }
+    }
+    Some(View::of(roster.clone(), [&earlier].into_iter()).get(key)?.source)
+}
+
 impl Action {
     pub(crate) fn reading(value: crate::Value, source: Source) -> Action {
         if source.is_empty() { Action::Set(value) } else { Action::Measure(value, source) }

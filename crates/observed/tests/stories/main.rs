@@ -6,9 +6,7 @@ mod machines;
 mod oracle;
 mod story;
 
-use std::ops::Range;
-
-fn assert_all_are_right(seeds: Range<u64>) {
+fn assert_all_are_right(seeds: impl Iterator<Item = u64>) {
     let wrong = seeds.filter_map(|seed| Some((seed, story::tell(seed, false).err()?)));
     assert_eq!(Vec::from_iter(wrong.take(3)), []);
 }
@@ -21,4 +19,10 @@ fn every_read_is_what_clients_were_told_or_is_shown_to_be_in_doubt() {
 #[test]
 fn so_it_is_in_as_many_other_stories() {
     assert_all_are_right(500..1000);
+}
+
+/// In each, a `fleet/` register would show a unit that its value does not keep.
+#[test]
+fn so_it_is_in_those_that_have_a_rare_turn() {
+    assert_all_are_right([1928, 2435].into_iter());
 }
