@@ -127,7 +127,7 @@ pub fn left_by_former_keys(
             earlier.admit(branch, None);
         }
     }
-    Some(View::of(roster.clone(), [&earlier].into_iter()).get(key)?.source)
+    Some(View::of(roster.clone(), [&earlier]).get(key)?.source)
 }
 
 impl Action {
