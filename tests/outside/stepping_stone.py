@@ -247,10 +247,10 @@ def play(chosen, folder):
 def in_todays_words(record):
     """This release adds fields to some records, and words some refusals anew. In nothing else may a record differ."""
     moved, old, new = set(), [], {}
-    for call in (call for call in record.of("call") if call.status == 200):
+    for call in (call for call in record.of("call") if call.status in (200, 202)):
         if call.path == "/v1/status" and call.answer["version"] not in ("0.1.0", "0.1.0+stepping.stone"):
             moved.add(call.node)
-        is_record = call.path.startswith("/v1/decisions/") and call.answer.get("position") and "kind" in call.answer
+        is_record = call.path.startswith("/v1/decisions") and call.answer.get("position") and "kind" in call.answer
         entries = call.answer["entries"] if call.path.startswith("/v1/order") else [call.answer] if is_record else []
         if call.node in moved:
             new |= {entry["id"]: entry for entry in entries}
