@@ -71,6 +71,7 @@ At some 50 µs a check, that is 0.0003 of a core at 480. Bridges with no lockout
   can know whom to listen for. The checker now judges only turbines that have had a word, and the limit is in the manual. The old code retracted there if a bridge had a gap.
 - Of 140 further seeds, eight failed. One was a bug: a bridge's report that came just as a paused platform woke hid the pause from it, and until its next tick it went by what it had heard before (seed 3073).
   The other seven went once the checker allowed for two things: with no register a liar may give a word of its own, and a bridge that heard its plant while the node was down may say so afterwards.
+- With no register, a removed member's word stays in the order. Others called it unknown, but that node went on believing itself (seed 5022, one of 40 more).
 - A platform on a thin link is never live, so the first version left its words in doubt for good after a lost disk. That was found by reading.
 - [The false `vessel_dark`](../bugs/a-vessel-dark-only-at-other-vessels.md) was first blamed on routes.
 

@@ -6,7 +6,7 @@ use tidewatch_sim::Trial;
 
 #[test]
 fn no_turbine_is_safe_on_silence_and_each_is_again_after_healing_under_drawn_faults() {
-    let looks = (2000..2024).into_par_iter().chain([3073]).map(|seed| {
+    let looks = (2000..2024).into_par_iter().chain([3073, 5022]).map(|seed| {
         let liars = if seed % 3 == 0 { &[Character::Withhold, Character::Fork][..] } else { &[] };
         let mut trial = Trial::with_isolations(seed, liars);
         if let Err(violation) = trial.run() {

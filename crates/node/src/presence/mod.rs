@@ -220,7 +220,9 @@ impl Presence {
             };
             (id.into(), quiet.map(|it| it.as_millis().div_ceil(1000).try_into().unwrap_or(u8::MAX)))
         };
-        self.words = own.into_iter().take(WORDS_MAX).map(word).collect();
+        // A member that is out can take nothing back, so it stands by nothing.
+        let most = if world.roster.active(world.me).is_some() { WORDS_MAX } else { 0 };
+        self.words = own.into_iter().take(most).map(word).collect();
         if self.kept != self.bridges.ties {
             self.kept = self.bridges.ties.clone();
             out.push(Output::Keep(self.kept.clone()));
