@@ -178,9 +178,24 @@ impl Rules {
             }
             _ => {}
         }
+        // A platform's leaving counts as a retraction, of all its turbines.
+        if self.has_register && has_cost_the_platform(entry) {
+            for turbine in Vec::from_iter(self.lockouts.iter().map(|(_, it)| it.turbine.clone())) {
+                let step = Step::Retraction { turbine, position: entry.position, is_signed: false };
+                self.lockouts.grant(proposal.id(), step, askers)?;
+            }
+        }
         let step = step(entry, is_signed, self.time);
         step.map_or(Ok(()), |step| self.lockouts.grant(proposal.id(), step, askers))
     }
+}
+
+fn has_cost_the_platform(entry: &Entry) -> bool {
+    let is_removed = matches!(entry.proposal.decision(), Decision::Motion(it)
+        if matches!(&it.motion.act, Act::Remove { member } if member == "p001"));
+    let is_expelled = entry.scope.expelled.contains(MemberId(0));
+    // One that was removed before can still be expelled, which takes nothing back.
+    (is_removed || is_expelled) && !entry.scope.retracted.is_empty()
 }
 
 fn step(entry: &Entry, is_signed: bool, now: Timestamp) -> Option<Step<Hash, Who>> {
