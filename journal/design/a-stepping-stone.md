@@ -53,3 +53,20 @@ leaves the old file or the new, and a copied or damaged log stays suspect. That 
 The cost is that the new program must not touch a folder too soon. It waits, serving nothing, until a certified roster has rules 6. A vessel that is
 given it while dark takes no readings until it is back. The guide says to give that vessel the stone.
 
+## Figures
+
+Real processes under the outside check's load, on one busy machine, with the rounds of 0.1.0 on both sides. The pause is the longest time
+in which no node's order grew. Nodes hand over in 1 to 4 s, and the rest is the roll call.
+
+| Nodes | Links | Killed as the rules change | Pause |
+|---|---|---|---|
+| 13 | loopback | none | 10 s |
+| 13 | loopback | all, three times | 12 to 13 s, in three runs |
+| 13 | geo | all, three times | 13 s |
+| 13 | geo | two at a time, twelve times | 17 to 20 s, in five runs |
+| 36 | geo | none | 17 s |
+
+The run of 36 was timed, but not judged to its end. Nothing larger was tried.
+
+The check holds each position to one record across both releases. That found one value that had changed: the record of an old withdrawal named
+the crew that was to be sent, where 0.1.0 had named the crew aboard. Fields that were added, and refusals that were reworded, are let pass.

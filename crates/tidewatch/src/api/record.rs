@@ -125,7 +125,8 @@ fn subject(
         }
         Decision::Withdraw(enclosed) => {
             let withdrawn = enclosed.open().map(|it| it.decision().clone());
-            let crew = withdrawn.as_ref().and_then(Decision::crew).cloned().or(none.crew);
+            // The entry's own comes first, so that a record says what it did in release 0.1.0.
+            let crew = none.crew.or(withdrawn.as_ref().and_then(Decision::crew).cloned());
             let of = withdrawn.map(|it| it.kind().into());
             Subject { decision: enclosed.id(), of, crew, ..none }
         }
