@@ -11,4 +11,4 @@ That the real run was the same has not been shown.
 
 **Cost.** Old entries of the order come later, even those that a client waits for, while the link is that full.
 
-**Since.** [A run at 48](../docs/performance.md#three-days-dark-at-48), under the load of 480, went over the budget again, by up to 14%. That was not traced, and no test shows it.
+**Since.** [A run at 48](../journal/design/what-the-fixes-of-0.1.0-cost.md#three-days-dark-at-48), under the load of 480, went over the budget again, by up to 14%. That was not traced, and no test shows it.

@@ -9,7 +9,7 @@ In a simulated fleet of 100, about 75 kbit/s of such a link was observed state. 
 
 At da85c0f0 both vessels missed it, with seed 886708348, in a run that was short of processor.
 
-It is worse in a smaller fleet. In [`three-days-dark` at 48](../docs/performance.md#three-days-dark-at-48) such a vessel voted for most of the run, with its link nearly full, and never held all the past's observed state in 29 minutes.
+It is worse in a smaller fleet. In [`three-days-dark` at 48](../journal/design/what-the-fixes-of-0.1.0-cost.md#three-days-dark-at-48) such a vessel voted for most of the run, with its link nearly full, and never held all the past's observed state in 29 minutes.
 Its digest still changed at the end, but had stood for 100 s of the lab's wait. To tell lag from a halt, two such vessels among 48 were given a minute's load, no past and a longer wait (seed 2257754536).
 Both voted, and agreed 285 s after the last write, with pauses of up to 64 s. The pauses were not traced, and that the first would have agreed in the end was not shown.
 
