@@ -48,7 +48,7 @@ class Reporter:
     """A bridge that follows the API's description, and reports whatever `report` has."""
 
     def __init__(self, site, **report):
-        self.site, self.report, self.token = site, report, site.token("bridge", "telemetry")
+        self.site, self.report, self.token = site, report, site.token("reporter", "telemetry")
         self.stopped = threading.Event()
         self.thread = threading.Thread(target=self.run, daemon=True)
         self.thread.start()

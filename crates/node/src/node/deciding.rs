@@ -77,6 +77,7 @@ impl Node {
                 "the fleet holds an event of this node that its disk does not: not voting until it is current"
             );
             self.freshness.discard_markers();
+            self.doubt_own_words();
             self.rounds.drop_held();
             self.save_fence(out);
         }

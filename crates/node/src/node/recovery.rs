@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Now, StartId};
+use tidewatch_fleet::{Now, StartId, Timestamp};
 use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
 
@@ -51,13 +51,18 @@ impl Node {
             .succession(trust.reached().epoch)
             .is_some_and(|next| trust.follow(next.clone()))
         {}
+        let ties = archive.kept(Key::Ties);
+        // An archive of format 8 has no ties, but one that a node has run on has the time.
+        let is_blank =
+            ties.is_none() && archive.kept::<(Timestamp, Timestamp)>(Key::AlarmClock).is_none();
+        let is_successor = !roster.members[me.index()].former_keys.is_empty();
         let mut rng = ChaCha8Rng::from_seed(seed);
         let mut node = Node {
             port: Default::default(),
             log: Log::found(bytes, suspect),
             witness: Witness::load(&archive),
             vouching: Default::default(),
-            presence: Presence::start(archive.kept(Key::Ties), now.wall, seed),
+            presence: Presence::start(ties, now.wall, seed),
             sync: Syncer::new(trust),
             rounds: Rounds::new(now, me, tuning.clone()),
             lag: Default::default(),
@@ -85,7 +90,8 @@ impl Node {
         let fence = node.replay(now, records, &mut archive);
         let suspect = fence.suspect || suspect;
         node.clearance = Clearance::at_start(Fence { suspect, ..fence });
-        if suspect {
+        // A new machine under an old name has lost the old one's disk.
+        if suspect || is_blank && (is_successor || node.ledger().position() > 0) {
             node.doubt_own_words();
         }
         node.mesh.set_roster(now, node.latest_roster().clone());

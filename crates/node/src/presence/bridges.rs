@@ -5,8 +5,11 @@
 //! stands while that one is reported. After a gap it stands again once the plant has said it afresh.
 //!
 //! A word that is given by hand with no bridge connected is tied to nothing, and rests on the platform
-//! alone, which is there to take a retraction. Ties are kept on disk. A lost disk may have held a
-//! retraction, so after one every word must be said afresh.
+//! alone, which is there to take a retraction. Until a plant has confirmed it, nothing tells which of
+//! several bridges would bring a retraction, so it is tied to them all.
+//!
+//! Ties are kept on disk, and so is who has listened. A lost disk may have held a retraction, so after
+//! one every word must be said afresh.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -74,11 +77,14 @@ pub struct Ties {
     by_lockout: BTreeMap<Hash, Tie>,
     /// The disk was lost, and the node has yet to see which words it had given.
     is_all_lost: bool,
+    /// So that a bridge which does not come back after a restart is missed.
+    listeners: BTreeSet<Key>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum Tie {
-    Connection(u32),
+    /// Each must be up. With none, the gap came before there was one.
+    Connections(BTreeSet<u32>),
     Lost,
     /// It was said by hand, with no bridge connected.
     Hand,
@@ -92,12 +98,14 @@ pub(crate) struct Bridges {
     /// Each with the date of its last report. One that has fallen silent stays.
     listeners: BTreeMap<Key, (Listened, Duration)>,
     sessions: BTreeMap<String, (BTreeSet<u32>, Duration)>,
+    /// The first of this start.
+    reported_at: Option<Duration>,
     pub ties: Ties,
 }
 
 impl Ties {
     pub fn lose_all(&mut self) {
-        *self = Ties { is_all_lost: true, ..Ties::default() };
+        (self.by_lockout, self.is_all_lost) = (BTreeMap::new(), true);
     }
 
     /// Takes the lockouts of a ledger that is current, and those of them that rest on this platform.
@@ -110,6 +118,17 @@ impl Ties {
 }
 
 impl Bridges {
+    pub fn from_kept(ties: Ties) -> Bridges {
+        let listeners = ties.listeners.iter().map(|it| (it.clone(), Default::default())).collect();
+        Bridges { listeners, ties, ..Bridges::default() }
+    }
+
+    fn keep_listeners(&mut self) {
+        if !self.listeners.keys().eq(&self.ties.listeners) {
+            self.ties.listeners = self.listeners.keys().cloned().collect();
+        }
+    }
+
     pub fn take(&mut self, now: Duration, report: Report) -> Result<(), ReportTooLarge> {
         let Report { bridge, made_after, turbines, sessions } = report;
         self.sessions.retain(|_, (_, date)| counts(now, *date));
@@ -136,6 +155,8 @@ impl Bridges {
         }
         own.into_iter().for_each(|(it, _)| it.connection = None);
         self.listeners.extend(turbines.into_iter().map(|it| (key(&it), (it, made_after))));
+        self.keep_listeners();
+        self.reported_at.get_or_insert(now);
         match sessions.is_empty() {
             true => self.sessions.remove(&bridge),
             false => self.sessions.insert(bridge, (sessions, made_after)),
@@ -157,16 +178,18 @@ impl Bridges {
     ) -> Option<String> {
         let is_it = |it: &Connected| it.connection == connection;
         let bridge = self.connected(now, turbine).find(is_it)?.bridge.to_owned();
-        self.ties.by_lockout.extend(lockout.map(|id| (id, Tie::Connection(connection))));
+        self.ties.by_lockout.extend(lockout.map(|id| (id, Tie::Connections([connection].into()))));
         Some(bridge)
     }
 
     /// An operator has made sure of the turbine, so no earlier gap matters.
     pub fn said_by_hand(&mut self, now: Duration, lockout: Hash, turbine: &str) {
         let is_of_it = |name: &str| name == ANY_TURBINE || is_same_name(name, turbine);
-        self.listeners.retain(|key, (_, date)| counts(now, *date) || !is_of_it(&key.2));
-        let connection = self.connected(now, turbine).next().map(|it| it.connection);
-        self.ties.by_lockout.insert(lockout, connection.map_or(Tie::Hand, Tie::Connection));
+        self.listeners.retain(|key, (it, date)| is_there(now, it, *date) || !is_of_it(&key.2));
+        self.keep_listeners();
+        let all = BTreeSet::from_iter(self.connected(now, turbine).map(|it| it.connection));
+        let tie = if all.is_empty() { Tie::Hand } else { Tie::Connections(all) };
+        self.ties.by_lockout.insert(lockout, tie);
     }
 
     /// How long ago the source of this lockout's word was heard, if the word stands.
@@ -177,26 +200,61 @@ impl Bridges {
         given: Given,
     ) -> Result<Duration, Doubt> {
         let lost = self.ties.is_all_lost.then_some(Tie::Lost);
-        let tie = self.ties.by_lockout.get(&lockout).copied().or(lost);
-        let is_untied = matches!(tie, None | Some(Tie::Hand)) && given != Given::ByBridge;
-        let is_tied = |it: &Connected| tie == Some(Tie::Connection(it.connection));
-        let carriers = self.connected(now, turbine);
-        let carriers =
-            carriers.filter(|it| is_untied || is_tied(it) || it.isolated == Some(lockout));
-        let best = carriers.max_by_key(is_tied).map(|it| (it.connection, it.quiet));
-        if let Some((connection, quiet)) = best {
-            self.ties.by_lockout.insert(lockout, Tie::Connection(connection));
-            return Ok(quiet);
+        let tie = self.ties.by_lockout.get(&lockout).cloned().or(lost);
+        let carriers = self.carriers(now, (lockout, turbine), tie.as_ref(), given);
+        if let Some(carriers) = carriers {
+            let quiet = carriers.iter().map(|it| it.quiet).max();
+            let tie = Tie::Connections(carriers.iter().map(|it| it.connection).collect());
+            self.ties.by_lockout.extend(quiet.map(|_| (lockout, tie)));
+            return Ok(quiet.unwrap_or_default());
         }
-        let last_report = |name| self.listening_for(name).map(|(_, _, date)| date).max();
-        let is_covered = self.connected(now, ANY_TURBINE).next().is_some();
-        let reported = last_report(turbine).or(last_report(ANY_TURBINE).filter(|_| !is_covered));
-        match reported {
+        // Just after a start, a bridge that has missed nothing may have yet to say so.
+        let is_gap = given == Given::Unasked && self.reported_at.is_some_and(|at| !counts(now, at));
+        if tie.is_none() && is_gap {
+            self.ties.by_lockout.insert(lockout, Tie::Connections(BTreeSet::new()));
+        }
+        let name = if self.listening_for(turbine).next().is_some() { turbine } else { ANY_TURBINE };
+        let (there, gone): (Vec<_>, Vec<_>) =
+            self.listening_for(name).partition(|(_, it, date)| is_there(now, it, *date));
+        let is_deaf = there.len() > self.connected(now, name).count();
+        match is_deaf || gone.is_empty() && !there.is_empty() {
             _ if tie == Some(Tie::Lost) => Err(Doubt::DiskLost),
-            _ if is_untied && (given == Given::ByHand || reported.is_none()) => Ok(Duration::ZERO),
-            Some(date) if counts(now, date) => Err(Doubt::PlantSilent),
-            _ => Err(Doubt::BridgeSilent),
+            true => Err(Doubt::PlantSilent),
+            false => Err(Doubt::BridgeSilent),
         }
+    }
+
+    /// The connections that a word rests on, if it stands. There may be none.
+    fn carriers<'a>(
+        &'a self,
+        now: Duration,
+        (lockout, turbine): (Hash, &'a str),
+        tie: Option<&Tie>,
+        given: Given,
+    ) -> Option<Vec<Connected<'a>>> {
+        let is_tied = |it: &Connected| matches!(tie, Some(Tie::Connections(all)) if all.contains(&it.connection));
+        let confirming = self.connected(now, turbine).filter(|it| it.isolated == Some(lockout));
+        if let Some(best) = confirming.max_by_key(is_tied) {
+            return Some(vec![best]);
+        }
+        let mut all = Vec::from_iter(self.connected(now, turbine));
+        all.retain(|it| given != Given::ByBridge || is_tied(it));
+        let is_covered = || {
+            self.listening_for(ANY_TURBINE).next().is_none()
+                || self.connected(now, ANY_TURBINE).next().is_some()
+        };
+        let stands = match (tie, given) {
+            (Some(Tie::Connections(tied)), _) => {
+                !tied.is_empty() && tied.iter().all(|&id| all.iter().any(|it| it.connection == id))
+            }
+            (Some(Tie::Lost), _) | (_, Given::ByBridge) => false,
+            (_, Given::ByHand) => true,
+            (_, Given::Unasked) => {
+                all.len() == self.listening_for(turbine).count()
+                    && (!all.is_empty() || is_covered())
+            }
+        };
+        stands.then_some(all)
     }
 
     fn listening_for<'a>(
@@ -227,6 +285,11 @@ struct Connected<'a> {
     connection: u32,
     isolated: Option<Hash>,
     quiet: Duration,
+}
+
+/// One that is known only from the disk has an empty report.
+fn is_there(now: Duration, listened: &Listened, report_date: Duration) -> bool {
+    !listened.turbine.is_empty() && counts(now, report_date)
 }
 
 fn counts(now: Duration, report_date: Duration) -> bool {
@@ -335,10 +398,34 @@ mod tests {
 
     #[test]
     fn a_tie_outlasts_a_restart() {
-        let mut bridges = Bridges { ties: isolated_through(7).ties, ..Bridges::default() };
+        let mut bridges = Bridges::from_kept(isolated_through(7).ties);
         assert_eq!(doubt(&mut bridges, 0, Given::ByHand), Some(Doubt::BridgeSilent));
         tell(&mut bridges, 1, Some(7), None);
         assert_eq!(doubt(&mut bridges, 1, Given::ByHand), None);
+    }
+
+    #[test]
+    fn a_bridge_that_does_not_come_back_after_a_restart_is_missed() {
+        let mut before = Bridges::default();
+        tell(&mut before, 0, Some(7), None);
+        let mut bridges = Bridges::from_kept(before.ties);
+        assert_eq!(doubt(&mut bridges, 1, Given::Unasked), Some(Doubt::BridgeSilent));
+        tell(&mut bridges, 2, Some(7), None);
+        assert_eq!(doubt(&mut bridges, 2, Given::Unasked), None);
+    }
+
+    #[test]
+    fn a_word_that_no_plant_confirms_rests_on_every_bridge() {
+        for (given, survivor) in [Given::ByHand, Given::Unasked].into_iter().zip(["a", "c"]) {
+            let other = |made| Report { bridge: survivor.into(), ..report(made, Some(8), None) };
+            let mut bridges = Bridges::default();
+            bridges.take(at(0), other(0)).unwrap();
+            assert_eq!(doubt(&mut bridges, 0, given), None);
+            tell(&mut bridges, 1, Some(7), None);
+            assert_eq!(doubt(&mut bridges, 1, given), None);
+            bridges.take(at(20), other(20)).unwrap();
+            assert_eq!(doubt(&mut bridges, 20, given), Some(Doubt::BridgeSilent));
+        }
     }
 
     #[test]

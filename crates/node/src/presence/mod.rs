@@ -132,7 +132,8 @@ pub(crate) struct Presence {
     following_since: Option<Duration>,
     /// The lockouts whose sources are not heard, and since when.
     silent_since: BTreeMap<Hash, Duration>,
-    kept: Ties,
+    /// They are saved even if there are none, so that a disk without them is known to have lost them.
+    kept: Option<Ties>,
     /// The saved list of sessions, and since when it has had one that is over.
     listed: BTreeSet<u32>,
     outdated_since: Option<Duration>,
@@ -153,8 +154,7 @@ enum Spending {
 impl Presence {
     /// Serials start from the wall clock. If that has gone back, the first sign counts one head later.
     pub fn start(kept: Option<Ties>, wall: Timestamp, seed: [u8; 32]) -> Presence {
-        let (kept, mut bridges) = (kept.unwrap_or_default(), Bridges::default());
-        bridges.ties = kept.clone();
+        let bridges = Bridges::from_kept(kept.clone().unwrap_or_default());
         Presence { bridges, kept, signer: Signer::from_serial(wall.0), seed, ..Presence::default() }
     }
 
@@ -166,6 +166,10 @@ impl Presence {
 
     pub fn unlink(&mut self, peer: MemberId) {
         self.following.unlink(peer);
+    }
+
+    pub fn ties(&self) -> &Ties {
+        &self.bridges.ties
     }
 
     /// For a change that the next tick should sign.
@@ -223,9 +227,8 @@ impl Presence {
         // A member that is out can take nothing back, so it stands by nothing.
         let most = if world.roster.active(world.me).is_some() { WORDS_MAX } else { 0 };
         self.words = own.into_iter().take(most).map(word).collect();
-        if self.kept != self.bridges.ties {
-            self.kept = self.bridges.ties.clone();
-            out.push(Output::Keep(self.kept.clone()));
+        if self.kept.as_ref() != Some(&self.bridges.ties) {
+            out.push(Output::Keep(self.kept.insert(self.bridges.ties.clone()).clone()));
         }
     }
 
@@ -249,11 +252,15 @@ impl Presence {
         let now = world.now;
         let is_outdated = !self.listed.is_subset(&self.bridges.sessions(now));
         self.outdated_since = self.outdated_since.or(Some(now)).filter(|_| is_outdated);
-        let is_list_outdated = self.outdated_since.is_some_and(|at| now >= at + LISTING_WAIT);
+        let is_list_outdated = self.is_list_outdated(now);
         let (head, every) = (self.signs.beacons.latest(), self.interval(world, is_list_outdated));
         let say = Say { words: &self.words, is_list_outdated, head, every };
         let sign = self.signer.sign(world, say, rng, out);
         out.extend(sign.map(|it| Output::Spread(world.me, it)));
+    }
+
+    fn is_list_outdated(&self, now: Duration) -> bool {
+        self.outdated_since.is_some_and(|at| now >= at + LISTING_WAIT)
     }
 
     fn note_silences(&mut self, world: &World) {
@@ -388,6 +395,9 @@ impl Presence {
         if !world.is_live {
             let unsure = self.signs.signing(now).difference(&self.signs.heard(now, SOURCE_SPAN));
             heard = heard.difference(&unsure.difference(world.linked));
+        }
+        if self.is_list_outdated(now) {
+            heard.remove(world.me);
         }
         heard.difference(&self.signs.with_outdated_lists(now))
     }
