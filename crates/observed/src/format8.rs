@@ -8,6 +8,7 @@
 mod batch;
 mod cell;
 mod meaning;
+mod wholes;
 
 use std::collections::BTreeMap;
 
@@ -15,7 +16,8 @@ use tidewatch_fleet::{Hash, hash_chain};
 
 use self::batch::{Batch, Op, Step};
 use self::cell::{CELL_BYTES_MAX, Cell};
-pub use self::meaning::{actions, entries, eras};
+pub use self::meaning::{actions, entries, eras, request};
+pub use self::wholes::{WHOLE, last_writes, wholes};
 use crate::state::Flaw;
 use crate::state::contribution::{CELLS_PER_PAGE, Contribution};
 use crate::state::dictionary::{Owner, SHARED};

@@ -9,6 +9,7 @@ use super::cell::{self, AGE_LIMIT, Cell, UNIT, insertions};
 use crate::state::Flaw;
 use crate::state::contribution::Contribution;
 use crate::state::entry::{Body, Entry, Takes, Total};
+use crate::state::facts::Request;
 use crate::state::run::Run;
 use crate::state::source::{Measured, Source};
 use crate::state::value::Value;
@@ -115,6 +116,16 @@ pub fn actions(
         }
     }
     actions
+}
+
+/// Of the batch that left this fingerprint.
+pub fn request(fingerprint: &Value) -> Option<Request> {
+    let number = match fingerprint {
+        Value::Int(it) => *it,
+        Value::Text(it) => it.strip_prefix('#')?.split(' ').next()?.parse().ok()?,
+        _ => return None,
+    };
+    Some(number as Request)
 }
 
 /// For the streams of disks that their author had joined, which disk came first, as a number.

@@ -16,8 +16,8 @@ use super::contribution::Contribution;
 use super::entry::{self, Body, Entry, Total};
 use super::lineage::Lineage;
 use super::pack::{Pack, Unpack};
-use super::value::Value;
 use super::vector::{KeyId, Place};
+use crate::format8;
 
 /// No member's name begins so.
 pub const HIDDEN: &str = "#";
@@ -261,41 +261,39 @@ impl Facts {
     }
 }
 
-/// Those of a branch's receipts, and of the fingerprints that format 8 kept as values in the same keys.
+/// Those of a branch's receipts.
 pub fn requests(branch: &Contribution) -> Vec<(Request, Place)> {
-    let request = |body: &Body| match body {
-        Body::Fact(fact) => match **fact {
-            Fact::Receipt(request, _) => Some(request),
-            _ => None,
-        },
-        Body::Value(it) => match &it.value {
-            Value::Int(it) => Some(*it as Request),
-            Value::Text(it) => {
-                Some(it.strip_prefix('#')?.split(' ').next()?.parse::<i64>().ok()? as Request)
-            }
-            _ => None,
-        },
-        _ => None,
-    };
-    let entries =
-        Ring::ALL.into_iter().flat_map(Ring::keys).flat_map(|key| branch.entries_of(&key));
-    entries.filter_map(|it| Some((request(&it.body)?, it.place()))).collect()
+    receipts(&[branch]).into_iter().map(|(place, _, request, _)| (request, place)).collect()
 }
 
-/// Each with where and when it was added.
-fn receipts(branches: &[&Contribution]) -> Vec<(Place, Timestamp, Fact)> {
-    Ring::ALL.into_iter().flat_map(Ring::keys).flat_map(|key| under(branches, &key)).collect()
+/// Each with where and when it was added. Format 8 kept a fingerprint, as a value in the same keys.
+fn receipts(branches: &[&Contribution]) -> Vec<(Place, Timestamp, Request, Adds)> {
+    let mut receipts = Vec::new();
+    for (ring, key) in Ring::ALL.into_iter().flat_map(|it| it.keys().map(move |key| (it, key))) {
+        receipts.extend(cell::join(branches, &key).into_iter().filter_map(|it| {
+            let (request, adds) = match it.body {
+                Body::Fact(fact) => match *fact {
+                    Fact::Receipt(request, adds) => (request, adds),
+                    _ => return None,
+                },
+                Body::Value(old) => {
+                    (format8::request(&old.value)?, (ring == Ring::Other).then(Vec::new))
+                }
+                _ => return None,
+            };
+            Some((it.dot.place, it.time, request, adds))
+        }));
+    }
+    receipts
 }
 
 /// Of each request's receipts, all but one. That one ranks first wherever it is met, so never are all
 /// taken for repeats. A later key's ranks first, so a thief's copy takes nothing from it.
 pub fn repeats(branches: &[&Contribution], lineage: &Lineage) -> Vec<(Place, Adds)> {
     let mut by_request = BTreeMap::<Request, BTreeMap<_, Adds>>::new();
-    for (place, time, fact) in receipts(branches) {
-        if let Fact::Receipt(request, adds) = fact {
-            let rank = (Reverse(lineage.seniority(place.start)), time, Reverse(place));
-            by_request.entry(request).or_default().insert(rank, adds);
-        }
+    for (place, time, request, adds) in receipts(branches) {
+        let rank = (Reverse(lineage.seniority(place.start)), time, Reverse(place));
+        by_request.entry(request).or_default().insert(rank, adds);
     }
     let mut repeats = Vec::new();
     for mut same in by_request.into_values() {

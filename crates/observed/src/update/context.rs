@@ -73,7 +73,11 @@ impl<'a> Context<'a> {
             };
             members.extend((!entries.is_empty()).then_some((own[0].author, entries)));
         }
-        let graves = Graves::of(&members);
+        let graves = Graves::of(&members).with_wholes(&members, |member| {
+            let theirs = snapshots.iter().filter(|it| it.author == member);
+            let ours = (member == author.me).then_some(author.tip);
+            theirs.map(|it| &it.contribution).chain(ours).map(|it| it.entries_of(key)).collect()
+        });
         let (mut total, mut given) = (0, Source::default());
         for entry in members[0].1.iter().filter(|it| !graves.has(author.me, it)) {
             let is_ours = Some(entry.place().start) == author.start;
@@ -249,6 +253,8 @@ impl<'a> Context<'a> {
         let is_in_the_way =
             |it: &Entry| kind.zip(it.body.kind()).is_some_and(|(ours, theirs)| ours != theirs);
         let may_forget = self.may_forget && !self.apart.iter().any(|it| it.body.is_content());
+        // Our write changes the name of our cell as a whole, so what was taken by that must go first.
+        let is_taken_whole = self.graves.wholes.iter().any(|it| it.author == me);
         let (mut writes, mut gone, mut forgotten) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
         for (entry, at) in own.iter().zip(0..) {
             // Each of these shows nothing, and is kept only to hide what a lost disk may bring back.
@@ -266,7 +272,9 @@ impl<'a> Context<'a> {
             };
             if is_gone {
                 gone.push(at);
-            } else if is_forgettable && (may_forget || is_in_the_way(entry)) {
+            } else if is_forgettable
+                && (may_forget || is_in_the_way(entry) || is_taken_whole && is_buried(entry))
+            {
                 forgotten.insert(entry.name(), at);
             }
         }
@@ -304,6 +312,7 @@ impl<'a> Context<'a> {
             held
         };
         self.author.may_drop_tombstones
+            && !self.graves.wholes.contains(tag)
             && self.now.since(since).max(since.since(self.now)) >= TOMBSTONE_AGE_MIN
             // That we don't see a write is not enough: we may be yet to fetch it.
             && branches.any(|it| it.vector().covers(tag.dot.place))

@@ -78,9 +78,10 @@ struct Standing<'a> {
 pub(super) fn read<'a>(
     key: &str,
     members: &'a [(MemberId, Vec<Entry<'a>>)],
+    graves: &Graves,
     facts: impl Fn(MemberId) -> &'a Facts,
 ) -> Option<Reading> {
-    let (graves, mut all) = (Graves::of(members), Vec::new());
+    let mut all = Vec::new();
     for &(author, ref entries) in members {
         let mut left = entries.iter().filter(|it| it.body.is_content() && !graves.has(author, it));
         let Some(first) = left.next() else { continue };

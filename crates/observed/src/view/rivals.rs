@@ -1,13 +1,14 @@
 //! What takes an entry away: a later one of its own member's, or another member's tombstone.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_fleet::{MemberId, StartId};
 
+use crate::format8;
 use crate::state::entry::{self, Body, Entry, Subject, Takes};
 use crate::state::facts::Facts;
-use crate::state::tag::Tag;
+use crate::state::tag::{Dot, Tag};
 use crate::state::vector::Place;
 
 /// Of a member's entries on one subject that no fact orders. With more, each is in doubt anyway,
@@ -118,6 +119,8 @@ pub(crate) struct Graves {
     named: BTreeMap<Tag, Takes>,
     /// Streams that are taken up to a sequence.
     through: BTreeMap<(MemberId, StartId), u64>,
+    /// Tombstones of format 8 that take all of a cell which is still held.
+    pub wholes: BTreeSet<Tag>,
 }
 
 impl Graves {
@@ -142,6 +145,33 @@ impl Graves {
             }
         }
         graves
+    }
+
+    /// Heeds tombstones of format 8 for whole cells. `cells` gives a member's entries on each of its branches.
+    pub fn with_wholes<'a>(
+        mut self,
+        members: &[(MemberId, Vec<Entry>)],
+        cells: impl Fn(MemberId) -> Vec<Vec<Entry<'a>>>,
+    ) -> Graves {
+        for &(author, ref entries) in members {
+            let may_be_named = |last: Dot| {
+                let [low, high] = [format8::WHOLE, u32::MAX]
+                    .map(|nonce| Tag { author, dot: Dot { nonce, ..last } });
+                self.named.range(low..=high).any(|it| it.0.dot != last)
+            };
+            if self.named.is_empty() || !format8::last_writes(entries).any(may_be_named) {
+                continue;
+            }
+            for cell in cells(author) {
+                let mut names = format8::wholes(&cell).map(|dot| Tag { author, dot });
+                if let Some(whole) = names.find(|it| self.named.get(it) == Some(&Takes::ALL)) {
+                    self.wholes.insert(whole);
+                    let taken = cell.iter().filter(|it| it.body.is_content());
+                    taken.for_each(|it| self.dig(Tag { author, dot: it.dot }, Takes::ALL));
+                }
+            }
+        }
+        self
     }
 
     fn dig(&mut self, tag: Tag, takes: Takes) {

@@ -49,11 +49,17 @@ struct Answer {
 fn fleets() -> impl Iterator<Item = Fleet> {
     let usual = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disks-8");
     let files = fs::read_dir(std::env::var("DISKS_8").unwrap_or(usual.into())).unwrap();
-    files.flat_map(|file| {
-        let packed = fs::read(file.unwrap().path()).unwrap();
-        let bytes = miniz_oxide::inflate::decompress_to_vec_zlib(&packed).unwrap();
-        codec::decode::<Vec<Fleet>>(&bytes).unwrap()
-    })
+    files.flat_map(|file| unpack(&fs::read(file.unwrap().path()).unwrap()))
+}
+
+fn unpack(packed: &[u8]) -> Vec<Fleet> {
+    codec::decode(&miniz_oxide::inflate::decompress_to_vec_zlib(packed).unwrap()).unwrap()
+}
+
+/// One that was recorded for a test of its own.
+fn rare(name: &str) -> Fleet {
+    let path = format!("{}/tests/disks-8-rare/{name}.zlib", env!("CARGO_MANIFEST_DIR"));
+    unpack(&fs::read(path).unwrap()).remove(0)
 }
 
 impl Fleet {
@@ -273,4 +279,42 @@ fn a_first_start_that_is_killed_anywhere_loses_nothing_and_an_empty_disk_is_give
     }
     println!("{counts:?}");
     assert!(!counts.contains_key(&Likeness::Different) && counts[&Likeness::Same] > 100);
+}
+
+/// Members 0 and 1 had 11,000 elements each and member 2 had one, when member 3 deleted the set.
+#[test]
+fn a_set_that_was_deleted_whole_stays_deleted_whoever_writes_to_it_next() {
+    let fleet = rare("deleted-whole");
+    assert!(fleet.members.iter().flat_map(|it| &it.answers).all(|it| it.reading.is_empty()));
+    let mut network = fleet.start();
+    assert!((0..4).all(|node| network.read(node, "fleet/s").is_none()), "elements are back");
+    network.link(ring(4, &[1, 2]));
+    let mut inserted = Vec::new();
+    // The deleter's writes are those that may drop its tombstones. Member 1 never writes again.
+    for (node, element) in [(3, "B1"), (0, "B2"), (3, "B3"), (2, "B4"), (3, "B5")] {
+        network.run(20.0);
+        network.write(node, &[insert("fleet/s", element)]);
+        network.settle(all, 60);
+        inserted.push(element);
+        let is_right = |node| network.shown(node, "fleet/s") == sure(elements(&inserted));
+        assert!((0..4).all(is_right), "after {element}");
+    }
+}
+
+/// Two disks of member 0 each took one batch that adds 5, and were lost before either heard of the other.
+#[test]
+fn a_repeat_in_branches_that_were_never_joined_counts_once_or_is_in_doubt() {
+    let mut network = rare("unjoined-repeat").start();
+    let check = |network: &Network| {
+        for key in ["p001/n", "fleet/n"] {
+            let it = network.nodes[1].replica.view().get(key).unwrap();
+            assert!(it.in_doubt || it.content == Content::Counter(5), "{it:?}");
+        }
+    };
+    check(&network);
+    network.link(ring(3, &[1]));
+    network.run(20.0);
+    network.write(0, &[set("p001/r", 1)]);
+    network.settle(all, 60);
+    check(&network);
 }
