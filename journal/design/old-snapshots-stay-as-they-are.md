@@ -41,7 +41,28 @@ the test fails on those. Disks that were never joined may be listed in another o
 To record more, apply `old-snapshots-recorder.patch` to da2b0bd, and run its `replication` tests with `RECORD_TO=FOLDER`. A file for
 `DISKS_8` is zlib of the number of recordings, as a varint, and then the recordings.
 
-## What does not carry over
+## What the first reader missed
 
-- The deletion of a `fleet/` set of over 20,480 elements left one tombstone for the whole, which has no entry to stand for it.
-- A repeat is not matched with its first try if both lie in old branches that their author never joined.
+Each has a recording of da2b0bd in `crates/observed/tests/disks-8-rare`. The tests of the first two failed before they were mended.
+
+**A set that was deleted whole came back.** With no room for 20,480 more tombstones, a deletion named each member's cell by a hash
+of all its dots. Such a tombstone looks like any other, so the deleter's cell alone can't say that it is one, and going by its
+place would take earlier elements for an ordinary removal. A reader now hashes a branch's entries when a tombstone names the place
+of its last write with another nonce (`format8/wholes.rs`). We hash entries, and not the old bytes, because a join packs a cell again.
+As in da2b0bd, the owner drops what was taken at its next write, and the deleter keeps the tombstone until then.
+The recording has 22,001 elements of three members. The recorder's limit on size was lifted for it, and it has no history.
+
+As in da2b0bd, a cell that its owner changes before it hears of the deletion has another hash, and all of it stays.
+Unlike there, a counter under the same key is not found if a join brought all its totals, since no entry has its last write. No test has either.
+
+**A repeat counted twice, with no doubt shown.** Two lost disks had each taken one batch that adds 5. da2b0bd's readers said 10 too,
+until the author joined the two. But after an upgrade the author's join would have left 10 for good. An old fingerprint is now
+a receipt. One of a batch that adds does not say how much, so the sum stays and is in doubt, as is any other counter whose total spans
+that batch, until it is deleted. Some fingerprints do list their adds, but by another hash of the key, and we don't read those.
+
+**The three empty sets and the value that is gone stay so.** They are in two fleets, and in both da2b0bd's own nodes disagreed.
+
+- Two disks of one member each left an empty set, and a deletion saw only one. Three nodes merged the two by the clock, and found
+  none. The member had joined them, and there da2b0bd gave the empty set. Now all four do.
+- A member replaced its value under each of two later keys, and the last was taken away. One node had lost the tombstone for the
+  first, and showed it again. The other three did not. To give the old answer would be to bring back a replaced value.

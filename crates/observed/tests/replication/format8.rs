@@ -318,3 +318,28 @@ fn a_repeat_in_branches_that_were_never_joined_counts_once_or_is_in_doubt() {
     network.settle(all, 60);
     check(&network);
 }
+
+/// What da2b0bd answered for `key` at each member, without what was said about it.
+fn old_values<'a>(fleet: &'a Fleet, key: &str) -> Vec<Option<&'a str>> {
+    let answer = |it: &'a Member| it.answers.iter().find(|it| it.key == key).unwrap();
+    fleet.members.iter().map(|it| answer(it).reading.first().map(String::as_str)).collect()
+}
+
+/// Two disks of member 1 each left an empty set, and a deletion saw only one. Only member 1 had joined them.
+#[test]
+fn an_empty_set_that_no_deletion_saw_reads_everywhere_as_it_did_where_its_disks_were_joined() {
+    let fleet = rare("empty-set");
+    assert_eq!(old_values(&fleet, "fleet/2"), [None, Some("Set([])"), None, None]);
+    let network = fleet.start();
+    (0..4).for_each(|node| assert_eq!(network.shown(node, "fleet/2"), sure(elements(&[]))));
+}
+
+/// Member 3 set 15, and replaced it under each of two later keys. Member 1 has lost the disk with its tombstone.
+#[test]
+fn a_replaced_value_that_one_node_had_brought_back_is_gone_there_as_it_was_elsewhere() {
+    let fleet = rare("former-keys-value");
+    let had_it =
+        old_values(&fleet, "fleet/0").into_iter().map(|it| it == Some("Register(Int(15))"));
+    assert_eq!(Vec::from_iter(had_it), [false, true, false, false]);
+    assert_eq!(fleet.start().shown(1, "fleet/0"), sure(None));
+}
