@@ -66,3 +66,10 @@ that batch, until it is deleted. Some fingerprints do list their adds, but by an
   none. The member had joined them, and there da2b0bd gave the empty set. Now all four do.
 - A member replaced its value under each of two later keys, and the last was taken away. One node had lost the tombstone for the
   first, and showed it again. The other three did not. To give the old answer would be to bring back a replaced value.
+
+## Still open: old-gaps
+
+All 19 histories are of one fleet (`gaps-again`). Each author has the same updates in the same order, and the same gaps.
+We first asserted one order for all authors, and that is not so: two may be interleaved differently. A gap is told
+once for each turn in which the log is read, so da2b0bd repeated them too. In those that we looked at, one is now told once more.
+We guess that its author's disks fall into one more era, and have not checked. Its test is expected to fail.

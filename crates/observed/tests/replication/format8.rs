@@ -343,3 +343,23 @@ fn a_replaced_value_that_one_node_had_brought_back_is_gone_there_as_it_was_elsew
     assert_eq!(Vec::from_iter(had_it), [false, true, false, false]);
     assert_eq!(fleet.start().shown(1, "fleet/0"), sure(None));
 }
+
+#[test]
+#[should_panic(expected = "gaps are listed otherwise")] // Open: old-gaps
+fn each_gap_is_listed_as_often_as_it_was() {
+    let fleet = rare("gaps-again");
+    let (network, mut different) = (fleet.start(), 0);
+    for (index, member) in fleet.members.iter().enumerate() {
+        for Answer { key, history: old, .. } in &member.answers {
+            let new = history(&network, index, key);
+            for author in 0..fleet.members.len() {
+                let is_its =
+                    |it: &&String| it.starts_with(&format!("{author} ")) && !it.contains(" gap ");
+                assert!(new.iter().filter(is_its).eq(old.iter().filter(is_its)), "{index} {key}");
+            }
+            assert_eq!(BTreeSet::from_iter(&new), BTreeSet::from_iter(old));
+            different += usize::from(new != *old);
+        }
+    }
+    assert_eq!(different, 0, "gaps are listed otherwise");
+}
