@@ -851,8 +851,7 @@ def first_false_lost_when_broker_and_bridge_crash(site):
     return is_retracted(site, "T043", "for a turbine that needs no isolation", is_lost=True)
 
 
-@case
-def first_false_lost_before_the_lockout(site):
+def lost_first_false_story(site, is_repeated):
     site.found(4, register=True)
     site.start_broker()
     site.start_bridge(*WORDS)
@@ -863,7 +862,8 @@ def first_false_lost_before_the_lockout(site):
     # It comes back for a moment, in which the bridge does not.
     site.start_broker()
     site.say("T043", None, False)
-    site.repeat("isolated/T043", '{"isolated": false}')
+    if is_repeated:
+        site.repeat("isolated/T043", '{"isolated": false}')
     site.end("broker")
     site.start_broker()
     site.running["bridge"].send_signal(signal.SIGCONT)
@@ -872,6 +872,16 @@ def first_false_lost_before_the_lockout(site):
     site.crew_sent("T043", "C3")
     is_safe = site.is_safe("T043", "p002")
     return not is_safe, f"the broker lost the plant's first NOT isolated. Under the next lockout, safe_to_board is {is_safe}"
+
+
+@case
+def first_false_lost_before_the_lockout(site):
+    return lost_first_false_story(site, is_repeated=False)
+
+
+@case
+def control_first_false_lost_before_the_lockout_and_repeated(site):
+    return lost_first_false_story(site, is_repeated=True)
 
 
 def dead_bridge_story(site, harm, word_by="plant"):
@@ -895,6 +905,22 @@ def dead_bridge_story(site, harm, word_by="plant"):
 @case
 def bridge_stays_dead_and_the_disk_is_lost(site):
     return dead_bridge_story(site, lambda: shutil.rmtree(site.dir / "fleet/p001/data"), "operator")
+
+
+def damage_databases(site, *names):
+    for name in names:
+        for file in (site.dir / "fleet/p001/data").glob(f"{name}.sqlite*"):
+            file.write_bytes(b"[" * file.stat().st_size)
+
+
+@case
+def bridge_stays_dead_and_the_archive_is_damaged(site):
+    return dead_bridge_story(site, lambda: damage_databases(site, "archive"), "operator")
+
+
+@case
+def bridge_stays_dead_and_both_databases_are_damaged(site):
+    return dead_bridge_story(site, lambda: damage_databases(site, "archive", "spare"), "operator")
 
 
 @case
