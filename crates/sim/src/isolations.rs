@@ -102,12 +102,14 @@ impl Isolations {
             site.work(fleet);
             let is_unknown = now > site.known_at + MINUTE;
             for host in fleet.hosts.iter().filter(|it| it.is_honest()) {
-                let is_safe = site.is_safe_at(host, now);
-                if is_safe && is_unknown {
+                if is_unknown
+                    && site.is_boardable_at(host, now)
+                    && !site.is_unwatched_at(fleet, host)
+                {
                     let (turbine, since) = (site.turbine.clone(), site.known_at);
                     return Err(Violation::SafeOnSilence { host: host.index, turbine, since });
                 }
-                self.safe += usize::from(is_safe);
+                self.safe += usize::from(site.is_safe_at(host, now));
                 self.tempted += usize::from(
                     is_unknown && site.lockout_at(host).is_some_and(|it| site.stands(it)),
                 );
@@ -234,10 +236,22 @@ impl Site {
     }
 
     /// Whether or not that host is live, which only makes the rule stricter.
-    fn is_safe_at(&self, host: &Host, now: Duration) -> bool {
+    fn is_boardable_at(&self, host: &Host, now: Duration) -> bool {
         let both = host.node().zip(self.lockout_at(host));
-        // With no register a crew may be sent before any word, and a liar may give a word of its own.
-        both.is_some_and(|(node, live)| self.stands(live) && node.boardable(host.clock(now))(live))
+        both.is_some_and(|(node, live)| node.boardable(host.clock(now))(live))
+    }
+
+    fn is_safe_at(&self, host: &Host, now: Duration) -> bool {
+        self.is_boardable_at(host, now) && self.lockout_at(host).is_some_and(|it| self.stands(it))
+    }
+
+    /// With no register a crew may be sent before any word, and a liar may give a word of its own.
+    fn is_unwatched_at(&self, fleet: &Fleet, host: &Host) -> bool {
+        let is_liar = |member| fleet.hosts.iter().any(|it| it.member == member && !it.is_honest());
+        self.lockout_at(host).is_some_and(|live| match &live.isolation {
+            None => live.retraction.is_none() && !live.needs_isolation,
+            Some(word) => word.isolated && word.by != self.member && is_liar(word.by),
+        })
     }
 
     fn stands(&self, lockout: &Lockout) -> bool {

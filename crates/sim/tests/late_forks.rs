@@ -176,7 +176,7 @@ fn two_late_branches_meet_though_one_was_shown_to_an_island_that_went_on_hearing
 
 /// Such a node recalls no orphans when it returns.
 #[test]
-#[should_panic(expected = "the forker keeps its vote")] // A limit: docs/limits.md
+#[should_panic(expected = "the forker keeps its vote")] // Open: a32
 fn so_they_do_though_the_island_is_on_a_narrow_link() {
     for mute_s in 8..12 {
         let mut story = Story::begin().unwrap();

@@ -312,6 +312,13 @@ fn with_no_register_it_stands_for_every_turbine_since_its_own_is_forgotten() -> 
     assert!(site.retraction_at(1).is_some(), "the next lockout has no retraction");
     let other = site.fleet.hosts[1].node().unwrap().ledger().lockout_on("T1").unwrap();
     assert_eq!(other.retraction, site.retraction_at(1));
+
+    // The ledger can't tell a mistyped id from one that it has forgotten.
+    let before = site.retraction_at(1);
+    let slip = site.say(Decision::Retraction(Retracted::Lockout(Hash([7; 32])))).unwrap();
+    site.settle()?;
+    assert_eq!(verdict(&site.fleet, 1, slip), Some(Ok(())));
+    assert!(site.retraction_at(1) > before);
     Ok(())
 }
 

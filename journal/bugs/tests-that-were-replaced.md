@@ -1,0 +1,39 @@
+# The tests that were replaced for 0.2.0
+
+Behaviour changed on purpose, and tests and checkers with it. A reader who wrote none of those changes compared them with da2b0bd: the names of all tests, the changed lines of the
+checkers and cases, the expected failures, the known issues and the planted bugs. No scenario changed, no planted bug was deleted, and no test was newly ignored.
+The model of the next voting rule and the new stories of observed state replace nothing, and were not read line by line. Verdicts are from reading, unless a run is named.
+
+## Weaker without good reason
+
+| What | How it was weaker | Now |
+|---|---|---|
+| `bridges.first_false_lost_before_the_lockout` | Its plant was made to repeat its `false`, which the guide did not ask for. | The old story is back, and **fails**: T043 is safe to board. It is open as **lost-false**. The repeating plant is its control, and the guide asks for that. da2b0bd passed by retracting on every gap, so a cure must remember a gap for each turbine without barring them all. |
+| `bridges.bridge_stays_dead_and_the_list_of_bridges_is_damaged` | It was deleted with `listeners.json`, but what that held had only moved to the databases. | Two cases damage those. With both damaged and the log sound, an operator's word outlived its dead bridge, and **the turbine stayed safe** though the plant said NOT isolated. Mended: a blank archive beside a log with a past has every word said afresh. |
+| The simulator's `Isolations` | Narrowed twice after it failed, until it judged only a lockout whose last word was its platform's `true`. A turbine that was called safe on a `false` would have passed. | It excuses only a lockout that has had no word and needs none, or a liar's own `true`. Both need a fleet with no register. The same seeds pass. |
+| `words::with_no_register_…` | The mistyped id was dropped from it. | It asserts what that now does. |
+| observed-27 | It left the known issues, and still fails. The limit is about neighbours that all lie, and here two are honest. | Listed again. |
+| upkeep-3 and a32 | They were called limits. But the disks are never full at once, and the liar floods nobody. | Listed again. |
+
+## Weaker because the promise changed
+
+The changelog says each. It lacked those marked *, which were added.
+
+- **A gap is `unknown`, and no retraction:** the silence stories, the lost `false`s, a paused node, rubbish on the topic, and an OPC UA server that fails. Each is still unsafe within the same time, and an old word clears nothing.
+- **A bridge's values are stale after a gap,** and the plant is asked again. `null` and `nan` are a sensor that is down, and a long unit costs no value.
+- **A lost disk takes no proposal:** the stories of stranded lockouts, repeats on new disks and signed lockouts expect 503, and then the first id. `new_machine` counts its two minutes until the node takes a proposal, and no longer until that is final.
+- **The outside check's new excuses** are each tied to a lost disk, a start or a handover. Those for `history_missing` and a stall that has just ended*.
+- **No recalls*:** a forgotten or mistyped id retracts every lockout of a fleet with no register. After a roll-back that nothing shows, an old repeat of a lockout or a lock can be granted again. One that frees or sends is refused.
+- **A repeat with no ticket, a backup under an old key, and a lost folder leave doubt.** Stories with tickets keep their seeds and exact answers. The drawn ones accept a doubt only after a backup was put back, and a unit is then not checked.
+- **The simulator's tally** does not count a retired key's adds once a thief's snapshot has been absorbed. The first promise has always left those to the thief. The new key's are still exact.
+- **Agreed time may fall once** after `set-time`, and nothing stands still. Stories skip time by a cold start.
+- **Rules 5 and disk formats 3 to 6** are no longer judged or opened. `rules5.rs` and the cases of upgrades pin what is still read.
+
+## As strict, or stricter
+
+- The rules in `crates/checker` and the simulator, which now count a platform's leaving as a retraction, and the outside checks of lock-offs, silence and passkeys. Across an upgrade, only a refusal's wording is not compared.
+- `restores.py`: a retraction must be in the order, since silence alone now makes a turbine unsafe. A survivor with a failed disk must vouch for nothing new.
+- `disks.nothing_is_acknowledged_in_a_log_whose_name_was_never_flushed`: either log's flush of the folder satisfies it, and either keeps the promise.
+- The floods of marks, the dark vessels, `too_old`, the forker in a refounding, the shares of tokens, and history from keepers.
+- The expected failures that now pass with their bodies unchanged, and those that became an exact statement of what the user is shown.
+- The six cases in `delicate.txt` are unchanged, but are now played on a quiet machine, after they failed on one that plays three times as many at once as before.
