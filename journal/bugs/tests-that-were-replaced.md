@@ -8,8 +8,8 @@ The model of the next voting rule and the new stories of observed state replace 
 
 | What | How it was weaker | Now |
 |---|---|---|
-| `bridges.first_false_lost_before_the_lockout` | Its plant was made to repeat its `false`, which the guide did not ask for. | The old story is back, and **fails**: T043 is safe to board. It is open as **lost-false**. The repeating plant is its control, and the guide asks for that. da2b0bd passed by retracting on every gap, so a cure must remember a gap for each turbine without barring them all. |
-| `bridges.bridge_stays_dead_and_the_list_of_bridges_is_damaged` | It was deleted with `listeners.json`, but what that held had only moved to the databases. | Two cases damage those. With both damaged and the log sound, an operator's word outlived its dead bridge, and **the turbine stayed safe** though the plant said NOT isolated. Mended: a blank archive beside a log with a past has every word said afresh. |
+| `bridges.first_false_lost_before_the_lockout` | Its plant was made to repeat its `false`, which the guide did not ask for. | The old story is back, and **fails**: T043 is safe to board. It is open as **lost-false**. The repeating plant is its control, and the guide asks for that. It is no limit, since da2b0bd passed, by retracting on every gap. A cure must remember a gap for each turbine without barring them all. |
+| `bridges.bridge_stays_dead_and_the_list_of_bridges_is_damaged` | It was deleted with `listeners.json`, but what that held had only moved to the databases. | Two cases damage those. With both damaged and the log sound, an operator's word outlived its dead bridge, and **the turbine stayed safe** though the plant said NOT isolated. It was found and mended separately, and both cases pass: a blank archive beside a log with a past has every word said afresh. |
 | The simulator's `Isolations` | Narrowed twice after it failed, until it judged only a lockout whose last word was its platform's `true`. A turbine that was called safe on a `false` would have passed. | It excuses only a lockout that has had no word and needs none, or a liar's own `true`. Both need a fleet with no register. The same seeds pass. |
 | `words::with_no_register_…` | The mistyped id was dropped from it. | It asserts what that now does. |
 | observed-27 | It left the known issues, and still fails. The limit is about neighbours that all lie, and here two are honest. | Listed again. |
@@ -26,7 +26,7 @@ The changelog says each. It lacked those marked *, which were added.
 - **No recalls*:** a forgotten or mistyped id retracts every lockout of a fleet with no register. After a roll-back that nothing shows, an old repeat of a lockout or a lock can be granted again. One that frees or sends is refused.
 - **A repeat with no ticket, a backup under an old key, and a lost folder leave doubt.** Stories with tickets keep their seeds and exact answers. The drawn ones accept a doubt only after a backup was put back, and a unit is then not checked.
 - **The simulator's tally** does not count a retired key's adds once a thief's snapshot has been absorbed. The first promise has always left those to the thief. The new key's are still exact.
-- **Agreed time may fall once** after `set-time`, and nothing stands still. Stories skip time by a cold start.
+- **Agreed time may fall once** after `set-time`, and nothing stands still. Stories skip time by that, or by a cold start.
 - **Rules 5 and disk formats 3 to 6** are no longer judged or opened. `rules5.rs` and the cases of upgrades pin what is still read.
 
 ## As strict, or stricter
