@@ -37,3 +37,5 @@ The changelog says each. It lacked those marked *, which were added.
 - The floods of marks, the dark vessels, `too_old`, the forker in a refounding, the shares of tokens, and history from keepers.
 - The expected failures that now pass with their bodies unchanged, and those that became an exact statement of what the user is shown.
 - The six cases in `delicate.txt` are unchanged, but are now played on a quiet machine, after they failed on one that plays three times as many at once as before.
+- `poor_links::the_slowest_of_a_faded_third_rest_…` failed, at 53 signers in its one reading, where the limit was 51. That reading was wrong to rely on: a scant round calls resting members back by design,
+  and da2b0bd passed the limit at some second in 6 of 12 seeds, with much the same mean (simulated). It now judges all forty readings, excuses only those just after a scant round, and holds their mean under 48.
