@@ -394,3 +394,33 @@ Absences last about a minute. Passkeys, permits and the platform's word are not 
 the fleet. Bursts and stolen keys are played only in the small fleet, and no forker tries to escape by a new key. An outsider's packets, and a knock with a new key, pass
 with no delay. A follower's observed state is not compared with the rest. Days away, a thousand nodes and a retired
 key with an accomplice are the lab's and the simulator's.
+
+## The runs at 13 nodes up to 0.1.0
+
+Each was played once, with every fault and the sites, on one busy machine.
+
+| Code | Seed | Register | What broke |
+|---|---|---|---|
+| bae897f4 | 666868002 | no | Only [two faults of the check](outside-24-faults-of-the-check.md) |
+| bae897f4 | 205624243 | yes | D7 (order-1), B3 B14 D5 (check-1), and a fault of the check |
+| bae897f4 | 910007249 | no | D4 (order-7), and a fault of the check |
+| 78473d07 | 991090057 | yes | D7 (order-1). The check stopped amid its sites, and played the last six on ae405fd8: K3 (check-4) |
+| 78473d07 | 414845220 | yes | D7 (order-1) |
+| 4e84f72d | 112882155 | yes | K3 (check-4), M2 (check-5) |
+| ee278c64 | 229889298 | no | K3 (check-4) |
+| a28cabfa | 696440055 | yes | Nothing. It examined 119 of the 134 promises. |
+| a28cabfa | 859335144 | no | Nothing. It examined 109. |
+| 6321c64d | 306921327 | yes | C5 C6 D8 (check-6) |
+| 6321c64d | 910007249 | no | Nothing |
+| 6321c64d | 991090057 | yes | Only [a fault of the check](outside-24-faults-of-the-check.md#the-three-old-seeds-again-on-6321c64d) |
+| 6321c64d | 414845220 | yes | D6 (check-7), and two faults of the check |
+| 600c916c | 641048499 | yes | Nothing. It examined 128 of the 134 promises. |
+| 600c916c | 660684567 | no | Only a fault of the check. It examined 118. |
+| c266836e | 435957135 | no | Nothing |
+| c266836e | 656531753 | yes | Nothing |
+| e3dee13e | 728580411 | yes | Nothing |
+| e4de99da+ | 910007249 | no | Nothing. It examined 118. |
+| e4de99da+ | 991090057 | yes | Only [a fault of the check](outside-24-faults-of-the-check.md#and-once-more), under D6. It examined 128. |
+| e4de99da+ | 414845220 | yes | Nothing. It examined 128. |
+
+All those are mended. e4de99da+ is that commit with the change that became 76bb1a6d.

@@ -65,6 +65,9 @@ OF_SITES = {
     "captured": {"one fleet": "S5", "surrounded": "C13", "flooded": "M15", "old keys": "M3"},
     "narrows": {"follower": "C9", "stuck telemetry": "O15", "absence": "O16", "epochs": "C11"},
     "demo": {"demo": "T9"},
+    "worksite": {"person's word": "L14", "proved dead": "L15", "stray locks": "L16"},
+    "amnesia": {"tickets": "O23", "doubt": "O24"},
+    "clocks": {"clocks": "D24"},
 }
 
 

@@ -11,7 +11,22 @@ from load import Load
 from record import Record
 from trial import Trial
 
-from . import captured, demo, liars, mqtt, narrows, office, opcua, persons, refounding, retention, upgrade
+from . import (
+    amnesia,
+    captured,
+    clocks,
+    demo,
+    liars,
+    mqtt,
+    narrows,
+    office,
+    opcua,
+    persons,
+    refounding,
+    retention,
+    upgrade,
+    worksite,
+)
 
 CLONE_NEWNET = 0x40000000
 QUIET_NODES = 6
@@ -34,6 +49,9 @@ SITES = {
     "captured": site(captured.captured, nodes=10, register=False),
     "narrows": site(narrows.narrows, register=False),
     "demo": site(demo.demo, register=False),
+    "worksite": site(worksite.worksite, register=True),
+    "amnesia": site(amnesia.amnesia, register=False),
+    "clocks": site(clocks.clocks, register=False),
 }
 
 
