@@ -30,6 +30,8 @@ pub const EXIT_CODES: &str =
 
 /// Sending again is safe, because every try has the same idempotency key.
 const SEND_TRIES: usize = 3;
+/// A node that has just started is live within this, if it hears the fleet at all.
+const CATCHING_UP_MAX: Duration = Duration::from_secs(15);
 /// The failures of a node that come before it signs anything.
 const NEVER_SIGNED: [&str; 3] = ["not_current", "overloaded", "tokens_unreadable"];
 const FIND_OUT: &str = "See `tidewatch pending` and `tidewatch log`, at a live node";
@@ -252,15 +254,18 @@ impl Terms {
 
         let attempt = || {
             if signers.is_empty() {
-                return send(|| client.propose(&body, &key)).map_or_else(settle, |record| {
-                    let Some(renewal) = record.renewal else {
-                        return waiter.follow(&client, record);
-                    };
-                    eprintln!("NOTE: this repeats decision {}, and says it again.", record.id);
-                    waiter.follow_id(&client, renewal, &[])
-                });
+                return waiter.send_once_current(|| client.propose(&body, &key)).map_or_else(
+                    settle,
+                    |record| {
+                        let Some(renewal) = record.renewal else {
+                            return waiter.follow(&client, record);
+                        };
+                        eprintln!("NOTE: this repeats decision {}, and says it again.", record.id);
+                        waiter.follow_id(&client, renewal, &[])
+                    },
+                );
             }
-            let draft = match send(|| client.draft(&body, &key)) {
+            let draft = match waiter.send_once_current(|| client.draft(&body, &key)) {
                 Ok(draft) => draft,
                 Err(failure) => return settle(failure),
             };
@@ -333,6 +338,24 @@ fn send<T>(attempt: impl Fn() -> Result<T, ClientError>) -> Result<T, Failure> {
 }
 
 impl Waiter {
+    /// A node that is catching up has signed nothing, so it is asked again for part of the wait.
+    fn send_once_current<T>(
+        &self,
+        attempt: impl Fn() -> Result<T, ClientError>,
+    ) -> Result<T, Failure> {
+        let deadline = Instant::now() + CATCHING_UP_MAX.min(Duration::from_secs(self.wait.into()));
+        loop {
+            match send(&attempt) {
+                Err(Failure::NotTaken(it))
+                    if it.code == "not_current" && Instant::now() < deadline =>
+                {
+                    sleep(RETRY_PAUSE)
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
     fn refused(&self, problem: &Problem) -> ExitCode {
         match self.common.json {
             true => print::json(problem),
