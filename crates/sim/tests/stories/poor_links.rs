@@ -270,6 +270,7 @@ fn a_vessel_finds_out_by_itself_that_its_link_has_faded_and_that_it_has_cleared(
     fleet.settle(seconds(100)).map(drop)
 }
 
+/// A round with hardly a vote to spare calls many back for a round or two. Nothing else may.
 #[test]
 fn the_slowest_of_a_faded_third_rest_and_all_of_them_stay_live() -> Outcome {
     let layout = Layout { watches_signatures: false, ..Layout::new(60, Profile::GEO) };
@@ -279,12 +280,18 @@ fn the_slowest_of_a_faded_third_rest_and_all_of_them_stay_live() -> Outcome {
     }
     (0..60).for_each(|host| fleet.start(host));
     fleet.settle(seconds(60))?;
+    let (needed, mut signing) = (status(&fleet, 1).needed_weight, Vec::new());
     for _ in 0..40 {
         crews.work(&mut fleet, seconds(1))?;
         assert!((0..60).all(|host| status(&fleet, host).state == State::Live));
+        signing.push(status(&fleet, 1).signing_weight);
     }
-    let Status { signing_weight, needed_weight, .. } = status(&fleet, 1);
-    assert!((needed_weight..52).contains(&signing_weight), "{signing_weight}");
+    assert!(signing.iter().all(|&weight| weight >= needed), "{signing:?}");
+    for span in signing.windows(5) {
+        let was_scant = span.iter().any(|&weight| weight <= needed + 1);
+        assert!(span[4] < 52 || was_scant, "{span:?} in {signing:?}");
+    }
+    assert!(signing.iter().sum::<u64>() < 48 * 40, "{signing:?}");
     Ok(())
 }
 
