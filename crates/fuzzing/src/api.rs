@@ -147,7 +147,7 @@ const SOUND: [&str; 17] = [
     "GET /v1/observed?prefix=p001/&after=70&stale=true\n\n",
     "GET /v1/observed?key=fleet/b&stale=true\n\n",
     "GET /v1/observed/history?key=p001/a&author=p001&from=2020-01-01T00:00:00Z&stale=true\n\n",
-    "GET /v1/observed/history?key=fleet/b&after=0000010501000000000000000000&stale=true\n\n",
+    "GET /v1/observed/history?key=fleet/b&after=00000105010000000000000000000000&stale=true\n\n",
     "GET /v1/order?after=0&stale=true\n\n",
     "GET /v1/pending?after=$ID&stale=true\n\n",
     "GET /v1/lockouts?stale=true\n\n",
