@@ -1,0 +1,476 @@
+#!/usr/bin/env python3
+"""Clients write with tickets while nodes lose disks, keys and links, and what they were told is checked against what
+is read. It is run as streams.py is, and needs nft and libfaketime. SEED and SECONDS_OF_FAULTS draw another storm."""
+
+import itertools
+import os
+import random
+import shutil
+import signal
+import sys
+import threading
+import time
+from collections import Counter
+
+import restores
+import streams
+import upgrades
+from restores import AUTHOR, set_clocks, start_with_clock
+from streams import TROUBLE, Mirror, until, within
+
+CASES = {}
+WITNESS = "p001"
+
+
+def case(story):
+    CASES[story.__name__] = story
+    return story
+
+
+class Site(restores.Site):
+    def readings(self, prefix="", node=WITNESS):
+        return {it["key"]: it for page in self.pages(f"/v1/observed?prefix={prefix}", node) for it in page["values"]}
+
+    def post(self, node, updates, key, ticket):
+        headers = {"Idempotency-Key": key, "Idempotency-Ticket": ticket}
+        return self.call("POST", "/v1/observed", {"updates": updates}, node, headers=headers)
+
+    def ticket(self, node):
+        return until("a ticket", lambda: self.status(node)["observed_ticket"], 200)
+
+
+class Client(threading.Thread):
+    """Sends one batch at a time until it is answered. Each adds 1 to a key of its own, which shows how often it applied."""
+
+    def __init__(self, site, node, seed):
+        super().__init__(daemon=True)
+        self.site, self.node, self.draw = site, node, random.Random(f"{seed} {node}")
+        self.batches, self.answers, self.complaints, self.is_done = [], [], [], False
+        # Answers from before this batch came from a disk that has since been lost.
+        self.on_last_disk = 0
+        self.start()
+
+    def update(self, number):
+        draw = self.draw
+        owner = draw.choice([f"{self.node}/k/", f"fleet/{self.node}/"])
+        # Some keys are written all the time, and most seldom, so that a wrong value is not soon written over.
+        kind, index = draw.choice("rrcs"), int(400 ** draw.random())
+        key = f"{owner}{kind}{index}"
+        if draw.random() < 0.15:
+            return dict(key=key, delete=True)
+        if kind == "r":
+            return dict(key=key, set=number, **({"unit": f"u{number}"} if draw.random() < 0.3 else {}))
+        if kind == "c":
+            return dict(key=key, add=draw.randrange(1, 10**6))
+        return {"key": key, draw.choice(["insert", "remove"]): f"e{draw.randrange(3)}"}
+
+    def run(self):
+        ticket = self.site.ticket(self.node)
+        while not self.is_done:
+            number = len(self.batches)
+            updates = [self.update(number) for _ in range(4)] + [
+                dict(key=f"{self.node}/n/{number}", add=1),
+                dict(key="fleet/total", add=1),
+                dict(key="fleet/busy", set=f"{self.node} {number}"),
+                {"key": "fleet/set", self.draw.choice(["insert", "remove"]): f"{self.node} {self.draw.randrange(50)}"},
+            ]
+            self.batches.append(updates)
+            answer = self.send(number, ticket)
+            self.answers.append(answer)
+            # As if the answer to an earlier batch had been lost.
+            if self.draw.random() < 0.1:
+                earlier = self.draw.randrange(max(0, number - 400), number + 1)
+                again = self.send(earlier, self.answers[earlier]["sent"])
+                if again.get("repeat") is False and "saved" in self.answers[earlier]:
+                    self.complaints.append(f"{self.node}'s batch {earlier} was saved afresh a second time")
+                if again.get("repeat") is False and "saved" not in self.answers[earlier]:
+                    self.complaints.append(f"{self.node}'s batch {earlier} was unknown, and then taken")
+            ticket = answer.get("ticket") or self.site.ticket(self.node)
+            time.sleep(0.03)
+
+    def send(self, number, ticket):
+        def ask():
+            status, answer = self.site.post(self.node, self.batches[number], str(number), ticket)
+            if status not in (200, 429, 503) and answer["code"] != "outcome_unknown":
+                self.complaints.append(f"{self.node}'s batch {number} got {answer}")
+            return status not in (429, 503) and answer | {"sent": ticket}
+
+        return until("an answer", ask, 200)
+
+
+def replay(batches):
+    """Each key's value and unit after these, in their order."""
+    values, units = {}, {}
+    for update in itertools.chain(*batches):
+        key = update["key"]
+        if "delete" in update:
+            values.pop(key, None), units.pop(key, None)
+        elif "set" in update:
+            values[key], units[key] = update["set"], update.get("unit", units.get(key))
+        elif "add" in update:
+            values[key] = values.get(key, 0) + update["add"]
+        elif "insert" in update:
+            values.setdefault(key, set()).add(update["insert"])
+        else:
+            values.get(key, set()).discard(update["remove"])
+    return values, units
+
+
+def is_right(reading, value, unit):
+    if isinstance(reading.get("value"), list) or isinstance(value, set):
+        shown, value = set(reading.get("value", [])), value or set()
+        return value <= shown and shown - value <= set(reading.get("elements_in_doubt", []))
+    if reading.get("in_doubt"):
+        return value is None or reading["type"] == "counter" or value in [reading["value"], *reading.get("others", [])]
+    return (reading.get("value"), reading.get("unit")) == (value, unit)
+
+
+def check_record(site, clients, witnessed, counts):
+    readings = site.readings()
+    wrong = [f"{key} was shown at {WITNESS}, and is gone" for key in witnessed - readings.keys()]
+    applied, last_values = [], []
+    for client in clients:
+        wrong += client.complaints
+        own = [it for it in range(len(client.batches)) if f"{client.node}/n/{it}" in readings]
+        for number, answer in enumerate(client.answers):
+            is_there = f"{client.node}/n/{number}" in readings
+            counts[answer.get("code") or ("saved" if is_there else "lost with its disk")] += 1
+            if "saved" in answer and not is_there and number >= client.on_last_disk:
+                wrong.append(f"{client.node}'s batch {number} was saved, and is lost")
+            if "code" in answer and not client.on_last_disk:
+                wrong.append(f"{client.node} lost no disk, and said {answer['code']}")
+        applied += [client.batches[it] for it in own]
+        last_values += [f"{client.node} {own[-1]}"]
+    values, units = replay(applied)
+    if readings["fleet/busy"]["value"] in last_values:
+        values["fleet/busy"] = readings["fleet/busy"]["value"]
+    may_doubt = [it.node for it in clients if it.on_last_disk]
+    for key in sorted(values.keys() | readings.keys()):
+        reading = readings.get(key, {})
+        counts["keys"] += 1
+        counts["in doubt"] += reading.get("in_doubt", False)
+        if not is_right(reading, values.get(key), units.get(key)):
+            wrong.append(f"{key} should be {values.get(key)} {units.get(key)}, and is {reading}")
+        if reading.get("in_doubt") and not any(it in key or "p0" not in key for it in may_doubt):
+            wrong.append(f"no disk was lost, and there is doubt in {reading}")
+    return wrong
+
+
+def check_history(site, clients, counts):
+    """A batch that shows is in its author's history once, unless that lists a gap, and one that is lost is not."""
+    wrong = []
+    for client in clients:
+        pages = list(site.pages(f"/v1/observed/history?key=fleet/busy&author={client.node}", WITNESS))
+        order = [it["update"]["set"].replace(" ", "/n/") for page in pages for it in page["updates"]]
+        listed = Counter(order)
+        if order != sorted(order, key=lambda it: int(it.split("/")[-1])) and not any(it.get("unordered") for it in pages):
+            wrong.append(f"{client.node}'s history is out of order, and does not say so")
+        shown = site.readings(f"{client.node}/n/").keys()
+        counts["in history"] += len(listed)
+        wrong += [f"history has {key} {times} times" for key, times in listed.items() if times > 1]
+        wrong += [f"history has {key}, which no read shows" for key in listed.keys() - shown]
+        if (lacking := shown - listed.keys()) and not any(it["gaps"] or it.get("absent") for it in pages):
+            wrong.append(f"history lacks {len(lacking)} such as {min(lacking)}, and lists no gap")
+    return wrong
+
+
+def storm(site, seed, *kinds):
+    seed, seconds = os.environ.get("SEED", seed), int(os.environ.get("SECONDS_OF_FAULTS", 45))
+    draw, counts, witnessed, paused = random.Random(seed), Counter(), set(), set()
+    # Two disks are lost, and a fleet that loses a third of its disks at once stalls.
+    site.write_fleet(7), set_clocks(site, site.nodes, 0), start_with_clock(site, *site.nodes), site.level()
+    clients = {it: Client(site, it, seed) for it in site.nodes}
+    mirrors = [Mirror(site, WITNESS, "fleet/"), Mirror(site, "p002", f"{AUTHOR}/k/", hangs_up_after=200)]
+    backups = {it: [] for it in site.nodes}
+    rotation = threading.Thread(target=lambda: (site.make_key(), site.rotate()), daemon=True)
+
+    def back_up(node):
+        backups[node].append(site.dir / f"{node}.backup{len(backups[node])}")
+        site.must("backup", "--dir", site.folder(node), backups[node][-1])
+
+    def restart(node, part=None, backup=None):
+        site.end(node), paused.discard(node)
+        if part is not None:
+            time.sleep(0.3)
+            clients[node].on_last_disk = len(clients[node].batches)
+            shutil.rmtree(site.folder(node) / part, ignore_errors=True)
+            backup and shutil.copytree(backup / part, site.folder(node) / part)
+        start_with_clock(site, node)
+
+    def pause(node):
+        site.signal(signal.SIGCONT if node in paused else signal.SIGSTOP, node)
+        paused.symmetric_difference_update({node})
+
+    faults = {
+        "kill": restart,
+        "pause": pause,
+        "cut": lambda node: site.cut([node, *draw.sample(list(site.nodes), draw.randrange(2))]),
+        "heal": lambda node: site.heal(),
+        "clock": lambda node: (set_clocks(site, site.nodes, 0), set_clocks(site, [node], draw.choice([-86400, -40, 40, 86400]))),
+        "backup": lambda node: node in paused or back_up(node),
+        "lost data": lambda node: restart(node, "data"),
+        "old data": lambda node: restart(node, "data", draw.choice(backups[node])),
+        "old folder": lambda node: restart(node, "", draw.choice(backups[node])),
+    }
+    time.sleep(1)
+    "key" in kinds and site.make_key()
+    for node in site.nodes:
+        back_up(node)
+    if "key" in kinds:
+        rotation = threading.Thread(target=site.rotate, daemon=True)
+        rotation.start(), time.sleep(2)
+    ends = time.monotonic() + seconds
+    while time.monotonic() < ends:
+        kind = draw.choice([it for it in ("kill", "pause", "cut", "heal", "heal", "clock", *kinds) if it in faults])
+        is_loss = kind.startswith(("lost", "old"))
+        node = draw.choice([AUTHOR, AUTHOR, "p005"] if is_loss or kind == "backup" else [AUTHOR, *list(site.nodes)[1:]])
+        print(f"{seconds + time.monotonic() - ends:.1f} {kind} {node} at batch {len(clients[node].batches)}", file=sys.stderr)
+        if ended := [name for name, it in site.running.items() if it.poll() is not None]:
+            return False, f"{ended} ended: {site.log(ended[0])[-1500:]}"
+        faults[kind](node)
+        counts[kind] += 1
+        time.sleep(draw.choice([0.05, 0.5, 1, 2, 3]))
+        for it in AUTHOR, "p005":
+            pages = site.pages(f"/v1/observed?prefix={it}/n/&stale=true", WITNESS)
+            witnessed |= {value["key"] for page in pages for value in page["values"]}
+    site.signal(signal.SIGCONT, *paused), site.heal(), set_clocks(site, site.nodes, 0)
+    for client in clients.values():
+        client.is_done = True
+    for client in clients.values():
+        client.join()
+    try:
+        "key" in kinds and site.await_switch()
+        site.level()
+    except streams.Unplayable as why:
+        states = {it: within(2, lambda: [site.status(it)[field] for field in ("state", "observed_caught_up", "observed_digest")]) for it in site.nodes}
+        return False, f"it {why}: {states} {site.log(AUTHOR)[-1500:]}"
+    wrong = check_record(site, clients.values(), witnessed, counts) + check_history(site, clients.values(), counts)
+    for mirror in mirrors:
+        if not within(20, lambda: mirror.values == site.values(mirror.prefix, mirror.node)):
+            wrong.append(f"the stream of {mirror.prefix} at {mirror.node} differs from reads")
+        mirror.is_done = True
+    wrong += [f"{it} says it has a twin" for it in site.nodes if site.status(it).get("observed_twin")]
+    return not wrong, f"seed {seed}, {dict(counts)}, {len(wrong)} wrong" + "".join(f"\n{it}" for it in wrong[:8])
+
+
+@case
+def storm_that_loses_no_disk(site):
+    return storm(site, 1, "kill", "key")
+
+
+@case
+def storm_of_lost_and_old_data(site):
+    return storm(site, 2, "backup", "lost data", "old data")
+
+
+@case
+def storm_of_old_folders(site):
+    return storm(site, 3, "backup", "lost data", "old folder")
+
+
+@case
+def storm_of_lost_disks_and_a_new_key(site):
+    return storm(site, 4, "backup", "lost data", "old data", "old folder", "key")
+
+
+def churn(site, rounds, batch):
+    """Gives the first refusal, if there is one."""
+    for round in range(rounds):
+        for updates in batch(round):
+            status, answer = until("an answer", lambda: (it := site.call("POST", "/v1/observed", {"updates": updates}, AUTHOR))[0] != 503 and it)
+            if status != 200:
+                return f"round {round} got {answer}"
+
+
+def lose_a_disk(site):
+    site.found(4), site.level(), site.save(dict(key=f"{AUTHOR}/r", set=1)), site.level()
+    site.come_back(has_backup=False), site.level()
+
+
+@case
+def keys_come_and_go_after_a_lost_disk(site):
+    def batch(round):
+        keys = [f"{AUTHOR}/work-orders/{round}/{it}" for it in range(5000)]
+        return [dict(key=it, set=1) for it in keys], [dict(key=it, delete=True) for it in keys]
+
+    lose_a_disk(site)
+    refusal = churn(site, 50, batch)
+    site.level()
+    return not refusal and site.values(AUTHOR) == {f"{AUTHOR}/r": 1}, f"it never held over 5,001 keys: {refusal}"
+
+
+@case
+def keys_come_and_go_beside_many_after_a_lost_disk(site):
+    def batch(round):
+        keys = [f"{AUTHOR}/work-orders/{round}/{it}" for it in range(5000)]
+        return [dict(key=it, set=1) for it in keys], [dict(key=it, delete=True) for it in keys]
+
+    lose_a_disk(site)
+    refusal = churn(site, 12, lambda round: [[dict(key=f"{AUTHOR}/steady/{round}/{it}", set=1) for it in range(5000)]])
+    refusal = refusal or churn(site, 50, batch)
+    site.level()
+    return not refusal, f"it never held over 65,001 keys: {refusal}"
+
+
+@case
+def alarms_come_and_go_after_a_lost_disk(site):
+    def batch(round):
+        for action in "insert", "remove":
+            yield [{"key": key, action: f"alarm {round} {it}"} for it in range(500) for key in (f"{AUTHOR}/alarms", "fleet/alarms")]
+
+    lose_a_disk(site)
+    refusal = churn(site, 100, batch)
+    site.level()
+    return not refusal and site.value(f"{AUTHOR}/alarms") == [], f"it never held over 500 alarms: {refusal}"
+
+
+@case
+def jobs_that_one_member_adds_and_another_deletes(site):
+    site.found(4), site.level()
+    for round in range(45):
+        keys = [f"fleet/jobs/{round}/{it}" for it in range(5000)]
+        refusal = churn(site, 1, lambda _: [[dict(key=it, set=1) for it in keys]])
+        until("the jobs", lambda: refusal or site.value(keys[-1], "p002"))
+        status, answer = site.call("POST", "/v1/observed", {"updates": [dict(key=it, delete=True) for it in keys]}, "p002")
+        if refusal:
+            t = time.monotonic(); print("later", within(60, lambda: not churn(site, 1, lambda _: [[dict(key=it, set=1) for it in keys]])), time.monotonic() - t)
+        if refusal or status != 200:
+            return False, f"there were never over 10,000 jobs, and in round {round}: {refusal or answer}"
+    site.level()
+    return not site.values("fleet/"), "225,000 jobs came and went"
+
+
+@case
+def many_short_starts(site):
+    site.found(4), site.level()
+    first, draw, answers = site.ticket(AUTHOR), random.Random(1), Counter()
+    for turn in range(60):
+        site.end(AUTHOR), site.start(AUTHOR)
+        if turn % 3:
+            time.sleep(draw.random() * 0.4)
+            continue
+        batch = [dict(key=f"{AUTHOR}/c", add=1), dict(key=f"{AUTHOR}/r", set=turn)]
+        status, answer = until("an answer", lambda: (it := site.post(AUTHOR, batch, str(turn), first))[0] != 503 and it)
+        answers[answer.get("code", status)] += 1
+    site.level()
+    readings = [(it["value"], it.get("in_doubt")) for it in site.readings(AUTHOR).values()]
+    return readings == [(20, None), (57, None)], f"no disk was lost: {dict(answers)}, {readings}"
+
+
+@case
+def killed_between_the_list_and_the_first_flush(site):
+    """As a second power cut does."""
+    site.found(4), site.level(), site.save(dict(key=f"{AUTHOR}/r", set=1))
+    ticket, starts = site.ticket(AUTHOR), site.folder(AUTHOR) / "starts.json"
+    for _ in range(3):
+        site.end(AUTHOR)
+        listed = starts.read_text()
+        site.start(AUTHOR)
+        while starts.read_text() == listed:
+            pass
+    site.end(AUTHOR), site.start(AUTHOR), site.level()
+    status, answer = site.post(AUTHOR, [dict(key=f"{AUTHOR}/c", add=1)], "one", ticket)
+    return status == 200, f"no disk was lost, and a first try got {answer}"
+
+
+@case
+def bad_tickets(site):
+    site.found(4), site.level()
+    ticket, batch = site.ticket(AUTHOR), [dict(key=f"{AUTHOR}/c", add=1)]
+    memory = ticket.split("-")[0]
+    bad = ["", "-", "x", memory, f"{memory}-", f"{ticket}-1", f"{memory}-{'f' * 17}", "é-1", "1" * 5000, f'"{ticket}"', "null"]
+    unknown = [f"{memory}-{'f' * 16}", site.ticket("p002"), "0-0"]
+    answers = [site.post(AUTHOR, batch, "one", it)[1].get("code") for it in bad + unknown]
+    answers += [site.post(AUTHOR, it, "one", ticket)[1].get("code") for it in ([], [dict(key="p001/c", add=1)], batch, batch, batch * 2)]
+    site.level()
+    return answers.count("outcome_unknown") == 3 and site.value(f"{AUTHOR}/c") == 1, str(answers)
+
+
+@case
+def one_writer_of_a_register_that_a_dark_member_once_wrote(site):
+    site.found(4), site.level(), site.write(dict(key="fleet/r", set=0), node="p002"), site.level(), site.end("p002")
+    refusal = churn(site, 9000, lambda round: [[dict(key="fleet/r", set=round)]])
+    return not refusal, str(refusal)
+
+
+@case
+def refounding_under_load_and_then_lost_disks(site):
+    survivors, lost, counts = [WITNESS, AUTHOR], ["p002", "p003", "p005"], Counter()
+    site.found(5), site.level()
+    lockout = site.grant(kind="lockout", turbine="T1")
+    until("a certificate", lambda: site.call("GET", f"/v1/decisions/{lockout}/proof")[0] == 200)
+    clients = {it: Client(site, it, 5) for it in site.nodes}
+    time.sleep(4), site.cut([WITNESS]), time.sleep(5)
+    for name in lost:
+        clients[name].is_done, clients[name].on_last_disk = True, len(clients[name].batches) + 2
+        clients[name].join()
+    witnessed = {it for it in site.readings(node=AUTHOR) if "/n/" in it}
+    site.end(*lost), time.sleep(2)
+    site.must("refound", "draft", "new.json", "--genesis", "fleet/genesis.json", "--lost", *lost, node=WITNESS)
+    site.end(*survivors), site.heal()
+    for name in survivors:
+        site.must("refound", "extend", "new.json", "--dir", site.folder(name))
+    site.approve("refound", "new.json", "--accept-risk")
+    for name in survivors:
+        site.must("refound", "adopt", "new.json", "--dir", site.folder(name))
+    site.start(*survivors), site.await_live(*survivors), time.sleep(15)
+    for name in survivors:
+        clients[name].is_done = True
+        clients[name].join()
+    site.level(survivors)
+    wrong = check_record(site, clients.values(), witnessed, counts) + check_history(site, [clients[it] for it in survivors], counts)
+    before = site.readings()
+    site.come_back(has_backup=False), time.sleep(20)
+    if not within(60, lambda: site.readings(node=AUTHOR) == before):
+        wrong.append(f"an empty disk did not get it all: {site.status(AUTHOR)}")
+    return not wrong, f"{dict(counts)}, {len(wrong)} wrong" + "".join(f"\n{it}" for it in wrong[:8])
+
+
+@case
+def twins_are_told_and_leave_doubt_until_one_stops(site):
+    key, count = f"{AUTHOR}/r", f"{AUTHOR}/c"
+    site.found(7), site.level(), site.save(dict(key=key, set=0), dict(key=count, add=1)), site.level(), site.back_up()
+    config = site.dir / "backup/node.toml"
+    config.write_text(config.read_text().replace(f"{site.block}.4:", f"{site.block}.44:"))
+    site.nodes["twin"] = site.nodes[AUTHOR] | {"api": f"{site.block}.44:7401"}
+    site.spawn("twin", [streams.BIN / "tidewatch", "run", "--dir", "backup"])
+    for turn in range(60):
+        for node in AUTHOR, "twin":
+            site.write(dict(key=key, set=f"{node} {turn}"), dict(key=count, add=1), node=node)
+        time.sleep(0.5)
+    time.sleep(10)
+    told, during = [site.status(it).get("observed_twin") for it in (AUTHOR, "twin")], site.readings(AUTHOR)
+    site.save(dict(key=key, set="last")), time.sleep(5), print(site.readings(AUTHOR))
+    site.end("twin", AUTHOR), site.nodes.pop("twin"), site.start(AUTHOR), time.sleep(15)
+    print(site.readings(AUTHOR), site.status(AUTHOR))
+    return False, f"{told} {during}"
+
+
+@case
+def a_backup_from_before_the_upgrade(site):
+    with upgrades.handed_over(streams.BIN / "tidewatch") as (fleet, then):
+        names = [*upgrades.PLATFORMS, upgrades.VESSEL]
+
+        def read(name):
+            return {it["key"]: (it["value"], it.get("in_doubt")) for it in fleet.get(name, "/v1/observed?prefix=")["values"]}
+
+        def save(*updates):
+            until("a batch", lambda: fleet.call(WITNESS, "/v1/observed", {"updates": updates}))
+
+        def level():
+            time.sleep(5), until("one digest", lambda: len({fleet.get(it, "/v1/status")["observed_digest"] for it in names}) == 1)
+
+        shutil.copytree(fleet.folder / WITNESS, site.dir / "backup")
+        fleet.start(*names), fleet.await_live(*names), level()
+        before = read("p002")
+        own = [it for it in before if it.startswith((WITNESS, "fleet/")) and it != "fleet/n" and "$" not in it]
+        save(*[dict(key=it, delete=True) for it in own], dict(key="fleet/n", add=100)), level()
+        fleet.kill(*names), shutil.rmtree(fleet.folder / WITNESS), shutil.copytree(site.dir / "backup", fleet.folder / WITNESS)
+        fleet.start(WITNESS), save(dict(key="fleet/n", add=1000))
+        fleet.start(*names[1:]), fleet.await_live(*names), level()
+        expected = {key: it for key, it in before.items() if key not in own} | {"fleet/n": (before["fleet/n"][0] + 1100, None)}
+        return all(read(it) == expected for it in names), f"it deleted {own}, should show {expected}, and shows {read('p002')}"
+
+
+if __name__ == "__main__":
+    sys.exit(streams.main(*sys.argv[1:], cases=CASES, new_site=Site) if sys.argv[1:] else __doc__)
