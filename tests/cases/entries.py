@@ -20,6 +20,7 @@ from streams import TROUBLE, Mirror, until, within
 
 CASES = {}
 WITNESS = "p001"
+YEAR_S = 365 * 86400
 
 
 def case(story):
@@ -58,6 +59,8 @@ class Client(threading.Thread):
         key = f"{owner}{kind}{index}"
         if draw.random() < 0.15:
             return dict(key=key, delete=True)
+        if kind == "r" and draw.random() < 0.2:
+            return dict(key=key, mark=draw.choice(["bad", "stale"]))
         if kind == "r":
             return dict(key=key, set=number, **({"unit": f"u{number}"} if draw.random() < 0.3 else {}))
         if kind == "c":
@@ -71,6 +74,7 @@ class Client(threading.Thread):
             updates = [self.update(number) for _ in range(4)] + [
                 dict(key=f"{self.node}/n/{number}", add=1),
                 dict(key="fleet/total", add=1),
+                dict(key="fleet/queue", insert=f"{self.node} {number}"),
                 dict(key="fleet/busy", set=f"{self.node} {number}"),
                 {"key": "fleet/set", self.draw.choice(["insert", "remove"]): f"{self.node} {self.draw.randrange(50)}"},
             ]
@@ -98,14 +102,21 @@ class Client(threading.Thread):
         return until("an answer", ask, 200)
 
 
+def meaning(reading):
+    return [reading.get(it) for it in ("value", "unit", "quality", "in_doubt", "others", "elements_in_doubt")]
+
+
 def replay(batches):
-    """Each key's value and unit after these, in their order."""
-    values, units = {}, {}
+    """Each key's value, unit and mark after these, in their order."""
+    values, units, marks = {}, {}, {}
     for update in itertools.chain(*batches):
         key = update["key"]
         if "delete" in update:
-            values.pop(key, None), units.pop(key, None)
+            values.pop(key, None), units.pop(key, None), marks.pop(key, None)
+        elif "mark" in update:
+            marks[key] = update["mark"] if key in values else None
         elif "set" in update:
+            marks.pop(key, None)
             values[key], units[key] = update["set"], update.get("unit", units.get(key))
         elif "add" in update:
             values[key] = values.get(key, 0) + update["add"]
@@ -113,19 +124,19 @@ def replay(batches):
             values.setdefault(key, set()).add(update["insert"])
         else:
             values.get(key, set()).discard(update["remove"])
-    return values, units
+    return values, units, marks
 
 
-def is_right(reading, value, unit):
+def is_right(reading, value, unit, mark):
     if isinstance(reading.get("value"), list) or isinstance(value, set):
         shown, value = set(reading.get("value", [])), value or set()
         return value <= shown and shown - value <= set(reading.get("elements_in_doubt", []))
     if reading.get("in_doubt"):
         return value is None or reading["type"] == "counter" or value in [reading["value"], *reading.get("others", [])]
-    return (reading.get("value"), reading.get("unit")) == (value, unit)
+    return (reading.get("value"), reading.get("unit"), reading.get("quality")) == (value, unit, mark)
 
 
-def check_record(site, clients, witnessed, counts):
+def check_record(site, clients, witnessed, counts, removals=()):
     readings = site.readings()
     wrong = [f"{key} was shown at {WITNESS}, and is gone" for key in witnessed - readings.keys()]
     applied, last_values = [], []
@@ -141,7 +152,7 @@ def check_record(site, clients, witnessed, counts):
                 wrong.append(f"{client.node} lost no disk, and said {answer['code']}")
         applied += [client.batches[it] for it in own]
         last_values += [f"{client.node} {own[-1]}"]
-    values, units = replay(applied)
+    values, units, marks = replay([*applied, removals])
     if readings["fleet/busy"]["value"] in last_values:
         values["fleet/busy"] = readings["fleet/busy"]["value"]
     may_doubt = [it.node for it in clients if it.on_last_disk]
@@ -149,8 +160,8 @@ def check_record(site, clients, witnessed, counts):
         reading = readings.get(key, {})
         counts["keys"] += 1
         counts["in doubt"] += reading.get("in_doubt", False)
-        if not is_right(reading, values.get(key), units.get(key)):
-            wrong.append(f"{key} should be {values.get(key)} {units.get(key)}, and is {reading}")
+        if not is_right(reading, *(expected := (values.get(key), units.get(key), marks.get(key)))):
+            wrong.append(f"{key} should be {expected}, and is {reading}")
         if reading.get("in_doubt") and not any(it in key or "p0" not in key for it in may_doubt):
             wrong.append(f"no disk was lost, and there is doubt in {reading}")
     return wrong
@@ -176,13 +187,12 @@ def check_history(site, clients, counts):
 
 def storm(site, seed, *kinds):
     seed, seconds = os.environ.get("SEED", seed), int(os.environ.get("SECONDS_OF_FAULTS", 45))
-    draw, counts, witnessed, paused = random.Random(seed), Counter(), set(), set()
+    draw, counts, witnessed, paused, removals = random.Random(seed), Counter(), set(), set(), []
     # Two disks are lost, and a fleet that loses a third of its disks at once stalls.
     site.write_fleet(7), set_clocks(site, site.nodes, 0), start_with_clock(site, *site.nodes), site.level()
     clients = {it: Client(site, it, seed) for it in site.nodes}
-    mirrors = [Mirror(site, WITNESS, "fleet/"), Mirror(site, "p002", f"{AUTHOR}/k/", hangs_up_after=200)]
+    mirrors = [Mirror(site, WITNESS, "", part=meaning), Mirror(site, "p002", f"{AUTHOR}/k/", hangs_up_after=200, part=meaning)]
     backups = {it: [] for it in site.nodes}
-    rotation = threading.Thread(target=lambda: (site.make_key(), site.rotate()), daemon=True)
 
     def back_up(node):
         backups[node].append(site.dir / f"{node}.backup{len(backups[node])}")
@@ -197,6 +207,10 @@ def storm(site, seed, *kinds):
             backup and shutil.copytree(backup / part, site.folder(node) / part)
         start_with_clock(site, node)
 
+    def fits(node, backup):
+        """A node refuses the data of a key that it has yet to take."""
+        return (backup / "node.key").read_bytes() in [(it / "node.key").read_bytes() for it in (backups[node][0], site.folder(node))]
+
     def pause(node):
         site.signal(signal.SIGCONT if node in paused else signal.SIGSTOP, node)
         paused.symmetric_difference_update({node})
@@ -207,9 +221,10 @@ def storm(site, seed, *kinds):
         "cut": lambda node: site.cut([node, *draw.sample(list(site.nodes), draw.randrange(2))]),
         "heal": lambda node: site.heal(),
         "clock": lambda node: (set_clocks(site, site.nodes, 0), set_clocks(site, [node], draw.choice([-86400, -40, 40, 86400]))),
+        "wild clock": lambda node: (set_clocks(site, site.nodes, 0), set_clocks(site, [node], draw.choice([-50 * YEAR_S, 20 * YEAR_S]))),
         "backup": lambda node: node in paused or back_up(node),
         "lost data": lambda node: restart(node, "data"),
-        "old data": lambda node: restart(node, "data", draw.choice(backups[node])),
+        "old data": lambda node: restart(node, "data", draw.choice([it for it in backups[node] if fits(node, it)])),
         "old folder": lambda node: restart(node, "", draw.choice(backups[node])),
     }
     time.sleep(1)
@@ -217,22 +232,23 @@ def storm(site, seed, *kinds):
     for node in site.nodes:
         back_up(node)
     if "key" in kinds:
-        rotation = threading.Thread(target=site.rotate, daemon=True)
-        rotation.start(), time.sleep(2)
+        threading.Thread(target=site.rotate, daemon=True).start(), time.sleep(2)
     ends = time.monotonic() + seconds
     while time.monotonic() < ends:
         kind = draw.choice([it for it in ("kill", "pause", "cut", "heal", "heal", "clock", *kinds) if it in faults])
         is_loss = kind.startswith(("lost", "old"))
         node = draw.choice([AUTHOR, AUTHOR, "p005"] if is_loss or kind == "backup" else [AUTHOR, *list(site.nodes)[1:]])
         print(f"{seconds + time.monotonic() - ends:.1f} {kind} {node} at batch {len(clients[node].batches)}", file=sys.stderr)
-        if ended := [name for name, it in site.running.items() if it.poll() is not None]:
-            return False, f"{ended} ended: {site.log(ended[0])[-1500:]}"
+        if ended := {name: it.poll() for name, it in site.running.items() if it.poll() is not None}:
+            return False, f"{ended} ended: {site.log(min(ended))[-1500:]}"
         faults[kind](node)
         counts[kind] += 1
         time.sleep(draw.choice([0.05, 0.5, 1, 2, 3]))
         for it in AUTHOR, "p005":
             pages = site.pages(f"/v1/observed?prefix={it}/n/&stale=true", WITNESS)
             witnessed |= {value["key"] for page in pages for value in page["values"]}
+        if taken := [dict(key="fleet/queue", remove=it) for it in site.value("fleet/queue") or []]:
+            site.write(*taken), removals.extend(taken)
     site.signal(signal.SIGCONT, *paused), site.heal(), set_clocks(site, site.nodes, 0)
     for client in clients.values():
         client.is_done = True
@@ -244,9 +260,9 @@ def storm(site, seed, *kinds):
     except streams.Unplayable as why:
         states = {it: within(2, lambda: [site.status(it)[field] for field in ("state", "observed_caught_up", "observed_digest")]) for it in site.nodes}
         return False, f"it {why}: {states} {site.log(AUTHOR)[-1500:]}"
-    wrong = check_record(site, clients.values(), witnessed, counts) + check_history(site, clients.values(), counts)
+    wrong = check_record(site, clients.values(), witnessed, counts, removals) + check_history(site, clients.values(), counts)
     for mirror in mirrors:
-        if not within(20, lambda: mirror.values == site.values(mirror.prefix, mirror.node)):
+        if not within(20, lambda: mirror.values == mirror.read()):
             wrong.append(f"the stream of {mirror.prefix} at {mirror.node} differs from reads")
         mirror.is_done = True
     wrong += [f"{it} says it has a twin" for it in site.nodes if site.status(it).get("observed_twin")]
@@ -395,8 +411,8 @@ def one_writer_of_a_register_that_a_dark_member_once_wrote(site):
 
 @case
 def refounding_under_load_and_then_lost_disks(site):
-    survivors, lost, counts = [WITNESS, AUTHOR], ["p002", "p003", "p005"], Counter()
-    site.found(5), site.level()
+    survivors, lost, counts = [WITNESS, AUTHOR, "p006", "p007"], ["p002", "p003", "p005"], Counter()
+    site.found(7), site.level()
     lockout = site.grant(kind="lockout", turbine="T1")
     until("a certificate", lambda: site.call("GET", f"/v1/decisions/{lockout}/proof")[0] == 200)
     clients = {it: Client(site, it, 5) for it in site.nodes}
@@ -430,7 +446,7 @@ def refounding_under_load_and_then_lost_disks(site):
 def twins_are_told_and_leave_doubt_until_one_stops(site):
     key, count = f"{AUTHOR}/r", f"{AUTHOR}/c"
     site.found(7), site.level(), site.save(dict(key=key, set=0), dict(key=count, add=1)), site.level(), site.back_up()
-    config = site.dir / "backup/node.toml"
+    config = site.dir / "backup/config.toml"
     config.write_text(config.read_text().replace(f"{site.block}.4:", f"{site.block}.44:"))
     site.nodes["twin"] = site.nodes[AUTHOR] | {"api": f"{site.block}.44:7401"}
     site.spawn("twin", [streams.BIN / "tidewatch", "run", "--dir", "backup"])
@@ -438,12 +454,12 @@ def twins_are_told_and_leave_doubt_until_one_stops(site):
         for node in AUTHOR, "twin":
             site.write(dict(key=key, set=f"{node} {turn}"), dict(key=count, add=1), node=node)
         time.sleep(0.5)
-    time.sleep(10)
-    told, during = [site.status(it).get("observed_twin") for it in (AUTHOR, "twin")], site.readings(AUTHOR)
-    site.save(dict(key=key, set="last")), time.sleep(5), print(site.readings(AUTHOR))
-    site.end("twin", AUTHOR), site.nodes.pop("twin"), site.start(AUTHOR), time.sleep(15)
-    print(site.readings(AUTHOR), site.status(AUTHOR))
-    return False, f"{told} {during}"
+    are_told = within(60, lambda: all(site.status(it)["observed_twin"] for it in (AUTHOR, "twin")))
+    is_shown = within(60, lambda: site.value(count) == 121 and site.doubts(key) == [("twin 59", [f"{AUTHOR} 59"])])
+    site.end("twin", AUTHOR), site.nodes.pop("twin"), site.start(AUTHOR), site.level()
+    site.save(dict(key=key, set="last")), site.level()
+    after = site.value(key), site.value(count), *site.doubts(key, count)
+    return are_told and is_shown and after == ("last", 121, None, None), f"told: {are_told}, in doubt: {is_shown}, and then {after}"
 
 
 @case
@@ -470,6 +486,91 @@ def a_backup_from_before_the_upgrade(site):
         fleet.start(*names[1:]), fleet.await_live(*names), level()
         expected = {key: it for key, it in before.items() if key not in own} | {"fleet/n": (before["fleet/n"][0] + 1100, None)}
         return all(read(it) == expected for it in names), f"it deleted {own}, should show {expected}, and shows {read('p002')}"
+
+
+def large_node(site, fault):
+    """Two tokens hold 130,000 keys, which is over half of the node's room. All are written again after the fault."""
+    site.found(4), site.level()
+    second = site.must("token", "issue", "second", "--role", "telemetry", "--dir", site.folder(AUTHOR)).split()[0]
+    site.nodes["second"] = site.nodes[AUTHOR] | {"token": second}
+    nodes = [it for it in site.nodes if it != "second"]
+    until("the token", lambda: site.status("second")["state"])
+
+    def write_all(**action):
+        for round in range(26):
+            updates = [dict(key=f"{AUTHOR}/{round}/{it}", **action) for it in range(5000)]
+            answer = until("an answer", lambda: (it := site.call("POST", "/v1/observed", {"updates": updates}, AUTHOR if round < 18 else "second"))[0] != 503 and it)
+            if answer[0] != 200:
+                return f"{action} in round {round}: {answer}"
+
+    def shown():
+        site.level(nodes)
+        return Counter((it["value"], it.get("unit"), it.get("in_doubt")) for it in site.readings(AUTHOR).values())
+
+    steps = [write_all(set=1, unit="kW"), shown()]
+    fault()
+    steps += [write_all(set=2), site.heal(), shown(), write_all(set=3), shown(), write_all(delete=True), shown(), write_all(set=4), shown()]
+    return steps[1:] == [{(1, "kW", None): 130000}, None, None, {(2, "kW", None): 130000}, None, {(3, "kW", None): 130000}, None, {}, None, {(4, None, None): 130000}], str(steps)
+
+
+@case
+def a_large_node_gets_a_new_key(site):
+    return large_node(site, lambda: (site.make_key(), site.rotate(), site.await_switch()))
+
+
+@case
+def a_large_node_loses_its_disk_in_a_cut(site):
+    return large_node(site, lambda: (site.cut([AUTHOR]), site.come_back(has_backup=False)))
+
+
+@case
+def storm_of_lost_disks_and_wild_clocks(site):
+    return storm(site, 5, "backup", "lost data", "old folder", "wild clock", "wild clock")
+
+
+@case
+def a_large_batch_of_adds_is_repeated_late_with_no_ticket(site):
+    def others(name):
+        for it in range(80):
+            restores.send(site, f"{name} {it}", dict(key=f"{AUTHOR}/r", set=it))
+
+    batch = [dict(key=f"{AUTHOR}/c{it}", add=1) for it in range(17)]
+    site.found(4), site.level(), others("before"), restores.send(site, "one", *batch), site.level()
+    site.cut([AUTHOR]), site.come_back(has_backup=False), others("after"), restores.send(site, "one", *batch)
+    site.heal(), site.level()
+    shown = Counter((it["value"], it.get("in_doubt")) for it in site.readings(f"{AUTHOR}/c").values())
+    return shown == {(1, None): 17}, str(shown)
+
+
+@case
+def tickets_past_the_memory_and_across_a_restart(site):
+    site.found(4), site.level()
+    sent, ticket = [], site.ticket(AUTHOR)
+    batch = [dict(key=f"{AUTHOR}/c", add=1)]
+    for round in range(170):
+        with restores.ThreadPoolExecutor(8) as pool:
+            sent += [(f"{round} {it}", ticket) for it in range(100)]
+            ticket = list(pool.map(lambda it: site.post(AUTHOR, batch, *it)[1]["ticket"], sent[-100:]))[-1]
+    answers = []
+    for _ in range(2):
+        answers += [Counter((it := site.post(AUTHOR, batch, *again)[1]).get("code") or it["repeat"] for again in sent[:1000])]
+        site.end(AUTHOR), site.start(AUTHOR), site.level()
+    return site.value(f"{AUTHOR}/c") == 17000, str(answers)
+
+
+@case
+def a_backup_is_copied_over_the_folder(site):
+    """As `cp -a backup/. folder` does, which writes into the files that are there."""
+    batch = [dict(key=f"{AUTHOR}/c", add=1), dict(key=f"{AUTHOR}/r", set=1)]
+    site.found(4), site.level(), site.save(dict(key=f"{AUTHOR}/r", set=0)), time.sleep(1), site.back_up()
+    ticket = site.ticket(AUTHOR)
+    site.post(AUTHOR, batch, "one", ticket), site.save(dict(key=f"{AUTHOR}/r", set=2)), site.level()
+    site.cut([AUTHOR]), site.end(AUTHOR)
+    shutil.copytree(site.dir / "backup", site.folder(AUTHOR), dirs_exist_ok=True)
+    site.start(AUTHOR), site.ticket(AUTHOR)
+    _, answer = site.post(AUTHOR, batch, "one", ticket)
+    site.heal(), site.level()
+    return answer.get("code") == "outcome_unknown", f"the repeat got {answer}, and it shows {site.readings(AUTHOR)} {site.log(AUTHOR)[-900:]}"
 
 
 if __name__ == "__main__":
