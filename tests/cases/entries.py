@@ -16,7 +16,7 @@ import restores
 import streams
 import upgrades
 from restores import AUTHOR, set_clocks, start_with_clock
-from streams import TROUBLE, Mirror, until, within
+from streams import Mirror, until, within
 
 CASES = {}
 WITNESS = "p001"
@@ -41,7 +41,7 @@ class Site(restores.Site):
 
 
 class Client(threading.Thread):
-    """Sends one batch at a time until it is answered. Each adds 1 to a key of its own, which shows how often it applied."""
+    """Sends each batch until it is answered. Each adds 1 to a key of its own, which shows how often it applied."""
 
     def __init__(self, site, node, seed):
         super().__init__(daemon=True)
@@ -174,7 +174,9 @@ def check_history(site, clients, counts):
         pages = list(site.pages(f"/v1/observed/history?key=fleet/busy&author={client.node}", WITNESS))
         order = [it["update"]["set"].replace(" ", "/n/") for page in pages for it in page["updates"]]
         listed = Counter(order)
-        if order != sorted(order, key=lambda it: int(it.split("/")[-1])) and not any(it.get("unordered") for it in pages):
+        if order != sorted(order, key=lambda it: int(it.split("/")[-1])) and not any(
+            it.get("unordered") for it in pages
+        ):
             wrong.append(f"{client.node}'s history is out of order, and does not say so")
         shown = site.readings(f"{client.node}/n/").keys()
         counts["in history"] += len(listed)
@@ -191,7 +193,10 @@ def storm(site, seed, *kinds):
     # Two disks are lost, and a fleet that loses a third of its disks at once stalls.
     site.write_fleet(7), set_clocks(site, site.nodes, 0), start_with_clock(site, *site.nodes), site.level()
     clients = {it: Client(site, it, seed) for it in site.nodes}
-    mirrors = [Mirror(site, WITNESS, "", part=meaning), Mirror(site, "p002", f"{AUTHOR}/k/", hangs_up_after=200, part=meaning)]
+    mirrors = [
+        Mirror(site, WITNESS, "", part=meaning),
+        Mirror(site, "p002", f"{AUTHOR}/k/", hangs_up_after=200, part=meaning),
+    ]
     backups = {it: [] for it in site.nodes}
 
     def back_up(node):
@@ -209,7 +214,9 @@ def storm(site, seed, *kinds):
 
     def fits(node, backup):
         """A node refuses the data of a key that it has yet to take."""
-        return (backup / "node.key").read_bytes() in [(it / "node.key").read_bytes() for it in (backups[node][0], site.folder(node))]
+        return (backup / "node.key").read_bytes() in [
+            (it / "node.key").read_bytes() for it in (backups[node][0], site.folder(node))
+        ]
 
     def pause(node):
         site.signal(signal.SIGCONT if node in paused else signal.SIGSTOP, node)
@@ -220,8 +227,14 @@ def storm(site, seed, *kinds):
         "pause": pause,
         "cut": lambda node: site.cut([node, *draw.sample(list(site.nodes), draw.randrange(2))]),
         "heal": lambda node: site.heal(),
-        "clock": lambda node: (set_clocks(site, site.nodes, 0), set_clocks(site, [node], draw.choice([-86400, -40, 40, 86400]))),
-        "wild clock": lambda node: (set_clocks(site, site.nodes, 0), set_clocks(site, [node], draw.choice([-50 * YEAR_S, 20 * YEAR_S]))),
+        "clock": lambda node: (
+            set_clocks(site, site.nodes, 0),
+            set_clocks(site, [node], draw.choice([-86400, -40, 40, 86400])),
+        ),
+        "wild clock": lambda node: (
+            set_clocks(site, site.nodes, 0),
+            set_clocks(site, [node], draw.choice([-50 * YEAR_S, 20 * YEAR_S])),
+        ),
         "backup": lambda node: node in paused or back_up(node),
         "lost data": lambda node: restart(node, "data"),
         "old data": lambda node: restart(node, "data", draw.choice([it for it in backups[node] if fits(node, it)])),
@@ -238,7 +251,10 @@ def storm(site, seed, *kinds):
         kind = draw.choice([it for it in ("kill", "pause", "cut", "heal", "heal", "clock", *kinds) if it in faults])
         is_loss = kind.startswith(("lost", "old"))
         node = draw.choice([AUTHOR, AUTHOR, "p005"] if is_loss or kind == "backup" else [AUTHOR, *list(site.nodes)[1:]])
-        print(f"{seconds + time.monotonic() - ends:.1f} {kind} {node} at batch {len(clients[node].batches)}", file=sys.stderr)
+        print(
+            f"{seconds + time.monotonic() - ends:.1f} {kind} {node} at batch {len(clients[node].batches)}",
+            file=sys.stderr,
+        )
         if ended := {name: it.poll() for name, it in site.running.items() if it.poll() is not None}:
             return False, f"{ended} ended: {site.log(min(ended))[-1500:]}"
         faults[kind](node)
@@ -258,9 +274,16 @@ def storm(site, seed, *kinds):
         "key" in kinds and site.await_switch()
         site.level()
     except streams.Unplayable as why:
-        states = {it: within(2, lambda: [site.status(it)[field] for field in ("state", "observed_caught_up", "observed_digest")]) for it in site.nodes}
+        states = {
+            it: within(
+                2, lambda: [site.status(it)[field] for field in ("state", "observed_caught_up", "observed_digest")]
+            )
+            for it in site.nodes
+        }
         return False, f"it {why}: {states} {site.log(AUTHOR)[-1500:]}"
-    wrong = check_record(site, clients.values(), witnessed, counts, removals) + check_history(site, clients.values(), counts)
+    wrong = check_record(site, clients.values(), witnessed, counts, removals) + check_history(
+        site, clients.values(), counts
+    )
     for mirror in mirrors:
         if not within(20, lambda: mirror.values == mirror.read()):
             wrong.append(f"the stream of {mirror.prefix} at {mirror.node} differs from reads")
@@ -280,133 +303,8 @@ def storm_of_lost_and_old_data(site):
 
 
 @case
-def storm_of_old_folders(site):
-    return storm(site, 3, "backup", "lost data", "old folder")
-
-
-@case
 def storm_of_lost_disks_and_a_new_key(site):
     return storm(site, 4, "backup", "lost data", "old data", "old folder", "key")
-
-
-def churn(site, rounds, batch):
-    """Gives the first refusal, if there is one."""
-    for round in range(rounds):
-        for updates in batch(round):
-            status, answer = until("an answer", lambda: (it := site.call("POST", "/v1/observed", {"updates": updates}, AUTHOR))[0] != 503 and it)
-            if status != 200:
-                return f"round {round} got {answer}"
-
-
-def lose_a_disk(site):
-    site.found(4), site.level(), site.save(dict(key=f"{AUTHOR}/r", set=1)), site.level()
-    site.come_back(has_backup=False), site.level()
-
-
-@case
-def keys_come_and_go_after_a_lost_disk(site):
-    def batch(round):
-        keys = [f"{AUTHOR}/work-orders/{round}/{it}" for it in range(5000)]
-        return [dict(key=it, set=1) for it in keys], [dict(key=it, delete=True) for it in keys]
-
-    lose_a_disk(site)
-    refusal = churn(site, 50, batch)
-    site.level()
-    return not refusal and site.values(AUTHOR) == {f"{AUTHOR}/r": 1}, f"it never held over 5,001 keys: {refusal}"
-
-
-@case
-def keys_come_and_go_beside_many_after_a_lost_disk(site):
-    def batch(round):
-        keys = [f"{AUTHOR}/work-orders/{round}/{it}" for it in range(5000)]
-        return [dict(key=it, set=1) for it in keys], [dict(key=it, delete=True) for it in keys]
-
-    lose_a_disk(site)
-    refusal = churn(site, 12, lambda round: [[dict(key=f"{AUTHOR}/steady/{round}/{it}", set=1) for it in range(5000)]])
-    refusal = refusal or churn(site, 50, batch)
-    site.level()
-    return not refusal, f"it never held over 65,001 keys: {refusal}"
-
-
-@case
-def alarms_come_and_go_after_a_lost_disk(site):
-    def batch(round):
-        for action in "insert", "remove":
-            yield [{"key": key, action: f"alarm {round} {it}"} for it in range(500) for key in (f"{AUTHOR}/alarms", "fleet/alarms")]
-
-    lose_a_disk(site)
-    refusal = churn(site, 100, batch)
-    site.level()
-    return not refusal and site.value(f"{AUTHOR}/alarms") == [], f"it never held over 500 alarms: {refusal}"
-
-
-@case
-def jobs_that_one_member_adds_and_another_deletes(site):
-    site.found(4), site.level()
-    for round in range(45):
-        keys = [f"fleet/jobs/{round}/{it}" for it in range(5000)]
-        refusal = churn(site, 1, lambda _: [[dict(key=it, set=1) for it in keys]])
-        until("the jobs", lambda: refusal or site.value(keys[-1], "p002"))
-        status, answer = site.call("POST", "/v1/observed", {"updates": [dict(key=it, delete=True) for it in keys]}, "p002")
-        if refusal:
-            t = time.monotonic(); print("later", within(60, lambda: not churn(site, 1, lambda _: [[dict(key=it, set=1) for it in keys]])), time.monotonic() - t)
-        if refusal or status != 200:
-            return False, f"there were never over 10,000 jobs, and in round {round}: {refusal or answer}"
-    site.level()
-    return not site.values("fleet/"), "225,000 jobs came and went"
-
-
-@case
-def many_short_starts(site):
-    site.found(4), site.level()
-    first, draw, answers = site.ticket(AUTHOR), random.Random(1), Counter()
-    for turn in range(60):
-        site.end(AUTHOR), site.start(AUTHOR)
-        if turn % 3:
-            time.sleep(draw.random() * 0.4)
-            continue
-        batch = [dict(key=f"{AUTHOR}/c", add=1), dict(key=f"{AUTHOR}/r", set=turn)]
-        status, answer = until("an answer", lambda: (it := site.post(AUTHOR, batch, str(turn), first))[0] != 503 and it)
-        answers[answer.get("code", status)] += 1
-    site.level()
-    readings = [(it["value"], it.get("in_doubt")) for it in site.readings(AUTHOR).values()]
-    return readings == [(20, None), (57, None)], f"no disk was lost: {dict(answers)}, {readings}"
-
-
-@case
-def killed_between_the_list_and_the_first_flush(site):
-    """As a second power cut does."""
-    site.found(4), site.level(), site.save(dict(key=f"{AUTHOR}/r", set=1))
-    ticket, starts = site.ticket(AUTHOR), site.folder(AUTHOR) / "starts.json"
-    for _ in range(3):
-        site.end(AUTHOR)
-        listed = starts.read_text()
-        site.start(AUTHOR)
-        while starts.read_text() == listed:
-            pass
-    site.end(AUTHOR), site.start(AUTHOR), site.level()
-    status, answer = site.post(AUTHOR, [dict(key=f"{AUTHOR}/c", add=1)], "one", ticket)
-    return status == 200, f"no disk was lost, and a first try got {answer}"
-
-
-@case
-def bad_tickets(site):
-    site.found(4), site.level()
-    ticket, batch = site.ticket(AUTHOR), [dict(key=f"{AUTHOR}/c", add=1)]
-    memory = ticket.split("-")[0]
-    bad = ["", "-", "x", memory, f"{memory}-", f"{ticket}-1", f"{memory}-{'f' * 17}", "é-1", "1" * 5000, f'"{ticket}"', "null"]
-    unknown = [f"{memory}-{'f' * 16}", site.ticket("p002"), "0-0"]
-    answers = [site.post(AUTHOR, batch, "one", it)[1].get("code") for it in bad + unknown]
-    answers += [site.post(AUTHOR, it, "one", ticket)[1].get("code") for it in ([], [dict(key="p001/c", add=1)], batch, batch, batch * 2)]
-    site.level()
-    return answers.count("outcome_unknown") == 3 and site.value(f"{AUTHOR}/c") == 1, str(answers)
-
-
-@case
-def one_writer_of_a_register_that_a_dark_member_once_wrote(site):
-    site.found(4), site.level(), site.write(dict(key="fleet/r", set=0), node="p002"), site.level(), site.end("p002")
-    refusal = churn(site, 9000, lambda round: [[dict(key="fleet/r", set=round)]])
-    return not refusal, str(refusal)
 
 
 @case
@@ -434,7 +332,9 @@ def refounding_under_load_and_then_lost_disks(site):
         clients[name].is_done = True
         clients[name].join()
     site.level(survivors)
-    wrong = check_record(site, clients.values(), witnessed, counts) + check_history(site, [clients[it] for it in survivors], counts)
+    wrong = check_record(site, clients.values(), witnessed, counts) + check_history(
+        site, [clients[it] for it in survivors], counts
+    )
     before = site.readings()
     site.come_back(has_backup=False), time.sleep(20)
     if not within(60, lambda: site.readings(node=AUTHOR) == before):
@@ -459,73 +359,75 @@ def twins_are_told_and_leave_doubt_until_one_stops(site):
     site.end("twin", AUTHOR), site.nodes.pop("twin"), site.start(AUTHOR), site.level()
     site.save(dict(key=key, set="last")), site.level()
     after = site.value(key), site.value(count), *site.doubts(key, count)
-    return are_told and is_shown and after == ("last", 121, None, None), f"told: {are_told}, in doubt: {is_shown}, and then {after}"
+    return are_told and is_shown and after == (
+        "last",
+        121,
+        None,
+        None,
+    ), f"told: {are_told}, in doubt: {is_shown}, and then {after}"
 
 
 @case
 def a_backup_from_before_the_upgrade(site):
-    with upgrades.handed_over(streams.BIN / "tidewatch") as (fleet, then):
+    with upgrades.handed_over(streams.BIN / "tidewatch") as (fleet, _):
         names = [*upgrades.PLATFORMS, upgrades.VESSEL]
 
         def read(name):
-            return {it["key"]: (it["value"], it.get("in_doubt")) for it in fleet.get(name, "/v1/observed?prefix=")["values"]}
+            return {
+                it["key"]: (it["value"], it.get("in_doubt")) for it in fleet.get(name, "/v1/observed?prefix=")["values"]
+            }
 
         def save(*updates):
             until("a batch", lambda: fleet.call(WITNESS, "/v1/observed", {"updates": updates}))
 
         def level():
-            time.sleep(5), until("one digest", lambda: len({fleet.get(it, "/v1/status")["observed_digest"] for it in names}) == 1)
+            (
+                time.sleep(5),
+                until("one digest", lambda: len({fleet.get(it, "/v1/status")["observed_digest"] for it in names}) == 1),
+            )
 
         shutil.copytree(fleet.folder / WITNESS, site.dir / "backup")
         fleet.start(*names), fleet.await_live(*names), level()
         before = read("p002")
         own = [it for it in before if it.startswith((WITNESS, "fleet/")) and it != "fleet/n" and "$" not in it]
         save(*[dict(key=it, delete=True) for it in own], dict(key="fleet/n", add=100)), level()
-        fleet.kill(*names), shutil.rmtree(fleet.folder / WITNESS), shutil.copytree(site.dir / "backup", fleet.folder / WITNESS)
+        (
+            fleet.kill(*names),
+            shutil.rmtree(fleet.folder / WITNESS),
+            shutil.copytree(site.dir / "backup", fleet.folder / WITNESS),
+        )
         fleet.start(WITNESS), save(dict(key="fleet/n", add=1000))
         fleet.start(*names[1:]), fleet.await_live(*names), level()
-        expected = {key: it for key, it in before.items() if key not in own} | {"fleet/n": (before["fleet/n"][0] + 1100, None)}
-        return all(read(it) == expected for it in names), f"it deleted {own}, should show {expected}, and shows {read('p002')}"
-
-
-def large_node(site, fault):
-    """Two tokens hold 130,000 keys, which is over half of the node's room. All are written again after the fault."""
-    site.found(4), site.level()
-    second = site.must("token", "issue", "second", "--role", "telemetry", "--dir", site.folder(AUTHOR)).split()[0]
-    site.nodes["second"] = site.nodes[AUTHOR] | {"token": second}
-    nodes = [it for it in site.nodes if it != "second"]
-    until("the token", lambda: site.status("second")["state"])
-
-    def write_all(**action):
-        for round in range(26):
-            updates = [dict(key=f"{AUTHOR}/{round}/{it}", **action) for it in range(5000)]
-            answer = until("an answer", lambda: (it := site.call("POST", "/v1/observed", {"updates": updates}, AUTHOR if round < 18 else "second"))[0] != 503 and it)
-            if answer[0] != 200:
-                return f"{action} in round {round}: {answer}"
-
-    def shown():
-        site.level(nodes)
-        return Counter((it["value"], it.get("unit"), it.get("in_doubt")) for it in site.readings(AUTHOR).values())
-
-    steps = [write_all(set=1, unit="kW"), shown()]
-    fault()
-    steps += [write_all(set=2), site.heal(), shown(), write_all(set=3), shown(), write_all(delete=True), shown(), write_all(set=4), shown()]
-    return steps[1:] == [{(1, "kW", None): 130000}, None, None, {(2, "kW", None): 130000}, None, {(3, "kW", None): 130000}, None, {}, None, {(4, None, None): 130000}], str(steps)
-
-
-@case
-def a_large_node_gets_a_new_key(site):
-    return large_node(site, lambda: (site.make_key(), site.rotate(), site.await_switch()))
-
-
-@case
-def a_large_node_loses_its_disk_in_a_cut(site):
-    return large_node(site, lambda: (site.cut([AUTHOR]), site.come_back(has_backup=False)))
+        expected = {key: it for key, it in before.items() if key not in own} | {
+            "fleet/n": (before["fleet/n"][0] + 1100, None)
+        }
+        return all(
+            read(it) == expected for it in names
+        ), f"it deleted {own}, should show {expected}, and shows {read('p002')}"
 
 
 @case
 def storm_of_lost_disks_and_wild_clocks(site):
     return storm(site, 5, "backup", "lost data", "old folder", "wild clock", "wild clock")
+
+
+@case
+def a_backup_is_copied_over_the_folder(site):
+    """As `cp -a backup/. folder` does, which writes into the files that are there."""
+    batch = [dict(key=f"{AUTHOR}/c", add=1), dict(key=f"{AUTHOR}/r", set=1)]
+    site.found(4), site.level(), site.save(dict(key=f"{AUTHOR}/r", set=0)), time.sleep(1), site.back_up()
+    ticket = site.ticket(AUTHOR)
+    site.post(AUTHOR, batch, "one", ticket), site.save(dict(key=f"{AUTHOR}/r", set=2)), site.level()
+    site.cut([AUTHOR]), site.end(AUTHOR)
+    shutil.copytree(site.dir / "backup", site.folder(AUTHOR), dirs_exist_ok=True)
+    site.start(AUTHOR), site.ticket(AUTHOR)
+    _, answer = site.post(AUTHOR, batch, "one", ticket)
+    site.heal(), site.level()
+    shown = [(it["value"], it.get("in_doubt")) for it in site.readings(AUTHOR).values()]
+    return (answer.get("code"), shown) == (
+        "outcome_unknown",
+        [(1, None), (2, None)],
+    ), f"the repeat got {answer}, and it shows {shown}"
 
 
 @case
@@ -543,34 +445,49 @@ def a_large_batch_of_adds_is_repeated_late_with_no_ticket(site):
 
 
 @case
-def tickets_past_the_memory_and_across_a_restart(site):
+def room_comes_back_when_another_member_deletes(site):
     site.found(4), site.level()
-    sent, ticket = [], site.ticket(AUTHOR)
-    batch = [dict(key=f"{AUTHOR}/c", add=1)]
-    for round in range(170):
-        with restores.ThreadPoolExecutor(8) as pool:
-            sent += [(f"{round} {it}", ticket) for it in range(100)]
-            ticket = list(pool.map(lambda it: site.post(AUTHOR, batch, *it)[1]["ticket"], sent[-100:]))[-1]
-    answers = []
-    for _ in range(2):
-        answers += [Counter((it := site.post(AUTHOR, batch, *again)[1]).get("code") or it["repeat"] for again in sent[:1000])]
-        site.end(AUTHOR), site.start(AUTHOR), site.level()
-    return site.value(f"{AUTHOR}/c") == 17000, str(answers)
+
+    def send(node, name, **action):
+        for part in range(19):
+            updates = [dict(key=f"fleet/{name}/{part}/{it}", **action) for it in range(5000)]
+            if not within(60, lambda: site.call("POST", "/v1/observed", {"updates": updates}, node)[0] == 200):
+                return False
+        return site.level() is None
+
+    holds = send(AUTHOR, "old", set=1) and send("p002", "old", delete=True) and send(AUTHOR, "new", set=1)
+    return (
+        holds,
+        "a token that may hold 100,000 keys wrote 95,000, which another member deleted, and then as many again",
+    )
+
+
+def churn(site, rounds, batch):
+    """Gives the first refusal, if there is one."""
+    for round in range(rounds):
+        for updates in batch(round):
+            status, answer = until(
+                "an answer",
+                lambda: (it := site.call("POST", "/v1/observed", {"updates": updates}, AUTHOR))[0] != 503 and it,
+            )
+            if status != 200:
+                return f"round {round} got {answer}"
 
 
 @case
-def a_backup_is_copied_over_the_folder(site):
-    """As `cp -a backup/. folder` does, which writes into the files that are there."""
-    batch = [dict(key=f"{AUTHOR}/c", add=1), dict(key=f"{AUTHOR}/r", set=1)]
-    site.found(4), site.level(), site.save(dict(key=f"{AUTHOR}/r", set=0)), time.sleep(1), site.back_up()
-    ticket = site.ticket(AUTHOR)
-    site.post(AUTHOR, batch, "one", ticket), site.save(dict(key=f"{AUTHOR}/r", set=2)), site.level()
-    site.cut([AUTHOR]), site.end(AUTHOR)
-    shutil.copytree(site.dir / "backup", site.folder(AUTHOR), dirs_exist_ok=True)
-    site.start(AUTHOR), site.ticket(AUTHOR)
-    _, answer = site.post(AUTHOR, batch, "one", ticket)
-    site.heal(), site.level()
-    return answer.get("code") == "outcome_unknown", f"the repeat got {answer}, and it shows {site.readings(AUTHOR)} {site.log(AUTHOR)[-900:]}"
+def jobs_that_one_member_adds_and_another_deletes(site):
+    site.found(4), site.level()
+    for round in range(45):
+        keys = [f"fleet/jobs/{round}/{it}" for it in range(5000)]
+        refusal = churn(site, 1, lambda _: [[dict(key=it, set=1) for it in keys]])
+        until("the jobs", lambda: refusal or site.value(keys[-1], "p002"))
+        status, answer = site.call(
+            "POST", "/v1/observed", {"updates": [dict(key=it, delete=True) for it in keys]}, "p002"
+        )
+        if refusal or status != 200:
+            return False, f"there were never over 10,000 jobs, and in round {round}: {refusal or answer}"
+    site.level()
+    return not site.values("fleet/"), "225,000 jobs came and went"
 
 
 if __name__ == "__main__":

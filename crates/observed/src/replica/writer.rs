@@ -43,10 +43,11 @@ const OPEN_BYTES_MAX: usize = 1 << 20;
 /// Of those that have used all their starts. The rest are for the next, and for lost disks.
 const FULL_BRANCHES_MAX: usize = BRANCHES_MAX - 3;
 
-/// Any receipt may list so many adds, which keeps all of an author's within 64 kB.
+/// Any receipt may list so many adds, which come to 64 kB for all of an author's.
 const RECEIPT_ADDS_FEW: usize = 16;
-/// A client repeats a write soon after its node is back. So a start's first few receipts may list any
-/// number, while all that it signs about itself takes less than this.
+/// It may list any number while all that its author signs about itself takes less than this.
+const HIDDEN_BYTES_FEW: usize = 64 << 10;
+/// A client repeats a write soon after its node is back, so a start's first few receipts have more room.
 const EARLY_RECEIPTS: u64 = 64;
 const HIDDEN_BYTES_MAX: usize = 256 << 10;
 
@@ -216,8 +217,8 @@ impl Writer {
             });
             keys.into()
         });
-        let has_room = adds <= RECEIPT_ADDS_FEW
-            || self.receipts < EARLY_RECEIPTS && self.tip.hidden_bytes() < HIDDEN_BYTES_MAX;
+        let room = if self.receipts < EARLY_RECEIPTS { HIDDEN_BYTES_MAX } else { HIDDEN_BYTES_FEW };
+        let has_room = adds <= RECEIPT_ADDS_FEW || self.tip.hidden_bytes() < room;
         (ring, turns[0].clone(), Op::Receipt(entry.request(), has_room))
     }
 
