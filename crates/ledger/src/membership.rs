@@ -22,6 +22,10 @@ use crate::{Act, Approval, Approved, Motion, Proposal, Readiness, Refusal, Succe
 /// and a liar must not grow the ledger without bound.
 const UNAPPROVED_MAX: usize = 16;
 
+/// So many approved motions are remembered after they have lapsed. To forget one bars all that lapse
+/// sooner, and if its date was a year ahead, that is every new one once the time has been set right.
+const LAPSED_KEPT: usize = 64;
+
 /// A key that is replaced can convict its member for this much longer, so that it has no last moment
 /// in which to fork unpunished. Not for ever: nothing shows when a key signed, and whoever gathered
 /// old disks could expel the honest until liars were a third.
@@ -45,7 +49,7 @@ pub(crate) struct Membership {
     /// They have proposed evidence that did not hold, under their present keys. A sum takes far
     /// longer to check than to make up, so theirs is not checked again.
     pub discredited: MemberSet,
-    /// The motions that were judged and have not yet lapsed.
+    /// The motions that were judged and have not yet lapsed, and the last few that have.
     used: BTreeMap<Hash, Used>,
     /// For each member, when the last lapses of those that `used` had no room for. Any motion of
     /// its that lapses no later might be one of them.
@@ -113,9 +117,12 @@ impl Membership {
     ) -> Result<(), Refusal> {
         let time = time.max(*all_lapsed);
         let verdict = self.check_approvals(crypto, approved, time);
-        let lapsed = self.used.extract_if(.., |_, used| time > used.lapses);
-        let lapsed =
-            lapsed.filter(|(_, it)| it.unapproved.is_none()).map(|(_, it)| it.lapses).max();
+        self.used.retain(|_, it| time <= it.lapses || it.unapproved.is_none());
+        let mut past =
+            Vec::from_iter(self.used.values().map(|it| it.lapses).filter(|&it| time > it));
+        past.sort_unstable();
+        let lapsed = past.into_iter().nth_back(LAPSED_KEPT);
+        self.used.retain(|_, it| Some(it.lapses) > lapsed);
         let is_refused_now = verdict == Err(Refusal::MotionLapsed)
             && self.check_approvals(crypto, approved, Timestamp::default()).is_ok();
         let lapsed = lapsed.max(is_refused_now.then_some(approved.motion.lapses));

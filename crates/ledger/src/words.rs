@@ -10,7 +10,8 @@ use sha2::{Digest, Sha256};
 use tidewatch_fleet::{Hash, Timestamp};
 
 use crate::{
-    Amendment, Decision, Held, Hold, Override, Proposal, Replaced, Request, Role, Turbine,
+    Amendment, Decision, Held, Hold, Override, Proposal, Replaced, Request, Retracted, Role,
+    Turbine,
 };
 
 /// What a passkey signs on the signing page, for a draft of this id and these sentences.
@@ -66,7 +67,8 @@ fn decision(decision: &Decision, on: &str) -> Vec<String> {
         Decision::ProveDead { person, after, .. } => {
             format!("{person} has ISOLATED {on} and PROVED IT DEAD.{}", answering(*after))
         }
-        Decision::Retraction(_) => format!("{on} is NOT isolated."),
+        Decision::Retraction(Retracted::Turbine(name)) => format!("{name} is NOT isolated."),
+        Decision::Retraction(Retracted::Lockout(_)) => format!("{on} is NOT isolated."),
         Decision::Withdraw(enclosed) => return withdrawing(enclosed.open(), on),
         Decision::OfferKey { person, key } => {
             format!("Offer key {} for {person}.", key.fingerprint())

@@ -233,13 +233,20 @@ impl Work {
     /// there signs only what would do no harm if it were that other.
     pub fn needs_signing_page(&self, decision: &Decision) -> bool {
         use Decision::*;
-        let ends = matches!(
-            decision,
-            LockOff { .. } | Clear { .. } | Release { .. } | Override(_) | EndHold { .. }
-        );
-        let ends_an_older =
-            ends && decision.cites().is_some_and(|it| self.older_grants.contains(&it));
-        !(decision.protects() || matches!(decision, Dispatch { .. }) || ends_an_older)
+        let is_older = |grant| self.older_grants.contains(&grant);
+        match decision {
+            Dispatch { .. } => false,
+            LockOff { .. } | Clear { .. } | Release { .. } | EndHold { .. } => {
+                !decision.cites().is_some_and(is_older)
+            }
+            // An older lockout may have newer locks and a newer crew.
+            Override(order) => !self.lockouts.lockout(order.lockout).is_ok_and(|live| {
+                let locks = live.locks.iter().filter(|it| order.remove.contains(&it.person));
+                let crew = live.dispatch.iter().filter(|_| order.release || order.to.is_some());
+                locks.map(|it| it.id).chain(crew.map(|it| it.id)).chain([live.id]).all(is_older)
+            }),
+            _ => !decision.protects(),
+        }
     }
 
     pub(super) fn holds(
@@ -352,5 +359,52 @@ impl Work {
             Some((name, _)) => Owner::Person(name.clone()),
             None => Owner::Token(case.author, Some(case.request.operator.clone())),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::Timestamp;
+
+    use super::*;
+    use crate::lockouts::Change;
+    use crate::{Dispatch, Lock, Lockout, Override};
+
+    #[test]
+    fn an_override_of_an_older_lockout_ends_no_newer_grant_but_on_the_signing_page() {
+        let (id, since) = (|name: &str| Hash::of("grant", name), Timestamp(0));
+        let lock = |it: &str| Lock { id: id(it), person: it.into(), since, relieved: None };
+        let (crew, sam) = ("C1".into(), Owner::Person("sam".into()));
+        let live = Lockout {
+            id: id("T1"),
+            turbine: "T1".into(),
+            holder: sam.clone(),
+            reason: None,
+            since,
+            due: None,
+            dispatch: Some(Dispatch { id: id("C1"), crew, dispatcher: sam, since, due: since }),
+            locks: vec![lock("ada"), lock("bo")],
+            holds: Vec::new(),
+            arrivals: 3,
+            needs_isolation: false,
+            isolation: None,
+            proved_dead: None,
+            reported_by: None,
+            retraction: None,
+            changed_at: 0,
+        };
+        let needs_page = |older: &[&str], remove: &[&str], release| {
+            let older_grants = older.iter().map(|it| id(it)).collect();
+            let mut work = Work { older_grants, ..Work::default() };
+            work.lockouts.make(Change::Put(live.clone().into()), 1);
+            let remove = remove.iter().map(|it| it.to_string()).collect();
+            let order =
+                Override { lockout: live.id, seen: live.aboard(), remove, to: None, release };
+            work.needs_signing_page(&Decision::Override(order.into()))
+        };
+        assert!(!needs_page(&["T1", "ada"], &["ada"], false));
+        assert!(!needs_page(&["T1", "C1", "ada", "bo"], &["ada", "bo"], true));
+        assert!(needs_page(&["T1", "C1", "ada"], &["bo"], false), "a newer lock");
+        assert!(needs_page(&["T1", "ada", "bo"], &["ada", "bo"], true), "a newer crew");
     }
 }

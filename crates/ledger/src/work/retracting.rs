@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Timestamp;
 
 use super::{Case, Work};
-use crate::{PersonalKey, Refusal, Register, Retracted, Role, Signer};
+use crate::{PersonalKey, Refusal, Register, Retracted, Role, Signer, is_same_name};
 
 /// Ten times the longest cut that we plan for.
 const ENDED_KEY_KEPT: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -129,6 +129,11 @@ impl Work {
         }
         if self.reporter(case).is_none() {
             all.retain(|it| self.speaks_for(case, it));
+        } else if let Some(row) = signed_for.and_then(|it| self.register().ok()?.turbine(it).ok())
+            && !all.iter().any(|it| is_same_name(it, &row.name))
+        {
+            // It is the name that they read, whatever their node put in the request.
+            all.push(&row.name);
         }
         if all.is_empty() {
             return Err(Refusal::NotPlatform);

@@ -1,11 +1,13 @@
 //! Any enrolled person says NOT isolated, at any node.
 
-use tidewatch_fleet::MemberId;
-use tidewatch_ledger::{Amendment, Decision, Refusal, Role, Signer, Turbine};
+use tidewatch_fleet::{Crypto, MemberId};
+use tidewatch_ledger::{
+    Amendment, Decision, PersonalSignature, Refusal, Retracted, Role, Signer, Turbine, words,
+};
 
 use crate::fleet::{Boardable, DAY, Fleet, dispatch, lockout, retraction};
 use crate::proving_dead::proving;
-use crate::site::{PLATFORM, founding, turbine};
+use crate::site::{PLATFORM, founding, key, turbine};
 
 const VESSEL: u16 = 3;
 
@@ -122,4 +124,23 @@ fn no_plant_overrules_a_person_under_a_later_lockout_either() {
     }
     let id = fleet.ask(0, &["sam"], lockout("T001")).unwrap();
     fleet.decide(PLATFORM, word(id)).unwrap();
+}
+
+/// Its node chooses both the request and the name that goes beside it.
+#[test]
+fn it_is_of_the_turbine_that_its_words_name() {
+    let (mut fleet, ..) = Fleet::at_work();
+    let other = fleet.ask(0, &["sam"], lockout("T001")).unwrap();
+    for decision in [retraction("T001"), Decision::Retraction(Retracted::Lockout(other))] {
+        let (mut request, _) = fleet.draft(VESSEL, decision);
+        request.consent.as_mut().unwrap().turbine = Some("T002".into());
+        let shown = words::request(&request).remove(0);
+        let fleet_id = fleet.ledger.first_fleet();
+        let challenge = request.challenge(fleet_id, MemberId(VESSEL));
+        let signature = PersonalSignature::sign(&Crypto::new(fleet_id), &key("ada"), challenge);
+        request.consent.as_mut().unwrap().signatures.push(("ada".into(), signature));
+        fleet.submit(VESSEL, request).unwrap();
+        let named = fleet.ledger.lockout_on(shown.strip_suffix(" is NOT isolated.").unwrap());
+        assert_eq!(named.unwrap().retraction, Some(fleet.ledger.position()), "{shown}");
+    }
 }

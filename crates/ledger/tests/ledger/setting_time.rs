@@ -103,3 +103,20 @@ fn a_later_time_is_left_for_the_voters_to_bring() {
     fleet.enact(Act::SetTime { to: fleet.time.after(DAY * 365) }).unwrap();
     assert_eq!((fleet.ledger.agreed_time(), fleet.ledger.times_set()), (fleet.time, 1));
 }
+
+#[test]
+fn a_motion_that_came_and_lapsed_on_the_wrong_time_bars_no_new_one() {
+    let mut fleet = Fleet::of(4);
+    let weigh =
+        |fleet: &mut Fleet| fleet.motion(Act::Weight { member: "p002".into(), weight: 1 }, &[0, 1]);
+    let mut granted = None;
+    after_a_year_ahead(&mut fleet, |fleet| {
+        let motion = granted.insert(weigh(fleet));
+        fleet.decide(0, motion.clone()).unwrap();
+        fleet.wait(DAY * 30);
+        fleet.order(&[]);
+    });
+    let fresh = weigh(&mut fleet);
+    fleet.decide(0, fresh).unwrap();
+    assert_eq!(fleet.decide(0, granted.unwrap()).unwrap_err().code(), "approval_used");
+}

@@ -282,6 +282,11 @@ impl Archive {
         if entries.is_empty() { Err(Missing) } else { Ok(entries) }
     }
 
+    /// Whether no page will follow this position until the node has started again.
+    pub fn withholds_after(&self, position: u64) -> bool {
+        position >= self.shown_max
+    }
+
     /// How many entries of the order are not here.
     pub fn missing(&self) -> u64 {
         self.missing_of(self.order.size())

@@ -34,7 +34,7 @@ pub async fn guard(
 ) -> Result<Response, Problem> {
     let ((mut head, sent), began) = (request.into_parts(), Instant::now());
     let needs_token = head.uri.path().split('/').nth(1) == Some("v1");
-    let need = need_of(&head, None);
+    let need = need_of(&api, &head, None).await;
     let bearer = match needs_token {
         true => {
             shelter(&api.tokens, &head);
@@ -52,7 +52,7 @@ pub async fn guard(
             head.extensions.insert(bearer);
             let body = body::read(sent, BODY_BYTES_MAX).await?;
             // The sender may have held the body back until after its token was revoked.
-            let known_need = need_of(&head, Some(&body));
+            let known_need = need_of(&api, &head, Some(&body)).await;
             if !body.is_empty() || known_need != need {
                 let bearer = bearer_of(&api.tokens, &head.headers, known_need).await?;
                 head.extensions.insert(bearer);
@@ -111,11 +111,12 @@ fn admit(
 }
 
 /// Until its body has come, whatever may be a retraction is taken for one.
-fn need_of(head: &Parts, body: Option<&[u8]>) -> Need {
+async fn need_of(api: &Api, head: &Parts, body: Option<&[u8]>) -> Need {
     let retracts = |body| serde_json::from_slice::<Asked>(body).is_ok_and(|it| it.retracts());
     let is_vital = match (&head.method, &Vec::from_iter(head.uri.path().split('/').take(6))[..]) {
         (&Method::GET, ["", "v1", "status" | "whoami"]) => true,
         (&Method::POST, ["", "v1", "decisions" | "drafts"]) => body.is_none_or(retracts),
+        (&Method::POST, ["", "v1", "drafts", id, "signatures"]) => api.drafts.retracts(id).await,
         (&Method::POST, ["", "v1", "turbines", _, "isolation"]) => {
             body.is_none_or(|body| !Word::read(body).isolated)
         }

@@ -46,6 +46,7 @@ struct Held {
     idempotency_key: String,
     /// Its client gave that key.
     may_repeat: bool,
+    retracts: bool,
     /// It is a retraction that a person means to sign, even if it would stand without that.
     is_a_persons: bool,
     /// Locked while a signature is checked, so that two who sign at once are both counted.
@@ -149,6 +150,11 @@ impl Signing {
 }
 
 impl Drafts {
+    pub(super) async fn retracts(&self, id: &str) -> bool {
+        let Ok(id) = ShortId::try_from(id.to_string()) else { return false };
+        self.get(&id).await.is_ok_and(|held| held.retracts)
+    }
+
     async fn get(&self, id: &ShortId) -> Result<Arc<Held>, Problem> {
         let all = self.0.lock().await;
         match all.range(id.range()).take(2).collect::<Vec<_>>()[..] {
@@ -242,6 +248,7 @@ async fn begin(
         made: now,
         idempotency_key,
         may_repeat,
+        retracts: matches!(request.decision, Decision::Retraction(_)),
         is_a_persons,
         draft: Mutex::new(draft),
         is_in_doubt: AtomicBool::new(false),
@@ -335,7 +342,7 @@ pub async fn sign(
     let register = api.node.with(|node, _, _| node.ledger().register().cloned()).await?;
     let person =
         register.as_ref().ok_or(Refusal::NoRegister).and_then(|it| it.person(&signing.person));
-    let retracts = matches!(held.draft.lock().await.request.decision, Decision::Retraction(_));
+    let retracts = held.retracts;
     let person = match person {
         Ok(person) => person.name.clone(),
         // They may have been enrolled since this node last heard.

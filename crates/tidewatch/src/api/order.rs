@@ -123,6 +123,7 @@ pub async fn order_stream(
         return Err(Problem::new(StatusCode::CONFLICT, "other_fleet", detail));
     }
     let after = last.map_or(after, |(position, _)| position);
+    due(&api, after, staleness).await?;
 
     let pages = stream::unfold((api, headers, after), move |(api, headers, after)| async move {
         let entries = more(&api, &headers, after, staleness).await.ok()?;
@@ -142,6 +143,20 @@ fn read_event_id(id: &str) -> Option<(u64, &str)> {
     Some((position.parse().ok()?, suffix))
 }
 
+/// What a stream can give now. It must not wait for entries that this node holds back for good, or its
+/// client would take the silence to mean that nothing has been decided, a retraction included.
+async fn due(api: &Api, after: u64, staleness: Staleness) -> Result<Vec<Record>, Problem> {
+    let OrderPage { entries, next } = page(api, after, staleness).await?;
+    if entries.is_empty()
+        && next.is_some()
+        && api.node.archive(move |archive| archive.withholds_after(after)).await?
+    {
+        let detail = format!("this node can't save the order after position {after}. Ask another");
+        return Err(Problem::unavailable("disk_failed", detail));
+    }
+    Ok(entries)
+}
+
 /// Waits for the entries that follow `after`. It fails once the token is revoked.
 async fn more(
     api: &Api,
@@ -151,7 +166,7 @@ async fn more(
 ) -> Result<Vec<Record>, Problem> {
     loop {
         let mut ordered = api.node.ordered();
-        let entries = page(api, after, staleness).await?.entries;
+        let entries = due(api, after, staleness).await?;
         authenticate(&api.tokens, headers).await?;
         if !entries.is_empty() {
             return Ok(entries);

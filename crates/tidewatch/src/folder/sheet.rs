@@ -89,6 +89,15 @@ impl Sheet {
         {
             bail!("{stray:?} is under no column. Put a cell that has a comma in quotes");
         }
+        // A quote that is left open takes the rows after it into one cell, which may be ignored.
+        let named = self.header.iter().filter(|it| self.cell(it).is_some()).count().max(2);
+        let is_a_row =
+            |line: &&str| DELIMITERS.iter().any(|&it| line.split(char::from(it)).count() >= named);
+        if let Some(line) = row.iter().flat_map(|cell| cell.lines().skip(1)).find(is_a_row) {
+            bail!(
+                "a quote here takes {line:?} into one cell. Close it, or put that cell on one line"
+            );
+        }
         let (mut columns, mut cells) = (StringRecord::new(), StringRecord::new());
         for (at, column) in self.header.iter().enumerate() {
             if let Some(cell) = self.cell(column) {

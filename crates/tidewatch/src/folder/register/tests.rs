@@ -75,3 +75,18 @@ fn a_cell_that_can_not_be_read_is_named_with_its_line() {
     let refusal = read(&[("people.csv", b"name,full_name,role\nj,J\xf6rg,technician\n")]);
     assert!(refusal.unwrap_err().contains("is not UTF-8"));
 }
+
+#[test]
+fn a_stray_quote_does_not_swallow_the_rows_after_it() {
+    let noted = |first: &str, last: &str| {
+        format!(
+            "name,latitude,longitude,platform,notes\nT1,54,6,p001,{first}\nT2,54,6,p002\n\
+             T3,54,6,p003,{last}\n"
+        )
+    };
+    for text in [noted("\"old type", ""), noted("\"", "\"")] {
+        assert!(refusal(&text).contains("line 2"), "{text}");
+    }
+    let two_lines = noted("\"old type,\nto be replaced, in May\"", "");
+    assert_eq!(read(&[("turbines.csv", two_lines.as_bytes())]).unwrap().turbines.len(), 3);
+}
