@@ -1,7 +1,7 @@
 # Safe, with the source gone
 
 Isolation's three states and the values' sessions were attacked on real processes by someone who wrote neither. Each find
-has a case in `tests/cases/hazards.py`, which broke before its mend. In all but the last, a live node said safe to board and gave a permit.
+has a case in `tests/cases/hazards.py`, which broke before its mend. In all but the last two, a live node said safe to board and gave a permit.
 
 | What happened | Why | The mend |
 |---|---|---|
@@ -12,6 +12,7 @@ has a case in `tests/cases/hazards.py`, which broke before its mend. In all but 
 | A platform lost both its databases beside a dead bridge. | No ties read as no doubts. | The same, for a log that has entries. A refounding carries the ties over. |
 | A person said NOT isolated before the lockout, and the plant's `true` overruled them. | Only a live lockout knew who had said it. | The ledger keeps the person for the turbine's later lockouts. |
 | A platform with a full disk showed its dead bridge's values as good. Other nodes did not. | Its signs said that its list was outdated, and it does not read its own signs. | It leaves itself out too. |
+| A reader that had been down showed a dead bridge's values as good, with `stale=true`, until it had caught up: 0.2 s on loopback. | It heard the platform before it had its latest list. | Until then it believes only its own list. |
 
 A node that learns only from the fleet that its disk is old now doubts its words too. That was found by reading, and has no
 case: every copy that we could put back was noticed at the start.
@@ -30,6 +31,7 @@ Each was played once, on a loaded machine, and was not kept.
 - A `false` that was queued before a proving ends it.
 - An old copy of the data put back over a pending retraction, and a reader whose own disk is full.
 - A superseded word by hand clears no `unknown`, in a cut or not. A turbine with a live lockout can't be moved to another platform.
+- Mapped and Sparkplug values turn stale in a stall, at a reader that is cut off, and after a lost or restored disk beside a dead bridge.
 - The MQTT bridge of 0.1.0 against this node: its word is taken, and falls when it dies.
 - No lasting `unknown` after a new key on the same machine, or after a restart beside a living bridge with a lockout made meanwhile.
 
@@ -38,4 +40,5 @@ Each was played once, on a loaded machine, and was not kept.
 A proving answers a person's NOT isolated, as any supervisor's word does. So the plant's own `true` is then taken again, and
 stands after the proving has lapsed, with no alarm, though it may come from the sensor that the person found wrong. The guide now says so.
 
-Followers, wrong clocks and Sparkplug were not attacked.
+A reader that is back from a cut also hears a platform before it has its latest list, so by the code a value may be good for as long as that
+takes to fetch. That was not played. Nor were followers or wrong clocks.

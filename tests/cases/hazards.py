@@ -1,5 +1,6 @@
 """Ways to have a turbine called safe, or a value good, with its source gone. They are played as edges.py is."""
 
+import contextlib
 import shutil
 import signal
 import subprocess
@@ -156,6 +157,22 @@ def archive_lost_beside_a_dead_bridge(site):
     site.start("p001")
     site.await_live("p001")
     return stays_unsafe(site, "T042", "its bridge is dead, and its platform has lost its databases. Then")
+
+
+@case
+def value_at_a_reader_that_starts_after_the_bridge_died(site):
+    key = hearing.mapped_values(site)[0]
+    time.sleep(3)
+    site.end("p002", signal.SIGTERM)
+    site.end("bridge")
+    until("it to be stale", lambda: bridges.reading(site, key, "p003")["stale"])
+    site.start("p002")
+    seen, end = set(), time.monotonic() + 10
+    while time.monotonic() < end:
+        with contextlib.suppress(OSError, KeyError):
+            seen.update(it["stale"] for it in site.get(f"/v1/observed?stale=true&key={key}", "p002")["values"])
+        time.sleep(0.02)
+    return seen == {True}, f"in its first ten seconds, `stale` at p002 was {seen}"
 
 
 if __name__ == "__main__":

@@ -120,6 +120,10 @@ impl Node {
         }
     }
 
+    pub fn is_following(&self) -> bool {
+        self.following.is_on()
+    }
+
     /// The members whose lists of sessions may be believed.
     pub fn sources_heard(&self, now: Now) -> MemberSet {
         self.presence.sources_heard(&self.world(now))

@@ -148,9 +148,9 @@ pub async fn read(
 ) -> Result<Response, Problem> {
     let after = last_key(after.as_deref().unwrap_or_default())?;
     await_freshness(&api, staleness, key.as_ref().unwrap_or(&prefix)).await?;
+    let heard = api.sources_heard().await?;
     let view = api.node.telemetry().with(|replica, _, _| replica.view()).await?;
     let incomplete = incomplete(&api, &view.roster, key.as_ref().unwrap_or(&prefix));
-    let heard = api.sources_heard().await?;
     let page =
         move || Readings { incomplete, ..page(&view, &heard, key.as_deref(), &prefix, &after) };
     aside(move || Json(page()).into_response()).await

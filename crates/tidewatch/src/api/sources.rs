@@ -79,8 +79,12 @@ impl Sources {
 impl Api {
     /// The members whose lists may be believed.
     pub(super) async fn sources_heard(&self) -> Result<MemberSet, Problem> {
-        let heard = self.node.with(|node, now, _| node.sources_heard(now)).await?;
-        Ok(heard.difference(&self.node.telemetry().glance().incomplete))
+        let look = self.node.with(|it, now, _| (it.me(), it.is_following(), it.sources_heard(now)));
+        let (me, is_following, heard) = look.await?;
+        let glance = self.node.telemetry().glance();
+        // Until then, another's list may be as old as this node's last run. A follower may never catch up.
+        let is_known = |it: &MemberId| *it == me || glance.progress.has_caught_up || is_following;
+        Ok(heard.difference(&glance.incomplete).iter().filter(is_known).collect())
     }
 }
 
