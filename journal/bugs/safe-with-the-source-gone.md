@@ -20,6 +20,14 @@ case: every copy that we could put back was noticed at the start.
 **The price.** A bridge that is renamed or retired is missed across restarts, so a turbine that needs no word is `unknown` until its
 operator gives the word once.
 
+## lost-false
+
+A plant said `false` once, with no lockout live, and its broker lost that. The next lockout of a turbine that needs no word was safe.
+Nothing tells such a gap from a harmless one, so no cure can spare a turbine whose plant never speaks. The node now keeps, for each turbine
+and bridge, the connection of its last word, or else its first. A lockout that finds any other is `unknown` until one word is given, and
+nothing is retracted. The price is 0.1.0's: after each restart of a bridge or a broker, a silent turbine that the bridge lists needs one word.
+The case is `bridges.first_false_lost_before_the_lockout`.
+
 ## What held
 
 Each was played once, on a loaded machine, and was not kept.

@@ -8,7 +8,7 @@ The model of the next voting rule and the new stories of observed state replace 
 
 | What | How it was weaker | Now |
 |---|---|---|
-| `bridges.first_false_lost_before_the_lockout` | Its plant was made to repeat its `false`, which the guide did not ask for. | The old story is back, and **fails**: T043 is safe to board. It is open as **lost-false**. The repeating plant is its control, and the guide asks for that. It is no limit, since da2b0bd passed, by retracting on every gap. A cure must remember a gap for each turbine without barring them all. |
+| `bridges.first_false_lost_before_the_lockout` | Its plant was made to repeat its `false`, which the guide did not ask for. | The old story is back, and **fails**: T043 is safe to board. It is open as **lost-false**. The repeating plant is its control, and the guide asks for that. It is no limit, since da2b0bd passed, by retracting on every gap. It has [since been mended](safe-with-the-source-gone.md#lost-false). |
 | `bridges.bridge_stays_dead_and_the_list_of_bridges_is_damaged` | It was deleted with `listeners.json`, but what that held had only moved to the databases. | Two cases damage those. With both damaged and the log sound, an operator's word outlived its dead bridge, and **the turbine stayed safe** though the plant said NOT isolated. It was found and mended separately, and both cases pass: a blank archive beside a log with a past has every word said afresh. |
 | The simulator's `Isolations` | Narrowed twice after it failed, until it judged only a lockout whose last word was its platform's `true`. A turbine that was called safe on a `false` would have passed. | It excuses only a lockout that has had no word and needs none, or a liar's own `true`. Both need a fleet with no register. The same seeds pass. |
 | `words::with_no_register_…` | The mistyped id was dropped from it. | It asserts what that now does. |

@@ -56,7 +56,5 @@ turbine unknown for 15 s, and is proposed unless the plant speaks.
 ## What is left
 
 - One `insert` makes a whole `--map` set current, though an element may have been lost. Only the plant can say them all.
-- A turbine that needs no isolation, whose plant says `false` once before any lockout, into a broker that loses it, is not
-  retracted. A plant that repeats is heard.
 - One durable outbox for both bridges was not built. With the marks' stores gone, two are left: inserts that wait for a full
   set, on disk, and readings that wait for room, in memory. They differ in what a restart may forget.

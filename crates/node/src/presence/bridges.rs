@@ -77,8 +77,9 @@ pub struct Ties {
     by_lockout: BTreeMap<Hash, Tie>,
     /// The disk was lost, and the node has yet to see which words it had given.
     is_all_lost: bool,
-    /// So that a bridge which does not come back after a restart is missed.
-    listeners: BTreeSet<Key>,
+    /// So that a bridge which does not come back after a restart is missed. Each has its first connection,
+    /// or the one of the turbine's last word. Any other has come after a gap, which may hide a retraction.
+    listeners: BTreeMap<Key, Option<u32>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,13 +120,15 @@ impl Ties {
 
 impl Bridges {
     pub fn from_kept(ties: Ties) -> Bridges {
-        let listeners = ties.listeners.iter().map(|it| (it.clone(), Default::default())).collect();
+        let listeners = ties.listeners.keys().map(|it| (it.clone(), Default::default())).collect();
         Bridges { listeners, ties, ..Bridges::default() }
     }
 
     fn keep_listeners(&mut self) {
-        if !self.listeners.keys().eq(&self.ties.listeners) {
-            self.ties.listeners = self.listeners.keys().cloned().collect();
+        self.ties.listeners.retain(|key, _| self.listeners.contains_key(key));
+        for (key, (it, _)) in &self.listeners {
+            let kept = self.ties.listeners.entry(key.clone()).or_default();
+            *kept = it.isolated.and(it.connection).or(*kept).or(it.connection);
         }
     }
 
@@ -186,6 +189,7 @@ impl Bridges {
     pub fn said_by_hand(&mut self, now: Duration, lockout: Hash, turbine: &str) {
         let is_of_it = |name: &str| name == ANY_TURBINE || is_same_name(name, turbine);
         self.listeners.retain(|key, (it, date)| is_there(now, it, *date) || !is_of_it(&key.2));
+        self.ties.listeners.retain(|key, _| !is_same_name(&key.2, turbine));
         self.keep_listeners();
         let all = BTreeSet::from_iter(self.connected(now, turbine).map(|it| it.connection));
         let tie = if all.is_empty() { Tie::Hand } else { Tie::Connections(all) };
@@ -251,6 +255,7 @@ impl Bridges {
             (_, Given::ByHand) => true,
             (_, Given::Unasked) => {
                 all.len() == self.listening_for(turbine).count()
+                    && all.iter().all(|it| !it.follows_a_gap)
                     && (!all.is_empty() || is_covered())
             }
         };
@@ -260,11 +265,11 @@ impl Bridges {
     fn listening_for<'a>(
         &'a self,
         turbine: &'a str,
-    ) -> impl Iterator<Item = (&'a str, &'a Listened, Duration)> {
+    ) -> impl Iterator<Item = (&'a Key, &'a Listened, Duration)> {
         let first: Key = (skeleton(turbine).collect(), String::new(), String::new());
         let alike = self.listeners.range(first.clone()..).take_while(move |it| it.0.0 == first.0);
         let all = alike.filter(move |(key, _)| is_same_name(&key.2, turbine));
-        all.map(|(key, (listened, date))| (key.1.as_str(), listened, *date))
+        all.map(|(key, (listened, date))| (key, listened, *date))
     }
 
     fn connected<'a>(
@@ -272,10 +277,17 @@ impl Bridges {
         now: Duration,
         turbine: &'a str,
     ) -> impl Iterator<Item = Connected<'a>> {
-        self.listening_for(turbine).filter_map(move |(bridge, it, date)| {
+        self.listening_for(turbine).filter_map(move |(key, it, date)| {
             let quiet = it.quiet.saturating_add(now.saturating_sub(date));
             let connection = it.connection.filter(|_| counts(now, date) && quiet <= QUIET_MAX)?;
-            Some(Connected { bridge, connection, isolated: it.isolated, quiet })
+            let follows_a_gap = self.ties.listeners.get(key) != Some(&it.connection);
+            Some(Connected {
+                bridge: &key.1,
+                connection,
+                isolated: it.isolated,
+                quiet,
+                follows_a_gap,
+            })
         })
     }
 }
@@ -285,6 +297,7 @@ struct Connected<'a> {
     connection: u32,
     isolated: Option<Hash>,
     quiet: Duration,
+    follows_a_gap: bool,
 }
 
 /// One that is known only from the disk has an empty report.
@@ -412,6 +425,22 @@ mod tests {
         assert_eq!(doubt(&mut bridges, 1, Given::Unasked), Some(Doubt::BridgeSilent));
         tell(&mut bridges, 2, Some(7), None);
         assert_eq!(doubt(&mut bridges, 2, Given::Unasked), None);
+    }
+
+    #[test]
+    fn a_gap_before_a_lockout_is_remembered_until_the_turbine_has_had_a_word() {
+        let next = |bridges: &mut Bridges, id| {
+            bridges.vouch(at(3), (Hash([id; 32]), "T042"), Given::Unasked)
+        };
+        let mut before = Bridges::default();
+        tell(&mut before, 0, Some(7), None);
+        let mut bridges = Bridges::from_kept(before.ties);
+        tell(&mut bridges, 1, Some(8), None);
+        assert_eq!(next(&mut bridges, 2), Err(Doubt::PlantSilent));
+        bridges.said_by_hand(at(1), LOCKOUT.0, LOCKOUT.1);
+        assert!(next(&mut bridges, 3).is_ok());
+        tell(&mut bridges, 2, Some(9), Some(LOCKOUT.0));
+        assert!(next(&mut bridges, 4).is_ok());
     }
 
     #[test]
