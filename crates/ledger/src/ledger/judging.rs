@@ -143,6 +143,7 @@ impl Ledger {
                 {
                     self.work.restored.insert(proof, proposal.author());
                     self.decide(crypto, before, proposal, None, false, entries);
+                    self.work.spend_doubt(void, crypto);
                 }
             }
             Decision::Doubt(doubt) => {

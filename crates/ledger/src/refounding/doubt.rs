@@ -61,6 +61,11 @@ impl Doubt {
         }
     }
 
+    /// What a fleet remembers it by, once it has counted there.
+    pub(crate) fn once(&self, fleet: Hash) -> Hash {
+        Hash::of("doubted", &(fleet, self.id()))
+    }
+
     /// Whose or which it is.
     pub fn name(&self) -> &String {
         match self {

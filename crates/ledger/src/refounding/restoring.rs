@@ -112,6 +112,11 @@ impl Restored {
         *self.counts.entry(via).or_default() += 1;
     }
 
+    /// As `insert`, of what no member is charged for.
+    pub fn spend(&mut self, id: Hash) {
+        self.known.insert(id);
+    }
+
     pub fn doubts(&self, doubt: &Doubt) -> bool {
         self.contains(doubt.id())
     }

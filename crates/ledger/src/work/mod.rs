@@ -26,7 +26,7 @@ use crate::refounding::restoring::Restored;
 use crate::{
     Aboard, Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold,
     Isolation, Lock, Lockout, Owner, PersonalKey, Proposal, ProvedDead, REFOUNDING_STEP, Refusal,
-    Register, Request, Restore, Retracted, Role, Scope, has_same_readings, is_same_name,
+    Register, Request, Restore, Retracted, Role, Scope, Void, has_same_readings, is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -382,13 +382,21 @@ impl Work {
     /// What to remember it by, if it counts. Each does once in a fleet, lest the next survivor bring
     /// back one that people have ended.
     pub fn first_of(&self, doubt: &Doubt, case: &Case) -> Option<Hash> {
-        let once = Hash::of("doubted", &(case.crypto.fleet(), doubt.id()));
+        let once = doubt.once(case.crypto.fleet());
         let counts = self.step() > 0
             && doubt.is_in(self.register().ok()?)
             && self.restored.has_room(case.author)
             && !self.restored.doubts(doubt)
             && !self.restored.contains(once);
         counts.then_some(once)
+    }
+
+    /// A void says all that a doubt of its key would, so whoever enrols that key again has answered both.
+    pub fn spend_doubt(&mut self, void: &Void, crypto: &Crypto) {
+        let doubt = Doubt::Key { person: void.person.clone(), key: void.key.clone() };
+        if self.register().is_ok_and(|it| !doubt.is_in(it)) {
+            self.restored.spend(doubt.once(crypto.fleet()));
+        }
     }
 
     fn lockout(&self, turbine: &String, case: &Case) -> Result<Lockout, Refusal> {

@@ -237,6 +237,23 @@ fn so_is_one_that_enough_stewards_replaced() {
     }
 }
 
+/// A survivor brings both, and people may act between the two.
+#[test]
+fn a_void_key_that_is_enrolled_again_is_not_then_put_in_doubt() {
+    let (mut old, lockout) = locked_out();
+    let enrol = Decision::Enrol { person: "sam".into(), key: public("new") };
+    let request = old.signed(LOST, &["sam:new", "cat", "cy"], enrol);
+    let by = Enclosed::of(&old.sign_request(LOST, request));
+    let mut new = refounded(old);
+    let void = Void { person: "sam".into(), key: public("sam"), by };
+    let void = new.sign(SURVIVOR, Decision::Void(void.into()));
+    assert_eq!(new.order(&[&void]), [Ok(void.id())]);
+    new.enact(Act::Register(founding_people().into())).unwrap();
+    assert!(!doubt(&mut new, &Doubt::Key { person: "sam".into(), key: public("sam") }));
+    assert!(doubt(&mut new, &Doubt::Key { person: "sue".into(), key: public("sue") }));
+    new.ask(0, &["sam"], Decision::Release { lockout }).unwrap();
+}
+
 fn is_in_doubt(verdict: Result<Hash, Refusal>) -> bool {
     matches!(verdict, Err(Refusal::InDoubt { .. }))
 }
