@@ -14,13 +14,17 @@ use tidewatch_fleet::{
     trial,
 };
 use tidewatch_ledger::{
-    Amendment, Certificate, Crew, Decision, Entry, Forward, Held, Hold, Ledger, Origin, Owner,
-    Person, PersonalKey, PersonalSignature, Proposal, Refounding, Register, Request, Role, Turbine,
+    Amendment, Certificate, Crew, Decision, Doubt, Entry, Forward, Held, Hold, Ledger, Origin,
+    Owner, Person, PersonalKey, PersonalSignature, Proposal, Refounding, Register, Request, Role,
+    Turbine,
 };
 use tidewatch_node::archive::Archive;
 use tidewatch_node::{Config, Node, Record, Recovered, first_record};
 
 const SEEDS: u64 = 300;
+/// In each, a key is put in doubt after the new fleet has enrolled it again. Draws follow the ids of
+/// grants, so a change to what is hashed moves that to other seeds.
+const LATE_DOUBTS: [u64; 3] = [1402, 3960, 6219];
 const MEMBERS: u16 = 7;
 const SURVIVORS: u16 = 4;
 /// The last is not in the register until someone adds it.
@@ -139,6 +143,13 @@ impl Fleet {
         self.propose(via, request)
     }
 
+    /// It is refused if the node that is drawn for it is the one that took the offer.
+    fn enrol(&mut self, who: &str, key: PersonalKey) -> Option<Hash> {
+        let offer = Decision::OfferKey { person: who.into(), key: key.clone() };
+        self.propose(MemberId(0), Request::by("desk", offer));
+        self.ask(&[who, "cat", "cy"], Decision::Enrol { person: who.into(), key })
+    }
+
     /// Every grant with that place counts as ended, since the model can't tell a hold from its twin.
     fn end(&mut self, place: &Place) {
         self.model.retain(|_, it| it != place);
@@ -164,10 +175,8 @@ impl Fleet {
         let grants = Vec::from_iter(shown(&self.ledger));
         let (id, place) = match (self.rng.random_range(0..20), grants.choose(&mut self.rng)) {
             (0, _) => {
-                let (person, key) = (who.to_string(), public(who, self.rng.random_range(1..4)));
-                let offer = Decision::OfferKey { person: person.clone(), key: key.clone() };
-                self.propose(MemberId(0), Request::by("desk", offer));
-                return self.ask(&[who, "cat", "cy"], Decision::Enrol { person, key }).map(drop);
+                let key = public(who, self.rng.random_range(1..4));
+                return self.enrol(who, key).map(drop);
             }
             (1, _) if self.rng.random_bool(0.3) => {
                 return self.ask(&["cat"], Decision::Revoke { person: who.into() }).map(drop);
@@ -362,7 +371,19 @@ fn play(seed: u64) -> usize {
     assert_eq!(replayed.order(), new.ledger.order());
     assert!(replayed.lockouts().eq(new.ledger.lockouts()));
 
-    let is_ended = |key: &PersonalKey| doubted.contains(key) && !is_enrolled(key);
+    // An enrolment answers only the doubts before it. Its signers may not have known of a later one.
+    let is_answered = |key: &PersonalKey| {
+        let mut granted = new.entries.iter().rev().filter(|it| it.refusal.is_none());
+        let last = granted.find_map(|it| match it.proposal.decision() {
+            Decision::Enrol { key: it, .. } if it == key => Some(true),
+            Decision::Doubt(it) if matches!(&**it, Doubt::Key { key: it, .. } if it == key) => {
+                Some(false)
+            }
+            _ => None,
+        });
+        last == Some(true)
+    };
+    let is_ended = |key: &PersonalKey| doubted.contains(key) && !is_answered(key);
     let people = new.ledger.register().unwrap().people();
     let ended = people.filter(|it| it.key.as_ref().is_some_and(is_ended));
     let ended = Vec::from_iter(ended.map(|it| it.name.clone()));
@@ -380,6 +401,18 @@ fn play(seed: u64) -> usize {
             assert_eq!(new.ask(&[name], ending).is_some(), may_end, "{hold:?}");
         }
     }
+
+    // Nor is it if the key was ended, once that is enrolled again.
+    for name in &ended {
+        let key = new.ledger.register().unwrap().person(name).unwrap().key.clone().unwrap();
+        assert!((0..20).any(|_| new.enrol(name, key.clone()).is_some()), "{name} can't enrol");
+        for lockout in Vec::from_iter(new.ledger.lockouts().cloned()) {
+            for hold in lockout.holds.iter().filter(|it| it.owner.person() == Some(name)) {
+                let ending = new.ending(hold.id, &place(&lockout.turbine, hold));
+                assert!(new.ask(&[name], ending).is_some(), "{hold:?}");
+            }
+        }
+    }
     holds.len()
 }
 
@@ -388,5 +421,6 @@ fn whoever_was_on_a_turbine_at_any_survivor_is_protected_whoever_comes_first() {
     let told =
         |seed| std::panic::catch_unwind(|| play(seed)).unwrap_or_else(|_| panic!("seed {seed}"));
     let holds: usize = (0..SEEDS).map(told).sum();
+    LATE_DOUBTS.into_iter().for_each(|seed| _ = told(seed));
     assert!(holds as u64 > SEEDS / 2, "only {holds} holds were drawn");
 }
