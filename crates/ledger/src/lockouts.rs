@@ -21,6 +21,8 @@ const CROWDED: usize = 16_384;
 const SHARE: usize = 32;
 /// As many turbines as a register can have. Only a trial fleet can make up more.
 const RETRACTED_MAX: usize = 16_384;
+/// From each member. A further one takes the place of its oldest, so no member can push out another's.
+const RETRACTED_IDS_MAX: usize = 256;
 
 /// A refounding gives positions out again, and a plant may still hold a word that names one of them.
 /// So a lockout that may be older than its fleet adds this to its retractions, once for each refounding
@@ -216,6 +218,8 @@ pub(crate) struct Lockouts {
     retracted: BTreeSet<String>,
     /// By a turbine's canonical name, the person whose retraction nobody has answered. So does this.
     reported: BTreeMap<String, String>,
+    /// A retraction can be ordered before the lockout that it names. Each member's, oldest first.
+    retracted_ids: BTreeMap<MemberId, Vec<RetractedId>>,
     /// Counting afresh for each lockout of a flood would take seconds in every round.
     #[serde(skip)]
     held: BTreeMap<Option<MemberId>, usize>,
@@ -230,19 +234,27 @@ pub(crate) struct Lockouts {
     crews: Index<BTreeSet<Hash>>,
 }
 
-#[derive(Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RetractedId {
+    /// It may be only the first digits.
+    pub id: Hash,
+    pub person: Option<String>,
+}
+
+#[derive(Default, Deserialize)]
 pub(crate) struct Stored {
     pub by_turbine: BTreeMap<String, Lockout>,
     pub retracted: BTreeSet<String>,
     pub reported: BTreeMap<String, String>,
+    pub retracted_ids: BTreeMap<MemberId, Vec<RetractedId>>,
 }
 
 impl From<Stored> for Lockouts {
-    fn from(Stored { by_turbine, retracted, reported }: Stored) -> Lockouts {
+    fn from(Stored { by_turbine, retracted, reported, retracted_ids }: Stored) -> Lockouts {
         let mut lockouts = Lockouts::default();
         by_turbine.iter().for_each(|(key, lockout)| lockouts.index(key, lockout));
         retracted.iter().for_each(|name| _ = lockouts.retracted_as.insert(name, name.clone()));
-        Lockouts { by_turbine, retracted, reported, ..lockouts }
+        Lockouts { by_turbine, retracted, reported, retracted_ids, ..lockouts }
     }
 }
 
@@ -256,6 +268,12 @@ pub(crate) enum Change {
         turbines: Vec<String>,
         word: Isolation,
         person: Option<String>,
+    },
+    /// A retraction that also holds for a lockout that is yet to be granted under this id.
+    RetractId {
+        turbines: Vec<String>,
+        word: Isolation,
+        named: RetractedId,
     },
     ProvedDead(Box<Lockout>),
 }
@@ -295,7 +313,10 @@ impl Lockouts {
 
     pub fn make(&mut self, change: Change, position: u64) {
         match change {
-            Change::Put(lockout) => {
+            Change::Put(mut lockout) => {
+                if self.on(&lockout.turbine).is_none_or(|it| it.id != lockout.id) {
+                    self.heed_retracted_ids(&mut lockout);
+                }
                 self.free(&lockout.turbine);
                 let mut key = canonical(&lockout.turbine);
                 if self.by_turbine.contains_key(&key) {
@@ -308,12 +329,35 @@ impl Lockouts {
             Change::Word { turbines, word, person } => {
                 turbines.iter().for_each(|it| self.note(it, &word, &person, position))
             }
+            Change::RetractId { turbines, word, named } => {
+                turbines.iter().for_each(|it| self.note(it, &word, &named.person, position));
+                let own = self.retracted_ids.entry(word.by).or_default();
+                own.retain(|it| *it != named);
+                if own.len() >= RETRACTED_IDS_MAX {
+                    own.remove(0);
+                }
+                own.push(named);
+            }
             Change::ProvedDead(lockout) => {
                 self.remember(&lockout.turbine, false);
                 self.reported.remove(&canonical(&lockout.turbine));
                 self.make(Change::Put(lockout), position);
             }
         }
+    }
+
+    /// A new lockout whose id has been retracted begins as if its turbine's name had been.
+    fn heed_retracted_ids(&mut self, new: &mut Lockout) {
+        let all = self.retracted_ids.values().flatten();
+        let naming = all.filter(|it| it.id.unpadded().contains(&new.id));
+        // A person's takes more to answer than a node's.
+        let Some(person) = naming.map(|it| it.person.clone()).max() else { return };
+        if let Some(person) = person {
+            self.reported.insert(canonical(&new.turbine), person.clone());
+            new.reported_by = Some(person);
+        }
+        new.needs_isolation = true;
+        self.remember(&new.turbine, true);
     }
 
     fn index(&mut self, key: &str, lockout @ Lockout { turbine, holder, .. }: &Lockout) {

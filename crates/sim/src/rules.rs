@@ -29,6 +29,8 @@ pub(crate) struct Rules {
     lockouts: Lockouts<Hash, Who>,
     /// The turbines whose last word is that they are not isolated.
     retracted: BTreeSet<String>,
+    /// The ids that were retracted with no register, while no live lockout had them.
+    retracted_ids: Vec<Hash>,
     /// What the entry before this one withdrew.
     withdrawn: Option<(Hash, Who)>,
 }
@@ -116,6 +118,11 @@ impl Rules {
 
     fn grant(&mut self, entry: &Entry, askers: &[Who], is_signed: bool) -> Verdict {
         let (proposal, is_person) = (&entry.proposal, matches!(askers[0], Who::Person(_)));
+        if matches!(proposal.decision(), Decision::Lockout { .. })
+            && self.retracted_ids.iter().any(|it| it.unpadded().contains(&proposal.id()))
+        {
+            self.retracted.extend(entry.scope.turbine.clone());
+        }
         match proposal.decision() {
             Decision::Lockout { .. } | Decision::Dispatch { .. } => {
                 require(is_person == self.has_register, "with a register, only people ask")?;
@@ -124,13 +131,15 @@ impl Rules {
                 let signed = |index| askers.contains(&Who::Person(trial::person(index)));
                 require((0..2).all(signed), "two controllers override")?;
             }
-            // By the id of a lockout that has ended. With no register, its node has recalled the turbine.
+            // By an id that no live lockout has. With no register, it stands for all that are live.
             Decision::Retraction(Retracted::Lockout(id))
                 if entry.scope.turbine.is_none() && !self.has_register =>
             {
                 let has_ended = self.lockouts.iter().all(|(live, _)| live != id);
-                let is_about_one = has_ended && !entry.scope.retracted.is_empty();
-                require(is_about_one, "a word is about a turbine")?;
+                let is_about_all =
+                    self.lockouts.iter().all(|(_, it)| entry.scope.retracted.contains(&it.turbine));
+                require(has_ended && is_about_all, "a word is about a turbine")?;
+                self.retracted_ids.push(*id);
                 for turbine in entry.scope.retracted.iter().cloned() {
                     self.retracted.insert(turbine.clone());
                     let step = Step::Retraction { turbine, position: entry.position, is_signed };

@@ -140,7 +140,7 @@ impl From<Work> for work::Work {
         work::Work {
             register: old.register.map(register).map(Arc::new),
             older_grants: by_turbine.values().flat_map(crate::Lockout::grants).collect(),
-            lockouts: Stored { by_turbine, retracted, reported: BTreeMap::new() }.into(),
+            lockouts: Stored { by_turbine, retracted, ..Stored::default() }.into(),
             ended_keys: Default::default(),
             settings: Default::default(),
             offers: old.offers,

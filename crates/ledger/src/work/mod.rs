@@ -312,7 +312,14 @@ impl Work {
             }
             Decision::Retraction(it) => {
                 let person = self.reporter(case).map(|(name, _)| name.clone());
-                lockouts.retract(self.readings(it, case)?, word(false), person)
+                let (turbines, word) = (self.readings(it, case)?, word(false));
+                match self.id_to_remember(it, case) {
+                    Some(id) => {
+                        let named = lockouts::RetractedId { id, person };
+                        Ok(lockouts::Change::RetractId { turbines, word, named })
+                    }
+                    None => lockouts.retract(turbines, word, person),
+                }
             }
             Decision::OfferKey { person, key } => {
                 Flaw::BadKey.unless(key.is_sound(), person)?;

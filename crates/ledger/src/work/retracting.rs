@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::Timestamp;
+use tidewatch_fleet::{Hash, Timestamp};
 
 use super::{Case, Work};
 use crate::{PersonalKey, Refusal, Register, Retracted, Role, Signer, is_same_name};
@@ -105,7 +105,7 @@ impl Work {
                 own.map(|turbine| &turbine.name).collect()
             }
             // With no register it speaks for every turbine.
-            (Err(Refusal::NoSuchLockout), None) if self.lockouts.iter().next().is_some() => {
+            (Err(Refusal::NoSuchLockout), None) => {
                 self.lockouts.iter().map(|lockout| &lockout.turbine).collect()
             }
             // It could be several rows, which are added below.
@@ -135,10 +135,17 @@ impl Work {
             // It is the name that they read, whatever their node put in the request.
             all.push(&row.name);
         }
-        if all.is_empty() {
+        if all.is_empty() && self.id_to_remember(retracted, case).is_none() {
             return Err(Refusal::NotPlatform);
         }
         Ok(all.into_iter().cloned().collect())
+    }
+
+    /// The id that a retraction names, if its author may speak for whichever turbine that turns out
+    /// to be. A platform's own turbines are covered by their names.
+    pub(super) fn id_to_remember(&self, retracted: &Retracted, case: &Case) -> Option<Hash> {
+        let Retracted::Lockout(id) = retracted else { return None };
+        (self.register.is_none() || self.reporter(case).is_some()).then_some(*id)
     }
 
     /// Its platform may, and so may whoever gave the word before there was a register to name one.
