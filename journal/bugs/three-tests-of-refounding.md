@@ -1,15 +1,11 @@
-# Three tests of refounding failed, and the ledger was right
+# Three tests of refounding
 
 ## A doubt that comes after an enrolment
-`drawn_refoundings` failed at seed 185 on 827e042c: Sam could not end his own hold. A dark survivor made his key
-void, the new fleet enrolled the same key again, and then the survivor's doubt of it was ordered. The ledger refused
-the ending as `in_doubt`, which keeps the turbine held. That rule is as in da2b0bd, and is right: those who enrolled
-the key may not have known of the doubt.
-
-The test took any enrolment for an answer, even an earlier one. Its draws follow the ids of grants, so a change to what
-is hashed moved that rare order into its 300 seeds, and a later one moved it out again. Of about 6,000 further seeds,
-3 failed in the same way. Now an enrolment answers only earlier doubts, the refusal is required, and a further enrolment
-must let the owner end each hold. Seeds 0 to 6,599 pass, and so do the 300 on 827e042c.
+Seed 185 of `drawn_refoundings` showed [a fault of the ledger](a-key-doubted-after-it-was-enrolled-again.md). Of about
+6,000 further seeds, 1402 and 3960 showed the same. Seed 6219 has no void: the key was revoked, enrolled again, and then
+doubted. There the refusal is right, since those who enrolled it may not have known of the doubt, but the test took any
+enrolment for an answer. Now it requires that refusal, and that a further enrolment lets the owner end each hold.
+After a void it demands what it did before. The three seeds are kept.
 
 ## A forker that was left out
 `refound draft` now leaves out a proven forker. The case that has one fork again in the new fleet passes `--keep`.

@@ -22,7 +22,7 @@ use tidewatch_node::archive::Archive;
 use tidewatch_node::{Config, Node, Record, Recovered, first_record};
 
 const SEEDS: u64 = 300;
-/// In each, a key is put in doubt after the new fleet has enrolled it again. Draws follow the ids of
+/// In each, a doubt of a key comes after the new fleet has enrolled it again. Draws follow the ids of
 /// grants, so a change to what is hashed moves that to other seeds.
 const LATE_DOUBTS: [u64; 3] = [1402, 3960, 6219];
 const MEMBERS: u16 = 7;
@@ -371,7 +371,7 @@ fn play(seed: u64) -> usize {
     assert_eq!(replayed.order(), new.ledger.order());
     assert!(replayed.lockouts().eq(new.ledger.lockouts()));
 
-    // An enrolment answers only the doubts before it. Its signers may not have known of a later one.
+    // An enrolment answers no later doubt, unless a void had told its signers as much.
     let is_answered = |key: &PersonalKey| {
         let mut granted = new.entries.iter().rev().filter(|it| it.refusal.is_none());
         let last = granted.find_map(|it| match it.proposal.decision() {
@@ -381,7 +381,12 @@ fn play(seed: u64) -> usize {
             }
             _ => None,
         });
-        last == Some(true)
+        let was_void = new
+            .entries
+            .iter()
+            .filter(|it| it.refusal.is_none())
+            .any(|it| matches!(it.proposal.decision(), Decision::Void(it) if it.key == *key));
+        last == Some(true) || was_void && is_enrolled(key)
     };
     let is_ended = |key: &PersonalKey| doubted.contains(key) && !is_answered(key);
     let people = new.ledger.register().unwrap().people();
