@@ -116,7 +116,7 @@ Builds and other tests kept 30 of the machine's 32 cores busy, though the lab ca
 
 | Check | What broke |
 |---|---|
-| One observed state; the past is shared | The vessel on 128 kbit/s never held all the past's observed state, in 29 minutes, and had another digest 180 s after the last write ([returns-23](../../journal/returns-23-five-minutes-for-a-thin-link.md)). The other 46 agreed within 13 s. |
+| One observed state; the past is shared | The vessel on 128 kbit/s never held all the past's observed state, in 29 minutes, and had another digest 180 s after the last write ([returns-23](../bugs/returns-23-five-minutes-for-a-thin-link.md)). The other 46 agreed within 13 s. |
 | Traffic within its budget | In 1,108 of 3,210 checks. The worst half minutes had a mean of 1,366 kbit/s out and a busiest node of 1,817, against 1,200 and 1,700. The budget was set for 480, where each node has a tenth as much of its own to send. The cause was not traced. |
 
 | Seconds | Measured |

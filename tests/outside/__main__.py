@@ -38,10 +38,10 @@ def options():
     parser.add_argument("--seconds", type=int, help="start no fault after this long (default: play each once)")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, metavar="FAULT")
     # Off, since a fleet with no register must be checked too. Give it in a second run, for locks, passkeys and the
-    # platform's word. It has no gain to measure. See journal/checking-from-outside.md.
+    # platform's word. It has no gain to measure. See journal/design/checking-from-outside.md.
     parser.add_argument("--register", action="store_true", help="people sign, and hang locks (needs `cryptography`)")
     parser.add_argument("--programs", type=Path, help="a folder with the programs (default: build them)")
-    # Off, since they fill the disk. Give it to judge the same record again. See journal/checking-from-outside.md.
+    # Off, since they fill the disk. Give it to judge the same record again. See journal/design/checking-from-outside.md.
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs of a clean run too")
     parser.add_argument("--judge", type=Path, nargs="+", metavar="RECORD", help="run nothing, and judge old records")
     parser.epilog = (

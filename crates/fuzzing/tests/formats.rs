@@ -14,7 +14,7 @@ fn check(
 ) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats").join(name);
     // Off, since a fixture that is written anew hides the change that it is there to catch. Set it, by
-    // `scripts/pin-formats`, for a new version. It has no gain to measure. See journal/three-versions.md.
+    // `scripts/pin-formats`, for a new version. It has no gain to measure. See journal/design/three-versions.md.
     if let Some(samples) = samples.filter(|_| env::var_os("TIDEWATCH_PIN_FORMATS").is_some()) {
         let pair = |bytes| format!("{}\n{}\n", hex::encode(&bytes), mean(bytes).unwrap());
         fs::create_dir_all(path.parent().unwrap()).unwrap();

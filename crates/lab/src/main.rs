@@ -41,7 +41,7 @@ enum Command {
         setup: Setup,
         /// Keep the nodes' folders, in OUT/fleet.
         // Off, since they fill the disk. Give it to look into a run that failed. The gain was not
-        // measured. See journal/lab-checker.md.
+        // measured. See journal/design/lab-checker.md.
         #[arg(long)]
         keep: bool,
     },
@@ -56,7 +56,7 @@ enum Command {
         /// Is honest until its standard input ends, so that many can begin at one moment.
         // Off, since a liar that is run by hand should lie at once. The lab gives it, so that no
         // restart spreads out a group's first lies: restarted liars' first forks were spread over
-        // 50 s. See journal/many-forkers-at-once.md.
+        // 50 s. See journal/design/many-forkers-at-once.md.
         #[arg(long)]
         on_cue: bool,
     },
@@ -99,7 +99,7 @@ enum Command {
         /// The fleet is already running, and not under `host`. The scenario must have no faults.
         // Off, since only hosts can cause faults. Give it to put load on a fleet whose faults come
         // from elsewhere, such as real power cuts. The gain was not measured. See
-        // journal/a-plain-log-and-sqlite.md.
+        // journal/design/a-plain-log-and-sqlite.md.
         #[arg(long)]
         no_hosts: bool,
     },
@@ -130,7 +130,7 @@ struct Setup {
     /// Give the fleet a register, and sign every decision with a passkey.
     // Off, since the published figures are without one. Turn it on to include people's signatures:
     // at 480 real processes, in one run each, the p99 went from 3.95 to 4.14 s. See
-    // journal/locks-that-belong-to-people.md.
+    // journal/design/locks-that-belong-to-people.md.
     #[arg(long)]
     register: bool,
     /// Instead of the scenario's seed, or a fresh one.

@@ -39,7 +39,7 @@ const AFTER_NEXT: Release = Release { name: "after-next", wire: &[after(&THIS.wi
 pub struct Args {
     /// Be the release after that, which can no longer speak to this one.
     // Off, since neighbouring releases must work together. Give it to test how one that is too new
-    // is refused. It has no gain to measure. See journal/three-versions.md.
+    // is refused. It has no gain to measure. See journal/design/three-versions.md.
     #[arg(long)]
     after_next: bool,
     #[command(subcommand)]

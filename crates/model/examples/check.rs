@@ -23,7 +23,7 @@ struct Options {
     threads: usize,
     /// Lower the quorum by one, to see the check fail.
     // Off, since it breaks the rule. Give it after changing the model, to show that it can still
-    // fail: a fleet of seven then does, with one forker. See journal/checking-the-rule.md.
+    // fail: a fleet of seven then does, with one forker. See journal/design/checking-the-rule.md.
     #[arg(long)]
     weaken_quorum: bool,
 }

@@ -15,7 +15,7 @@ pub struct Config {
     pub pki: PathBuf,
     pub stale_after_s: Option<u32>,
     // Off, since it opens a port. Set it where SCADA must read lockouts over OPC UA. The gain was
-    // not measured. See journal/what-a-plant-is-told.md.
+    // not measured. See journal/design/what-a-plant-is-told.md.
     pub serve: Option<Serve>,
     #[serde(default)]
     pub source: Vec<Source>,
@@ -45,7 +45,7 @@ pub struct Source {
     /// A boolean that is true while the turbine is isolated.
     // Off, since the server then speaks for the platform. It spares a person giving the word, so
     // set it where the variable follows the real isolation. The gain was not measured. See
-    // journal/what-a-plant-is-told.md.
+    // journal/design/what-a-plant-is-told.md.
     pub isolated: Option<Address>,
 }
 

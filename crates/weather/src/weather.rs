@@ -39,7 +39,7 @@ pub struct Weather {
     /// Every 15 s the link is dark for a moment, and returns with another rate and delay.
     // Off, since a geostationary link has none. Turn it on to stand for a low orbit. It has no gain
     // to measure, and all its figures but the period are guesses. See
-    // journal/one-link-model-with-weather.md.
+    // journal/design/one-link-model-with-weather.md.
     #[arg(long)]
     pub handovers: bool,
 }

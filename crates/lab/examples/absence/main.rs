@@ -52,7 +52,7 @@ struct Options {
     out: PathBuf,
     /// Only plot the measurements that are there already.
     // Off, since the plot should be of this code. It spares the runs, so give it when only the
-    // drawing has changed. The gain was not measured. See journal/three-days-dark.md.
+    // drawing has changed. The gain was not measured. See journal/design/three-days-dark.md.
     #[arg(long)]
     plot: bool,
 }

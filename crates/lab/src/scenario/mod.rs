@@ -29,7 +29,7 @@ pub struct Scenario {
     pub link: Profile,
     /// The fleet has a register, and every decision is signed with a passkey.
     // Off, and turned on, for the same reasons as the lab's `--register`, which has the figures.
-    // See journal/locks-that-belong-to-people.md.
+    // See journal/design/locks-that-belong-to-people.md.
     #[serde(default)]
     pub register: bool,
     /// Without one, each run draws a fresh seed and prints it.
@@ -142,7 +142,7 @@ struct FaultSpec {
     every: Option<Seconds>,
     /// To each node in turn, evenly through the rest of the phase.
     // Off, since a fault that strikes all at once is the harder test. Turn it on for a rolling
-    // upgrade. It has no gain to measure. See journal/three-versions.md.
+    // upgrade. It has no gain to measure. See journal/design/three-versions.md.
     #[serde(default)]
     one_by_one: bool,
     #[serde(default)]
@@ -152,7 +152,7 @@ struct FaultSpec {
     #[serde(rename = "as")]
     manner: Option<String>,
     // Off, since most lies leave no proof. Turn it on for a fork, and the checker then demands the
-    // liar's expulsion. It has no gain to measure. See journal/lab-checker.md.
+    // liar's expulsion. It has no gain to measure. See journal/design/lab-checker.md.
     #[serde(default)]
     provable: bool,
 }

@@ -28,12 +28,12 @@ struct Options {
     out: PathBuf,
     /// Draws every plan afresh, to show what the steering is worth.
     // Off, since the steering is meant to find more. Give it to compare the two, which has not been
-    // done: no gain is measured either way. See journal/why-the-seeds-missed-them.md.
+    // done: no gain is measured either way. See journal/design/why-the-seeds-missed-them.md.
     #[arg(long)]
     blind: bool,
     /// Reports each breach as it was found, which is quicker.
     // Off, since a short plan is easier to trace. Give it when only the number of breaches matters.
-    // The gain was not measured. See journal/why-the-seeds-missed-them.md.
+    // The gain was not measured. See journal/design/why-the-seeds-missed-them.md.
     #[arg(long)]
     no_shrink: bool,
     /// Plays the plan in this file, and tells what the nodes made of it.

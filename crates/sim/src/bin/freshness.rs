@@ -39,7 +39,7 @@ struct Options {
     /// Makes a vessel the busiest author.
     // Off, since platforms write the most. Give it after changing how updates spread: among 48
     // simulated nodes it showed an update age of 34.0 s, which patches cut to 4.4. See
-    // journal/send-only-the-keys-that-changed.md.
+    // journal/design/send-only-the-keys-that-changed.md.
     #[arg(long)]
     busy_vessel: bool,
     #[arg(long, default_value_t = 0)]
@@ -48,7 +48,7 @@ struct Options {
     profile: tidewatch_weather::Profile,
     /// Adds alarms in a shared set, and keys that are written once.
     // Off, so that runs compare with the recorded ones. Give it to load sets and new keys too. What
-    // it adds was not measured. See journal/send-only-the-keys-that-changed.md.
+    // it adds was not measured. See journal/design/send-only-the-keys-that-changed.md.
     #[arg(long)]
     varied: bool,
     #[command(flatten)]

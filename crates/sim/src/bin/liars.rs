@@ -29,12 +29,12 @@ struct Options {
     seed: u64,
     /// The liars restart to begin, and so come back to signing over half a minute.
     // Off, since liars that begin together are the harder case. Give it to compare with a real run
-    // whose liars were restarted. It has no gain to measure. See journal/many-forkers-at-once.md.
+    // whose liars were restarted. It has no gain to measure. See journal/design/many-forkers-at-once.md.
     #[arg(long)]
     restarted: bool,
     /// Prints how far the honest have got and what they send, every five seconds.
     // Off, since it buries the result. Give it to see where a run stalls. It has no gain to
-    // measure. See journal/liars.md.
+    // measure. See journal/design/liars.md.
     #[arg(long)]
     watch: bool,
 }

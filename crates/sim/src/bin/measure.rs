@@ -39,14 +39,14 @@ struct Options {
     decisions_per_minute: u32,
     /// With a register of 1,500 turbines and 3,000 people, who sign with passkeys.
     // Off, and turned on, for the same reasons as the lab's `--register`, which has the figures.
-    // See journal/locks-that-belong-to-people.md.
+    // See journal/design/locks-that-belong-to-people.md.
     #[arg(long)]
     register: bool,
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Prints how far the two sides have got, every second of the cut and the rejoining.
     // Off, since it buries the result. Give it to see where a run stalls. It has no gain to
-    // measure. See journal/mending-the-torn-round.md.
+    // measure. See journal/design/mending-the-torn-round.md.
     #[arg(long)]
     watch: bool,
     #[arg(long)]

@@ -45,7 +45,7 @@ pub enum Command {
         /// Don't ask whether to.
         // Off, so that a person reads what they sign. It lets a script sign with no terminal, so
         // give it only for a draft that has been read. The gain was not measured. See
-        // journal/who-checks-a-passkey.md.
+        // journal/design/who-checks-a-passkey.md.
         #[arg(long)]
         yes: bool,
         #[command(flatten)]

@@ -26,7 +26,7 @@ pub enum Command {
         turbine: Option<String>,
         /// Print ids whole.
         // Off, since they widen every row. Give it for an id to pass to another command. The gain
-        // was not measured. See journal/following-the-guide.md.
+        // was not measured. See journal/design/following-the-guide.md.
         #[arg(long)]
         whole_ids: bool,
         #[command(flatten)]
@@ -47,7 +47,7 @@ pub enum Command {
         filter: Filter,
         /// Print it as CSV, for a spreadsheet.
         // Off, since a terminal shows a table better. Give it to hand the record to an audit. The
-        // gain was not measured. See journal/streams-7-what-an-audit-looks-for.md.
+        // gain was not measured. See journal/bugs/streams-7-what-an-audit-looks-for.md.
         #[arg(long, conflicts_with = "json")]
         csv: bool,
         #[command(flatten)]
@@ -69,7 +69,7 @@ pub struct View {
     // Off, since an old view can call a locked turbine free. It answers at once and in a cut, where
     // a read of lockouts takes 1.1 to 3.2 s at the median (simulated). Give it for screens and
     // diagnosis, never to decide on boarding. See
-    // journal/outside-6-an-old-view-given-as-current.md.
+    // journal/bugs/outside-6-an-old-view-given-as-current.md.
     #[arg(long)]
     pub stale: bool,
     #[command(flatten)]

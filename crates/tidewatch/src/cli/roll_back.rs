@@ -23,7 +23,7 @@ pub struct Args {
     /// it is shut out, and the fleet may stop for want of it.
     // Off for that reason. It lets a node whose data can't be read go back, so give it only when
     // the fleet is known to have no call for new rules open. The gain was not measured. See
-    // journal/streams-2-new-rules-on-a-fleet-that-was-rolled-back.md.
+    // journal/bugs/streams-2-new-rules-on-a-fleet-that-was-rolled-back.md.
     #[arg(long)]
     pub despite_confirmation: bool,
 }

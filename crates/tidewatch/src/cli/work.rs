@@ -74,7 +74,7 @@ pub enum Command {
         to: String,
         // Off, since a name is taken for a turbine's. Give it to hand over a crew's dispatch
         // instead. It picks what is meant, and has no gain to measure. See
-        // journal/locks-that-belong-to-people.md.
+        // journal/design/locks-that-belong-to-people.md.
         #[arg(long)]
         dispatch: bool,
         #[command(flatten)]
@@ -94,7 +94,7 @@ pub enum Command {
         /// End the lockout and its dispatch. Every lock must be in --remove.
         // Off, since it frees the turbine. It spares a release of its own, so give it when nobody
         // is left at work there. The gain was not measured. See
-        // journal/locks-that-belong-to-people.md.
+        // journal/design/locks-that-belong-to-people.md.
         #[arg(long, conflicts_with = "to")]
         release: bool,
     },
@@ -105,7 +105,7 @@ pub enum Command {
         hold: String,
         /// Act for an owner who can't be reached. It takes two controllers and a reason.
         // Off, since a hold is its owner's to end. It picks who signs, and has no gain to measure.
-        // See journal/refounding-1-the-order-is-kept.md.
+        // See journal/bugs/refounding-1-the-order-is-kept.md.
         #[arg(long = "override")]
         overrides: bool,
         #[command(flatten)]
@@ -139,7 +139,7 @@ pub enum Command {
         /// nor the turbine locked out.
         // Off, since the command's own word is "isolated". Give it the moment that this is in
         // doubt. It picks what is meant, and has no gain to measure. See
-        // journal/locks-1-a-retraction-lost-to-a-clock.md.
+        // journal/bugs/locks-1-a-retraction-lost-to-a-clock.md.
         #[arg(long)]
         no_longer: bool,
         /// Your name in the register, for a node that is too far behind to know your key.

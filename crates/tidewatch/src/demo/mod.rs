@@ -59,7 +59,7 @@ pub struct Args {
     /// Give the fleet a register, and tell of a working day: personal locks, a permit, a relief,
     /// a dark vessel and an override.
     // Off, to keep the first demo short. Give it to see people's locks and permits. It has no gain
-    // to measure. See journal/locks-that-belong-to-people.md.
+    // to measure. See journal/design/locks-that-belong-to-people.md.
     #[arg(long)]
     register: bool,
 }

@@ -43,7 +43,7 @@ pub struct Retention {
     pub fleet_mb: u32,
     // This and `own_days` are off, so history is kept while there is room. Set them where a rule
     // says how long data may be kept. The disk that they save was not measured. See
-    // journal/history-is-the-log-set-aside.md.
+    // journal/design/history-is-the-log-set-aside.md.
     pub fleet_days: Option<u32>,
     /// Of this node's own, after that. Other nodes fill their gaps from these. The copies that it
     /// keeps for its neighbours have the same limits.

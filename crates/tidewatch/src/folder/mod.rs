@@ -48,13 +48,13 @@ pub struct Config {
     /// A vessel only dials out, and answers no one who dials it.
     // Off, since most nodes are platforms, which others must dial. Turn it on where the address
     // moves or can't be reached: the node then needs no fixed one. The gain was not measured. See
-    // journal/two-hops-by-design.md.
+    // journal/design/two-hops-by-design.md.
     #[serde(default)]
     pub vessel: bool,
     /// The node measures its link. These only keep it from using more.
     // Off, since a cap wastes a link that improves. Set them on a link that is shared, or of about
     // 100 kbit/s: uncapped, a simulated node that started there overflowed it for 10 to 20 s, and a
-    // ledger took twice the time that the link allows. See journal/measuring-the-link.md.
+    // ledger took twice the time that the link allows. See journal/design/measuring-the-link.md.
     pub up_kbit: Option<u64>,
     pub down_kbit: Option<u64>,
     /// Lets the API listen beyond loopback with no TLS, for a network that is private already.

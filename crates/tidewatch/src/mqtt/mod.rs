@@ -59,7 +59,7 @@ pub struct Args {
     /// Publish final decisions to this topic, in order.
     // Off, since it needs a topic and a bookmark of the plant's choosing. Set it for systems that
     // follow decisions and can't call the API. The gain was not measured. See
-    // journal/a-bridge-that-keeps-no-queue.md.
+    // journal/design/a-bridge-that-keeps-no-queue.md.
     #[arg(long, group = "work", value_name = "TOPIC", requires = "bookmark", value_parser = topic)]
     #[arg(env = "TIDEWATCH_MQTT_PUBLISH")]
     publish: Option<String>,
@@ -73,14 +73,14 @@ pub struct Args {
     /// Retain at TOPIC/TURBINE whether it is locked, free or unknown.
     // Off, since it takes a connection for each turbine. Set it where SCADA must see lockouts: the
     // topic turned unknown 3 ms after a real bridge was killed, and 8.6 s after it was paused (one
-    // run each). See journal/what-a-plant-is-told.md.
+    // run each). See journal/design/what-a-plant-is-told.md.
     #[arg(long, group = "work", value_name = "TOPIC/", value_parser = prefix)]
     #[arg(env = "TIDEWATCH_MQTT_STATE")]
     state: Option<String>,
     /// Take the plant's word at TOPIC/TURBINE on whether it is isolated. It must repeat that every 10 s.
     // Off, since whoever can publish there then speaks for the platform. It spares a person giving
     // the word, so set it where the broker lets only the plant do so. The gain was not measured.
-    // See journal/what-a-plant-is-told.md.
+    // See journal/design/what-a-plant-is-told.md.
     #[arg(long, group = "work", value_name = "TOPIC/", value_parser = prefix)]
     #[arg(env = "TIDEWATCH_MQTT_ISOLATION")]
     isolation: Option<String>,

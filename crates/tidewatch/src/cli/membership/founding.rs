@@ -58,7 +58,7 @@ pub struct NewNode {
     api: SocketAddr,
     /// It only dials out.
     // Off for the same reason as `Config::vessel`, which it sets: give it for a node with no fixed
-    // address. The gain was not measured. See journal/two-hops-by-design.md.
+    // address. The gain was not measured. See journal/design/two-hops-by-design.md.
     #[arg(long)]
     vessel: bool,
     #[command(flatten)]
@@ -82,7 +82,7 @@ pub struct Found {
     /// Go without a register. Any name is then taken, and a token stands for a person.
     // Off, since nothing then ties a lock to a person. It spares enrolling people, so give it only
     // to try the system out. At 480 real processes, in one run each, the p99 to final was 3.95 s
-    // with tokens and 4.14 s with passkeys. See journal/locks-that-belong-to-people.md.
+    // with tokens and 4.14 s with passkeys. See journal/design/locks-that-belong-to-people.md.
     #[arg(long, conflicts_with = "register", required_unless_present = "register")]
     trial: bool,
 }

@@ -84,7 +84,7 @@ pub enum Drafted {
         /// The old key may be in other hands. Otherwise a fork by it expels for ten minutes more.
         // Off, since it forgives a fork in the old key's last moments. It denies a thief those ten
         // minutes in which to have the member expelled, so give it whenever theft is suspected. The
-        // gain was not measured. See journal/ten-minutes-for-an-old-key.md.
+        // gain was not measured. See journal/design/ten-minutes-for-an-old-key.md.
         #[arg(long)]
         stolen: bool,
     },

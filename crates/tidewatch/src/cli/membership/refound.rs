@@ -74,7 +74,7 @@ pub enum Command {
         // Off, since lost members that still run could make a second order. It lets a fleet that
         // has lost a third of its weight decide again, so give it once they are known to be gone
         // for good. The gain was not measured. See
-        // journal/rosters-10-a-forged-refounding-and-an-uncertified-roster.md.
+        // journal/bugs/rosters-10-a-forged-refounding-and-an-uncertified-roster.md.
         #[arg(long)]
         accept_risk: bool,
     },
@@ -88,7 +88,7 @@ pub enum Command {
         // Off, since `extend` keeps those decisions in their order, and this keeps only what they
         // protect. It lets a node that was dark join a fleet that has been refounded without it, so
         // give it only once another survivor has adopted. The gain was not measured. See
-        // journal/refounding-1-the-order-is-kept.md.
+        // journal/bugs/refounding-1-the-order-is-kept.md.
         #[arg(long)]
         abandon_later_decisions: bool,
     },
