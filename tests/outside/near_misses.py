@@ -280,6 +280,20 @@ def not_current_for_a_retraction_on_a_lost_disk(story):
 
 
 @near_miss(currency.writes_are_taken)
+def history_missing_for_a_withdrawal_before_a_full_disk_has_failed(story):
+    story.note("fill")
+    story.turn_away("history_missing", kind="withdraw", decision="forged")
+    story.status()
+
+
+@near_miss(currency.writes_are_taken)
+def history_missing_for_a_retraction_on_a_failed_disk(story):
+    story.note("fill")
+    story.turn_away("history_missing", kind="isolation", isolated=False)
+    story.status(disk_failure="full")
+
+
+@near_miss(currency.writes_are_taken)
 def just_resumed_long_after_it_was_live(story):
     story.now += 60
     story.status()

@@ -85,6 +85,8 @@ def stolen_key(trial):
     trial.say("the member is", member.name)
     thief = fleet.copy_of(member)
     trial.record.note("liar", node=thief.name)
+    # A member's key on an empty disk is a lost disk, for all that the node can tell.
+    trial.record.note("forget", node=thief.name, how="lose")
     rotate(trial, member, at, stolen=True)
     all_know_of(trial, at, fleet.members)
     thief.start()

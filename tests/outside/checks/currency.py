@@ -224,6 +224,11 @@ def writes_are_taken(history):
         lacks_entries = history.was_still(call, lambda status: status["behind"]["history_entries"] > 0)
         return call.body.get("kind") == "withdraw" and not is_own and lacks_entries
 
+    def may_be_unsaved(call):
+        """K1: a node whose disk has failed could save no withdrawal, nor the entry that it would have to look up."""
+        has_failed = history.was_still(call, lambda status: status["disk_failure"] is not None)
+        return call.body.get("kind") == "withdraw" and history.is_full(call.node, call.at) and has_failed
+
     # The answers to a draft or a word are judged as the proposal that they came to.
     writes = (call for call in history.calls if call.method == "POST")
     for call in history.each(call for call in writes if not call.path.startswith(("/v1/drafts", "/v1/turbines"))):
@@ -235,7 +240,7 @@ def writes_are_taken(history):
                 "disk_failed": history.is_full(call.node, call.at),
                 "disk_low": history.is_full(call.node, call.at),
                 "history_missing": call.answer["code"] == "history_missing"
-                and (names_what_it_saved(call) or may_lack_its_key(call) or may_lie_in_a_gap(call)),
+                and any(it(call) for it in (names_what_it_saved, may_lack_its_key, may_lie_in_a_gap, may_be_unsaved)),
                 "stopping": history.is_changing_key(call.node, call.at)
                 or history.is_mending(call.node, call.at)
                 or history.is_handing_over(call.node, call.sent, call.at),
