@@ -63,6 +63,11 @@ def try_node(trial, intruder, who, members):
     saved = member.call("POST", "/v1/observed", body={"updates": [{"key": secret, "set": 1}]})
     intruder.call("POST", "/v1/observed", body={"updates": [{"key": forged, "set": 1}]})
     theirs, ours = intruder.lock_out_unused_turbine(), member.lock_out_unused_turbine()
+    if theirs.status == 503:
+        # On a lost disk it signs nothing else.
+        signed = {"signed": True} if intruder.people else {}
+        theirs = intruder.propose(kind="isolation", isolated=False, turbine=theirs.body["turbine"], **signed)
+        probe("access", f"{who} has something to be heard", theirs.status, 202)
     time.sleep(TIME_TO_LEAK_S)
 
     def knows(node, proposal):
