@@ -2,12 +2,15 @@
 
 import contextlib
 import http.client
+import math
 
 from client import NO_ANSWER, PATIENCE_S, until
 from faults import FINAL_WITHIN_S
 from limits import STRING_BYTES_MAX, write
 
 MEMORY_BYTES, STREAM_BYTES, ROOM_BYTES = 64 << 20, 256 << 10, 16 << 20
+# Each token has this beside its share.
+FLOOR_BYTES = 320 << 10
 KEYS_A_BATCH = 64
 
 
@@ -41,8 +44,8 @@ def greedy_token(trial):
     outcomes = [batch(number, set="x" * STRING_BYTES_MAX) for number in range(half + 1)]
     probe("shares", "a token that writes over half of the room", outcomes[-1], "full")
     with contextlib.ExitStack() as stack:
-        refusal = hold_streams(stack, greedy, MEMORY_BYTES // 2 // STREAM_BYTES + 1)
-        probe("shares", "a token that streams with over half of the memory", refusal, 429)
+        refusal = hold_streams(stack, greedy, math.ceil((MEMORY_BYTES // 2 + FLOOR_BYTES) / STREAM_BYTES) + 1)
+        probe("shares", "a token that streams with over half of the memory, beside its floor", refusal, 429)
         probe("shares", "another token's new key", write(node, f"{node.name}/{name}-beside", set=1), 200)
         probe("shares", "another token's stream", node.stream(0).status, 200)
         probe(
