@@ -613,3 +613,4 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [The tests that were replaced for 0.2.0](bugs/tests-that-were-replaced.md)
 - [Three tests of refounding](bugs/three-tests-of-refounding.md)
 - [Viewers with open streams shut every token out](bugs/viewers-shut-everyone-out.md)
+- [The check from outside, on 0.2.0](bugs/the-check-from-outside-of-0.2.0.md)

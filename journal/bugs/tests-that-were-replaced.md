@@ -39,3 +39,16 @@ The changelog says each. It lacked those marked *, which were added.
 - The six cases in `delicate.txt` are unchanged, but are now played on a quiet machine, after they failed on one that plays three times as many at once as before.
 - `poor_links::the_slowest_of_a_faded_third_rest_…` failed, at 53 signers in its one reading, where the limit was 51. That reading was wrong to rely on: a scant round calls resting members back by design,
   and da2b0bd passed the limit at some second in 6 of 12 seeds, with much the same mean (simulated). It now judges all forty readings, excuses only those just after a scant round, and holds their mean under 48.
+
+## Changed after that review
+
+These were read by someone else again, who did not run them apart from CI.
+
+| Change | Verdict |
+|---|---|
+| The drawn refoundings' model lets a doubt stand after an enrolment, unless a void came first | It errs towards protection, and now also demands that a further enrolment frees each hold. |
+| The forker's case drafts with `--keep`; the left-out key's case names its lockout by id | The same assertions. |
+| The simulator's rule for a retraction by an unknown id | Stricter: it must cover every live lockout, and the later one. |
+| The outside check: a withdrawal on a failed disk, the thief's lost disk, a token's floor | Each follows a change that was meant. The thief's probe had come to test nothing, and tests again. |
+| The case of mixed clocks takes any refusal of the release | What matters is that it is not granted. |
+| The storms of `entries.py` have seven nodes, not five | Judged from their author's account alone: with five they lost over a third of the disks, which stalls the order by design. |
