@@ -78,16 +78,21 @@ impl Room {
     }
 
     /// After [`Room::make`], what is left of our history is ours alone, and only our own writes
-    /// add to it. Like a token, it may take no more than it leaves.
+    /// add to it. Like a token, it may take no more than it leaves. Nor may the open log, which
+    /// could otherwise fill a small disk before it closes its first segment.
     pub fn is_closed_to_telemetry(&self) -> bool {
-        self.is_short() && self.bytes().is_ok_and(|(free, _)| free < self.segments.bytes())
+        let taken = || self.segments.bytes().max(self.size_of(OBSERVED_LOG));
+        self.is_short() && self.bytes().is_ok_and(|(free, _)| free < taken())
+    }
+
+    fn size_of(&self, log: &str) -> u64 {
+        fs::metadata(self.data.join(log)).map_or(0, |metadata| metadata.len())
     }
 
     /// For a disk that may be quite full, so it deletes without writing. Says whether the node now
     /// has room to start. A folder that is gone is not full.
     pub fn reclaim(&self) -> bool {
-        let size = |log| fs::metadata(self.data.join(log)).map_or(0, |metadata| metadata.len());
-        let needed = size(DECISION_LOG) + size(OBSERVED_LOG) + SPARE_BYTES;
+        let needed = self.size_of(DECISION_LOG) + self.size_of(OBSERVED_LOG) + SPARE_BYTES;
         loop {
             let written = self.probe(needed).and_then(|file| file.sync_data());
             if !(is_full(&written) && self.give_up_some(needed).unwrap_or(false)) {
