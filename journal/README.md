@@ -123,6 +123,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Checking from outside](design/checking-from-outside.md)
 - [Fuzzing past the signatures](design/fuzzing-past-the-signatures.md)
 - [Following the operator's guide, word for word](design/following-the-guide.md)
+- [CI, side by side](design/ci-side-by-side.md)
 
 ## Measuring
 
@@ -614,3 +615,4 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Three tests of refounding](bugs/three-tests-of-refounding.md)
 - [Viewers with open streams shut every token out](bugs/viewers-shut-everyone-out.md)
 - [The check from outside, on 0.2.0](bugs/the-check-from-outside-of-0.2.0.md)
+- [An open log filled a small disk](bugs/an-open-log-filled-a-small-disk.md)

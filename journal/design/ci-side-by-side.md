@@ -1,0 +1,28 @@
+# CI, side by side
+
+**The problem.** CI took 35 to 42 minutes. Its phases ran in series, and its 612 cases mostly slept, 32 at a time.
+
+**The floor.** A whole run uses some 295 minutes of processor, so 32 cores need 9.2 minutes.
+
+**The design.** After one build, everything runs at once. What waits on real clocks runs at the usual priority: the cases, 96 at a time and the longest first, and the
+programs' tests under `cargo-nextest`. What keeps its own time runs under `SCHED_IDLE`: the simulated tests and the lint. No limit, seed or case changed for this.
+
+One run from a fresh clone, on 32 cores, with a small build and a few cases beside its last minutes:
+
+| | Seconds |
+|---|---|
+| The build | 148 |
+| Then the programs' tests | 269 |
+| the cases | 430 |
+| the simulated tests | 558 |
+| **In all** | **708** |
+
+The changes were not timed one by one.
+
+**What failed.**
+
+- With the simulated tests at `nice 19` and other builds running, six cases of 612 failed. Three read history, which a node does at `nice 10` itself. So the simulated tests
+  went to `SCHED_IDLE`, and those six are played after the rest (`delicate.txt`). The cause of one, `a_retraction_by_id_stands_though_a_word_was_once_withdrawn`, was not traced.
+- Beside several other builds and test runs, a run was useless: the simulated tests got no processor at all, and 15 cases failed, many of them by time. CI needs its machine to itself.
+
+**Not tried.** Building the workspace at `opt-level` 2 for the simulated tests, which are the longest phase.
