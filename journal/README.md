@@ -134,6 +134,7 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Three things that the lab measured wrongly](design/measuring-the-targets.md)
 - [The figures before sums](design/figures-before-sums.md). *Superseded* by [the current figures](../docs/performance.md).
 - [What the fixes of 0.1.0 cost](design/what-the-fixes-of-0.1.0-cost.md)
+- [0.2.0 beside 0.1.0, at 480](design/0.2.0-beside-0.1.0.md)
 
 ## Bugs
 
