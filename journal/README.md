@@ -617,3 +617,4 @@ A *superseded* entry is about a design that we have since replaced. It is kept f
 - [Viewers with open streams shut every token out](bugs/viewers-shut-everyone-out.md)
 - [The check from outside, on 0.2.0](bugs/the-check-from-outside-of-0.2.0.md)
 - [An open log filled a small disk](bugs/an-open-log-filled-a-small-disk.md)
+- [A restored node that was not live (open)](bugs/a-restored-node-that-was-not-live.md)

@@ -17,6 +17,7 @@ One run from a fresh clone, on 32 cores, with a small build and a few cases besi
 | the simulated tests | 558 |
 | **In all** | **708** |
 
+A second run took 663 s. Each of the two had one failed case of 700: [a real fault](../bugs/an-open-log-filled-a-small-disk.md), and [one that is unexplained](../bugs/a-restored-node-that-was-not-live.md).
 The changes were not timed one by one.
 
 **What failed.**
