@@ -22,3 +22,6 @@ and d6f85152: real processes, geo links, seed 1, one 32-core machine, 16 codegen
 - **In the four quiet runs** the new code sends 4% more, takes as much processor and 8% less memory, and has a steady p99 of 11.5 s against 9.9. Two runs each can't settle that, and it has not been traced.
 - **Some 200 updates of a million were not saved in each new run.** By arithmetic that is the limit on a shared register. Each member gets an equal part, 0.83 replaced values a second at 480.
   The busiest plant has 2.4% of the load, so it writes each of the eight registers 0.15 times a second, and replaces some ten values each time. The fleet as a whole uses about a sixth of the limit. So equal parts are the wrong rule for uneven traffic.
+
+**One later run**, of 44ff62c2 alone on another 32-core machine with 25 cores busy, held every promise and settled in 10 s. Its p99 was 10.65 s, and 12.0 in the steady phase. It was allowed 240 s to settle, to tell lag
+from lasting difference, but the break did not recur. It too left 210 updates unsaved: none in the first 75 s, and then more and more, as a limit with a minute's allowance would. The refusals' code was not recorded.
