@@ -10,17 +10,18 @@ pub use crate::agreement::payload::Marker;
 pub use crate::pool::{Note, NoteId};
 pub use crate::presence::message as presence;
 pub use crate::rounds::message::{
-    Branch, Bundle, Comparison, Draft, PackedItem, Response, Rumour, Sought, Want, Wanted,
+    Abridged, Beats, Parcel, Place, Solo, Unread, Want, Wanted,
 };
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
-use crate::{Effect, Lane, Skew, sync};
+use crate::{Effect, Events, Lane, Skew, sync};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// The sender's own event, a line's sum, or a sum that no event cites. Each holds as it is.
-    Events(Bundle),
+    /// The sender's own beat, a line's sum or a total. Each holds as it is.
+    Beats(Beats),
     Want(Want),
-    Response(Response),
+    /// The answer to a want. Each sum in it holds as it is.
+    Events(Events),
     /// The sender's own, those of a line, or some to a checkpoint that differs from the sender's.
     Attestations(Sum),
     Summary(Summary),
@@ -37,13 +38,10 @@ pub enum Message {
     Backlog(UnverifiedProposal),
     Forks(Epoch, Comparison),
     Orphans(Height, Rumour),
-    /// It follows the last response to a [`Wanted::Round`].
-    RoundSent(Height),
+    /// The answer to a [`Wanted::Round`], even if it is empty.
+    Round(Events),
     Presence(presence::Message),
-    /// From a node that has long been without a new round. It is answered once, by `Whole`.
-    WantWhole(Height, Sought),
-    /// Events with nothing left out: every proposal, every parent's hash, and sums that hold as they are.
-    Whole(Bundle),
+    Parcel(Box<Parcel>),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.
@@ -71,24 +69,17 @@ impl Message {
         Message::Events(Bundle { height, sums, drafts: Vec::new() })
     }
 
-    /// The events that it pushes, or answers a want with.
-    pub fn bundle(&self) -> Option<&Bundle> {
-        match self {
-            Message::Events(bundle) | Message::Response(Response { bundle, .. }) => Some(bundle),
-            _ => None,
-        }
-    }
-
     /// Whether its receiver would pass it on.
     pub(crate) fn is_for_members_only(&self) -> bool {
         matches!(
             self,
             Message::Events(_)
-                | Message::Response(_)
+                | Message::Beats(_)
+                | Message::Parcel(_)
                 | Message::Note(_)
                 | Message::Backlog(_)
                 | Message::Presence(presence::Message::Sign(_))
-                | Message::Whole(_)
+                | Message::Round(_)
         )
     }
 
@@ -96,7 +87,7 @@ impl Message {
     pub(crate) fn is_push(&self) -> bool {
         matches!(
             self,
-            Message::Events(_) | Message::Note(_) | Message::Presence(presence::Message::Sign(_))
+            Message::Beats(_) | Message::Parcel(_) | Message::Note(_) | Message::Presence(presence::Message::Sign(_))
         )
     }
 }

@@ -1,0 +1,88 @@
+//! What neighbours say to each other of the rounds. Nothing in it has been checked.
+
+mod beats;
+mod bodies;
+mod parcel;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round};
+use tidewatch_order::lists::{Beat, Citation, Parents, Role, Slot, View};
+
+pub use self::beats::Beats;
+pub(super) use self::bodies::{Bodies, Index};
+pub use self::bodies::Unread;
+pub use self::parcel::{Abridged, Parcel, Solo};
+use crate::Payload;
+
+/// One author's list, bid or candidacy, in a round that goes without saying.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Place {
+    List(MemberId),
+    Bid(MemberId),
+    Candidacy(MemberId),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    pub height: Height,
+    pub wanted: Wanted,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wanted {
+    /// Some beat of each.
+    Beats(MemberSet),
+    /// These bodies, as signed by these members.
+    Branches(Parents),
+    /// This list or cargo, or with no hash the first in its place.
+    Event(Place, Option<Hash>),
+    /// This list with its parents spelt out, and their beats.
+    Spelling(Citation),
+    /// The best-ranked list.
+    AnyList,
+    /// All that it takes to order a round that is over. It is answered once, and on a stream.
+    Round,
+    /// For the next few seconds, each round's total, lists and cargo, as they come.
+    Hosting,
+}
+
+impl Place {
+    pub fn of(Slot { role, author }: Slot) -> Place {
+        match role {
+            Role::Bid => Place::Bid(author),
+            Role::Candidacy => Place::Candidacy(author),
+        }
+    }
+
+    /// Nothing for a list.
+    pub fn slot(self) -> Option<Slot> {
+        match self {
+            Place::List(_) => None,
+            Place::Bid(author) => Some(Slot { role: Role::Bid, author }),
+            Place::Candidacy(author) => Some(Slot { role: Role::Candidacy, author }),
+        }
+    }
+
+    pub fn author(self) -> MemberId {
+        let (Place::List(author) | Place::Bid(author) | Place::Candidacy(author)) = self;
+        author
+    }
+
+    /// Where it is, if a beat at `citing` cites it.
+    pub fn below(self, citing: Height) -> Option<Height> {
+        let by = if matches!(self, Place::List(_)) { 2 } else { 1 };
+        Some(Height { round: citing.round.checked_sub(by)?, ..citing })
+    }
+
+    pub fn cited_by(beat: &Beat) -> impl Iterator<Item = (Place, Hash)> {
+        let list = beat.list.map(|it| (Place::List(it.author), it.hash));
+        list.into_iter().chain(beat.cargo.iter().map(|&(slot, hash)| (Place::of(slot), hash)))
+    }
+
+    pub(crate) fn is_in(self, view: &View<Payload>, round: Round, hash: Hash) -> bool {
+        match self.slot() {
+            Some(slot) => view.cargo(round, slot, hash).is_some(),
+            None => view.list(round, Citation { author: self.author(), hash }).is_some(),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! One list or cargo event, as it is pushed.
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::{Claim, Hash, Height, Purpose, SignedClaim, codec};
+use tidewatch_ledger::{Origin, UnverifiedProposal};
+use tidewatch_order::lists::{BULK_BYTES_MAX, Cargo, Claimed, HEAVY_BYTES_MAX, List, Signed};
+
+use super::{Beats, Place};
+use crate::Payload;
+
+/// An event that its author signs alone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Solo {
+    List(Signed<List<Payload>>),
+    Cargo(Signed<Cargo<Payload>>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel {
+    pub event: Solo,
+    pub abridged: Option<Abridged>,
+    /// Of the beats that a list names. It is passed on unchecked, so nobody answers for it.
+    pub total: Option<Beats>,
+}
+
+/// What an event's load has been cut by.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abridged {
+    /// Of the whole event.
+    pub hash: Hash,
+    /// One for each of its proposals: the origin of one that is left out, or nothing for one that is not.
+    pub mentions: Vec<Option<Origin>>,
+}
+
+impl Solo {
+    pub fn height(&self) -> Height {
+        match self {
+            Solo::List(list) => list.event.height,
+            Solo::Cargo(cargo) => cargo.event.height,
+        }
+    }
+
+    pub fn place(&self) -> Place {
+        match self {
+            Solo::List(list) => Place::List(list.event.author),
+            Solo::Cargo(cargo) => Place::of(cargo.event.slot),
+        }
+    }
+
+    pub fn hash(&self) -> Hash {
+        match self {
+            Solo::List(list) => list.event.claim().content,
+            Solo::Cargo(cargo) => cargo.event.claim().content,
+        }
+    }
+
+    pub fn load(&self) -> &Payload {
+        match self {
+            Solo::List(list) => &list.event.load,
+            Solo::Cargo(cargo) => &cargo.event.load,
+        }
+    }
+
+    pub fn load_mut(&mut self) -> &mut Payload {
+        match self {
+            Solo::List(list) => &mut list.event.load,
+            Solo::Cargo(cargo) => &mut cargo.event.load,
+        }
+    }
+}
+
+impl Parcel {
+    pub fn whole(event: Solo) -> Parcel {
+        Parcel { event, abridged: None, total: None }
+    }
+
+    /// It only mentions each proposal that `has_spread`.
+    pub fn mentioning(mut event: Solo, has_spread: impl Fn(&UnverifiedProposal) -> bool) -> Parcel {
+        let (hash, mut mentions) = (event.hash(), Vec::new());
+        event.load_mut().proposals.retain(|proposal| {
+            let mention = has_spread(proposal).then(|| proposal.claimed_origin());
+            mentions.push(mention);
+            mention.is_none()
+        });
+        let abridged = mentions.iter().any(Option::is_some).then_some(Abridged { hash, mentions });
+        Parcel { event, abridged, total: None }
+    }
+
+    /// It can be checked before the mentions are filled in.
+    pub fn header(&self) -> SignedClaim {
+        let (Height { epoch, round }, place) = (self.event.height(), self.event.place());
+        let claim = Claim {
+            purpose: place.slot().map_or(Purpose::List, |slot| slot.role.purpose()),
+            author: place.author(),
+            place: (epoch, round),
+            content: self.abridged.as_ref().map_or_else(|| self.event.hash(), |it| it.hash),
+        };
+        let (Solo::List(Signed { signature, .. }) | Solo::Cargo(Signed { signature, .. })) =
+            self.event;
+        SignedClaim { claim, signature }
+    }
+
+    /// The event that the header is of, if `proposal_of` gives what each mention means.
+    pub fn fill_in(&self, proposal_of: impl Fn(Origin) -> Option<UnverifiedProposal>) -> Option<Solo> {
+        let Some(Abridged { hash, mentions }) = &self.abridged else {
+            return Some(self.event.clone());
+        };
+        let (mut given, mut proposals) = (self.event.load().proposals.iter(), Vec::new());
+        // A few bytes can mention the longest proposal, again and again.
+        let mut room = HEAVY_BYTES_MAX + BULK_BYTES_MAX;
+        for mention in mentions {
+            let proposal = mention.map_or_else(|| given.next().cloned(), &proposal_of)?;
+            room = room.checked_sub(codec::encoded_len(&proposal))?;
+            proposals.push(proposal);
+        }
+        let mut event = self.event.clone();
+        event.load_mut().proposals = proposals;
+        (event.hash() == *hash).then_some(event)
+    }
+}
