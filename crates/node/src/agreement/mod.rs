@@ -1,8 +1,9 @@
 //! Events in, the final order out. It is a function of the events and certificates that it is
 //! given, and knows nothing of time, routes or who this node is.
 //!
-//! A head that changes the roster ends its epoch, and a new DAG starts. Certificates let old
-//! rounds be forgotten, and let a node that is far behind skip them.
+//! A head that changes the roster closes its epoch's order, but rounds go on there until that is
+//! certified: the verdict may rest on a branch that others can't take. Only then does a new view start.
+//! Certificates also let old rounds be forgotten, and let a node that is far behind skip them.
 
 pub mod checkpoints;
 pub mod payload;
@@ -11,28 +12,29 @@ mod views;
 
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, MemberId, Roster, Round, Timestamp};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, Roster, Round, Timestamp};
 use tidewatch_ledger::{Chain, Checkpoint, Entry, Ledger, UnverifiedProposal};
-use tidewatch_order::{Dag, Winner, Winners, floor_below};
+use tidewatch_order::SERVED_ROUNDS;
+use tidewatch_order::lists::{Next, Order, Slot, View, Winner, floor_below};
 
 pub(crate) use self::checkpoints::Certified;
 use self::checkpoints::Checkpoints;
 use self::payload::{Marker, Payload};
-pub(crate) use self::views::Undecided;
 
 pub(crate) struct Agreement {
     pub crypto: Crypto,
-    /// For the `rounds` to fill. The node itself goes by the `views`.
-    pub dag: Dag<Payload>,
+    /// Of the one epoch that takes events and is signed in. It is for the `rounds` to fill.
+    pub view: View<Payload>,
+    pub order: Order,
+    /// Its roster is an epoch ahead of the view's, from a closing head until its certificate.
     pub ledger: Ledger,
     /// The ledger that a refounded fleet began with, until a later one is certified.
     pub inherited: Option<Arc<Ledger>>,
     pub checkpoints: Checkpoints,
-    winners: Winners,
-    /// The winners that have been judged since the last head.
-    past_head: usize,
-    /// The DAGs of past epochs, oldest first, for peers that have yet to see them end.
-    closed: Vec<Dag<Payload>>,
+    /// The view of the epoch before, for peers that have yet to see it end.
+    closed: Option<View<Payload>>,
+    oldest: Height,
+    lacking: Option<(Round, Slot, Hash)>,
     certified: Option<Certified>,
     founders: Arc<Roster>,
     /// A closed epoch whose events are known to lead to its closing checkpoint.
@@ -40,33 +42,23 @@ pub(crate) struct Agreement {
 }
 
 pub(crate) struct Decided {
-    winner: Winner<Payload>,
+    pub winner: Winner<Payload>,
     pub entries: Vec<Entry>,
 }
 
 impl Decided {
     /// `None` for a bid.
     pub fn head(&self) -> Option<Height> {
-        matches!(self.winner, Winner::Head(_)).then(|| self.winner.event().height)
-    }
-
-    /// A head's hash, which nobody had before it was made.
-    pub fn beacon(&self) -> Option<Hash> {
-        self.head().map(|_| self.winner.event().hash())
+        self.winner.is_head().then_some(self.winner.cargo.height)
     }
 
     /// All that it carried, whether or not that left an entry.
     pub fn proposals(&self) -> impl Iterator<Item = &UnverifiedProposal> {
-        self.winner.ordered().iter().flat_map(|event| payload::proposals(&event.payload))
+        self.winner.loads().flat_map(|load| &load.proposals)
     }
 
     pub fn markers(&self) -> impl Iterator<Item = Marker> {
-        self.winner.ordered().iter().flat_map(|event| payload::markers(&event.payload))
-    }
-
-    /// The events of one member that it orders.
-    pub fn events_of(&self, author: MemberId) -> impl Iterator<Item = Hash> {
-        self.winner.ordered().iter().filter(move |it| it.author == author).map(|it| it.hash())
+        self.winner.loads().flat_map(|load| load.markers.iter().copied())
     }
 }
 
@@ -74,36 +66,39 @@ impl Agreement {
     pub fn found(crypto: Crypto, genesis: &Genesis) -> Agreement {
         let ledger = Ledger::found(genesis);
         let founders = ledger.roster().clone();
+        let view = View::new(founders.clone(), 0);
         Agreement {
             crypto,
-            dag: Dag::new(founders.clone(), 0),
+            oldest: view.at(0),
+            view,
+            order: Order::after(0),
             inherited: (!ledger.former_fleets().is_empty()).then(|| Arc::new(ledger.clone())),
             ledger,
             checkpoints: Checkpoints::default(),
-            winners: Winners::after(0),
-            past_head: 0,
-            closed: Vec::new(),
+            closed: None,
+            lacking: None,
             certified: None,
             founders,
             confirmed: None,
         }
     }
 
+    /// Of the epoch that is signed in.
     pub fn roster(&self) -> &Arc<Roster> {
-        self.dag.roster()
+        self.view.roster()
     }
 
     /// Round 0 if this epoch has had no head yet.
     pub fn head(&self) -> Height {
-        self.at(self.winners.last_head())
+        self.at(self.order.last_head())
     }
 
     pub fn frontier(&self) -> Height {
-        self.at(self.dag.frontier())
+        self.at(self.view.frontier())
     }
 
     pub fn at(&self, round: u64) -> Height {
-        self.dag.at(round)
+        self.view.at(round)
     }
 
     pub fn certified(&self) -> Option<&Certified> {
@@ -116,24 +111,28 @@ impl Agreement {
             .unwrap_or_default()
     }
 
+    /// Oldest first.
+    pub fn views(&self) -> impl Iterator<Item = &View<Payload>> {
+        self.closed.iter().chain([&self.view])
+    }
+
+    pub fn view_of(&self, epoch: Epoch) -> Option<&View<Payload>> {
+        self.views().find(|view| view.roster().epoch == epoch)
+    }
+
     /// The last roster that this node could prove to a stranger.
     pub fn certified_roster(&self) -> &Arc<Roster> {
         self.certified().map_or(&self.founders, |certified| certified.ledger.roster())
     }
 
-    /// Oldest first.
-    pub fn dags(&self) -> impl Iterator<Item = &Dag<Payload>> {
-        self.closed.iter().chain([&self.dag])
-    }
-
     /// The lowest round that can still be served to a peer.
     pub fn oldest(&self) -> Height {
-        let first = self.closed.first().unwrap_or(&self.dag);
-        first.at(first.oldest())
+        self.oldest
     }
 
-    pub fn dag_of(&self, epoch: Epoch) -> Option<&Dag<Payload>> {
-        self.dags().find(|dag| dag.roster().epoch == epoch)
+    /// Cargo that is elected and not here. Nothing more is decided until it is fetched.
+    pub fn lacking(&self) -> Option<(Round, Slot, Hash)> {
+        self.lacking
     }
 
     /// In an epoch that `chain` has closed, the events may be signed by keys stolen since. So
@@ -145,87 +144,88 @@ impl Agreement {
         if let Some(closing) = chain.closing(epoch).filter(|_| is_in_doubt) {
             self.confirmed = Some(self.leads_to(closing.certificate.checkpoint).then_some(epoch)?);
         }
-        let previous = self.winners.last_head();
-        let (winner, missed) = self.winners.next_by(&self.dag, payload::is_bid, deadlines)?;
-        let entries = judge(&self.crypto, &mut self.ledger, &winner, missed);
-        self.past_head += 1;
-        if let Winner::Head(head) = &winner {
-            self.past_head = 0;
-            self.pass_head(previous, head.event.height);
+        let previous = self.order.last_head();
+        let course = (&mut self.order, &mut self.ledger);
+        let decided = judge_next(&self.crypto, &self.view, course, &mut self.lacking)?;
+        if let Some(head) = decided.head()
+            && (self.order.is_closed() || checkpoints::starts_block(previous, head.round))
+        {
+            self.checkpoints.open(&self.crypto, head, &self.ledger, self.view.roster().clone());
         }
-        Some(Decided { winner, entries })
+        Some(decided)
     }
 
-    fn leads_to(&self, closing: Checkpoint) -> bool {
+    fn leads_to(&mut self, closing: Checkpoint) -> bool {
         if self.frontier() <= closing.height {
             return false;
         }
-        let (mut winners, mut ledger) = (Winners::after(self.head().round), self.ledger.clone());
-        (0..self.past_head).for_each(|_| drop(winners.next(&self.dag, payload::is_bid)));
-        while winners.last_head() < closing.height.round
-            && ledger.roster().epoch == closing.height.epoch
-            && let Some((winner, missed)) = winners.next_by(&self.dag, payload::is_bid, deadlines)
-        {
-            judge(&self.crypto, &mut ledger, &winner, missed);
-        }
-        ledger.checkpoint(self.at(winners.last_head())) == closing
-    }
-
-    fn pass_head(&mut self, previous: Round, height: Height) {
-        let closes_epoch = self.ledger.roster().epoch != height.epoch;
-        if closes_epoch || checkpoints::starts_block(previous, height.round) {
-            self.checkpoints.open(&self.crypto, height, &self.ledger, self.dag.roster().clone());
-        }
-        if closes_epoch {
-            let next = Dag::new(self.ledger.roster().clone(), 0);
-            self.closed.push(std::mem::replace(&mut self.dag, next));
-            self.winners = Winners::after(0);
-        }
+        let Agreement { crypto, view, lacking, .. } = self;
+        let (mut order, mut ledger) = (self.order.clone(), self.ledger.clone());
+        while order.open_round() <= closing.height.round
+            && judge_next(crypto, view, (&mut order, &mut ledger), lacking).is_some()
+        {}
+        let head = view.at(order.last_head());
+        head == closing.height && ledger.checkpoint(head) == closing
     }
 
     /// Takes a certified checkpoint as the new base, jumping to it if it is ahead.
     pub fn adopt(&mut self, certified: Certified) {
         let checkpoint = certified.certificate.checkpoint;
-        let Height { epoch, round } = checkpoint.height;
-        if checkpoint.height > self.head() {
-            let head = if checkpoint.closes_epoch() { 0 } else { round };
+        let (height, is_ahead) = (checkpoint.height, checkpoint.height > self.head());
+        if is_ahead {
             self.ledger = Ledger::clone(&certified.ledger);
-            // A node that was only a little behind goes on with the rounds that it has.
-            if checkpoint.closes_epoch()
-                || self.at(self.dag.frontier()) < (Height { epoch, round: floor_below(head) })
-            {
-                self.dag = Dag::new(self.ledger.roster().clone(), floor_below(head));
+            (self.order, self.lacking) = (Order::after(height.round), None);
+        }
+        let roster = certified.ledger.roster().clone();
+        if checkpoint.closes_epoch() {
+            let closed = std::mem::replace(&mut self.view, View::new(roster, 0));
+            (self.order, self.closed) = (Order::after(0), (!is_ahead).then_some(closed));
+            if is_ahead {
+                self.oldest = self.at(0);
             }
-            (self.winners, self.past_head) = (Winners::after(head), 0);
-            self.closed.clear();
+        } else {
+            let floor = Height { round: floor_below(height.round), ..height };
+            // A node that was only a little behind goes on with the rounds that it has.
+            if self.frontier() < floor {
+                (self.view, self.oldest) = (View::new(roster, floor.round), floor);
+            }
+            self.view.prune(floor.round);
+            self.oldest = self.oldest.max(self.at(floor.round.saturating_sub(SERVED_ROUNDS)));
+            self.closed = None;
         }
-        self.closed.retain(|dag| dag.roster().epoch >= epoch);
-        if epoch == self.roster().epoch {
-            self.dag.prune(floor_below(round));
-        }
-        self.checkpoints.forget_through(checkpoint.height);
+        self.checkpoints.forget_through(height);
         (self.certified, self.inherited) = (Some(certified), None);
     }
 }
 
-fn deadlines(winner: &Winner<Payload>) -> Vec<Timestamp> {
-    let proposals = winner.ordered().iter().flat_map(|event| payload::proposals(&event.payload));
-    proposals.filter_map(|proposal| proposal.deadline(winner.time())).collect()
+/// Hands the ledger the next winner, if there is one yet.
+fn judge_next(
+    crypto: &Crypto,
+    view: &View<Payload>,
+    (order, ledger): (&mut Order, &mut Ledger),
+    lacking: &mut Option<(Round, Slot, Hash)>,
+) -> Option<Decided> {
+    let next = order.next(view, deadlines);
+    *lacking = match next {
+        Next::Lacks(round, slot, hash) => Some((round, slot, hash)),
+        _ => None,
+    };
+    let Next::Winner(winner) = next else { return None };
+    let (time, clock) = (winner.time, winner.cargo.time);
+    let due = orderable(&winner).filter(|it| !it.awaits_later_time(time, clock, winner.missed));
+    let entries = ledger.apply(crypto, time, due.cloned());
+    if ledger.roster().epoch != view.roster().epoch {
+        order.close();
+    }
+    Some(Decided { winner, entries })
 }
 
-fn judge(
-    crypto: &Crypto,
-    ledger: &mut Ledger,
-    winner: &Winner<Payload>,
-    missed: Option<Timestamp>,
-) -> Vec<Entry> {
-    let proposals = winner.ordered().iter().flat_map(|event| payload::proposals(&event.payload));
-    let (time, clock) = (winner.time(), winner.event().time);
-    // An epoch ends only at a head, so whatever could change the roster must wait for one.
-    let proposals = proposals.filter(|it| matches!(winner, Winner::Head(_)) || it.fits_a_bid());
-    ledger.apply(
-        crypto,
-        time,
-        proposals.filter(|it| !it.awaits_later_time(time, clock, missed)).cloned(),
-    )
+/// An epoch ends only at a head, so whatever could change the roster must wait for one.
+fn orderable(winner: &Winner<Payload>) -> impl Iterator<Item = &UnverifiedProposal> {
+    let proposals = winner.loads().flat_map(|load| &load.proposals);
+    proposals.filter(|it| winner.is_head() || it.fits_a_bid())
+}
+
+fn deadlines(winner: &Winner<Payload>) -> Vec<Timestamp> {
+    orderable(winner).filter_map(|proposal| proposal.deadline(winner.time)).collect()
 }
