@@ -31,7 +31,7 @@ mod voting;
 pub mod wire;
 mod witness;
 
-pub use agreement::payload::{Attestation, Item, Payload};
+pub use agreement::payload::{Attestation, Payload};
 pub use freshness::PROOF_WAIT;
 pub use io::{
     DATAGRAM_BYTES_MAX, EXPENDABLE, Effect, IRREPLACEABLE, Input, MESSAGE_BYTES_MAX, Store, TICK,
