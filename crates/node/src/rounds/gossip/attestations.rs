@@ -64,19 +64,19 @@ impl Attestations {
         agreement: &Agreement,
         checked: &mut Vec<(MemberId, CheckedSum)>,
     ) -> MemberSet {
-        let Agreement { crypto, dag, .. } = agreement;
+        let Agreement { crypto, view, .. } = agreement;
         let is_due = |_: &_, it: &mut Unchecked| {
-            dag.is_quorum(&it.signers) || now >= it.since + timing.answer()
+            view.is_quorum(&it.signers) || now >= it.since + timing.answer()
         };
         let mut forgers = MemberSet::new();
         for ((height, _), Unchecked { mut sums, .. }) in self.by_checkpoint.extract_if(.., is_due) {
             sums.iter()
                 .for_each(|(peer, _)| _ = self.counts.entry(*peer).and_modify(|it| *it -= 1));
-            if height.epoch > dag.roster().epoch {
+            if height.epoch > view.roster().epoch {
                 continue;
             }
             // A later roster would pass a newcomer's signature, which would spoil the whole total.
-            let attesters = agreement.dag_of(height.epoch).unwrap_or(dag).roster();
+            let attesters = agreement.view_of(height.epoch).unwrap_or(view).roster();
             // A false sum that lists everyone is chosen alone, and the true ones get their turn after it.
             let mut proven = MemberSet::new();
             loop {

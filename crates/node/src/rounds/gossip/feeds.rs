@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{Height, MemberId, MemberSet, Sum};
+use tidewatch_fleet::{Height, MemberId, MemberSet};
 use tidewatch_mesh::{Grid, Line};
 
 use super::Surroundings;
@@ -37,8 +37,6 @@ pub(super) struct Feeds {
     by_line: BTreeMap<Line, Feed>,
     shunned_until: BTreeMap<MemberId, Duration>,
     dials_spent_until: Duration,
-    /// It takes only rows or only columns, so what a line's sum lacks will not come by another.
-    pub is_one_way: bool,
 }
 
 struct Feed {
@@ -63,31 +61,14 @@ impl Feeds {
         self.shunned_until.insert(relay, now + SHUNNED_FOR);
     }
 
-    /// Notes what a relay has pushed in time to be cited, and gives its line if it is a feed.
-    pub fn credit(&mut self, relay: MemberId, sum: &Sum, grid: &Grid) -> Option<Line> {
-        let signers = sum.signers();
-        let is_fed = |line: &Line| self.by_line.get(line).is_some_and(|feed| feed.relay == relay);
-        let line =
-            grid.lines_of(relay).filter(is_fed).find(|&it| signers.is_subset(grid.members(it)))?;
-        let brought = self.by_line.get_mut(&line)?.brought.entry(sum.height).or_default();
-        *brought = brought.union(&signers);
-        Some(line)
-    }
-
-    /// Those of `members` that are in no line whose feed brought anything of this round.
-    pub fn unfed(
-        &self,
-        me: MemberId,
-        height: Height,
-        members: MemberSet,
-        grid: &Grid,
-    ) -> MemberSet {
-        let is_own = |line| grid.crossing(me, line) == Some(me) && !self.by_line.is_empty();
-        let has_brought = |feed: &Feed| feed.brought.contains_key(&height);
-        let fed = grid
-            .lines()
-            .filter(|line| self.by_line.get(line).map_or_else(|| is_own(*line), has_brought));
-        fed.fold(members, |unfed, line| unfed.difference(grid.members(line)))
+    /// Notes whose beats a relay has pushed in time.
+    pub fn credit(&mut self, relay: MemberId, (height, signers): (Height, &MemberSet), grid: &Grid) {
+        for line in grid.lines_of(relay).filter(|&line| signers.is_subset(grid.members(line))) {
+            if let Some(feed) = self.by_line.get_mut(&line).filter(|feed| feed.relay == relay) {
+                let brought = feed.brought.entry(height).or_default();
+                *brought = brought.union(signers);
+            }
+        }
     }
 
     /// Holds what each feed brought of a round against all who are now known to have signed it.
@@ -122,7 +103,6 @@ impl Feeds {
         self.shunned_until.retain(|_, until| now < *until);
         let (grid, mut before) = (around.mesh.grid(), std::mem::take(&mut self.by_line));
         let starts_at = now + around.timing.round_trip() * LINKING;
-        self.is_one_way = around.is_narrow;
         let is_taken = |line: &Line| !around.is_narrow || grid.direction(*line) == me.index() % 2;
         before.retain(|line, _| grid.lines().contains(line));
         let is_dialing = |feed: &&Feed| {

@@ -1,286 +1,235 @@
-//! What a node lacks and has a use for. `repair` decides when to ask for it, and whom.
+//! What this node lacks, and who is likely to have it.
 //!
-//! An author's event is needed when its round has gone quiet without it, when no feed is likely to
-//! bring it, when this node is stalled, and when a body that is needed cites it. Needs
-//! flow down from the live round, so nothing is fetched for the sake of a body that nobody cites.
+//! It goes down from the highest round, so that what a needed event rests on is needed too. Whatever
+//! liars cite is left alone unless a quorum, a list or a verdict is waiting for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round};
-use tidewatch_order::{Dag, Unfit};
+use tidewatch_fleet::{Hash, Height, MemberSet, Round};
+use tidewatch_order::lists::{Citation, Parents, Unfit, View};
 
-use super::Surroundings;
-use super::inbox::{Candidate, Inbox};
-use super::timing::Burst;
+use super::admitting::ELECTION_ROUNDS;
+use super::sums::{Sums, has_honest_member, named_under};
+use super::{Gossip, Inbox, Surroundings, Timing};
 use crate::Payload;
-use crate::rounds::message::Wanted;
+use crate::agreement::Agreement;
+use crate::rounds::message::{Place, Wanted};
 
-/// How far above its frontier a node takes events: from a certificate to the fleet, with room.
-pub(super) const WINDOW_ROUNDS: Round = 32;
-/// While it is behind. On a slow link the fleet is further than that beyond a ledger by the time that
-/// it has come. What is pushed meanwhile crosses the link anyway, and should not have to be fetched too.
-pub(super) const BEHIND_WINDOW_ROUNDS: Round = 96;
-/// A head is normally three rounds under the frontier. Further down, an election is dragging on.
-const ELECTION_ROUNDS: Round = 4;
-/// Of a round, on one neighbour's word at a time. A few bytes of hint can name thousands.
-const BRANCHES_PER_SENDER_MAX: usize = 128;
-
-/// What this node holds, as of one tick.
-pub(super) struct Holdings<'a> {
-    pub me: MemberId,
-    pub now: Duration,
-    pub dag: &'a Dag<Payload>,
-    pub rounds: &'a BTreeMap<Height, Inbox>,
-    /// The lowest round that this node has yet to cite in an event of its own.
-    pub live: Height,
-    /// The members that are in no line whose feed is working.
-    pub unfed: &'a MemberSet,
-    /// For how long the next round has been overdue.
-    pub stalled_for: Option<Duration>,
-    pub shunned: &'a MemberSet,
-    /// Forkers are coming to light, so a body that cites a fork may soon be of no use.
-    pub is_comparing: bool,
-}
-
-impl Holdings<'_> {
-    pub fn is_lagging(&self, around: &Surroundings) -> bool {
-        around.is_behind || self.stalled_for.is_some() || self.dag.frontier() == self.dag.floor()
-    }
-
-    /// Those whose events of a round are in the DAG, or seem to lack nothing but their parents.
-    pub fn authors(&self, round: Round) -> MemberSet {
-        let inbox = self.rounds.get(&self.dag.at(round)).filter(|_| round > self.dag.floor());
-        let unread = inbox.into_iter().flat_map(Inbox::unread);
-        let drafted = unread.filter(|(.., candidates)| candidates.iter().any(Candidate::is_whole));
-        drafted.fold(self.dag.authors(round).clone(), |all, (_, signers, _)| all.union(signers))
-    }
-
-    /// Whether an event of a round seems to be cited, and to be waiting for its own parents.
-    pub fn lacks_parents(&self, round: Round) -> bool {
-        !self.waiting(round).is_empty()
-    }
-
-    /// The authors of such events.
-    pub fn waiting(&self, round: Round) -> MemberSet {
-        let inbox = |round| self.rounds.get(&self.dag.at(round));
-        let Some((here, above)) = inbox(round).zip(inbox(round + 1)) else {
-            return MemberSet::new();
-        };
-        let waits = |it: &Candidate| it.obstacle() == Some(&Unfit::NeedsParents);
-        let cited = here.unread().filter(|(_, signers, _)| signers.overlap(&above.cited) > 0);
-        let waiting = cited.filter(|(.., candidates)| candidates.iter().any(waits));
-        waiting.flat_map(|(_, signers, _)| signers.iter()).collect()
-    }
-
-    /// Those whose events of a round are fetched only if they are cited.
-    pub fn unwanted(&self, round: Round) -> MemberSet {
-        if self.shunned.is_empty() {
-            MemberSet::new()
-        } else {
-            self.shunned.union(&self.dag.newcomers(round))
-        }
-    }
-}
-
-/// Of one round.
-#[derive(Default)]
-pub(super) struct Needs {
-    /// Authors that may have signed, and why they are looked for.
-    pub sought: Option<(MemberSet, Reason)>,
-    /// For each body above that is waiting: the parents that it lacks, and members that hold them.
-    pub parents: Vec<(MemberSet, MemberSet)>,
-    /// Branches of forks that are cited by hash, with who sent the body that does so.
-    pub branches: Vec<(MemberId, Hash, MemberId)>,
-    /// Authors of which another branch is cited by its print, by who sent the body that does so.
-    pub forked: BTreeMap<MemberId, MemberSet>,
-    pub bodies: Vec<Body>,
-}
-
-impl Needs {
-    /// What is left of a want, if anything, without the bodies that `peer` has answered with.
-    pub fn still_to_ask(&self, peer: MemberId, mut wanted: Wanted) -> Option<Wanted> {
-        for body in self.bodies.iter().filter(|body| body.answered.contains(peer)) {
-            let is_met = match &mut wanted {
-                Wanted::Authors(authors) => {
-                    *authors = authors.difference(&body.signers);
-                    authors.is_empty()
-                }
-                Wanted::Bodies(hashes) => {
-                    hashes.retain(|hash| *hash != body.hash);
-                    hashes.is_empty()
-                }
-                _ => false,
-            };
-            if is_met {
-                return None;
-            }
-        }
-        Some(wanted)
-    }
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Reason {
-    /// The round is yet to come in, and their events won't come with it.
-    Unfed,
-    /// The rest of the round has come.
-    Late,
-    /// The round above has come as well, and cites them. Such holes are mended in all rounds at
-    /// once, since one round after another would be no quicker than the fleet makes them.
-    Cited,
-    /// This node has gone too long without a new round.
-    Stalled,
-    /// Neighbours have seen the epoch end. What showed it to them may be an old event that nothing
-    /// here cites, even a branch of a slot that is held, and they sign no more in it.
-    EpochEnded,
-}
-
-/// One that is signed, and that can't be read.
-pub(super) struct Body {
-    pub hash: Hash,
-    pub signers: MemberSet,
-    /// Its signers, and whoever sent a draft of it.
+pub(super) struct Need {
+    pub height: Height,
+    pub why: Why,
+    pub wanted: Wanted,
+    /// Members who should have it.
     pub holders: MemberSet,
-    /// Those who have answered with a draft that lacks only its parents. Asked again, they would
-    /// send the same, and that would use up the allowance which the parents need.
-    pub answered: MemberSet,
-    pub fault: Fault,
-    /// Some draft of it has its parents here, and another hash. Whatever else a draft says that it
-    /// is waiting for, this one may be the true one.
-    pub is_misread: bool,
+    /// Until then it may be on its way.
+    pub due_at: Duration,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Fault {
-    /// It did not come, or mentions a proposal that did not.
-    Missing,
-    /// It cites a fork that is not known here, or it is false.
-    Misread,
-    /// Even with a print of each parent.
-    Misprinted,
-    /// Its parents are being asked for. If the draft is false, they will never come.
-    Waiting,
+/// It tells one need of a round from another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Why {
+    /// The round is short of a quorum.
+    Short,
+    /// More of its beats might give the verdict that the order is waiting for.
+    Undecided,
+    NoList,
+    /// Lists name these beats.
+    Listed,
+    /// This list names a fork.
+    Spelling(Hash),
+    Branches(Hash),
+    Event(Place, Option<Hash>),
+    /// A sum was made on another variant of an event than the one that is here.
+    Differs,
+    /// A sum that nothing is waiting for cites this. It could show a fork.
+    Idle(Place, Option<Hash>),
 }
 
-/// Whether more are `missing` than lost packets could explain: many relays have gone at once.
-pub(super) fn is_tear(missing: &MemberSet, dag: &Dag<Payload>) -> bool {
-    4 * missing.len().pow(2) > dag.roster().members.len().max(64)
+struct Survey<'a> {
+    view: &'a View<Payload>,
+    timing: Timing,
+    needs: Vec<Need>,
+    /// The lists and cargo that needed events rest on.
+    pressing: BTreeMap<(Round, Place, Hash), Pressing>,
+    /// The lowest round in which an event has gained a sponsor.
+    sponsored: Option<Height>,
 }
 
-pub(super) fn survey(held: &Holdings, around: &Surroundings) -> BTreeMap<Round, Needs> {
-    let (dag, frontier) = (held.dag, held.dag.frontier());
-    let top = frontier + if around.is_behind { WINDOW_ROUNDS } else { 2 };
-    // A close election, or the end of an epoch, can turn on an event that nothing cites.
-    let wants_all = held.stalled_for.is_some() || frontier > around.head.round + ELECTION_ROUNDS;
+#[derive(Default)]
+struct Pressing {
+    sponsors: MemberSet,
+    holders: MemberSet,
+}
 
-    let (mut all, mut from_above) = (BTreeMap::new(), Needs::default());
-    let mut cited = MemberSet::new();
-    for round in (dag.floor()..=top).rev() {
-        let mut needs = std::mem::take(&mut from_above);
-        needs.sought = sought(round, held, around);
-        let is_wanted = wants_all || dag.at(round) >= held.live;
-        let (cited_here, unwanted) = (std::mem::take(&mut cited), held.unwanted(round));
-        let inbox = held.rounds.get(&dag.at(round)).filter(|_| round <= frontier);
-        // What a relay passes on unread must not crowd out what it answers.
-        let mut named = BTreeMap::<(MemberId, bool), BTreeSet<(MemberId, Hash)>>::new();
-        for (&hash, signers, candidates) in inbox.into_iter().flat_map(Inbox::unread) {
-            if signers.overlap(&cited_here) == 0 && (!is_wanted || signers.is_subset(&unwanted)) {
-                continue;
+impl Gossip {
+    pub(super) fn needs(&mut self, agreement: &Agreement, around: &Surroundings) -> Vec<Need> {
+        let (view, timing) = (&agreement.view, self.timing);
+        let mut survey = Survey { view, timing, needs: Vec::new(), pressing: BTreeMap::new(), sponsored: None };
+        if let Some((round, slot, hash)) = agreement.lacking() {
+            let citing = view.beats(round + 1).filter(|(_, beat, _)| beat.cargo.contains(&(slot, hash)));
+            let citers = citing.fold(MemberSet::new(), |all, (.., signers)| all.union(signers));
+            survey.press((round, Place::of(slot), hash), &citers, &citers);
+        }
+        let (frontier, open) = (view.frontier(), agreement.order.open_round());
+        let mut held = self.rounds.range(view.at(view.floor())..view.at(Round::MAX));
+        let top = held.next_back().map_or(frontier, |(it, _)| it.round.max(frontier));
+        let (reached_at, is_stuck) = (self.reached.1, self.is_stuck(agreement));
+        let overdue_at = reached_at + around.period.max(self.took) + timing.answer();
+        let (mut nothing, mut is_passed) = (Inbox::default(), false);
+        for round in (view.floor()..=top).rev() {
+            let inbox = self.rounds.get_mut(&view.at(round)).unwrap_or(&mut nothing);
+            let quiet_at = inbox.sums.burst.ends_at(timing.quiet(), timing);
+            let is_short = !view.has_quorum(round) && (round > open || round + 1 >= frontier);
+            let is_undecided = round > open && frontier > open + ELECTION_ROUNDS && !agreement.order.is_closed();
+            let others = || Wanted::Beats(view.voters().difference(view.authors(round)));
+            if is_short && (round <= frontier || quiet_at.is_some()) {
+                let due_at = if is_passed { reached_at + timing.quiet() } else { quiet_at.unwrap_or(overdue_at) };
+                survey.need(round, (Why::Short, others()), MemberSet::new(), due_at);
+            } else if is_undecided && round + 1 == frontier && (round - open) % 2 == 1 {
+                let due_at = quiet_at.unwrap_or_default().max(reached_at + timing.quiet());
+                survey.need(round, (Why::Undecided, others()), MemberSet::new(), due_at);
             }
-            if held.is_comparing && candidates.iter().any(Candidate::cites_fork) {
-                continue;
+            let lacks_list = round + 2 == frontier && view.lists(round).next().is_none();
+            if lacks_list {
+                survey.need(round, (Why::NoList, Wanted::AnyList), MemberSet::new(), reached_at + timing.quiet());
+            } else if round + 2 == frontier && is_stuck {
+                survey.first_list(round, reached_at + timing.quiet());
             }
-            let (mut holders, mut fault) = (signers.clone(), Fault::Missing);
-            let (mut answered, mut is_misread) = (MemberSet::new(), false);
-            for candidate in candidates {
-                holders.insert(candidate.from);
-                is_misread |= candidate.obstacle() == Some(&Unfit::Misread);
-                match candidate.obstacle() {
-                    Some(Unfit::NeedsParents) => {
-                        let lacking = candidate.draft.body.cites.difference(dag.authors(round - 1));
-                        cited = cited.union(&lacking);
-                        from_above.parents.push((lacking, signers.clone()));
-                        // Once the floor has risen to it, it needs its digest, and so another answer.
-                        let is_final = candidate.was_asked && round > dag.floor();
-                        answered.extend(is_final.then_some(candidate.from));
-                        fault = Fault::Waiting;
-                    }
-                    Some(Unfit::NeedsVariants(variants)) => {
-                        cited.extend(variants.iter().map(|&(author, _)| author));
-                        let named = named.entry((candidate.from, candidate.was_asked)).or_default();
-                        for &(author, hash) in variants {
-                            if named.len() < BRANCHES_PER_SENDER_MAX && named.insert((author, hash))
-                            {
-                                from_above.branches.push((author, hash, candidate.from));
-                            }
-                        }
-                        fault = Fault::Waiting;
-                    }
-                    Some(Unfit::NeedsBranches(authors)) => {
-                        cited = cited.union(authors);
-                        from_above.forked.entry(candidate.from).or_default().extend(authors.iter());
-                        fault = Fault::Waiting;
-                    }
-                    Some(Unfit::Misread) if matches!(fault, Fault::Missing | Fault::Misread) => {
-                        let is_printed = !candidate.draft.hint.prints.is_empty();
-                        fault = if is_printed { Fault::Misprinted } else { Fault::Misread };
-                    }
-                    _ => {}
+            let is_wanting = is_undecided || is_short && (round <= frontier || quiet_at.is_some());
+            survey.round(round, inbox, (is_wanting, is_stuck));
+            is_passed |= has_honest_member(inbox.sums.signatures.authors(), view);
+        }
+        survey.sponsored.inspect(|&height| self.stir(height));
+        survey.needs
+    }
+}
+
+impl Survey<'_> {
+    fn need(&mut self, round: Round, (why, wanted): (Why, Wanted), holders: MemberSet, due_at: Duration) {
+        if wanted != Wanted::Beats(MemberSet::new()) {
+            self.needs.push(Need { height: self.view.at(round), why, wanted, holders, due_at });
+        }
+    }
+
+    fn press(&mut self, event: (Round, Place, Hash), sponsors: &MemberSet, holders: &MemberSet) {
+        let it = self.pressing.entry(event).or_default();
+        *it = Pressing { sponsors: it.sponsors.union(sponsors), holders: it.holders.union(holders) };
+    }
+
+    /// Stuck members must all come to cite it.
+    fn first_list(&mut self, round: Round, due_at: Duration) {
+        let view = self.view;
+        let first = view.listers(round).find(|&it| !view.forkers().contains(it));
+        if let Some(author) = first.filter(|&it| view.lists(round).all(|list| list.author != it)) {
+            let place = Place::List(author);
+            self.need(round, (Why::Event(place, None), Wanted::Event(place, None)), MemberSet::new(), due_at);
+        }
+    }
+
+    /// A round `is_wanting` if it has a use for any beat.
+    fn round(&mut self, round: Round, inbox: &mut Inbox, (is_wanting, is_stuck): (bool, bool)) {
+        while let Some(entry) = self.pressing.last_entry().filter(|it| it.key().0 >= round) {
+            let ((_, place, hash), Pressing { sponsors, holders }) = entry.remove_entry();
+            match inbox.solos.waiting.get_mut(&(place, hash)) {
+                Some(waiting) if sponsors.is_subset(&waiting.sponsors) => {}
+                Some(waiting) => {
+                    waiting.sponsors = waiting.sponsors.union(&sponsors);
+                    self.sponsored = Some(self.view.at(round));
+                }
+                None if place.is_in(self.view, round, hash) => {}
+                None => {
+                    let need = (Why::Event(place, Some(hash)), Wanted::Event(place, Some(hash)));
+                    self.need(round, need, holders, Duration::ZERO);
                 }
             }
-            let signers = signers.clone();
-            needs.bodies.push(Body { hash, signers, holders, answered, fault, is_misread });
         }
-        if needs.sought.is_some()
-            || !needs.parents.is_empty()
-            || !needs.branches.is_empty()
-            || !needs.forked.is_empty()
-            || !needs.bodies.is_empty()
-        {
-            all.insert(round, needs);
-        }
+        let listed = self.solos(round, inbox, is_stuck);
+        self.sums(round, &inbox.sums, (is_wanting, &listed), &inbox.solos.named());
     }
-    all
-}
 
-fn sought(round: Round, held: &Holdings, around: &Surroundings) -> Option<(MemberSet, Reason)> {
-    let (dag, timing) = (held.dag, around.timing);
-    let (height, frontier) = (dag.at(round), dag.frontier());
-    let next_epoch = Height { epoch: height.epoch + 1, round: 0 };
-    if held.stalled_for.is_some() && round <= frontier && !around.holders(next_epoch).is_empty() {
-        return Some((dag.voters().difference(held.shunned), Reason::EpochEnded));
+    /// Gives the members whose beats are needed by lists that are themselves needed.
+    fn solos(&mut self, round: Round, Inbox { sums, solos }: &Inbox, is_stuck: bool) -> MemberSet {
+        let (mut listed, mut absent, mut listers) = (MemberSet::new(), MemberSet::new(), MemberSet::new());
+        let mut absent_at = Duration::MAX;
+        let is_fresh = round + 2 >= self.view.frontier();
+        let wants_list = is_fresh && (is_stuck || self.view.lists(round).next().is_none());
+        for (&(place, hash), waiting) in &solos.waiting {
+            if !is_fresh && waiting.sponsors.is_empty() {
+                continue;
+            }
+            let mut sponsors = waiting.sponsors.clone();
+            sponsors.insert(place.author());
+            let (holders, due_at) = (waiting.holders.union(&sponsors), waiting.since + self.timing.hold());
+            let is_pressing = wants_list || !waiting.sponsors.is_empty();
+            match &waiting.unfit {
+                None => {
+                    let need = (Why::Event(place, Some(hash)), Wanted::Event(place, Some(hash)));
+                    self.need(round, need, holders, due_at);
+                }
+                Some(Unfit::NeedsList(below, list)) => {
+                    self.press((*below, Place::List(list.author), list.hash), &sponsors, &holders);
+                }
+                Some(Unfit::NeedsBeats(members)) => {
+                    if is_pressing {
+                        listed = listed.union(members);
+                    }
+                    if is_pressing || !members.is_subset(&sums.claimed) {
+                        (absent, listers) = (absent.union(members), listers.union(&holders));
+                        absent_at = absent_at.min(due_at);
+                    }
+                }
+                Some(Unfit::NeedsSpelling) => {
+                    let list = Citation { author: place.author(), hash };
+                    self.need(round, (Why::Spelling(hash), Wanted::Spelling(list)), holders, Duration::ZERO);
+                }
+                Some(Unfit::NeedsBranches(parents)) => {
+                    self.need(round, (Why::Branches(hash), Wanted::Branches(parents.clone())), holders, due_at);
+                }
+                Some(_) => {}
+            }
+        }
+        self.need(round, (Why::Listed, Wanted::Beats(absent)), listers, absent_at);
+        listed
     }
-    if height < held.live.min(dag.at(frontier)) {
-        return None;
+
+    fn sums(&mut self, round: Round, sums: &Sums, (is_wanting, listed): (bool, &MemberSet), named: &[&Parents]) {
+        let view = self.view;
+        let is_needed = |signers: &MemberSet| {
+            signers.overlap(listed) > 0 || is_wanting && !signers.is_subset(view.authors(round))
+        };
+        for (hash, untaken) in &sums.untaken {
+            let Some(Unfit::NeedsList(below, list)) = untaken.unfit else { continue };
+            let (signers, place) = (sums.signatures.signers_of(hash), Place::List(list.author));
+            let holders = untaken.holders.union(signers);
+            let is_named = named.iter().any(|parents| !named_under(parents, hash).is_empty());
+            if is_named || is_needed(signers) || has_honest_member(signers, view) {
+                self.press((below, place, list.hash), signers, &holders);
+            } else if !view.forkers().contains(list.author) && view.lists(below).any(|it| it.author == list.author) {
+                let need = (Why::Idle(place, Some(list.hash)), Wanted::Event(place, Some(list.hash)));
+                self.need(below, need, holders, Duration::ZERO);
+            }
+        }
+        let mut lacking = BTreeMap::<Place, (MemberSet, bool)>::new();
+        let (mut differing, mut differers) = (MemberSet::new(), MemberSet::new());
+        for unread in &sums.unread {
+            let signers = unread.beats.signers();
+            for &place in &unread.lacks {
+                let (holders, is_pressing) = lacking.entry(place).or_default();
+                holders.insert(unread.source.peer);
+                *is_pressing |= is_needed(&signers);
+            }
+            if unread.lacks.is_empty() {
+                differing = differing.union(&signers);
+                differers.insert(unread.source.peer);
+            }
+        }
+        self.need(round, (Why::Differs, Wanted::Beats(differing.intersection(view.voters()))), differers, Duration::ZERO);
+        for (place, (holders, is_pressing)) in lacking {
+            let Some(below) = place.below(view.at(round)) else { continue };
+            // On the word of one, a liar could have every node ask around for what nobody signed.
+            let why = if is_pressing && holders.len() > 1 { Why::Event(place, None) } else { Why::Idle(place, None) };
+            self.need(below.round, (why, Wanted::Event(place, None)), holders, Duration::ZERO);
+        }
     }
-    let (inbox, unwanted) = (held.rounds.get(&height), held.unwanted(round));
-    let is_short = !inbox.is_some_and(|inbox| dag.is_quorum(&inbox.claimed.difference(&unwanted)));
-    if held.stalled_for.is_some() && (round == frontier || (is_short && round < frontier)) {
-        return Some((dag.voters().difference(&unwanted), Reason::Stalled));
-    }
-    if let Some(above) = held.rounds.get(&dag.at(round + 1)).filter(|it| it.burst.has_peaked()) {
-        return Some((
-            above.cited.intersection(dag.voters()).difference(held.shunned),
-            Reason::Cited,
-        ));
-    }
-    let burst = inbox.map(|inbox| inbox.burst).filter(|burst| burst.has_peaked());
-    let expected = dag.expected(round, held.me);
-    let is_quiet = |burst: Burst| burst.ends_at(timing.quiet(), timing) <= Some(held.now);
-    if round <= frontier
-        && (burst.is_some_and(is_quiet) || inbox.is_some_and(|it| it.is_over(&expected)))
-    {
-        return Some((expected, Reason::Late));
-    }
-    if around.is_lean {
-        // The next round as well, so that its want is standing by the time that it is made.
-        let is_coming = (frontier..=frontier + 1).contains(&round);
-        return is_coming.then(|| (dag.voters().difference(&unwanted), Reason::Unfed));
-    }
-    let below = held.rounds.get(&dag.at(round.checked_sub(1)?))?;
-    let lately = expected.union(&dag.expected(round - 1, held.me));
-    let unfed = held.unfed.intersection(&lately).difference(&below.pushed);
-    (height == held.live && round == frontier && !unfed.is_empty())
-        .then_some((unfed, Reason::Unfed))
 }

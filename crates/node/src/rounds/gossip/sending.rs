@@ -1,94 +1,83 @@
-//! What gossip sends: this node's own events, its lines' sums, notes, wants and answers.
+//! What gossip sends on a tick: this node's own events, its lines' sums, wants and answers.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::{Crypto, Height, MemberId, MemberSet, Sum, Weight, codec};
+use tidewatch_fleet::{CheckedSum, Height, MemberId, MemberSet, Sum, Weight, codec};
 use tidewatch_mesh::fetch::Peers;
-use tidewatch_mesh::{Class, Mesh};
-use tidewatch_order::{Dag, Hint, Reading};
+use tidewatch_mesh::{Class, Grid, Mesh};
+use tidewatch_order::lists::{Beat, View};
 
-use super::needs::Holdings;
+use super::asking::Question;
+use super::needs::Why;
+use super::parcels::{PUSHED_BYTES_MAX, abridge};
 use super::relay::{Haste, Summed};
-use super::slow_path::Stall;
-use super::{Admitted, Bundle, Draft, Gossip, Surroundings, Timing, is_report, response};
+use super::sums::{Source, Way};
+use super::{Admitted, Gossip, Surroundings, held};
 use crate::agreement::Agreement;
-use crate::agreement::payload::LIGHT_BYTES_MAX;
 use crate::pool::Pool;
-use crate::wire::{Message, Note, Post, Want, Wanted, presence};
-use crate::{DATAGRAM_BYTES_MAX, Lane, Payload, TICK};
+use crate::wire::{Message, Note, Parcel, Post, Solo, Want, Wanted};
+use crate::{DATAGRAM_BYTES_MAX, Events, Lane, Payload};
 
-/// A payload this small travels whole, so that reading it waits for nothing. It has room for a
-/// proposal with a passkey's signature, and still shares a datagram with the rest of its line.
-const WHOLE_BYTES_MAX: usize = 600;
 /// A fleet this small is linked all to all, and needs no second hop between platforms.
 pub(super) const DIRECT_MEMBERS_MAX: usize = 25;
-/// The neighbours that spread a remote member's sign of life. The thinnest link has no more.
-const SPONSORS: usize = 4;
-/// A longer sum is of a rough round, which has no link to spare and is late anyway.
-const ECHO_BYTES_MAX: usize = DATAGRAM_BYTES_MAX / 2;
 /// With less than one part in this many of all weight to spare, a few latecomers hold up a round.
-const SHORT_ONE_IN: Weight = 32;
-/// In a stall. Forkers' events cite other forks, and fetching them all is a stall by itself.
-const SHUNNED_FOR: Duration = Duration::from_secs(18);
+const SHORT_ONE_IN: Weight = 8;
+/// In a stall, after which the forkers' votes may be what it lacks.
+const SHUNNED_FOR: Duration = Duration::from_secs(6);
 /// An accusation of a third of 480 by their pairs. It goes at once, for the round in which it is
 /// carried waits for the last node to have it.
 const URGENT_BYTES_MAX: usize = 16 * 1024;
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 
 impl Gossip {
-    pub fn link(&mut self, peer: MemberId, dag: &Dag<Payload>) {
-        // A stalled fleet may be waiting for just this event, signed while there was no link.
-        let (height, me) = (dag.at(dag.frontier()), MemberSet::from_iter([self.me]));
-        let want = Want {
-            height,
-            wanted: Wanted::Authors(me),
-            known: MemberSet::new(),
-            is_thorough: false,
-            // Whoever pushes a sum answers for it.
-            is_wary: true,
-        };
-        let own =
-            self.rounds.get(&height).into_iter().flat_map(|it| response::responses(&want, dag, it));
-        self.outbox
-            .extend(own.map(|own| (MemberSet::from_iter([peer]), Message::Events(own.bundle))));
+    /// A stalled fleet may be waiting for just this node's beat, signed while there was no link.
+    pub fn link(&mut self, peer: MemberId, agreement: &Agreement) {
+        self.asking.hasten();
+        let Some(held) = held(agreement.frontier(), &self.rounds, agreement) else { return };
+        let mut sums = held.sums.signatures.sums().iter();
+        let own = sums.find(|sum| sum.signers().contains(self.me)).and_then(|own| held.pack(own));
+        self.outbox.extend(own.map(|own| (MemberSet::from_iter([peer]), Message::Beats(own))));
     }
 
-    pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
-        self.set_subscribed(peer, [false; 2]);
-        self.catch_up.unlink(peer, peers);
-        self.orphans.unlink(peer);
-        self.server.unlink(peer);
-        self.slow_path.unlink(peer);
-    }
-
-    /// The first hop of an event that this node has signed, flushed and admitted.
+    /// The first hop of events that this node has signed, flushed and restored.
     pub fn publish(
         &mut self,
         now: Duration,
-        (sum, reading): (Sum, &Reading<Payload>),
-        (dag, pool): (&Dag<Payload>, &Pool),
+        events: &Events,
+        (agreement, pool): (&Agreement, &Pool),
         around: &Surroundings,
     ) {
-        let hint = Hint { digest: None, ..dag.hint(reading, dag.forkers()) };
-        let is_light = codec::encoded_len(&reading.payload) <= WHOLE_BYTES_MAX;
-        let draft = Draft::mentioning(reading, hint, |proposal| {
-            let is_large = proposal.is_bulky() || proposal.is_outsize();
-            let has_spread = is_large || pool.has_spread(proposal.claimed_origin());
-            !is_light && pool.holds(proposal) && has_spread
-        });
-        let mut event = Bundle::single(sum, draft);
-        // So many copies would hold up the link for seconds. Whoever needs the body asks for it.
-        event.drafts.retain(|draft| draft.payload_bytes() <= LIGHT_BYTES_MAX);
-        let me = self.me;
-        for (relay, line) in self.relays_for(me, around.mesh.grid()) {
-            relay.gather((now, around.timing), me, &event, line);
+        let (view, grid) = (&agreement.view, around.mesh.grid());
+        let Some(held) = held(events.height, &self.rounds, agreement) else { return };
+        let lists = events.lists.iter().map(|(list, _)| Solo::List(list.clone()));
+        let solos = lists.chain(events.cargo.iter().cloned().map(Solo::Cargo));
+        let pack = |event: Solo| {
+            let mut parcel = abridge(event.clone(), pool);
+            if codec::encoded_len(&parcel) > PUSHED_BYTES_MAX {
+                parcel = Parcel::mentioning(event, |_| true);
+            }
+            if let Solo::List(list) = &parcel.event
+                && self.is_among_listers((held.round, self.me), 1, view)
+                && let [total] = &held.totals(&held.beats_of(&list.event.members))[..]
+                && codec::encoded_len(&(&parcel, total)) < DATAGRAM_BYTES_MAX
+            {
+                parcel.total = Some(total.clone());
+            }
+            parcel
+        };
+        let parcels = Vec::from_iter(solos.clone().map(pack));
+        let own = |sum: &Sum| held.pack(&CheckedSum::from_own_disk(sum.clone()));
+        let beats = Vec::from_iter(events.sums.iter().filter_map(own));
+        for parcel in parcels {
+            self.forward(&parcel, view, grid);
+            self.send_to_relays(Message::Parcel(Box::new(parcel)), view, around);
         }
-        if let Some(inbox) = self.rounds.get_mut(&event.height) {
-            inbox.pushed.insert(me);
+        self.send_to_guests(solos, pool);
+        for own in events.sums.iter().zip(&events.beats) {
+            self.gather(now, self.me, own, grid);
         }
-        self.send_to_relays(Message::Events(event), dag, around);
+        beats.into_iter().for_each(|own| self.send_to_relays(Message::Beats(own), view, around));
     }
 
     /// It follows the path of this node's events, and shares their packets.
@@ -96,17 +85,17 @@ impl Gossip {
         &mut self,
         now: Duration,
         attestation: Sum,
-        dag: &Dag<Payload>,
+        view: &View<Payload>,
         around: &Surroundings,
     ) {
         self.receive_attestations(now, self.me, attestation.clone(), around.mesh.grid());
-        self.send_to_relays(Message::Attestations(attestation), dag, around);
+        self.send_to_relays(Message::Attestations(attestation), view, around);
     }
 
     /// One line after the other, so that a thin uplink has reached everyone when it is half done.
-    fn send_to_relays(&mut self, message: Message, dag: &Dag<Payload>, around: &Surroundings) {
+    fn send_to_relays(&mut self, message: Message, view: &View<Payload>, around: &Surroundings) {
         let (grid, mut sent) = (around.mesh.grid(), MemberSet::new());
-        let mut is_short_of_relays = dag.roster().members.len() <= DIRECT_MEMBERS_MAX;
+        let mut is_short_of_relays = view.roster().members.len() <= DIRECT_MEMBERS_MAX;
         for line in grid.lines_of(self.me) {
             let willing = grid.relays(line).filter(|&relay| around.relays(relay) == Some(true));
             let willing: MemberSet = willing.collect();
@@ -119,117 +108,47 @@ impl Gossip {
         }
     }
 
-    /// A note takes the same two hops as an event. Offers make up for what that misses.
-    pub fn spread_note(&mut self, from: MemberId, note: Note, mesh: &Mesh) {
-        // Hundreds of words come at once, and a large note takes long enough by one path.
-        let is_large = codec::encoded_len(&note) > DATAGRAM_BYTES_MAX;
-        let paths = if is_large || matches!(note, Note::Word(_)) { 1 } else { 2 };
-        self.spread((note.id().author(), from), paths, Message::Note(note), mesh);
-    }
-
-    /// Whether a sign of life from this node would find too few of its relays.
-    pub fn is_remote(&self, mesh: &Mesh) -> bool {
-        let grid = mesh.grid();
-        let relays: MemberSet = grid.lines_of(self.me).flat_map(|line| grid.relays(line)).collect();
-        relays.overlap(mesh.responsive()) * 4 < relays.len() * 3
-    }
-
-    /// A remote member's takes a hop more: a few of its neighbours each send it along their own row.
-    pub fn spread_sign(&mut self, from: MemberId, sign: presence::Sign, mesh: &Mesh) {
-        let (author, is_remote) = (sign.body.author, sign.body.is_remote);
-        let (grid, message) = (mesh.grid(), Message::Presence(presence::Message::Sign(sign)));
-        if !is_remote {
-            return self.spread((author, from), 2, message, mesh);
-        }
-        let mut peers = MemberSet::new();
-        if author == self.me {
-            let mut neighbours = Vec::from_iter(mesh.responsive().iter());
-            neighbours.sort_by_key(|&peer| !grid.is_relay(peer));
-            peers.extend(neighbours.into_iter().take(SPONSORS));
-        } else if let Some((relay, row)) = self.relays.iter().zip(grid.lines_of(self.me)).next() {
-            if from == author {
-                peers.extend(grid.relays(row));
-            }
-            if from == author || grid.members(row).contains(from) {
-                peers.extend(relay.subscribers.iter());
-            }
-            peers.remove(author);
-        }
-        self.outbox.push((peers, message));
-    }
-
-    fn spread(
-        &mut self,
-        (author, from): (MemberId, MemberId),
-        paths: usize,
-        message: Message,
-        mesh: &Mesh,
-    ) {
-        let (mut peers, grid) = (MemberSet::new(), mesh.grid());
-        if author == self.me {
-            peers.extend(grid.lines_of(self.me).take(paths).flat_map(|line| grid.relays(line)));
-            let is_unsure = peers.overlap(mesh.responsive()) * 2 < peers.len();
-            if is_unsure || mesh.neighbours().len() < DIRECT_MEMBERS_MAX {
-                peers = mesh.neighbours().clone();
-            }
-        } else if from == author {
-            let lines = self.relays.iter().zip(grid.lines_of(self.me)).take(paths);
-            let shared = lines.filter(|&(_, line)| grid.members(line).contains(author));
-            peers.extend(shared.flat_map(|(relay, _)| relay.subscribers.iter()));
-            peers.remove(author);
-        }
-        self.outbox.push((peers, message));
+    /// Says whether a member's own beat will be in the sum of one of this node's lines.
+    pub(super) fn gather(&mut self, now: Duration, author: MemberId, beat: (&Sum, &Beat), grid: &Grid) -> bool {
+        let relays = self.relays_for(author, grid);
+        relays.fold(false, |is_in, (relay, line)| relay.gather(now, author, beat, line) | is_in)
     }
 
     /// The second hop.
-    pub(super) fn relay(
-        &mut self,
-        now: Duration,
-        timing: Timing,
-        (crypto, dag): (&Crypto, &Dag<Payload>),
-        news: &mut Admitted,
-    ) {
-        let haste = self.haste(dag);
+    pub(super) fn relay(&mut self, now: Duration, agreement: &Agreement, news: &mut Admitted) {
+        let (Agreement { crypto, view, .. }, is_stuck) = (agreement, self.is_stuck(agreement));
+        let roster = view.roster();
+        let signing = self.claimed(view.at(view.frontier().saturating_sub(2))).difference(view.forkers());
+        let spare = roster.weight_of(&signing.intersection(view.voters())).saturating_sub(roster.quorum());
+        let haste = |height: Height| match height >= agreement.frontier() {
+            _ if is_stuck => Haste::Full,
+            true if spare * SHORT_ONE_IN < roster.total_weight() => Haste::Full,
+            true => Haste::Some,
+            false => Haste::None,
+        };
+        // A newcomer's signature on the epoch before it would spoil this relay's sum.
+        let may_attest = |id, at: Height| {
+            at.epoch > roster.epoch || agreement.view_of(at.epoch).is_some_and(|it| it.roster().get(id).is_some())
+        };
         for line in 0..self.relays.len() {
             let relay = &mut self.relays[line];
-            relay.haste = haste;
-            let Summed { events, terms, attestations, forgers } =
-                relay.sum(now, (self.live, timing), crypto, dag.roster());
-            let (subscribers, members) = (relay.subscribers.clone(), relay.line.clone());
-            terms.iter().for_each(|(author, own)| self.forks.keep(*author, own));
-            for (sum, drafts) in events {
-                let inbox = self.rounds.entry(sum.height).or_default();
-                if is_report(&sum, &members, dag) {
-                    inbox.reported[line] = inbox.reported[line].union(&members);
-                }
-                let bundle = Bundle { height: sum.height, sums: vec![Sum::clone(&sum)], drafts };
-                // A check since they came may have dropped them, as signed by nobody.
-                bundle.drafts.iter().for_each(|it| inbox.add_draft(self.me, it.clone()));
-                inbox.add_checked(sum, news);
-                if bundle.height >= self.live && codec::encoded_len(&bundle) <= ECHO_BYTES_MAX {
-                    self.echoes.push((now, subscribers.clone(), bundle.clone()));
-                }
-                let pieces = bundle.split().into_iter();
-                self.outbox.extend(pieces.map(|it| (subscribers.clone(), Message::Events(it))));
+            relay.keep_attestations(may_attest);
+            let Summed { beats, terms, attestations, forgers } = relay.sum((now, self.timing), haste, crypto, roster);
+            let subscribers = relay.subscribers.clone();
+            news.relayed.extend(terms);
+            for (sum, bodies) in beats {
+                let sums = &mut self.rounds.entry(sum.height).or_default().sums;
+                sums.claim(now, &sum.signers(), view);
+                sums.add_checked(sum.clone(), news);
+                sums.add_bodies(self.me, &bodies);
+                self.stir(sum.height);
+                let beats = held(sum.height, &self.rounds, agreement).and_then(|held| held.pack(&sum));
+                self.outbox.extend(beats.map(|beats| (subscribers.clone(), Message::Beats(beats))));
             }
             for sum in attestations {
                 self.outbox.push((subscribers.clone(), Message::Attestations(Sum::clone(&sum))));
             }
-            forgers.iter().for_each(|forger| self.catch_forger(now, forger, true));
-        }
-    }
-
-    fn haste(&self, dag: &Dag<Payload>) -> Haste {
-        let roster = dag.roster();
-        let signing = dag.authors(dag.last_whole_round()).difference(dag.forkers());
-        let spare = roster.weight_of(&signing).saturating_sub(roster.quorum());
-        let has_quorum = self.rounds.get(&self.live).is_some_and(|it| it.tail.has_peaked());
-        if spare * SHORT_ONE_IN < roster.total_weight() {
-            Haste::Full
-        } else if has_quorum && !self.is_idle {
-            Haste::None
-        } else {
-            Haste::Some
+            forgers.iter().for_each(|peer| self.catch_forger(now, Source { peer, way: Way::Own }));
         }
     }
 
@@ -274,129 +193,91 @@ impl Gossip {
     /// Sends what is due, most pressing first. Gives the peers that were pushed to.
     pub fn send(
         &mut self,
-        agreement: &Agreement,
+        (agreement, pool): (&Agreement, &Pool),
         around: &Surroundings,
         peers: &mut Peers,
         rng: &mut impl Rng,
         post: &mut Post,
     ) -> MemberSet {
-        let (now, dag) = (post.now.uptime, &agreement.dag);
+        let (now, view) = (post.now.uptime, &agreement.view);
         self.is_behind = around.is_behind;
-        self.is_idle = around.period > around.timing.answer() * 2;
-        // A tick later, and so in a packet of its own.
-        for (_, peers, bundle) in self.echoes.extract_if(.., |(at, ..)| now >= *at + TICK / 2) {
-            let peers = peers.iter().filter(|&peer| around.has_room_for_echoes(peer));
-            self.outbox.push((peers.collect(), Message::Events(bundle)));
-        }
+        self.pass_on(now, (view, pool), around);
         let sent = self.flush(around, rng, post);
-        let (frontier, grid) = (agreement.frontier(), around.mesh.grid());
-        if frontier != self.reached.0 {
-            self.took = (now - self.reached.1).min(around.timing.answer() * 3);
-            let bodies = dag.bodies(frontier.round.saturating_sub(1));
-            let citations = HashSet::<_>::from_iter(bodies.map(|body| &body.cites)).len();
-            self.patience.learn(citations, dag.roster().members.len());
-            self.reached = (frontier, now);
-            if let Some(round) = frontier.round.checked_sub(2).filter(|_| !around.is_behind) {
-                let signers = dag.authors(round).difference(dag.forkers());
-                self.feeds.judge(now, (dag.at(round), &signers), grid);
-                self.orphans.offer(self.me, agreement, &mut self.rounds, around, rng, post);
-            }
-        }
-        let is_comparing = self.is_comparing(now, frontier.round);
-        if is_comparing {
-            self.compared_at = now;
-        }
-        let due_at = self.reached.1.max(self.compared_at)
-            + around.period.max(self.took)
-            + around.timing.answer();
+        let due_at = self.reached.1 + around.period.max(self.took) + around.timing.answer();
         let stalled_for = now.checked_sub(due_at);
-        let is_needed = !dag.can_spare_forkers() || stalled_for > Some(SHUNNED_FOR);
-        self.shunned = if is_needed { MemberSet::new() } else { dag.forkers().clone() };
-        self.compare_forks(dag, around, rng, post);
-        if now >= self.review_at {
-            self.review_at = now + REVIEW_EVERY;
-            self.forgers.forgive(now);
-            self.review_feeds(now, dag, around, rng);
-        }
+        self.review_forkers(stalled_for, view);
+        self.review_feeds(now, view, around, rng);
+        self.seek_host(stalled_for.is_some(), around, rng, post);
         if !around.following {
-            let below = dag.at(frontier.round.saturating_sub(1));
-            let unfed = &self.feeds.unfed(self.me, below, dag.voters().clone(), grid);
-            let held = Holdings {
-                me: self.me,
-                now,
-                dag,
-                rounds: &self.rounds,
-                live: self.live,
-                unfed,
-                stalled_for,
-                shunned: &self.shunned,
-                is_comparing: is_comparing || self.forks.is_comparing(now, frontier.round),
-            };
-            for (peer, height, authors) in self.catch_up.ask(&held, around, peers, rng) {
-                let want = self.repair.want(peer, (height, Wanted::Round(authors)), false, &held);
-                post.send(peer, Lane::Control, &Message::Want(want));
+            for (peer, height) in self.catch_up.ask(now, (view, &self.rounds), around, peers, rng) {
+                post.send(peer, Lane::Control, &Message::Want(Want { height, wanted: Wanted::Round }));
             }
-            // On the word of a few, a liar could hold off repair by saying nothing.
-            // Neighbours keep rounds that a jump would throw away, and those would hold it up.
-            let will_jump = around.is_jumping || around.suppliers(frontier).is_empty();
-            let jumped_over = will_jump.then(Height::default);
-            let fetched_from = jumped_over.or(self.catch_up.lowest());
-            let fetched_from = fetched_from.filter(|_| around.is_behind);
-            for (peer, want) in self.repair.wants(&held, fetched_from, around, rng) {
-                post.send(peer, Lane::Express, &Message::Want(want));
-            }
+            self.ask(stalled_for, agreement, around, rng, post);
         }
-        let stall = Stall {
-            lasted: stalled_for.filter(|_| !around.following && !around.is_jumping),
-            neighbours: around.mesh.responsive(),
-            down_bits_s: post.budget.capacity().down_bits_s,
-        };
-        if let Some((peer, question)) = self.slow_path.ask((now, self.me), dag, stall) {
-            post.send(peer, Lane::Control, &question);
-        }
-        // First, so that wants which lead nowhere can't use up the asker's allowance.
-        self.slow_path.answer(agreement, &self.rounds, post);
-        let stands_for = around.period + around.timing.answer() * 2;
-        self.server.serve(agreement, &self.rounds, stands_for, post);
-        self.orphans.ask(self.rounds.keys().next().copied(), post);
-        self.orphans.answer(&self.rounds, post);
+        self.server.serve(agreement, &self.rounds, around.timing.answer() * 2, post);
         sent
     }
 
-    fn compare_forks(
+    fn ask(
         &mut self,
-        dag: &Dag<Payload>,
+        stalled_for: Option<Duration>,
+        agreement: &Agreement,
         around: &Surroundings,
         rng: &mut impl Rng,
         post: &mut Post,
     ) {
-        let peers = around.mesh.neighbours().difference(dag.forkers());
-        let epoch = dag.roster().epoch;
-        for news in self.forks.take_news() {
-            let listeners = Vec::from_iter(around.listeners().intersection(&peers).iter());
-            post.send_to_all(&listeners, Lane::Control, &Message::Forks(epoch, news));
+        let mut needs = self.needs(agreement, around);
+        // Neighbours keep rounds that a jump would throw away, and those would hold it up.
+        let will_jump = || around.is_jumping || around.suppliers(agreement.frontier()).is_empty();
+        // But on their word alone, liars could hold off all asking by saying nothing.
+        if around.is_behind && stalled_for < Some(around.timing.answer() * 8) {
+            let fetched_from = will_jump().then(Height::default).or(self.catch_up.lowest());
+            needs.retain(|need| fetched_from.is_none_or(|from| need.height < from));
         }
-        for (peer, want) in self.forks.ask((post.now.uptime, around.timing), &peers, rng) {
-            post.send(peer, Lane::Control, &Message::Forks(epoch, want));
+        if !post.has_room(Class::Decisions) {
+            return;
         }
-        for (peer, answer) in self.forks.answer(|peer| post.may_answer(peer, Class::Decisions)) {
-            post.answer(peer, Lane::Control, &Message::Forks(epoch, answer));
+        let at = (post.now.uptime, agreement.oldest());
+        for Question { need, peers, is_first } in self.asking.questions(at, needs, around, rng) {
+            // In a torn grid they are short too, and this saves them the asking.
+            let is_swap = is_first && need.why == Why::Short && need.height == agreement.frontier();
+            let held = held(need.height, &self.rounds, agreement).filter(|_| is_swap && !around.is_narrow);
+            for total in held.iter().flat_map(|it| it.totals(&it.beats_of(it.view.voters()))) {
+                if codec::encoded_len(&total) < DATAGRAM_BYTES_MAX {
+                    post.send_to_all(&peers, Lane::Express, &Message::Beats(total));
+                }
+            }
+            let want = Want { height: need.height, wanted: need.wanted };
+            post.send_to_all(&peers, Lane::Express, &Message::Want(want));
         }
     }
 
-    fn review_feeds(
-        &mut self,
-        now: Duration,
-        dag: &Dag<Payload>,
-        around: &Surroundings,
-        rng: &mut impl Rng,
-    ) {
+    fn review_forkers(&mut self, stalled_for: Option<Duration>, view: &View<Payload>) {
+        let last = view.frontier().saturating_sub(1);
+        let heard = self.claimed(view.at(last)).union(view.authors(last.saturating_sub(1)));
+        let is_needed = !view.is_quorum(&heard.difference(view.forkers())) || stalled_for > Some(SHUNNED_FOR);
+        self.shunned = if is_needed { MemberSet::new() } else { view.forkers().clone() };
+    }
+
+    fn review_feeds(&mut self, now: Duration, view: &View<Payload>, around: &Surroundings, rng: &mut impl Rng) {
+        let frontier = view.at(view.frontier());
+        if std::mem::replace(&mut self.judged, frontier) != frontier
+            && let Some(round) = frontier.round.checked_sub(2).filter(|_| !around.is_behind)
+        {
+            let signers = view.authors(round).difference(view.forkers());
+            self.feeds.judge(now, (view.at(round), &signers), around.mesh.grid());
+        }
+        if now < self.review_at {
+            return;
+        }
+        self.review_at = now + REVIEW_EVERY;
+        self.forgers.forgive(now);
         if around.is_lean || around.following {
             return self.feeds.clear();
         }
-        let mut recent = self.rounds.range(..=dag.at(dag.frontier())).rev().take(2);
-        let latest = recent.find(|(_, inbox)| inbox.burst.has_peaked());
-        let signing = latest.map(|(_, inbox)| inbox.claimed.difference(dag.forkers()));
+        let recent = self.rounds.range(..=frontier).rev().take(3).map(|(_, inbox)| &inbox.sums);
+        let mut over = recent.filter(|it| it.burst.ends_at(around.timing.quiet(), around.timing).is_some_and(|at| now >= at));
+        let signing = over.next().map(|sums| sums.claimed.difference(view.forkers()));
         let signing = signing.unwrap_or_default().intersection(&around.mesh.reachable());
         self.feeds.review((now, self.me), &signing, around, rng);
     }

@@ -58,8 +58,14 @@ impl Surroundings<'_> {
         self.mesh.capacity(peer).is_some_and(|capacity| capacity.least_bits_s() < RELAY_BITS_S)
     }
 
-    pub(super) fn has_room_for_echoes(&self, peer: MemberId) -> bool {
-        self.mesh.capacity(peer).is_some_and(|capacity| capacity.down_bits_s >= RELAY_BITS_S)
+    /// In each of this node's lines, the next partner that is listening.
+    pub(super) fn heirs(&self, me: MemberId) -> MemberSet {
+        let (grid, live) = (self.mesh.grid(), self.listeners().intersection(self.mesh.responsive()));
+        let next = |line| {
+            let partners = grid.members(line).intersection(&live);
+            partners.iter().find(|&it| it > me).or(partners.iter().next())
+        };
+        grid.lines_of(me).filter_map(next).collect()
     }
 
     /// Whether a member says that it relays, if it is a neighbour and has been heard lately.
@@ -70,7 +76,7 @@ impl Surroundings<'_> {
     }
 
     /// The neighbours that have a use for pushes.
-    pub(super) fn listeners(&self) -> MemberSet {
+    pub fn listeners(&self) -> MemberSet {
         let is_lean =
             |peer: &MemberId| self.neighbours.summary(*peer).is_some_and(|it| it.following);
         self.neighbours.members().iter().filter(|peer| !is_lean(peer)).collect()

@@ -1,0 +1,151 @@
+//! What a want is answered with. All of it is in the view, so whatever it rests on can be had here too.
+
+use std::collections::BTreeSet;
+
+use tidewatch_fleet::{CheckedSum, Crypto, MemberSet, Round, codec};
+use tidewatch_order::lists::{Checked, List, Parents, Role, Signed, View};
+
+use super::receiving::SUMS_MAX;
+use super::sums::Sums;
+use crate::rounds::message::{Beats, Place, Wanted};
+use crate::{Events, MESSAGE_BYTES_MAX, Payload};
+
+/// An answer ends with the first event that takes it past this. The rest is asked for again.
+const ANSWER_BYTES: usize = MESSAGE_BYTES_MAX / 8;
+/// Of the lists of a round that no beat cites yet.
+const UNCITED_LISTS_MAX: usize = 3;
+
+/// One round, as this node holds it.
+#[derive(Clone, Copy)]
+pub(super) struct Held<'a> {
+    pub round: Round,
+    pub view: &'a View<Payload>,
+    pub sums: &'a Sums,
+    pub crypto: &'a Crypto,
+}
+
+impl Held<'_> {
+    pub fn answer(&self, wanted: &Wanted) -> Events {
+        let (view, round) = (self.view, self.round);
+        let mut answer = Answer { held: self, events: Events::at(view.at(round)), room: ANSWER_BYTES };
+        match wanted {
+            Wanted::Beats(authors) => answer.add_beats(&self.beats_of(authors)),
+            Wanted::Branches(parents) => answer.add_beats(parents),
+            Wanted::Event(place, hash) => answer.add_event(*place, |it| hash.is_none_or(|hash| hash == it)),
+            Wanted::Spelling(list) => {
+                if let Some((list, parents)) = view.list(round, *list) {
+                    answer.events.lists.push((list.signed().clone(), Some(parents.clone())));
+                    answer.add_beats(parents);
+                }
+            }
+            Wanted::AnyList => self.best_lists().take(1).for_each(|list| answer.add_list(list)),
+            Wanted::Round => answer.add_round(),
+            Wanted::Hosting => {}
+        }
+        answer.events
+    }
+
+    /// One beat of each of `authors` that has one here.
+    pub fn beats_of(&self, authors: &MemberSet) -> Parents {
+        let mut left = authors.clone();
+        let beats = self.view.beats(self.round).map(|(hash, _, signers)| {
+            let signers = signers.intersection(&left);
+            left = left.difference(&signers);
+            (hash, signers)
+        });
+        Parents(beats.filter(|(_, signers)| !signers.is_empty()).collect())
+    }
+
+    /// Sums that list `beats`, to be pushed.
+    pub fn totals(&self, beats: &Parents) -> Vec<Beats> {
+        self.sums.proofs(beats, self.crypto).iter().filter_map(|sum| self.pack(sum)).collect()
+    }
+
+    /// An event is named by its author alone if this node can serve it, and knows of no other variant.
+    pub fn pack(&self, sum: &CheckedSum) -> Option<Beats> {
+        let is_known = |place: Place, hash| {
+            !self.view.forkers().contains(place.author())
+                && place.below(sum.height).is_some_and(|it| place.is_in(self.view, it.round, hash))
+        };
+        Beats::pack(sum, |hash| self.sums.body(hash), is_known)
+    }
+
+    /// With its spelling if it names a forker.
+    pub fn spell(&self, list: &Checked<List<Payload>>) -> (Signed<List<Payload>>, Option<Parents>) {
+        let names_forker = list.members.overlap(self.sums.signatures.forkers()) > 0;
+        let listed = self.view.list(self.round, list.citation()).filter(|_| names_forker);
+        (list.signed().clone(), listed.map(|(_, parents)| parents.clone()))
+    }
+
+    fn best_lists(&self) -> impl Iterator<Item = &Checked<List<Payload>>> {
+        let (view, round) = (self.view, self.round);
+        let ranked = view.listers(round).filter_map(move |due| view.lists(round).find(|it| it.author == due));
+        ranked.take(MemberSet::from_iter(view.lists(round).map(|it| it.author)).len())
+    }
+}
+
+struct Answer<'a> {
+    held: &'a Held<'a>,
+    events: Events,
+    room: usize,
+}
+
+impl Answer<'_> {
+    fn spend(&mut self, bytes: usize) -> bool {
+        let had_room = self.room > 0;
+        self.room = self.room.saturating_sub(bytes);
+        had_room
+    }
+
+    /// Every body that the sums list goes with them, or the asker could not pass them on.
+    fn add_beats(&mut self, beats: &Parents) {
+        let (Held { sums, crypto, .. }, mut given) = (*self.held, BTreeSet::new());
+        for sum in sums.proofs(beats, crypto).into_iter().take(SUMS_MAX) {
+            if given.len() + sum.parts.len() > 2 * Events::BEATS_MAX || !self.spend(codec::encoded_len(&sum)) {
+                break;
+            }
+            let hashes = sum.parts.iter().map(|(hash, _)| hash).filter(|&&hash| given.insert(hash));
+            self.events.beats.extend(hashes.filter_map(|hash| sums.body(hash)).cloned());
+            self.events.sums.push(sum.into_inner());
+        }
+    }
+
+    fn add_list(&mut self, list: &Checked<List<Payload>>) {
+        let list = self.held.spell(list);
+        if self.spend(codec::encoded_len(&list)) {
+            self.events.lists.push(list);
+        }
+    }
+
+    fn add_event(&mut self, place: Place, is_wanted: impl Fn(tidewatch_fleet::Hash) -> bool) {
+        let Held { view, round, .. } = *self.held;
+        let mut lists = view.lists(round).filter(|it| Place::List(it.author) == place);
+        lists.find(|it| is_wanted(it.hash())).inspect(|list| self.add_list(list));
+        let mut cargo = view.all_cargo(round).filter(|it| Place::of(it.slot) == place);
+        if let Some(cargo) = cargo.find(|it| is_wanted(it.hash()))
+            && self.spend(codec::encoded_len(cargo.signed()))
+        {
+            self.events.cargo.push(cargo.signed().clone());
+        }
+    }
+
+    /// Its beats, the lists that are cited, and the cargo that may win.
+    fn add_round(&mut self) {
+        let (held @ Held { view, .. }, round) = (self.held, self.held.round);
+        self.add_beats(&held.beats_of(view.voters()));
+        let cited = view.beats(round + 2).filter_map(|(_, beat, _)| beat.list);
+        let above = (round + 1..round + 5).flat_map(|above| view.all_cargo(above));
+        let mut lists = BTreeSet::from_iter(cited.chain(above.filter(|it| it.list_round == round).map(|it| it.list)));
+        if !view.has_quorum(round + 2) {
+            lists.extend(held.best_lists().take(UNCITED_LISTS_MAX).map(Checked::citation));
+        }
+        lists.into_iter().filter_map(|it| view.list(round, it)).for_each(|(list, _)| self.add_list(list));
+        let mut cargo = Vec::from_iter(view.all_cargo(round).map(|it| (it.slot, it.hash())));
+        cargo.retain(|cargo| {
+            let others = view.beats(round + 1).filter(|(_, beat, _)| !beat.cargo.contains(cargo));
+            !view.is_quorum(&others.fold(MemberSet::new(), |all, (.., signers)| all.union(signers)))
+        });
+        cargo.sort_by_key(|(slot, _)| slot.role == Role::Bid);
+        cargo.into_iter().for_each(|(slot, hash)| self.add_event(Place::of(slot), |it| it == hash));
+    }
+}

@@ -1,0 +1,132 @@
+//! Whom to ask for what this node [needs](super::needs), and how often.
+//!
+//! It first asks those who should have a thing. That rests on what nobody signed, so it then asks the
+//! other neighbours too, whatever they have claimed. Asking slows as a need lasts, since a stall may
+//! go on for days on a thin link.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tidewatch_fleet::{Height, MemberId, MemberSet};
+
+use super::Surroundings;
+use super::needs::{Need, Why};
+
+/// A member that is short swaps totals with so many. In a torn grid they are short too, of other lines.
+const SWAP_PARTNERS: usize = 6;
+/// For anything else, since one of them may be lying or lose the packet.
+const ASKED_AT_ONCE: usize = 2;
+/// The wait between askings doubles after each so many.
+const ASKS_PER_DOUBLING: u32 = 3;
+const WAIT_MAX: Duration = Duration::from_secs(12);
+/// Liars can make hundreds of needs, and the link must still carry the round.
+const WANTS_PER_TICK_MAX: usize = 24;
+/// An answer is taken for so long, which allows for the slowest link.
+const ANSWER_WAIT: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Asking {
+    asked: BTreeMap<(Height, Why), Asked>,
+    /// How many answers each neighbour may still send for a round, and until when.
+    awaited: BTreeMap<(Height, MemberId), (u32, Duration)>,
+}
+
+#[derive(Default)]
+struct Asked {
+    count: u32,
+    again_at: Duration,
+    peers: MemberSet,
+}
+
+pub(super) struct Question {
+    pub need: Need,
+    pub peers: Vec<MemberId>,
+    pub is_first: bool,
+}
+
+impl Asking {
+    /// Says whether an answer was awaited.
+    pub fn answered(&mut self, peer: MemberId, height: Height) -> bool {
+        let awaited = self.awaited.get_mut(&(height, peer)).filter(|(count, _)| *count > 0);
+        awaited.map(|(count, _)| *count -= 1).is_some()
+    }
+
+    /// A new neighbour may have all that the others lack.
+    pub fn hasten(&mut self) {
+        for asked in self.asked.values_mut().filter(|it| it.count > ASKS_PER_DOUBLING) {
+            (asked.count, asked.again_at) = (ASKS_PER_DOUBLING, Duration::ZERO);
+        }
+    }
+
+    pub fn questions(
+        &mut self,
+        (now, floor): (Duration, Height),
+        mut needs: Vec<Need>,
+        around: &Surroundings,
+        rng: &mut impl Rng,
+    ) -> Vec<Question> {
+        self.awaited.retain(|_, &mut (count, until)| count > 0 && now < until);
+        self.asked.retain(|&(height, _), it| height >= floor && now < it.again_at + ANSWER_WAIT);
+        needs.retain(|need| now >= need.due_at);
+        needs.sort_by_key(|need| {
+            let asked = self.asked.get(&(need.height, need.why));
+            (matches!(need.why, Why::Idle(..)), asked.map(|it| it.again_at), usize::MAX - need.holders.len())
+        });
+        let (mut questions, mut room) = (Vec::new(), WANTS_PER_TICK_MAX);
+        for need in needs {
+            if room == 0 {
+                break;
+            }
+            let asked = self.asked.entry((need.height, need.why)).or_default();
+            let is_optional = matches!(need.why, Why::Idle(..) | Why::Differs | Why::Undecided);
+            if now < asked.again_at || is_optional && asked.count >= 2 {
+                continue;
+            }
+            let peers = asked.choose(&need, around, rng);
+            let wait = around.timing.answer() * (1 << (asked.count / ASKS_PER_DOUBLING).min(8));
+            (asked.count, asked.again_at) = (asked.count + 1, now + wait.min(WAIT_MAX));
+            for &peer in &peers {
+                let (count, until) = self.awaited.entry((need.height, peer)).or_default();
+                // A want for beats may be answered again, when its round has a quorum there.
+                (*count, *until) = (*count + 2, now + ANSWER_WAIT);
+            }
+            room = room.saturating_sub(peers.len());
+            questions.push(Question { need, peers, is_first: asked.count == 1 });
+        }
+        questions
+    }
+}
+
+impl Asked {
+    fn choose(&mut self, need: &Need, around: &Surroundings, rng: &mut impl Rng) -> Vec<MemberId> {
+        let neighbours = around.mesh.responsive();
+        if neighbours.is_subset(&self.peers) {
+            self.peers = MemberSet::new();
+        }
+        let untried = neighbours.difference(&self.peers);
+        let count = match need.why {
+            _ if around.is_lean || self.count > 3 * ASKS_PER_DOUBLING => 1,
+            Why::Idle(..) => 1,
+            Why::Short if self.count == 0 && !around.is_narrow => SWAP_PARTNERS.min(neighbours.len() / 4).max(ASKED_AT_ONCE),
+            _ => ASKED_AT_ONCE,
+        };
+        let likely = need.holders.intersection(&untried).difference(&around.shunned);
+        let mut peers = likely.iter().filter(|&it| !around.is_thin(it)).choose_multiple(rng, count);
+        peers.extend(likely.iter().filter(|&it| around.is_thin(it)).choose_multiple(rng, count - peers.len()));
+        if !matches!(need.why, Why::Idle(..) | Why::Differs) {
+            let above = Height { round: need.height.round + 1, ..need.height };
+            for height in [above, need.height] {
+                let mut level = around.holders(height);
+                level.retain(|it| untried.contains(*it) && !peers.contains(it));
+                peers.extend(level.choose_multiple(rng, count - peers.len()));
+            }
+            if self.count >= 2 || peers.is_empty() {
+                peers.extend(untried.iter().filter(|it| !peers.contains(it)).choose(rng));
+            }
+        }
+        self.peers.extend(peers.iter().copied());
+        peers
+    }
+}

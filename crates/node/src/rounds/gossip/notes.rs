@@ -1,0 +1,76 @@
+//! What else takes the two hops of the grid: notes, and signs of life.
+
+use tidewatch_fleet::{MemberId, MemberSet, codec};
+use tidewatch_mesh::Mesh;
+
+use super::Gossip;
+use super::sending::DIRECT_MEMBERS_MAX;
+use crate::DATAGRAM_BYTES_MAX;
+use crate::wire::{Message, Note, presence};
+
+/// The neighbours that spread a remote member's sign of life. The thinnest link has no more.
+const SPONSORS: usize = 4;
+
+impl Gossip {
+    /// A note takes the same two hops as an event. Offers make up for what that misses.
+    pub fn spread_note(&mut self, from: MemberId, note: Note, mesh: &Mesh) {
+        // Hundreds of words come at once, and a large note takes long enough by one path.
+        let is_large = codec::encoded_len(&note) > DATAGRAM_BYTES_MAX;
+        let paths = if is_large || matches!(note, Note::Word(_)) { 1 } else { 2 };
+        self.spread((note.id().author(), from), paths, Message::Note(note), mesh);
+    }
+
+    /// Whether a sign of life from this node would find too few of its relays.
+    pub fn is_remote(&self, mesh: &Mesh) -> bool {
+        let grid = mesh.grid();
+        let relays: MemberSet = grid.lines_of(self.me).flat_map(|line| grid.relays(line)).collect();
+        relays.overlap(mesh.responsive()) * 4 < relays.len() * 3
+    }
+
+    /// A remote member's takes a hop more: a few of its neighbours each send it along their own row.
+    pub fn spread_sign(&mut self, from: MemberId, sign: presence::Sign, mesh: &Mesh) {
+        let (author, is_remote) = (sign.body.author, sign.body.is_remote);
+        let (grid, message) = (mesh.grid(), Message::Presence(presence::Message::Sign(sign)));
+        if !is_remote {
+            return self.spread((author, from), 2, message, mesh);
+        }
+        let mut peers = MemberSet::new();
+        if author == self.me {
+            let mut neighbours = Vec::from_iter(mesh.responsive().iter());
+            neighbours.sort_by_key(|&peer| !grid.is_relay(peer));
+            peers.extend(neighbours.into_iter().take(SPONSORS));
+        } else if let Some((relay, row)) = self.relays.iter().zip(grid.lines_of(self.me)).next() {
+            if from == author {
+                peers.extend(grid.relays(row));
+            }
+            if from == author || grid.members(row).contains(from) {
+                peers.extend(relay.subscribers.iter());
+            }
+            peers.remove(author);
+        }
+        self.outbox.push((peers, message));
+    }
+
+    fn spread(
+        &mut self,
+        (author, from): (MemberId, MemberId),
+        paths: usize,
+        message: Message,
+        mesh: &Mesh,
+    ) {
+        let (mut peers, grid) = (MemberSet::new(), mesh.grid());
+        if author == self.me {
+            peers.extend(grid.lines_of(self.me).take(paths).flat_map(|line| grid.relays(line)));
+            let is_unsure = peers.overlap(mesh.responsive()) * 2 < peers.len();
+            if is_unsure || mesh.neighbours().len() < DIRECT_MEMBERS_MAX {
+                peers = mesh.neighbours().clone();
+            }
+        } else if from == author {
+            let lines = self.relays.iter().zip(grid.lines_of(self.me)).take(paths);
+            let shared = lines.filter(|&(_, line)| grid.members(line).contains(author));
+            peers.extend(shared.flat_map(|(relay, _)| relay.subscribers.iter()));
+            peers.remove(author);
+        }
+        self.outbox.push((peers, message));
+    }
+}

@@ -1,0 +1,299 @@
+//! What neighbours send, as far as the round that it is for. Nothing here checks a sum.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Round, Sum, codec};
+use tidewatch_mesh::Grid;
+use tidewatch_order::lists::{BRANCHES_MAX, Beat, Parents, Signed, View};
+
+use super::sending::DIRECT_MEMBERS_MAX;
+use super::sums::{self, Source, Way};
+use super::{Admitted, Gossip, solos};
+use crate::agreement::Agreement;
+use crate::pool::Pool;
+use crate::rounds::message::{Beats, Parcel, Place, Solo, Unread};
+use crate::{Events, Payload};
+
+/// How far above its frontier a node keeps what comes,
+pub(super) const WINDOW_ROUNDS: Round = 16;
+/// and how far if it is catching up, so that it need not fetch what its feeds push meanwhile.
+const BEHIND_WINDOW_ROUNDS: Round = 80;
+/// The fleet may be this far into an epoch before a node that is level sees the last one end.
+pub(super) const NEXT_EPOCH_ROUNDS: Round = 4;
+/// How far above its frontier a node relays. Any further behind the fleet, it is nobody's relay.
+pub(crate) const EARLY_ROUNDS: Round = 4;
+/// Held for one neighbour, unchecked or unfit: a few of the largest answers.
+const BYTES_PER_PEER_MAX: usize = 2 << 20;
+/// From one neighbour, between two ticks or until the next epoch begins: some rounds' worth.
+const PARCELS_PER_PEER_MAX: usize = 64;
+/// In one answer, since each may take a check of its own.
+pub(super) const SUMS_MAX: usize = 16;
+
+impl Gossip {
+    pub fn is_in_reach(&self, height: Height, view: &View<Payload>) -> bool {
+        let window = if self.is_behind { BEHIND_WINDOW_ROUNDS } else { WINDOW_ROUNDS };
+        let above = |it: Height| it..Height { round: it.round.saturating_add(window), ..it };
+        (view.at(view.floor())..view.at(view.frontier() + window)).contains(&height)
+            || start_of_next_epoch(view).contains(&height)
+            || self.goal.is_some_and(|goal| above(goal).contains(&height))
+            || self.rounds.contains_key(&height)
+    }
+
+    pub(super) fn is_early(height: Height, view: &View<Payload>) -> bool {
+        height > view.at(view.frontier() + EARLY_ROUNDS) && !start_of_next_epoch(view).contains(&height)
+    }
+
+    /// Takes a member's own beat, a feed's sum or a partner's total.
+    pub fn receive_beats(
+        &mut self,
+        (now, peer): (Duration, MemberId),
+        beats: Beats,
+        view: &View<Payload>,
+        grid: &Grid,
+    ) {
+        let way = if beats.is_only_by(peer) { Way::Own } else { Way::Vouched };
+        if way == Way::Vouched && beats.height >= view.at(view.frontier().saturating_sub(1)) {
+            self.feeds.credit(peer, (beats.height, &beats.signers()), grid);
+        }
+        if !self.shunned.contains(peer) {
+            self.read((now, Source { peer, way }), beats, view, grid);
+        }
+    }
+
+    /// One that can't be read yet waits in its round.
+    pub(super) fn read(
+        &mut self,
+        (at, source): (Duration, Source),
+        beats: Beats,
+        view: &View<Payload>,
+        grid: &Grid,
+    ) {
+        let height = beats.height;
+        let lacks = match beats.read(|place| self.hash_of(place, height)) {
+            Ok((sum, bodies)) => {
+                let is_gathered = source.way == Way::Own
+                    && !Gossip::is_early(height, view)
+                    && self.may_take(at, source, &sum)
+                    && self.gather(at, source.peer, (&sum, &bodies[0].1), grid);
+                // A lister that named what its own line's sum lacks would have the whole fleet fetch it.
+                if !is_gathered || view.roster().members.len() <= DIRECT_MEMBERS_MAX {
+                    self.hold_sum((at, source), sum, bodies.into(), view);
+                }
+                return;
+            }
+            Err(Unread::Lacks(places)) => places,
+            Err(Unread::Differs) => Vec::new(),
+            Err(Unread::Malformed) => return,
+        };
+        if height >= view.at(view.floor()) {
+            self.make_room(source.peer, beats.memory_bytes());
+            let unread = sums::Unread { source, at, beats, lacks };
+            self.rounds.entry(height).or_default().sums.unread.push(unread);
+        }
+    }
+
+    /// What a beat at `citing` most likely means by a place.
+    fn hash_of(&self, place: Place, citing: Height) -> Option<Hash> {
+        let below = self.rounds.get(&place.below(citing)?);
+        let first = below.and_then(|inbox| inbox.solos.firsts.get(&place).copied());
+        first.or_else(|| self.rounds.get(&citing)?.sums.cited_in(place))
+    }
+
+    /// Takes a sum without its bodies, which can show a fork and nothing else.
+    pub fn receive_sum(&mut self, now: Duration, peer: MemberId, sum: Sum, view: &View<Payload>) {
+        if sum.purpose == Purpose::Event && self.is_in_reach(sum.height, view) {
+            self.hold_sum((now, Source { peer, way: Way::Vouched }), sum, Arc::default(), view);
+        }
+    }
+
+    fn hold_sum(
+        &mut self,
+        (now, source): (Duration, Source),
+        sum: Sum,
+        bodies: Arc<[(Hash, Beat)]>,
+        view: &View<Payload>,
+    ) {
+        if self.may_take(now, source, &sum) {
+            self.make_room(source.peer, sums::memory_bytes(&sum, &bodies));
+            let (height, sums) = (sum.height, &mut self.rounds.entry(sum.height).or_default().sums);
+            let has_new_body = sums.add_bodies(source.peer, &bodies);
+            sums.receive((now, source), sum, bodies, view);
+            if has_new_body {
+                self.stir(height);
+            }
+        }
+    }
+
+    /// A later roster would pass a sum that lists a stranger, which those still in its epoch must refuse.
+    fn may_take(&self, now: Duration, source: Source, sum: &Sum) -> bool {
+        let members = self.members_in.get(&sum.height.epoch).copied().unwrap_or(usize::MAX);
+        !self.forgers.refuses(now, source.peer, source.way == Way::Own)
+            && sum.parts.iter().all(|(_, signers)| signers.span() <= members)
+    }
+
+    pub fn receive_answer(&mut self, (now, peer): (Duration, MemberId), answer: Events, view: &View<Payload>) {
+        if self.is_in_reach(answer.height, view) && self.asking.answered(peer, answer.height) {
+            self.hold_events((now, peer), answer, view);
+        }
+    }
+
+    pub fn receive_round(&mut self, (now, peer): (Duration, MemberId), round: Events, view: &View<Payload>) {
+        let bytes = codec::encoded_len(&round);
+        if self.catch_up.answered(peer, round.height, bytes) && self.is_in_reach(round.height, view) {
+            self.hold_events((now, peer), round, view);
+        }
+    }
+
+    fn hold_events(&mut self, (now, peer): (Duration, MemberId), events: Events, view: &View<Payload>) {
+        let Events { sums, beats, lists, cargo, .. } = events;
+        let bodies = Arc::<[_]>::from_iter(beats.into_iter().map(|beat| (beat.hash(), beat)));
+        for sum in sums.into_iter().take(SUMS_MAX) {
+            self.hold_sum((now, Source { peer, way: Way::Vouched }), sum, bodies.clone(), view);
+        }
+        let lists = lists.into_iter().map(|(list, spelt)| (Solo::List(list), spelt));
+        for (event, spelt) in lists.chain(cargo.into_iter().map(|it| (Solo::Cargo(it), None))) {
+            self.queue(peer, Delivery { parcel: Parcel::whole(event), spelt, was_asked: true });
+        }
+    }
+
+    pub fn receive_parcel(&mut self, peer: MemberId, parcel: Parcel) {
+        self.queue(peer, Delivery { parcel, spelt: None, was_asked: false });
+    }
+
+    fn queue(&mut self, peer: MemberId, delivery: Delivery) {
+        let (bytes, queue) = self.deliveries.entry(peer).or_default();
+        let more = solos::memory_bytes(&delivery.parcel, delivery.spelt.as_ref())
+            + delivery.parcel.total.as_ref().map_or(0, Beats::memory_bytes);
+        if queue.len() < PARCELS_PER_PEER_MAX && *bytes + more <= BYTES_PER_PEER_MAX {
+            *bytes += more;
+            queue.push(delivery);
+        }
+    }
+
+    /// Checks the header of each list and cargo that has come, unless its epoch is yet to begin.
+    pub(super) fn open_parcels(
+        &mut self,
+        now: Duration,
+        agreement: &mut Agreement,
+        around: (&Pool, &Grid),
+        news: &mut Admitted,
+    ) {
+        for (peer, (_, queue)) in std::mem::take(&mut self.deliveries) {
+            for delivery in queue {
+                match delivery.parcel.event.height().epoch > agreement.view.roster().epoch {
+                    true => self.queue(peer, delivery),
+                    false => self.open((now, peer), delivery, agreement, around, news),
+                }
+            }
+        }
+    }
+
+    fn open(
+        &mut self,
+        (now, peer): (Duration, MemberId),
+        Delivery { mut parcel, spelt, was_asked }: Delivery,
+        Agreement { crypto, view, .. }: &mut Agreement,
+        (pool, grid): (&Pool, &Grid),
+        news: &mut Admitted,
+    ) {
+        let (height, place, header) = (parcel.event.height(), parcel.event.place(), parcel.header());
+        let (hash, is_own) = (header.claim.content, peer == place.author());
+        let is_current = height >= view.at(view.floor());
+        let is_held = is_current && place.is_in(view, height.round, hash);
+        let solos = self.rounds.get(&height).map(|inbox| &inbox.solos);
+        let is_known = is_held || solos.is_some_and(|it| it.waiting.contains_key(&(place, hash)));
+        let first = solos.and_then(|it| it.firsts.get(&place)).copied();
+        if !is_known {
+            let is_surplus = first.is_some_and(|it| it != hash) && view.forkers().contains(place.author());
+            let is_crowded = solos.is_some_and(|it| it.variants_waiting(place) >= BRANCHES_MAX);
+            if self.forgers.refuses(now, peer, true) || !was_asked && (is_surplus || is_crowded) {
+                return;
+            }
+            let signed = Signed { event: header.claim, signature: header.signature };
+            let Some(checked) = signed.check(crypto, view.roster()) else {
+                return self.catch_forger(now, Source { peer, way: Way::Own });
+            };
+            view.take_header(&checked);
+            news.headers.extend((first != Some(hash)).then_some(header));
+            self.rounds.entry(height).or_default().solos.firsts.entry(place).or_insert(hash);
+            self.stir(height);
+        }
+        if !is_current || !(is_known || was_asked || self.is_welcome(now, (height, place), view)) {
+            return;
+        }
+        match is_own {
+            _ if was_asked => {}
+            true => self.forward(&parcel, view, grid),
+            false => self.passing.note_copy((height, place), peer),
+        }
+        if let Some(total) = parcel.total.take().filter(|it| it.height == height && !is_held) {
+            self.read((now, Source { peer, way: Way::Attached }), total, view, grid);
+        }
+        if !is_held {
+            solos::fill_in(&mut parcel, pool);
+            let is_true = |it: &Parents| matches!(&parcel.event, Solo::List(list) if it.digest() == list.event.digest);
+            let spelt = spelt.filter(is_true);
+            self.make_room(peer, solos::memory_bytes(&parcel, spelt.as_ref()));
+            let waiting = self.rounds.entry(height).or_default().solos.hold(now, peer, hash, parcel);
+            waiting.spelt = spelt.or(waiting.spelt.take());
+            waiting.is_to_pass_on |= !is_known && !was_asked && !is_own;
+            self.stir(height);
+        }
+    }
+
+    /// A member's own is also added to those of its line.
+    pub fn receive_attestations(&mut self, now: Duration, peer: MemberId, sum: Sum, grid: &Grid) {
+        let [(_, signers)] = &sum.parts[..] else { return };
+        let is_own = signers.iter().eq([peer]);
+        if sum.purpose != Purpose::Attestation || self.forgers.refuses(now, peer, is_own) {
+            return;
+        }
+        if is_own {
+            self.relays_for(peer, grid).for_each(|(relay, _)| relay.gather_attestation(peer, sum.clone()));
+        }
+        self.attestations.receive(now, peer, sum);
+    }
+
+    /// A neighbour that has had too much held for it loses all of that. What is needed is asked for again.
+    fn make_room(&mut self, peer: MemberId, bytes: usize) {
+        let held = self.bytes_held.entry(peer).or_default();
+        if *held + bytes > BYTES_PER_PEER_MAX {
+            *held = self.rounds.values().map(|it| it.sums.bytes_from(peer) + it.solos.bytes_from(peer)).sum();
+            if *held + bytes > BYTES_PER_PEER_MAX * 3 / 4 {
+                for inbox in self.rounds.values_mut() {
+                    inbox.sums.discard(|source| source.peer == peer);
+                    inbox.solos.discard(peer);
+                }
+                *held = 0;
+            }
+        }
+        *held += bytes;
+    }
+
+    pub(super) fn catch_forger(&mut self, now: Duration, Source { peer, way }: Source) {
+        if way != Way::Attached {
+            self.forgers.catch(now, peer, way == Way::Own);
+            let is_relayed = |it: Source| it.peer == peer && it.way != Way::Own;
+            self.rounds.values_mut().for_each(|inbox| inbox.sums.discard(is_relayed));
+        }
+    }
+
+    /// Those that are to be no feed, and are asked only for what nobody else gives.
+    pub fn unreliable(&self) -> MemberSet {
+        self.shunned.union(&self.forgers.members())
+    }
+}
+
+/// A list or cargo whose header is yet to be checked.
+pub(super) struct Delivery {
+    parcel: Parcel,
+    spelt: Option<Parents>,
+    was_asked: bool,
+}
+
+fn start_of_next_epoch(view: &View<Payload>) -> Range<Height> {
+    let first = Height { epoch: view.roster().epoch + 1, round: 0 };
+    first..Height { round: NEXT_EPOCH_ROUNDS, ..first }
+}

@@ -1,0 +1,131 @@
+//! The lists and cargo of one round that have come, with a signature that holds, and are not yet in
+//! the view.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewatch_fleet::{Hash, MemberId, MemberSet, codec};
+use tidewatch_order::lists::{Checked, Leave, Parents, Unfit, View};
+
+use super::Admitted;
+use super::sums::parts_bytes;
+use crate::Payload;
+use crate::pool::Pool;
+use crate::rounds::message::{Parcel, Place, Solo};
+
+#[derive(Default)]
+pub(super) struct Solos {
+    /// The hash of the first header that came for each place.
+    pub firsts: BTreeMap<Place, Hash>,
+    pub waiting: BTreeMap<(Place, Hash), Waiting>,
+}
+
+pub(super) struct Waiting {
+    /// It is abridged until every mention has been filled in.
+    pub parcel: Parcel,
+    pub spelt: Option<Parents>,
+    pub since: Duration,
+    /// The neighbours that it came from.
+    pub holders: MemberSet,
+    pub unfit: Option<Unfit>,
+    /// Those whose events rest on it, and on whose accounts it may be taken.
+    pub sponsors: MemberSet,
+    /// It came by the grid's second hop or later, so that others may have missed it.
+    pub is_to_pass_on: bool,
+}
+
+impl Solos {
+    /// A whole copy replaces an abridged one.
+    pub fn hold(&mut self, now: Duration, peer: MemberId, hash: Hash, parcel: Parcel) -> &mut Waiting {
+        let place = parcel.event.place();
+        self.firsts.entry(place).or_insert(hash);
+        let waiting = self.waiting.entry((place, hash)).or_insert_with(|| Waiting {
+            parcel: parcel.clone(),
+            spelt: None,
+            since: now,
+            holders: MemberSet::new(),
+            unfit: None,
+            sponsors: MemberSet::new(),
+            is_to_pass_on: false,
+        });
+        if waiting.parcel.abridged.is_some() {
+            waiting.parcel = parcel;
+        }
+        waiting.holders.insert(peer);
+        waiting
+    }
+
+    pub fn variants_waiting(&self, place: Place) -> usize {
+        self.waiting.range((place, Hash::ZERO)..).take_while(|it| it.0.0 == place).count()
+    }
+
+    /// Says whether any has become whole.
+    pub fn fill_in(&mut self, pool: &Pool) -> bool {
+        let mut has_filled = false;
+        for waiting in self.waiting.values_mut() {
+            has_filled |= fill_in(&mut waiting.parcel, pool);
+        }
+        has_filled
+    }
+
+    /// The beats that lists are known to name, and that the view lacks.
+    pub fn named(&self) -> Vec<&Parents> {
+        let unfit = self.waiting.values().filter_map(|waiting| waiting.unfit.as_ref());
+        Vec::from_iter(unfit.filter_map(|unfit| match unfit {
+            Unfit::NeedsBranches(parents) => Some(parents),
+            _ => None,
+        }))
+    }
+
+    /// Roughly what it takes to hold those that only this neighbour has sent.
+    pub fn bytes_from(&self, peer: MemberId) -> usize {
+        let theirs = self.waiting.values().filter(|it| it.holders.iter().eq([peer]));
+        theirs.map(|it| memory_bytes(&it.parcel, it.spelt.as_ref())).sum()
+    }
+
+    pub fn discard(&mut self, peer: MemberId) {
+        self.waiting.retain(|_, it| !it.holders.iter().eq([peer]));
+    }
+}
+
+impl Waiting {
+    /// Says whether the view has it now.
+    pub fn offer(&mut self, view: &mut View<Payload>, leave: Leave, news: &mut Admitted) -> bool {
+        let taken = match &self.parcel.event {
+            _ if self.parcel.abridged.is_some() => return false,
+            Solo::List(list) => {
+                let list = Checked::from_own_disk(list.clone());
+                let taken = view.take_list(&list, self.spelt.as_ref(), leave);
+                taken.map(|is_new| news.lists.extend(is_new.then_some(list)))
+            }
+            Solo::Cargo(cargo) => {
+                let cargo = Checked::from_own_disk(cargo.clone());
+                let taken = view.take_cargo(&cargo, leave);
+                taken.map(|is_new| news.cargo.extend(is_new.then_some(cargo)))
+            }
+        };
+        self.unfit = taken.err();
+        self.unfit.is_none()
+    }
+
+    pub fn is_hopeless(&self) -> bool {
+        matches!(self.unfit, Some(Unfit::OutOfReach | Unfit::Malformed | Unfit::TooLarge))
+    }
+}
+
+/// Says whether it has become whole.
+pub(super) fn fill_in(parcel: &mut Parcel, pool: &Pool) -> bool {
+    let Some(abridged) = &parcel.abridged else { return false };
+    let is_all_here = abridged.mentions.iter().flatten().all(|&it| pool.proposal(it).is_some());
+    let filled = is_all_here.then(|| parcel.fill_in(|it| Some(pool.proposal(it)?.clone().into())));
+    filled.flatten().map(|event| *parcel = Parcel::whole(event)).is_some()
+}
+
+pub(super) fn memory_bytes(parcel: &Parcel, spelt: Option<&Parents>) -> usize {
+    let proposals = &parcel.event.load().proposals;
+    let evidence = proposals.iter().flat_map(|it| it.claimed_sums()).map(|it| parts_bytes(&it.parts));
+    let mentions = parcel.abridged.as_ref().map_or(0, |it| size_of_val(it.mentions.as_slice()));
+    let proposals = proposals.len() * size_of::<tidewatch_ledger::Proposal>() + evidence.sum::<usize>();
+    let spelt = spelt.map_or(0, |it| parts_bytes(&it.0));
+    size_of::<Waiting>() + codec::encoded_len(parcel) + proposals + mentions + spelt
+}

@@ -1,0 +1,314 @@
+//! The beats of one round on their way into the view: sums are read, then checked, then taken.
+//!
+//! A check costs about the same for one sum as for forty, so sums wait until something needs them.
+//! Until then their authors are only *claimed*, which steers waiting and asking and nothing else.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberId, MemberSet, Sum};
+use tidewatch_order::Signatures;
+use tidewatch_order::lists::{Beat, Leave, Parents, Unfit, View, totals};
+
+use super::checking::{self, Verdicts};
+use super::timing::Burst;
+use super::Admitted;
+use crate::Payload;
+use crate::rounds::message::{Beats, Place};
+
+/// A sum's signature and framing take about as many bytes as this many of its parts.
+const SUM_COST: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Sums {
+    pub signatures: Signatures,
+    /// How many of those sums the archive has been given.
+    pub archived: usize,
+    pub claimed: MemberSet,
+    /// It peaks at a third of the weight, which neither liars nor a node's own lines amount to.
+    pub burst: Burst,
+    pub checked_at: Duration,
+    pub unread: Vec<Unread>,
+    pub untaken: BTreeMap<Hash, Untaken>,
+    unchecked: Vec<Arrival>,
+    /// Those that checked sums list.
+    bodies: BTreeMap<Hash, Beat>,
+    /// What the first of them to cite each place meant by it.
+    cited: BTreeMap<Place, Hash>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Source {
+    pub peer: MemberId,
+    pub way: Way,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Way {
+    /// It is the peer's own beat.
+    Own,
+    /// The peer has checked it, if it is honest.
+    Vouched,
+    /// It came with a list.
+    Attached,
+}
+
+/// A sum that leaves out hashes which are not known here.
+pub(super) struct Unread {
+    pub source: Source,
+    pub at: Duration,
+    pub beats: Beats,
+    /// None if all are known, and one is of another variant than the sender's.
+    pub lacks: Vec<Place>,
+}
+
+/// A body with signers who are not in the view.
+#[derive(Default)]
+pub(super) struct Untaken {
+    pub unfit: Option<Unfit>,
+    /// The neighbours that it came from.
+    pub holders: MemberSet,
+    sums: Vec<Arc<CheckedSum>>,
+}
+
+struct Arrival {
+    source: Source,
+    at: Duration,
+    signers: MemberSet,
+    sum: Sum,
+    bodies: Arc<[(Hash, Beat)]>,
+}
+
+impl Sums {
+    pub fn receive(
+        &mut self,
+        (now, source): (Duration, Source),
+        sum: Sum,
+        bodies: Arc<[(Hash, Beat)]>,
+        view: &View<Payload>,
+    ) {
+        let signers = sum.signers();
+        self.claim(now, &signers, view);
+        if !self.signatures.news_in(&sum).is_empty() {
+            self.unchecked.push(Arrival { source, at: now, signers, sum, bodies });
+        }
+    }
+
+    pub fn claim(&mut self, now: Duration, signers: &MemberSet, view: &View<Payload>) {
+        if !signers.is_subset(&self.claimed) {
+            self.claimed = self.claimed.union(signers);
+            self.burst.note_news(now, has_honest_member(&self.claimed, view));
+        }
+    }
+
+    pub fn add_checked(&mut self, sum: CheckedSum, news: &mut Admitted) {
+        if self.signatures.news_in(&sum).is_empty() {
+            return;
+        }
+        let sum = Arc::new(sum);
+        for (hash, signers) in &sum.parts {
+            if !signers.is_subset(self.signatures.signers_of(hash)) {
+                self.untaken.entry(*hash).or_default().sums.push(sum.clone());
+            }
+        }
+        if !self.signatures.add(sum.clone()).is_empty() {
+            news.forked.insert(sum.height);
+        }
+        news.sums.push(sum);
+        self.claimed = self.claimed.union(self.signatures.authors());
+    }
+
+    /// Keeps those that a checked sum is waiting for, and says whether any is new.
+    pub fn add_bodies(&mut self, from: MemberId, bodies: &[(Hash, Beat)]) -> bool {
+        let before = self.bodies.len();
+        for (hash, beat) in bodies {
+            let Some(untaken) = self.untaken.get_mut(hash) else { continue };
+            untaken.holders.insert(from);
+            if self.bodies.insert(*hash, beat.clone()).is_none() {
+                Place::cited_by(beat).for_each(|(place, it)| _ = self.cited.entry(place).or_insert(it));
+            }
+        }
+        self.bodies.len() > before
+    }
+
+    pub fn body(&self, hash: &Hash) -> Option<&Beat> {
+        self.bodies.get(hash)
+    }
+
+    pub fn cited_in(&self, place: Place) -> Option<Hash> {
+        self.cited.get(&place).copied()
+    }
+
+    pub fn unchecked_since(&self) -> Option<Duration> {
+        self.unchecked.iter().map(|arrival| arrival.at).min()
+    }
+
+    /// Checks the fewest sums that have all the news, and gives the sources of those that were false.
+    /// A forker's third branch is news only if a list has `named` it.
+    pub fn check(
+        &mut self,
+        (crypto, view): (&Crypto, &View<Payload>),
+        named: &[&Parents],
+        news: &mut Admitted,
+    ) -> Vec<Source> {
+        let mut culprits = Vec::<Source>::new();
+        loop {
+            let chosen = self.choose(view.forkers(), named);
+            if chosen.is_empty() {
+                break;
+            }
+            let sums: Vec<_> = chosen.iter().map(|arrival| &arrival.sum).collect();
+            let Verdicts { totals, false_at } = checking::check(crypto, view.roster(), &sums);
+            totals.into_iter().for_each(|total| self.add_checked(total, news));
+            chosen.iter().for_each(|it| _ = self.add_bodies(it.source.peer, &it.bodies));
+            culprits.extend(false_at.into_iter().map(|at| chosen[at].source));
+            self.unchecked.retain(|arrival| !culprits.contains(&arrival.source));
+        }
+        self.claimed = self.signatures.authors().clone();
+        culprits
+    }
+
+    /// Takes out what is worth checking next: a cover of the new authors, or else sums that show forks.
+    fn choose(&mut self, forkers: &MemberSet, named: &[&Parents]) -> Vec<Arrival> {
+        let known = self.signatures.authors();
+        let convicted = forkers.union(self.signatures.forkers()).intersection(known);
+        let is_named = |(hash, signers): &(Hash, MemberSet)| {
+            let new = signers.difference(self.signatures.signers_of(hash));
+            named.iter().any(|parents| new.overlap(named_under(parents, hash)) > 0)
+        };
+        self.unchecked.retain(|Arrival { sum, .. }| {
+            !self.signatures.news_in(sum).is_subset(&convicted) || sum.parts.iter().any(is_named)
+        });
+        let offers = Vec::from_iter(self.unchecked.iter().map(|it| (it.signers.clone(), 1)));
+        let mut chosen = checking::cover(self.claimed.difference(known), &offers);
+        if chosen.is_empty() {
+            // One from each neighbour, so that a bomb is defused before most of it is checked.
+            let mut peers = MemberSet::new();
+            chosen.extend((0..offers.len()).filter(|&at| peers.insert(self.unchecked[at].source.peer)));
+        }
+        chosen.sort_unstable();
+        chosen.into_iter().rev().map(|at| self.unchecked.remove(at)).collect()
+    }
+
+    /// Offers the view every beat that it has not taken, and says whether it took any.
+    pub fn offer(&mut self, view: &mut View<Payload>, leave: Leave, news: &mut Admitted) -> bool {
+        let (everyone, mut has_taken) = (view.voters().clone(), false);
+        for hash in Vec::from_iter(self.untaken.keys().copied()) {
+            has_taken |= self.offer_body((&hash, &everyone), view, leave, news);
+        }
+        has_taken
+    }
+
+    pub fn offer_body(
+        &mut self,
+        (hash, members): (&Hash, &MemberSet),
+        view: &mut View<Payload>,
+        leave: Leave,
+        news: &mut Admitted,
+    ) -> bool {
+        let Some((untaken, beat)) = self.untaken.get_mut(hash).zip(self.bodies.get(hash)) else {
+            return false;
+        };
+        let held = view.beats(beat.height.round).find(|it| it.0 == *hash).map(|it| it.2.clone());
+        let mut taken = MemberSet::new();
+        untaken.unfit = Some(Unfit::Crowded);
+        for sum in &untaken.sums {
+            match view.take_beats_of(members, beat, sum, leave) {
+                Ok(new) => taken = taken.union(&new),
+                Err(Unfit::Crowded) => {}
+                Err(unfit) => {
+                    untaken.unfit = Some(unfit);
+                    break;
+                }
+            }
+        }
+        if held.is_none() && !taken.is_empty() {
+            news.beats.push(beat.clone());
+        }
+        let signers = self.signatures.signers_of(hash).intersection(view.voters());
+        let is_hopeless = matches!(untaken.unfit, Some(Unfit::Malformed | Unfit::OutOfReach));
+        if is_hopeless || signers.is_subset(&held.unwrap_or_default().union(&taken)) {
+            self.untaken.remove(hash);
+        }
+        !taken.is_empty()
+    }
+
+    /// For a new view, which has none of them.
+    pub fn offer_again(&mut self) {
+        for sum in self.signatures.sums() {
+            for (hash, _) in &sum.parts {
+                self.untaken.entry(*hash).or_default().sums.push(sum.clone());
+            }
+        }
+    }
+
+    /// As few sums as forks allow, which list those of `beats` that are here.
+    pub fn proofs(&self, beats: &Parents, crypto: &Crypto) -> Vec<CheckedSum> {
+        let mut left = BTreeMap::from_iter(beats.0.iter().cloned());
+        let (sums, mut proofs) = (self.signatures.sums(), Vec::new());
+        // A pass proves one beat of each author, so only forks take a second.
+        loop {
+            let offer = |sum: &Arc<CheckedSum>| {
+                let proven = sum.parts.iter().filter_map(|(hash, it)| Some(left.get(hash)?.intersection(it)));
+                (proven.fold(MemberSet::new(), |all, it| all.union(&it)), SUM_COST + sum.parts.len())
+            };
+            let authors = left.values().fold(MemberSet::new(), |all, it| all.union(it));
+            let chosen = checking::cover(authors, &Vec::from_iter(sums.iter().map(offer)));
+            if chosen.is_empty() {
+                return totals(crypto, &proofs);
+            }
+            for sum in chosen.into_iter().map(|at| &*sums[at]) {
+                for (hash, signers) in &sum.parts {
+                    left.entry(*hash).and_modify(|left| *left = left.difference(signers));
+                }
+                proofs.push(sum);
+            }
+        }
+    }
+
+    /// Roughly what it takes to hold all that a neighbour has sent and is unchecked.
+    pub fn bytes_from(&self, peer: MemberId) -> usize {
+        let unread = self.unread.iter().filter(|it| it.source.peer == peer);
+        let unchecked = self.unchecked.iter().filter(|it| it.source.peer == peer);
+        let unread = unread.map(|it| size_of::<Unread>() + it.beats.memory_bytes());
+        unread.chain(unchecked.map(|it| memory_bytes(&it.sum, &it.bodies))).sum()
+    }
+
+    /// Drops what is unchecked from such sources, and the claims that rested on it.
+    pub fn discard(&mut self, is_dropped: impl Fn(Source) -> bool) {
+        self.unread.retain(|it| !is_dropped(it.source));
+        self.unchecked.retain(|it| !is_dropped(it.source));
+        let checked = self.signatures.authors().clone();
+        self.claimed = self.unchecked.iter().fold(checked, |all, it| all.union(&it.signers));
+    }
+
+    /// For a round that no view will take more of. It can still be served, and show a late fork.
+    pub fn close(&mut self) {
+        (self.unread, self.untaken, self.cited) = Default::default();
+    }
+
+    pub fn forget_bodies(&mut self) {
+        self.bodies = BTreeMap::new();
+    }
+}
+
+pub(super) fn memory_bytes(sum: &Sum, bodies: &[(Hash, Beat)]) -> usize {
+    let cargo: usize = bodies.iter().map(|(_, beat)| size_of_val(&*beat.cargo)).sum();
+    size_of::<Arrival>() + parts_bytes(&sum.parts) + size_of_val(bodies) + cargo
+}
+
+/// Roughly what it takes to hold who signed which body. One high id is four bytes on the wire, and 512 here.
+pub(crate) fn parts_bytes(parts: &[(Hash, MemberSet)]) -> usize {
+    size_of_val(parts) + parts.iter().map(|(_, signers)| signers.span() / 8).sum::<usize>()
+}
+
+/// Whether the others are short of a quorum.
+pub(super) fn has_honest_member(members: &MemberSet, view: &View<Payload>) -> bool {
+    !view.is_quorum(&view.voters().difference(members))
+}
+
+pub(super) fn named_under<'a>(parents: &'a Parents, body: &Hash) -> &'a MemberSet {
+    static NOBODY: MemberSet = MemberSet::new();
+    parents.0.binary_search_by_key(body, |it| it.0).map_or(&NOBODY, |at| &parents.0[at].1)
+}
