@@ -30,16 +30,21 @@ impl Events {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.sums.is_empty() && self.beats.is_empty() && self.lists.is_empty() && self.cargo.is_empty()
+        self.sums.is_empty()
+            && self.beats.is_empty()
+            && self.lists.is_empty()
+            && self.cargo.is_empty()
     }
 
-    /// The lanes in which it has an event of this member.
-    pub fn lanes_of(&self, member: MemberId) -> impl Iterator<Item = Lane> {
+    /// Where it has an event of this member.
+    pub fn signed_by(&self, member: MemberId) -> impl Iterator<Item = (Lane, Height)> {
         let has_beat = self.sums.iter().any(|sum| sum.contents_of(member).next().is_some());
         let has_list = self.lists.iter().any(|(list, _)| list.event.author == member);
         let slots = self.cargo.iter().map(|it| it.event.slot).filter(move |it| it.author == member);
-        let others = [has_beat.then_some(Lane::Beat), has_list.then(|| Lane::of_list(self.height.round))];
-        others.into_iter().flatten().chain(slots.map(|slot| Lane::of_cargo(slot.role)))
+        let others =
+            [has_beat.then_some(Lane::Beat), has_list.then(|| Lane::of_list(self.height.round))];
+        let lanes = others.into_iter().flatten().chain(slots.map(|slot| Lane::of_cargo(slot.role)));
+        lanes.map(|lane| (lane, self.height))
     }
 
     /// Into as many as its beats need. Those come first, since lists rest on them.
@@ -47,7 +52,11 @@ impl Events {
         let mut pieces = Vec::new();
         while self.beats.len() > Events::BEATS_MAX {
             let beats = self.beats.drain(..Events::BEATS_MAX).collect();
-            pieces.push(Events { sums: std::mem::take(&mut self.sums), beats, ..Events::at(self.height) });
+            pieces.push(Events {
+                sums: std::mem::take(&mut self.sums),
+                beats,
+                ..Events::at(self.height)
+            });
         }
         pieces.push(self);
         pieces
@@ -87,7 +96,9 @@ impl From<Events> for Packed {
 impl TryFrom<Packed> for Events {
     type Error = Unread;
 
-    fn try_from(Packed { height, bodies, bare, sums, lists, cargo }: Packed) -> Result<Events, Unread> {
+    fn try_from(
+        Packed { height, bodies, bare, sums, lists, cargo }: Packed,
+    ) -> Result<Events, Unread> {
         let beats = bodies.unpack(height, |_| None)?;
         let hashes = Vec::from_iter(beats.iter().map(Beat::hash).chain(bare));
         let unpack = |(parts, signature): (Vec<(Index, MemberSet)>, _)| {

@@ -8,9 +8,7 @@
 //! On each tick: [`Rounds::admit`], [`Rounds::sign`], [`Rounds::send`]. An event that is signed is
 //! [held](Rounds::hold) until it is [flushed](Rounds::flushed), and only then [published](Rounds::publish).
 //!
-//! Inside, `signing` chooses the moment and the `voter` the payload. A member that is just `returning`
-//! sits out the rounds that it could spoil, and one whose events would be late is `resting`. Events
-//! travel by `gossip`.
+//! Inside, `signing` chooses the moment and the `voter` the payload. Events travel by `gossip`.
 
 mod events;
 mod gossip;
@@ -25,7 +23,7 @@ mod voter;
 use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Height, MemberId, MemberSet, Now, Round, Sum};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Now, Round, SignedClaim, Sum};
 use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Budget, Mesh};
 use tidewatch_order::Signatures;
@@ -33,14 +31,13 @@ use tidewatch_order::Signatures;
 pub use self::events::Events;
 pub(crate) use self::gossip::RUMOUR_FAN_OUT;
 use self::gossip::{Gossip, Standing, Timing};
-use self::message::Rumour;
 pub(crate) use self::news::News;
 pub(crate) use self::progress::{ADRIFT, Progress};
 use self::resting::Resting;
 use self::returning::Returning;
 use self::voter::Voter;
 use crate::agreement::Agreement;
-use crate::agreement::payload::{self, Marker};
+use crate::agreement::payload::Marker;
 use crate::neighbours::Neighbours;
 use crate::pool::{Note, Pool};
 use crate::presence::message::Sign;
@@ -82,6 +79,8 @@ pub(crate) struct Scene<'a> {
 pub(crate) enum Unplaced {
     OutOfReach(Vec<Sum>),
     LastRounds(Vec<Sum>),
+    /// Of a list or cargo that is out of reach. It is unchecked.
+    Header(SignedClaim),
 }
 
 impl Rounds {
@@ -98,7 +97,7 @@ impl Rounds {
     }
 
     pub fn link(&mut self, peer: MemberId, agreement: &Agreement) {
-        self.gossip.link(peer, &agreement.dag);
+        self.gossip.link(peer, agreement);
     }
 
     pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
@@ -125,26 +124,24 @@ impl Rounds {
         &mut self,
         now: Duration,
         (peer, message): (MemberId, Message),
-        Agreement { dag, .. }: &Agreement,
+        agreement: &Agreement,
         mesh: &Mesh,
     ) -> Option<Unplaced> {
-        let gossip = &mut self.gossip;
+        let (gossip, view) = (&mut self.gossip, &agreement.view);
         match message {
-            Message::Events(bundle) if !gossip.is_in_reach(bundle.height, dag) => {
-                return Some(Unplaced::OutOfReach(bundle.sums));
+            Message::Beats(beats) if !gossip.is_in_reach(beats.height, view) => {
+                return beats.read(|_| None).ok().map(|(sum, _)| Unplaced::OutOfReach(vec![sum]));
+            }
+            Message::Parcel(parcel) if !gossip.is_in_reach(parcel.event.height(), view) => {
+                return Some(Unplaced::Header(parcel.header()));
             }
             Message::LastRounds(sums) => return Some(Unplaced::LastRounds(sums)),
-            Message::Events(bundle) => gossip.receive_push(now, peer, bundle, dag, mesh.grid()),
-            Message::Response(answer) => gossip.receive_answer(now, peer, answer, dag),
-            Message::WantWhole(height, sought) => gossip.receive_want_whole(peer, height, sought),
-            Message::Whole(answer) => gossip.receive_whole(peer, answer, dag),
-            Message::RoundSent(height) => gossip.receive_round_sent(peer, height),
+            Message::Beats(beats) => gossip.receive_beats((now, peer), beats, view, mesh.grid()),
+            Message::Parcel(parcel) => gossip.receive_parcel(peer, *parcel),
+            Message::Events(answer) => gossip.receive_answer((now, peer), answer, view),
+            Message::Round(round) => gossip.receive_round((now, peer), round, view),
             Message::Attestations(sum) => gossip.receive_attestations(now, peer, sum, mesh.grid()),
             Message::Want(want) => gossip.receive_want(now, peer, want),
-            Message::Forks(epoch, told) => gossip.receive_comparison(now, peer, (epoch, told)),
-            // A lean link has no room for latecomers. What it holds, it still offers.
-            Message::Orphans(_, Rumour::Offer(_)) if mesh.is_lean() => {}
-            Message::Orphans(height, rumour) => gossip.receive_rumour((peer, height, rumour), dag),
             _ => {}
         }
         None
@@ -154,15 +151,15 @@ impl Rounds {
     /// is about to jump to.
     pub fn admit(&mut self, goal: Option<Height>, scene: Scene) -> News {
         self.gossip.goal = goal;
-        let urgency = (self.timing(&scene), scene.is_awaited);
-        let admitted = self.gossip.admit(scene.now.uptime, scene.agreement, scene.pool, urgency);
-        let records = Events::of(&scene.agreement.dag, &admitted.sums, &admitted.bodies);
+        let (at, around) = ((scene.now.uptime, self.timing(&scene)), (scene.pool, scene.mesh.grid()));
+        let admitted = self.gossip.admit(at, scene.agreement, around);
+        let records = self.gossip.records_of(&admitted, scene.agreement);
         self.report(admitted, records, scene.agreement)
     }
 
     /// Takes back a record of the log.
-    pub fn restore(&mut self, events: Events, agreement: &mut Agreement, pool: &Pool) -> News {
-        let admitted = self.gossip.restore(events.0, &mut agreement.dag, pool);
+    pub fn restore(&mut self, events: Events, agreement: &mut Agreement) -> News {
+        let admitted = self.gossip.restore(events, &mut agreement.view);
         self.report(admitted, Vec::new(), agreement)
     }
 
@@ -184,11 +181,8 @@ impl Rounds {
     /// All that a log which is rewritten must have.
     pub fn records(&self, agreement: &Agreement) -> Vec<Events> {
         let (mut records, first) = (Vec::new(), agreement.certified_roster().epoch);
-        for dag in agreement.dags().filter(|dag| dag.roster().epoch >= first) {
-            // Even above the frontier: a sum is logged only when it is new, and its bodies later.
-            for (round, signatures) in self.gossip.signatures_from(dag.at(dag.floor())) {
-                records.extend(Events::of(dag, signatures.sums(), dag.bodies(round)));
-            }
+        for view in agreement.views().filter(|view| view.roster().epoch >= first) {
+            records.extend(self.gossip.records_of(&self.gossip.all_of(view), agreement));
         }
         records.extend(self.voter.unflushed.as_ref().map(|signed| signed.event.clone()));
         records
@@ -197,9 +191,9 @@ impl Rounds {
     /// Sends what is due, most pressing first. Gives the peers that were pushed to.
     pub fn send(&mut self, scene: Scene, peers: &mut Peers, out: &mut Vec<Effect>) -> MemberSet {
         let around = self.standing(&scene).among(scene.mesh, scene.neighbours);
-        let Scene { now, agreement, mesh, budget, rng, .. } = scene;
+        let Scene { now, agreement, pool, mesh, budget, rng, .. } = scene;
         let post = &mut Post { now, budget, informed: mesh.informed(), out };
-        self.gossip.send(agreement, &around, peers, rng, post)
+        self.gossip.send((agreement, pool), &around, peers, rng, post)
     }
 
     /// The bytes that each peer is expected to send.
@@ -214,7 +208,7 @@ impl Rounds {
 
     /// After that too, if the checkpoint was ahead.
     pub fn jumped(&mut self, agreement: &Agreement) {
-        self.gossip.jumped(&agreement.dag);
+        self.gossip.jumped(&agreement.view);
     }
 
     /// The least time that a round is taking.
@@ -225,12 +219,11 @@ impl Rounds {
 
     fn timing(&self, scene: &Scene) -> Timing {
         let least = Tuning::round_trip_min(scene.agreement.roster().members.len());
-        Timing::of(scene.neighbours.typical().round_trip.max(least), self.gossip.patience)
+        Timing::of(scene.neighbours.typical().round_trip.max(least))
     }
 
     fn standing(&self, scene: &Scene) -> Standing {
         Standing {
-            head: scene.agreement.head(),
             reach: scene.reach,
             timing: self.timing(scene),
             period: self.period(scene.agreement, scene.pool),

@@ -2,10 +2,10 @@
 
 use tidewatch_fleet::{Evidence, Height, MemberId};
 use tidewatch_ledger::UnverifiedProposal;
+use tidewatch_order::lists::Lane;
 
 use super::Events;
 use super::gossip::Admitted;
-use crate::agreement::payload;
 
 #[must_use]
 pub(crate) struct News {
@@ -16,13 +16,20 @@ pub(crate) struct News {
 
 impl News {
     /// Where a signature of this member has turned up.
-    pub fn signed_by(&self, member: MemberId) -> impl Iterator<Item = Height> {
-        let sums = self.admitted.sums.iter();
-        sums.filter(move |sum| sum.contents_of(member).next().is_some()).map(|sum| sum.height)
+    pub fn signed_by(&self, member: MemberId) -> impl Iterator<Item = (Lane, Height)> {
+        let sums =
+            self.admitted.sums.iter().filter(move |it| it.contents_of(member).next().is_some());
+        let claims = self.admitted.headers.iter().map(|header| header.claim);
+        let others = claims.filter(move |claim| claim.author == member).filter_map(|claim| {
+            let (epoch, round) = claim.place;
+            Some((Lane::of_claim(claim.purpose, round)?, Height { epoch, round }))
+        });
+        sums.map(|sum| (Lane::Beat, sum.height)).chain(others)
     }
 
     pub fn proposals(&self) -> impl Iterator<Item = &UnverifiedProposal> {
-        self.admitted.bodies.iter().flat_map(|body| payload::proposals(&body.payload))
+        let lists = self.admitted.lists.iter().map(|list| &list.load);
+        lists.chain(self.admitted.cargo.iter().map(|it| &it.load)).flat_map(|it| &it.proposals)
     }
 
     /// It holds.

@@ -17,6 +17,8 @@ use crate::{Events, Payload};
 const BODIES_PER_TICK_MAX: usize = 256;
 /// Those who list a round at once, if they are heard.
 const LISTERS: usize = 3;
+/// In a stall with events that the view has no room for, its accounts double this often.
+const WIDEN_AFTER: Duration = Duration::from_secs(10);
 /// A winner takes a quorum this many rounds up.
 pub(super) const ELECTION_ROUNDS: Round = 3;
 
@@ -52,6 +54,13 @@ impl Gossip {
         if agreement.frontier() != self.reached.0 {
             self.took = (now - self.reached.1).min(timing.answer() * 3);
             self.reached = (agreement.frontier(), now);
+        }
+        if now > self.reached.1.max(self.widened_at) + WIDEN_AFTER
+            && self.rounds.values().any(Inbox::is_crowded)
+        {
+            agreement.view.widen();
+            self.widened_at = now;
+            self.stir(floor);
         }
         self.host(now, &news, (agreement, pool));
         news
@@ -97,7 +106,9 @@ impl Gossip {
             self.offer(height, &mut agreement.view, Leave::Unasked, news);
         }
         let bodies: usize = news.sums.iter().map(|sum| sum.parts.len()).sum();
-        if bodies <= BODIES_PER_TICK_MAX && self.check_at(height, agreement).is_some_and(|at| now >= at) {
+        if bodies <= BODIES_PER_TICK_MAX
+            && self.check_at(height, agreement).is_some_and(|at| now >= at)
+        {
             let Inbox { sums, solos } = self.rounds.entry(height).or_default();
             sums.checked_at = now;
             let culprits = sums.check((&agreement.crypto, &agreement.view), &solos.named(), news);
@@ -106,14 +117,21 @@ impl Gossip {
         }
     }
 
-    fn offer(&mut self, height: Height, view: &mut View<Payload>, leave: Leave, news: &mut Admitted) {
+    fn offer(
+        &mut self,
+        height: Height,
+        view: &mut View<Payload>,
+        leave: Leave,
+        news: &mut Admitted,
+    ) {
         let inbox = self.rounds.entry(height).or_default();
         match height < view.at(view.floor()) {
             true => inbox.close(),
             false => inbox.offer(view, leave, news),
         }
         self.stir(height);
-        let (passing, solos) = (&mut self.passing, &mut self.rounds.entry(height).or_default().solos);
+        let (passing, solos) =
+            (&mut self.passing, &mut self.rounds.entry(height).or_default().solos);
         solos.waiting.retain(|&(place, hash), waiting| {
             let is_taken = place.is_in(view, height.round, hash);
             if is_taken && waiting.is_to_pass_on {
@@ -123,7 +141,11 @@ impl Gossip {
         });
     }
 
-    fn check_at(&self, height: Height, Agreement { view, order, .. }: &Agreement) -> Option<Duration> {
+    fn check_at(
+        &self,
+        height: Height,
+        Agreement { view, order, .. }: &Agreement,
+    ) -> Option<Duration> {
         let (Inbox { sums, solos }, timing) = (self.rounds.get(&height)?, self.timing);
         // It can then only show a fork, and more of its kind tend to follow.
         let idly_at = sums.unchecked_since()? + timing.answer() * 4;
@@ -139,15 +161,20 @@ impl Gossip {
         if !view.has_quorum(round) {
             return Some(match sums.burst.ends_at(timing.quiet(), timing) {
                 _ if is_listed => again_at,
-                _ if view.is_quorum(&sums.claimed) && !view.is_quorum(sums.signatures.authors()) => {
+                _ if view.is_quorum(&sums.claimed)
+                    && !view.is_quorum(sums.signatures.authors()) =>
+                {
                     Duration::ZERO
                 }
-                Some(at) if has_honest_member(&sums.claimed, view) => at.max(sums.checked_at + timing.stretch()),
+                Some(at) if has_honest_member(&sums.claimed, view) => {
+                    at.max(sums.checked_at + timing.stretch())
+                }
                 _ => sums.unchecked_since()? + timing.round_trip(),
             });
         }
         let open = order.open_round();
-        let is_undecided = round > open && view.frontier() > open + ELECTION_ROUNDS && !order.is_closed();
+        let is_undecided =
+            round > open && view.frontier() > open + ELECTION_ROUNDS && !order.is_closed();
         let is_to_list = || {
             round + 2 >= view.frontier()
                 && view.lists(round).all(|list| list.author != self.me)
@@ -158,10 +185,14 @@ impl Gossip {
 
     /// Takes what this node has signed and flushed, or had taken before it was restarted.
     pub fn restore(&mut self, events: Events, view: &mut View<Payload>) -> Admitted {
-        let (Events { height, sums, beats, lists, cargo }, mut news) = (events, Admitted::default());
+        let (Events { height, sums, beats, lists, cargo }, mut news) =
+            (events, Admitted::default());
         let inbox = self.rounds.entry(height).or_default();
-        sums.into_iter().for_each(|it| inbox.sums.add_checked(CheckedSum::from_own_disk(it), &mut news));
-        inbox.sums.add_bodies(self.me, &Vec::from_iter(beats.into_iter().map(|it| (it.hash(), it))));
+        sums.into_iter()
+            .for_each(|it| inbox.sums.add_checked(CheckedSum::from_own_disk(it), &mut news));
+        inbox
+            .sums
+            .add_bodies(self.me, &Vec::from_iter(beats.into_iter().map(|it| (it.hash(), it))));
         let lists = lists.into_iter().map(|(list, spelt)| (Solo::List(list), spelt));
         for (event, spelt) in lists.chain(cargo.into_iter().map(|it| (Solo::Cargo(it), None))) {
             let parcel = Parcel::whole(event);
@@ -182,6 +213,13 @@ impl Gossip {
 }
 
 impl Inbox {
+    fn is_crowded(&self) -> bool {
+        let beats = self.sums.untaken.values().map(|it| &it.unfit);
+        beats
+            .chain(self.solos.waiting.values().map(|it| &it.unfit))
+            .any(|it| *it == Some(Unfit::Crowded))
+    }
+
     fn offer(&mut self, view: &mut View<Payload>, leave: Leave, news: &mut Admitted) {
         self.sums.offer(view, leave, news);
         for (&(place, _), waiting) in &mut self.solos.waiting {

@@ -27,11 +27,14 @@ pub(super) struct Held<'a> {
 impl Held<'_> {
     pub fn answer(&self, wanted: &Wanted) -> Events {
         let (view, round) = (self.view, self.round);
-        let mut answer = Answer { held: self, events: Events::at(view.at(round)), room: ANSWER_BYTES };
+        let mut answer =
+            Answer { held: self, events: Events::at(view.at(round)), room: ANSWER_BYTES };
         match wanted {
             Wanted::Beats(authors) => answer.add_beats(&self.beats_of(authors)),
             Wanted::Branches(parents) => answer.add_beats(parents),
-            Wanted::Event(place, hash) => answer.add_event(*place, |it| hash.is_none_or(|hash| hash == it)),
+            Wanted::Event(place, hash) => {
+                answer.add_event(*place, |it| hash.is_none_or(|hash| hash == it))
+            }
             Wanted::Spelling(list) => {
                 if let Some((list, parents)) = view.list(round, *list) {
                     answer.events.lists.push((list.signed().clone(), Some(parents.clone())));
@@ -79,7 +82,9 @@ impl Held<'_> {
 
     fn best_lists(&self) -> impl Iterator<Item = &Checked<List<Payload>>> {
         let (view, round) = (self.view, self.round);
-        let ranked = view.listers(round).filter_map(move |due| view.lists(round).find(|it| it.author == due));
+        let ranked = view
+            .listers(round)
+            .filter_map(move |due| view.lists(round).find(|it| it.author == due));
         ranked.take(MemberSet::from_iter(view.lists(round).map(|it| it.author)).len())
     }
 }
@@ -101,7 +106,9 @@ impl Answer<'_> {
     fn add_beats(&mut self, beats: &Parents) {
         let (Held { sums, crypto, .. }, mut given) = (*self.held, BTreeSet::new());
         for sum in sums.proofs(beats, crypto).into_iter().take(SUMS_MAX) {
-            if given.len() + sum.parts.len() > 2 * Events::BEATS_MAX || !self.spend(codec::encoded_len(&sum)) {
+            if given.len() + sum.parts.len() > 2 * Events::BEATS_MAX
+                || !self.spend(codec::encoded_len(&sum))
+            {
                 break;
             }
             let hashes = sum.parts.iter().map(|(hash, _)| hash).filter(|&&hash| given.insert(hash));
@@ -135,11 +142,16 @@ impl Answer<'_> {
         self.add_beats(&held.beats_of(view.voters()));
         let cited = view.beats(round + 2).filter_map(|(_, beat, _)| beat.list);
         let above = (round + 1..round + 5).flat_map(|above| view.all_cargo(above));
-        let mut lists = BTreeSet::from_iter(cited.chain(above.filter(|it| it.list_round == round).map(|it| it.list)));
+        let mut lists = BTreeSet::from_iter(
+            cited.chain(above.filter(|it| it.list_round == round).map(|it| it.list)),
+        );
         if !view.has_quorum(round + 2) {
             lists.extend(held.best_lists().take(UNCITED_LISTS_MAX).map(Checked::citation));
         }
-        lists.into_iter().filter_map(|it| view.list(round, it)).for_each(|(list, _)| self.add_list(list));
+        lists
+            .into_iter()
+            .filter_map(|it| view.list(round, it))
+            .for_each(|(list, _)| self.add_list(list));
         let mut cargo = Vec::from_iter(view.all_cargo(round).map(|it| (it.slot, it.hash())));
         cargo.retain(|cargo| {
             let others = view.beats(round + 1).filter(|(_, beat, _)| !beat.cargo.contains(cargo));

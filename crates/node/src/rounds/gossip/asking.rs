@@ -72,7 +72,11 @@ impl Asking {
         needs.retain(|need| now >= need.due_at);
         needs.sort_by_key(|need| {
             let asked = self.asked.get(&(need.height, need.why));
-            (matches!(need.why, Why::Idle(..)), asked.map(|it| it.again_at), usize::MAX - need.holders.len())
+            (
+                matches!(need.why, Why::Idle(..)),
+                asked.map(|it| it.again_at),
+                usize::MAX - need.holders.len(),
+            )
         });
         let (mut questions, mut room) = (Vec::new(), WANTS_PER_TICK_MAX);
         for need in needs {
@@ -109,12 +113,19 @@ impl Asked {
         let count = match need.why {
             _ if around.is_lean || self.count > 3 * ASKS_PER_DOUBLING => 1,
             Why::Idle(..) => 1,
-            Why::Short if self.count == 0 && !around.is_narrow => SWAP_PARTNERS.min(neighbours.len() / 4).max(ASKED_AT_ONCE),
+            Why::Short if self.count == 0 && !around.is_narrow => {
+                SWAP_PARTNERS.min(neighbours.len() / 4).max(ASKED_AT_ONCE)
+            }
             _ => ASKED_AT_ONCE,
         };
         let likely = need.holders.intersection(&untried).difference(&around.shunned);
         let mut peers = likely.iter().filter(|&it| !around.is_thin(it)).choose_multiple(rng, count);
-        peers.extend(likely.iter().filter(|&it| around.is_thin(it)).choose_multiple(rng, count - peers.len()));
+        peers.extend(
+            likely
+                .iter()
+                .filter(|&it| around.is_thin(it))
+                .choose_multiple(rng, count - peers.len()),
+        );
         if !matches!(need.why, Why::Idle(..) | Why::Differs) {
             let above = Height { round: need.height.round + 1, ..need.height };
             for height in [above, need.height] {

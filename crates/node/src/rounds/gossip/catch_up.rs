@@ -67,11 +67,16 @@ impl CatchUp {
 
     /// Says whether the peer was asked for it.
     pub fn answered(&mut self, peer: MemberId, height: Height, bytes: usize) -> bool {
-        let Some(receipt) = self.fetcher.answered(peer, &Lack { height, bytes }) else { return false };
+        let Some(receipt) = self.fetcher.answered(peer, &Lack { height, bytes }) else {
+            return false;
+        };
         self.fetcher.weigh(&receipt, bytes);
         self.rounds.entry(height).or_default().receipts.push(receipt);
         // Long rounds come in runs, and a guess that is too short makes an answer late.
-        self.round_bytes = bytes.min(4 * self.round_bytes).max(self.round_bytes * 7 / 10).max(ROUND_BYTES_GUESS / 4);
+        self.round_bytes = bytes
+            .min(4 * self.round_bytes)
+            .max(self.round_bytes * 7 / 10)
+            .max(ROUND_BYTES_GUESS / 4);
         true
     }
 
@@ -98,7 +103,8 @@ impl CatchUp {
             self.rounds.entry(lack.height).or_default().asks = ASKS_MAX;
         }
         let is_over = |&round: &Round| !around.suppliers(view.at(round + 2)).is_empty();
-        let lacking = (view.floor()..view.frontier() + WINDOW_ROUNDS).filter(|&it| !is_here(&view.at(it)));
+        let lacking =
+            (view.floor()..view.frontier() + WINDOW_ROUNDS).filter(|&it| !is_here(&view.at(it)));
         let mut wanted = Vec::from_iter(lacking.take_while(is_over).map(|round| view.at(round)));
         // On the word of a few, a liar could have every node fetch rounds that are yet to be signed.
         wanted.retain(|height| around.is_behind || height.round <= view.frontier() + 1);

@@ -62,7 +62,12 @@ impl Feeds {
     }
 
     /// Notes whose beats a relay has pushed in time.
-    pub fn credit(&mut self, relay: MemberId, (height, signers): (Height, &MemberSet), grid: &Grid) {
+    pub fn credit(
+        &mut self,
+        relay: MemberId,
+        (height, signers): (Height, &MemberSet),
+        grid: &Grid,
+    ) {
         for line in grid.lines_of(relay).filter(|&line| signers.is_subset(grid.members(line))) {
             if let Some(feed) = self.by_line.get_mut(&line).filter(|feed| feed.relay == relay) {
                 let brought = feed.brought.entry(height).or_default();

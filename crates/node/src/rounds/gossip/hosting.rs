@@ -52,7 +52,12 @@ impl Hosting {
 }
 
 impl Gossip {
-    pub(super) fn host(&mut self, now: Duration, news: &Admitted, (agreement, pool): (&Agreement, &Pool)) {
+    pub(super) fn host(
+        &mut self,
+        now: Duration,
+        news: &Admitted,
+        (agreement, pool): (&Agreement, &Pool),
+    ) {
         let Hosting { guests, told, .. } = &mut self.hosting;
         guests.retain(|_, until| now < *until);
         let (guests, view) = (MemberSet::from_iter(guests.keys().copied()), &agreement.view);
@@ -68,22 +73,33 @@ impl Gossip {
             }
             let Some(held) = held(view.at(round), &self.rounds, agreement) else { continue };
             let totals = held.totals(&held.beats_of(&view.authors(round).difference(told)));
-            self.outbox.extend(totals.into_iter().map(|total| (guests.clone(), Message::Beats(total))));
+            self.outbox
+                .extend(totals.into_iter().map(|total| (guests.clone(), Message::Beats(total))));
             told.clone_from(view.authors(round));
         }
         let lists = news.lists.iter().map(|it| Solo::List(it.signed().clone()));
-        self.send_to_guests(lists.chain(news.cargo.iter().map(|it| Solo::Cargo(it.signed().clone()))), pool);
+        self.send_to_guests(
+            lists.chain(news.cargo.iter().map(|it| Solo::Cargo(it.signed().clone()))),
+            pool,
+        );
     }
 
     pub(super) fn send_to_guests(&mut self, events: impl Iterator<Item = Solo>, pool: &Pool) {
         let guests = MemberSet::from_iter(self.hosting.guests.keys().copied());
         let parcels = events.filter(|_| !guests.is_empty()).map(|event| abridge(event, pool));
-        let light = parcels.filter(|it| tidewatch_fleet::codec::encoded_len(it) <= PUSHED_BYTES_MAX);
+        let light =
+            parcels.filter(|it| tidewatch_fleet::codec::encoded_len(it) <= PUSHED_BYTES_MAX);
         self.outbox.extend(light.map(|it| (guests.clone(), Message::Parcel(Box::new(it)))));
     }
 
     /// `is_stalled` if this node's next round is overdue.
-    pub(super) fn seek_host(&mut self, is_stalled: bool, around: &Surroundings, rng: &mut impl Rng, post: &mut Post) {
+    pub(super) fn seek_host(
+        &mut self,
+        is_stalled: bool,
+        around: &Surroundings,
+        rng: &mut impl Rng,
+        post: &mut Post,
+    ) {
         let (now, host) = (post.now.uptime, &mut self.hosting.host);
         let has_failed = |it: &mut Host| is_stalled && now > it.since + HOSTED_FOR;
         let failed = host.take_if(has_failed).map(|it| it.peer);

@@ -39,7 +39,9 @@ use std::time::Duration;
 
 pub(super) use receiving::EARLY_ROUNDS;
 pub(super) use surroundings::{Standing, Surroundings};
-use tidewatch_fleet::{CheckedSum, Epoch, Evidence, Height, MemberId, MemberSet, Round, SignedClaim, Sum};
+use tidewatch_fleet::{
+    CheckedSum, Epoch, Evidence, Height, MemberId, MemberSet, Round, SignedClaim, Sum,
+};
 use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Grid, ROUND_TRIP_GUESS};
 use tidewatch_order::Signatures;
@@ -111,6 +113,7 @@ pub(super) struct Gossip {
     reached: (Height, Duration),
     /// How long the round before it took, unless that was a stall.
     took: Duration,
+    widened_at: Duration,
     is_behind: bool,
     /// The frontier at which feeds were last judged, and when they are next reviewed.
     judged: Height,
@@ -173,6 +176,7 @@ impl Gossip {
             shunned: MemberSet::new(),
             reached: Default::default(),
             took: Duration::ZERO,
+            widened_at: Duration::ZERO,
             is_behind: false,
             judged: Height::default(),
             review_at: Duration::ZERO,
@@ -220,8 +224,10 @@ impl Gossip {
 
     /// Whether a candidacy of that round has come, and is not yet in the view.
     pub fn is_cargo_coming(&self, height: Height) -> bool {
-        let mut waiting = self.rounds.get(&height).into_iter().flat_map(|it| it.solos.waiting.keys());
-        waiting.any(|(place, _)| matches!(place, Place::Candidacy(it) if !self.shunned.contains(*it)))
+        let mut waiting =
+            self.rounds.get(&height).into_iter().flat_map(|it| it.solos.waiting.keys());
+        waiting
+            .any(|(place, _)| matches!(place, Place::Candidacy(it) if !self.shunned.contains(*it)))
     }
 
     /// The bytes of rounds that each peer is expected to send.
@@ -270,7 +276,9 @@ impl Gossip {
     /// would have to bring that again while the fleet moved on to the next checkpoint.
     pub fn jumped(&mut self, view: &View<Payload>) {
         if view.authors(view.floor()).is_empty() {
-            self.rounds.range_mut(view.at(view.floor())..).for_each(|(_, it)| it.sums.offer_again());
+            self.rounds
+                .range_mut(view.at(view.floor())..)
+                .for_each(|(_, it)| it.sums.offer_again());
         }
     }
 
@@ -285,7 +293,8 @@ impl Gossip {
     }
 
     fn is_stuck(&self, Agreement { view, order, .. }: &Agreement) -> bool {
-        self.is_stuck || !order.is_closed() && view.frontier() >= order.open_round() + DRAGGING_ROUNDS
+        self.is_stuck
+            || !order.is_closed() && view.frontier() >= order.open_round() + DRAGGING_ROUNDS
     }
 
     /// This node's relays for the lines that `author` is in, with all their members.
@@ -315,7 +324,11 @@ impl Inbox {
     }
 }
 
-fn held<'a>(height: Height, rounds: &'a BTreeMap<Height, Inbox>, agreement: &'a Agreement) -> Option<Held<'a>> {
+fn held<'a>(
+    height: Height,
+    rounds: &'a BTreeMap<Height, Inbox>,
+    agreement: &'a Agreement,
+) -> Option<Held<'a>> {
     let (view, sums) = (agreement.view_of(height.epoch)?, &rounds.get(&height)?.sums);
     Some(Held { round: height.round, view, sums, crypto: &agreement.crypto })
 }

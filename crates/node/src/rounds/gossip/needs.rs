@@ -65,9 +65,11 @@ struct Pressing {
 impl Gossip {
     pub(super) fn needs(&mut self, agreement: &Agreement, around: &Surroundings) -> Vec<Need> {
         let (view, timing) = (&agreement.view, self.timing);
-        let mut survey = Survey { view, timing, needs: Vec::new(), pressing: BTreeMap::new(), sponsored: None };
+        let mut survey =
+            Survey { view, timing, needs: Vec::new(), pressing: BTreeMap::new(), sponsored: None };
         if let Some((round, slot, hash)) = agreement.lacking() {
-            let citing = view.beats(round + 1).filter(|(_, beat, _)| beat.cargo.contains(&(slot, hash)));
+            let citing =
+                view.beats(round + 1).filter(|(_, beat, _)| beat.cargo.contains(&(slot, hash)));
             let citers = citing.fold(MemberSet::new(), |all, (.., signers)| all.union(signers));
             survey.press((round, Place::of(slot), hash), &citers, &citers);
         }
@@ -81,10 +83,15 @@ impl Gossip {
             let inbox = self.rounds.get_mut(&view.at(round)).unwrap_or(&mut nothing);
             let quiet_at = inbox.sums.burst.ends_at(timing.quiet(), timing);
             let is_short = !view.has_quorum(round) && (round > open || round + 1 >= frontier);
-            let is_undecided = round > open && frontier > open + ELECTION_ROUNDS && !agreement.order.is_closed();
+            let is_undecided =
+                round > open && frontier > open + ELECTION_ROUNDS && !agreement.order.is_closed();
             let others = || Wanted::Beats(view.voters().difference(view.authors(round)));
             if is_short && (round <= frontier || quiet_at.is_some()) {
-                let due_at = if is_passed { reached_at + timing.quiet() } else { quiet_at.unwrap_or(overdue_at) };
+                let due_at = if is_passed {
+                    reached_at + timing.quiet()
+                } else {
+                    quiet_at.unwrap_or(overdue_at)
+                };
                 survey.need(round, (Why::Short, others()), MemberSet::new(), due_at);
             } else if is_undecided && round + 1 == frontier && (round - open) % 2 == 1 {
                 let due_at = quiet_at.unwrap_or_default().max(reached_at + timing.quiet());
@@ -92,7 +99,12 @@ impl Gossip {
             }
             let lacks_list = round + 2 == frontier && view.lists(round).next().is_none();
             if lacks_list {
-                survey.need(round, (Why::NoList, Wanted::AnyList), MemberSet::new(), reached_at + timing.quiet());
+                survey.need(
+                    round,
+                    (Why::NoList, Wanted::AnyList),
+                    MemberSet::new(),
+                    reached_at + timing.quiet(),
+                );
             } else if round + 2 == frontier && is_stuck {
                 survey.first_list(round, reached_at + timing.quiet());
             }
@@ -106,7 +118,13 @@ impl Gossip {
 }
 
 impl Survey<'_> {
-    fn need(&mut self, round: Round, (why, wanted): (Why, Wanted), holders: MemberSet, due_at: Duration) {
+    fn need(
+        &mut self,
+        round: Round,
+        (why, wanted): (Why, Wanted),
+        holders: MemberSet,
+        due_at: Duration,
+    ) {
         if wanted != Wanted::Beats(MemberSet::new()) {
             self.needs.push(Need { height: self.view.at(round), why, wanted, holders, due_at });
         }
@@ -114,7 +132,8 @@ impl Survey<'_> {
 
     fn press(&mut self, event: (Round, Place, Hash), sponsors: &MemberSet, holders: &MemberSet) {
         let it = self.pressing.entry(event).or_default();
-        *it = Pressing { sponsors: it.sponsors.union(sponsors), holders: it.holders.union(holders) };
+        *it =
+            Pressing { sponsors: it.sponsors.union(sponsors), holders: it.holders.union(holders) };
     }
 
     /// Stuck members must all come to cite it.
@@ -123,7 +142,12 @@ impl Survey<'_> {
         let first = view.listers(round).find(|&it| !view.forkers().contains(it));
         if let Some(author) = first.filter(|&it| view.lists(round).all(|list| list.author != it)) {
             let place = Place::List(author);
-            self.need(round, (Why::Event(place, None), Wanted::Event(place, None)), MemberSet::new(), due_at);
+            self.need(
+                round,
+                (Why::Event(place, None), Wanted::Event(place, None)),
+                MemberSet::new(),
+                due_at,
+            );
         }
     }
 
@@ -150,7 +174,8 @@ impl Survey<'_> {
 
     /// Gives the members whose beats are needed by lists that are themselves needed.
     fn solos(&mut self, round: Round, Inbox { sums, solos }: &Inbox, is_stuck: bool) -> MemberSet {
-        let (mut listed, mut absent, mut listers) = (MemberSet::new(), MemberSet::new(), MemberSet::new());
+        let (mut listed, mut absent, mut listers) =
+            (MemberSet::new(), MemberSet::new(), MemberSet::new());
         let mut absent_at = Duration::MAX;
         let is_fresh = round + 2 >= self.view.frontier();
         let wants_list = is_fresh && (is_stuck || self.view.lists(round).next().is_none());
@@ -160,7 +185,8 @@ impl Survey<'_> {
             }
             let mut sponsors = waiting.sponsors.clone();
             sponsors.insert(place.author());
-            let (holders, due_at) = (waiting.holders.union(&sponsors), waiting.since + self.timing.hold());
+            let (holders, due_at) =
+                (waiting.holders.union(&sponsors), waiting.since + self.timing.hold());
             let is_pressing = wants_list || !waiting.sponsors.is_empty();
             match &waiting.unfit {
                 None => {
@@ -181,10 +207,20 @@ impl Survey<'_> {
                 }
                 Some(Unfit::NeedsSpelling) => {
                     let list = Citation { author: place.author(), hash };
-                    self.need(round, (Why::Spelling(hash), Wanted::Spelling(list)), holders, Duration::ZERO);
+                    self.need(
+                        round,
+                        (Why::Spelling(hash), Wanted::Spelling(list)),
+                        holders,
+                        Duration::ZERO,
+                    );
                 }
                 Some(Unfit::NeedsBranches(parents)) => {
-                    self.need(round, (Why::Branches(hash), Wanted::Branches(parents.clone())), holders, due_at);
+                    self.need(
+                        round,
+                        (Why::Branches(hash), Wanted::Branches(parents.clone())),
+                        holders,
+                        due_at,
+                    );
                 }
                 Some(_) => {}
             }
@@ -193,7 +229,13 @@ impl Survey<'_> {
         listed
     }
 
-    fn sums(&mut self, round: Round, sums: &Sums, (is_wanting, listed): (bool, &MemberSet), named: &[&Parents]) {
+    fn sums(
+        &mut self,
+        round: Round,
+        sums: &Sums,
+        (is_wanting, listed): (bool, &MemberSet),
+        named: &[&Parents],
+    ) {
         let view = self.view;
         let is_needed = |signers: &MemberSet| {
             signers.overlap(listed) > 0 || is_wanting && !signers.is_subset(view.authors(round))
@@ -205,8 +247,11 @@ impl Survey<'_> {
             let is_named = named.iter().any(|parents| !named_under(parents, hash).is_empty());
             if is_named || is_needed(signers) || has_honest_member(signers, view) {
                 self.press((below, place, list.hash), signers, &holders);
-            } else if !view.forkers().contains(list.author) && view.lists(below).any(|it| it.author == list.author) {
-                let need = (Why::Idle(place, Some(list.hash)), Wanted::Event(place, Some(list.hash)));
+            } else if !view.forkers().contains(list.author)
+                && view.lists(below).any(|it| it.author == list.author)
+            {
+                let need =
+                    (Why::Idle(place, Some(list.hash)), Wanted::Event(place, Some(list.hash)));
                 self.need(below, need, holders, Duration::ZERO);
             }
         }
@@ -224,11 +269,20 @@ impl Survey<'_> {
                 differers.insert(unread.source.peer);
             }
         }
-        self.need(round, (Why::Differs, Wanted::Beats(differing.intersection(view.voters()))), differers, Duration::ZERO);
+        self.need(
+            round,
+            (Why::Differs, Wanted::Beats(differing.intersection(view.voters()))),
+            differers,
+            Duration::ZERO,
+        );
         for (place, (holders, is_pressing)) in lacking {
             let Some(below) = place.below(view.at(round)) else { continue };
             // On the word of one, a liar could have every node ask around for what nobody signed.
-            let why = if is_pressing && holders.len() > 1 { Why::Event(place, None) } else { Why::Idle(place, None) };
+            let why = if is_pressing && holders.len() > 1 {
+                Why::Event(place, None)
+            } else {
+                Why::Idle(place, None)
+            };
             self.need(below.round, (why, Wanted::Event(place, None)), holders, Duration::ZERO);
         }
     }

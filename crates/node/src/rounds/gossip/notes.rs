@@ -27,10 +27,25 @@ impl Gossip {
         relays.overlap(mesh.responsive()) * 4 < relays.len() * 3
     }
 
-    /// A remote member's takes a hop more: a few of its neighbours each send it along their own row.
     pub fn spread_sign(&mut self, from: MemberId, sign: presence::Sign, mesh: &Mesh) {
         let (author, is_remote) = (sign.body.author, sign.body.is_remote);
-        let (grid, message) = (mesh.grid(), Message::Presence(presence::Message::Sign(sign)));
+        self.spread_far(
+            (author, from),
+            is_remote,
+            Message::Presence(presence::Message::Sign(sign)),
+            mesh,
+        );
+    }
+
+    /// A remote member's takes a hop more: a few of its neighbours each send it along their own row.
+    pub fn spread_far(
+        &mut self,
+        (author, from): (MemberId, MemberId),
+        is_remote: bool,
+        message: Message,
+        mesh: &Mesh,
+    ) {
+        let grid = mesh.grid();
         if !is_remote {
             return self.spread((author, from), 2, message, mesh);
         }

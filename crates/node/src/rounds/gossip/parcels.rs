@@ -35,7 +35,12 @@ struct Copies {
 }
 
 impl Passing {
-    pub fn note(&mut self, event: (Height, Place), (hash, since): (Hash, Duration), from: &MemberSet) {
+    pub fn note(
+        &mut self,
+        event: (Height, Place),
+        (hash, since): (Hash, Duration),
+        from: &MemberSet,
+    ) {
         self.0.entry(event).or_insert_with(|| Copies { hash, since, from: from.clone() });
     }
 
@@ -46,18 +51,25 @@ impl Passing {
 
 impl Gossip {
     /// Whether it is worth taking unasked. Any voter may list or bid, and a third of them may be liars.
-    pub(super) fn is_welcome(&self, now: Duration, (height, place): (Height, Place), view: &View<Payload>) -> bool {
+    pub(super) fn is_welcome(
+        &self,
+        now: Duration,
+        (height, place): (Height, Place),
+        view: &View<Payload>,
+    ) -> bool {
         match place {
             Place::List(author) => {
                 let round = height.round;
                 let has_list = view.lists(round).any(|it| !view.forkers().contains(it.author));
                 let is_called_for = !has_list && round + 2 == view.frontier();
-                let waited = now.saturating_sub(self.reached.1).div_duration_f32(self.timing.answer());
+                let waited =
+                    now.saturating_sub(self.reached.1).div_duration_f32(self.timing.answer());
                 let doublings = if is_called_for { (1 + waited as u32).min(12) } else { 0 };
                 self.is_among_listers((round, author), LISTERS_WELCOME << doublings, view)
             }
             Place::Bid(_) => {
-                let places = self.rounds.get(&height).into_iter().flat_map(|it| it.solos.firsts.keys());
+                let places =
+                    self.rounds.get(&height).into_iter().flat_map(|it| it.solos.firsts.keys());
                 places.filter(|it| matches!(it, Place::Bid(_))).count() <= 2 * BIDS_MAX
             }
             Place::Candidacy(author) => view.candidates(height.round).contains(&author),
@@ -65,12 +77,21 @@ impl Gossip {
     }
 
     /// Whether a member is among the first so many of a round's listers, counting only those who are heard.
-    pub(super) fn is_among_listers(&self, (round, member): (Round, MemberId), count: usize, view: &View<Payload>) -> bool {
+    pub(super) fn is_among_listers(
+        &self,
+        (round, member): (Round, MemberId),
+        count: usize,
+        view: &View<Payload>,
+    ) -> bool {
         let last = round.min(view.frontier().saturating_sub(1));
         let heard = view.authors(last).union(view.authors(last.saturating_sub(1)));
         let heard = heard.difference(view.forkers());
         heard.len() <= count
-            || view.listers(round).filter(|&it| it == member || heard.contains(it)).take(count).any(|it| it == member)
+            || view
+                .listers(round)
+                .filter(|&it| it == member || heard.contains(it))
+                .take(count)
+                .any(|it| it == member)
     }
 
     /// The second hop, for a parcel that has come from its author.
@@ -81,7 +102,8 @@ impl Gossip {
             && self.forwarded.insert((height, place));
         if is_new {
             let relays = self.relays_for(place.author(), grid);
-            let mut peers = relays.fold(MemberSet::new(), |all, (relay, _)| all.union(&relay.subscribers));
+            let mut peers =
+                relays.fold(MemberSet::new(), |all, (relay, _)| all.union(&relay.subscribers));
             peers.remove(place.author());
             self.outbox.push((peers, Message::Parcel(Box::new(parcel.clone()))));
         }
@@ -90,19 +112,30 @@ impl Gossip {
     /// Each branch that is cited must be fetched by the whole fleet, so a forker gets no help.
     fn is_worth_spreading(&self, (height, place): (Height, Place), view: &View<Payload>) -> bool {
         let is_closed = matches!(place, Place::Bid(_)) && height < self.bidding_opens;
-        let is_live = height >= view.at(view.frontier().saturating_sub(3)) && !Gossip::is_early(height, view);
+        let is_live =
+            height >= view.at(view.frontier().saturating_sub(3)) && !Gossip::is_early(height, view);
         is_live && !is_closed && !self.shunned.contains(place.author())
     }
 
-    pub(super) fn pass_on(&mut self, now: Duration, (view, pool): (&View<Payload>, &Pool), around: &Surroundings) {
+    pub(super) fn pass_on(
+        &mut self,
+        now: Duration,
+        (view, pool): (&View<Payload>, &Pool),
+        around: &Surroundings,
+    ) {
         self.forwarded.retain(|(height, _)| *height >= view.at(view.frontier().saturating_sub(3)));
         let is_due = |_: &_, copies: &mut Copies| now >= copies.since + self.timing.quiet();
-        for ((height, place), Copies { hash, from, .. }) in Vec::from_iter(self.passing.0.extract_if(.., is_due)) {
-            if from.len() > 1 || around.is_narrow || !self.is_worth_spreading((height, place), view) {
+        for ((height, place), Copies { hash, from, .. }) in
+            Vec::from_iter(self.passing.0.extract_if(.., is_due))
+        {
+            if from.len() > 1 || around.is_narrow || !self.is_worth_spreading((height, place), view)
+            {
                 continue;
             }
             let event = match place.slot() {
-                Some(slot) => view.cargo(height.round, slot, hash).map(|it| Solo::Cargo(it.signed().clone())),
+                Some(slot) => {
+                    view.cargo(height.round, slot, hash).map(|it| Solo::Cargo(it.signed().clone()))
+                }
                 None => {
                     let list = view.list(height.round, Citation { author: place.author(), hash });
                     list.map(|(it, _)| Solo::List(it.signed().clone()))
@@ -110,7 +143,8 @@ impl Gossip {
             };
             let mut heirs = around.heirs(self.me).difference(&from);
             heirs.remove(place.author());
-            self.outbox.extend(event.map(|it| (heirs, Message::Parcel(Box::new(abridge(it, pool))))));
+            self.outbox
+                .extend(event.map(|it| (heirs, Message::Parcel(Box::new(abridge(it, pool))))));
         }
     }
 }

@@ -42,7 +42,8 @@ impl Gossip {
     }
 
     pub(super) fn is_early(height: Height, view: &View<Payload>) -> bool {
-        height > view.at(view.frontier() + EARLY_ROUNDS) && !start_of_next_epoch(view).contains(&height)
+        height > view.at(view.frontier() + EARLY_ROUNDS)
+            && !start_of_next_epoch(view).contains(&height)
     }
 
     /// Takes a member's own beat, a feed's sum or a partner's total.
@@ -133,20 +134,36 @@ impl Gossip {
             && sum.parts.iter().all(|(_, signers)| signers.span() <= members)
     }
 
-    pub fn receive_answer(&mut self, (now, peer): (Duration, MemberId), answer: Events, view: &View<Payload>) {
+    pub fn receive_answer(
+        &mut self,
+        (now, peer): (Duration, MemberId),
+        answer: Events,
+        view: &View<Payload>,
+    ) {
         if self.is_in_reach(answer.height, view) && self.asking.answered(peer, answer.height) {
             self.hold_events((now, peer), answer, view);
         }
     }
 
-    pub fn receive_round(&mut self, (now, peer): (Duration, MemberId), round: Events, view: &View<Payload>) {
+    pub fn receive_round(
+        &mut self,
+        (now, peer): (Duration, MemberId),
+        round: Events,
+        view: &View<Payload>,
+    ) {
         let bytes = codec::encoded_len(&round);
-        if self.catch_up.answered(peer, round.height, bytes) && self.is_in_reach(round.height, view) {
+        if self.catch_up.answered(peer, round.height, bytes) && self.is_in_reach(round.height, view)
+        {
             self.hold_events((now, peer), round, view);
         }
     }
 
-    fn hold_events(&mut self, (now, peer): (Duration, MemberId), events: Events, view: &View<Payload>) {
+    fn hold_events(
+        &mut self,
+        (now, peer): (Duration, MemberId),
+        events: Events,
+        view: &View<Payload>,
+    ) {
         let Events { sums, beats, lists, cargo, .. } = events;
         let bodies = Arc::<[_]>::from_iter(beats.into_iter().map(|beat| (beat.hash(), beat)));
         for sum in sums.into_iter().take(SUMS_MAX) {
@@ -198,7 +215,8 @@ impl Gossip {
         (pool, grid): (&Pool, &Grid),
         news: &mut Admitted,
     ) {
-        let (height, place, header) = (parcel.event.height(), parcel.event.place(), parcel.header());
+        let (height, place, header) =
+            (parcel.event.height(), parcel.event.place(), parcel.header());
         let (hash, is_own) = (header.claim.content, peer == place.author());
         let is_current = height >= view.at(view.floor());
         let is_held = is_current && place.is_in(view, height.round, hash);
@@ -206,7 +224,8 @@ impl Gossip {
         let is_known = is_held || solos.is_some_and(|it| it.waiting.contains_key(&(place, hash)));
         let first = solos.and_then(|it| it.firsts.get(&place)).copied();
         if !is_known {
-            let is_surplus = first.is_some_and(|it| it != hash) && view.forkers().contains(place.author());
+            let is_surplus =
+                first.is_some_and(|it| it != hash) && view.forkers().contains(place.author());
             let is_crowded = solos.is_some_and(|it| it.variants_waiting(place) >= BRANCHES_MAX);
             if self.forgers.refuses(now, peer, true) || !was_asked && (is_surplus || is_crowded) {
                 return;
@@ -236,7 +255,8 @@ impl Gossip {
             let is_true = |it: &Parents| matches!(&parcel.event, Solo::List(list) if it.digest() == list.event.digest);
             let spelt = spelt.filter(is_true);
             self.make_room(peer, solos::memory_bytes(&parcel, spelt.as_ref()));
-            let waiting = self.rounds.entry(height).or_default().solos.hold(now, peer, hash, parcel);
+            let waiting =
+                self.rounds.entry(height).or_default().solos.hold(now, peer, hash, parcel);
             waiting.spelt = spelt.or(waiting.spelt.take());
             waiting.is_to_pass_on |= !is_known && !was_asked && !is_own;
             self.stir(height);
@@ -251,7 +271,8 @@ impl Gossip {
             return;
         }
         if is_own {
-            self.relays_for(peer, grid).for_each(|(relay, _)| relay.gather_attestation(peer, sum.clone()));
+            self.relays_for(peer, grid)
+                .for_each(|(relay, _)| relay.gather_attestation(peer, sum.clone()));
         }
         self.attestations.receive(now, peer, sum);
     }
@@ -260,7 +281,11 @@ impl Gossip {
     fn make_room(&mut self, peer: MemberId, bytes: usize) {
         let held = self.bytes_held.entry(peer).or_default();
         if *held + bytes > BYTES_PER_PEER_MAX {
-            *held = self.rounds.values().map(|it| it.sums.bytes_from(peer) + it.solos.bytes_from(peer)).sum();
+            *held = self
+                .rounds
+                .values()
+                .map(|it| it.sums.bytes_from(peer) + it.solos.bytes_from(peer))
+                .sum();
             if *held + bytes > BYTES_PER_PEER_MAX * 3 / 4 {
                 for inbox in self.rounds.values_mut() {
                     inbox.sums.discard(|source| source.peer == peer);

@@ -8,7 +8,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Crypto, Hash, Height, MemberId, MemberSet, Roster, Sum, SumSignature};
+use tidewatch_fleet::{
+    CheckedSum, Crypto, Hash, Height, MemberId, MemberSet, Roster, Sum, SumSignature,
+};
 use tidewatch_order::lists::Beat;
 
 use super::checking::{self, Verdicts};
@@ -70,7 +72,13 @@ pub(super) struct Summed {
 
 impl Relay {
     /// Takes a member's own beat, and says whether it will be passed on. Only its first is.
-    pub fn gather(&mut self, now: Duration, author: MemberId, (sum, beat): (&Sum, &Beat), line: &MemberSet) -> bool {
+    pub fn gather(
+        &mut self,
+        now: Duration,
+        author: MemberId,
+        (sum, beat): (&Sum, &Beat),
+        line: &MemberSet,
+    ) -> bool {
         let height = sum.height;
         if !self.rounds.contains_key(&height) {
             let below = self.rounds.range(..height).rfind(|(_, it)| it.sent.is_some());
@@ -118,12 +126,14 @@ impl Relay {
             if !is_due {
                 continue;
             }
-            let (mut signed, bodies) = (std::mem::take(&mut round.unsent), std::mem::take(&mut round.unsent_bodies));
+            let (mut signed, bodies) =
+                (std::mem::take(&mut round.unsent), std::mem::take(&mut round.unsent_bodies));
             round.has_left = round.burst.ends_at(Duration::ZERO, timing).is_some();
             if let Some(more) = add(crypto, roster, &signed, &mut summed.forgers) {
                 signed.retain(|(author, _)| !summed.forgers.contains(*author));
                 summed.terms.extend(signed);
-                let total = round.sent.as_ref().map(|sent| crypto.add_sums(&[sent, &more])).unwrap_or(more);
+                let total =
+                    round.sent.as_ref().map(|sent| crypto.add_sums(&[sent, &more])).unwrap_or(more);
                 summed.beats.insert(0, (round.sent.insert(total).clone(), Vec::from_iter(bodies)));
             }
         }
@@ -139,7 +149,8 @@ impl Relay {
         // A certificate lists one checkpoint alone, so no other may be added to its sums.
         let subject = |(_, sum): &(MemberId, Sum)| (sum.height, sum.parts[0].0);
         signed.sort_by_key(subject);
-        let mut alike = Vec::from_iter(signed.chunk_by(|one, other| subject(one) == subject(other)));
+        let mut alike =
+            Vec::from_iter(signed.chunk_by(|one, other| subject(one) == subject(other)));
         // Each costs every subscriber a check, and a liar can make one up for every round.
         alike.sort_by_key(|same| Reverse(roster.weight_of(&same.iter().map(|it| it.0).collect())));
         for same in alike.into_iter().take(CHECKPOINTS_MAX) {

@@ -109,7 +109,13 @@ impl Gossip {
     }
 
     /// Says whether a member's own beat will be in the sum of one of this node's lines.
-    pub(super) fn gather(&mut self, now: Duration, author: MemberId, beat: (&Sum, &Beat), grid: &Grid) -> bool {
+    pub(super) fn gather(
+        &mut self,
+        now: Duration,
+        author: MemberId,
+        beat: (&Sum, &Beat),
+        grid: &Grid,
+    ) -> bool {
         let relays = self.relays_for(author, grid);
         relays.fold(false, |is_in, (relay, line)| relay.gather(now, author, beat, line) | is_in)
     }
@@ -118,8 +124,10 @@ impl Gossip {
     pub(super) fn relay(&mut self, now: Duration, agreement: &Agreement, news: &mut Admitted) {
         let (Agreement { crypto, view, .. }, is_stuck) = (agreement, self.is_stuck(agreement));
         let roster = view.roster();
-        let signing = self.claimed(view.at(view.frontier().saturating_sub(2))).difference(view.forkers());
-        let spare = roster.weight_of(&signing.intersection(view.voters())).saturating_sub(roster.quorum());
+        let signing =
+            self.claimed(view.at(view.frontier().saturating_sub(2))).difference(view.forkers());
+        let spare =
+            roster.weight_of(&signing.intersection(view.voters())).saturating_sub(roster.quorum());
         let haste = |height: Height| match height >= agreement.frontier() {
             _ if is_stuck => Haste::Full,
             true if spare * SHORT_ONE_IN < roster.total_weight() => Haste::Full,
@@ -128,12 +136,14 @@ impl Gossip {
         };
         // A newcomer's signature on the epoch before it would spoil this relay's sum.
         let may_attest = |id, at: Height| {
-            at.epoch > roster.epoch || agreement.view_of(at.epoch).is_some_and(|it| it.roster().get(id).is_some())
+            at.epoch > roster.epoch
+                || agreement.view_of(at.epoch).is_some_and(|it| it.roster().get(id).is_some())
         };
         for line in 0..self.relays.len() {
             let relay = &mut self.relays[line];
             relay.keep_attestations(may_attest);
-            let Summed { beats, terms, attestations, forgers } = relay.sum((now, self.timing), haste, crypto, roster);
+            let Summed { beats, terms, attestations, forgers } =
+                relay.sum((now, self.timing), haste, crypto, roster);
             let subscribers = relay.subscribers.clone();
             news.relayed.extend(terms);
             for (sum, bodies) in beats {
@@ -142,7 +152,8 @@ impl Gossip {
                 sums.add_checked(sum.clone(), news);
                 sums.add_bodies(self.me, &bodies);
                 self.stir(sum.height);
-                let beats = held(sum.height, &self.rounds, agreement).and_then(|held| held.pack(&sum));
+                let beats =
+                    held(sum.height, &self.rounds, agreement).and_then(|held| held.pack(&sum));
                 self.outbox.extend(beats.map(|beats| (subscribers.clone(), Message::Beats(beats))));
             }
             for sum in attestations {
@@ -210,7 +221,11 @@ impl Gossip {
         self.seek_host(stalled_for.is_some(), around, rng, post);
         if !around.following {
             for (peer, height) in self.catch_up.ask(now, (view, &self.rounds), around, peers, rng) {
-                post.send(peer, Lane::Control, &Message::Want(Want { height, wanted: Wanted::Round }));
+                post.send(
+                    peer,
+                    Lane::Control,
+                    &Message::Want(Want { height, wanted: Wanted::Round }),
+                );
             }
             self.ask(stalled_for, agreement, around, rng, post);
         }
@@ -241,7 +256,8 @@ impl Gossip {
         for Question { need, peers, is_first } in self.asking.questions(at, needs, around, rng) {
             // In a torn grid they are short too, and this saves them the asking.
             let is_swap = is_first && need.why == Why::Short && need.height == agreement.frontier();
-            let held = held(need.height, &self.rounds, agreement).filter(|_| is_swap && !around.is_narrow);
+            let held =
+                held(need.height, &self.rounds, agreement).filter(|_| is_swap && !around.is_narrow);
             for total in held.iter().flat_map(|it| it.totals(&it.beats_of(it.view.voters()))) {
                 if codec::encoded_len(&total) < DATAGRAM_BYTES_MAX {
                     post.send_to_all(&peers, Lane::Express, &Message::Beats(total));
@@ -255,11 +271,18 @@ impl Gossip {
     fn review_forkers(&mut self, stalled_for: Option<Duration>, view: &View<Payload>) {
         let last = view.frontier().saturating_sub(1);
         let heard = self.claimed(view.at(last)).union(view.authors(last.saturating_sub(1)));
-        let is_needed = !view.is_quorum(&heard.difference(view.forkers())) || stalled_for > Some(SHUNNED_FOR);
+        let is_needed =
+            !view.is_quorum(&heard.difference(view.forkers())) || stalled_for > Some(SHUNNED_FOR);
         self.shunned = if is_needed { MemberSet::new() } else { view.forkers().clone() };
     }
 
-    fn review_feeds(&mut self, now: Duration, view: &View<Payload>, around: &Surroundings, rng: &mut impl Rng) {
+    fn review_feeds(
+        &mut self,
+        now: Duration,
+        view: &View<Payload>,
+        around: &Surroundings,
+        rng: &mut impl Rng,
+    ) {
         let frontier = view.at(view.frontier());
         if std::mem::replace(&mut self.judged, frontier) != frontier
             && let Some(round) = frontier.round.checked_sub(2).filter(|_| !around.is_behind)
@@ -276,7 +299,9 @@ impl Gossip {
             return self.feeds.clear();
         }
         let recent = self.rounds.range(..=frontier).rev().take(3).map(|(_, inbox)| &inbox.sums);
-        let mut over = recent.filter(|it| it.burst.ends_at(around.timing.quiet(), around.timing).is_some_and(|at| now >= at));
+        let mut over = recent.filter(|it| {
+            it.burst.ends_at(around.timing.quiet(), around.timing).is_some_and(|at| now >= at)
+        });
         let signing = over.next().map(|sums| sums.claimed.difference(view.forkers()));
         let signing = signing.unwrap_or_default().intersection(&around.mesh.reachable());
         self.feeds.review((now, self.me), &signing, around, rng);

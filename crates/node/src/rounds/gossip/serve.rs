@@ -53,8 +53,17 @@ impl Server {
             };
         let wants = self.wants.entry(peer).or_default();
         wants.retain(|standing| standing.want != want);
-        wants.push_back(Standing { want, bytes, since: now, seen: None, is_half_answered: false, is_heavy: false });
-        while wants.len() > WANTS_MAX || wants.iter().map(|it| it.bytes).sum::<usize>() > WANTS_BYTES_MAX {
+        wants.push_back(Standing {
+            want,
+            bytes,
+            since: now,
+            seen: None,
+            is_half_answered: false,
+            is_heavy: false,
+        });
+        while wants.len() > WANTS_MAX
+            || wants.iter().map(|it| it.bytes).sum::<usize>() > WANTS_BYTES_MAX
+        {
             wants.pop_front();
         }
     }
@@ -93,7 +102,8 @@ impl Standing {
     /// Says whether it is done with.
     fn answer(&mut self, peer: MemberId, held: Held, post: &mut Post) -> bool {
         let Held { view, round, .. } = held;
-        let count = view.authors(round).len() + view.lists(round).count() + view.all_cargo(round).count();
+        let count =
+            view.authors(round).len() + view.lists(round).count() + view.all_cargo(round).count();
         let has_room = post.has_room_for(peer, Class::DecisionCatchUp);
         if self.seen == Some(count)
             || self.is_half_answered && !view.has_quorum(round)
@@ -112,7 +122,11 @@ impl Standing {
         if self.is_heavy && !has_room {
             return false;
         }
-        post.answer(peer, if self.is_heavy { Lane::Bulk } else { Lane::Express }, &Message::Events(answer));
+        post.answer(
+            peer,
+            if self.is_heavy { Lane::Bulk } else { Lane::Express },
+            &Message::Events(answer),
+        );
         let Wanted::Beats(authors) = &mut self.want.wanted else { return true };
         *authors = authors.difference(view.authors(round));
         (self.seen, self.is_half_answered) = (Some(count), true);

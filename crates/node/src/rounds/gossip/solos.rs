@@ -36,7 +36,13 @@ pub(super) struct Waiting {
 
 impl Solos {
     /// A whole copy replaces an abridged one.
-    pub fn hold(&mut self, now: Duration, peer: MemberId, hash: Hash, parcel: Parcel) -> &mut Waiting {
+    pub fn hold(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        hash: Hash,
+        parcel: Parcel,
+    ) -> &mut Waiting {
         let place = parcel.event.place();
         self.firsts.entry(place).or_insert(hash);
         let waiting = self.waiting.entry((place, hash)).or_insert_with(|| Waiting {
@@ -123,9 +129,11 @@ pub(super) fn fill_in(parcel: &mut Parcel, pool: &Pool) -> bool {
 
 pub(super) fn memory_bytes(parcel: &Parcel, spelt: Option<&Parents>) -> usize {
     let proposals = &parcel.event.load().proposals;
-    let evidence = proposals.iter().flat_map(|it| it.claimed_sums()).map(|it| parts_bytes(&it.parts));
+    let evidence =
+        proposals.iter().flat_map(|it| it.claimed_sums()).map(|it| parts_bytes(&it.parts));
     let mentions = parcel.abridged.as_ref().map_or(0, |it| size_of_val(it.mentions.as_slice()));
-    let proposals = proposals.len() * size_of::<tidewatch_ledger::Proposal>() + evidence.sum::<usize>();
+    let proposals =
+        proposals.len() * size_of::<tidewatch_ledger::Proposal>() + evidence.sum::<usize>();
     let spelt = spelt.map_or(0, |it| parts_bytes(&it.0));
     size_of::<Waiting>() + codec::encoded_len(parcel) + proposals + mentions + spelt
 }

@@ -11,9 +11,9 @@ use tidewatch_fleet::{CheckedSum, Crypto, Hash, MemberId, MemberSet, Sum};
 use tidewatch_order::Signatures;
 use tidewatch_order::lists::{Beat, Leave, Parents, Unfit, View, totals};
 
+use super::Admitted;
 use super::checking::{self, Verdicts};
 use super::timing::Burst;
-use super::Admitted;
 use crate::Payload;
 use crate::rounds::message::{Beats, Place};
 
@@ -126,7 +126,8 @@ impl Sums {
             let Some(untaken) = self.untaken.get_mut(hash) else { continue };
             untaken.holders.insert(from);
             if self.bodies.insert(*hash, beat.clone()).is_none() {
-                Place::cited_by(beat).for_each(|(place, it)| _ = self.cited.entry(place).or_insert(it));
+                Place::cited_by(beat)
+                    .for_each(|(place, it)| _ = self.cited.entry(place).or_insert(it));
             }
         }
         self.bodies.len() > before
@@ -185,7 +186,9 @@ impl Sums {
         if chosen.is_empty() {
             // One from each neighbour, so that a bomb is defused before most of it is checked.
             let mut peers = MemberSet::new();
-            chosen.extend((0..offers.len()).filter(|&at| peers.insert(self.unchecked[at].source.peer)));
+            chosen.extend(
+                (0..offers.len()).filter(|&at| peers.insert(self.unchecked[at].source.peer)),
+            );
         }
         chosen.sort_unstable();
         chosen.into_iter().rev().map(|at| self.unchecked.remove(at)).collect()
@@ -250,8 +253,14 @@ impl Sums {
         // A pass proves one beat of each author, so only forks take a second.
         loop {
             let offer = |sum: &Arc<CheckedSum>| {
-                let proven = sum.parts.iter().filter_map(|(hash, it)| Some(left.get(hash)?.intersection(it)));
-                (proven.fold(MemberSet::new(), |all, it| all.union(&it)), SUM_COST + sum.parts.len())
+                let proven = sum
+                    .parts
+                    .iter()
+                    .filter_map(|(hash, it)| Some(left.get(hash)?.intersection(it)));
+                (
+                    proven.fold(MemberSet::new(), |all, it| all.union(&it)),
+                    SUM_COST + sum.parts.len(),
+                )
             };
             let authors = left.values().fold(MemberSet::new(), |all, it| all.union(it));
             let chosen = checking::cover(authors, &Vec::from_iter(sums.iter().map(offer)));

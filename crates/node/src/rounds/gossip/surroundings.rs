@@ -30,7 +30,6 @@ impl Standing {
 }
 
 pub(crate) struct Standing {
-    pub head: Height,
     /// The head, or as far above it as this node means to go by rounds.
     pub reach: Height,
     /// The least time that a round is taking.
@@ -60,7 +59,8 @@ impl Surroundings<'_> {
 
     /// In each of this node's lines, the next partner that is listening.
     pub(super) fn heirs(&self, me: MemberId) -> MemberSet {
-        let (grid, live) = (self.mesh.grid(), self.listeners().intersection(self.mesh.responsive()));
+        let (grid, live) =
+            (self.mesh.grid(), self.listeners().intersection(self.mesh.responsive()));
         let next = |line| {
             let partners = grid.members(line).intersection(&live);
             partners.iter().find(|&it| it > me).or(partners.iter().next())

@@ -38,13 +38,15 @@ impl Bodies {
     pub const MAX: usize = BODIES_MAX;
 
     pub fn pack(beats: &[&Beat], is_known: impl Fn(Place, Hash) -> bool) -> Bodies {
-        let cited = Vec::from_iter(BTreeSet::from_iter(beats.iter().flat_map(|it| Place::cited_by(it))));
+        let cited =
+            Vec::from_iter(BTreeSet::from_iter(beats.iter().flat_map(|it| Place::cited_by(it))));
         let earliest = beats.iter().map(|beat| beat.time).min().unwrap_or_default();
         let pack = |beat: &&Beat| {
             let index = |name| cited.partition_point(|it| *it < name) as Index;
             (beat.time.0 - earliest.0, Place::cited_by(beat).map(index).collect())
         };
-        let name = |&(place, hash): &(Place, Hash)| (place, (!is_known(place, hash)).then_some(hash));
+        let name =
+            |&(place, hash): &(Place, Hash)| (place, (!is_known(place, hash)).then_some(hash));
         let (names, bodies) = (cited.iter().map(name).collect(), beats.iter().map(pack).collect());
         Bodies { earliest, names, bodies }
     }

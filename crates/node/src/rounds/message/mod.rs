@@ -9,8 +9,8 @@ use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Round};
 use tidewatch_order::lists::{Beat, Citation, Parents, Role, Slot, View};
 
 pub use self::beats::Beats;
-pub(super) use self::bodies::{Bodies, Index};
 pub use self::bodies::Unread;
+pub(super) use self::bodies::{Bodies, Index};
 pub use self::parcel::{Abridged, Parcel, Solo};
 use crate::Payload;
 

@@ -101,7 +101,10 @@ impl Parcel {
     }
 
     /// The event that the header is of, if `proposal_of` gives what each mention means.
-    pub fn fill_in(&self, proposal_of: impl Fn(Origin) -> Option<UnverifiedProposal>) -> Option<Solo> {
+    pub fn fill_in(
+        &self,
+        proposal_of: impl Fn(Origin) -> Option<UnverifiedProposal>,
+    ) -> Option<Solo> {
         let Some(Abridged { hash, mentions }) = &self.abridged else {
             return Some(self.event.clone());
         };
