@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use tidewatch_fleet::{Height, codec};
 use tidewatch_ledger::{Certificate, Ledger};
+use tidewatch_order::lists::Fences;
 
-use crate::{Fence, Record};
+use crate::Record;
 
 /// The same record in today's form. It is empty if today's log has no use for it, and `None` if it
 /// is damaged.
@@ -22,8 +23,8 @@ pub fn record(bytes: &[u8]) -> Option<Vec<u8>> {
             Record::Base(Box::new(certificate), Arc::new(Ledger::from_rules_5(ledger).ok()?))
         }
         2 => {
-            let (height, suspect): (Height, bool) = codec::decode(rest).ok()?;
-            Record::Fence(Fence { height, suspect })
+            let (height, is_suspect): (Height, bool) = codec::decode(rest).ok()?;
+            Record::Fences { fences: Fences::before(height.epoch), is_suspect }
         }
         // Events, a certificate that they led to, and an epoch that they entered.
         3 | 4 | 6 => return Some(Vec::new()),

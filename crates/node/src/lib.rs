@@ -5,7 +5,7 @@
 //!
 //! A proposal is signed and flushed (`proposals`), spreads to every node's `pool`, and is put
 //! in an event by its author or a carrier, once `voting` has cleared that member to sign. The `rounds`
-//! make events and bring them to `agreement`, which reads winners off the DAG and has the ledger
+//! make events and bring them to `agreement`, which reads winners off them and has the ledger
 //! judge their payloads, for the `archive`.
 //!
 //! Off that path, `sync` fetches what was missed, `witness` turns a fork into an expulsion, and
@@ -46,4 +46,3 @@ pub use rounds::Events;
 pub use steady_clock::Skew;
 pub use tidewatch_mesh::{Capacity, Lane};
 pub use tuning::Tuning;
-pub use voting::clearance::Fence;

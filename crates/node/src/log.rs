@@ -1,8 +1,8 @@
 //! The decision log: what a node needs to come back from a crash without signing twice.
 //!
-//! It starts at a certified checkpoint and holds every event since, parents first. So when a
-//! node's own event is flushed, its ancestors are too, and any head that was ever final somewhere
-//! can be found again after the whole fleet has lost power.
+//! It starts at a certified checkpoint and holds every event that was taken since, in that order. So
+//! when a node's own event is flushed, all that it rests on is too. The last quorum, and any winner
+//! that was ever final somewhere, can be found again after the whole fleet has lost power.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,9 +10,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Epoch, Genesis, Hash, Member, MemberId, PublicKey, codec};
 use tidewatch_ledger::{Certificate, CertificateError, Ledger, Proposal};
+use tidewatch_order::lists::Fences;
 
 use crate::rounds::Events;
-use crate::voting::clearance::Fence;
 use crate::{Effect, Ticket};
 
 /// A rewrite costs a ledger and a dozen rounds, so it waits until it frees several times that.
@@ -32,7 +32,12 @@ pub enum Record {
         key: PublicKey,
     },
     Base(Box<Certificate>, Arc<Ledger>),
-    Fence(Fence),
+    /// All that this node had signed is below them. Its events that follow raise them.
+    Fences {
+        fences: Fences,
+        /// The disk is known to be empty, old or damaged, so it may have signed more.
+        is_suspect: bool,
+    },
     Events(Events),
     /// For a checkpoint that the events so far lead to.
     Certified(Box<Certificate>),
@@ -40,7 +45,7 @@ pub enum Record {
         proposal: Arc<Proposal>,
         idempotency_key: Option<String>,
     },
-    /// The events so far have led to this epoch.
+    /// The events so far have led the ledger to this epoch.
     Entered(Epoch),
     /// The fleet certified another ledger at this position. Nothing on this disk is to be believed.
     Diverged(u64),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, Height, MemberId, MemberSet};
+use tidewatch_fleet::{Height, MemberId, MemberSet};
 use tidewatch_mesh::{Mesh, ROUND_TRIP_GUESS};
 
 use crate::Lane;
@@ -13,17 +13,6 @@ use crate::wire::{Message, Post, Summary};
 const SUMMARY_INTERVAL: Duration = Duration::from_millis(900);
 /// A summary this close to due goes along with whatever else is being sent.
 const SUMMARY_EARLY: Duration = Duration::from_millis(450);
-
-/// A marker needs one honest carrier, and makes each carrier's body one of a kind. So it is shown
-/// to only this many, by a ranking that makes the nodes of a line choose the same ones.
-const MARKER_SHOWN_TO: usize = 3;
-/// While links are still coming up, the best so far may be anyone, and a third of the fleet that
-/// returns would make a carrier of everyone. So for this long only a high rank will do.
-const LINKING: Duration = Duration::from_secs(4);
-/// With no more lines than this, it costs little if every body is one of a kind.
-const LINES_OF_A_CROWD: usize = 12;
-/// The ranking changes after this many rounds, in case they are all liars.
-const MARKER_RANKING_ROUNDS: u64 = 6;
 
 /// A certificate this many rounds above our head is quicker to jump to than to reach.
 const JUMP_ROUNDS: u64 = 6;
@@ -40,8 +29,6 @@ pub(crate) struct Neighbours {
     members: MemberSet,
     typical: Typical,
     survey_due: Duration,
-    /// When there was last no neighbour that could carry a marker.
-    alone_at: Duration,
 }
 
 /// Medians over the neighbours, so that a few liars can't move them.
@@ -74,9 +61,8 @@ impl Neighbours {
         self.links.remove(&peer);
     }
 
-    /// Notes a summary, and gives the one before it.
-    pub fn heard(&mut self, peer: MemberId, summary: Summary) -> Option<Summary> {
-        self.links.get_mut(&peer)?.summary.replace(summary)
+    pub fn heard(&mut self, peer: MemberId, summary: Summary) {
+        self.links.entry(peer).and_modify(|link| link.summary = Some(summary));
     }
 
     pub fn summary(&self, peer: MemberId) -> Option<Summary> {
@@ -99,9 +85,6 @@ impl Neighbours {
             self.survey_due = now + SURVEY_INTERVAL;
             let frontier = median(self.responsive(mesh).map(|(_, summary)| summary.frontier));
             let round_trip = median(self.members.iter().filter_map(|peer| mesh.round_trip(peer)));
-            if !self.responsive(mesh).any(|(_, summary)| summary.signs) {
-                self.alone_at = now;
-            }
             self.typical = Typical {
                 frontier: frontier.unwrap_or_default(),
                 round_trip: round_trip.unwrap_or(ROUND_TRIP_GUESS).min(ROUND_TRIP_MAX),
@@ -119,35 +102,14 @@ impl Neighbours {
         post: &mut Post,
     ) {
         let now = post.now.uptime;
-        let carriers = summary.marker.map(|_| self.marker_carriers(now, mesh)).unwrap_or_default();
         for (&peer, link) in &mut self.links {
-            let marker = summary.marker.filter(|_| carriers.contains(&peer));
             let lines = feeds.each_ref().map(|feeds| feeds.contains(peer));
             let early = if busy.contains(peer) { SUMMARY_EARLY } else { Duration::ZERO };
             if now + early >= link.summary_due || link.told != (lines, summary.relays) {
                 (link.summary_due, link.told) = (now + SUMMARY_INTERVAL, (lines, summary.relays));
-                post.send(
-                    peer,
-                    Lane::Express,
-                    &Message::Summary(Summary { marker, lines, ..summary }),
-                );
+                post.send(peer, Lane::Express, &Message::Summary(Summary { lines, ..summary }));
             }
         }
-    }
-
-    fn marker_carriers(&self, now: Duration, mesh: &Mesh) -> Vec<MemberId> {
-        let voters = || self.responsive(mesh).filter(|(_, summary)| summary.signs);
-        let round = median(voters().map(|(_, summary)| summary.frontier.round)).unwrap_or_default();
-        let rank = |peer| Hash::of("carrier", &(round / MARKER_RANKING_ROUNDS, peer));
-        let mut ranked: Vec<_> = voters().map(|(peer, _)| (rank(peer), peer)).collect();
-        ranked.sort_unstable();
-        // A node has about as many partners as the grid has lines.
-        let lines = mesh.grid().lines().len();
-        if lines > LINES_OF_A_CROWD && now < self.alone_at + LINKING {
-            ranked
-                .retain(|(rank, _)| usize::from(rank.0[0]) * lines <= MARKER_SHOWN_TO << u8::BITS);
-        }
-        ranked.into_iter().take(MARKER_SHOWN_TO).map(|(_, peer)| peer).collect()
     }
 }
 

@@ -9,9 +9,7 @@ use tidewatch_observed::Envelope;
 pub use crate::agreement::payload::Marker;
 pub use crate::pool::{Note, NoteId};
 pub use crate::presence::message as presence;
-pub use crate::rounds::message::{
-    Abridged, Beats, Parcel, Place, Solo, Unread, Want, Wanted,
-};
+pub use crate::rounds::message::{Abridged, Beats, Parcel, Place, Solo, Unread, Want, Wanted};
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
 use crate::{Effect, Events, Lane, Skew, sync};
 
@@ -49,12 +47,8 @@ pub enum Message {
 pub struct Summary {
     pub frontier: Height,
     pub certified: Height,
-    /// A marker that it would like carried.
-    pub marker: Option<Marker>,
     /// It has no use for events or notes.
     pub following: bool,
-    /// Its events are in time to be cited, so it is worth showing a marker.
-    pub signs: bool,
     /// It is keeping up, and has the link to pass on its lines.
     pub relays: bool,
     /// Whether it takes the receiver's row, and its column.
@@ -87,7 +81,10 @@ impl Message {
     pub(crate) fn is_push(&self) -> bool {
         matches!(
             self,
-            Message::Beats(_) | Message::Parcel(_) | Message::Note(_) | Message::Presence(presence::Message::Sign(_))
+            Message::Beats(_)
+                | Message::Parcel(_)
+                | Message::Note(_)
+                | Message::Presence(presence::Message::Sign(_))
         )
     }
 }

@@ -58,7 +58,7 @@ fn nothing_is_signed_or_judged_in_an_epoch_of_rules_5() {
 fn a_disk_that_was_suspect_in_format_8_still_is() {
     let fence = |suspect: bool| codec::encode(&(2u8, Height { epoch: 0, round: 0 }, suspect));
     let read = codec::decode(&format8::record(&fence(true)).unwrap());
-    assert!(matches!(read, Ok(Record::Fence(fence)) if fence.suspect));
+    assert!(matches!(read, Ok(Record::Fences { is_suspect: true, .. })));
     assert!(try_to_decide(lone_node(RULES, &[fence(false)]).unwrap()).0);
     assert!(!try_to_decide(lone_node(RULES, &[fence(true)]).unwrap()).0);
 }

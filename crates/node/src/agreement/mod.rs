@@ -205,27 +205,32 @@ fn judge_next(
     (order, ledger): (&mut Order, &mut Ledger),
     lacking: &mut Option<(Round, Slot, Hash)>,
 ) -> Option<Decided> {
-    let next = order.next(view, deadlines);
+    let next = order.next(view, |winner| {
+        orderable(winner, ledger).filter_map(|proposal| proposal.deadline(winner.time)).collect()
+    });
     *lacking = match next {
         Next::Lacks(round, slot, hash) => Some((round, slot, hash)),
         _ => None,
     };
     let Next::Winner(winner) = next else { return None };
     let (time, clock) = (winner.time, winner.cargo.time);
-    let due = orderable(&winner).filter(|it| !it.awaits_later_time(time, clock, winner.missed));
-    let entries = ledger.apply(crypto, time, due.cloned());
+    let due =
+        orderable(&winner, ledger).filter(|it| !it.awaits_later_time(time, clock, winner.missed));
+    let due = Vec::from_iter(due.cloned());
+    let entries = ledger.apply(crypto, time, due);
     if ledger.roster().epoch != view.roster().epoch {
         order.close();
     }
     Some(Decided { winner, entries })
 }
 
-/// An epoch ends only at a head, so whatever could change the roster must wait for one.
-fn orderable(winner: &Winner<Payload>) -> impl Iterator<Item = &UnverifiedProposal> {
+/// An epoch ends only at a head, so whatever could change the roster must wait for one. Several heads
+/// may reach one list, and what is judged already is worth neither a check nor a recount.
+fn orderable<'a>(
+    winner: &'a Winner<Payload>,
+    ledger: &Ledger,
+) -> impl Iterator<Item = &'a UnverifiedProposal> {
     let proposals = winner.loads().flat_map(|load| &load.proposals);
-    proposals.filter(|it| winner.is_head() || it.fits_a_bid())
-}
-
-fn deadlines(winner: &Winner<Payload>) -> Vec<Timestamp> {
-    orderable(winner).filter_map(|proposal| proposal.deadline(winner.time)).collect()
+    let unjudged = proposals.filter(|it| !ledger.has_judged(&it.claimed_origin()));
+    unjudged.filter(|it| winner.is_head() || it.fits_a_bid())
 }

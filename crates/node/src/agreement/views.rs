@@ -11,7 +11,6 @@ use super::payload::Payload;
 /// The last round that has had its time to fill.
 pub(crate) struct WholeRound<'a> {
     pub signers: &'a MemberSet,
-    pub weight: Weight,
     pub bodies: usize,
 }
 
@@ -24,7 +23,7 @@ impl Agreement {
     pub fn whole_round(&self) -> WholeRound<'_> {
         let round = self.view.frontier().saturating_sub(2);
         let (signers, bodies) = (self.view.authors(round), self.view.beats(round).count());
-        WholeRound { signers, weight: self.roster().weight_of(signers), bodies }
+        WholeRound { signers, bodies }
     }
 
     /// Of the last two rounds. An epoch that has only just begun has none, and goes by the one before.

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
-use tidewatch_fleet::{Height, Now, Roster, Round};
+use tidewatch_fleet::{Height, Now, RULES, Roster, Round};
 use tidewatch_ledger::{Certificate, Succession, UnverifiedProposal};
 
 use super::{Node, Stage};
@@ -17,7 +16,7 @@ use crate::{Effect, Record};
 
 impl Node {
     pub(super) fn advance(&mut self, now: Now, out: &mut Vec<Effect>) {
-        let roster = self.agreement.roster().clone();
+        let roster = self.ledger().roster().clone();
         if let Some(Fetched { certified, entries }) = self.sync.take_ledger() {
             self.keep_skipped(&certified.ledger, out);
             let position = self.agreement.ledger.position();
@@ -28,8 +27,7 @@ impl Node {
         }
         self.admit(now, out);
         self.decide(now, out);
-        self.look_ahead(now, out);
-        self.log.enter(self.agreement.roster().epoch, out);
+        self.log.enter(self.agreement.ledger.roster().epoch, out);
         if let Some(closing) =
             self.sync.trust.chain().closing(self.agreement.certified_roster().epoch)
             && closing.certificate.checkpoint.height <= self.agreement.head()
@@ -39,7 +37,7 @@ impl Node {
         if let Some(certified) = self.agreement.checkpoints.certify(&self.agreement.crypto) {
             self.settle(now, certified, out);
         }
-        if self.agreement.roster().epoch != roster.epoch {
+        if self.ledger().roster().epoch != roster.epoch {
             self.mesh.set_roster(now, self.latest_roster().clone());
             self.strand_proposals_of_retired_keys(now, &roster);
             self.witness.renew_patience(now.uptime);
@@ -49,7 +47,7 @@ impl Node {
     }
 
     fn strand_proposals_of_retired_keys(&mut self, now: Now, before: &Roster) {
-        let (me, after) = (self.me, self.agreement.roster().clone());
+        let (me, after) = (self.me, self.ledger().roster().clone());
         // What is in its own log it signs again. What a former disk had saved, it only holds.
         let own = self.pool.proposals().map(|(it, _)| it).filter(|it| it.author() == me);
         let own = own.filter(|it| {
@@ -67,19 +65,22 @@ impl Node {
         let goal = self.sync.goal();
         let Stage { rounds, scene, .. } = self.stage(now);
         let (mut news, mut is_void) = (rounds.admit(goal, scene), false);
-        for own in news.signed_by(self.me) {
-            // What the member signed under another key says nothing of what this one has signed.
-            let key = self.agreement.roster().get(self.me).and_then(|me| me.key_in(own.epoch));
-            is_void |= key == Some(self.key.public()) && self.clearance.note_own(own);
+        for (lane, own) in news.signed_by(self.me) {
+            // What the member signed under another key says nothing of what this one has signed. Nor does
+            // an event of older rules, whose sum looks just like a beat's.
+            let roster = self.agreement.view_of(own.epoch).map(|view| view.roster());
+            let me = roster.filter(|it| it.rules >= RULES).and_then(|it| it.get(self.me));
+            is_void |= me.is_some_and(|me| me.key == self.key.public())
+                && self.clearance.note_own(lane, own);
         }
         if is_void {
             tracing::warn!(
                 "the fleet holds an event of this node that its disk does not: not voting until it is current"
             );
-            self.freshness.discard_markers();
+            self.freshness.discard_evidence();
             self.doubt_own_words();
             self.rounds.drop_held();
-            self.save_fence(out);
+            self.save_fences(out);
         }
         self.take_news(now, &mut news, out);
     }
@@ -110,21 +111,12 @@ impl Node {
 
     /// `known` is a head that this node had reached before it was restarted.
     pub(super) fn decide_knowing(&mut self, now: Now, known: Height, out: &mut Vec<Effect>) {
-        let proven = self.freshness.proven();
+        let found = self.look_for_proofs();
         while self.has_rules()
             && let Some(decided) = self.agreement.decide(self.sync.trust.chain(), known)
         {
-            // Retired keys could put a fresh marker into an old order.
-            if let Some(head) = decided.head()
-                && head.epoch >= self.sync.trust.roster().epoch
-                && self.freshness.read(self.me, &decided)
-                && !self.clearance.is_cleared()
-            {
-                self.clearance.marker_ordered(head);
-                self.save_fence(out);
-            }
-            if let Some(beacon) = decided.beacon() {
-                self.presence.see_head(now.uptime, beacon, self.freshness.proven());
+            if decided.winner.is_head() {
+                self.see_beacon(now, &found, &decided.winner.cargo);
             }
             decided.entries.iter().for_each(|entry| self.inquiry(now).see_entry(entry));
             for proposal in decided.proposals() {
@@ -138,32 +130,7 @@ impl Node {
                 out.push(Effect::Ordered(entry));
             }
         }
-        self.time_proof(proven);
-        self.keep_time(now);
-    }
-
-    /// Shows the clock the round that has renewed the proof, if one has.
-    fn time_proof(&mut self, before: Option<Duration>) {
-        if self.freshness.proven() != before
-            && let Some(clocks) = self.agreement.last_clocks()
-        {
-            self.clock.see_round(clocks);
-        }
-    }
-
-    /// As with a head, an epoch that is known to have closed proves nothing.
-    fn look_ahead(&mut self, now: Now, out: &mut Vec<Effect>) {
-        let (above, head) = (self.agreement.undecided(), self.agreement.head());
-        let proven = self.freshness.proven();
-        if head.epoch >= self.sync.trust.roster().epoch
-            && self.has_rules()
-            && let Some(round) = self.freshness.look_ahead(now.uptime, self.me, above)
-            && !self.clearance.is_cleared()
-        {
-            self.clearance.clear(self.agreement.at(round + 1));
-            self.save_fence(out);
-        }
-        self.time_proof(proven);
+        self.take_proofs(&found, out);
         self.keep_time(now);
     }
 
@@ -226,6 +193,9 @@ impl Node {
         self.inquiry(now).keep_for_absentees(&certified.certificate.checkpoint, out);
         self.inquiry(now).archive_sums(out);
         let certificate = Box::new(certified.certificate.clone());
+        if certificate.checkpoint.closes_epoch() {
+            self.freshness.renew_marker();
+        }
         self.agreement.adopt(certified);
         self.rounds.prune(&self.agreement);
         out.push(Effect::Archive(Task::Anchor(self.agreement.ledger.order().clone(), certificate)));

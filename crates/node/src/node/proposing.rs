@@ -149,7 +149,7 @@ impl Node {
 
     /// Whether its disk shows that, and it has yet to be live.
     pub fn is_on_a_suspect_disk(&self) -> bool {
-        !self.has_been_live() && self.clearance.fence().suspect
+        !self.has_been_live() && self.is_suspect()
     }
 
     /// A refusal is taken for an answer, so it is not given on the disk's word alone.

@@ -49,11 +49,7 @@ impl Node {
             _ if !self.neighbours.members().contains(peer) => {}
             Message::Summary(summary) => {
                 self.rounds.subscribe(peer, summary.lines);
-                if self.neighbours.heard(peer, summary).and_then(|before| before.marker)
-                    != summary.marker
-                {
-                    self.rounds.carry(peer, summary.marker);
-                }
+                self.neighbours.heard(peer, summary);
             }
             Message::Note(note) => {
                 let id = note.id();
@@ -109,7 +105,6 @@ impl Node {
     }
 
     fn receive_note(&mut self, now: Now, from: MemberId, note: Note) {
-        let Agreement { crypto, ledger, .. } = &self.agreement;
         match &note {
             Note::Proposal(unverified) => {
                 if let Some(proposal) = self.verify_if_new(now, unverified) {
@@ -120,7 +115,7 @@ impl Node {
                 // Our own old words would come from us as if they were new, and use up our share.
                 if word.author != self.me
                     && self.pool.is_new(note.id())
-                    && word.verify(crypto, ledger.roster())
+                    && word.verify(&self.agreement.crypto, self.agreement.roster())
                     && self.pool.take_hearing(now.uptime, word, from)
                 {
                     self.receive_word(now, from, word);

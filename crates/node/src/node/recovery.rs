@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_fleet::{Now, StartId, Timestamp};
 use tidewatch_ledger::{Chain, Proposal, start_under};
 use tidewatch_mesh::{Budget, Mesh};
+use tidewatch_order::lists::{Clearance, Fences};
 
 use super::alarm_clock::AlarmClock;
 use super::{Config, Node};
@@ -20,7 +21,6 @@ use crate::proposals::Proposals;
 use crate::rounds::Rounds;
 use crate::steady_clock::SteadyClock;
 use crate::sync::{Syncer, Trust};
-use crate::voting::clearance::{Clearance, Fence};
 use crate::voting::roll_call::{RollCall, first_serial};
 use crate::witness::Witness;
 use crate::{Effect, Record, Recovered, StartError, Store};
@@ -74,8 +74,9 @@ impl Node {
                 genesis.founded,
             ),
             following: Default::default(),
-            clearance: Clearance::at_start(Fence::default()),
+            clearance: Clearance::at_start(Fences::default(), true),
             freshness: Freshness::new(now.uptime),
+            looked: Default::default(),
             clock: Default::default(),
             alarm_clock: AlarmClock::load(&archive, now),
             roll_call: RollCall::new(me, rng.random(), first_serial(now.wall, &mut rng)),
@@ -87,9 +88,9 @@ impl Node {
             rules,
             rng,
         };
-        let fence = node.replay(now, records, &mut archive);
-        let suspect = fence.suspect || suspect;
-        node.clearance = Clearance::at_start(Fence { suspect, ..fence });
+        let (fences, was_suspect) = node.replay(now, records, &mut archive);
+        let suspect = was_suspect || suspect;
+        node.clearance = Clearance::at_start(fences, suspect);
         // A new machine under an old name has lost the old one's disk.
         if suspect || is_blank && (is_successor || node.ledger().position() > 0) {
             node.doubt_own_words();
@@ -102,9 +103,10 @@ impl Node {
     }
 
     /// Runs the log through the code that wrote it. What that would do again is already done,
-    /// but for what a crash may have taken from the archive.
-    fn replay(&mut self, now: Now, records: Vec<Record>, archive: &mut Archive) -> Fence {
-        let (mut fence, mut held, done) = (Fence::default(), Vec::new(), &mut Vec::new());
+    /// but for what a crash may have taken from the archive. Gives the fences, and whether the disk was suspect.
+    fn replay(&mut self, now: Now, records: Vec<Record>, archive: &mut Archive) -> (Fences, bool) {
+        let (mut fences, mut was_suspect) = (Fences::default(), false);
+        let (mut held, done) = (Vec::new(), &mut Vec::new());
         let epochs = records.iter().filter_map(|record| match record {
             Record::Events(events) => Some(events.height().epoch),
             &Record::Entered(epoch) => Some(epoch),
@@ -120,17 +122,12 @@ impl Node {
                     self.sync.trust.certified(ledger.roster());
                     self.agreement.adopt(Certified { certificate: *certificate, ledger });
                 }
-                Record::Fence(saved) => {
-                    fence = Fence { height: saved.height.max(fence.height), ..saved }
+                Record::Fences { fences: saved, is_suspect } => {
+                    (fences, was_suspect) = (saved, is_suspect)
                 }
                 Record::Events(events) => {
-                    if events.has_one_by(self.me) {
-                        fence.pass(events.height());
-                    }
-                    if events.height().epoch > self.agreement.roster().epoch {
-                        self.decide(now, done);
-                    }
-                    let mut news = self.rounds.restore(events, &mut self.agreement, &self.pool);
+                    events.signed_by(self.me).for_each(|(lane, own)| fences.pass(lane, own));
+                    let mut news = self.rounds.restore(events, &mut self.agreement);
                     self.take_news(now, &mut news, done);
                 }
                 Record::Certified(certificate) => {
@@ -173,7 +170,7 @@ impl Node {
             }
         }
         // The log may have proposals under a key that has been replaced since.
-        let (crypto, roster) = (self.agreement.crypto.clone(), self.agreement.roster().clone());
+        let (crypto, roster) = (self.agreement.crypto.clone(), self.ledger().roster().clone());
         self.strand(now, |it| {
             let signed = it.signed_claim();
             roster.get(it.author()).is_some_and(|by| !crypto.verify(&signed.statement(by.key)))
@@ -187,7 +184,7 @@ impl Node {
             self.pool.heed_withdrawal(proposal, &self.agreement.ledger);
         }
         self.pool.take_arrivals();
-        fence
+        (fences, was_suspect)
     }
 
     pub(super) fn mend_log(&mut self, out: &mut Vec<Effect>) {
@@ -201,10 +198,8 @@ impl Node {
 
     pub(super) fn rewrite_log(&mut self, out: &mut Vec<Effect>) {
         let agreement = &self.agreement;
-        let mut records = vec![
-            Record::opening(agreement.crypto.fleet(), self.key.public()),
-            Record::Fence(self.clearance.fence()),
-        ];
+        let mut records =
+            vec![Record::opening(agreement.crypto.fleet(), self.key.public()), self.fences()];
         records.extend(self.proposals.records());
         let pending =
             self.proposals.forwarding.proposals().chain(self.pool.proposals().map(|(it, _)| it));

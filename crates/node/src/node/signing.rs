@@ -1,4 +1,4 @@
-//! Letting the rounds sign only what is safe: with a clearance, above the fence, and flushed first.
+//! Letting the rounds sign only what is safe: with a clearance, above the fences, and flushed first.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,48 +25,57 @@ impl Node {
             && me.is_some_and(|me| me.weight > 0 && me.key == self.key.public())
     }
 
+    /// Whether its disk is known to be empty, old or damaged, and no marker has cleared it since.
+    pub(super) fn is_suspect(&self) -> bool {
+        self.clearance.saved().1
+    }
+
+    /// All that the view has taken is in the log by now, and so is flushed with the events.
     pub(super) fn sign(&mut self, now: Now, out: &mut Vec<Effect>) {
-        let (may_sign, fence) =
-            (self.is_voting() && !self.is_in_the_past(now), self.clearance.fence());
-        let Stage { rounds, scene, key, .. } = self.stage(now);
-        if let Some(event) = rounds.sign(may_sign.then_some(key), fence.height, scene) {
-            self.clearance.signed(event.height());
-            self.log.append(&Record::Events(event.clone()), out);
-            self.rounds.hold(now, event, self.log.flush(out));
+        let may_sign = self.is_voting() && !self.is_in_the_past(now);
+        let Stage { rounds, scene, key, clearance, .. } = self.stage(now);
+        let events = rounds.sign(may_sign.then_some(key), clearance, scene);
+        if !events.is_empty() {
+            events.iter().for_each(|it| self.log.append(&Record::Events(it.clone()), out));
+            self.rounds.hold(now, events, self.log.flush(out));
         }
     }
 
-    pub(super) fn release_event(&mut self, now: Now, flushed: Ticket, out: &mut Vec<Effect>) {
-        let Some((signed_at, mut news)) =
-            self.rounds.flushed(flushed, &mut self.agreement, &self.pool)
-        else {
-            return;
-        };
-        self.take_news(now, &mut news, out);
-        let may_attest = self.may_attest();
-        let Stage { rounds, scene, key, .. } = self.stage(now);
-        if let Some(event) = rounds.publish(&news, may_attest.then_some(key), scene) {
-            self.freshness.signed(signed_at, event);
+    pub(super) fn release_events(&mut self, now: Now, flushed: Ticket, out: &mut Vec<Effect>) {
+        while let Some((signed_at, events, mut news)) =
+            self.rounds.flushed(flushed, &mut self.agreement)
+        {
+            self.take_news(now, &mut news, out);
+            let may_attest = self.may_attest();
+            let Stage { rounds, scene, key, .. } = self.stage(now);
+            rounds.publish(&events, may_attest.then_some(key), scene);
+            if !events.beats.is_empty() {
+                self.freshness.signed(signed_at, events.height);
+            }
         }
     }
 
     /// Once the end of an epoch is certified, nobody signs in it again. So those who attest to it
     /// must be able to get there from their disks alone, or a power cut would strand the fleet.
     fn may_attest(&self) -> bool {
-        self.log.has_entered(self.agreement.roster().epoch)
+        self.log.has_entered(self.ledger().roster().epoch)
     }
 
     pub(super) fn call_roll(&mut self, now: Now, out: &mut Vec<Effect>) {
-        if !self.has_vote() || self.clearance.fence().suspect {
+        if !self.has_vote() || self.is_suspect() {
             return;
         }
-        let from = self.clearance.fence().height.max(self.agreement.head());
-        if self.clearance.may_call_roll()
+        // Those who answer have forgotten what is below their floors, which are below any head that matters.
+        let mut resumed = self.clearance.clone();
+        resumed.forgo_below(self.agreement.head());
+        let (from, _) = resumed.saved();
+        if resumed.may_call_roll()
             && self.agreement.roster().epoch >= self.sync.trust.roster().epoch
             && self.roll_call.allows(now.uptime, self.agreement.roster(), from)
+            && resumed.clear_by_roll_call()
         {
-            self.clearance.clear(from);
-            self.save_fence(out);
+            self.clearance = resumed;
+            self.save_fences(out);
         }
         // Neighbours that are all level with a node that has seen no head are not making rounds.
         let level = self
@@ -100,8 +109,13 @@ impl Node {
         }
     }
 
-    pub(super) fn save_fence(&mut self, out: &mut Vec<Effect>) {
-        self.log.append(&Record::Fence(self.clearance.fence()), out);
+    pub(super) fn fences(&self) -> Record {
+        let (fences, is_suspect) = self.clearance.saved();
+        Record::Fences { fences, is_suspect }
+    }
+
+    pub(super) fn save_fences(&mut self, out: &mut Vec<Effect>) {
+        self.log.append(&self.fences(), out);
         self.log.flush(out);
     }
 }

@@ -59,7 +59,7 @@ pub struct Status {
 impl Node {
     pub fn status(&self, now: Now) -> Status {
         let (ledger, whole, roster) =
-            (self.ledger(), self.agreement.whole_round(), self.agreement.roster());
+            (self.ledger(), self.agreement.whole_round(), self.ledger().roster());
         let proven = self.freshness.proven();
         let on_our_clock = |proven| {
             Timestamp(
@@ -86,7 +86,7 @@ impl Node {
             pending: self.proposals.saved().count(),
             peers: self.neighbours.members().len(),
             reachable_weight: roster.weight_of(&self.in_reach(now)),
-            signing_weight: whole.weight,
+            signing_weight: roster.weight_of(whole.signers),
             needed_weight: roster.quorum(),
             total_weight: roster.total_weight(),
             voting: self.is_voting() && self.missing_rules().is_none(),
@@ -96,24 +96,6 @@ impl Node {
             clock_step: self.clock_step(now),
             disk_failure: self.log.failure.clone(),
             history_missing: self.sync.history_missing(self.budget.capacity().down_bits_s),
-        }
-    }
-
-    /// Has the node prove its order no older than now. It has, once [`Node::proven`] is later.
-    pub fn ask_for_proof(&mut self, now: Now) {
-        self.freshness.ask(now.uptime);
-    }
-
-    /// The ledger holds all that any node had called final before this uptime.
-    pub fn proven(&self) -> Option<Duration> {
-        self.freshness.proven()
-    }
-
-    pub(super) fn prompt_for_proof(&mut self, now: Now) {
-        if let Some(marker) = self.freshness.prompt(now.uptime, &mut self.rng)
-            && self.is_voting()
-        {
-            self.rounds.carry(self.me, Some(marker));
         }
     }
 

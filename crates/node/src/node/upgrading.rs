@@ -12,10 +12,10 @@ impl Node {
         Some(self.latest_roster().rules).filter(|&rules| rules > self.rules)
     }
 
-    /// Whether this program has the rules of its ledger's epoch. If they are older, it signs and judges
+    /// Whether this program has the rules of the epoch that it is in. If they are older, it signs and judges
     /// nothing there, and waits for a certified ledger of a later one.
     pub(super) fn has_rules(&self) -> bool {
-        (RULES..=self.rules).contains(&self.ledger().roster().rules)
+        (RULES..=self.rules).contains(&self.agreement.roster().rules)
     }
 
     /// The newest rules that the fleet may be counting on this node to have.

@@ -151,7 +151,8 @@ impl Rounds {
     /// is about to jump to.
     pub fn admit(&mut self, goal: Option<Height>, scene: Scene) -> News {
         self.gossip.goal = goal;
-        let (at, around) = ((scene.now.uptime, self.timing(&scene)), (scene.pool, scene.mesh.grid()));
+        let (at, around) =
+            ((scene.now.uptime, self.timing(&scene)), (scene.pool, scene.mesh.grid()));
         let admitted = self.gossip.admit(at, scene.agreement, around);
         let records = self.gossip.records_of(&admitted, scene.agreement);
         self.report(admitted, records, scene.agreement)

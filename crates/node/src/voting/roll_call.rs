@@ -1,7 +1,7 @@
 //! How nodes that have just started get a stalled fleet going, when no marker can be ordered.
 //!
 //! A caller spreads a random tag. Each stalled member answers under its signature, with the tag and
-//! the height below which it may hold events of the caller. Once a quorum has answered with nothing
+//! the heights below which it may hold events of the caller. Once a quorum has answered with nothing
 //! that the caller's disk lacks, and the rest have had their time, the caller signs on from its
 //! disk. One *word* holds a call and all the answers that its author owes, so that a whole fleet
 //! can start at once. A call is repeated until it succeeds, and names those who need not answer
@@ -26,6 +26,7 @@ use tidewatch_fleet::{
     Crypto, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round, SecretKey, Signature,
     Statement, Timestamp,
 };
+use tidewatch_order::lists::{Fences, Lane};
 
 use super::word_shares::{Way, WordShares};
 use crate::Attestation;
@@ -86,6 +87,9 @@ pub(crate) fn is_recent(serial: u32, wall: Timestamp) -> bool {
 
 pub type Tag = [u8; 4];
 
+/// For each lane, how many rounds from the floor have all of a caller's events that an author holds.
+pub type Roll = [Round; Lane::ALL.len()];
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     pub tag: Tag,
@@ -98,8 +102,7 @@ pub struct Call {
 pub struct Answer {
     pub caller: MemberId,
     pub tag: Tag,
-    /// The caller's events that the author holds are all within this many rounds from the floor.
-    pub rounds: Round,
+    pub rounds: Roll,
 }
 
 /// One answer to many callers.
@@ -107,7 +110,7 @@ pub struct Answer {
 pub struct Crowd {
     pub callers: MemberSet,
     pub tags: Hash,
-    pub rounds: Round,
+    pub rounds: Roll,
 }
 
 impl Word {
@@ -173,8 +176,8 @@ pub(crate) struct RollCall {
     /// By author, the crowd that we are in, until its hash is seen to cover our tag.
     unread: BTreeMap<MemberId, (Height, Crowd)>,
     reread_at: Duration,
-    /// For each member that has answered, the height below which it may hold our events.
-    answers: BTreeMap<MemberId, Height>,
+    /// For each member that has answered, its floor and our events above that.
+    answers: BTreeMap<MemberId, (Height, Roll)>,
     quorum_at: Option<Duration>,
     /// Since when there have been routes to a quorum.
     in_reach_since: Option<Duration>,
@@ -221,16 +224,14 @@ impl RollCall {
                 }
             }
         }
-        let below =
-            |rounds| Height { round: word.floor.round.saturating_add(rounds), ..word.floor };
         if let Some(answer) =
             word.answers.iter().find(|answer| (answer.caller, answer.tag) == (self.me, self.tag))
         {
-            self.answers.insert(word.author, below(answer.rounds));
+            self.answers.insert(word.author, (word.floor, answer.rounds));
             self.unread.remove(&word.author);
         } else if let Some(crowd) = word.crowds.iter().find(|crowd| crowd.callers.contains(self.me))
         {
-            self.unread.insert(word.author, (below(crowd.rounds), crowd.clone()));
+            self.unread.insert(word.author, (word.floor, crowd.clone()));
         }
     }
 
@@ -241,23 +242,23 @@ impl RollCall {
                 hash_of(&self.tags, &crowd.callers) == crowd.tags
             };
             self.answers.extend(
-                self.unread.extract_if(.., is_ours).map(|(author, (below, _))| (author, below)),
+                self.unread
+                    .extract_if(.., is_ours)
+                    .map(|(by, (floor, it))| (by, (floor, it.rounds))),
             );
         }
     }
 
     fn answer(&mut self, agreement: &Agreement) -> (Vec<Answer>, Vec<Crowd>) {
-        let (mut alike, mut tags) = (BTreeMap::<(Round, bool), MemberSet>::new(), BTreeMap::new());
+        let (mut alike, mut tags) = (BTreeMap::<(Roll, bool), MemberSet>::new(), BTreeMap::new());
         for (&caller, owed) in &mut self.owed {
             owed.sort_by_key(|it| it.turn(self.answered.get(&caller)));
             let Owed { tag, is_repeat, .. } = owed.remove(0);
             self.answered.insert(caller, tag);
             tags.insert(caller, tag);
-            let (last, floor) = (agreement.last_signed(caller), agreement.floor().round);
-            alike
-                .entry((last.map_or(0, |last| last + 1 - floor), is_repeat))
-                .or_default()
-                .insert(caller);
+            let (held, floor) = (agreement.view.roll_of(caller), agreement.floor().round);
+            let roll = Lane::ALL.map(|lane| held.of(lane).round.saturating_sub(floor));
+            alike.entry((roll, is_repeat)).or_default().insert(caller);
         }
         self.owed.retain(|_, owed| !owed.is_empty());
         let (mut answers, mut crowds) = (Vec::new(), Vec::new());
@@ -288,13 +289,13 @@ impl RollCall {
         self.serial = self.serial.wrapping_add(behind.max(0) as u32);
     }
 
-    /// The next word to spread, if one is due. A caller gives the height it would sign from.
+    /// The next word to spread, if one is due. A caller gives the fences that it would sign from.
     pub fn speak(
         &mut self,
         now: Duration,
         key: &SecretKey,
         agreement: &Agreement,
-        calling: Option<Height>,
+        calling: Option<Fences>,
         attest: impl FnOnce() -> Option<Attestation>,
     ) -> Option<Word> {
         let members = agreement.roster().members.len();
@@ -346,16 +347,19 @@ impl RollCall {
         Some(word)
     }
 
-    /// This node, and those who hold no event of its own from `height` on.
-    fn content(&self, height: Height) -> MemberSet {
-        let content = self.answers.iter().filter(|&(_, &below)| below <= height);
+    /// This node, and those who hold no event of its own beyond `fences`, and have forgotten none there.
+    fn content(&self, fences: Fences) -> MemberSet {
+        let content = self.answers.iter().filter(|&(_, &(floor, roll))| {
+            let below = |rounds| Height { round: floor.round.saturating_add(rounds), ..floor };
+            Lane::ALL.into_iter().zip(roll).all(|(lane, rounds)| below(rounds) <= fences.of(lane))
+        });
         content.map(|(&member, _)| member).chain([self.me]).collect()
     }
 
-    /// Whether the roll call allows signing from `height` on.
-    pub fn allows(&mut self, now: Duration, roster: &Roster, height: Height) -> bool {
+    /// Whether the roll call allows signing from `fences` on.
+    pub fn allows(&mut self, now: Duration, roster: &Roster, fences: Fences) -> bool {
         self.read_crowds(now);
-        let weight = roster.weight_of(&self.content(height));
+        let weight = roster.weight_of(&self.content(fences));
         self.quorum_at = (weight >= roster.quorum()).then(|| self.quorum_at.unwrap_or(now));
         weight == roster.total_weight()
             || self.quorum_at.is_some_and(|quorum_at| now >= quorum_at + STRAGGLERS_WAIT)
@@ -382,28 +386,26 @@ mod tests {
     }
 
     #[test]
-    fn a_member_that_may_hold_an_event_which_the_disk_lacks_does_not_count() {
+    fn a_member_that_may_hold_an_event_which_the_disk_lacks_does_not_count_in_any_lane() {
         let (roster, tag) = (trial::genesis(&[1; 4]).roster(), [7; 4]);
         let at = |round| Height { epoch: 0, round };
-        let mut roll_call = RollCall::new(MemberId(0), tag, 0);
-        for (author, rounds) in [(1, 2), (2, 3)] {
-            let word = Word {
-                author: MemberId(author),
-                serial: 0,
-                call: None,
-                floor: at(8),
-                answers: vec![Answer { caller: MemberId(0), tag, rounds }],
-                crowds: Vec::new(),
-                attestation: None,
-                signature: Signature([0; 64]),
+        for lane in Lane::ALL {
+            let mut roll_call = RollCall::new(MemberId(0), tag, 0);
+            for (author, rounds) in [(1, 2), (2, 3)] {
+                let rounds = Lane::ALL.map(|it| if it == lane { rounds } else { 0 });
+                let answers = vec![Answer { caller: MemberId(0), tag, rounds }];
+                let word = Word { call: None, floor: at(8), answers, ..call(author, tag) };
+                roll_call.hear(Duration::ZERO, &word);
+            }
+            let mut allows = |last_signed| {
+                let mut from = Fences::default();
+                Lane::ALL.into_iter().for_each(|it| from.pass(it, at(7)));
+                from.pass(lane, at(last_signed));
+                [Duration::ZERO, STRAGGLERS_WAIT].map(|now| roll_call.allows(now, &roster, from))
             };
-            roll_call.hear(Duration::ZERO, &word);
+            assert_eq!(allows(9), [false, false]);
+            assert_eq!(allows(10), [false, true]);
         }
-        let mut allows = |from| {
-            [Duration::ZERO, STRAGGLERS_WAIT].map(|now| roll_call.allows(now, &roster, at(from)))
-        };
-        assert_eq!(allows(10), [false, false]);
-        assert_eq!(allows(11), [false, true]);
     }
 
     fn call(author: u16, tag: Tag) -> Word {
@@ -476,7 +478,7 @@ mod tests {
         for now in [0, 1].map(Duration::from_secs) {
             let speak = |node: &mut RollCall| {
                 let key = trial::member_key(node.me.index());
-                node.speak(now, &key, agreement, Some(Height::default()), || None)
+                node.speak(now, &key, agreement, Some(Fences::default()), || None)
             };
             words = nodes.iter_mut().filter_map(speak).collect();
             nodes.iter_mut().for_each(|node| words.iter().for_each(|word| node.hear(now, word)));
@@ -497,8 +499,8 @@ mod tests {
         restarted.tags.extend(nodes[0].tags.iter().skip(1));
         answers.iter().for_each(|word| restarted.hear(Duration::ZERO, word));
         for now in [2, 20].map(Duration::from_secs) {
-            assert!(nodes[0].allows(now, agreement.roster(), Height::default()));
-            assert!(!restarted.allows(now, agreement.roster(), Height::default()));
+            assert!(nodes[0].allows(now, agreement.roster(), Fences::default()));
+            assert!(!restarted.allows(now, agreement.roster(), Fences::default()));
         }
     }
 }

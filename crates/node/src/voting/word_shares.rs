@@ -80,7 +80,7 @@ mod tests {
     const MEMBERS: usize = 480;
 
     fn answering_everyone(author: u16) -> Word {
-        let answer = |caller| Answer { caller: MemberId(caller), tag: [0; 4], rounds: 20 };
+        let answer = |caller| Answer { caller: MemberId(caller), tag: [0; 4], rounds: [20; 5] };
         Word {
             author: MemberId(author),
             serial: 0,

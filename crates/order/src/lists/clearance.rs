@@ -28,7 +28,8 @@ pub enum Lane {
 }
 
 impl Lane {
-    const ALL: [Lane; 5] = [Lane::Beat, Lane::EvenList, Lane::OddList, Lane::Bid, Lane::Candidacy];
+    pub const ALL: [Lane; 5] =
+        [Lane::Beat, Lane::EvenList, Lane::OddList, Lane::Bid, Lane::Candidacy];
 
     pub fn of_list(round: Round) -> Lane {
         let is_even = round.is_multiple_of(2) || planted(Flaw::OneFenceForLists);
@@ -166,6 +167,11 @@ impl Clearance {
     pub fn clear_by_roll_call(&mut self) -> bool {
         self.is_cleared |= self.may_call_roll();
         self.is_cleared
+    }
+
+    /// Gives up every place below a head that the member has ordered. No round needs those any more.
+    pub fn forgo_below(&mut self, head: Height) {
+        Lane::ALL.into_iter().for_each(|lane| self.fences.raise(lane, head));
     }
 
     /// Notes an event that bears this member's signature. If the disk did not know of it, the disk is

@@ -1,0 +1,86 @@
+//! Proofs that this node is current: having them made, and what each is then good for.
+
+use std::time::Duration;
+
+use tidewatch_fleet::{Height, Now, Round};
+use tidewatch_order::lists::{Cargo, Checked, Order};
+
+use super::Node;
+use crate::agreement::Agreement;
+use crate::freshness::{Footing, Proofs};
+use crate::{Effect, Payload};
+
+/// What the view shows, which counts once the order has come far enough.
+#[derive(Default)]
+pub(super) struct Found {
+    proofs: Proofs,
+    /// For a node that is not cleared, a round that had no quorum when it drew a marker.
+    after_marker: Option<Round>,
+}
+
+/// The frontier, the beats in the two rounds below it, and the first open round, at the last look.
+pub(super) type Looked = (Height, [usize; 2], Round);
+
+impl Node {
+    /// Has the node prove its order no older than now. It has, once [`Node::proven`] is later.
+    pub fn ask_for_proof(&mut self, now: Now) {
+        self.freshness.ask(now.uptime);
+    }
+
+    /// The ledger holds all that any node had called final before this uptime.
+    pub fn proven(&self) -> Option<Duration> {
+        self.freshness.proven()
+    }
+
+    /// A node back from a cut has its marker carried while it fetches what it missed.
+    pub(super) fn send_marker(&mut self, now: Now) {
+        let (frontier, members) =
+            (self.agreement.frontier(), self.agreement.roster().members.len());
+        let footing = Footing {
+            frontier,
+            fleet: frontier.max(self.neighbours.typical().frontier),
+            signs: self.is_voting() && !self.is_behind(),
+            is_idle: self.rounds.period(&self.agreement, &self.pool)
+                > crate::Tuning::default().period(true, members),
+        };
+        let marker = self.freshness.marker(now.uptime, footing, &mut self.rng);
+        self.rounds.await_marker(marker.filter(|_| !self.following.is_on()));
+    }
+
+    /// To be called before anything more is decided.
+    pub(super) fn look_for_proofs(&mut self) -> Found {
+        let Agreement { view, order, .. } = &self.agreement;
+        let beats = [1, 2].map(|back| view.authors(view.frontier().saturating_sub(back)).len());
+        let looked = (self.agreement.frontier(), beats, order.open_round());
+        // Retired keys could put a fresh marker into the rounds of an epoch that has closed.
+        let is_open = view.roster().epoch >= self.sync.trust.roster().epoch;
+        if std::mem::replace(&mut self.looked, looked) == looked || !is_open || !self.has_rules() {
+            return Found::default();
+        }
+        let after_marker = || self.freshness.after_marker(self.me, view, order);
+        Found {
+            proofs: self.freshness.look(self.me, view, order),
+            after_marker: (!self.clearance.is_cleared()).then(after_marker).flatten(),
+        }
+    }
+
+    /// A head was final nowhere at a time which the rounds below it are enough to prove.
+    pub(super) fn see_beacon(&mut self, now: Now, found: &Found, head: &Checked<Cargo<Payload>>) {
+        let below = Order::after(head.height.round - 1);
+        let made_after = self.freshness.proven().max(found.proofs.reached_by(&below));
+        self.presence.see_head(now.uptime, head.hash(), made_after);
+    }
+
+    /// To be called once all has been decided that can be.
+    pub(super) fn take_proofs(&mut self, found: &Found, out: &mut Vec<Effect>) {
+        let Agreement { view, order, .. } = &self.agreement;
+        if self.freshness.prove(found.proofs.reached_by(order))
+            && let Some(clocks) = self.agreement.last_clocks()
+        {
+            self.clock.see_round(clocks);
+        }
+        if found.after_marker.is_some_and(|it| self.clearance.clear_by_marker(view.at(it), order)) {
+            self.save_fences(out);
+        }
+    }
+}
