@@ -24,15 +24,22 @@ const HEARTBEAT: Duration = Duration::from_secs(3);
 #[derive(Debug, Clone)]
 pub struct Tuning {
     pub mesh: tidewatch_mesh::Tuning,
-    /// How many of a round's best-ranked candidates carry the proposals that they have heard.
-    pub carriers: usize,
-    /// A member bids only while less than this share of the weight has signed before it.
-    pub bid_lateness: f32,
+    /// Whether a member bids for its own proposals. Without that they take about a round longer.
+    pub bids: bool,
+    /// How early a bid aims to be everywhere, as a share of the time that it takes to get there.
+    pub bid_margin: f32,
+    /// The same for a candidacy, whose readers may have to fetch what it mentions.
+    pub candidacy_margin: f32,
 }
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { mesh: tidewatch_mesh::Tuning::default(), carriers: 2, bid_lateness: 0.05 }
+        Tuning {
+            mesh: tidewatch_mesh::Tuning::default(),
+            bids: true,
+            bid_margin: 0.35,
+            candidacy_margin: 0.85,
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Whether this node signs what a client asks for, and how it dates that.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Now, Timestamp};
 use tidewatch_ledger::{
@@ -11,6 +12,11 @@ use super::Node;
 use crate::archive::{Archive, Idempotency, Keyed, Task};
 use crate::pool::Verified;
 use crate::{Effect, ProposeError, Ticket};
+
+/// A node with more of its own pending than this has more than its bids can carry.
+const BIDDEN_MAX: usize = 4;
+/// A bid has won by then, unless something is amiss.
+const BID_WAIT_MAX: Duration = Duration::from_secs(6);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(clippy::large_enum_variant, reason = "it is made for one answer, and never stored")]
@@ -229,7 +235,37 @@ impl Node {
             && (self.pool.proposal(proposal.origin()).is_some_and(|it| *it == proposal)
                 || self.ledger().is_spent(&proposal));
         if !has_gone {
-            self.take_note(now, Some(self.me), Verified::Proposal(proposal));
+            self.pool.insert(now.uptime, Verified::Proposal(proposal.clone()), true);
+            self.pool.heed_withdrawal(&proposal, &self.agreement.ledger);
+        }
+    }
+
+    /// Pushes this node's own that no bid will see to, oldest first, as far as its share allows.
+    fn push_own(&mut self, now: Now) {
+        let fresh = Vec::from_iter(self.pool.fresh_by(self.me).map(|(it, at)| (at, it.clone())));
+        let may_bid = self.is_voting() && !self.is_behind() && fresh.len() <= BIDDEN_MAX;
+        let mut unsent = fresh;
+        unsent.retain(|(since, it)| {
+            let is_left_to_a_bid = || {
+                may_bid
+                    && now.uptime < *since + BID_WAIT_MAX
+                    && self.rounds.will_bid_for(now, it, &self.agreement, &self.mesh)
+            };
+            self.pool.is_surplus(it.origin()) && !is_left_to_a_bid()
+        });
+        if unsent.is_empty() {
+            return;
+        }
+        let withheld = self.pool.withheld();
+        unsent.retain(|(_, it)| !withheld.contains(&it.origin()));
+        unsent
+            .sort_by_key(|(since, it)| (!matches!(it.decision(), Decision::Retraction(_)), *since));
+        for (_, proposal) in unsent {
+            if !self.pool.may_push(self.me) {
+                break;
+            }
+            self.pool.pushed(now.uptime, &proposal);
+            self.rounds.spread_note(self.me, Verified::Proposal(proposal).note(), &self.mesh);
         }
     }
 
@@ -282,6 +318,7 @@ impl Node {
 
     /// Logs the proposals of others that have come, and forwards those whose authors can't see them through.
     pub(super) fn keep_for_others(&mut self, now: Now, out: &mut Vec<Effect>) {
+        self.push_own(now);
         let mut arrivals = self.pool.take_arrivals();
         arrivals.retain(|it| self.proposals.must_hold(it) && self.log.failure.is_none());
         self.log.reach(now.uptime, self.agreement.ledger.position());

@@ -27,8 +27,6 @@ pub(crate) const NOTES_PER_AUTHOR_MAX: usize = 1024;
 /// Past this many in all, an author gets only a few, so that floods leave room for the honest.
 const NOTES_MAX: usize = 16 * 1024;
 const NOTES_PER_AUTHOR_CROWDED: usize = 8;
-/// Twice what the busiest of 480 has pending at ten times the usual load.
-const FRESH_PER_AUTHOR_USUAL: usize = 7;
 /// A flooder that has the rate to itself is within its share, and is stopped by this.
 const FRESH_PER_AUTHOR_MAX: usize = 128;
 /// Backlog has a rate of its own, so that it can't use up its author's share.
@@ -153,17 +151,21 @@ impl Pool {
         &self.backlog
     }
 
-    pub fn authors_with_more_backlog_than(&self, count: usize) -> MemberSet {
-        let authors = Vec::from_iter(self.backlog.iter().map(|origin| origin.author));
-        let laden = authors.chunk_by(PartialEq::eq).filter(|same| same.len() > count);
-        laden.map(|same| same[0]).collect()
+    /// One author's that are not backlog, each with the time since which it has been here.
+    pub fn fresh_by(&self, author: MemberId) -> impl Iterator<Item = (&Arc<Proposal>, Duration)> {
+        let first = Origin { author, start: StartId(0), sequence: 0 };
+        let its =
+            self.notes.range(NoteId::Proposal(first)..).map_while(move |(_, held)| {
+                match &held.note {
+                    Verified::Proposal(it) if it.author() == author => Some((it, held.since)),
+                    _ => None,
+                }
+            });
+        its.filter(|(it, _)| !self.backlog.contains(&it.origin()))
     }
 
     fn fresh_of(&self, author: MemberId) -> usize {
-        let first = Origin { author, start: StartId(0), sequence: 0 };
-        let held = self.notes.range(NoteId::Proposal(first)..).map(|(&id, _)| id);
-        let held = held.take_while(|id| matches!(id, NoteId::Proposal(it) if it.author == author));
-        held.count() - self.backlog.range(first..).take_while(|it| it.author == author).count()
+        self.fresh_by(author).filter(|(it, _)| !self.is_surplus(it.origin())).count()
     }
 
     /// An honest author stops pushing at half of each limit, so that nobody turns it away.
@@ -254,7 +256,7 @@ impl Pool {
         }
     }
 
-    /// A *surplus* proposal is one of our own that is beyond our share, and so is not pushed.
+    /// A *surplus* proposal is one of our own that is not pushed: it is left to a bid, or is beyond our share.
     pub fn insert(&mut self, now: Duration, note: Verified, is_surplus: bool) {
         let id = note.id();
         self.remove(id);
@@ -343,15 +345,21 @@ impl Pool {
         self.shares.usage(author) < Usage::Over
     }
 
-    /// The authors with more than a few fresh proposals here.
-    pub fn hogs(&self) -> MemberSet {
-        let fresh =
-            self.fresh.iter().filter_map(|&(_, id)| self.get(id)).map(|it| it.id().author());
-        let mut authors: Vec<_> = fresh.collect();
-        authors.sort_unstable();
-        let hogs =
-            authors.chunk_by(PartialEq::eq).filter(|same| same.len() > FRESH_PER_AUTHOR_USUAL);
-        hogs.map(|same| same[0]).collect()
+    pub fn authors_of_fresh(&self) -> MemberSet {
+        let fresh = self.fresh.iter().filter(|(_, id)| self.notes.contains_key(id));
+        fresh.map(|(_, id)| id.author()).collect()
+    }
+
+    /// A surplus proposal has been pushed after all.
+    pub fn pushed(&mut self, now: Duration, proposal: &Proposal) {
+        let id = NoteId::Proposal(proposal.origin());
+        let Some(held) = self.notes.get_mut(&id) else { return };
+        held.is_surplus = false;
+        if self.turns.remove(&(held.overdue_at, id)) {
+            held.overdue_at = now + OVERDUE;
+            self.turns.insert((held.overdue_at, id));
+        }
+        self.charge(proposal);
     }
 
     /// Whether other pools are likely to hold it, so that an event need only mention it.

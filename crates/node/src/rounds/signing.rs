@@ -1,165 +1,236 @@
 //! When this node signs an event. One that was sent and then forgotten in a crash could be signed
-//! differently afterwards, so only its flush releases it, to our own DAG as much as to peers.
+//! differently afterwards, so only its flush releases it, to our own view as much as to peers.
 
 use std::time::Duration;
 
-use tidewatch_fleet::{CheckedSum, Hash, Height, Now, Purpose, Round, SecretKey, Sum, Timestamp};
+use tidewatch_fleet::{
+    CheckedSum, Height, MemberId, Now, Purpose, Round, SecretKey, Sum, Weight, codec,
+};
 use tidewatch_ledger::Proposal;
 use tidewatch_mesh::Mesh;
-use tidewatch_order::{Dag, Pace, likely_heads};
+use tidewatch_order::lists::{Beat, Cargo, Checked, Clearance, Conduct, Due, Lane, List, Role};
 
-use super::message::{Bundle, Draft};
-use super::resting::Weather;
-use super::voter::{Roles, Signed};
-use super::{Events, News, Rounds, Scene, is_brisk};
-use crate::agreement::{Agreement, payload};
+use super::voter::{Held, Loading, Mark, Pace};
+use super::{Events, News, Rounds, Scene};
+use crate::agreement::Agreement;
+use crate::agreement::payload::Marker;
 use crate::neighbours::leads;
 use crate::pool::Pool;
+use crate::wire::Message;
 use crate::{Payload, Ticket};
 
-/// A head normally comes three rounds under the frontier, and a close election takes five.
-const ELECTION_ROUNDS_MAX: Round = 6;
-/// The longest that it may take to send an event's fresh proposals whole to every neighbour.
+/// The longest that it may take to send a load's whole proposals to every neighbour.
 const WHOLE_TIME: Duration = Duration::from_millis(500);
 /// A certificate normally comes within one.
 const ATTEST_AGAIN_ROUNDS: Round = 2;
-/// Clocks are rounded up to this, so that members who sign at about one time sign one body.
-const CLOCK_GRAIN_MS: u64 = 1000;
+/// A member's own beat proves it current only if a list names it. An idle fleet has time to name all.
+const IDLE_LISTS_WAIT: Duration = Duration::from_secs(1);
+/// A member on a lean link signs only if less than one part in so many of all weight is to spare.
+const AMPLE_ONE_IN: Weight = 64;
+/// Or if no head has come in so many rounds.
+const HEADLESS_ROUNDS: Round = 8;
+/// A disk that has stopped is not given more.
+const UNFLUSHED_MAX: usize = 16;
+/// Cargo with nothing in it, in its packet.
+const BARE_CARGO_BYTES: usize = 180;
+
+enum Event {
+    Cargo(Cargo<Payload>),
+    List(List<Payload>),
+    Beat(Beat),
+}
 
 impl Rounds {
-    /// The next event, if it is due. It is not below `fence`. A node that may not sign gives no key.
+    /// The events that are due, each by itself. To be called on every tick: a node that may not sign
+    /// gives no key.
     pub fn sign(
         &mut self,
         key: Option<&SecretKey>,
-        fence: Height,
-        mut scene: Scene,
-    ) -> Option<Events> {
-        self.notice_absence(fence, &mut scene);
-        let key = key.filter(|_| self.voter.unflushed.is_none())?;
-        let round = Self::round_to_sign(fence, scene.agreement)?;
-        (!self.stays_out(round, &mut scene) && self.is_time_to_sign(round, &scene))
-            .then(|| self.make_event(key, round, &scene))
+        clearance: &mut Clearance,
+        scene: Scene,
+    ) -> Vec<Events> {
+        self.voter.follow(scene.now.uptime, scene.agreement, scene.pool, self.pace(&scene));
+        self.gossip.bidding_opens = self.voter.bidding.opens;
+        self.send_own_marker(&scene);
+        let may_sign = self.voter.unflushed.len() < UNFLUSHED_MAX && !self.is_spared(&scene);
+        let Some(key) = key.filter(|_| may_sign) else { return Vec::new() };
+
+        let stands_below =
+            self.round_in_reach(&scene, self.tuning.candidacy_margin, self.whole_bytes(&scene));
+        let due = self.events_due(clearance, stands_below, &scene);
+        self.voter.considered = self.voter.considered.max(scene.agreement.at(stands_below));
+        due.into_iter()
+            .filter_map(|event| self.seal(event, key, clearance, scene.agreement))
+            .collect()
     }
 
-    fn notice_absence(
-        &mut self,
-        fence: Height,
-        Scene { now, agreement, mesh, rng, .. }: &mut Scene,
-    ) {
-        let frontier = agreement.frontier();
-        if frontier.round > ELECTION_ROUNDS_MAX && leads(frontier, fence, ELECTION_ROUNDS_MAX) {
-            if !self.returning.is_on_probation(now.uptime) && !mesh.is_lean() {
-                self.resting.come_back(now.uptime, agreement.roster().members.len(), rng);
+    fn events_due(&self, clearance: &Clearance, stands_below: Round, scene: &Scene) -> Vec<Event> {
+        let (Agreement { view, order, .. }, voter) = (&*scene.agreement, &self.voter);
+        let (frontier, cited) = (view.frontier(), view.at(view.frontier().saturating_sub(1)));
+        let conduct = Conduct {
+            me: self.me,
+            now: scene.now,
+            view,
+            order,
+            clearance,
+            quorums: &voter.quorums,
+            oldest_pending_rounds: voter.oldest_pending_rounds(),
+            cites_bids: voter.bidding.is_open(cited),
+            is_cargo_coming: self.gossip.is_cargo_coming(cited),
+        };
+        let loading = Loading {
+            me: self.me,
+            now: scene.now.uptime,
+            view,
+            order,
+            pool: scene.pool,
+            voter,
+            whole_bytes_max: self.whole_bytes_max(scene),
+            is_stuck: conduct.is_stuck(),
+        };
+        let beat = match conduct.next_beat() {
+            Due::Now(beat) if beat.height.round < frontier || voter.cadence.has_begun() => {
+                Some(beat)
             }
-            self.returning.left_out(now.uptime);
-        }
-        if mesh.is_faded() {
-            self.returning.left_out(now.uptime);
-        }
-    }
-
-    fn stays_out(&mut self, round: Round, scene: &mut Scene) -> bool {
-        let (now, dag, mesh) = (scene.now, &scene.agreement.dag, scene.mesh);
-        if self.returning.sits_out((now.uptime, self.progress.since), self.me, dag, round)
-            || self.gossip.is_comparing(now.uptime, round)
-        {
-            return true;
-        }
-        // If a quorum seems to have signed already, it is this node that is slow and not the fleet.
-        let is_signed = dag.is_quorum(&self.gossip.claimed(dag.at(round)));
-        let due_in = self.timing(scene).answer() * if is_signed { 8 } else { 3 };
-        let is_overdue = !self.progress.has_moved_within(now, due_in);
-        let link = match (mesh.is_lean(), mesh.is_faded()) {
-            (true, _) => Weather::Lean,
-            (_, true) => Weather::Faded { is_among_slowest: mesh.is_among_slowest() },
-            _ => Weather::Clear,
+            _ => None,
         };
-        let time = (now.uptime, is_overdue, self.progress.is_slow(now));
-        self.resting.skips(time, (self.me, round), dag, link, scene.rng)
+
+        // One that is late would be cited by some and not by others, and hold up the order.
+        let is_in_time =
+            |&round: &Round| conduct.is_stuck() || !self.has_begun(view.at(round), scene.agreement);
+        let early = voter.considered.max(view.at(frontier)).round..stands_below;
+        let with_beat = beat.as_ref().map(|it| it.height.round).filter(|it| !early.contains(it));
+        let stands = with_beat
+            .into_iter()
+            .chain(early)
+            .filter(is_in_time)
+            .filter(|&it| conduct.stands_in(it));
+        let candidacies =
+            stands.filter_map(|it| conduct.cargo(it, Role::Candidacy, loading.candidacy(it)));
+
+        let mut due = Vec::from_iter(beat.map(Event::Beat));
+        due.extend(self.list_due(&conduct, &loading, scene).map(Event::List));
+        due.extend(
+            self.bid_due(&conduct, &loading, scene)
+                .into_iter()
+                .chain(candidacies)
+                .map(Event::Cargo),
+        );
+        due
     }
 
-    fn is_time_to_sign(&mut self, round: Round, scene: &Scene) -> bool {
-        let dag = &scene.agreement.dag;
-        let is_bidding = scene.pool.proposals().any(|(proposal, since)| {
-            Some(since) >= self.voter.pacer.signed_at() && proposal.author() == self.me
-        });
-        let grace = |below| self.gossip.grace_until(below, dag, (self.timing(scene), is_bidding));
-        let pace = Pace {
-            period: self.period(scene.agreement, scene.pool),
-            grace_until: round.checked_sub(1).map(grace).unwrap_or_default(),
+    fn list_due(
+        &self,
+        conduct: &Conduct<Payload>,
+        loading: &Loading,
+        scene: &Scene,
+    ) -> Option<List<Payload>> {
+        let is_idle = !conduct.is_stuck() && !self.voter.cadence.has_begun();
+        let uptime =
+            scene.now.uptime.saturating_sub(if is_idle { IDLE_LISTS_WAIT } else { Duration::ZERO });
+        match (Conduct { now: Now { uptime, ..scene.now }, ..*conduct }).next_list() {
+            Due::Now(round) => conduct.list(round, loading.list(round)),
+            _ => None,
+        }
+    }
+
+    /// It leaves at once. A second proposal waits until the next round is the first in reach.
+    fn bid_due(
+        &self,
+        conduct: &Conduct<Payload>,
+        loading: &Loading,
+        scene: &Scene,
+    ) -> Option<Cargo<Payload>> {
+        let round = self.round_in_reach(scene, self.tuning.bid_margin, 0);
+        let height = conduct.view.at(round);
+        let may_bid = self.may_bid(scene.now, scene.agreement, scene.mesh)
+            && self.voter.bidding.is_open(height)
+            && conduct.clearance.may_sign(Lane::Bid, height);
+        conduct.cargo(round, Role::Bid, may_bid.then(|| loading.bid(round))??)
+    }
+
+    fn seal(
+        &mut self,
+        event: Event,
+        key: &SecretKey,
+        clearance: &mut Clearance,
+        Agreement { crypto, .. }: &Agreement,
+    ) -> Option<Events> {
+        let (lane, height) = match &event {
+            Event::Cargo(cargo) => (Lane::of_cargo(cargo.slot.role), cargo.height),
+            Event::List(list) => (Lane::of_list(list.height.round), list.height),
+            Event::Beat(beat) => (Lane::Beat, beat.height),
         };
-        self.voter.pacer.is_time_to_sign(
-            scene.now.uptime,
-            dag,
-            (self.me, round),
-            pace,
-            payload::is_bid,
-        )
+        let mut events = clearance.sign(lane, height).then(|| Events::at(height))?;
+        match event {
+            Event::Cargo(cargo) => {
+                if lane == Lane::Bid {
+                    self.voter.bidding.note_own(height, &cargo.load);
+                }
+                events.cargo.push(Checked::sign(cargo, crypto, key).signed().clone());
+            }
+            Event::List(list) => {
+                events.lists.push((Checked::sign(list, crypto, key).signed().clone(), None))
+            }
+            Event::Beat(beat) => {
+                let sum = crypto.sign_sum(key, self.me, Purpose::Event, height, beat.hash());
+                events.sums.push(sum.into_inner());
+                events.beats.push(beat);
+            }
+        }
+        Some(events)
     }
 
-    fn make_event(&mut self, key: &SecretKey, round: Round, scene: &Scene) -> Events {
-        let (now, Agreement { dag, crypto, .. }) = (scene.now, &*scene.agreement);
-        let link_bytes_s =
-            scene.budget.capacity().up_bits_s / 8 / scene.neighbours.members().len().max(1) as u64;
-        self.voter.whole_bytes_max = (link_bytes_s as f32 * WHOLE_TIME.as_secs_f32()) as usize;
-        self.voter.is_congested = scene.budget.is_congested();
-        self.voter.is_slow = self.progress.is_slow(now);
-        let (roles, rounds) = (self.roles(round, scene), (scene.agreement.head().round, round));
-        let payload = self.voter.load(now, self.me, dag, rounds, scene.pool, roles);
-        let time =
-            Timestamp(now.wall.0.checked_next_multiple_of(CLOCK_GRAIN_MS).unwrap_or(u64::MAX));
-        let body = dag.compose(round, time, payload);
-        let sum = crypto.sign_sum(key, self.me, Purpose::Event, body.height, body.hash());
-        Events(Bundle::single(
-            sum.into_inner(),
-            Draft::whole(&body, dag.hint(&body, dag.forkers())),
-        ))
+    /// Keeps events that have just been signed, until `ticket` is flushed.
+    pub fn hold(&mut self, now: Now, events: Vec<Events>, ticket: Ticket) {
+        self.voter.unflushed.extend(events.into_iter().map(|event| Held {
+            ticket,
+            at: now.uptime,
+            event,
+        }));
     }
 
-    /// Keeps an event that has just been signed, until `ticket` is flushed.
-    pub fn hold(&mut self, now: Now, event: Events, ticket: Ticket) {
-        self.voter.unflushed = Some(Signed { ticket, at: now.uptime, event });
-    }
-
-    /// For when the clearance to sign it has proved void.
+    /// For when the clearance to sign them has proved void.
     pub fn drop_held(&mut self) {
-        self.voter.unflushed = None;
+        self.voter.unflushed.clear();
     }
 
-    /// Takes in the event that was held, if this flush covers it. Gives when it was signed.
+    /// A log that is rewritten must have these too.
+    pub(super) fn held(&self) -> impl Iterator<Item = &Events> {
+        self.voter.unflushed.iter().map(|held| &held.event)
+    }
+
+    /// Takes in the next event that was held, if this flush covers it. Gives when it was signed.
     pub fn flushed(
         &mut self,
         flushed: Ticket,
         agreement: &mut Agreement,
-        pool: &Pool,
-    ) -> Option<(Duration, News)> {
-        let Signed { at, event, .. } = self.voter.unflushed.take_if(|it| it.ticket <= flushed)?;
+    ) -> Option<(Duration, Events, News)> {
+        let Held { at, event, .. } =
+            self.voter.unflushed.pop_front_if(|it| it.ticket <= flushed)?;
+        self.voter.signed_at = at;
         // The epoch may have ended, or the floor risen, during the flush.
-        let admitted = self.gossip.restore(event.0, &mut agreement.dag, pool);
-        let own = admitted.events.iter().find(|it| it.author == self.me).map(|it| it.hash());
-        // Others' bodies of the round may have become readable since the last tick.
-        let others = admitted.bodies.iter().filter(|it| Some(it.hash()) != own);
-        let records = Events::of(&agreement.dag, [], others);
-        Some((at, self.report(admitted, records, agreement)))
+        let admitted = self.gossip.restore(event.clone(), &mut agreement.view);
+        Some((at, event, self.report(admitted, Vec::new(), agreement)))
     }
 
-    /// Sends the event that [`Rounds::flushed`] took in, and gives its hash. A node that may not
-    /// attest gives no key.
-    pub fn publish(&mut self, news: &News, key: Option<&SecretKey>, scene: Scene) -> Option<Hash> {
-        let event = news.admitted.events.iter().find(|event| event.author == self.me)?;
-        let own = (Sum::clone(news.admitted.sums.first()?), &**event);
-        let (now, dag) = (scene.now.uptime, &scene.agreement.dag);
+    /// Sends the event that [`Rounds::flushed`] took in. A node that may not attest gives no key.
+    pub fn publish(&mut self, event: &Events, key: Option<&SecretKey>, scene: Scene) {
+        let (now, view) = (scene.now.uptime, &scene.agreement.view);
+        self.voter.flush_took = now.saturating_sub(self.voter.signed_at);
+        if event.height < view.at(view.floor()) {
+            return;
+        }
         let around = self.standing(&scene).among(scene.mesh, scene.neighbours);
-        self.gossip.publish(now, own, (dag, scene.pool), &around);
-        if let Some(key) = key
+        self.gossip.publish(now, event, (view, scene.pool), &around);
+        if let Some(key) = key.filter(|_| !event.beats.is_empty())
             && let Some(attestation) = self.attestation_due(key, event.height, scene.agreement)
         {
-            self.gossip.attest(now, attestation, dag, &around);
+            self.gossip.attest(now, attestation, view, &around);
         }
-        Some(event.hash())
     }
 
-    /// It goes with this node's next event, and again with later ones until there is a certificate.
+    /// It goes with this node's next beat, and again with later ones until there is a certificate.
     fn attestation_due(
         &mut self,
         key: &SecretKey,
@@ -174,7 +245,86 @@ impl Rounds {
         checkpoints.attestation(crypto, (self.me, key)).map(CheckedSum::into_inner)
     }
 
-    /// Whether a voter's next event is the quickest way for a proposal of its own, and the only one needed.
+    /// A member on a lean link follows the rounds without signing. It signs as soon as the fleet is
+    /// short of votes, so this can slow a quorum and never withhold one.
+    fn is_spared(&self, scene: &Scene) -> bool {
+        let (view, roster) = (&scene.agreement.view, scene.agreement.roster());
+        if !scene.mesh.is_lean() {
+            return false;
+        }
+        // If a quorum seems to have signed already, it is this node that is slow and not the fleet.
+        let is_signed = view.is_quorum(&self.gossip.claimed(scene.agreement.frontier()));
+        let due_in = self.timing(scene).answer() * if is_signed { 8 } else { 3 };
+        let mut others = view.authors(view.frontier().saturating_sub(2)).difference(view.forkers());
+        others.remove(self.me);
+        let spare = roster.weight_of(&others).saturating_sub(roster.quorum());
+        spare * AMPLE_ONE_IN >= roster.total_weight()
+            && self
+                .progress
+                .has_moved_within(scene.now, due_in + self.period(scene.agreement, scene.pool))
+            && !leads(scene.agreement.frontier(), scene.agreement.head(), HEADLESS_ROUNDS)
+    }
+}
+
+/// The pace, and what can keep up with it.
+impl Rounds {
+    /// The least time that a round is taking.
+    pub fn period(&self, agreement: &Agreement, pool: &Pool) -> Duration {
+        // Rounds go on until the last entry is certified, so that its proof is soon to be had.
+        let certified = agreement.certified().map_or(0, |it| it.ledger.position());
+        // The fleet rests on until it hears of a proposal, and the bid for it must allow for that.
+        let is_sent = |(it, _): (&std::sync::Arc<Proposal>, _)| {
+            !pool.is_surplus(it.origin()) || self.voter.bidding.has_bid_for(it.origin())
+        };
+        let is_busy = agreement.ledger.position() > certified
+            || agreement.order.is_closed()
+            || agreement.order.last_head() == 0
+            || self.voter.markers.are_waiting()
+            || pool.proposals().any(is_sent);
+        self.tuning.period(is_busy, agreement.roster().members.len())
+    }
+
+    fn pace(&self, Scene { agreement, pool, neighbours, .. }: &Scene) -> Pace {
+        Pace {
+            period: self.period(agreement, pool),
+            busy_period: self.tuning.period(true, agreement.roster().members.len()),
+            round_trip: neighbours.typical().round_trip,
+            has_begun: self.has_begun(agreement.frontier(), agreement),
+        }
+    }
+
+    fn has_begun(&self, height: Height, agreement: &Agreement) -> bool {
+        let roster = agreement.roster();
+        roster.weight_of(&self.gossip.claimed(height)) * 3 > roster.total_weight()
+    }
+
+    /// The first round that cargo would reach, with a `margin` in crossings, if it were signed now.
+    fn round_in_reach(&self, scene: &Scene, margin: f32, whole_bytes: usize) -> Round {
+        let sending = (BARE_CARGO_BYTES + whole_bytes) as f32 / link_bytes_s(scene);
+        let cadence = &self.voter.cadence;
+        let takes = self.voter.flush_took + Duration::from_secs_f32(sending) + cadence.crossing();
+        cadence.round_in_reach(scene.now.uptime + takes + cadence.crossing().mul_f32(margin))
+    }
+
+    /// About how much of a candidacy would travel whole.
+    fn whole_bytes(&self, scene: &Scene) -> usize {
+        let backlog = scene.pool.backlog().first().and_then(|&it| scene.pool.proposal(it));
+        let bytes = backlog.map_or(0, codec::encoded_len) * scene.pool.backlog().len();
+        bytes.min(self.whole_bytes_max(scene))
+    }
+
+    /// Slow rounds have more, in proportion. Otherwise liars that slow them would keep a backlog
+    /// pending for minutes, on links that stand idle.
+    fn whole_bytes_max(&self, scene: &Scene) -> usize {
+        let time = WHOLE_TIME.max(self.voter.cadence.round_time().mul_f32(0.4));
+        if scene.budget.is_congested() {
+            0
+        } else {
+            (link_bytes_s(scene) * time.as_secs_f32()) as usize
+        }
+    }
+
+    /// Whether a bid is the quickest way for a proposal of a voter's own, and the only one needed.
     pub fn will_bid_for(
         &self,
         now: Now,
@@ -182,65 +332,54 @@ impl Rounds {
         agreement: &Agreement,
         mesh: &Mesh,
     ) -> bool {
-        proposal.decision().is_crew_work()
-            && is_brisk(agreement)
+        let may_win = self.voter.bidding.may_win((self.me, proposal.origin()), &agreement.view);
+        let is_fit = || proposal.decision().is_crew_work() && !proposal.is_outsize();
+        !self.progress.is_stalled(now)
+            && may_win.unwrap_or_else(|| is_fit() && self.may_bid(now, agreement, mesh))
+    }
+
+    fn may_bid(&self, now: Now, agreement: &Agreement, mesh: &Mesh) -> bool {
+        self.tuning.bids
+            && self.voter.bidding.is_open(agreement.frontier())
+            && agreement.order.last_head() > 0
+            && !agreement.order.is_closed()
             && !self.progress.is_stalled(now)
-            && self.is_well_heard(now, agreement.dag.frontier(), &agreement.dag, mesh)
+            && !mesh.is_lean()
+    }
+}
+
+/// Markers.
+impl Rounds {
+    /// The newest that this node wants carried. It is sent, and sent again until a quorum has cited it.
+    pub fn await_marker(&mut self, marker: Option<Marker>) {
+        self.voter.markers.set_own(marker);
     }
 
-    /// Whether it is letting the present round go by, so that its own events prove nothing.
-    pub fn is_skipping(&self) -> bool {
-        self.resting.is_skipping()
-    }
-
-    /// Whether its link can't keep up with its own events, let alone with others'.
-    pub fn is_strained(&self, now: Now, mesh: &Mesh) -> bool {
-        self.resting.is_on(now.uptime) && mesh.is_faded()
-    }
-
-    /// A late bid would be cited by some and not by others, and hold up everyone's proposals.
-    fn roles(&self, round: Round, scene: &Scene) -> Roles {
-        let dag = &scene.agreement.dag;
-        let early = dag.roster().weight_of(&self.gossip.claimed(dag.at(round)));
-        let lateness = early as f32 / dag.roster().total_weight() as f32;
-        let carriers = likely_heads(dag, round, dag.citable(round), self.tuning.carriers);
-        Roles {
-            is_carrier: carriers.contains(self.me),
-            may_bid: self.is_well_heard(scene.now, round, dag, scene.mesh)
-                && lateness < self.tuning.bid_lateness,
+    fn send_own_marker(&mut self, Scene { now, mesh, .. }: &Scene) {
+        if let Some(marker) = self.voter.markers.due(now.uptime, !mesh.responsive().is_empty()) {
+            let mark = Mark { author: self.me, is_remote: self.gossip.is_remote(mesh), marker };
+            self.pass_on(self.me, mark, mesh);
         }
     }
 
-    /// Whether this node's last event was cited by nearly all: those who missed it weigh under a
-    /// third of what the fleet has beyond a quorum.
-    /// Nothing foretells better how a bid will fare, whatever it is that makes its events late.
-    fn is_well_heard(&self, now: Now, round: Round, dag: &Dag<Payload>, mesh: &Mesh) -> bool {
-        let roster = dag.roster();
-        let Some(last) = round.checked_sub(2) else { return false };
-        let heard = dag.weight(last + 1);
-        let missed_by = heard - roster.weight_of(&dag.citing(last, self.me));
-        missed_by * 3 <= heard.saturating_sub(roster.quorum())
-            && !self.returning.is_on_probation(now.uptime)
-            && !mesh.is_faded()
+    pub(super) fn receive_marker(
+        &mut self,
+        from: MemberId,
+        mark: Mark,
+        _: &Agreement,
+        mesh: &Mesh,
+    ) {
+        if mark.author != self.me && self.voter.markers.take(from, mark) {
+            self.pass_on(from, mark, mesh);
+        }
     }
 
-    /// A member that is late skips to the frontier, since a late event is a burden on everyone.
-    /// But liars could keep enough members skipping to starve every election, so while one drags
-    /// on, a member signs each round that it still needs.
-    fn round_to_sign(fence: Height, agreement: &Agreement) -> Option<Round> {
-        let (head, frontier) = (agreement.head(), agreement.frontier());
-        let drags_on = frontier.round > head.round + ELECTION_ROUNDS_MAX;
-        let needed = match drags_on {
-            true => Height { round: head.round + 2, ..head },
-            // Others are waiting for a quorum in that round that has no forkers in it.
-            false if agreement.dag.awaits_sound_quorum() => {
-                Height { round: frontier.round - 1, ..frontier }
-            }
-            false => frontier,
-        };
-        let next = fence.max(needed);
-        // Just after a jump, the frontier is the floor, and there is nothing below it to cite.
-        let has_parents = next.round == 0 || next.round > agreement.dag.floor();
-        (next <= frontier && has_parents).then_some(next.round)
+    fn pass_on(&mut self, from: MemberId, mark: Mark, mesh: &Mesh) {
+        self.gossip.spread_far((mark.author, from), mark.is_remote, Message::Marker(mark), mesh);
     }
+}
+
+/// What the uplink can send to every neighbour at once.
+fn link_bytes_s(Scene { budget, neighbours, .. }: &Scene) -> f32 {
+    (budget.capacity().up_bits_s / 8 / neighbours.members().len().max(1) as u64).max(1) as f32
 }

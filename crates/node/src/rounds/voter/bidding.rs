@@ -1,0 +1,103 @@
+//! Whether bidding is open, and how this node's own bids have fared.
+//!
+//! Every bid has an election, and the order waits for each. So bidding closes for a while under a
+//! *crowd* of bids, a *rush* of proposals, or a *heckler* who keeps an election open. The candidates
+//! then carry everything, a round later. Heads report those, so that all members close together.
+
+use std::collections::BTreeMap;
+
+use tidewatch_fleet::{Height, MemberId, Round};
+use tidewatch_ledger::Origin;
+use tidewatch_order::lists::{BIDS_MAX, Count, Order, Role, Slot, View};
+
+use crate::Payload;
+
+const CLOSED_ROUNDS: Round = 40;
+/// An honest bid that comes just as members sign is settled by this row.
+const CLOSE_ELECTION_ROWS: u64 = 4;
+/// Time for one of this node's reports to be a head.
+const REPORTED_ROUNDS: Round = 8;
+/// More fresh proposals than this are a rush. It is what a crowd leaves pending at any one time.
+pub(super) const RUSH: usize = 4 * BIDS_MAX;
+
+#[derive(Default)]
+pub(crate) struct Bidding {
+    /// Bids below this are neither made, cited nor passed on.
+    pub opens: Height,
+    /// Until this, its candidacies ask for bidding to close.
+    reports_until: Height,
+    /// The lowest round whose elections it has yet to look at.
+    unread: Height,
+    /// The first bid for each of this node's pending proposals that has had one.
+    bids: BTreeMap<Origin, Height>,
+}
+
+impl Bidding {
+    pub fn follow(&mut self, view: &View<Payload>, order: &Order) {
+        let first = self.unread.max(view.at(view.floor())).round;
+        (first..order.open_round()).for_each(|round| self.read_elections(view, round));
+        self.unread = view.at(order.open_round());
+        for round in view.frontier().saturating_sub(1)..=view.frontier() + 2 {
+            if view.all_cargo(round).filter(|it| it.slot.role == Role::Bid).count() > BIDS_MAX {
+                self.close(view.at(round));
+                self.report(view);
+            }
+        }
+    }
+
+    fn read_elections(&mut self, view: &View<Payload>, round: Round) {
+        let verdict = |slot| view.verdicts(Count::first(round), slot).next();
+        for cargo in view.all_cargo(round) {
+            match cargo.slot.role {
+                Role::Bid if verdict(cargo.slot).is_some_and(|it| it.0 > CLOSE_ELECTION_ROWS) => {
+                    self.report(view)
+                }
+                Role::Candidacy
+                    if cargo.load.closes_bidding
+                        && verdict(cargo.slot).is_some_and(|it| it.1 == Some(cargo.hash())) =>
+                {
+                    self.close(cargo.height)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn close(&mut self, from: Height) {
+        self.opens = self.opens.max(Height { round: from.round + CLOSED_ROUNDS, ..from });
+    }
+
+    fn report(&mut self, view: &View<Payload>) {
+        self.reports_until = view.at(view.frontier() + REPORTED_ROUNDS);
+    }
+
+    pub fn is_open(&self, height: Height) -> bool {
+        height >= self.opens
+    }
+
+    pub fn has_trouble_to_report(&self, height: Height) -> bool {
+        height < self.reports_until
+    }
+
+    pub fn note_own(&mut self, height: Height, load: &Payload) {
+        for proposal in &load.proposals {
+            self.bids.entry(proposal.claimed_origin()).or_insert(height);
+        }
+    }
+
+    pub fn has_bid_for(&self, origin: Origin) -> bool {
+        self.bids.contains_key(&origin)
+    }
+
+    /// Whether the bid for it may yet win. Nothing if there has been none.
+    pub fn may_win(&self, (me, origin): (MemberId, Origin), view: &View<Payload>) -> Option<bool> {
+        let Height { epoch, round } = *self.bids.get(&origin)?;
+        let verdict = view.verdict(Count::first(round), Slot { role: Role::Bid, author: me });
+        let is_unread = epoch == view.roster().epoch && view.at(round) >= self.unread;
+        Some(is_unread && verdict != Some(None))
+    }
+
+    pub fn forget(&mut self, is_done: impl Fn(Origin) -> bool) {
+        self.bids.retain(|&origin, _| !is_done(origin));
+    }
+}

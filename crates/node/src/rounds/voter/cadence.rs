@@ -1,0 +1,148 @@
+//! When the fleet signs each round: the rest between rounds, and a forecast of the next few.
+//!
+//! A round *begins* when members sign their beats. That is as soon as they hold a quorum of the last,
+//! unless the period calls for a rest. Rests run from the quorum, which all see at about one time, so
+//! that nobody stays out of step. Cargo must be everywhere before the round after its own begins.
+
+use std::time::Duration;
+
+use tidewatch_fleet::{Height, Round};
+
+use crate::TICK;
+
+/// So few that the cargo still has a list in reach.
+const AHEAD_MAX: Round = 2;
+
+/// What sets the pace, as of one tick.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Pace {
+    /// The least time that a round is taking,
+    pub period: Duration,
+    /// and that it would if anyone were waiting.
+    pub busy_period: Duration,
+    pub round_trip: Duration,
+    /// More have signed the frontier's round than liars could account for.
+    pub has_begun: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Cadence {
+    pace: Pace,
+    frontier: Height,
+    reached_at: Duration,
+    began_at: Option<Duration>,
+    last_began_at: Option<Duration>,
+    /// From a round's beginning to its quorum.
+    takes: Option<Duration>,
+}
+
+impl Cadence {
+    pub fn follow(&mut self, now: Duration, frontier: Height, pace: Pace) {
+        self.pace = pace;
+        if frontier != self.frontier {
+            let is_next = frontier == Height { round: self.frontier.round + 1, ..self.frontier };
+            self.last_began_at = self.began_at.take().filter(|_| is_next);
+            if let Some(began_at) = self.last_began_at {
+                self.learn(now.saturating_sub(began_at));
+            }
+            (self.frontier, self.reached_at) = (frontier, now);
+        }
+        if pace.has_begun || now >= self.rests_until(pace.period) {
+            self.began_at.get_or_insert(now);
+        }
+    }
+
+    /// It is quick to expect shorter rounds. To be early costs only the sender, but cargo that comes
+    /// just as members sign has a close election, which holds up everyone.
+    fn learn(&mut self, took: Duration) {
+        let usual = self.takes();
+        self.takes = Some(match took.clamp(self.pace.round_trip.min(usual), usual * 2) {
+            shorter if shorter < usual => usual - (usual - shorter).mul_f32(0.6),
+            longer => usual + (longer - usual).mul_f32(0.15),
+        });
+    }
+
+    fn takes(&self) -> Duration {
+        self.takes.unwrap_or(self.crossing()).max(TICK)
+    }
+
+    /// Two hops, and the wait for a tick after each.
+    pub fn crossing(&self) -> Duration {
+        self.pace.round_trip + TICK * 2
+    }
+
+    fn rests_until(&self, period: Duration) -> Duration {
+        let rested = self.reached_at + period.saturating_sub(self.crossing() + TICK);
+        self.last_began_at.map_or(Duration::ZERO, |last| rested.min(last + period))
+    }
+
+    pub fn frontier(&self) -> Height {
+        self.frontier
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.began_at.is_some()
+    }
+
+    /// How long a round takes while anyone is waiting.
+    pub fn round_time(&self) -> Duration {
+        self.takes().max(self.pace.busy_period)
+    }
+
+    /// The first round whose cargo can still be cited, if it is everywhere by `arrives_at`. In a fleet
+    /// that rests until then, it is the round before the frontier: such cargo ends the rest itself.
+    pub fn round_in_reach(&self, arrives_at: Duration) -> Round {
+        let begins_at = self.began_at.unwrap_or(self.rests_until(self.pace.period));
+        let late_by = arrives_at.saturating_sub(begins_at);
+        let rounds = late_by.as_micros().div_ceil(self.round_time().as_micros()) as Round;
+        (self.frontier.round + rounds).saturating_sub(1).min(self.frontier.round + AHEAD_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ms(millis: u64) -> Duration {
+        Duration::from_millis(millis)
+    }
+
+    fn pace(period: u64) -> Pace {
+        Pace { period: ms(period), busy_period: ms(250), round_trip: ms(600), has_begun: false }
+    }
+
+    /// After rounds of 800 ms, it has just reached round 50, at 40 s.
+    fn in_round_50(period: u64) -> Cadence {
+        let mut cadence = Cadence::default();
+        for round in 0..=50 {
+            let pace = pace(if round == 50 { period } else { 250 });
+            cadence.follow(ms(800 * round), Height { epoch: 0, round }, pace);
+        }
+        cadence
+    }
+
+    #[test]
+    fn cargo_is_for_the_first_round_whose_citers_have_yet_to_sign_when_it_arrives() {
+        let cadence = in_round_50(250);
+        let rounds = [40_750, 40_850, 41_650, 90_000].map(|at| cadence.round_in_reach(ms(at)));
+        assert_eq!(rounds, [50, 51, 52, 52]);
+    }
+
+    #[test]
+    fn cargo_for_a_resting_fleet_is_cited_by_the_beats_that_end_the_rest() {
+        let cadence = in_round_50(3000);
+        assert!(!cadence.has_begun());
+        assert_eq!([42_100, 42_300].map(|at| cadence.round_in_reach(ms(at))), [49, 50]);
+    }
+
+    #[test]
+    fn a_rest_ends_when_anyone_is_waiting_or_others_have_signed() {
+        let others = Pace { has_begun: true, ..pace(3000) };
+        let ended = [pace(3000), pace(250), others].map(|pace| {
+            let mut cadence = in_round_50(3000);
+            cadence.follow(ms(40_040), cadence.frontier, pace);
+            cadence.has_begun()
+        });
+        assert_eq!(ended, [false, true, true]);
+    }
+}

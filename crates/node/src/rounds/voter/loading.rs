@@ -1,0 +1,242 @@
+//! What goes into this node's bids, candidacies and lists.
+//!
+//! A proposal that has spread travels as a mention, and costs next to nothing. Any other travels
+//! whole, and a load takes only as much of those as can be sent in good time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberId, MemberSet, Round, codec};
+use tidewatch_ledger::{Decision, Origin, Proposal};
+use tidewatch_order::lists::{HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View};
+
+use super::bidding::RUSH;
+use super::underway::{Forecast, Underway};
+use super::{Voter, expulsions};
+use crate::Payload;
+use crate::pool::Pool;
+
+/// For the lengths of a load's parts to grow in.
+const SLACK_BYTES: usize = 8;
+/// A third of the fleet may be back from a cut, and has its markers carried in two rounds.
+const CANDIDACY_MARKERS_MAX: usize = 64;
+const LIST_MARKERS_MAX: usize = 20;
+/// With this much, a list or a bid still fits a datagram. A late list holds up its round.
+const QUICK_BYTES_MAX: usize = 800;
+/// After this long, candidates have had their chance, and lists carry a proposal too.
+const NEGLECTED: Duration = Duration::from_secs(10);
+/// How far one author's proposals may go ahead of its oldest, should the cargo with that one lose.
+/// The ledger refuses a person's signature once 256 of their later ones have overtaken it.
+const AHEAD_MAX: usize = 192;
+
+type Pending<'a> = (&'a Arc<Proposal>, Duration);
+
+pub(crate) struct Loading<'a> {
+    pub me: MemberId,
+    pub now: Duration,
+    pub view: &'a View<Payload>,
+    pub order: &'a Order,
+    pub pool: &'a Pool,
+    pub(in crate::rounds) voter: &'a Voter,
+    /// What this node's link can send to each neighbour in good time.
+    pub whole_bytes_max: usize,
+    /// Then no forecast is trusted.
+    pub is_stuck: bool,
+}
+
+impl Loading<'_> {
+    /// The one that has been here longest, of those that a head could take now.
+    pub(super) fn oldest(
+        now: Duration,
+        pool: &Pool,
+        view: &View<Payload>,
+        underway: &Underway,
+    ) -> Option<Origin> {
+        let waiting = waiting(pool, None).into_iter();
+        let all = waiting.chain(expulsions::ripe(now, pool, view.forkers()));
+        let all = all.map(|(it, since)| (since, it.origin()));
+        all.filter(|&(_, origin)| !underway.was_left(origin)).min().map(|(_, origin)| origin)
+    }
+
+    /// This node's own fresh work, if some has had no bid yet. What an earlier bid has is repeated
+    /// until that is sure to win, or it could be overtaken.
+    pub fn bid(&self, round: Round) -> Option<Payload> {
+        let is_new = |it: &Arc<Proposal>| {
+            self.pool.is_surplus(it.origin()) && !self.voter.bidding.has_bid_for(it.origin())
+        };
+        let mut own = Vec::from_iter(self.pool.fresh_by(self.me));
+        own.retain(|(it, _)| it.decision().is_crew_work());
+        if !own.iter().any(|(it, _)| is_new(it)) {
+            return None;
+        }
+        let (withheld, sure) = (self.pool.withheld(), self.forecast(round).sure);
+        own.retain(|(it, _)| !withheld.contains(&it.origin()) && !sure.contains(&it.origin()));
+        let room = LIGHT_BYTES_MAX - SLACK_BYTES;
+        let chosen = within(in_turns(own), room, QUICK_BYTES_MAX, |_| true);
+        let proposals = chosen.iter().cloned().map(Into::into).collect();
+        chosen.iter().any(is_new).then(|| Payload { proposals, ..Payload::default() })
+    }
+
+    pub fn candidacy(&self, round: Round) -> Payload {
+        let mut load = Payload {
+            markers: self.voter.markers.to_carry(CANDIDACY_MARKERS_MAX),
+            closes_bidding: self.voter.bidding.has_trouble_to_report(self.view.at(round))
+                || self.pool.authors_of_fresh().len() > RUSH,
+            ..Payload::default()
+        };
+        let mut room = HEAVY_BYTES_MAX - SLACK_BYTES - codec::encoded_len(&load);
+        let is_heavy =
+            self.view.candidates(round).iter().take(HEAVY_RANKS).any(|&it| it == self.me);
+        let mut chosen = self.expulsions(round, is_heavy, &mut room);
+
+        let Forecast { sure, likely } = self.forecast(round);
+        // Someone is standing by for the fresh, so they do not wait behind their author's backlog.
+        let (backlog, fresh) = waiting(self.pool, Some(self.me))
+            .into_iter()
+            .partition(|(it, _)| self.pool.backlog().contains(&it.origin()));
+        let mut queue = [in_turns(fresh), in_turns(backlog)].concat();
+        queue.retain(|it| !sure.contains(&it.origin()));
+        let is_whole = |it: &Proposal| self.is_stuck || !self.pool.has_spread(it.origin());
+        let mut rest = within(queue.clone(), room, self.whole_bytes_max, is_whole);
+        // Otherwise each head would carry much the same as the last, while the others waited.
+        if rest.len() < queue.len() || queue.len() > RUSH {
+            queue.retain(|it| !likely.contains(&it.origin()));
+            rest = within(queue, room, self.whole_bytes_max, is_whole);
+        }
+        chosen.extend(rest);
+        load.proposals = chosen.into_iter().map(Into::into).collect();
+        load
+    }
+
+    pub fn list(&self, round: Round) -> Payload {
+        let markers = self.voter.markers.to_carry(LIST_MARKERS_MAX);
+        let mut load = Payload { markers, ..Payload::default() };
+        let is_heavy =
+            self.is_stuck && self.view.listers(round).take(HEAVY_RANKS).any(|it| it == self.me);
+        let bytes_max = if is_heavy { HEAVY_BYTES_MAX } else { LIGHT_BYTES_MAX };
+        let mut room = bytes_max - SLACK_BYTES - codec::encoded_len(&load);
+        let mut chosen = match self.is_stuck {
+            true => self.expulsions(round, is_heavy, &mut room),
+            false => Vec::new(),
+        };
+
+        let mut overdue = waiting(self.pool, Some(self.me));
+        overdue.retain(|&(_, since)| self.is_stuck || self.now >= since + NEGLECTED);
+        let mut queue = in_turns(overdue);
+        let Forecast { sure, likely } = self.forecast(self.view.frontier() + 2);
+        queue.retain(|it| !sure.contains(&it.origin()) && !likely.contains(&it.origin()));
+        chosen.extend(within(queue, room, QUICK_BYTES_MAX, |_| true));
+        load.proposals = chosen.into_iter().map(Into::into).collect();
+        load
+    }
+
+    /// They go first, backlog or not, or those left behind would take another change of roster.
+    fn expulsions(&self, round: Round, is_heavy: bool, room: &mut usize) -> Vec<Arc<Proposal>> {
+        let ripe = expulsions::ripe(self.now, self.pool, self.view.forkers());
+        expulsions::choose(ripe.map(|(it, _)| it).collect(), round, is_heavy, room)
+    }
+
+    fn forecast(&self, round: Round) -> Forecast {
+        match self.is_stuck {
+            true => Forecast::default(),
+            false => Forecast::of(self.view, self.order, self.pool, round),
+        }
+    }
+}
+
+/// All that may be carried, but for expulsions. An author's own go whether or not they are welcome.
+fn waiting(pool: &Pool, me: Option<MemberId>) -> Vec<Pending<'_>> {
+    let withheld = pool.withheld();
+    let may_go = |(it, _): &Pending| {
+        !expulsions::is_one(it)
+            && !withheld.contains(&it.origin())
+            && (Some(it.author()) == me
+                || pool.is_welcome(it.author())
+                || pool.backlog().contains(&it.origin()))
+    };
+    pool.proposals().filter(may_go).collect()
+}
+
+/// The first of a queue, as many as fit `room`. Of those that travel whole, one goes in any case.
+fn within(
+    mut queue: Vec<&Arc<Proposal>>,
+    mut room: usize,
+    whole_bytes_max: usize,
+    is_whole: impl Fn(&Proposal) -> bool,
+) -> Vec<Arc<Proposal>> {
+    // A large withdrawal waits for a load that may be heavy, and holds up nothing meanwhile.
+    queue.retain(|it| !it.is_outsize() || codec::encoded_len(it) <= room);
+    let (mut chosen, mut whole_bytes, mut stopped) = (Vec::new(), 0, MemberSet::new());
+    for proposal in queue {
+        if stopped.contains(proposal.author()) {
+            continue;
+        }
+        let bytes = codec::encoded_len(proposal);
+        let Some(left) = room.checked_sub(bytes) else { break };
+        if is_whole(proposal) {
+            if whole_bytes > 0 && whole_bytes + bytes > whole_bytes_max {
+                stopped.insert(proposal.author());
+                continue;
+            }
+            whole_bytes += bytes;
+        }
+        room = left;
+        chosen.push(proposal.clone());
+    }
+    chosen
+}
+
+/// Authors take turns, so that a flood gets its share and no more. Within a turn, the author that has
+/// waited longest here goes first. A proposal's own date would let a liar keep the front.
+///
+/// Each author's oldest go first, except that none goes before its motions. A change of roster stops
+/// the fleet for some seconds, and those that waited through a cut should do so together. Its
+/// retractions come next, since until they are ordered other nodes call their turbines safe.
+fn in_turns(mut proposals: Vec<Pending<'_>>) -> Vec<&Arc<Proposal>> {
+    proposals.sort_by_key(|(it, _)| match it.decision() {
+        Decision::Motion(_) => (0, it.made()),
+        Decision::Retraction(_) => (1, it.made()),
+        _ => (2, it.made()),
+    });
+    let mut turns: BTreeMap<MemberId, usize> = BTreeMap::new();
+    let mut queue = Vec::from_iter(proposals.into_iter().map(|(proposal, since)| {
+        let turn = turns.entry(proposal.author()).or_default();
+        *turn += 1;
+        ((*turn, since), proposal)
+    }));
+    queue.retain(|&((turn, _), _)| turn <= AHEAD_MAX);
+    queue.sort_by_key(|&(place, _)| place);
+    queue.into_iter().map(|(_, proposal)| proposal).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::{Crypto, Hash, StartId, Timestamp, trial};
+    use tidewatch_ledger::Request;
+
+    use super::*;
+
+    fn lockout(author: u16, sequence: u64) -> Arc<Proposal> {
+        let (crypto, key) = (Crypto::new(Hash::ZERO), trial::member_key(0));
+        let request = Request::by("ada", Decision::Lockout { turbine: "T1".into() });
+        let origin = Origin { author: MemberId(author), start: StartId(0), sequence };
+        Proposal::sign(&crypto, &key, origin, Timestamp(sequence), request).into()
+    }
+
+    #[test]
+    fn an_event_takes_no_more_backlog_than_can_be_pushed_but_one_in_any_case() {
+        let proposal = lockout(0, 0);
+        let each = codec::encoded_len(&proposal);
+        let taken = |bytes_max| within(vec![&proposal; 9], usize::MAX, bytes_max, |_| true).len();
+        assert_eq!([0, 3 * each - 1, 3 * each].map(taken), [1, 2, 3]);
+    }
+
+    #[test]
+    fn authors_take_turns_and_the_one_that_has_waited_longest_here_goes_first() {
+        let came = [(0, 0, 5), (0, 1, 5), (0, 2, 5), (1, 8, 2), (2, 9, 7)];
+        let held = came.map(|(author, it, at)| (lockout(author, it), Duration::from_secs(at)));
+        let queue = in_turns(held.iter().map(|(it, since)| (it, *since)).collect());
+        assert_eq!(Vec::from_iter(queue.iter().map(|it| it.origin().sequence)), [8, 0, 9, 1, 2]);
+    }
+}

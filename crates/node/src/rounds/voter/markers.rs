@@ -1,0 +1,147 @@
+//! The markers that are waiting to be carried, this node's and others'.
+//!
+//! A marker takes the two hops of the grid, so that whoever next lists or stands has it. It is not
+//! signed, since a false one proves nothing to anyone. Each neighbour has its own places for those that
+//! it brings, and neighbours take turns in a load. So a liar can crowd out only what it passes on itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_fleet::MemberId;
+
+use crate::agreement::payload::Marker;
+
+/// A whole line may be back from a cut.
+const PER_NEIGHBOUR_MAX: usize = 64;
+/// Its author has sent it again long before this, if it still wants it.
+const LIFE_ROUNDS: u8 = 12;
+/// The least time between one author's markers. Relays allow half of it, for uneven delays.
+const GAP: Duration = Duration::from_millis(500);
+/// Usually a quorum has cited it by then.
+const AGAIN_ROUNDS: u32 = 5;
+/// Nor does it wait longer for rounds that it may not be seeing.
+const AGAIN_AFTER: Duration = Duration::from_secs(4);
+
+/// A marker, as it travels.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub author: MemberId,
+    /// Its author is linked to too few of its relays, so it takes a hop more.
+    pub is_remote: bool,
+    pub marker: Marker,
+}
+
+#[derive(Default)]
+pub(crate) struct Markers {
+    now: Duration,
+    own: Option<Own>,
+    sent_at: Option<Duration>,
+    /// By the neighbour that brought them, oldest first.
+    held: BTreeMap<MemberId, Vec<Waiting>>,
+}
+
+struct Own {
+    marker: Marker,
+    /// For how many rounds it has been out, if it has been sent.
+    rounds: Option<u32>,
+    is_carried: bool,
+}
+
+struct Waiting {
+    mark: Mark,
+    came_at: Duration,
+    rounds: u8,
+}
+
+impl Markers {
+    pub fn set_own(&mut self, marker: Option<Marker>) {
+        if marker != self.own.as_ref().map(|own| own.marker) {
+            self.own = marker.map(|marker| Own { marker, rounds: None, is_carried: false });
+        }
+    }
+
+    /// This node's marker, if it is time to send it. To be called on each tick.
+    pub fn due(&mut self, now: Duration, has_neighbours: bool) -> Option<Marker> {
+        self.now = now;
+        let own = self.own.as_mut().filter(|own| !own.is_carried && has_neighbours)?;
+        let is_out = own.rounds.is_some_and(|rounds| rounds < AGAIN_ROUNDS);
+        let gap = if is_out { AGAIN_AFTER } else { GAP };
+        self.sent_at.is_none_or(|at| now >= at + gap).then(|| {
+            (own.rounds, self.sent_at) = (Some(0), Some(now));
+            own.marker
+        })
+    }
+
+    /// Says whether it was taken, and so is to be passed on. It replaces its author's last.
+    pub fn take(&mut self, from: MemberId, mark: Mark) -> bool {
+        let (held, new) =
+            (self.held.entry(from).or_default(), Waiting { mark, came_at: self.now, rounds: 0 });
+        match held.iter().position(|it| it.mark.author == mark.author) {
+            Some(at) if self.now >= held[at].came_at + GAP / 2 => held[at] = new,
+            None if held.len() < PER_NEIGHBOUR_MAX => held.push(new),
+            _ => return false,
+        }
+        true
+    }
+
+    pub fn next_round(&mut self, carried: &[Marker]) {
+        if let Some(own) = &mut self.own {
+            own.rounds = own.rounds.map(|rounds| rounds.saturating_add(1));
+            own.is_carried |= carried.contains(&own.marker);
+        }
+        self.held.retain(|_, held| {
+            held.iter_mut().for_each(|it| it.rounds += 1);
+            held.retain(|it| it.rounds < LIFE_ROUNDS && !carried.contains(&it.mark.marker));
+            !held.is_empty()
+        });
+    }
+
+    pub fn are_waiting(&self) -> bool {
+        !self.held.is_empty() || self.own.as_ref().is_some_and(|own| !own.is_carried)
+    }
+
+    /// At most so many: this node's, and then each neighbour's in turn.
+    pub fn to_carry(&self, count: usize) -> Vec<Marker> {
+        let turns = self.held.values().flat_map(|held| held.iter().enumerate());
+        let mut turns = Vec::from_iter(turns);
+        turns.sort_by_key(|(turn, it)| (*turn, it.came_at));
+        let own = self.own.iter().filter(|own| !own.is_carried).map(|own| own.marker);
+        let mut chosen = Vec::new();
+        for marker in own.chain(turns.into_iter().map(|(_, it)| it.mark.marker)) {
+            if chosen.len() < count && !chosen.contains(&marker) {
+                chosen.push(marker);
+            }
+        }
+        chosen
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn mark(author: u16, byte: u8) -> Mark {
+        Mark { author: MemberId(author), is_remote: false, marker: Marker([byte; 12]) }
+    }
+
+    #[test]
+    fn a_neighbour_that_makes_up_markers_can_neither_replace_nor_crowd_out_anothers() {
+        let (mut markers, honest) = (Markers::default(), mark(7, 255));
+        let taken = (0..200).filter(|&it| markers.take(MemberId(1), mark(it.into(), it))).count();
+        assert_eq!(taken, PER_NEIGHBOUR_MAX);
+        assert!(markers.take(MemberId(2), honest));
+        assert!(markers.to_carry(2).contains(&honest.marker));
+    }
+
+    #[test]
+    fn an_own_marker_is_sent_again_until_it_is_carried() {
+        let (mut markers, marker) = (Markers::default(), mark(0, 1).marker);
+        markers.set_own(Some(marker));
+        let sent = [0, 1, 4].map(|second| markers.due(Duration::from_secs(second), true));
+        assert_eq!(sent, [Some(marker), None, Some(marker)]);
+        markers.next_round(&[marker]);
+        assert_eq!(markers.due(Duration::from_secs(60), true), None);
+        assert!(!markers.are_waiting());
+    }
+}

@@ -1,0 +1,87 @@
+//! What this node knows, beyond the view, that bears on what it signs and when.
+//!
+//! The quickest way for a lockout is its author's *bid* (`bidding`). Not every author can bid, and
+//! not for everything. So proposals also reach every node as notes, and a round's two candidates
+//! carry all that they have heard (`loading`). Nothing depends on those either: every list carries
+//! what is long overdue, and any head orders the lists below it. `markers` go the last two ways.
+//! The `cadence` says which round is still in reach.
+
+mod bidding;
+mod cadence;
+mod expulsions;
+mod loading;
+mod markers;
+mod underway;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidewatch_fleet::{Height, Round};
+use tidewatch_ledger::Origin;
+use tidewatch_order::lists::Quorums;
+
+pub(super) use self::bidding::Bidding;
+pub(super) use self::cadence::{Cadence, Pace};
+pub(super) use self::loading::Loading;
+pub use self::markers::Mark;
+use self::markers::Markers;
+use self::underway::Underway;
+use super::Events;
+use crate::Ticket;
+use crate::agreement::Agreement;
+use crate::pool::Pool;
+
+#[derive(Default)]
+pub(super) struct Voter {
+    pub quorums: Quorums,
+    pub cadence: Cadence,
+    pub bidding: Bidding,
+    pub markers: Markers,
+    pub underway: Underway,
+    /// Signed, and neither sent nor counted until their flush. Oldest first.
+    pub unflushed: VecDeque<Held>,
+    /// When the last event to be flushed was signed, and how long that took.
+    pub signed_at: Duration,
+    pub flush_took: Duration,
+    /// The last checkpoint that it attested to, and the beat with which it did.
+    pub attested: (Height, Height),
+    /// Below this, it has asked whether it is to stand.
+    pub considered: Height,
+    /// The oldest proposal that a head could take, and for how many rounds it has been that.
+    oldest: Option<(Origin, Round)>,
+}
+
+pub(super) struct Held {
+    pub ticket: Ticket,
+    pub at: Duration,
+    pub event: Events,
+}
+
+impl Voter {
+    /// To be called on each tick, after the view and the order have moved.
+    pub fn follow(&mut self, now: Duration, agreement: &Agreement, pool: &Pool, pace: Pace) {
+        let Agreement { view, order, .. } = agreement;
+        let (before, frontier) = (self.cadence.frontier(), agreement.frontier());
+        if before.epoch != frontier.epoch {
+            (self.quorums, self.oldest) = (Quorums::default(), None);
+        }
+        self.quorums.note(view, now);
+        self.cadence.follow(now, frontier, pace);
+        self.bidding.follow(view, order);
+        if before == frontier {
+            return;
+        }
+        self.bidding.forget(|origin| pool.proposal(origin).is_none());
+        self.underway.follow(view, order, pool);
+        self.markers.next_round(&underway::markers(view));
+        let oldest = Loading::oldest(now, pool, view, &self.underway);
+        self.oldest = oldest.filter(|_| !order.is_closed()).map(|origin| match self.oldest {
+            Some((same, rounds)) if same == origin => (origin, rounds + 1),
+            _ => (origin, 0),
+        });
+    }
+
+    pub fn oldest_pending_rounds(&self) -> Round {
+        self.oldest.map_or(0, |(_, rounds)| rounds)
+    }
+}

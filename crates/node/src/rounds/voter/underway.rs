@@ -1,0 +1,107 @@
+//! Which pending proposals are in cargo that looks set to win, so that later loads can leave them out.
+//! It is a forecast, and a wrong one costs a few rounds.
+
+use std::collections::BTreeSet;
+
+use tidewatch_fleet::{MemberSet, Round};
+use tidewatch_ledger::Origin;
+use tidewatch_order::lists::{Beat, Cargo, Checked, Count, Order, Role, View};
+
+use crate::Payload;
+use crate::agreement::payload::Marker;
+use crate::pool::Pool;
+
+/// An election that is still open so far below the frontier is not to be relied on.
+const ELECTION_ROUNDS: Round = 6;
+
+#[derive(Default)]
+pub(crate) struct Underway {
+    /// A winner has handed these to the ledger, and they are pending all the same.
+    left: BTreeSet<Origin>,
+}
+
+/// Of the proposals in the pool.
+#[derive(Default)]
+pub(super) struct Forecast {
+    /// A quorum cites their cargo.
+    pub sure: BTreeSet<Origin>,
+    /// Their cargo has yet to be cited.
+    pub likely: BTreeSet<Origin>,
+}
+
+impl Underway {
+    /// To be called once in each round.
+    pub fn follow(&mut self, view: &View<Payload>, order: &Order, pool: &Pool) {
+        self.left.retain(|&origin| pool.proposal(origin).is_some());
+        let round = order.last_head();
+        let is_elected = |it: &Checked<Cargo<Payload>>| {
+            view.verdict(Count::first(round), it.slot) == Some(Some(it.hash()))
+        };
+        self.left.extend(winners(view, round, is_elected).flat_map(|it| pending_in(it, pool)));
+    }
+
+    pub fn was_left(&self, origin: Origin) -> bool {
+        self.left.contains(&origin)
+    }
+}
+
+impl Forecast {
+    /// For the rounds before `round`.
+    pub fn of(view: &View<Payload>, order: &Order, pool: &Pool, round: Round) -> Forecast {
+        let mut forecast = Forecast::default();
+        for round in order.open_round().max(view.frontier().saturating_sub(ELECTION_ROUNDS))..round
+        {
+            let is_counted = view.has_quorum(round + 1);
+            let may_win = |it: &Checked<Cargo<Payload>>| !is_counted || is_cited(view, it);
+            let known = if is_counted { &mut forecast.sure } else { &mut forecast.likely };
+            known.extend(winners(view, round, may_win).flat_map(|it| pending_in(it, pool)));
+        }
+        forecast
+    }
+}
+
+/// Those in a load that a quorum has lately cited, which is all that a marker needs.
+pub(super) fn markers(view: &View<Payload>) -> Vec<Marker> {
+    let mut markers = Vec::new();
+    for round in view.frontier().saturating_sub(4)..view.frontier() {
+        let lists = view.lists(round).filter(|list| {
+            is_of_a_quorum(view, round + 2, |beat| beat.list == Some(list.citation()))
+        });
+        let cargo = view.all_cargo(round).filter(|it| is_cited(view, it));
+        let loads = lists.map(|it| &it.load).chain(cargo.map(|it| &it.load));
+        markers.extend(loads.flat_map(|load| &load.markers));
+    }
+    markers
+}
+
+fn is_cited(view: &View<Payload>, cargo: &Checked<Cargo<Payload>>) -> bool {
+    let cites = |beat: &Beat| beat.cargo.contains(&(cargo.slot, cargo.hash()));
+    is_of_a_quorum(view, cargo.height.round + 1, cites)
+}
+
+fn is_of_a_quorum(view: &View<Payload>, round: Round, is_so: impl Fn(&Beat) -> bool) -> bool {
+    let such = view.beats(round).filter(|(_, beat, _)| is_so(beat));
+    view.is_quorum(&such.fold(MemberSet::new(), |all, (.., signers)| all.union(signers)))
+}
+
+/// A round's bids that win, and the best of its candidacies that do.
+fn winners<'a>(
+    view: &'a View<Payload>,
+    round: Round,
+    wins: impl Fn(&Checked<Cargo<Payload>>) -> bool,
+) -> std::vec::IntoIter<&'a Checked<Cargo<Payload>>> {
+    let (mut bids, candidacies): (Vec<_>, Vec<_>) =
+        view.all_cargo(round).filter(|it| wins(it)).partition(|it| it.slot.role == Role::Bid);
+    let rank = |it: &&Checked<Cargo<Payload>>| {
+        view.candidates(round).iter().position(|&author| author == it.slot.author)
+    };
+    bids.extend(candidacies.into_iter().min_by_key(rank));
+    bids.into_iter()
+}
+
+/// A forgery under the same origin orders nothing, and must not keep the real one out.
+fn pending_in<'a>(cargo: &'a Cargo<Payload>, pool: &'a Pool) -> impl Iterator<Item = Origin> {
+    let ordered = cargo.load.proposals.iter();
+    let ordered = ordered.filter(|it| cargo.slot.role == Role::Candidacy || it.fits_a_bid());
+    ordered.filter(|it| pool.holds(it)).map(|it| it.claimed_origin())
+}
