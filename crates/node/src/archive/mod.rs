@@ -40,6 +40,7 @@ use self::index::Unfiled;
 pub use self::packed::Packed;
 pub use self::proofs::Unproven;
 use self::rivals::Rivals;
+pub(crate) use self::signed::rival_pairs;
 pub(crate) use self::stretch::STRETCH_ENTRIES;
 pub use self::stretch::{Span, Stretch};
 pub(crate) use self::tables::Key;

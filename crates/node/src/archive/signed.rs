@@ -3,19 +3,21 @@
 //! They take a share of the disk's free space, and the oldest go first. Nothing else depends on them.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{MemberSet, Sum, codec};
+use tidewatch_fleet::{Height, MemberSet, Purpose, SignedClaim, Sum, codec};
 
 use super::{Archive, Key};
+use crate::wire::Exhibit;
 
-/// About ten days of a fleet of 480. A damaged store is read whole, so more would slow that start.
+/// About a week of a fleet of 480. A damaged store is read whole, so more would slow that start.
 const BYTES_MAX: u64 = 1 << 30;
 const FREE_ONE_IN: u64 = 8;
 /// Of one height, since each look at it reads them all. The longest sums are left out.
 const HEIGHT_BYTES_MAX: usize = 256 * 1024;
 /// At a time, so that the order does not wait while a disk that has filled is cleared.
 const DROPPED_MAX: usize = 512;
-/// For one round. Each may cost the node two checks.
-const PAIRS_MAX: usize = 16;
+/// Of the pairs that are found in one round. A pair of sums counts as many pairs of headers.
+const CHECKS_MAX: usize = 16 * SUM_CHECKS;
+const SUM_CHECKS: usize = 32;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Extent {
@@ -24,19 +26,59 @@ struct Extent {
     after: Vec<u8>,
 }
 
-fn by_height(sums: &[Sum]) -> impl Iterator<Item = (Key<'static>, &[Sum])> {
-    let alike =
-        sums.chunk_by(|one, other| (one.height, one.purpose) == (other.height, other.purpose));
-    alike.map(|sums| (Key::Signed(sums[0].height, sums[0].purpose), sums))
+/// A round's headers are kept together, whatever their purposes.
+fn shelf_of(exhibit: &Exhibit) -> (Height, Purpose) {
+    match exhibit {
+        Exhibit::Sum(sum) => (sum.height, sum.purpose),
+        Exhibit::Header(_) => (exhibit.height(), Purpose::List),
+    }
+}
+
+fn by_height(all: &[Exhibit]) -> impl Iterator<Item = (Key<'static>, &[Exhibit])> {
+    all.chunk_by(|one, other| shelf_of(one) == shelf_of(other)).map(|alike| {
+        let (height, purpose) = shelf_of(&alike[0]);
+        (Key::Signed(height, purpose), alike)
+    })
+}
+
+/// Pairs of one of `theirs` and one of `ours`, each against more of the `suspects`, who are then such no longer.
+pub(crate) fn rival_pairs(
+    theirs: &[Exhibit],
+    ours: &[Exhibit],
+    suspects: &mut MemberSet,
+) -> Vec<[Exhibit; 2]> {
+    let all = ours.iter().flat_map(|ours| theirs.iter().map(move |theirs| [theirs, ours]));
+    let new = all.filter(|[theirs, ours]| {
+        let rivals = ours.rivals(theirs).intersection(suspects);
+        *suspects = suspects.difference(&rivals);
+        !rivals.is_empty()
+    });
+    let mut room = CHECKS_MAX;
+    let afforded = new.take_while(|[theirs, _]| {
+        let checks = if matches!(theirs, Exhibit::Sum(_)) { SUM_CHECKS } else { 1 };
+        room.checked_sub(checks).map(|left| room = left).is_some()
+    });
+    afforded.map(|pair| pair.map(Exhibit::clone)).collect()
 }
 
 impl Archive {
-    pub(super) fn keep_sums(&mut self, sums: &[Sum]) {
+    /// With how many bytes they take.
+    fn signed(&self, key: Key) -> (Vec<Exhibit>, usize) {
+        fn sized(kept: Vec<impl Serialize + Into<Exhibit>>) -> (Vec<Exhibit>, usize) {
+            let bytes = codec::encoded_len(&kept);
+            (Exhibit::all(kept), bytes)
+        }
+        let kept = match key {
+            Key::Signed(_, Purpose::List) => self.tables.get::<Vec<SignedClaim>>(key).map(sized),
+            _ => self.tables.get::<Vec<Sum>>(key).map(sized),
+        };
+        kept.unwrap_or_default()
+    }
+
+    pub(super) fn keep_signed(&mut self, exhibits: &[Exhibit]) {
         let mut extent: Extent = self.tables.get(Key::SignedExtent).unwrap_or_default();
-        for (key, new) in by_height(sums).filter(|(key, _)| key.bytes() > extent.after) {
-            let kept: Option<Vec<Sum>> = self.tables.get(key);
-            let before = kept.as_ref().map_or(0, codec::encoded_len);
-            let mut kept = kept.unwrap_or_default();
+        for (key, new) in by_height(exhibits).filter(|(key, _)| key.bytes() > extent.after) {
+            let (mut kept, before) = self.signed(key);
             // A start hands over again all that is in its log.
             let new = Vec::from_iter(new.iter().filter(|it| !kept.contains(it)).cloned());
             if new.is_empty() {
@@ -45,13 +87,16 @@ impl Archive {
             kept.extend(new);
             kept.sort_by_cached_key(codec::encoded_len);
             let mut bytes = 0;
-            kept.retain(|sum| {
-                bytes += codec::encoded_len(sum);
+            kept.retain(|it| {
+                bytes += codec::encoded_len(it);
                 bytes <= HEIGHT_BYTES_MAX
             });
-            self.tables.put(key, &kept);
-            extent.bytes += codec::encoded_len(&kept) as u64;
-            extent.bytes = extent.bytes.saturating_sub(before as u64);
+            let value = match Exhibit::split(kept) {
+                (sums, headers) if headers.is_empty() => codec::encode(&sums),
+                (_, headers) => codec::encode(&headers),
+            };
+            self.tables.put_bytes(&key.bytes(), &value);
+            extent.bytes = (extent.bytes + value.len() as u64).saturating_sub(before as u64);
         }
         let bytes_max = BYTES_MAX.min(self.tables.free_bytes() / FREE_ONE_IN);
         for _ in 0..DROPPED_MAX {
@@ -71,20 +116,9 @@ impl Archive {
     }
 
     /// Gives pairs of one of `theirs` and one that is kept, each against more of the `suspects`.
-    pub(super) fn compare_sums(&self, theirs: &[Sum], mut suspects: MemberSet) -> Vec<[Sum; 2]> {
-        let mut pairs = Vec::new();
-        for (key, theirs) in by_height(theirs) {
-            for ours in self.tables.get::<Vec<Sum>>(key).unwrap_or_default() {
-                for sum in theirs {
-                    let rivals = ours.rivals(sum);
-                    if rivals.overlap(&suspects) > 0 && pairs.len() < PAIRS_MAX {
-                        suspects = suspects.difference(&rivals);
-                        pairs.push([sum.clone(), ours.clone()]);
-                    }
-                }
-            }
-        }
-        pairs
+    pub(super) fn compare_signed(&self, theirs: &[Exhibit], mut suspects: MemberSet) -> Vec<[Exhibit; 2]> {
+        let pairs = |(key, theirs)| rival_pairs(theirs, &self.signed(key).0, &mut suspects);
+        by_height(theirs).flat_map(pairs).collect()
     }
 }
 
@@ -131,10 +165,10 @@ mod tests {
         {
             let disk = Disk(memory.clone(), room * each * FREE_ONE_IN);
             let mut archive = Archive::open(Box::new(disk), &genesis, crypto.clone());
-            rounds.clone().for_each(|round| archive.keep_sums(&[sign(round, 0)]));
+            rounds.clone().for_each(|round| archive.keep_signed(&[sign(round, 0).into()]));
             let convicts = |round, body| {
                 !archive
-                    .compare_sums(&[sign(round, body)], MemberSet::from_iter([MemberId(0)]))
+                    .compare_signed(&[sign(round, body).into()], MemberSet::from_iter([MemberId(0)]))
                     .is_empty()
             };
             assert!((0..500).filter(|&it| convicts(it, 1)).eq(oldest..rounds.end));

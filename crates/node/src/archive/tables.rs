@@ -42,7 +42,9 @@ pub enum Key<'a> {
     Absentees,
     /// One round's, at the place that `Absentees` gives it.
     Sums(u16),
-    /// All the sums of one height and purpose.
+    /// The headers of that round's lists and cargo.
+    Headers(u16),
+    /// All the sums of one height and purpose. Under [`Purpose::List`], its headers of every kind.
     Signed(Height, Purpose),
     /// How much of those is here.
     SignedExtent,
@@ -66,6 +68,7 @@ impl Key<'_> {
             }
             Key::Absentees => b"w".into(),
             Key::Sums(place) => [b"x".as_slice(), &place.to_be_bytes()].concat(),
+            Key::Headers(place) => [b"x".as_slice(), &place.to_be_bytes(), b"h"].concat(),
             Key::Signed(Height { epoch, round }, purpose) => {
                 [&[SIGNED][..], &epoch.to_be_bytes(), &round.to_be_bytes(), &[purpose as u8]]
                     .concat()

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, SignedClaim, Sum, codec};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, SignedClaim, codec};
 use tidewatch_ledger::merkle::Peaks;
 use tidewatch_ledger::{Certificate, Chain, Entry, KeyHash, Proposal};
 use tidewatch_mesh::fetch::{Receipt, Request, Verdict};
@@ -16,6 +16,7 @@ use tidewatch_mesh::fetch::{Receipt, Request, Verdict};
 use super::tables::Key;
 use super::{Archive, Keyed, Packed};
 use crate::sync::{Answer, Want};
+use crate::wire::Exhibit;
 
 /// Reads back about a million entries a day.
 const SCRUB_EVERY: Duration = Duration::from_secs(5);
@@ -38,10 +39,10 @@ pub enum Task {
     Withhold(u64),
     /// Proposals whose origins are spent, to be compared with what the order holds there.
     Compare(Vec<Arc<Proposal>>),
-    /// Sums that the node is about to forget, with those of one height together.
-    KeepSums(Vec<Sum>),
-    /// A neighbour's sums, to be compared with those for forks by these members.
-    CompareSums(MemberId, Vec<Sum>, MemberSet),
+    /// Signatures that the node is about to forget, with those of one height together.
+    KeepSigned(Vec<Exhibit>),
+    /// A neighbour's signatures, to be compared with those for forks by these members.
+    CompareSigned(MemberId, Vec<Exhibit>, MemberSet),
     /// A peer's answer, to be checked and kept.
     Absorb(Receipt<Want>, Packed),
     Read(Request<Want>),
@@ -65,8 +66,8 @@ pub enum Report {
     Remembered(String),
     /// Pairs of proposals under one origin.
     Rivals(Vec<[SignedClaim; 2]>),
-    /// Sums of that neighbour, each before a kept one that it conflicts with. None has been checked.
-    RivalSums(MemberId, Vec<[Sum; 2]>),
+    /// Signatures of that neighbour, each before a kept one that it conflicts with. None has been checked.
+    RivalHalves(MemberId, Vec<[Exhibit; 2]>),
 }
 
 /// A value that the node holds in memory, and reads back only when it starts.
@@ -117,10 +118,10 @@ impl Archive {
             Task::Withhold(position) => self.shown_max = position,
             Task::FindKeys(last) => self.find_keys(last),
             Task::Compare(proposals) => proposals.iter().for_each(|it| self.compare(it)),
-            Task::KeepSums(sums) => self.keep_sums(&sums),
-            Task::CompareSums(peer, sums, suspects) => {
-                let pairs = self.compare_sums(&sums, suspects);
-                return (!pairs.is_empty()).then_some(Report::RivalSums(peer, pairs));
+            Task::KeepSigned(exhibits) => self.keep_signed(&exhibits),
+            Task::CompareSigned(peer, exhibits, suspects) => {
+                let pairs = self.compare_signed(&exhibits, suspects);
+                return (!pairs.is_empty()).then_some(Report::RivalHalves(peer, pairs));
             }
             Task::Absorb(receipt, packed) => {
                 let verdict = self.take_answer(receipt.want, &packed);

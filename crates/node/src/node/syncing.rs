@@ -71,7 +71,7 @@ impl Node {
             Report::Rivals(rivals) => {
                 rivals.into_iter().for_each(|it| self.inquiry(now).accuse_of_rivals(it))
             }
-            Report::RivalSums(peer, pairs) => {
+            Report::RivalHalves(peer, pairs) => {
                 for [theirs, ours] in pairs {
                     self.inquiry(now).examine([(Some(peer), theirs), (None, ours)]);
                 }

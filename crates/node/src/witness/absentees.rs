@@ -6,42 +6,38 @@
 //! A node that jumps sends a few neighbours the signatures of its last rounds, to hold against those.
 //! The archive has the other rounds too, but only for as long as it has room.
 //!
-//! The order never depends on this: a branch that no quorum cited orders nothing.
+//! The order never depends on this: no fork can split it, proven or not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{CheckedSum, Height, MemberId, MemberSet, Purpose, Round, Sum, codec};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Round, SignedClaim, Sum, codec};
 use tidewatch_mesh::Class;
-use tidewatch_order::{Dag, Signatures};
+use tidewatch_order::lists::{CARGO_REACH, View};
 
 use crate::agreement::Agreement;
 use crate::archive::{Archive, Key, Task};
 use crate::rounds::Rounds;
-use crate::wire::{Message, Post};
+use crate::wire::{Exhibit, Message, Post};
 use crate::{Effect, Lane, MESSAGE_BYTES_MAX, Payload};
 
 /// A stalled node's last rounds. It may have gone on hearing for some after it was last heard, so
 /// the other side keeps as many, from one below the last event that it saw.
 const ROUNDS_RECALLED: Round = 8;
-/// Sums. A neighbour looks up each in its archive, and does only so much of that.
+/// Sums and headers. A neighbour looks up each in its archive, and does only so much of that.
 const ORPHANS_RECALLED: usize = 64;
 /// Some will be liars, and some will have been in the same cut.
 const NEIGHBOURS_TOLD: usize = 10;
 const TELL_EVERY: Duration = Duration::from_secs(1);
 const RECALL_FOR: Duration = Duration::from_secs(120);
+/// Of one neighbour's recollection: more than fit in what an honest one sends.
+const COMPARED_MAX: usize = 1024;
 /// For each neighbour, since a comparison may cost pairings.
 const COMPARE_EVERY: Duration = Duration::from_secs(10);
-
-fn sums(rounds: &Rounds, height: Height) -> Vec<Sum> {
-    let sums = rounds.signatures(height).into_iter().flat_map(Signatures::sums);
-    sums.map(|sum| Sum::clone(sum)).collect()
-}
 
 fn around(last: Round) -> RangeInclusive<Round> {
     last.saturating_sub(1)..=last + ROUNDS_RECALLED - 2
@@ -55,7 +51,7 @@ pub(crate) struct Absentees {
     /// Where in the store each kept round is. Places are reused.
     places: BTreeMap<Height, u16>,
     #[serde(skip)]
-    rounds: BTreeMap<u16, Vec<Sum>>,
+    rounds: BTreeMap<u16, Vec<Exhibit>>,
     #[serde(skip)]
     compared_at: BTreeMap<MemberId, Duration>,
 }
@@ -65,8 +61,11 @@ impl Absentees {
         let index: Absentees = archive.kept(Key::Absentees).unwrap_or_default();
         // A crash may have come between the reuse of a place and the index that tells of it.
         let round = |(&height, &place)| {
-            let sums: Vec<Sum> = archive.kept(Key::Sums(place))?;
-            sums.iter().all(|sum| sum.height == height).then_some((place, sums))
+            let mut kept = Exhibit::all(archive.kept::<Vec<Sum>>(Key::Sums(place))?);
+            let headers = archive.kept::<Vec<SignedClaim>>(Key::Headers(place));
+            kept.extend(Exhibit::all(headers.unwrap_or_default()));
+            kept.retain(|it| it.height() == height);
+            (!kept.is_empty()).then_some((place, kept))
         };
         Absentees { rounds: index.places.iter().filter_map(round).collect(), ..index }
     }
@@ -74,21 +73,21 @@ impl Absentees {
     /// Looks for last events up to the new `floor`. The old floor was looked at last time.
     pub fn keep(
         &mut self,
-        dag: &Dag<Payload>,
+        view: &View<Payload>,
         floor: Round,
-        rounds: &Rounds,
+        exhibits: impl Fn(Height) -> Vec<Exhibit>,
         out: &mut Vec<Effect>,
     ) {
-        let from = dag.floor() + 1;
-        let (roster, before) = (dag.roster(), self.absent.clone());
+        let from = view.floor() + 1;
+        let (roster, before) = (view.roster(), self.absent.clone());
         let at = |round| Height { epoch: roster.epoch, round };
         let mut later = MemberSet::new();
-        for round in (from..=dag.frontier()).rev() {
+        for round in (from..=view.frontier()).rev() {
             if round <= floor {
-                let gone = dag.authors(round).difference(&later);
+                let gone = view.authors(round).difference(&later);
                 self.absent.extend(gone.iter().map(|member| (member, at(round))));
             }
-            later = later.union(dag.authors(round));
+            later = later.union(view.authors(round));
         }
         self.absent.retain(|&member, last| {
             roster.active(member).is_some() && (!later.contains(member) || *last >= at(from))
@@ -98,7 +97,7 @@ impl Absentees {
         };
         let wanted: BTreeSet<Height> = self.absent.values().flat_map(heights).collect();
         // The rounds above the old floor may have had more signatures since they were kept.
-        let new = Vec::from_iter(wanted.range(at(dag.floor())..=at(dag.frontier())).copied());
+        let new = Vec::from_iter(wanted.range(at(view.floor())..=at(view.frontier())).copied());
         if self.absent == before && new.is_empty() {
             return;
         }
@@ -110,57 +109,42 @@ impl Absentees {
             let Some(place) = self.places.get(&height).copied().or_else(|| free.next()) else {
                 break;
             };
-            let round = sums(rounds, height);
-            out.push(Effect::Archive(Task::keep(Key::Sums(place), &round)));
+            let round = exhibits(height);
+            let (sums, headers) = Exhibit::split(round.iter().cloned());
+            out.push(Effect::Archive(Task::keep(Key::Sums(place), &sums)));
+            out.push(Effect::Archive(Task::keep(Key::Headers(place), &headers)));
             self.rounds.insert(place, round);
             self.places.insert(height, place);
         }
         out.push(Effect::Archive(Task::keep(Key::Absentees, self)));
     }
 
-    /// Gives the signatures of each round in which what a neighbour recalls shows a fork.
-    pub fn compare(
+    /// Gives each of the last rounds that a neighbour recalls, with what is held of it here.
+    pub fn look_up<'a>(
         &mut self,
         now: Duration,
         peer: MemberId,
-        theirs: &[Sum],
+        theirs: &'a [Exhibit],
         rounds: &Rounds,
-        Agreement { crypto, ledger, .. }: &Agreement,
-    ) -> Vec<Signatures> {
+        Agreement { crypto, .. }: &Agreement,
+    ) -> Vec<(&'a [Exhibit], Vec<Exhibit>)> {
         if self.compared_at.get(&peer).is_some_and(|&at| now < at + COMPARE_EVERY) {
             return Vec::new();
         }
         self.compared_at.insert(peer, now);
-        let mut forked = Vec::new();
-        for round in
-            theirs.chunk_by(|one, other| one.height == other.height).take(ROUNDS_RECALLED as usize)
-        {
-            let height = round[0].height;
-            let kept = self.places.get(&height).and_then(|place| self.rounds.get(place)).cloned();
-            let mut ours = Signatures::default();
-            for sum in kept.unwrap_or_else(|| sums(rounds, height)) {
-                ours.add(Arc::new(CheckedSum::from_own_disk(sum)));
-            }
-            let differs = |sum: &&Sum| {
-                let rivals = ours.news_in(sum).intersection(ours.authors());
-                sum.purpose == Purpose::Event
-                    && rivals.iter().any(|it| ledger.roster().active(it).is_some())
-            };
-            let rivals: Vec<_> = round.iter().filter(differs).collect();
-            let agreeing = Sum::agreeing(&rivals).into_iter().take(1).flatten();
-            let rivals: Vec<_> = agreeing.map(|at| rivals[at]).collect();
-            if let Some(rivals) = crypto.check_sums(ledger.roster(), &rivals) {
-                ours.add(Arc::new(rivals));
-                forked.push(ours);
-            }
-        }
-        forked
+        let ours = |height| {
+            let kept = self.places.get(&height).and_then(|place| self.rounds.get(place));
+            [kept.cloned().unwrap_or_default(), rounds.exhibits(height, crypto)].concat()
+        };
+        let by_round = theirs[..theirs.len().min(COMPARED_MAX)].chunk_by(|a, b| a.height() == b.height());
+        let last = by_round.take((ROUNDS_RECALLED + CARGO_REACH) as usize);
+        last.map(|round| (round, ours(round[0].height()))).collect()
     }
 }
 
-/// The side that returns: the last rounds of a DAG that it has just left behind.
+/// The side that returns: the last rounds of a view that it has just left behind.
 pub(crate) struct LastRounds {
-    sums: Vec<Sum>,
+    exhibits: Vec<Exhibit>,
     told: MemberSet,
     tell_at: Duration,
     until: Duration,
@@ -169,26 +153,25 @@ pub(crate) struct LastRounds {
 impl LastRounds {
     pub fn of(
         now: Duration,
-        dag: &Dag<Payload>,
+        agreement: &Agreement,
         rounds: &Rounds,
         is_narrow: bool,
     ) -> Option<LastRounds> {
-        let last = (0..=dag.frontier()).rev().take(ROUNDS_RECALLED as usize);
-        // One that heard and could not ask has signatures of rounds that it never reached. A
-        // narrow link has better uses.
-        let above = rounds.signed_from(dag.at(dag.frontier() + 1));
-        let last = last.chain(above.take(if is_narrow { 0 } else { ROUNDS_RECALLED as usize }));
+        let Agreement { crypto, view, .. } = agreement;
+        let last = (0..=view.frontier()).rev().take(ROUNDS_RECALLED as usize).map(|it| view.at(it));
+        // Cargo comes early. And one that heard and could not ask has signatures of rounds that it
+        // never reached, for which a narrow link has no room.
+        let above = rounds.signed_from(view.at(view.frontier() + 1));
+        let above = above.take(if is_narrow { CARGO_REACH } else { ROUNDS_RECALLED } as usize);
         let mut room = MESSAGE_BYTES_MAX / 4;
         let fits =
-            |sum: &Sum| room.checked_sub(codec::encoded_len(sum)).map(|left| room = left).is_some();
-        // Of the rounds before, the fleet has all that was cited.
-        let lowest = dag.at(dag.frontier().saturating_sub(ROUNDS_RECALLED - 1));
-        let orphans =
-            rounds.orphans_below(lowest).take(if is_narrow { 0 } else { ORPHANS_RECALLED });
-        let last = last.flat_map(|round| sums(rounds, dag.at(round)));
-        let sums: Vec<_> = last.chain(orphans).filter(fits).collect();
+            |it: &Exhibit| room.checked_sub(codec::encoded_len(it)).map(|left| room = left).is_some();
+        let lowest = view.at(view.frontier().saturating_sub(ROUNDS_RECALLED - 1));
+        let orphans = rounds.orphans_below(lowest, agreement, is_narrow).take(ORPHANS_RECALLED);
+        let last = last.chain(above).flat_map(|height| rounds.exhibits(height, crypto));
+        let exhibits: Vec<_> = last.chain(orphans).filter(fits).collect();
         let (told, until) = (MemberSet::new(), now + RECALL_FOR);
-        (!sums.is_empty()).then_some(LastRounds { sums, told, tell_at: now, until })
+        (!exhibits.is_empty()).then_some(LastRounds { exhibits, told, tell_at: now, until })
     }
 
     pub fn is_over(&self, now: Duration) -> bool {
@@ -202,7 +185,7 @@ impl LastRounds {
         {
             self.told.insert(peer);
             self.tell_at = post.now.uptime + TELL_EVERY;
-            post.send(peer, Lane::Bulk, &Message::LastRounds(self.sums.clone()));
+            post.send(peer, Lane::Bulk, &Message::LastRounds(self.exhibits.clone()));
         }
     }
 }

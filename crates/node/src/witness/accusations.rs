@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Evidence, Height, MemberId, MemberSet, Roster, codec};
+use tidewatch_order::lists::Lane;
 use tidewatch_order::ranking;
 
 /// The wait grows by this much for each tripling of the fleet. It is about the time that a proposal
@@ -19,8 +20,8 @@ const WAIT_PER_TRIPLING: Duration = Duration::from_secs(1);
 /// Evidence takes longer to spread by as much again for each so many bytes.
 const BYTES_PER_WAIT: usize = 1500;
 /// Everyone soon knows of a forked event, and forkers that relay hold up the accusation too.
-const SUMS_BYTES_MIN: usize = 2 * BYTES_PER_WAIT;
-const SUMS_BYTES_MAX: usize = 10 * BYTES_PER_WAIT;
+const EVENTS_BYTES_MIN: usize = 2 * BYTES_PER_WAIT;
+const EVENTS_BYTES_MAX: usize = 10 * BYTES_PER_WAIT;
 /// Forks that are found together come within this of each other. Even the first to speak waits
 /// for such a lull, though only so many times.
 const LULL: Duration = Duration::from_secs(2);
@@ -32,6 +33,15 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(40);
 pub(crate) fn wait_for_turn(members: usize, rng: &mut impl Rng) -> Duration {
     let triplings = rng.random_range(1..=members).ilog(3);
     WAIT_PER_TRIPLING.mul_f64(f64::from(triplings) + rng.random::<f64>())
+}
+
+/// Whether it is of events or attestations, which many members may fork and all nodes find at once.
+pub(super) fn is_of_rounds(evidence: &Evidence) -> bool {
+    match evidence {
+        Evidence::Sums(_) => true,
+        Evidence::Claims(claims) => Lane::of_claim(claims.first.claim.purpose, 0).is_some(),
+        Evidence::Chain(_) => false,
+    }
 }
 
 #[derive(Default)]
@@ -137,16 +147,16 @@ impl Accusations {
         // A forked chain may be known to this node alone, which would wait for others in vain.
         let shared_bytes = |it: &Accusation| match it.evidence {
             Evidence::Chain(_) => 0,
-            Evidence::Sums(_) => it.bytes.max(SUMS_BYTES_MIN),
-            Evidence::Claims(_) => it.bytes,
+            _ if is_of_rounds(&it.evidence) => it.bytes.max(EVENTS_BYTES_MIN),
+            _ => it.bytes,
         };
         let Some(bytes) = self.held.iter().map(shared_bytes).max() else {
             (self.waiting_since, self.triplings) = (None, None);
             return false;
         };
         // Forks that came out over several rounds go in one proposal.
-        let sums = self.held.iter().filter(|it| matches!(it.evidence, Evidence::Sums(_)));
-        let bytes = bytes.max(sums.map(|it| it.bytes).sum::<usize>().min(SUMS_BYTES_MAX));
+        let events = self.held.iter().filter(|it| is_of_rounds(&it.evidence));
+        let bytes = bytes.max(events.map(|it| it.bytes).sum::<usize>().min(EVENTS_BYTES_MAX));
         let since = *self.waiting_since.get_or_insert(now);
         let begins_at = (self.grew_at.max(since) + LULL).min(since + LULL * LULLS_MAX);
         if now < begins_at {

@@ -14,9 +14,10 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{Height, MemberId, MemberSet, Sum};
+use tidewatch_fleet::{Height, MemberId, MemberSet};
 
 use crate::rounds::RUMOUR_FAN_OUT;
+use crate::wire::Exhibit;
 
 /// Between one few and the next, of all dissents together.
 const RETELL_EVERY: Duration = Duration::from_millis(250);
@@ -32,17 +33,17 @@ pub(crate) struct Dissents {
 }
 
 struct Dissent {
-    sum: Sum,
+    exhibit: Exhibit,
     told: MemberSet,
     until: Duration,
     is_first: bool,
 }
 
 impl Dissents {
-    pub fn add(&mut self, now: Duration, member: MemberId, sum: Sum) {
+    pub fn add(&mut self, now: Duration, member: MemberId, exhibit: Exhibit) {
         let held = self.held.entry(member).or_default();
         let (is_first, until) = (held.values().all(|it| !it.is_first), now + HELD_FOR);
-        held.entry(sum.height).or_insert(Dissent { sum, told: MemberSet::new(), until, is_first });
+        held.entry(exhibit.height()).or_insert(Dissent { exhibit, told: MemberSet::new(), until, is_first });
         if held.len() > HELD_MAX {
             held.extract_if(.., |_, it| !it.is_first).next();
         }
@@ -52,7 +53,7 @@ impl Dissents {
     /// Of all that is held.
     pub fn signers(&self) -> MemberSet {
         let held = self.held.values().flat_map(BTreeMap::values);
-        held.fold(MemberSet::new(), |all, it| all.union(&it.sum.signers()))
+        held.fold(MemberSet::new(), |all, it| all.union(&it.exhibit.signers()))
     }
 
     /// Whether it can be added and push out none. Nothing else ends the round of a stray.
@@ -67,7 +68,7 @@ impl Dissents {
         neighbours: &MemberSet,
         is_suspect: impl Fn(MemberId) -> bool,
         rng: &mut impl Rng,
-    ) -> Option<(Vec<MemberId>, Sum)> {
+    ) -> Option<(Vec<MemberId>, Exhibit)> {
         let may_retell = now >= self.retell_at;
         if !std::mem::take(&mut self.has_untold) && !may_retell {
             return None;
@@ -83,11 +84,11 @@ impl Dissents {
         let due =
             held.filter(|it| !neighbours.is_subset(&it.told) && (may_retell || it.told.is_empty()));
         let rank = |it: &&mut Dissent| (!it.told.is_empty(), !it.is_first, it.told.len());
-        let Dissent { sum, told, .. } = due.min_by_key(rank)?;
+        let Dissent { exhibit, told, .. } = due.min_by_key(rank)?;
         self.has_untold = told.is_empty();
         let peers = neighbours.difference(told).iter().choose_multiple(rng, RUMOUR_FAN_OUT);
         told.extend(peers.iter().copied());
-        Some((peers, sum.clone()))
+        Some((peers, exhibit.clone()))
     }
 }
 
@@ -95,7 +96,7 @@ impl Dissents {
 mod tests {
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
-    use tidewatch_fleet::{Hash, Purpose, SumSignature};
+    use tidewatch_fleet::{Hash, Purpose, Sum, SumSignature};
 
     use super::*;
 
@@ -109,10 +110,10 @@ mod tests {
                 let (height, signature) = (Height { epoch: 0, round: tick }, SumSignature([0; 48]));
                 let parts = vec![(Hash::ZERO, [liar].into_iter().collect())];
                 let purpose = Purpose::Attestation;
-                dissents.add(now, liar, Sum { purpose, height, parts, signature });
+                dissents.add(now, liar, Sum { purpose, height, parts, signature }.into());
             }
             if let Some((peers, sum)) = dissents.next(now, &neighbours, |_| true, &mut rng)
-                && sum.height.round == 0
+                && sum.height().round == 0
                 && sum.signers().contains(MemberId(0))
             {
                 told.extend(peers);

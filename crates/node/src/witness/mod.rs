@@ -1,17 +1,17 @@
 //! From two branches of a fork, wherever they are, to the forker's expulsion.
 //!
-//! Most forks come to light in the DAG, when an event cites a branch that its reader lacks.
-//! `absentees` finds those that a long cut hides, `strays` those that are out of its reach, and
-//! `dissents` those of attestations. `sums` makes evidence of all those, and `proposals` of two
-//! proposals under one origin. `accusations` sees each proof into the order.
+//! Most forks come to light in the rounds (see `rounds::forks`). `absentees` finds those that a long
+//! cut hides, `strays` those that are out of the rounds' reach, and `dissents` those of attestations.
+//! `exhibits` makes evidence of all those, and `proposals` of two proposals under one origin.
+//! `accusations` sees each proof into the order.
 
 mod absentees;
 mod accusations;
 mod dissents;
+mod exhibits;
 mod judged;
 mod proposals;
 mod strays;
-mod sums;
 #[cfg(test)]
 mod tests;
 
@@ -36,7 +36,7 @@ use crate::archive::Archive;
 use crate::neighbours::Neighbours;
 use crate::pool::Pool;
 use crate::rounds::Rounds;
-use crate::wire::{Message, Post};
+use crate::wire::{Exhibit, Message, Post};
 
 /// All that a node keeps about forks.
 #[derive(Default)]
@@ -123,15 +123,15 @@ impl Witness {
             let signers = dissent.signers();
             let new = signers.difference(&marked).iter().find(|&id| is_suspect(id));
             marked = marked.union(&signers);
-            self.dissents.add(now, new.unwrap_or(member), dissent);
+            self.dissents.add(now, new.unwrap_or(member), dissent.into());
         }
         let marked = marked.iter().filter(|&id| is_suspect(id)).collect();
         for (member, assent) in checkpoints.take_assents(crypto, &marked) {
-            self.assents.add(now, member, assent);
+            self.assents.add(now, member, assent.into());
         }
         for rumours in [&mut self.dissents, &mut self.assents] {
             if post.has_room(Class::History)
-                && let Some((peers, sum)) = rumours.next(now, mesh.responsive(), is_suspect, rng)
+                && let Some((peers, Exhibit::Sum(sum))) = rumours.next(now, mesh.responsive(), is_suspect, rng)
             {
                 post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(sum));
             }
@@ -139,9 +139,9 @@ impl Witness {
         let listeners = neighbours.responsive(mesh).filter(|it| !it.1.following);
         let listeners = listeners.map(|(peer, _)| peer).collect();
         if post.has_room(Class::History)
-            && let Some((peers, sum)) = self.early_strays.next(now, &listeners, is_suspect, rng)
+            && let Some((peers, early)) = self.early_strays.next(now, &listeners, is_suspect, rng)
         {
-            post.send_to_all(&peers, Lane::Bulk, &Message::sums(sum.height, vec![sum]));
+            post.send_to_all(&peers, Lane::Bulk, &Message::Exhibits(vec![early]));
         }
     }
 }
@@ -163,7 +163,7 @@ impl Inquiry<'_> {
         }
     }
 
-    /// Drops what convicts no longer. A new epoch's DAG knows of no forkers, so it is told again.
+    /// Drops what convicts no longer. A new epoch's view knows of no forkers, so it is told again.
     pub fn review(&mut self) {
         let (accusations, ledger) = (&mut self.witness.accusations, &self.agreement.ledger);
         let before = accusations.accused().clone();

@@ -3,6 +3,7 @@
 use tidewatch_fleet::{Equivocation, Evidence, MemberSet, SignedClaim};
 use tidewatch_ledger::{Decision, Entry, Ledger, Proposal, UnverifiedProposal};
 
+use super::accusations::is_of_rounds;
 use super::{Inquiry, Witness};
 use crate::agreement::Agreement;
 
@@ -74,7 +75,7 @@ impl Inquiry<'_> {
             return false;
         }
         evidence.iter().for_each(|it| self.accuse(it.clone()));
-        if !is_repeat && evidence.iter().any(|it| matches!(it, Evidence::Sums(_))) {
+        if !is_repeat && evidence.iter().any(is_of_rounds) {
             self.witness.accusations.defer(self.now);
         }
         true

@@ -1,4 +1,4 @@
-//! Sums for a height that this node has no place for: one long past, far ahead, or no checkpoint.
+//! Signatures for a height that this node has no place for: one long past, far ahead, or no checkpoint.
 //!
 //! They count for nothing, but they can convict. So each neighbour's last few are held, and compared
 //! with each other and with what the node checks later. The past ones go to the archive too. A node
@@ -9,26 +9,30 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Height, MemberId, Sum, codec};
 
+use crate::wire::Exhibit;
+
 /// Of one neighbour. That has room for two of the longest.
 const HELD_MAX: usize = 32;
 const HELD_BYTES_MAX: usize = 96 * 1024;
+/// The longest sum, and the byte that says it is one.
+const EXHIBIT_BYTES_MAX: usize = Sum::BYTES_MAX + 1;
 /// Of one message: all that a node recalls after a cut.
-const SUMS_MAX: usize = 256;
+const EXHIBITS_MAX: usize = 256;
 /// What is done for a neighbour is paid for in time, of which it may owe this much.
 const DEBT_MAX: Duration = Duration::from_secs(30);
 const PER_READ: Duration = Duration::from_millis(250);
-const PER_SUM: Duration = Duration::from_millis(20);
+const PER_EXHIBIT: Duration = Duration::from_millis(20);
 const PER_BYTE: Duration = Duration::from_micros(20);
-/// After a sum that does not hold. Only checked ones are sent, so it is its sender's fault.
+/// After a signature that does not hold. Only checked ones are sent, so it is its sender's fault.
 const IGNORED_FOR: Duration = Duration::from_secs(60);
 
 /// With the neighbour that it came from, unless this node has kept it itself.
-pub(crate) type Half = (Option<MemberId>, Sum);
+pub(crate) type Half = (Option<MemberId>, Exhibit);
 
 #[derive(Default)]
 pub(crate) struct Strays {
     peers: BTreeMap<MemberId, Peer>,
-    past: Vec<(MemberId, Vec<Sum>)>,
+    past: Vec<(MemberId, Vec<Exhibit>)>,
     met: Vec<[Half; 2]>,
 }
 
@@ -51,29 +55,29 @@ impl Peer {
 }
 
 impl Strays {
-    pub fn receive(&mut self, now: Duration, from: MemberId, mut sums: Vec<Sum>, frontier: Height) {
-        sums.truncate(SUMS_MAX);
+    pub fn receive(&mut self, now: Duration, from: MemberId, mut exhibits: Vec<Exhibit>, frontier: Height) {
+        exhibits.truncate(EXHIBITS_MAX);
         let peer = self.peers.entry(from).or_default();
-        for round in sums.chunk_by(|one, other| one.height == other.height) {
-            if round[0].height < frontier
-                && peer.spend(now, PER_READ + PER_SUM * round.len() as u32)
+        for round in exhibits.chunk_by(|one, other| one.height() == other.height()) {
+            if round[0].height() < frontier
+                && peer.spend(now, PER_READ + PER_EXHIBIT * round.len() as u32)
             {
                 self.past.push((from, round.into()));
             }
         }
-        for sum in sums {
-            let stray = (sum.height, codec::encode(&sum));
-            if stray.1.len() > Sum::BYTES_MAX
+        for exhibit in exhibits {
+            let stray = (exhibit.height(), codec::encode(&exhibit));
+            if stray.1.len() > EXHIBIT_BYTES_MAX
                 || self.peers.entry(from).or_default().held.contains(&stray)
             {
                 continue;
             }
-            let compared = self.at(sum.height).map(|(_, held)| held.len() + stray.1.len());
-            let cost = PER_SUM + PER_BYTE * compared.sum::<usize>() as u32;
+            let compared = self.at(exhibit.height()).map(|(_, held)| held.len() + stray.1.len());
+            let cost = PER_EXHIBIT + PER_BYTE * compared.exhibit::<usize>() as u32;
             if !self.peers.entry(from).or_default().spend(now, cost) {
                 break;
             }
-            self.compare(Some(from), &sum);
+            self.compare(Some(from), &exhibit);
             let (held, mut bytes) = (&mut self.peers.entry(from).or_default().held, 0);
             held.push_front(stray);
             held.truncate(HELD_MAX);
@@ -84,14 +88,14 @@ impl Strays {
         }
     }
 
-    /// Also to be called with each sum that has come in the usual way, whose rival may have come early.
-    pub fn compare(&mut self, from: Option<MemberId>, sum: &Sum) {
-        let pairs = Vec::from_iter(self.rivals_of(sum).map(|rival| [rival, (from, sum.clone())]));
+    /// Also to be called with each exhibit that has come in the usual way, whose rival may have come early.
+    pub fn compare(&mut self, from: Option<MemberId>, exhibit: &Exhibit) {
+        let pairs = Vec::from_iter(self.rivals_of(exhibit).map(|rival| [rival, (from, exhibit.clone())]));
         self.met.extend(pairs);
     }
 
     /// What the archive is to look up, a round at a time.
-    pub fn take_past(&mut self) -> Vec<(MemberId, Vec<Sum>)> {
+    pub fn take_past(&mut self) -> Vec<(MemberId, Vec<Exhibit>)> {
         std::mem::take(&mut self.past)
     }
 
@@ -100,11 +104,11 @@ impl Strays {
         std::mem::take(&mut self.met)
     }
 
-    fn rivals_of(&self, sum: &Sum) -> impl Iterator<Item = Half> {
+    fn rivals_of(&self, exhibit: &Exhibit) -> impl Iterator<Item = Half> {
         let held = self
-            .at(sum.height)
+            .at(exhibit.height())
             .filter_map(|(from, it)| Some((Some(from), codec::decode(it).ok()?)));
-        held.filter(|(_, held)| !sum.rivals(held).is_empty())
+        held.filter(|(_, held)| !exhibit.rivals(held).is_empty())
     }
 
     fn at(&self, height: Height) -> impl Iterator<Item = (MemberId, &[u8])> {

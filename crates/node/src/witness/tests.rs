@@ -34,7 +34,7 @@ impl Rig {
     }
 
     fn accused(&self) -> Vec<MemberId> {
-        assert_eq!(self.witness.accused(), self.agreement.dag.forkers(), "it is still cited");
+        assert_eq!(self.witness.accused(), self.agreement.view.forkers(), "it is still cited");
         self.witness.accused().iter().collect()
     }
 
@@ -66,8 +66,8 @@ fn two_strays_from_different_neighbours_convict_their_signer_but_a_forged_one_do
     for (signer, accused) in [(3, vec![FORKER]), (2, vec![])] {
         let mut rig = Rig::new();
         let (one, other) = (rig.event(3, 1), rig.event(signer, 2));
-        rig.inquiry().receive_strays(MemberId(1), vec![one]);
-        rig.inquiry().receive_strays(MemberId(2), vec![other]);
+        rig.inquiry().receive_strays(MemberId(1), vec![one.into()]);
+        rig.inquiry().receive_strays(MemberId(2), vec![other.into()]);
         rig.inquiry().gather(&mut Vec::new());
         assert_eq!(rig.accused(), accused);
         assert_eq!(rig.witness.strays.is_ignored(Duration::ZERO, MemberId(2)), accused.is_empty());

@@ -1,0 +1,315 @@
+//! Bringing the two halves of every fork to one node, while their round is still held.
+//!
+//! Most meet by themselves, since gossip brings each event by two paths and fetches what is cited.
+//! `disputes` fetch the cargo that loses, and `rumours` pass on what nothing cites. Sums are compared
+//! where gossip keeps them, and `headers` here. `pairs` make the proof against many forkers a short one.
+//! Older rounds, and the way from a proof to an expulsion, are the `witness`'s.
+
+mod disputes;
+mod exhibit;
+mod headers;
+pub mod message;
+mod pairs;
+mod rumours;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::Rng;
+use tidewatch_fleet::{
+    CheckedSum, Crypto, Evidence, Height, MemberId, MemberSet, Purpose, Round, Sum,
+};
+use tidewatch_mesh::{Class, Mesh};
+use tidewatch_order::Signatures;
+use tidewatch_order::lists::{self, View, totals};
+
+use self::disputes::Disputes;
+pub use self::exhibit::Exhibit;
+use self::exhibit::height_of;
+use self::headers::Headers;
+use self::message::Rumour;
+use self::pairs::Pairs;
+pub(crate) use self::rumours::FAN_OUT as RUMOUR_FAN_OUT;
+use self::rumours::Rumours;
+use super::Rounds;
+use super::gossip::{Admitted, Gossip, Surroundings, cover};
+use super::message::Place;
+use crate::agreement::Agreement;
+use crate::wire::{Message, Post};
+use crate::{Lane, Payload};
+
+/// Signatures are kept for this many rounds in all, so that two late halves still meet.
+pub(super) const ROUNDS_KEPT: usize = 128;
+/// By then gossip has brought all that it will of a round.
+const SETTLED_ROUNDS: Round = 4;
+/// Above the frontier. Cargo leaves up to four rounds early, from members that may be ahead.
+const EARLY_ROUNDS: Round = 8;
+
+#[derive(Default)]
+pub(super) struct Forks {
+    headers: Headers,
+    disputes: Disputes,
+    rumours: Rumours,
+    pairs: Pairs,
+    /// The frontier, when disputes and rumours last had their turn.
+    reached: Height,
+}
+
+/// Signatures that a neighbour has sent, which the rounds have no place for. They may show a fork.
+pub(crate) enum Unplaced {
+    OutOfReach(Vec<Exhibit>),
+    LastRounds(Vec<Exhibit>),
+}
+
+/// All the checked signatures on events.
+struct Held<'a> {
+    gossip: &'a Gossip,
+    headers: &'a Headers,
+}
+
+impl Held<'_> {
+    fn signatures(&self, height: Height) -> Option<&Signatures> {
+        self.gossip.signatures(height)
+    }
+
+    /// A few that list some beat of each of `authors`.
+    fn sums_of(&self, height: Height, authors: &MemberSet) -> impl Iterator<Item = &CheckedSum> {
+        let sums = self.signatures(height).map_or(&[][..], Signatures::sums);
+        let offers = Vec::from_iter(sums.iter().map(|sum| (sum.signers(), sum.parts.len())));
+        cover(authors.clone(), &offers).into_iter().map(|at| &*sums[at])
+    }
+}
+
+impl Forks {
+    /// To be called with all that gossip has checked or restored.
+    pub fn keep(&mut self, admitted: &Admitted) {
+        admitted.sums.iter().for_each(|sum| self.rumours.stir(sum.height));
+        let lists = admitted.lists.iter().map(|list| list.header());
+        let cargo = admitted.cargo.iter().map(|cargo| cargo.header());
+        for header in lists.chain(cargo).chain(admitted.headers.iter().copied()) {
+            if self.headers.keep(header) {
+                self.rumours.stir(height_of(&header.claim));
+            }
+        }
+    }
+
+    pub fn unlink(&mut self, peer: MemberId) {
+        self.rumours.unlink(peer);
+    }
+
+    /// `oldest` is the first round that can still be served.
+    pub fn prune(&mut self, oldest: Height) {
+        let kept = self.rumours.heights().nth_back(ROUNDS_KEPT - 1).unwrap_or_default();
+        self.rumours.forget_below(kept.min(oldest));
+        self.headers.forget_below(kept.min(oldest));
+    }
+}
+
+impl Rounds {
+    pub(super) fn receive_about_forks(
+        &mut self,
+        now: Duration,
+        (peer, message): (MemberId, Message),
+        view: &View<Payload>,
+        mesh: &Mesh,
+    ) -> Option<Unplaced> {
+        match message {
+            Message::LastRounds(exhibits) => return Some(Unplaced::LastRounds(exhibits)),
+            Message::Exhibits(exhibits) => return self.receive_exhibits(now, peer, exhibits, view),
+            Message::Forks(epoch, told) => self.forks.pairs.receive(now, peer, (epoch, told)),
+            // A lean link has no room for latecomers. What it holds, it still offers.
+            Message::Orphans(Rumour::Offer { salt, rounds }) if !mesh.is_lean() => {
+                for inventory in rounds {
+                    if self.has_place_for(inventory.height, view) {
+                        self.forks.rumours.receive_offer(peer, salt, inventory);
+                    }
+                }
+            }
+            Message::Orphans(Rumour::Want(height, authors, places)) => {
+                self.forks.rumours.receive_want((height, peer), &authors, &places)
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Has them checked and kept, and gives back those of rounds that are not held.
+    pub(super) fn receive_exhibits(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        exhibits: Vec<Exhibit>,
+        view: &View<Payload>,
+    ) -> Option<Unplaced> {
+        let mut strays = Vec::new();
+        for exhibit in exhibits {
+            match exhibit {
+                _ if !self.has_place_for(exhibit.height(), view) => strays.push(exhibit),
+                Exhibit::Header(header) => self.forks.headers.hear(peer, header),
+                Exhibit::Sum(sum) if sum.purpose == Purpose::Event => {
+                    self.gossip.receive_sum(now, peer, sum, view)
+                }
+                Exhibit::Sum(_) => {}
+            }
+        }
+        (!strays.is_empty()).then_some(Unplaced::OutOfReach(strays))
+    }
+
+    fn has_place_for(&self, height: Height, view: &View<Payload>) -> bool {
+        (view.at(view.floor())..=view.at(view.frontier() + EARLY_ROUNDS)).contains(&height)
+            || height < view.at(view.floor()) && self.signatures(height).is_some()
+    }
+
+    /// Adds to what gossip has `admitted` the headers that came by themselves, and all new evidence.
+    pub(super) fn find_forks(
+        &mut self,
+        now: Duration,
+        admitted: &mut Admitted,
+        Agreement { crypto, view, .. }: &mut Agreement,
+    ) {
+        self.forks.keep(admitted);
+        let Forks { headers, rumours, pairs, .. } = &mut self.forks;
+        for checked in headers.check((now, self.me), crypto, view.roster()) {
+            view.take_header(&checked);
+            rumours.stir(height_of(&checked));
+            admitted.headers.push(checked.header());
+        }
+        let proofs = headers.take_proofs(view.roster()).into_iter().chain(view.take_proofs());
+        admitted.evidence.extend(proofs.map(Evidence::from));
+
+        pairs.enter(view.roster().epoch);
+        admitted.relayed.iter().for_each(|(author, own)| pairs.keep(*author, own));
+        for &height in &admitted.forked {
+            if let Some(signatures) = self.gossip.signatures(height) {
+                pairs.catch(height, signatures.forkers());
+            }
+        }
+        admitted.evidence.extend(pairs.check(now, crypto, view.roster()));
+    }
+
+    pub(super) fn send_about_forks(
+        &mut self,
+        Agreement { view, .. }: &Agreement,
+        around: &Surroundings,
+        rng: &mut impl Rng,
+        post: &mut Post,
+    ) {
+        let Forks { headers, disputes, rumours, pairs, reached } = &mut self.forks;
+        let (peers, epoch) = (around.mesh.neighbours().difference(view.forkers()), view.roster().epoch);
+        let listeners = || around.listeners().intersection(&peers);
+        for news in pairs.take_news() {
+            let listeners = Vec::from_iter(listeners().iter());
+            post.send_to_all(&listeners, Lane::Control, &Message::Forks(epoch, news));
+        }
+        let round_trip = around.neighbours.typical().round_trip;
+        for (peer, want) in pairs.ask((post.now.uptime, round_trip), &peers, rng) {
+            post.send(peer, Lane::Control, &Message::Forks(epoch, want));
+        }
+        for (peer, answer) in pairs.answer(|peer| post.may_answer(peer, Class::Decisions)) {
+            post.answer(peer, Lane::Control, &Message::Forks(epoch, answer));
+        }
+
+        let frontier = view.at(view.frontier());
+        let is_new_round = std::mem::replace(reached, frontier) != frontier && !around.is_behind;
+        if is_new_round && !around.mesh.is_lean() {
+            for (peer, want) in disputes.follow(view, headers, &peers, rng) {
+                post.send(peer, Lane::Control, &Message::Orphans(want));
+            }
+        }
+        let held = &Held { gossip: &self.gossip, headers };
+        if is_new_round {
+            let settled = view.at(frontier.round.saturating_sub(SETTLED_ROUNDS));
+            rumours.offer(settled, held, &listeners(), rng, post);
+        }
+        rumours.ask(held, rng, post);
+        rumours.answer(held, post);
+    }
+
+    /// Sends a neighbour its own newest signature in each lane, which its disk may have lost.
+    pub fn show_own(&self, peer: MemberId, post: &mut Post) {
+        let (held, only) = (self.held(), MemberSet::from_iter([peer]));
+        let (mut lanes, mut own) = (BTreeSet::new(), Vec::new());
+        for height in self.forks.rumours.heights().rev() {
+            let has_beat = self.signatures(height).is_some_and(|it| it.authors().contains(peer));
+            if has_beat && lanes.insert(Some(lists::Lane::Beat)) {
+                own.extend(held.sums_of(height, &only).map(|sum| Exhibit::Sum(Sum::clone(sum))));
+            }
+            for (_, &header) in held.headers.at(height).filter(|it| it.0.author() == peer) {
+                if lanes.insert(lists::Lane::of_claim(header.claim.purpose, height.round)) {
+                    own.push(header.into());
+                }
+            }
+        }
+        if post.may_answer(peer, Class::Decisions) {
+            Message::exhibits(own).iter().for_each(|it| post.answer(peer, Lane::Control, it));
+        }
+    }
+
+    fn held(&self) -> Held<'_> {
+        Held { gossip: &self.gossip, headers: &self.forks.headers }
+    }
+}
+
+/// The signatures that are held, for the witness to make evidence of, and to keep or pass on.
+impl Rounds {
+    pub fn signatures(&self, height: Height) -> Option<&Signatures> {
+        self.gossip.signatures(height)
+    }
+
+    /// The rounds of which any are held, from this one up.
+    pub fn signed_from(&self, first: Height) -> impl Iterator<Item = Height> {
+        self.forks.rumours.heights().filter(move |&height| height >= first)
+    }
+
+    /// All of one round, with its sums added up.
+    pub fn exhibits(&self, height: Height, crypto: &Crypto) -> Vec<Exhibit> {
+        let sums = self.signatures(height).into_iter().flat_map(Signatures::sums);
+        let totals = totals(crypto, &Vec::from_iter(sums.map(|sum| &**sum)));
+        let mut all = Exhibit::all(totals.into_iter().map(CheckedSum::into_inner));
+        all.extend(self.forks.headers.at(height).map(|(_, &header)| Exhibit::Header(header)));
+        all
+    }
+
+    /// What the fleet may not have of the rounds below `height`, newest first. A narrow link has
+    /// room only for what is known to have gone unheard.
+    pub fn orphans_below<'a>(
+        &'a self,
+        height: Height,
+        agreement: &'a Agreement,
+        is_narrow: bool,
+    ) -> impl Iterator<Item = Exhibit> + 'a {
+        let untold = self.forks.rumours.untold(!is_narrow).filter(move |&it| it < height);
+        untold.flat_map(move |height| {
+            let mut exhibits = self.exhibits(height, &agreement.crypto);
+            if let Some(view) = agreement.view_of(height.epoch) {
+                exhibits.retain(|exhibit| !has_spread(exhibit, view));
+            }
+            exhibits
+        })
+    }
+
+    /// Those that have been checked since the last call, with those of one round and kind together.
+    pub fn take_unarchived(&mut self) -> Vec<Exhibit> {
+        let mut all = Exhibit::all(self.gossip.take_unarchived());
+        all.extend(Exhibit::all(self.forks.headers.take_unarchived()));
+        all
+    }
+}
+
+/// Whether so many have cited all that it lists that any quorum has an honest member who holds it.
+fn has_spread(exhibit: &Exhibit, view: &View<Payload>) -> bool {
+    let (round, mut holders) = (exhibit.height().round, MemberSet::new());
+    for (_, beat, signers) in view.beats(round + 1).chain(view.beats(round + 2)) {
+        let holds = match exhibit {
+            Exhibit::Header(it) => Place::cited_by(beat).any(|(_, hash)| hash == it.claim.content),
+            Exhibit::Sum(sum) => beat
+                .list
+                .and_then(|list| view.list(round, list))
+                .is_some_and(|(list, _)| sum.signers().is_subset(&list.members)),
+        };
+        if holds {
+            holders = holders.union(signers);
+        }
+    }
+    view.is_quorum(&holders)
+}

@@ -1,0 +1,232 @@
+//! Passing on the signatures that no list or beat is sure to bring to everyone.
+//!
+//! A forker can show two late events to two nodes, and nothing that counts need ever cite either. So
+//! each node offers a few neighbours an [`Inventory`] of each round that is over. They ask for what
+//! they lack or hold otherwise, and offer that on, until some node holds both.
+//!
+//! Most such *orphans* are honest latecomers that everyone has. An inventory therefore names no hash,
+//! and where it agrees with what its reader holds it costs no reply and no check.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IteratorRandom, SliceRandom};
+use serde::Serialize;
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Sum};
+use tidewatch_mesh::Class;
+
+use super::{Exhibit, Held};
+use super::message::{Inventory, Print, Rumour};
+use crate::Lane;
+use crate::rounds::message::Place;
+use crate::wire::{Message, Post};
+
+/// With a third lying, a rumour that is told to this many dies at its source once in 700 times.
+pub(crate) const FAN_OUT: usize = 6;
+/// So that several rounds share a packet.
+const OFFER_EVERY: Duration = Duration::from_secs(3);
+/// Long enough for the last answers to have come and been checked, all in one check.
+const ASK_EVERY: Duration = Duration::from_secs(3);
+/// A link that brings nothing out is given up well within this, and what was sent on it is lost.
+const IN_DOUBT_FOR: Duration = Duration::from_secs(30);
+/// Of one round, in an inventory or a want: every place of a third of 480.
+pub(super) const PLACES_MAX: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Rumours {
+    rounds: BTreeMap<Height, Telling>,
+    offers: BTreeMap<(Height, MemberId), Offer>,
+    wanted: BTreeMap<(Height, MemberId), (MemberSet, Vec<Place>)>,
+    offer_at: Duration,
+    ask_at: Duration,
+}
+
+/// How far this node has got with passing on what it holds of a round.
+enum Telling {
+    Due,
+    /// `lost` are those of `peers` whose links have gone since.
+    InDoubt { since: Duration, peers: MemberSet, lost: MemberSet },
+    Done,
+}
+
+/// A neighbour's, that has yet to be found to agree with what is here.
+struct Offer {
+    salt: u32,
+    inventory: Inventory,
+    turns: u8,
+}
+
+fn print(salt: u32, value: &impl Serialize) -> Print {
+    let [first, second, ..] = Hash::of("print", &(salt, value)).0;
+    [first, second]
+}
+
+impl Held<'_> {
+    fn inventory(&self, salt: u32, height: Height) -> Inventory {
+        let signatures = self.signatures(height);
+        let authors = signatures.map(|it| it.authors().difference(it.forkers())).unwrap_or_default();
+        let headers = self.headers.at(height).take(PLACES_MAX);
+        let headers = headers.map(|(place, it)| (place, print(salt, &it.claim.content))).collect();
+        Inventory { height, bodies: self.bodies_of(salt, height, &authors), authors, headers }
+    }
+
+    fn bodies_of(&self, salt: u32, height: Height, authors: &MemberSet) -> Print {
+        let parts = self.signatures(height).into_iter().flat_map(|it| it.parts());
+        let parts = parts.map(|(body, signers)| (body, signers.intersection(authors)));
+        print(salt, &Vec::from_iter(parts.filter(|(_, signers)| !signers.is_empty())))
+    }
+}
+
+impl Rumours {
+    /// There is news of this round to pass on.
+    pub fn stir(&mut self, height: Height) {
+        self.rounds.insert(height, Telling::Due);
+    }
+
+    /// The rounds of which anything is held.
+    pub fn heights(&self) -> impl DoubleEndedIterator<Item = Height> {
+        self.rounds.keys().copied()
+    }
+
+    /// Those of which this node may be alone in holding something, newest first. With `or_in_doubt`,
+    /// also those that it has offered too lately to be sure that anyone heard.
+    pub fn untold(&self, or_in_doubt: bool) -> impl Iterator<Item = Height> {
+        let untold = self.rounds.iter().rev().filter(move |(_, telling)| match telling {
+            Telling::Due => true,
+            Telling::InDoubt { .. } => or_in_doubt,
+            Telling::Done => false,
+        });
+        untold.map(|(&height, _)| height)
+    }
+
+    pub fn unlink(&mut self, peer: MemberId) {
+        self.offers.retain(|&(_, from), _| from != peer);
+        self.wanted.retain(|&(_, by), _| by != peer);
+        for telling in self.rounds.values_mut() {
+            if let Telling::InDoubt { peers, lost, .. } = telling
+                && peers.contains(peer)
+                && lost.insert(peer)
+                && lost.len() * 2 > peers.len()
+            {
+                *telling = Telling::Due;
+            }
+        }
+    }
+
+    pub fn receive_offer(&mut self, peer: MemberId, salt: u32, inventory: Inventory) {
+        if inventory.headers.len() <= PLACES_MAX {
+            self.offers.insert((inventory.height, peer), Offer { salt, inventory, turns: 0 });
+        }
+    }
+
+    pub fn receive_want(
+        &mut self,
+        (height, peer): (Height, MemberId),
+        authors: &MemberSet,
+        places: &[Place],
+    ) {
+        if self.rounds.contains_key(&height) {
+            let wanted = self.wanted.entry((height, peer)).or_default();
+            wanted.0 = wanted.0.union(authors);
+            wanted.1.extend(places.iter().take(PLACES_MAX - wanted.1.len()));
+        }
+    }
+
+    /// Of the rounds below `settled`. It is to be called only as rounds go on: what a stalled node
+    /// has told, it may have told to none but those who are cut off with it.
+    pub fn offer(
+        &mut self,
+        settled: Height,
+        held: &Held,
+        listeners: &MemberSet,
+        rng: &mut impl Rng,
+        post: &mut Post,
+    ) {
+        let now = post.now.uptime;
+        if now < self.offer_at || listeners.is_empty() || !post.has_room(Class::History) {
+            return;
+        }
+        self.offer_at = now + OFFER_EVERY;
+        let (peers, salt) = (listeners.iter().choose_multiple(rng, FAN_OUT), rng.random());
+        let mut rounds = Vec::new();
+        for (&height, telling) in self.rounds.range_mut(..settled) {
+            match *telling {
+                Telling::Due => {
+                    rounds.push(held.inventory(salt, height));
+                    let (peers, lost) = (peers.iter().copied().collect(), MemberSet::new());
+                    *telling = Telling::InDoubt { since: now, peers, lost };
+                }
+                Telling::InDoubt { since, .. } if now >= since + IN_DOUBT_FOR => {
+                    *telling = Telling::Done
+                }
+                _ => {}
+            }
+        }
+        if !rounds.is_empty() {
+            post.send_to_all(&peers, Lane::Bulk, &Message::Orphans(Rumour::Offer { salt, rounds }));
+        }
+    }
+
+    /// Bodies can be compared only once all of an inventory's authors are here. So it first asks for
+    /// those, each of one neighbour, then of whoever offered them, and in the end for the whole round.
+    pub fn ask(&mut self, held: &Held, rng: &mut impl Rng, post: &mut Post) {
+        if post.now.uptime < self.ask_at {
+            return;
+        }
+        self.ask_at = post.now.uptime + ASK_EVERY;
+        let mut asked = BTreeMap::<Height, MemberSet>::new();
+        let mut offers = Vec::from_iter(std::mem::take(&mut self.offers));
+        offers.shuffle(rng);
+        for (key @ (height, peer), mut offer) in offers {
+            // An offer is shorter than the reply to it, so that counts as an answer.
+            if !post.may_answer(peer, Class::History) {
+                self.offers.insert(key, offer);
+                continue;
+            }
+            let (salt, inventory) = (offer.salt, &mut offer.inventory);
+            let places = inventory.headers.drain(..).filter(|&(place, theirs)| {
+                held.headers.would_take(height, place, |ours| print(salt, &ours.content) != theirs)
+            });
+            let places = Vec::from_iter(places.map(|(place, _)| place));
+            let here = held.signatures(height).map(|it| it.authors().clone()).unwrap_or_default();
+            let (lacking, asked) = (inventory.authors.difference(&here), asked.entry(height).or_default());
+            let is_over = lacking.is_empty() || offer.turns >= 2;
+            let authors = match offer.turns {
+                0 if !is_over => lacking.difference(asked),
+                _ if !is_over => lacking,
+                _ if held.bodies_of(salt, height, &inventory.authors) == inventory.bodies => lacking,
+                _ => inventory.authors.clone(),
+            };
+            *asked = asked.union(&authors);
+            if !authors.is_empty() || !places.is_empty() {
+                let want = Message::Orphans(Rumour::Want(height, authors, places));
+                post.answer(peer, Lane::Bulk, &want);
+            }
+            if !is_over {
+                self.offers.insert(key, Offer { turns: offer.turns + 1, ..offer });
+            }
+        }
+    }
+
+    pub fn answer(&mut self, held: &Held, post: &mut Post) {
+        self.wanted.retain(|&(height, peer), (authors, places)| {
+            if !post.may_answer(peer, Class::History) {
+                return true;
+            }
+            let headers = places.iter().filter_map(|&it| held.headers.get(height, it).copied());
+            let mut exhibits = Exhibit::all(headers);
+            exhibits.extend(held.sums_of(height, authors).map(|it| Exhibit::Sum(Sum::clone(it))));
+            for message in Message::exhibits(exhibits) {
+                post.answer(peer, Lane::Bulk, &message);
+            }
+            false
+        });
+    }
+
+    pub fn forget_below(&mut self, height: Height) {
+        self.rounds = self.rounds.split_off(&height);
+        self.offers = self.offers.split_off(&(height, MemberId(0)));
+        self.wanted = self.wanted.split_off(&(height, MemberId(0)));
+    }
+}

@@ -1,0 +1,210 @@
+//! Two events of one kind and round, or two attestations to one checkpoint, wherever their signatures turn up.
+
+use std::sync::Arc;
+
+use tidewatch_fleet::{CheckedSum, Equivocation, Evidence, Height, MemberId, MemberSet, Purpose, Round, SignedClaim, codec};
+use tidewatch_ledger::Checkpoint;
+use tidewatch_order::Signatures;
+use tidewatch_order::lists::{Lane, Signed, floor_below};
+
+use super::Inquiry;
+use super::absentees::LastRounds;
+use super::strays::Half;
+use crate::agreement::Agreement;
+use crate::archive::{Task, rival_pairs};
+use crate::wire::Exhibit;
+use crate::{DATAGRAM_BYTES_MAX, Effect};
+
+/// More than the quickest fleet makes while a node that has lost it still counts as current.
+const EARLY_ROUNDS: Round = 1000;
+
+/// An exhibit whose signature holds.
+enum Sound {
+    Sum(CheckedSum),
+    Header(SignedClaim),
+}
+
+impl From<Sound> for Exhibit {
+    fn from(sound: Sound) -> Exhibit {
+        match sound {
+            Sound::Sum(sum) => sum.into_inner().into(),
+            Sound::Header(header) => header.into(),
+        }
+    }
+}
+
+fn is_of_an_event(exhibit: &Exhibit) -> bool {
+    match exhibit {
+        Exhibit::Sum(sum) => sum.purpose == Purpose::Event,
+        Exhibit::Header(header) => Lane::of_claim(header.claim.purpose, 0).is_some(),
+    }
+}
+
+impl Inquiry<'_> {
+    /// Makes evidence of all that has come to light since the last call.
+    pub fn gather(&mut self, out: &mut Vec<Effect>) {
+        self.compare_strays(out);
+        let late = self.witness.judged.take_late();
+        out.extend((!late.is_empty()).then_some(Effect::Archive(Task::Compare(late))));
+        for height in self.witness.accusations.take_forked(self.now) {
+            let signatures = self.rounds.signatures(height).cloned().unwrap_or_default();
+            self.accuse_forkers(&signatures);
+        }
+        for evidence in self.agreement.checkpoints.take_evidence() {
+            self.accuse(evidence);
+        }
+    }
+
+    pub fn note_fork(&mut self, height: Height) {
+        let roster = self.agreement.roster();
+        if let Some(signatures) =
+            self.rounds.signatures(height).filter(|_| height.epoch == roster.epoch)
+        {
+            // A former member's key can still sign, and there is no vote to take from it.
+            self.agreement.distrust(&signatures.forkers().intersection(&roster.voters()));
+        }
+        self.witness.accusations.forked.insert(height);
+    }
+
+    fn accuse_forkers(&mut self, signatures: &Signatures) {
+        let sums: Vec<_> = signatures.sums().iter().map(Arc::as_ref).collect();
+        if !signatures.forkers().is_subset(self.witness.accusations.accused())
+            && let Some(evidence) = Evidence::of_sums(&self.agreement.crypto, &sums)
+        {
+            // Padded sums may leave room for only some of the forkers, and those long expelled.
+            let mut left = signatures.forkers().difference(&evidence.accused());
+            self.accuse(evidence);
+            while !left.is_empty()
+                && let Some(evidence) = Evidence::against(&self.agreement.crypto, &sums, |id| {
+                    left.contains(id) && self.is_suspect(id)
+                })
+            {
+                left = left.difference(&evidence.accused());
+                self.accuse(evidence);
+            }
+        }
+    }
+
+    pub fn receive_last_rounds(&mut self, peer: MemberId, mut theirs: Vec<Exhibit>) {
+        theirs.retain(is_of_an_event);
+        let Inquiry { now, witness, agreement, rounds, .. } = self;
+        for (theirs, ours) in witness.absentees.look_up(*now, peer, &theirs, rounds, agreement) {
+            for [theirs, ours] in rival_pairs(theirs, &ours, &mut self.suspects()) {
+                self.examine([(Some(peer), theirs), (None, ours)]);
+            }
+        }
+        self.receive_strays(peer, theirs);
+    }
+
+    pub fn receive_strays(&mut self, peer: MemberId, strays: Vec<Exhibit>) {
+        self.witness.strays.receive(self.now, peer, strays, self.agreement.frontier());
+    }
+
+    /// A node that is in step knows that nobody has got so far. The other half may be at one node alone.
+    pub fn pass_on_if_early(&mut self, peer: MemberId, stray: &Exhibit) {
+        let (frontier, height) = (self.agreement.frontier(), stray.height());
+        let is_new =
+            |&id: &MemberId| self.is_suspect(id) && self.witness.early_strays.has_room(id, height);
+        if is_of_an_event(stray)
+            && height.epoch == frontier.epoch
+            && height.round > frontier.round + EARLY_ROUNDS
+            && codec::encoded_len(stray) <= DATAGRAM_BYTES_MAX
+            && !self.witness.strays.is_ignored(self.now, peer)
+            && let Some(member) = stray.signers().iter().find(is_new)
+        {
+            match self.check(stray) {
+                Some(checked) => self.witness.early_strays.add(self.now, member, checked.into()),
+                None => self.witness.strays.ignore(self.now, peer),
+            }
+        }
+    }
+
+    fn check(&self, exhibit: &Exhibit) -> Option<Sound> {
+        let (crypto, roster) = (&self.agreement.crypto, self.agreement.ledger.roster());
+        match *exhibit {
+            Exhibit::Sum(ref sum) => crypto.check_sums(roster, &[sum]).map(Sound::Sum),
+            Exhibit::Header(SignedClaim { claim, signature }) => {
+                let checked = Signed { event: claim, signature }.check(crypto, roster);
+                checked.filter(|_| is_of_an_event(exhibit)).map(|it| Sound::Header(it.header()))
+            }
+        }
+    }
+
+    fn suspects(&self) -> MemberSet {
+        let members = 0..self.agreement.ledger.roster().members.len() as u16;
+        members.map(MemberId).filter(|&id| self.is_suspect(id)).collect()
+    }
+
+    fn compare_strays(&mut self, out: &mut Vec<Effect>) {
+        for (peer, stray) in self.agreement.checkpoints.take_strays() {
+            self.receive_strays(peer, vec![stray.into()]);
+        }
+        for (peer, past) in self.witness.strays.take_past() {
+            out.push(Effect::Archive(Task::CompareSigned(peer, past, self.suspects())));
+        }
+        for pair in self.witness.strays.take_met() {
+            self.examine(pair);
+        }
+    }
+
+    /// Checks two halves that seem to show a fork, if it would convict anyone new.
+    pub fn examine(&mut self, pair: [Half; 2]) {
+        let Agreement { crypto, ledger, .. } = &*self.agreement;
+        let (roster, epoch) = (ledger.roster(), pair[0].1.height().epoch);
+        let key_of = |id| roster.get(id)?.key_in(epoch);
+        let is_liable =
+            |id| self.is_suspect(id) && ledger.liable_keys(id).any(|it| Some(it) == key_of(id));
+        if epoch > roster.epoch
+            || pair
+                .iter()
+                .flat_map(|it| it.0)
+                .any(|from| self.witness.strays.is_ignored(self.now, from))
+            || !pair[0].1.rivals(&pair[1].1).iter().any(is_liable)
+        {
+            return;
+        }
+        let mut checked = Vec::new();
+        for (from, half) in &pair {
+            match (self.check(half), from) {
+                (Some(sound), _) => checked.push(sound),
+                (None, &Some(forger)) => return self.witness.strays.ignore(self.now, forger),
+                (None, None) => return,
+            }
+        }
+        let evidence = match &checked[..] {
+            [Sound::Sum(first), Sound::Sum(second)] => Evidence::of_sums(crypto, &[first, second]),
+            &[Sound::Header(first), Sound::Header(second)] => {
+                key_of(first.claim.author).map(|key| Equivocation { key, first, second }.into())
+            }
+            _ => None,
+        };
+        if let Some(evidence) = evidence {
+            self.accuse(evidence);
+        }
+    }
+
+    /// To be called before a certified checkpoint lets any be forgotten.
+    pub fn archive_sums(&mut self, out: &mut Vec<Effect>) {
+        let mut signed = self.rounds.take_unarchived();
+        signed.extend(Exhibit::all(self.agreement.checkpoints.take_unarchived()));
+        signed.iter().for_each(|it| self.witness.strays.compare(None, it));
+        out.push(Effect::Archive(Task::KeepSigned(signed)));
+    }
+
+    /// To be called before the rounds below a certified checkpoint are pruned. A replay of the
+    /// log calls it too, which puts back what a crash took from the store.
+    pub fn keep_for_absentees(&mut self, checkpoint: &Checkpoint, out: &mut Vec<Effect>) {
+        if checkpoint.height <= self.agreement.head()
+            && let Some(view) = self.agreement.view_of(checkpoint.height.epoch)
+        {
+            let exhibits = |height| self.rounds.exhibits(height, &self.agreement.crypto);
+            self.witness.absentees.keep(view, floor_below(checkpoint.height.round), exhibits, out);
+        }
+    }
+
+    /// To be called before a jump leaves the last rounds behind.
+    pub fn keep_last_rounds(&mut self, is_narrow: bool) {
+        let last = || LastRounds::of(self.now, self.agreement, self.rounds, is_narrow);
+        self.witness.last_rounds = self.witness.last_rounds.take().or_else(last);
+    }
+}
