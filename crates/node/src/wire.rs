@@ -9,9 +9,11 @@ use tidewatch_observed::Envelope;
 pub use crate::agreement::payload::Marker;
 pub use crate::pool::{Note, NoteId};
 pub use crate::presence::message as presence;
+pub use crate::rounds::forks::Exhibit;
+pub use crate::rounds::forks::message::{Branch, Comparison, Inventory, Rumour};
 pub use crate::rounds::message::{Abridged, Beats, Parcel, Place, Solo, Unread, Want, Wanted};
 pub use crate::voting::roll_call::{Answer, Call, Crowd, Word};
-use crate::{Effect, Events, Lane, Skew, sync};
+use crate::{Effect, Events, Lane, MESSAGE_BYTES_MAX, Skew, sync};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -31,15 +33,17 @@ pub enum Message {
     Mesh(tidewatch_mesh::Message),
     Observed(Envelope),
     /// The signatures of the last rounds that the sender held before an absence.
-    LastRounds(Vec<Sum>),
+    LastRounds(Vec<Exhibit>),
     /// A proposal that was asked for, and has been pending too long to be hurried on.
     Backlog(UnverifiedProposal),
     Forks(Epoch, Comparison),
-    Orphans(Height, Rumour),
+    Orphans(Rumour),
     /// The answer to a [`Wanted::Round`], even if it is empty.
     Round(Events),
     Presence(presence::Message),
     Parcel(Box<Parcel>),
+    /// Signatures on events, which the sender has checked, without the events.
+    Exhibits(Vec<Exhibit>),
 }
 
 /// Where a neighbour says it is. It steers whom we ask, and is believed for nothing else.
@@ -58,9 +62,21 @@ pub struct Summary {
 }
 
 impl Message {
-    /// Signatures on events of one round, without their bodies.
-    pub fn sums(height: Height, sums: Vec<Sum>) -> Message {
-        Message::Events(Bundle { height, sums, drafts: Vec::new() })
+    /// As few as hold them all.
+    pub(crate) fn exhibits(exhibits: Vec<Exhibit>) -> Vec<Message> {
+        let (mut pieces, mut room) = (Vec::<Vec<Exhibit>>::new(), 0);
+        for exhibit in exhibits {
+            let bytes = codec::encoded_len(&exhibit);
+            match pieces.last_mut().filter(|_| bytes <= room) {
+                Some(last) => last.push(exhibit),
+                None => {
+                    pieces.push(vec![exhibit]);
+                    room = MESSAGE_BYTES_MAX / 2;
+                }
+            }
+            room = room.saturating_sub(bytes);
+        }
+        pieces.into_iter().map(Message::Exhibits).collect()
     }
 
     /// Whether its receiver would pass it on.

@@ -116,7 +116,11 @@ impl Archive {
     }
 
     /// Gives pairs of one of `theirs` and one that is kept, each against more of the `suspects`.
-    pub(super) fn compare_signed(&self, theirs: &[Exhibit], mut suspects: MemberSet) -> Vec<[Exhibit; 2]> {
+    pub(super) fn compare_signed(
+        &self,
+        theirs: &[Exhibit],
+        mut suspects: MemberSet,
+    ) -> Vec<[Exhibit; 2]> {
         let pairs = |(key, theirs)| rival_pairs(theirs, &self.signed(key).0, &mut suspects);
         by_height(theirs).flat_map(pairs).collect()
     }
@@ -168,7 +172,10 @@ mod tests {
             rounds.clone().for_each(|round| archive.keep_signed(&[sign(round, 0).into()]));
             let convicts = |round, body| {
                 !archive
-                    .compare_signed(&[sign(round, body).into()], MemberSet::from_iter([MemberId(0)]))
+                    .compare_signed(
+                        &[sign(round, body).into()],
+                        MemberSet::from_iter([MemberId(0)]),
+                    )
                     .is_empty()
             };
             assert!((0..500).filter(|&it| convicts(it, 1)).eq(oldest..rounds.end));

@@ -11,6 +11,7 @@
 //! Inside, `signing` chooses the moment and the `voter` the payload. Events travel by `gossip`.
 
 mod events;
+pub mod forks;
 mod gossip;
 pub mod message;
 mod news;
@@ -23,13 +24,13 @@ mod voter;
 use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Height, MemberId, MemberSet, Now, Round, SignedClaim, Sum};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Now};
 use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Budget, Mesh};
-use tidewatch_order::Signatures;
 
 pub use self::events::Events;
-pub(crate) use self::gossip::RUMOUR_FAN_OUT;
+use self::forks::Forks;
+pub(crate) use self::forks::{RUMOUR_FAN_OUT, Unplaced};
 use self::gossip::{Gossip, Standing, Timing};
 pub(crate) use self::news::News;
 pub(crate) use self::progress::{ADRIFT, Progress};
@@ -49,6 +50,7 @@ pub(crate) struct Rounds {
     me: MemberId,
     tuning: Tuning,
     gossip: Gossip,
+    forks: Forks,
     voter: Voter,
     resting: Resting,
     returning: Returning,
@@ -75,14 +77,6 @@ pub(crate) struct Scene<'a> {
     pub is_awaited: bool,
 }
 
-/// Signatures that a neighbour has sent, which the rounds have no place for. They may show a fork.
-pub(crate) enum Unplaced {
-    OutOfReach(Vec<Sum>),
-    LastRounds(Vec<Sum>),
-    /// Of a list or cargo that is out of reach. It is unchecked.
-    Header(SignedClaim),
-}
-
 impl Rounds {
     pub fn new(now: Now, me: MemberId, tuning: Tuning) -> Rounds {
         Rounds {
@@ -90,6 +84,7 @@ impl Rounds {
             me,
             tuning,
             gossip: Gossip::new(me),
+            forks: Forks::default(),
             voter: Voter::default(),
             resting: Resting::default(),
             returning: Returning::default(),
@@ -102,6 +97,7 @@ impl Rounds {
 
     pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
         self.gossip.unlink(peer, peers);
+        self.forks.unlink(peer);
         self.voter.set_marker(peer, None);
     }
 
@@ -130,19 +126,18 @@ impl Rounds {
         let (gossip, view) = (&mut self.gossip, &agreement.view);
         match message {
             Message::Beats(beats) if !gossip.is_in_reach(beats.height, view) => {
-                return beats.read(|_| None).ok().map(|(sum, _)| Unplaced::OutOfReach(vec![sum]));
+                return beats.read(|_| None).ok().map(|(sum, _)| Unplaced::OutOfReach(vec![sum.into()]));
             }
             Message::Parcel(parcel) if !gossip.is_in_reach(parcel.event.height(), view) => {
-                return Some(Unplaced::Header(parcel.header()));
+                return Some(Unplaced::OutOfReach(vec![parcel.header().into()]));
             }
-            Message::LastRounds(sums) => return Some(Unplaced::LastRounds(sums)),
             Message::Beats(beats) => gossip.receive_beats((now, peer), beats, view, mesh.grid()),
             Message::Parcel(parcel) => gossip.receive_parcel(peer, *parcel),
             Message::Events(answer) => gossip.receive_answer((now, peer), answer, view),
             Message::Round(round) => gossip.receive_round((now, peer), round, view),
             Message::Attestations(sum) => gossip.receive_attestations(now, peer, sum, mesh.grid()),
             Message::Want(want) => gossip.receive_want(now, peer, want),
-            _ => {}
+            other => return self.receive_about_forks(now, (peer, other), view, mesh),
         }
         None
     }
@@ -153,7 +148,8 @@ impl Rounds {
         self.gossip.goal = goal;
         let (at, around) =
             ((scene.now.uptime, self.timing(&scene)), (scene.pool, scene.mesh.grid()));
-        let admitted = self.gossip.admit(at, scene.agreement, around);
+        let mut admitted = self.gossip.admit(at, scene.agreement, around);
+        self.find_forks(scene.now.uptime, &mut admitted, scene.agreement);
         let records = self.gossip.records_of(&admitted, scene.agreement);
         self.report(admitted, records, scene.agreement)
     }
@@ -161,6 +157,7 @@ impl Rounds {
     /// Takes back a record of the log.
     pub fn restore(&mut self, events: Events, agreement: &mut Agreement) -> News {
         let admitted = self.gossip.restore(events, &mut agreement.view);
+        self.forks.keep(&admitted);
         self.report(admitted, Vec::new(), agreement)
     }
 
@@ -205,6 +202,7 @@ impl Rounds {
     /// After `agreement` has adopted a certified checkpoint.
     pub fn prune(&mut self, agreement: &Agreement) {
         self.gossip.prune(agreement.oldest());
+        self.forks.prune(agreement.oldest());
     }
 
     /// After that too, if the checkpoint was ahead.
@@ -255,27 +253,6 @@ impl Rounds {
     }
 }
 
-/// The signatures that are held, from which evidence of forks is made.
-impl Rounds {
-    pub fn signatures(&self, height: Height) -> Option<&Signatures> {
-        self.gossip.signatures(height)
-    }
-
-    /// The rounds of which any are held, to the end of that epoch.
-    pub fn signed_from(&self, first: Height) -> impl Iterator<Item = Round> {
-        self.gossip.signatures_from(first).map(|(round, _)| round)
-    }
-
-    /// Those of events that nothing honest is known to cite, newest first.
-    pub fn orphans_below(&self, height: Height) -> impl Iterator<Item = Sum> {
-        self.gossip.orphans_below(height)
-    }
-
-    /// Those that have been checked since the last call, round by round.
-    pub fn take_unarchived(&mut self) -> Vec<Sum> {
-        self.gossip.take_unarchived()
-    }
-}
 
 /// Rounds go on until the last entry is certified, so that its proof is soon to be had.
 fn is_brisk(agreement: &Agreement) -> bool {

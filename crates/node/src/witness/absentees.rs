@@ -136,7 +136,8 @@ impl Absentees {
             let kept = self.places.get(&height).and_then(|place| self.rounds.get(place));
             [kept.cloned().unwrap_or_default(), rounds.exhibits(height, crypto)].concat()
         };
-        let by_round = theirs[..theirs.len().min(COMPARED_MAX)].chunk_by(|a, b| a.height() == b.height());
+        let by_round =
+            theirs[..theirs.len().min(COMPARED_MAX)].chunk_by(|a, b| a.height() == b.height());
         let last = by_round.take((ROUNDS_RECALLED + CARGO_REACH) as usize);
         last.map(|round| (round, ours(round[0].height()))).collect()
     }
@@ -164,8 +165,9 @@ impl LastRounds {
         let above = rounds.signed_from(view.at(view.frontier() + 1));
         let above = above.take(if is_narrow { CARGO_REACH } else { ROUNDS_RECALLED } as usize);
         let mut room = MESSAGE_BYTES_MAX / 4;
-        let fits =
-            |it: &Exhibit| room.checked_sub(codec::encoded_len(it)).map(|left| room = left).is_some();
+        let fits = |it: &Exhibit| {
+            room.checked_sub(codec::encoded_len(it)).map(|left| room = left).is_some()
+        };
         let lowest = view.at(view.frontier().saturating_sub(ROUNDS_RECALLED - 1));
         let orphans = rounds.orphans_below(lowest, agreement, is_narrow).take(ORPHANS_RECALLED);
         let last = last.chain(above).flat_map(|height| rounds.exhibits(height, crypto));

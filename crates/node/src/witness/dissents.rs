@@ -43,7 +43,12 @@ impl Dissents {
     pub fn add(&mut self, now: Duration, member: MemberId, exhibit: Exhibit) {
         let held = self.held.entry(member).or_default();
         let (is_first, until) = (held.values().all(|it| !it.is_first), now + HELD_FOR);
-        held.entry(exhibit.height()).or_insert(Dissent { exhibit, told: MemberSet::new(), until, is_first });
+        held.entry(exhibit.height()).or_insert(Dissent {
+            exhibit,
+            told: MemberSet::new(),
+            until,
+            is_first,
+        });
         if held.len() > HELD_MAX {
             held.extract_if(.., |_, it| !it.is_first).next();
         }

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use tidewatch_fleet::{CheckedSum, Equivocation, Evidence, Height, MemberId, MemberSet, Purpose, Round, SignedClaim, codec};
+use tidewatch_fleet::{
+    CheckedSum, Equivocation, Evidence, Height, MemberId, MemberSet, Purpose, Round, SignedClaim,
+    codec,
+};
 use tidewatch_ledger::Checkpoint;
 use tidewatch_order::Signatures;
 use tidewatch_order::lists::{Lane, Signed, floor_below};

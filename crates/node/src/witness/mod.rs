@@ -131,7 +131,8 @@ impl Witness {
         }
         for rumours in [&mut self.dissents, &mut self.assents] {
             if post.has_room(Class::History)
-                && let Some((peers, Exhibit::Sum(sum))) = rumours.next(now, mesh.responsive(), is_suspect, rng)
+                && let Some((peers, Exhibit::Sum(sum))) =
+                    rumours.next(now, mesh.responsive(), is_suspect, rng)
             {
                 post.send_to_all(&peers, Lane::Bulk, &Message::Attestations(sum));
             }

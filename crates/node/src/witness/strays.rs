@@ -55,7 +55,13 @@ impl Peer {
 }
 
 impl Strays {
-    pub fn receive(&mut self, now: Duration, from: MemberId, mut exhibits: Vec<Exhibit>, frontier: Height) {
+    pub fn receive(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        mut exhibits: Vec<Exhibit>,
+        frontier: Height,
+    ) {
         exhibits.truncate(EXHIBITS_MAX);
         let peer = self.peers.entry(from).or_default();
         for round in exhibits.chunk_by(|one, other| one.height() == other.height()) {
@@ -90,7 +96,8 @@ impl Strays {
 
     /// Also to be called with each exhibit that has come in the usual way, whose rival may have come early.
     pub fn compare(&mut self, from: Option<MemberId>, exhibit: &Exhibit) {
-        let pairs = Vec::from_iter(self.rivals_of(exhibit).map(|rival| [rival, (from, exhibit.clone())]));
+        let pairs =
+            Vec::from_iter(self.rivals_of(exhibit).map(|rival| [rival, (from, exhibit.clone())]));
         self.met.extend(pairs);
     }
 

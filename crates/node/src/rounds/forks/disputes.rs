@@ -53,7 +53,8 @@ impl Disputes {
             disputed.dedup();
             headers.set_disputed(height, disputed);
         }
-        let want = |((peer, height), places)| (peer, Rumour::Want(height, MemberSet::new(), places));
+        let want =
+            |((peer, height), places)| (peer, Rumour::Want(height, MemberSet::new(), places));
         wants.into_iter().map(want).collect()
     }
 }

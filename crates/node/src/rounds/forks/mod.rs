@@ -195,7 +195,8 @@ impl Rounds {
         post: &mut Post,
     ) {
         let Forks { headers, disputes, rumours, pairs, reached } = &mut self.forks;
-        let (peers, epoch) = (around.mesh.neighbours().difference(view.forkers()), view.roster().epoch);
+        let (peers, epoch) =
+            (around.mesh.neighbours().difference(view.forkers()), view.roster().epoch);
         let listeners = || around.listeners().intersection(&peers);
         for news in pairs.take_news() {
             let listeners = Vec::from_iter(listeners().iter());

@@ -92,12 +92,7 @@ impl Pairs {
         }
     }
 
-    pub fn receive(
-        &mut self,
-        now: Duration,
-        from: MemberId,
-        (epoch, told): (Epoch, Comparison),
-    ) {
+    pub fn receive(&mut self, now: Duration, from: MemberId, (epoch, told): (Epoch, Comparison)) {
         if epoch != self.epoch || self.discredited.contains(from) {
             return;
         }
@@ -122,12 +117,7 @@ impl Pairs {
     }
 
     /// Checks the new pairs, and gives all the evidence of each round that has one.
-    pub fn check(
-        &mut self,
-        now: Duration,
-        crypto: &Crypto,
-        roster: &Roster,
-    ) -> Vec<Evidence> {
+    pub fn check(&mut self, now: Duration, crypto: &Crypto, roster: &Roster) -> Vec<Evidence> {
         let mut evidence = Vec::new();
         if self.check_at.take_if(|at| now >= *at).is_none() {
             return evidence;

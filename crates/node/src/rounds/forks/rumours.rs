@@ -16,8 +16,8 @@ use serde::Serialize;
 use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Sum};
 use tidewatch_mesh::Class;
 
-use super::{Exhibit, Held};
 use super::message::{Inventory, Print, Rumour};
+use super::{Exhibit, Held};
 use crate::Lane;
 use crate::rounds::message::Place;
 use crate::wire::{Message, Post};
@@ -46,7 +46,11 @@ pub(super) struct Rumours {
 enum Telling {
     Due,
     /// `lost` are those of `peers` whose links have gone since.
-    InDoubt { since: Duration, peers: MemberSet, lost: MemberSet },
+    InDoubt {
+        since: Duration,
+        peers: MemberSet,
+        lost: MemberSet,
+    },
     Done,
 }
 
@@ -65,7 +69,8 @@ fn print(salt: u32, value: &impl Serialize) -> Print {
 impl Held<'_> {
     fn inventory(&self, salt: u32, height: Height) -> Inventory {
         let signatures = self.signatures(height);
-        let authors = signatures.map(|it| it.authors().difference(it.forkers())).unwrap_or_default();
+        let authors =
+            signatures.map(|it| it.authors().difference(it.forkers())).unwrap_or_default();
         let headers = self.headers.at(height).take(PLACES_MAX);
         let headers = headers.map(|(place, it)| (place, print(salt, &it.claim.content))).collect();
         Inventory { height, bodies: self.bodies_of(salt, height, &authors), authors, headers }
@@ -190,12 +195,15 @@ impl Rumours {
             });
             let places = Vec::from_iter(places.map(|(place, _)| place));
             let here = held.signatures(height).map(|it| it.authors().clone()).unwrap_or_default();
-            let (lacking, asked) = (inventory.authors.difference(&here), asked.entry(height).or_default());
+            let (lacking, asked) =
+                (inventory.authors.difference(&here), asked.entry(height).or_default());
             let is_over = lacking.is_empty() || offer.turns >= 2;
             let authors = match offer.turns {
                 0 if !is_over => lacking.difference(asked),
                 _ if !is_over => lacking,
-                _ if held.bodies_of(salt, height, &inventory.authors) == inventory.bodies => lacking,
+                _ if held.bodies_of(salt, height, &inventory.authors) == inventory.bodies => {
+                    lacking
+                }
                 _ => inventory.authors.clone(),
             };
             *asked = asked.union(&authors);
