@@ -191,7 +191,9 @@ impl Rounds {
         let around = self.standing(&scene).among(scene.mesh, scene.neighbours);
         let Scene { now, agreement, pool, mesh, budget, rng, .. } = scene;
         let post = &mut Post { now, budget, informed: mesh.informed(), out };
-        self.gossip.send((agreement, pool), &around, peers, rng, post)
+        let pushed = self.gossip.send((agreement, pool), &around, peers, rng, post);
+        self.send_about_forks(agreement, &around, rng, post);
+        pushed
     }
 
     /// The bytes that each peer is expected to send.

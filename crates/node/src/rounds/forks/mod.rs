@@ -32,14 +32,13 @@ use self::pairs::Pairs;
 pub(crate) use self::rumours::FAN_OUT as RUMOUR_FAN_OUT;
 use self::rumours::Rumours;
 use super::Rounds;
-use super::gossip::{Admitted, Gossip, Surroundings, cover};
+use super::gossip::checking::cover;
+use super::gossip::{Admitted, Gossip, ROUNDS_KEPT, Surroundings};
 use super::message::Place;
 use crate::agreement::Agreement;
 use crate::wire::{Message, Post};
 use crate::{Lane, Payload};
 
-/// Signatures are kept for this many rounds in all, so that two late halves still meet.
-pub(super) const ROUNDS_KEPT: usize = 128;
 /// By then gossip has brought all that it will of a round.
 const SETTLED_ROUNDS: Round = 4;
 /// Above the frontier. Cargo leaves up to four rounds early, from members that may be ahead.

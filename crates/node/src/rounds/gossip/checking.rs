@@ -24,7 +24,7 @@ pub(super) fn check(crypto: &Crypto, roster: &Roster, sums: &[&Sum]) -> Verdicts
 
 /// A cheap choice of `offers`, each some members at some cost, that covers all of `wanted` that any
 /// can. It takes the best value each time, as is usual for set cover.
-pub(super) fn cover(mut wanted: MemberSet, offers: &[(MemberSet, usize)]) -> Vec<usize> {
+pub(crate) fn cover(mut wanted: MemberSet, offers: &[(MemberSet, usize)]) -> Vec<usize> {
     let mut chosen = Vec::new();
     loop {
         let value = |(members, cost): &(MemberSet, usize)| (members.overlap(&wanted) << 16) / cost;
