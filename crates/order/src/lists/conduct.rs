@@ -219,8 +219,8 @@ impl<P> Conduct<'_, P> {
             Some(below) => (Some(self.best_list(below)?), self.citable_cargo(round - 1)),
             None => (None, Vec::new()),
         };
-        // Whole seconds, so that most members sign one body.
-        let time = Timestamp(self.now.wall.0 - self.now.wall.0 % 1000);
+        // Whole seconds, so that most members sign one body. Rounded down, it could meet a deadline that has passed.
+        let time = Timestamp(self.now.wall.0.checked_next_multiple_of(1000).unwrap_or(u64::MAX));
         Some(Beat { height: self.view.at(round), time, list, cargo: cargo.into() })
     }
 

@@ -112,15 +112,8 @@ impl Loading<'_> {
     pub fn list(&self, round: Round) -> Payload {
         let markers = self.voter.markers.to_carry(LIST_MARKERS_MAX);
         let mut load = Payload { markers, ..Payload::default() };
-        let is_heavy =
-            self.is_stuck && self.view.listers(round).take(HEAVY_RANKS).any(|it| it == self.me);
-        let bytes_max = if is_heavy { HEAVY_BYTES_MAX } else { LIGHT_BYTES_MAX };
-        let mut room = bytes_max - SLACK_BYTES - codec::encoded_len(&load);
-        let mut chosen = match self.is_stuck {
-            true => self.expulsions(round, is_heavy, &mut room),
-            false => Vec::new(),
-        };
-
+        let mut room = LIGHT_BYTES_MAX - SLACK_BYTES - codec::encoded_len(&load);
+        let mut chosen = if self.is_stuck { self.expulsions(round, false, &mut room) } else { Vec::new() };
         let mut overdue = waiting(self.pool, Some(self.me));
         overdue.retain(|&(_, since)| self.is_stuck || self.now >= since + NEGLECTED);
         let mut queue = in_turns(overdue);
