@@ -8,6 +8,7 @@ use tidewatch_observed::Envelope;
 
 pub use crate::agreement::payload::Marker;
 pub use crate::pool::{Note, NoteId};
+pub use crate::rounds::Mark;
 pub use crate::presence::message as presence;
 pub use crate::rounds::forks::Exhibit;
 pub use crate::rounds::forks::message::{Branch, Comparison, Inventory, Rumour};
@@ -42,6 +43,7 @@ pub enum Message {
     Round(Events),
     Presence(presence::Message),
     Parcel(Box<Parcel>),
+    Marker(Mark),
     /// Signatures on events, which the sender has checked, without the events.
     Exhibits(Vec<Exhibit>),
 }
@@ -87,6 +89,7 @@ impl Message {
                 | Message::Beats(_)
                 | Message::Parcel(_)
                 | Message::Note(_)
+                | Message::Marker(_)
                 | Message::Backlog(_)
                 | Message::Presence(presence::Message::Sign(_))
                 | Message::Round(_)
@@ -100,6 +103,7 @@ impl Message {
             Message::Beats(_)
                 | Message::Parcel(_)
                 | Message::Note(_)
+                | Message::Marker(_)
                 | Message::Presence(presence::Message::Sign(_))
         )
     }

@@ -16,8 +16,6 @@ mod gossip;
 pub mod message;
 mod news;
 mod progress;
-mod resting;
-mod returning;
 mod signing;
 mod voter;
 
@@ -34,11 +32,9 @@ pub(crate) use self::forks::{RUMOUR_FAN_OUT, Unplaced};
 use self::gossip::{Gossip, Standing, Timing};
 pub(crate) use self::news::News;
 pub(crate) use self::progress::{ADRIFT, Progress};
-use self::resting::Resting;
-use self::returning::Returning;
+pub use self::voter::Mark;
 use self::voter::Voter;
 use crate::agreement::Agreement;
-use crate::agreement::payload::Marker;
 use crate::neighbours::Neighbours;
 use crate::pool::{Note, Pool};
 use crate::presence::message::Sign;
@@ -52,8 +48,6 @@ pub(crate) struct Rounds {
     gossip: Gossip,
     forks: Forks,
     voter: Voter,
-    resting: Resting,
-    returning: Returning,
 }
 
 /// The rest of the node, as far as the rounds may know of it.
@@ -86,8 +80,6 @@ impl Rounds {
             gossip: Gossip::new(me),
             forks: Forks::default(),
             voter: Voter::default(),
-            resting: Resting::default(),
-            returning: Returning::default(),
         }
     }
 
@@ -98,7 +90,6 @@ impl Rounds {
     pub fn unlink(&mut self, peer: MemberId, peers: &mut Peers) {
         self.gossip.unlink(peer, peers);
         self.forks.unlink(peer);
-        self.voter.set_marker(peer, None);
     }
 
     /// Whether a neighbour takes this node's row, and its column.
@@ -109,11 +100,6 @@ impl Rounds {
     /// The relays whose rows this node takes, and those whose columns.
     pub fn feeds(&self, mesh: &Mesh) -> [MemberSet; 2] {
         self.gossip.subscriptions(mesh)
-    }
-
-    /// Replaces the marker that a neighbour, or this node, is waiting to have carried.
-    pub fn carry(&mut self, member: MemberId, marker: Option<Marker>) {
-        self.voter.set_marker(member, marker);
     }
 
     pub fn receive(
@@ -137,6 +123,7 @@ impl Rounds {
             Message::Round(round) => gossip.receive_round((now, peer), round, view),
             Message::Attestations(sum) => gossip.receive_attestations(now, peer, sum, mesh.grid()),
             Message::Want(want) => gossip.receive_want(now, peer, want),
+            Message::Marker(mark) => self.receive_marker(peer, mark, mesh),
             other => return self.receive_about_forks(now, (peer, other), view, mesh),
         }
         None
@@ -171,8 +158,6 @@ impl Rounds {
             let head = agreement.head();
             agreement.checkpoints.hear_sum(&agreement.crypto, from, sum, head);
         }
-        let marked = admitted.bodies.iter().filter(|it| payload::markers(&it.payload).count() > 0);
-        self.voter.loaded = marked.map(|it| it.height).fold(self.voter.loaded, Height::max);
         News { records, admitted }
     }
 
@@ -182,7 +167,7 @@ impl Rounds {
         for view in agreement.views().filter(|view| view.roster().epoch >= first) {
             records.extend(self.gossip.records_of(&self.gossip.all_of(view), agreement));
         }
-        records.extend(self.voter.unflushed.as_ref().map(|signed| signed.event.clone()));
+        records.extend(self.held().cloned());
         records
     }
 
@@ -210,12 +195,6 @@ impl Rounds {
     /// After that too, if the checkpoint was ahead.
     pub fn jumped(&mut self, agreement: &Agreement) {
         self.gossip.jumped(&agreement.view);
-    }
-
-    /// The least time that a round is taking.
-    pub fn period(&self, agreement: &Agreement, pool: &Pool) -> Duration {
-        let is_busy = is_brisk(agreement) || self.voter.is_busy(agreement.head(), pool);
-        self.tuning.period(is_busy, agreement.roster().members.len())
     }
 
     fn timing(&self, scene: &Scene) -> Timing {
@@ -253,11 +232,4 @@ impl Rounds {
     pub fn is_remote(&self, mesh: &Mesh) -> bool {
         self.gossip.is_remote(mesh)
     }
-}
-
-
-/// Rounds go on until the last entry is certified, so that its proof is soon to be had.
-fn is_brisk(agreement: &Agreement) -> bool {
-    let certified = agreement.certified().map(|certified| certified.ledger.position());
-    agreement.ledger.position() > certified.unwrap_or(0)
 }

@@ -210,8 +210,8 @@ impl Rounds {
             self.voter.unflushed.pop_front_if(|it| it.ticket <= flushed)?;
         self.voter.signed_at = at;
         // The epoch may have ended, or the floor risen, during the flush.
-        let admitted = self.gossip.restore(event.clone(), &mut agreement.view);
-        Some((at, event, self.report(admitted, Vec::new(), agreement)))
+        let news = self.restore(event.clone(), agreement);
+        Some((at, event, news))
     }
 
     /// Sends the event that [`Rounds::flushed`] took in. A node that may not attest gives no key.
@@ -222,7 +222,7 @@ impl Rounds {
             return;
         }
         let around = self.standing(&scene).among(scene.mesh, scene.neighbours);
-        self.gossip.publish(now, event, (view, scene.pool), &around);
+        self.gossip.publish(now, event, (scene.agreement, scene.pool), &around);
         if let Some(key) = key.filter(|_| !event.beats.is_empty())
             && let Some(attestation) = self.attestation_due(key, event.height, scene.agreement)
         {
@@ -362,13 +362,7 @@ impl Rounds {
         }
     }
 
-    pub(super) fn receive_marker(
-        &mut self,
-        from: MemberId,
-        mark: Mark,
-        _: &Agreement,
-        mesh: &Mesh,
-    ) {
+    pub(super) fn receive_marker(&mut self, from: MemberId, mark: Mark, mesh: &Mesh) {
         if mark.author != self.me && self.voter.markers.take(from, mark) {
             self.pass_on(from, mark, mesh);
         }

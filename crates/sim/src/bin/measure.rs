@@ -52,9 +52,11 @@ struct Options {
     #[arg(long)]
     degree: Option<usize>,
     #[arg(long)]
-    bid_lateness: Option<f32>,
+    no_bids: bool,
     #[arg(long)]
-    carriers: Option<usize>,
+    bid_margin: Option<f32>,
+    #[arg(long)]
+    candidacy_margin: Option<f32>,
     #[command(flatten)]
     fade: Fade,
 }
@@ -97,8 +99,9 @@ impl Options {
         }
         let mut tuning = Tuning::default();
         tuning.mesh.degree = self.degree.unwrap_or(tuning.mesh.degree);
-        tuning.bid_lateness = self.bid_lateness.unwrap_or(tuning.bid_lateness);
-        tuning.carriers = self.carriers.unwrap_or(tuning.carriers);
+        tuning.bids &= !self.no_bids;
+        tuning.bid_margin = self.bid_margin.unwrap_or(tuning.bid_margin);
+        tuning.candidacy_margin = self.candidacy_margin.unwrap_or(tuning.candidacy_margin);
         Layout {
             tuning,
             parallel: true,

@@ -113,7 +113,8 @@ impl Loading<'_> {
         let markers = self.voter.markers.to_carry(LIST_MARKERS_MAX);
         let mut load = Payload { markers, ..Payload::default() };
         let mut room = LIGHT_BYTES_MAX - SLACK_BYTES - codec::encoded_len(&load);
-        let mut chosen = if self.is_stuck { self.expulsions(round, false, &mut room) } else { Vec::new() };
+        let mut chosen =
+            if self.is_stuck { self.expulsions(round, false, &mut room) } else { Vec::new() };
         let mut overdue = waiting(self.pool, Some(self.me));
         overdue.retain(|&(_, since)| self.is_stuck || self.now >= since + NEGLECTED);
         let mut queue = in_turns(overdue);
