@@ -4,16 +4,18 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{
-    Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Round, Signature, codec,
+    Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Round, Signature, Timestamp, codec,
 };
-use tidewatch_node::wire::{Answer, Bundle, Call, Crowd, Message, Note, Word};
-use tidewatch_node::{Config, Input, Lane};
+use tidewatch_node::wire::{Answer, Beats, Call, Crowd, Message, Note, Parcel, Solo, Word};
+use tidewatch_node::{Config, Lane, Payload};
+use tidewatch_order::lists::{Beat, Role};
 
 use crate::Step;
+use crate::hand::{Style, unsigning};
 use crate::stage::{Lie, Stage, staged};
 
-/// Some 55 kB of hint.
-const NAMES: u16 = 1500;
+/// From just under the most that a relay passes on, to far over it.
+const PADDING_BYTES: [usize; 3] = [1000, 8000, 55_000];
 /// Half of the usual link.
 const PADDING_BYTES_S: f64 = 125_000.0;
 /// More than a relay has ever had room for, and within what a node takes.
@@ -21,41 +23,49 @@ const EARLY_ROUNDS: Round = 24;
 /// As often as a member's words are taken.
 const WORD_EVERY: Duration = Duration::from_millis(1500);
 
-/// It pads the hints of as many copies of its events as its link can carry.
+/// It bids in every round, and pads the totals that go with its parcels, which nobody signs: on as many
+/// copies as its link can carry.
 #[derive(Default)]
 pub(crate) struct Padder {
     spent_until: Duration,
 }
 
-impl Lie for Padder {
-    fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, mut message: Message) {
-        if let Message::Events(own) = &mut message
-            && stage.is_own(own)
-            && self.spent_until < stage.now.uptime + Duration::from_secs(1)
-        {
-            for draft in &mut own.drafts {
-                draft.body.cites = (0..NAMES).map(MemberId).collect();
-                let name = |parent| (parent, Hash(stage.rng.random()));
-                draft.hint.named = draft.body.cites.iter().map(name).collect();
+impl Style for Padder {
+    fn cargo(&mut self, stage: &mut Stage, round: Round, role: Role) -> Option<Solo> {
+        stage.sign_cargo(round, role, Payload::default())
+    }
+
+    fn publish(&mut self, stage: &mut Stage, event: Message) {
+        let Message::Parcel(plain) = &event else { return stage.push(&stage.first_hop(), &event) };
+        let bytes = PADDING_BYTES[stage.rng.random_range(0..PADDING_BYTES.len())];
+        let total = Some(padding(stage, plain.event.height(), bytes));
+        let padded = Message::Parcel(Parcel { total, ..Parcel::clone(plain) }.into());
+        let takes = Duration::from_secs_f64(codec::encoded_len(&padded) as f64 / PADDING_BYTES_S);
+        for peer in stage.first_hop().iter() {
+            if self.spent_until < stage.now.uptime + Duration::from_secs(1) {
+                self.spent_until = self.spent_until.max(stage.now.uptime) + takes;
+                stage.send(peer, Lane::Control, &padded);
+            } else {
+                stage.send(peer, Lane::Express, &event);
             }
-            let takes = codec::encoded_len(&message) as f64 / PADDING_BYTES_S;
-            self.spent_until =
-                self.spent_until.max(stage.now.uptime) + Duration::from_secs_f64(takes);
-            return stage.send(peer, Lane::Control, &message);
         }
-        stage.send(peer, lane, &message);
     }
 }
 
-/// It signs each round once, long before its time, with no body behind the signature.
+fn padding(stage: &Stage, height: Height, bytes: usize) -> Beats {
+    let mut total = stage.sign_beat(blank(height));
+    let part = (0, (0..MEMBERS_MAX as u16).step_by(2).map(MemberId).collect());
+    total.parts = vec![part.clone(); bytes / codec::encoded_len(&part)];
+    total
+}
+
+fn blank(height: Height) -> Beat {
+    Beat { height, time: Timestamp(0), list: None, cargo: [].into() }
+}
+
+/// It signs each round once, long before its time, with a body that cites nothing.
 pub(crate) fn sign_early(config: &Config, seed: u64) -> Step {
-    let mut step = staged(Forerunner::default(), config, seed);
-    // With a flush that never ends, its node lets out no event of its own.
-    Box::new(move |node, now, input, out| {
-        if !matches!(input, Input::Flushed(_)) {
-            step(node, now, input, out);
-        }
-    })
+    unsigning(staged(Forerunner::default(), config, seed))
 }
 
 #[derive(Default)]
@@ -71,10 +81,8 @@ impl Lie for Forerunner {
         self.signed = self.signed.max(ahead(1));
         if self.signed < ahead(EARLY_ROUNDS) {
             self.signed.round += 1;
-            let (Config { crypto, key, .. }, height) = (stage.config, self.signed);
-            let sum = crypto.sign_sum(key, stage.me(), Purpose::Event, height, Hash::ZERO);
-            let event = Bundle { height, sums: vec![sum.into_inner()], drafts: Vec::new() };
-            let (event, mesh) = (Message::Events(event), stage.node.mesh());
+            let event = Message::Beats(stage.sign_beat(blank(self.signed)));
+            let mesh = stage.node.mesh();
             for relay in mesh.partners().intersection(mesh.neighbours()).iter() {
                 stage.send(relay, Lane::Control, &event);
             }

@@ -32,11 +32,9 @@ impl Lie for Bluffer {
                     0 => Height { round: frontier.round + 1000, ..frontier },
                     _ => Height { epoch: u64::MAX, round: u64::MAX },
                 };
-                let marker = Some(tidewatch_node::wire::Marker(stage.rng.random()));
                 Message::Summary(Summary {
                     frontier: far,
                     certified: far,
-                    marker,
                     following: false,
                     ..summary
                 })

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use tidewatch_fleet::{Height, MemberSet, StartId};
+use tidewatch_fleet::{Height, StartId};
 use tidewatch_ledger::{Decision, Origin, Request};
 use tidewatch_node::sync;
 use tidewatch_node::wire::{Message, Note, NoteId, Want, Wanted};
@@ -64,22 +64,14 @@ impl Lie for Requests {
                 1..8 => {
                     Message::Request(vec![sync::Want::Certificate { above: Height::default() }])
                 }
-                8..16 => Message::Want(Want {
-                    height,
-                    wanted: Wanted::Authors(voters.clone()),
-                    known: MemberSet::new(),
-                    is_thorough: true,
-                    is_wary: true,
-                }),
+                8..12 => Message::Want(Want { height, wanted: Wanted::Round }),
+                12..15 => Message::Want(Want { height, wanted: Wanted::Beats(voters.clone()) }),
+                15 => Message::Want(Want { height, wanted: Wanted::Hosting }),
                 _ => {
-                    let authors =
-                        voters.iter().choose_multiple(stage.rng, 24).into_iter().collect();
+                    let authors = voters.iter().choose_multiple(stage.rng, 24);
                     Message::Want(Want {
                         height,
-                        wanted: Wanted::Authors(authors),
-                        known: MemberSet::new(),
-                        is_thorough: false,
-                        is_wary: true,
+                        wanted: Wanted::Beats(authors.into_iter().collect()),
                     })
                 }
             };

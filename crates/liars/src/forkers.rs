@@ -1,79 +1,94 @@
-//! Members that sign several events for one slot.
+//! Members that sign several events for one place.
 
 use std::collections::BTreeMap;
 
-use tidewatch_fleet::{Height, MemberId};
+use tidewatch_fleet::{Height, MemberId, Round, Timestamp};
 use tidewatch_ledger::{Decision, Lockout, UnverifiedProposal};
-use tidewatch_node::wire::{Bundle, Comparison, Draft, Message, Note, PackedItem, Response};
-use tidewatch_node::{Item, Lane};
+use tidewatch_node::wire::{Beats, Comparison, Marker, Message, Note, Place, Solo};
+use tidewatch_node::{Lane, Payload};
+use tidewatch_order::lists::{Beat, Role};
 
+use crate::signing::{has_beat_of, parcel};
 use crate::stage::{Lie, Stage, side};
 
 const ROUNDS_KEPT: usize = 32;
 /// For each neighbour and round, which is about all that the bomber's link can carry.
 const BOMB_VARIANTS: u64 = 150;
 
-/// Each branch sends a different crew to a turbine that the forker holds, if it holds one.
+/// It forks every beat. If it holds a turbine it forks a bid too, and each branch sends a different crew.
 #[derive(Default)]
 pub(crate) struct Forker {
-    branches: BTreeMap<Height, [Bundle; 2]>,
+    branches: BTreeMap<Height, [Beats; 2]>,
 }
 
 impl Lie for Forker {
-    fn sign(&mut self, stage: &mut Stage, draft: Draft) {
-        let height @ Height { round, .. } = draft.body.height;
-        if round == 0 || self.branches.contains_key(&height) {
+    fn sign_beat(&mut self, stage: &mut Stage, beat: Beat) {
+        let height @ Height { round, .. } = beat.height;
+        if round == 0 {
             return;
         }
         if self.branches.is_empty() {
             tracing::info!(round, "forking");
         }
-        let is_free =
-            |it: &&Lockout| it.holder.member() == Some(stage.me()) && it.dispatch.is_none();
-        let lockout = stage.node.ledger().lockouts().find(is_free).map(|lockout| lockout.id);
-        let branch = |side: u64| {
-            let mut draft = draft.clone();
-            draft.body.time.0 += side;
-            let is_own_undoing = |item: &PackedItem| matches!(item, PackedItem::Whole(Item::Proposal(it)) if is_accusation(stage, it));
-            draft.body.payload.retain(|item| !is_own_undoing(item));
-            let crew = format!("fork-{}x{side}", stage.me().0);
-            let dispatch = lockout.map(|lockout| Decision::Dispatch { lockout, crew });
-            let dispatch = dispatch.map(|it| Item::Proposal(stage.propose(side, round, it).into()));
-            draft.body.payload.extend(dispatch.map(PackedItem::Whole));
-            stage.sign(draft)
-        };
-        self.branches.insert(height, [0, 1].map(branch));
+        self.branches.insert(height, [0, 1].map(|side| stage.sign_beat(later(&beat, side))));
         if self.branches.len() > ROUNDS_KEPT {
             self.branches.pop_first();
         }
+        send_two_crews(stage, round);
     }
 
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         match &message {
-            Message::Events(own)
-                if stage.is_own(own) && self.branches.contains_key(&own.height) =>
-            {
-                let branch = self.branches[&own.height][side(peer) as usize].clone();
-                stage.send(peer, lane, &Message::Events(branch));
+            Message::Beats(own) if stage.is_own(&message) => {
+                let branch = self.branches.get(&own.height).map(|it| &it[side(peer) as usize]);
+                stage.send(peer, lane, &Message::Beats(branch.unwrap_or(own).clone()));
             }
-            // These would show its node's own event beside the branches.
-            Message::Events(bundle) | Message::Response(Response { bundle, .. })
-                if bundle.height.round > 0
-                    && bundle.sums.iter().any(|sum| sum.signers().contains(stage.me())) => {}
-            Message::LastRounds(_) => {}
-            // It offers proof against everyone, and gives none.
-            Message::Forks(epoch, _) => {
-                let offer = Comparison::Offer(
-                    stage.frontier().round,
-                    stage.node.ledger().roster().voters(),
-                );
-                stage.send(peer, lane, &Message::Forks(*epoch, offer));
-            }
-            // Its own node is honest, and would turn it in.
-            Message::Note(Note::Proposal(proposal)) | Message::Backlog(proposal)
-                if is_accusation(stage, proposal) => {}
-            _ => stage.send(peer, lane, &message),
+            // These would show its node's own beat beside the branches.
+            _ if has_beat_of(&message, stage.me()) && !self.branches.is_empty() => {}
+            _ => cover_up(stage, peer, lane, message),
         }
+    }
+}
+
+pub(crate) fn later(beat: &Beat, milliseconds: u64) -> Beat {
+    Beat { time: Timestamp(beat.time.0 + milliseconds), ..beat.clone() }
+}
+
+fn send_two_crews(stage: &mut Stage, round: Round) {
+    let is_free = |it: &&Lockout| it.holder.member() == Some(stage.me()) && it.dispatch.is_none();
+    let Some(lockout) = stage.node.ledger().lockouts().find(is_free).map(|it| it.id) else {
+        return;
+    };
+    fork_bid(stage, round, |stage, side| {
+        let crew = format!("fork-{}x{side}", stage.me().0);
+        let dispatch = stage.propose(side, round, Decision::Dispatch { lockout, crew });
+        Payload { proposals: vec![dispatch.into()], ..Payload::default() }
+    });
+}
+
+fn fork_bid(stage: &mut Stage, round: Round, load: impl Fn(&Stage, u64) -> Payload) {
+    for shown in [0, 1] {
+        if let Some(bid) = stage.sign_cargo(round, Role::Bid, load(stage, shown)) {
+            let half = stage.first_hop().iter().filter(|&peer| side(peer) == shown).collect();
+            stage.push(&half, &parcel(bid));
+        }
+    }
+}
+
+/// Sends what its node would, but for what would help to convict it.
+fn cover_up(stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
+    match &message {
+        Message::LastRounds(_) | Message::Exhibits(_) => {}
+        // It offers proof against everyone, and gives none.
+        Message::Forks(epoch, _) => {
+            let voters = stage.node.view().voters().clone();
+            let offer = Comparison::Offer(voters);
+            stage.send(peer, lane, &Message::Forks(*epoch, offer));
+        }
+        // Its own node is honest, and would turn it in.
+        Message::Note(Note::Proposal(proposal)) | Message::Backlog(proposal)
+            if is_accusation(stage, proposal) => {}
+        _ => stage.send(peer, lane, &message),
     }
 }
 
@@ -82,22 +97,81 @@ fn is_accusation(stage: &Stage, proposal: &UnverifiedProposal) -> bool {
     proposal.is_some_and(|it| matches!(it.decision(), Decision::Expel(_)))
 }
 
-#[derive(Default)]
-pub(crate) struct Bomber {
-    bombed: Height,
+/// Its beats are honest, and it has two bids in every round.
+pub(crate) struct BidForker;
+
+impl Lie for BidForker {
+    fn sign_beat(&mut self, stage: &mut Stage, beat: Beat) {
+        fork_bid(stage, beat.height.round, |_, side| Payload {
+            markers: vec![Marker([side as u8; 12])],
+            ..Payload::default()
+        });
+    }
+
+    fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
+        cover_up(stage, peer, lane, message);
+    }
 }
 
-impl Lie for Bomber {
-    fn sign(&mut self, stage: &mut Stage, draft: Draft) {
-        if draft.body.height <= self.bombed {
-            return;
+/// It waits for its turn to list, or to stand, and then gives each half its own variant, even if asked.
+pub(crate) struct TurnForker {
+    place: fn(MemberId) -> Place,
+    /// For the odd half. The even half gets what its node signed.
+    variants: BTreeMap<Height, Solo>,
+}
+
+impl TurnForker {
+    pub fn of(place: fn(MemberId) -> Place) -> TurnForker {
+        TurnForker { place, variants: BTreeMap::new() }
+    }
+}
+
+impl Lie for TurnForker {
+    fn sign_solo(&mut self, stage: &mut Stage, mut event: Solo) {
+        if event.place() == (self.place)(stage.me()) {
+            if self.variants.is_empty() {
+                tracing::info!(round = event.height().round, "forking");
+            }
+            event.load_mut().closes_bidding ^= true;
+            self.variants.insert(event.height(), stage.sign_again(event));
+            if self.variants.len() > ROUNDS_KEPT {
+                self.variants.pop_first();
+            }
         }
-        self.bombed = draft.body.height;
-        let variant = |serial| {
-            let mut draft = draft.clone();
-            draft.body.time.0 += 1 + u64::from(stage.me().0) * BOMB_VARIANTS + serial;
-            Message::Events(stage.sign(draft))
-        };
+    }
+
+    fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, mut message: Message) {
+        let variant_at = |height| self.variants.get(&height).filter(|_| side(peer) == 1);
+        match &mut message {
+            Message::Parcel(it) if it.event.place() == (self.place)(stage.me()) => {
+                if let Some(variant) = variant_at(it.event.height()) {
+                    (it.event, it.abridged) = (variant.clone(), None);
+                }
+            }
+            Message::Events(events) | Message::Round(events) => match variant_at(events.height) {
+                Some(Solo::List(variant)) => {
+                    let own = events.lists.iter_mut().filter(|it| it.0.event.author == stage.me());
+                    own.for_each(|(list, _)| list.clone_from(variant));
+                }
+                Some(Solo::Cargo(variant)) => {
+                    let own =
+                        events.cargo.iter_mut().filter(|it| it.event.slot == variant.event.slot);
+                    own.for_each(|cargo| cargo.clone_from(variant));
+                }
+                None => {}
+            },
+            _ => {}
+        }
+        cover_up(stage, peer, lane, message);
+    }
+}
+
+pub(crate) struct Bomber;
+
+impl Lie for Bomber {
+    fn sign_beat(&mut self, stage: &mut Stage, beat: Beat) {
+        let first = 1 + u64::from(stage.me().0) * BOMB_VARIANTS;
+        let variant = |serial| Message::Beats(stage.sign_beat(later(&beat, first + serial)));
         let mut variants: Vec<_> = (0..BOMB_VARIANTS).map(variant).collect();
         for peer in stage.node.mesh().neighbours().clone().iter() {
             // A relay passes on the first that it gets.

@@ -10,12 +10,15 @@ mod bluffer;
 mod floods;
 mod forkers;
 mod garbler;
+mod hand;
 mod misleader;
 mod relays;
 mod short_cuts;
+mod signing;
 mod stage;
 mod stragglers;
 mod streams;
+mod styles;
 mod timing;
 mod twin;
 mod two_faced;
@@ -25,8 +28,10 @@ use std::fmt;
 
 use clap::ValueEnum;
 use tidewatch_fleet::Now;
+use tidewatch_node::wire::Place;
 use tidewatch_node::{Config, Effect, Input, Node};
 
+use crate::hand::by_hand;
 use crate::stage::staged;
 
 /// Stands in for [`Node::step`].
@@ -34,11 +39,11 @@ pub type Step = Box<dyn FnMut(&mut Node, Now, Input, &mut Vec<Effect>) + Send>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Character {
-    /// Shows each half of its neighbours a different event in every round.
+    /// Shows each half of its neighbours a different beat in every round.
     Fork,
     /// Runs two whole nodes on one key, each with half of the neighbours.
     Twin,
-    /// Shows every neighbour hundreds of events of its own in every round.
+    /// Shows every neighbour hundreds of beats of its own in every round.
     ForkBomb,
     /// Shows each half of its neighbours a different stream of observed state.
     ForkStream,
@@ -56,7 +61,7 @@ pub enum Character {
     Forge,
     /// Relays and carries no proposals, and avoids citing the events that do.
     Censor,
-    /// Times its events so that about two thirds cite them, which keeps its slots undecided.
+    /// Times its events so that only some name or cite them, which keeps its slots undecided.
     Straddle,
     /// Lives ten years in the future.
     FalseClock,
@@ -74,19 +79,19 @@ pub enum Character {
     ConnectionFlood,
     /// Follows each message with damaged copies, and with noise.
     Garbage,
-    /// Straddles, and makes every event a bid, so that the order must wait for each of its slots.
+    /// Bids in every round, so late that the election is close, and the order must wait for it.
     Heckle,
     /// Falsifies, withholds or dribbles its answers to those who are catching up.
     Mislead,
-    /// Sends each event and sum to half of those who should have it, so that no two cite the same.
+    /// Sends each event and sum to half of those who should have it, so that no two hold the same.
     Scatter,
     /// Tries to free every turbine: by token, by forgery, and with signatures that it has seen.
     Usurp,
     /// Has half of the fleet fill in a mention with the wrong proposal, and falls silent.
     FalseMention,
-    /// Forks once, passes on what cites the fork with a false hint, and falls silent.
+    /// Forks once, passes on that round's lists with false totals and spellings, and falls silent.
     FalseHint,
-    /// Pads the unsigned hints of its events, for its relays to multiply.
+    /// Pads the unsigned totals that go with its lists and cargo, for its relays to multiply.
     PadHints,
     /// Signs each round long before its time, to take up its relays' places.
     SignEarly,
@@ -98,6 +103,26 @@ pub enum Character {
     Pose,
     /// Sends old messages of every kind again, and old certificates to those who ask for the latest.
     Replay,
+    /// Shows each half of its neighbours a different list, when its turn comes.
+    ForkList,
+    /// Shows each half of its neighbours a different bid in every round.
+    ForkBid,
+    /// Shows each half of its neighbours a different candidacy, when its turn comes.
+    ForkCandidacy,
+    /// Signs every beat, and never takes its turn to list or to stand.
+    Truant,
+    /// Cites nothing honest that it need not, and carries nothing.
+    Shun,
+    /// Shuns, and lists a bare quorum of the beats that cite least.
+    SpoilList,
+    /// Passes on sums that nothing can be added to, and lists with false totals.
+    SpoilTotal,
+    /// Bids in every round, sends each of its events to half of the fleet, and answers nobody.
+    Halve,
+    /// Cites lists and cargo by hashes that nobody signed.
+    FalseCitation,
+    /// Lists every round out of turn, with a full load, and cites its own lists.
+    ListFlood,
 }
 
 impl Character {
@@ -111,7 +136,14 @@ impl Character {
         use Character::*;
         matches!(
             self,
-            Fork | ForkBomb | ForkStream | ForkProposal | ForkAttestation | ProposalFlood
+            Fork | ForkBomb
+                | ForkStream
+                | ForkProposal
+                | ForkAttestation
+                | ProposalFlood
+                | ForkList
+                | ForkBid
+                | ForkCandidacy
         )
     }
 
@@ -120,7 +152,7 @@ impl Character {
         match self {
             Character::Fork => staged(forkers::Forker::default(), config, seed),
             Character::Twin => twin::play(config, seed),
-            Character::ForkBomb => staged(forkers::Bomber::default(), config, seed),
+            Character::ForkBomb => staged(forkers::Bomber, config, seed),
             Character::ForkStream => staged(streams::StreamForker, config, seed),
             Character::ForkProposal => staged(two_faced::Proposer::default(), config, seed),
             Character::ForkAttestation => staged(two_faced::Attester::default(), config, seed),
@@ -138,17 +170,29 @@ impl Character {
             Character::RequestFlood => staged(floods::Requests, config, seed),
             Character::ConnectionFlood => staged(floods::Connections, config, seed),
             Character::Garbage => staged(garbler::Garbler, config, seed),
-            Character::Heckle => staged(timing::Heckler::default(), config, seed),
+            Character::Heckle => by_hand(timing::Heckler::default(), config, seed),
             Character::Scatter => staged(timing::Scatterer, config, seed),
             Character::Usurp => staged(usurper::Usurper::default(), config, seed),
             Character::FalseMention => staged(short_cuts::Mentioner::default(), config, seed),
             Character::FalseHint => staged(short_cuts::Hinter::default(), config, seed),
-            Character::PadHints => staged(amplifiers::Padder::default(), config, seed),
+            Character::PadHints => by_hand(amplifiers::Padder::default(), config, seed),
             Character::SignEarly => amplifiers::sign_early(config, seed),
             Character::WordFlood => staged(amplifiers::Chatterer::default(), config, seed),
-            Character::Dribble => staged(stragglers::Dribbler::default(), config, seed),
+            Character::Dribble => staged(stragglers::Dribbler, config, seed),
             Character::Pose => staged(stragglers::Poser::default(), config, seed),
             Character::Replay => staged(stragglers::Replayer::default(), config, seed),
+            Character::ForkList => staged(forkers::TurnForker::of(Place::List), config, seed),
+            Character::ForkBid => staged(forkers::BidForker, config, seed),
+            Character::ForkCandidacy => {
+                staged(forkers::TurnForker::of(Place::Candidacy), config, seed)
+            }
+            Character::Truant => by_hand(styles::Truant, config, seed),
+            Character::Shun => by_hand(styles::Shunner, config, seed),
+            Character::SpoilList => by_hand(styles::Spoiler, config, seed),
+            Character::SpoilTotal => staged(relays::TotalSpoiler, config, seed),
+            Character::Halve => by_hand(styles::Halver, config, seed),
+            Character::FalseCitation => by_hand(styles::Fabulist, config, seed),
+            Character::ListFlood => by_hand(styles::Upstart, config, seed),
             Character::Mislead => staged(misleader::Misleader::default(), config, seed),
         }
     }

@@ -11,18 +11,15 @@ use tidewatch_fleet::{
     SignedClaim, Timestamp,
 };
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
-use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem};
-use tidewatch_node::{Item, Lane, Payload, State};
-use tidewatch_order::{Body, Hint, parents_digest};
+use tidewatch_node::wire::{Beats, Message, Note, Parcel, Solo, Want};
+use tidewatch_node::{Events, Lane, Payload, State};
+use tidewatch_order::lists::{Beat, Parents, Role};
 
+use crate::forkers::later;
 use crate::stage::{Lie, Stage};
 
 /// Signed while it is live, so that the others have come to wait for its events.
 const HONEST_EVENTS: usize = 7;
-/// Up to this many, members send their events straight to each other.
-const SMALL_FLEET: usize = 25;
-/// One in each tick, for longer than an idle round.
-const FORETELLINGS: usize = 125;
 
 #[derive(Default)]
 struct Ambush {
@@ -31,11 +28,11 @@ struct Ambush {
 }
 
 impl Ambush {
-    /// Whether this is the event to strike with.
-    fn springs(&mut self, stage: &Stage, draft: &Draft) -> bool {
+    /// Whether this is the round to strike in.
+    fn springs(&mut self, stage: &Stage, beat: &Beat) -> bool {
         self.signed += usize::from(stage.node.status(stage.now).state == State::Live);
         let springs = self.struck_at.is_none() && self.signed > HONEST_EVENTS;
-        self.struck_at = self.struck_at.or(springs.then_some(draft.body.height));
+        self.struck_at = self.struck_at.or(springs.then_some(beat.height));
         springs
     }
 
@@ -47,45 +44,35 @@ impl Ambush {
 }
 
 /// Gets one of two events to each half of the fleet.
-fn show_to_halves(stage: &mut Stage, mut events: [Bundle; 2]) {
-    let (me, mesh) = (stage.me(), stage.node.mesh());
-    let told: Vec<_> = if stage.node.ledger().roster().members.len() <= SMALL_FLEET {
-        // With its sum twice over, no relay takes it for the sender's own and passes it on.
-        events.iter_mut().for_each(|event| event.sums.extend(event.sums.clone()));
-        mesh.neighbours().iter().collect()
-    } else {
-        let row = mesh.grid().lines_of(me).take(1).flat_map(|row| mesh.grid().relays(row));
-        row.filter(|&relay| relay != me).collect()
-    };
-    for (peer, event) in told.into_iter().zip(events.map(Message::Events).iter().cycle()) {
-        stage.send(peer, Lane::Control, event);
+fn show_to_halves(stage: &mut Stage, events: [Message; 2]) {
+    for (half, event) in stage.halves().iter().zip(&events) {
+        half.iter().for_each(|peer| stage.send(peer, Lane::Control, event));
     }
 }
 
-/// Its event carries a bulky forgery under the origin of a true proposal. Half of the fleet is sent
+/// Its bid carries a bulky forgery under the origin of a true proposal. Half of the fleet is sent
 /// only a mention, and fills in the true one.
 #[derive(Default)]
 pub(crate) struct Mentioner(Ambush);
 
 impl Lie for Mentioner {
-    fn sign(&mut self, stage: &mut Stage, mut draft: Draft) {
-        if !self.0.springs(stage, &draft) {
+    fn sign_beat(&mut self, stage: &mut Stage, beat: Beat) {
+        if !self.0.springs(stage, &beat) {
             return;
         }
-        tracing::info!(round = draft.body.height.round, "mentioning a forgery");
+        tracing::info!(round = beat.height.round, "mentioning a forgery");
         let turbine = format!("mention-{}", stage.me().0);
         let decoy = stage.propose(stage.now.wall.0, 0, Decision::Lockout { turbine });
-        let origin = decoy.origin();
+        let proposals = vec![(&bulky_forgery(stage, decoy.origin())).into()];
         let note = Message::Note(Note::Proposal(decoy.into()));
         for peer in stage.node.mesh().neighbours().clone().iter() {
             stage.send(peer, Lane::Control, &note);
         }
-        let forgery = Item::Proposal((&bulky_forgery(stage, origin)).into());
-        draft.body.payload = vec![PackedItem::Whole(forgery)];
-        let whole = stage.sign(draft);
-        let mut mentioned = whole.clone();
-        mentioned.drafts[0].body.payload = vec![PackedItem::Mention(origin)];
-        show_to_halves(stage, [whole, mentioned]);
+        let load = Payload { proposals, ..Payload::default() };
+        if let Some(bid) = stage.sign_cargo(beat.height.round, Role::Bid, load) {
+            let parcels = [Parcel::whole(bid.clone()), Parcel::mentioning(bid, |_| true)];
+            show_to_halves(stage, parcels.map(|it| Message::Parcel(it.into())));
+        }
     }
 
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
@@ -104,88 +91,50 @@ fn bulky_forgery(stage: &Stage, origin: Origin) -> Proposal {
     Proposal::sign(crypto, &stranger, origin, Timestamp(0), request)
 }
 
-/// It forks once. Then it sends drafts of the bodies that cite its branches, each with a hint that
-/// names a branch which does not exist. To be the first with them it foretells those of an idle
-/// fleet, and passes on the others as it hears them.
+/// It forks one beat, so that each half reads the other's lists of that round wrongly. Then it passes
+/// those on with a false total, and gives a false spelling to whoever asks.
 #[derive(Default)]
 pub(crate) struct Hinter {
     ambush: Ambush,
-    branches: Vec<Hash>,
-    /// Who signed what in the round of the fork, or until then in the last few.
-    signed: BTreeMap<Height, BTreeMap<MemberId, Hash>>,
-    foretold_at: Duration,
-    foretellings: usize,
-}
-
-impl Hinter {
-    fn above_fork(&self) -> Option<Height> {
-        self.ambush.struck_at.map(|forked| Height { round: forked.round + 1, ..forked })
-    }
-
-    fn spread(stage: &mut Stage, mut bundle: Bundle) {
-        let named = vec![(stage.me(), Hash::ZERO)];
-        bundle.drafts.iter_mut().for_each(|draft| draft.hint.named.clone_from(&named));
-        let message = Message::Events(bundle);
-        for peer in stage.node.mesh().neighbours().clone().iter() {
-            stage.send(peer, Lane::Express, &message);
-        }
-    }
+    false_total: Option<Beats>,
+    lists: BTreeMap<Hash, Solo>,
 }
 
 impl Lie for Hinter {
-    fn sign(&mut self, stage: &mut Stage, draft: Draft) {
-        if self.ambush.springs(stage, &draft) {
-            tracing::info!(round = draft.body.height.round, "forking");
-            let branch = |later: u64| {
-                let mut draft = draft.clone();
-                draft.body.time.0 += later;
-                stage.sign(draft)
-            };
-            let branches = [1, 2].map(branch);
-            self.branches = branches.iter().map(|branch| branch.drafts[0].hash).collect();
-            show_to_halves(stage, branches);
+    fn sign_beat(&mut self, stage: &mut Stage, beat: Beat) {
+        if self.ambush.springs(stage, &beat) {
+            tracing::info!(round = beat.height.round, "forking");
+            let branches = [1, 2].map(|by| stage.sign_beat(later(&beat, by)));
+            let total = self.false_total.insert(branches[0].clone());
+            total.parts[0].1 = stage.node.view().voters().clone();
+            show_to_halves(stage, branches.map(Message::Beats));
         }
-    }
-
-    fn learn(&mut self, _: &mut Stage, bundle: &Bundle) {
-        if self.ambush.struck_at.is_none_or(|forked| forked == bundle.height) {
-            let round = self.signed.entry(bundle.height).or_default();
-            for (body, signers) in bundle.sums.iter().flat_map(|sum| &sum.parts) {
-                round.extend(signers.iter().map(|signer| (signer, *body)));
-            }
-            if self.signed.len() > HONEST_EVENTS {
-                self.signed.pop_first();
-            }
-        }
-    }
-
-    fn act(&mut self, stage: &mut Stage) {
-        let signed = self.ambush.struck_at.and_then(|forked| self.signed.get(&forked));
-        let Some((height, signed)) = self.above_fork().zip(signed) else { return };
-        if stage.now.uptime == self.foretold_at || self.foretellings == FORETELLINGS {
-            return;
-        }
-        (self.foretold_at, self.foretellings) = (stage.now.uptime, self.foretellings + 1);
-        let cites: MemberSet = signed.keys().copied().chain([stage.me()]).collect();
-        let mut bundle = Bundle { height, ..Bundle::default() };
-        for &branch in &self.branches {
-            let parents = signed.clone().into_iter().chain([(stage.me(), branch)]);
-            let digest = parents_digest(&cites, parents);
-            // Members round their clocks up to a second.
-            for second in 0..3 {
-                let time = Timestamp((stage.now.wall.0 / 1000 + second) * 1000);
-                let body = Body { height, time, cites: cites.clone(), payload: Vec::new() };
-                let hash = body.with_payload(Payload::new()).hash(digest);
-                bundle.drafts.push(Draft { hash, body, hint: Hint::default() });
-            }
-        }
-        Hinter::spread(stage, bundle);
     }
 
     fn hear(&mut self, stage: &mut Stage, peer: MemberId, message: Message) {
+        let forked = self.ambush.struck_at;
         match message {
-            Message::Events(bundle) if Some(bundle.height) == self.above_fork() => {
-                Hinter::spread(stage, bundle)
+            Message::Parcel(mut parcel) if Some(parcel.event.height()) == forked => {
+                if parcel.event.place().slot().is_none()
+                    && self.lists.insert(parcel.event.hash(), parcel.event.clone()).is_none()
+                {
+                    parcel.total.clone_from(&self.false_total);
+                    stage.push(&stage.node.mesh().neighbours().clone(), &Message::Parcel(parcel));
+                }
+            }
+            Message::Want(Want { height, .. }) if Some(height) == forked => {
+                let misspelt = |event: &Solo| match event {
+                    Solo::List(list) => {
+                        Some((list.clone(), Some(misspelling(&list.event.members))))
+                    }
+                    Solo::Cargo(_) => None,
+                };
+                let lists = self.lists.values().filter_map(misspelt).collect();
+                stage.send(
+                    peer,
+                    Lane::Express,
+                    &Message::Events(Events { lists, ..Events::at(height) }),
+                );
             }
             message => stage.hear_after(Duration::ZERO, peer, &message),
         }
@@ -194,4 +143,8 @@ impl Lie for Hinter {
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         self.ambush.say(stage, peer, lane, message);
     }
+}
+
+fn misspelling(members: &MemberSet) -> Parents {
+    Parents(vec![(Hash::ZERO, members.clone())])
 }

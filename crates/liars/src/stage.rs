@@ -6,11 +6,11 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{Height, MemberId, Now, Purpose, StartId, codec};
+use tidewatch_fleet::{Height, MemberId, Now, StartId, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
-use tidewatch_node::wire::{Bundle, Draft, Message, PackedItem};
-use tidewatch_node::{Config, Effect, Events, Input, Lane, Node, Payload, Record, TICK};
-use tidewatch_order::Hint;
+use tidewatch_node::wire::{Message, Solo};
+use tidewatch_node::{Config, Effect, Input, Lane, Node, TICK};
+use tidewatch_order::lists::{self, Beat, Fences};
 
 use crate::Step;
 
@@ -29,11 +29,14 @@ pub(crate) trait Lie: Send + 'static {
         stage.send(peer, lane, &message);
     }
 
-    /// The node has signed this body, which is whole and has its parents' digest.
-    fn sign(&mut self, _: &mut Stage, _: Draft) {}
+    /// The node has signed this, and is about to send it.
+    fn sign_beat(&mut self, _: &mut Stage, _: Beat) {}
 
-    /// The node has checked these sums, and read these bodies.
-    fn learn(&mut self, _: &mut Stage, _: &Bundle) {}
+    /// The same, for a list or cargo.
+    fn sign_solo(&mut self, _: &mut Stage, _: Solo) {}
+
+    /// The node has had a tick.
+    fn tick(&mut self, _: &mut Stage) {}
 
     /// Called [`ACTS_A_TICK`] times in every [`TICK`].
     fn act(&mut self, _: &mut Stage) {}
@@ -52,10 +55,12 @@ pub(crate) struct Stage<'a> {
 pub(crate) fn staged(mut lie: impl Lie, config: &Config, seed: u64) -> Step {
     let (config, mut rng) = (config.clone(), ChaCha8Rng::seed_from_u64(seed));
     let (mut inputs, mut sends, mut acted_at) = (Vec::new(), Vec::new(), Duration::ZERO);
+    let mut sent = Fences::default();
     Box::new(move |node, now, input, out| {
         let (config, rng, inputs, sends) = (&config, &mut rng, &mut inputs, &mut sends);
         let stage = &mut Stage { node, now, rng, out, config, inputs, sends };
-        if input == Input::Tick && now.uptime.abs_diff(acted_at) >= TICK * 9 / 10 {
+        let is_tick = input == Input::Tick;
+        if is_tick && now.uptime.abs_diff(acted_at) >= TICK * 9 / 10 {
             acted_at = now.uptime;
             (0..ACTS_A_TICK).for_each(|_| lie.act(stage));
         }
@@ -67,7 +72,11 @@ pub(crate) fn staged(mut lie: impl Lie, config: &Config, seed: u64) -> Step {
             }
             input => stage.inputs.push((now.uptime, input)),
         }
-        stage.run_node(&mut lie);
+        stage.run_node(&mut lie, &mut sent);
+        if is_tick {
+            lie.tick(stage);
+        }
+        out.extend(sends.extract_if(.., |(at, _)| *at <= now.uptime).map(|(_, it)| it));
     })
 }
 
@@ -77,8 +86,7 @@ impl Stage<'_> {
     }
 
     pub fn frontier(&self) -> Height {
-        let status = self.node.status(self.now);
-        Height { epoch: status.epoch, round: status.round }
+        self.node.view().at(self.node.view().frontier())
     }
 
     pub fn any_neighbour(&mut self) -> Option<MemberId> {
@@ -99,22 +107,11 @@ impl Stage<'_> {
         self.inputs.push((self.now.uptime + delay, received));
     }
 
-    /// An event of its own, on the parents whose digest the draft has.
-    pub fn sign(&self, Draft { body, hint, .. }: Draft) -> Bundle {
-        let whole = |item: &PackedItem| match item {
-            PackedItem::Whole(item) => item.clone(),
-            PackedItem::Mention(_) => panic!("the log holds bodies whole"),
-        };
-        let payload: Payload = body.payload.iter().map(whole).collect();
-        let hash = body.with_payload(payload).hash(hint.digest.expect("the log holds digests"));
-        let Config { crypto, key, .. } = self.config;
-        let sum = crypto.sign_sum(key, self.me(), Purpose::Event, body.height, hash);
-        Bundle::single(sum.into_inner(), Draft { hash, body, hint: Hint { digest: None, ..hint } })
-    }
-
-    /// Whether this is an event of its own, and nothing more.
-    pub fn is_own(&self, bundle: &Bundle) -> bool {
-        bundle.sole_event_of(self.me()).is_some()
+    /// As if a neighbour had sent it.
+    pub fn tell_node(&mut self, message: &Message) {
+        if let Some(peer) = self.any_neighbour() {
+            self.hear_after(Duration::ZERO, peer, message);
+        }
     }
 
     /// A proposal that the node itself knows nothing of.
@@ -129,30 +126,52 @@ impl Stage<'_> {
         let _ = self.node.propose(self.now, Request::by("liar", decision), None, self.out);
     }
 
-    fn run_node(&mut self, lie: &mut impl Lie) {
+    fn run_node(&mut self, lie: &mut impl Lie, sent: &mut Fences) {
         let (now, mut effects) = (self.now, Vec::new());
         for (_, input) in self.inputs.extract_if(.., |(at, _)| *at <= now.uptime) {
             self.node.step(now, input, &mut effects);
         }
         for effect in effects {
-            if let Effect::Append(record) = &effect
-                && let Ok(Record::Events(Events(bundle))) = codec::decode(record)
-            {
-                lie.learn(self, &bundle);
-                let own = bundle.sole_event_of(self.me());
-                if let Some(draft) = bundle.drafts.into_iter().find(|it| Some(it.hash) == own) {
-                    lie.sign(self, draft);
-                }
-            }
             match effect {
                 Effect::Send { peer, lane, bytes } => {
                     let message = codec::decode(&bytes).expect("a node can read its own messages");
+                    self.announce(lie, &message, sent);
                     lie.say(self, peer, lane, message);
                 }
                 effect => self.out.push(effect),
             }
         }
-        self.out.extend(self.sends.extract_if(.., |(at, _)| *at <= now.uptime).map(|(_, it)| it));
+    }
+
+    /// Tells the lie of each of the node's own events as that first leaves.
+    fn announce(&mut self, lie: &mut impl Lie, message: &Message, sent: &mut Fences) {
+        let mut is_new =
+            |lane, height| (height >= sent.of(lane)).then(|| sent.pass(lane, height)).is_some();
+        match message {
+            _ if !self.is_own(message) => {}
+            Message::Beats(own) if is_new(lists::Lane::Beat, own.height) => {
+                if let Some(beat) = self.read(own).and_then(|(_, mut beats)| beats.pop()) {
+                    lie.sign_beat(self, beat);
+                }
+            }
+            Message::Parcel(own) => {
+                let (view, height, slot) =
+                    (self.node.view(), own.event.height(), own.event.place().slot());
+                let whole = match slot {
+                    Some(slot) if is_new(lists::Lane::of_cargo(slot.role), height) => {
+                        let cargo = view.all_cargo(height.round).find(|it| it.slot == slot);
+                        cargo.map(|it| Solo::Cargo(it.signed().clone()))
+                    }
+                    None if is_new(lists::Lane::of_list(height.round), height) => {
+                        let list = view.lists(height.round).find(|it| it.author == self.me());
+                        list.map(|it| Solo::List(it.signed().clone()))
+                    }
+                    _ => None,
+                };
+                whole.into_iter().for_each(|event| lie.sign_solo(self, event));
+            }
+            _ => {}
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tidewatch_fleet::{Height, MemberId};
+use tidewatch_fleet::MemberId;
 use tidewatch_node::Lane;
 use tidewatch_node::sync::{Answer, Want};
 use tidewatch_node::wire::{Message, Summary};
@@ -22,26 +22,17 @@ const HOARDED_MAX: usize = 16;
 const REPLAY_ONE_IN: u32 = 5;
 
 /// It gives the rounds that it is asked for as slowly as still counts: one of two such liars gives
-/// the first part of each just in time, and the other the whole of it long after.
-#[derive(Default)]
-pub(crate) struct Dribbler {
-    /// The round that each neighbour last had a part of.
-    begun: BTreeMap<MemberId, Height>,
-}
+/// the beats of each just in time, without its lists and cargo, and the other the whole of it long after.
+pub(crate) struct Dribbler;
 
 impl Lie for Dribbler {
-    fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
+    fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, mut message: Message) {
         let is_tardy = stage.me().0.is_multiple_of(2);
-        let delay = match &message {
-            Message::Response(_) | Message::RoundSent(_) | Message::Whole(_) if is_tardy => TARDY,
-            Message::Response(it) => {
-                if self.begun.insert(peer, it.bundle.height) == Some(it.bundle.height) {
-                    return;
-                }
-                PROMPT
-            }
-            Message::RoundSent(_) | Message::Whole(_) => {
-                self.begun.remove(&peer);
+        let delay = match &mut message {
+            Message::Events(_) | Message::Round(_) if is_tardy => TARDY,
+            Message::Events(_) => PROMPT,
+            Message::Round(round) => {
+                (round.lists, round.cargo) = Default::default();
                 PROMPT
             }
             _ => Duration::ZERO,

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Weight};
-use tidewatch_ledger::Decision;
-use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem, Response};
-use tidewatch_node::{Item, Lane};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Round};
+use tidewatch_node::wire::{Beats, Message, Note, Solo};
+use tidewatch_node::{Events, Lane, Payload};
+use tidewatch_order::lists::{Beat, Role, Slot};
 
 use crate::Step;
+use crate::hand::Style;
+use crate::signing::has_beat_of;
 use crate::stage::{Lie, Stage};
 
 const TEN_YEARS: Duration = Duration::from_secs(10 * 365 * 86_400);
@@ -19,8 +21,6 @@ const NUDGE: Duration = Duration::from_millis(50);
 /// About as long as a relay will wait.
 const SCATTER_MAX: Duration = Duration::from_millis(300);
 const HOLD_MAX: Duration = Duration::from_secs(3);
-/// That a heckler locks and releases in turn: more than it can have pending.
-const TURBINES: u64 = 16;
 
 pub(crate) fn false_clock() -> Step {
     Box::new(|node, mut now, input, out| {
@@ -35,11 +35,7 @@ impl Lie for Censor {
     fn hear(&mut self, stage: &mut Stage, peer: MemberId, message: Message) {
         match message {
             Message::Note(Note::Proposal(_)) | Message::Backlog(_) | Message::OfferNotes(_) => {}
-            Message::Events(ref bundle) | Message::Response(Response { ref bundle, .. })
-                if carries_proposals(bundle) =>
-            {
-                stage.hear_after(LOOK_AWAY, peer, &message);
-            }
+            _ if carries_proposals(&message) => stage.hear_after(LOOK_AWAY, peer, &message),
             _ => stage.hear_after(Duration::ZERO, peer, &message),
         }
     }
@@ -47,75 +43,90 @@ impl Lie for Censor {
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         match message {
             Message::Note(Note::Proposal(_)) | Message::Backlog(_) | Message::OfferNotes(_) => {}
-            Message::Events(bundle) | Message::Response(Response { bundle, .. })
-                if carries_proposals(&bundle) && !stage.is_own(&bundle) => {}
+            _ if carries_proposals(&message) && !stage.is_own(&message) => {}
             _ => stage.send(peer, lane, &message),
         }
     }
 }
 
-fn carries_proposals(bundle: &Bundle) -> bool {
-    let is_proposal =
-        |it: &_| matches!(it, PackedItem::Mention(_) | PackedItem::Whole(Item::Proposal(_)));
-    bundle.drafts.iter().flat_map(|draft| &draft.body.payload).any(is_proposal)
+fn carries_proposals(message: &Message) -> bool {
+    let is_laden = |load: &Payload| !load.proposals.is_empty();
+    match message {
+        Message::Parcel(parcel) => parcel.abridged.is_some() || is_laden(parcel.event.load()),
+        Message::Events(Events { lists, cargo, .. }) => {
+            lists.iter().any(|it| is_laden(&it.0.event.load))
+                || cargo.iter().any(|it| is_laden(&it.event.load))
+        }
+        _ => false,
+    }
 }
 
-/// A slot is decided soonest when all cite it, or none. So it holds each event back, and steers
-/// the hold by how many cited the last ones, towards the edge between the two.
+/// A slot is decided soonest when all cite it, or none. So this is how long to hold cargo back, which
+/// is steered by how many cited the last, towards the edge between the two.
+#[derive(Default)]
+struct Hold(Duration);
+
+impl Hold {
+    fn steer(&mut self, stage: &Stage, height: Height, slot: Slot) {
+        let view = stage.node.view();
+        let citing =
+            view.beats(height.round + 1).filter(|it| it.1.cargo.iter().any(|it| it.0 == slot));
+        let citers = citing.fold(MemberSet::new(), |all, (.., signers)| all.union(signers));
+        self.nudge(citers.len() * 2 > view.voters().len());
+    }
+
+    fn nudge(&mut self, was_early: bool) {
+        self.0 =
+            if was_early { HOLD_MAX.min(self.0 + NUDGE) } else { self.0.saturating_sub(NUDGE) };
+    }
+}
+
+/// It holds all of its events back, so long that only some of a round's lists name its beat, and only
+/// some beats cite its lists and candidacies.
 #[derive(Default)]
 pub(crate) struct Straddler {
-    hold: Duration,
-    /// For each recent event, when it may go, and the bodies that cite it with their signers.
-    own: BTreeMap<Height, (Duration, BTreeMap<Hash, MemberSet>)>,
+    hold: Hold,
+    /// When each recent beat may go.
+    due: BTreeMap<Height, Duration>,
 }
 
 impl Lie for Straddler {
-    fn learn(&mut self, stage: &mut Stage, bundle: &Bundle) {
-        let below = Height { round: bundle.height.round.wrapping_sub(1), ..bundle.height };
-        let Some((_, citing)) = self.own.get_mut(&below) else { return };
-        for draft in bundle.drafts.iter().filter(|draft| draft.body.cites.contains(stage.me())) {
-            citing.entry(draft.hash).or_default();
-        }
-        for (hash, signers) in bundle.sums.iter().flat_map(|sum| &sum.parts) {
-            citing.entry(*hash).and_modify(|known| *known = known.union(signers));
-        }
-    }
-
-    fn sign(&mut self, stage: &mut Stage, draft: Draft) {
-        let roster = stage.node.ledger().roster();
-        self.own.insert(draft.body.height, (stage.now.uptime + self.hold, BTreeMap::new()));
-        if self.own.len() > 2
-            && let Some((_, (_, citing))) = self.own.pop_first()
+    fn sign_beat(&mut self, stage: &mut Stage, beat: Beat) {
+        self.due.insert(beat.height, stage.now.uptime + self.hold.0);
+        if self.due.len() > 2
+            && let Some((height, _)) = self.due.pop_first()
         {
-            let cited: Weight = citing.values().map(|signers| roster.weight_of(signers)).sum();
-            self.hold = match cited >= roster.quorum() {
-                true => HOLD_MAX.min(self.hold + NUDGE),
-                false => self.hold.saturating_sub(NUDGE),
-            };
+            let mut lists = stage.node.view().lists(height.round);
+            self.hold.nudge(lists.all(|list| list.members.contains(stage.me())));
         }
     }
 
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
-        let mut due = Duration::ZERO;
-        if let Message::Events(bundle) | Message::Response(Response { bundle, .. }) = &message
-            && bundle.sums.iter().any(|sum| sum.signers().contains(stage.me()))
-        {
-            due = self.own.get(&bundle.height).map_or(due, |&(due, _)| due);
-        }
-        stage.send_after(due.saturating_sub(stage.now.uptime), peer, lane, &message);
+        let delay = match &message {
+            Message::Parcel(_) if stage.is_own(&message) => self.hold.0,
+            Message::Beats(Beats { height, .. }) | Message::Events(Events { height, .. })
+                if has_beat_of(&message, stage.me()) =>
+            {
+                self.due
+                    .get(height)
+                    .map_or(Duration::ZERO, |due| due.saturating_sub(stage.now.uptime))
+            }
+            _ => Duration::ZERO,
+        };
+        stage.send_after(delay, peer, lane, &message);
     }
 }
 
-/// Honest members that have seen the same sign one body, which is what makes rounds light. So it
-/// gives each relay its event or not as a coin falls, and now and then late, and they all differ.
+/// It gives each neighbour an event or a sum, or not, as a coin falls, and now and then late. So no two
+/// hold the same, and lists name beats that their readers lack.
 pub(crate) struct Scatterer;
 
 impl Lie for Scatterer {
     fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
         match &message {
-            Message::Response(_) => {}
-            Message::Events(_) if stage.rng.random() => {}
-            Message::Events(_) => {
+            Message::Events(_) | Message::Round(_) => {}
+            Message::Beats(_) | Message::Parcel(_) if stage.rng.random() => {}
+            Message::Beats(_) | Message::Parcel(_) => {
                 let delay = SCATTER_MAX.mul_f32(stage.rng.random());
                 stage.send_after(delay, peer, lane, &message);
             }
@@ -124,24 +135,26 @@ impl Lie for Scatterer {
     }
 }
 
-/// Its node bids whenever it has a lockout to ask for, so it is given one for every round.
+/// It bids in every round, just so late that half cite the bid. The order must wait for each.
 #[derive(Default)]
-pub(crate) struct Heckler(Straddler);
+pub(crate) struct Heckler(Hold);
 
-impl Lie for Heckler {
-    fn learn(&mut self, stage: &mut Stage, bundle: &Bundle) {
-        self.0.learn(stage, bundle);
+impl Style for Heckler {
+    fn cargo(&mut self, stage: &mut Stage, round: Round, role: Role) -> Option<Solo> {
+        if role == Role::Bid
+            && let Some(last) = round.checked_sub(2)
+        {
+            self.0.steer(stage, stage.node.view().at(last), Slot { role, author: stage.me() });
+        }
+        stage.sign_cargo(round, role, Payload::default())
     }
 
-    fn sign(&mut self, stage: &mut Stage, draft: Draft) {
-        let turbine = format!("H{}x{}", stage.me().0, draft.body.height.round % TURBINES);
-        let held = stage.node.ledger().lockouts().find(|lockout| lockout.turbine == turbine);
-        let release = held.map(|lockout| Decision::Release { lockout: lockout.id });
-        stage.ask(release.unwrap_or(Decision::Lockout { turbine }));
-        self.0.sign(stage, draft);
-    }
-
-    fn say(&mut self, stage: &mut Stage, peer: MemberId, lane: Lane, message: Message) {
-        self.0.say(stage, peer, lane, message);
+    fn publish(&mut self, stage: &mut Stage, event: Message) {
+        let is_cargo = matches!(&event, Message::Parcel(it) if it.event.place().slot().is_some());
+        let delay = if is_cargo { self.0.0 } else { Duration::ZERO };
+        stage
+            .first_hop()
+            .iter()
+            .for_each(|peer| stage.send_after(delay, peer, Lane::Express, &event));
     }
 }

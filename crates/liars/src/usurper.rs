@@ -61,10 +61,7 @@ impl Lie for Usurper {
             stage.send(peer, Lane::Control, &note);
         }
         // Its own node then carries it.
-        stage
-            .any_neighbour()
-            .into_iter()
-            .for_each(|peer| stage.hear_after(Duration::ZERO, peer, &note));
+        stage.tell_node(&note);
     }
 }
 

@@ -1,0 +1,115 @@
+//! Events that a liar signs with its node's key, and the paths that they take from it.
+
+use tidewatch_fleet::{CheckedSum, Hash, Height, MemberId, MemberSet, Purpose, Round, Sum};
+use tidewatch_node::wire::{Beats, Message, Parcel, Place, Solo};
+use tidewatch_node::{Config, Lane, Payload};
+use tidewatch_order::lists::{Beat, CARGO_REACH, Cargo, Checked, List, Parents, Role, Slot};
+
+use crate::stage::Stage;
+
+/// Up to this many, members send their events straight to each other.
+const SMALL_FLEET: usize = 25;
+
+impl Stage<'_> {
+    pub fn signature_on(&self, beat: &Beat) -> CheckedSum {
+        let Config { crypto, key, .. } = self.config;
+        crypto.sign_sum(key, self.me(), Purpose::Event, beat.height, beat.hash())
+    }
+
+    pub fn sign_beat(&self, beat: Beat) -> Beats {
+        Beats::spelt(&self.signature_on(&beat), &[beat]).expect("that is the sum's body")
+    }
+
+    pub fn sign_list(&self, height: Height, parents: &Parents, load: Payload) -> Solo {
+        let members = parents.members().expect("a liar names each member once");
+        let list = List { height, author: self.me(), members, digest: parents.digest(), load };
+        Solo::List(Checked::sign(list, &self.config.crypto, &self.config.key).signed().clone())
+    }
+
+    /// On the newest list in reach, if there is one.
+    pub fn sign_cargo(&self, round: Round, role: Role, load: Payload) -> Option<Solo> {
+        let view = self.node.view();
+        let mut reach = (round.saturating_sub(CARGO_REACH)..round).rev();
+        let on = reach.find_map(|below| view.lists(below).next())?;
+        let (height, slot) = (view.at(round), Slot { role, author: self.me() });
+        let (list_round, list) = (on.height.round, on.citation());
+        let cargo = Cargo { height, slot, time: self.now.wall, list_round, list, load };
+        Some(Solo::Cargo(
+            Checked::sign(cargo, &self.config.crypto, &self.config.key).signed().clone(),
+        ))
+    }
+
+    /// For an event of its own that it has altered.
+    pub fn sign_again(&self, event: Solo) -> Solo {
+        let Config { crypto, key, .. } = self.config;
+        match event {
+            Solo::List(it) => Solo::List(Checked::sign(it.event, crypto, key).signed().clone()),
+            Solo::Cargo(it) => Solo::Cargo(Checked::sign(it.event, crypto, key).signed().clone()),
+        }
+    }
+
+    /// Nothing if it leaves out a hash that the node can't fill in.
+    pub fn read(&self, beats: &Beats) -> Option<(Sum, Vec<Beat>)> {
+        let view = self.node.view();
+        let hash_of = |place: Place| -> Option<Hash> {
+            let round = place.below(beats.height)?.round;
+            match place.slot() {
+                Some(slot) => Some(view.all_cargo(round).find(|it| it.slot == slot)?.hash()),
+                None => Some(view.lists(round).find(|it| it.author == place.author())?.hash()),
+            }
+        };
+        let (sum, bodies) = beats.read(hash_of).ok()?;
+        Some((sum, bodies.into_iter().map(|(_, beat)| beat).collect()))
+    }
+
+    /// Whether this is an event of its own, and nothing more.
+    pub fn is_own(&self, message: &Message) -> bool {
+        match message {
+            Message::Beats(beats) => beats.is_only_by(self.me()),
+            Message::Parcel(parcel) => parcel.event.place().author() == self.me(),
+            _ => false,
+        }
+    }
+
+    /// Those whom an honest member sends its events.
+    pub fn first_hop(&self) -> MemberSet {
+        let mesh = self.node.mesh();
+        let is_relay = |&it: &MemberId| mesh.partners().contains(it) && mesh.grid().is_relay(it);
+        mesh.neighbours().iter().filter(|it| self.is_in_small_fleet() || is_relay(it)).collect()
+    }
+
+    /// Two parts of the first hop, each of which leads to half of the fleet.
+    pub fn halves(&self) -> [MemberSet; 2] {
+        let grid = self.node.mesh().grid();
+        let told = match grid.lines_of(self.me()).next() {
+            Some(row) if !self.is_in_small_fleet() => {
+                self.first_hop().intersection(grid.members(row))
+            }
+            _ => self.first_hop(),
+        };
+        [0, 1].map(|first| told.iter().skip(first).step_by(2).collect())
+    }
+
+    pub fn push(&mut self, peers: &MemberSet, message: &Message) {
+        peers.iter().for_each(|peer| self.send(peer, Lane::Express, message));
+    }
+
+    fn is_in_small_fleet(&self) -> bool {
+        self.node.view().roster().members.len() <= SMALL_FLEET
+    }
+}
+
+pub(crate) fn parcel(event: Solo) -> Message {
+    Message::Parcel(Parcel::whole(event).into())
+}
+
+/// Whether a message has a beat of this member in it.
+pub(crate) fn has_beat_of(message: &Message, member: MemberId) -> bool {
+    match message {
+        Message::Beats(beats) => beats.signers().contains(member),
+        Message::Events(events) | Message::Round(events) => {
+            events.sums.iter().any(|sum| sum.signers().contains(member))
+        }
+        _ => false,
+    }
+}
