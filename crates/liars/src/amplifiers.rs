@@ -105,14 +105,14 @@ impl Lie for Chatterer {
         let members = stage.node.ledger().roster().members.len();
         let wide: MemberSet = (0..MEMBERS_MAX as u16).step_by(2).map(MemberId).collect();
         let heard = wide.difference(&stage.node.ledger().roster().voters());
-        let answer = Answer { caller: stage.me(), tag: [0; 4], rounds: Round::MAX };
+        let answer = Answer { caller: stage.me(), tag: [0; 4], rounds: [Round::MAX; _] };
         let mut word = Word {
             author: stage.me(),
             serial: stage.rng.random(),
             call: Some(Call { tag: stage.rng.random(), is_repeat: true, heard }),
             floor: stage.frontier(),
             answers: vec![answer; members % 16],
-            crowds: vec![Crowd { callers: wide, tags: Hash::ZERO, rounds: 0 }; members / 16],
+            crowds: vec![Crowd { callers: wide, tags: Hash::ZERO, rounds: [0; _] }; members / 16],
             attestation: None,
             signature: Signature([0; 64]),
         };

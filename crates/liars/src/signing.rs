@@ -3,7 +3,7 @@
 use tidewatch_fleet::{CheckedSum, Hash, Height, MemberId, MemberSet, Purpose, Round, Sum};
 use tidewatch_node::wire::{Beats, Message, Parcel, Place, Solo};
 use tidewatch_node::{Config, Lane, Payload};
-use tidewatch_order::lists::{Beat, CARGO_REACH, Cargo, Checked, List, Parents, Role, Slot};
+use tidewatch_order::lists::{Beat, CARGO_REACH, Cargo, Checked, List, Parents, Role, Slot, View};
 
 use crate::stage::Stage;
 
@@ -48,20 +48,6 @@ impl Stage<'_> {
         }
     }
 
-    /// Nothing if it leaves out a hash that the node can't fill in.
-    pub fn read(&self, beats: &Beats) -> Option<(Sum, Vec<Beat>)> {
-        let view = self.node.view();
-        let hash_of = |place: Place| -> Option<Hash> {
-            let round = place.below(beats.height)?.round;
-            match place.slot() {
-                Some(slot) => Some(view.all_cargo(round).find(|it| it.slot == slot)?.hash()),
-                None => Some(view.lists(round).find(|it| it.author == place.author())?.hash()),
-            }
-        };
-        let (sum, bodies) = beats.read(hash_of).ok()?;
-        Some((sum, bodies.into_iter().map(|(_, beat)| beat).collect()))
-    }
-
     /// Whether this is an event of its own, and nothing more.
     pub fn is_own(&self, message: &Message) -> bool {
         match message {
@@ -97,6 +83,19 @@ impl Stage<'_> {
     fn is_in_small_fleet(&self) -> bool {
         self.node.view().roster().members.len() <= SMALL_FLEET
     }
+}
+
+/// A pushed sum with its bodies. Nothing if it leaves out a hash that this view can't fill in.
+pub fn read_beats(view: &View<Payload>, beats: &Beats) -> Option<(Sum, Vec<Beat>)> {
+    let hash_of = |place: Place| -> Option<Hash> {
+        let round = place.below(beats.height)?.round;
+        match place.slot() {
+            Some(slot) => Some(view.all_cargo(round).find(|it| it.slot == slot)?.hash()),
+            None => Some(view.lists(round).find(|it| it.author == place.author())?.hash()),
+        }
+    };
+    let (sum, bodies) = beats.read(hash_of).ok()?;
+    Some((sum, bodies.into_iter().map(|(_, beat)| beat).collect()))
 }
 
 pub(crate) fn parcel(event: Solo) -> Message {

@@ -12,7 +12,7 @@ use tidewatch_node::wire::{Message, Solo};
 use tidewatch_node::{Config, Effect, Input, Lane, Node, TICK};
 use tidewatch_order::lists::{self, Beat, Fences};
 
-use crate::Step;
+use crate::{Step, read_beats};
 
 /// Fifty a second, which sets the pace of every flood.
 const ACTS_A_TICK: u128 = TICK.as_millis() / 20;
@@ -150,7 +150,9 @@ impl Stage<'_> {
         match message {
             _ if !self.is_own(message) => {}
             Message::Beats(own) if is_new(lists::Lane::Beat, own.height) => {
-                if let Some(beat) = self.read(own).and_then(|(_, mut beats)| beats.pop()) {
+                if let Some(beat) =
+                    read_beats(self.node.view(), own).and_then(|(_, mut beats)| beats.pop())
+                {
                     lie.sign_beat(self, beat);
                 }
             }

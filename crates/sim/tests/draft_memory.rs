@@ -1,15 +1,15 @@
-//! A draft is unpacked and hashed before its size is looked at. This file has one test, since that
+//! A few bytes of a parcel can mention the longest proposal. This file has one test, since that
 //! reads the whole process's peak of memory.
 
 use std::time::{Duration, Instant};
 
 use tidewatch_fleet::{
-    Evidence, Hash, Height, MemberId, Purpose, StartId, Sum, Timestamp, codec, trial,
+    Claim, Evidence, Hash, Height, MemberId, Purpose, StartId, Sum, codec, trial,
 };
 use tidewatch_ledger::{Decision, Origin, Proposal, Request};
-use tidewatch_node::Input;
-use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem};
-use tidewatch_order::{Body, Hint};
+use tidewatch_node::wire::{Abridged, Message, Note, Parcel, Solo};
+use tidewatch_node::{Input, Payload};
+use tidewatch_order::lists::{Cargo, Checked, Claimed, Role, Signed, Slot};
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Violation};
 
 const LIAR: MemberId = MemberId(1);
@@ -22,7 +22,7 @@ fn peak_megabytes() -> usize {
     line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() / 1024
 }
 
-/// The liar proposes its own expulsion, at the greatest length, and then sends one neighbour a draft
+/// The liar proposes its own expulsion, at the greatest length, and then sends one neighbour a bid
 /// that mentions that proposal so many times. Gives what that added to the peak.
 fn megabytes_for(mentions: usize) -> Result<usize, Violation> {
     let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
@@ -43,14 +43,18 @@ fn megabytes_for(mentions: usize) -> Result<usize, Violation> {
     let now = fleet.hosts[0].clock(fleet.now());
     let proposal = Proposal::sign(&crypto, &key, origin, now.wall, request);
 
-    let (sum, cites) = (sign(round, 3), fleet.genesis.roster().voters());
-    let payload = vec![PackedItem::Mention(origin); mentions];
-    let body = Body { height: sum.height, time: Timestamp(0), cites, payload };
-    let draft = Draft { hash: sum.parts[0].0, body, hint: Hint::default() };
-    let event = Bundle { height: sum.height, sums: vec![sum.clone(), sum], drafts: vec![draft] };
+    let view = fleet.hosts[0].node().unwrap().view();
+    let (list_round, slot) = (round - 2, Slot { role: Role::Bid, author: LIAR });
+    let (height, list) = (view.at(round), view.lists(list_round).next().unwrap().citation());
+    let event = Cargo { height, slot, time: now.wall, list_round, list, load: Payload::default() };
+    let abridged = Abridged { hash: Hash([3; 32]), mentions: vec![Some(origin); mentions] };
+    let header = Checked::sign(Claim { content: abridged.hash, ..event.claim() }, &crypto, &key);
+    let event = Solo::Cargo(Signed { event, signature: header.signed().signature });
+    let bid = Parcel { event, abridged: Some(abridged), total: None };
 
     let (before, began) = (peak_megabytes(), Instant::now());
-    for message in [Message::Note(Note::Proposal((&proposal).into())), Message::Events(event)] {
+    for message in [Message::Note(Note::Proposal((&proposal).into())), Message::Parcel(bid.into())]
+    {
         let input = Input::Received { peer: LIAR, bytes: codec::encode(&message) };
         fleet.hosts[0].node_mut().unwrap().step(now, input, &mut Vec::new());
     }

@@ -11,7 +11,8 @@ use tidewatch_fleet::codec;
 use tidewatch_ledger::{Act, Decision, Proposal, Request};
 use tidewatch_liars::Character;
 use tidewatch_node::Effect;
-use tidewatch_node::wire::Message;
+use tidewatch_node::wire::{Message, Solo};
+use tidewatch_order::lists::Beat;
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -103,7 +104,6 @@ fn vessel_alone_holds(
     [lost, late]: [usize; 2],
 ) -> Result<(), Violation> {
     let (mut fleet, vessel) = (live_fleet(25, seed)?, 24);
-    fleet.close_slow_path();
     // Only the vessel hears the busy, and nobody hears the vessel.
     for host in (0..vessel).filter(|host| !busy.contains(host)) {
         fleet.hosts[host].deaf_to = busy.iter().copied().chain([vessel]).collect();
@@ -122,10 +122,12 @@ fn vessel_alone_holds(
         node.step(now, input, out);
         for effect in &out[before..] {
             if let Effect::Send { peer, bytes, .. } = effect
-                && let Ok(Message::Response(answer)) = codec::decode(bytes)
+                && let Ok(Message::Events(answer) | Message::Round(answer)) = codec::decode(bytes)
             {
-                let heavy = answer.bundle.drafts.iter().filter(|it| !it.body.payload.is_empty());
-                heavy.for_each(|draft| tell.send((*peer, draft.hash)).unwrap());
+                let lists = answer.lists.into_iter().map(|(list, _)| Solo::List(list));
+                let events = lists.chain(answer.cargo.into_iter().map(Solo::Cargo));
+                let hashes = events.map(|it| it.hash()).chain(answer.beats.iter().map(Beat::hash));
+                hashes.for_each(|hash| tell.send((*peer, hash)).unwrap());
             }
         }
     }));

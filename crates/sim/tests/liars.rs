@@ -90,13 +90,13 @@ fn an_accusation_that_was_overtaken_is_not_brought_back_by_a_restart() -> Result
     };
     fleet.hosts[liar].corrupt(Character::Silence);
     fleet.hosts[0].meddler = Some(Box::new(|node, now, input, out| {
-        use Message::{Events, Note, OfferNotes, Response, Whole};
+        use Message::{Beats, Events, Note, OfferNotes, Parcel, Round};
         node.step(now, input, out);
         out.retain(|effect| {
             let Effect::Send { bytes, .. } = effect else { return true };
             !matches!(
                 codec::decode(bytes),
-                Ok(Events(_) | Note(_) | OfferNotes(_) | Response(_) | Whole(_))
+                Ok(Beats(_) | Parcel(_) | Events(_) | Round(_) | Note(_) | OfferNotes(_))
             )
         });
     }));
@@ -338,7 +338,7 @@ fn fork_across_a_cut(
             node.step(now, input, out);
             out.retain(|it| has_archive || !matches!(it, Effect::Archive(Task::CompareSums(..))));
             let events = events_logged(&out[before..]).into_iter().filter(|_| host != 2);
-            for sum in events.flat_map(|bundle| bundle.sums) {
+            for sum in events.flat_map(|events| events.sums) {
                 let forkers = sum.contents_of(MemberId(forker as u16));
                 forkers.for_each(|body| tell.send((sum.height, body)).unwrap());
             }

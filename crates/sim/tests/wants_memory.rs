@@ -7,6 +7,7 @@ use tidewatch_fleet::{Hash, Height, MEMBERS_MAX, MemberId, MemberSet, codec};
 use tidewatch_ledger::Act;
 use tidewatch_node::wire::{Message, Want, Wanted};
 use tidewatch_node::{Input, MESSAGE_BYTES_MAX};
+use tidewatch_order::lists::Parents;
 use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 const MEBIBYTE: usize = 1 << 20;
@@ -25,10 +26,7 @@ fn wants_for_a_round_that_never_comes_do_not_fill_a_nodes_memory() -> Result<(),
     let last = MemberSet::from_iter([MemberId(MEMBERS_MAX as u16 - 1)]);
     let bytes = codec::encode(&Message::Want(Want {
         height: Height { epoch: u64::MAX, round: 0 },
-        wanted: Wanted::Events(vec![(Hash::ZERO, last); 7200]),
-        known: MemberSet::new(),
-        is_thorough: false,
-        is_wary: false,
+        wanted: Wanted::Branches(Parents(vec![(Hash::ZERO, last); 7200])),
     }));
     assert!(bytes.len() <= MESSAGE_BYTES_MAX);
 

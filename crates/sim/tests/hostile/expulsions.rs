@@ -10,7 +10,7 @@ use tidewatch_fleet::{
     codec, trial,
 };
 use tidewatch_ledger::{Decision, Origin, Proposal, Refounding, Request};
-use tidewatch_node::wire::{Bundle, Message, Note};
+use tidewatch_node::wire::{Exhibit, Message, Note};
 use tidewatch_node::{Input, Record};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
@@ -56,8 +56,7 @@ fn tell(fleet: &mut Fleet, liar: MemberId, message: &Message) {
 }
 
 fn show(fleet: &mut Fleet, liar: MemberId, sums: Vec<Sum>) {
-    let bundle = Bundle { height: sums[0].height, sums, drafts: Vec::new() };
-    tell(fleet, liar, &Message::Events(bundle));
+    tell(fleet, liar, &Message::Exhibits(sums.into_iter().map(Exhibit::Sum).collect()));
 }
 
 /// Their nodes keep their links, and neither release nor fetch a proposal, nor sign again.
@@ -467,9 +466,8 @@ fn show_each_half_to_one_node_after(decoys: u64) {
     let decoys = (0..decoys).flat_map(|at| [(0, decoy(at)), (2, decoy(at))]);
     let halves = [0, 2].into_iter().zip(fork(&fleet, FORKER, height));
     for (host, sum) in Vec::from_iter(decoys.chain(halves)) {
-        let bundle = Bundle { height: sum.height, sums: vec![sum], drafts: Vec::new() };
-        let input =
-            Input::Received { peer: FORKER, bytes: codec::encode(&Message::Events(bundle)) };
+        let bytes = codec::encode(&Message::Exhibits(vec![sum.into()]));
+        let input = Input::Received { peer: FORKER, bytes };
         let clock = fleet.hosts[host].clock(fleet.now());
         fleet.hosts[host].node_mut().unwrap().step(clock, input, &mut Vec::new());
     }

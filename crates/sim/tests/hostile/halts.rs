@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use tidewatch_fleet::{
     Claim, Crypto, Equivocation, Evidence, Hash, Height, MemberId, Purpose, Round, SecretKey,
-    SignedClaim, StartId, Timestamp, codec, trial,
+    SignedClaim, StartId, Sum, Timestamp, codec, trial,
 };
 use tidewatch_ledger::{Act, Certificate, Decision, Origin, Proposal, Request};
-use tidewatch_node::wire::{Bundle, Draft, Message, Note, PackedItem};
-use tidewatch_node::{Effect, Input, Item, Lane, Payload, Record};
-use tidewatch_order::{Body, Hint, floor_below, parents_digest};
+use tidewatch_node::wire::{Beats, Exhibit, Message, Note, Parcel, Solo};
+use tidewatch_node::{Effect, Events, Input, Lane, Payload, Record, TICK};
+use tidewatch_order::lists::{Beat, Cargo, Checked, Citation, List, Role, Slot, View, floor_below};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation, events_logged};
 
 type Outcome = Result<(), Violation>;
@@ -21,6 +21,17 @@ const WHILE: Duration = Duration::from_secs(30);
 
 fn send(peer: MemberId, message: &Message) -> Effect {
     Effect::Send { peer, lane: Lane::Express, bytes: codec::encode(message) }
+}
+
+/// The liar's own, if its node has just signed one.
+fn beat_signed(effects: &[Effect]) -> Option<Beat> {
+    let is_own = |it: &Events| matches!(&it.sums[..], [sum] if sum.signers().iter().eq([LIAR]));
+    events_logged(effects).into_iter().find(is_own)?.beats.pop()
+}
+
+fn liars_sum(crypto: &Crypto, beat: &Beat) -> Sum {
+    let key = trial::member_key(LIAR.index());
+    crypto.sign_sum(&key, LIAR, Purpose::Event, beat.height, beat.hash()).into_inner()
 }
 
 /// With the liar switched off and every link sound, a new lockout must become final.
@@ -57,11 +68,10 @@ fn bulky_forgery(crypto: &Crypto, origin: Origin) -> Proposal {
     forgery
 }
 
-/// The liar sends an everyday proposal to everyone. Its next event carries a bulky forgery, which
+/// The liar sends an everyday proposal to everyone. Its next bid carries a bulky forgery, which
 /// only half of the fleet is sent whole. It signs nothing twice, and uses no link but its own.
 fn a_bulky_forgery_is_carried(members: usize, shares_the_origin: bool) -> Outcome {
     let mut fleet = Fleet::started(Layout::new(members, Profile::GEO), 1);
-    fleet.close_slow_path();
     fleet.settle(PROMISED)?;
     let mut crews = Crews::new(200, 40, 1);
     fleet.hosts[LIAR.index()].is_captured = true;
@@ -75,25 +85,25 @@ fn a_bulky_forgery_is_carried(members: usize, shares_the_origin: bool) -> Outcom
         }
         let before = out.len();
         node.step(now, input, out);
-        let mut logged = events_logged(&out[before..]).into_iter();
-        let own = logged.find(|it| it.sole_event_of(LIAR).is_some() && it.drafts.len() == 1);
-        let Some(Bundle { height, drafts, .. }) = own else { return };
+        let Some(beat) = beat_signed(&out[before..]) else { return };
         has_struck = true;
 
         let origin = Origin { author: LIAR, start: StartId(1), sequence: 0 };
         let request = Request::by("crew", Decision::Lockout { turbine: "LIAR".into() });
         let everyday = Proposal::sign(&crypto, &key, origin, now.wall, request);
         let claimed = Origin { sequence: u64::from(!shares_the_origin), ..origin };
-        let item = Item::Proposal((&bulky_forgery(&crypto, claimed)).into());
-        let body = drafts[0].body.with_payload(vec![item.clone()]);
-        let hash = body.hash(drafts[0].hint.digest.unwrap());
-        let sum = crypto.sign_sum(&key, LIAR, Purpose::Event, height, hash).into_inner();
-        let events = [PackedItem::Whole(item), PackedItem::Mention(claimed)].map(|item| {
-            let draft = Draft { hash, body: body.with_payload(vec![item]), hint: Hint::default() };
-            // With its sum twice over, no relay takes it for the sender's own and passes it on.
-            let sums = vec![sum.clone(); if is_small { 2 } else { 1 }];
-            Message::Events(Bundle { height, sums, drafts: vec![draft] })
-        });
+        let proposals = vec![(&bulky_forgery(&crypto, claimed)).into()];
+        let bid = Cargo {
+            height: beat.height,
+            slot: Slot { role: Role::Bid, author: LIAR },
+            time: now.wall,
+            list_round: beat.height.round - 2,
+            list: beat.list.unwrap(),
+            load: Payload { proposals, ..Payload::default() },
+        };
+        let bid = Solo::Cargo(Checked::sign(bid, &crypto, &key).signed().clone());
+        let parcels = [Parcel::whole(bid.clone()), Parcel::mentioning(bid, |_| true)];
+        let events = parcels.map(|parcel| Message::Parcel(parcel.into()));
 
         let (grid, peers) = (node.mesh().grid(), node.mesh().neighbours());
         let row = grid.relays(grid.lines_of(LIAR).next().unwrap()).filter(|&it| it != LIAR);
@@ -122,11 +132,10 @@ fn control_a_bulky_forgery_under_an_origin_of_its_own_halts_nothing() -> Outcome
 }
 
 /// The liar shows each half of the fleet its own branch. The honest are a second further from each other
-/// than from the liar, which is therefore the first to pass on their next events. It passes them on
-/// truly, but for an unsigned hint that names a parent which does not exist.
+/// than from the liar, which is therefore the first to pass on their lists of that round. It passes them
+/// on truly, but for an unsigned total that lists everyone under its own branch.
 fn a_fork_is_shown_to_two_halves(adds_a_false_hint: bool) -> Outcome {
     let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
-    fleet.close_slow_path();
     fleet.settle(PROMISED)?;
     let mut crews = Crews::new(200, 40, 1);
     fleet.hosts[LIAR.index()].is_captured = true;
@@ -148,36 +157,32 @@ fn a_fork_is_shown_to_two_halves(adds_a_false_hint: bool) -> Outcome {
     }
     crews.work(&mut fleet, WHILE)?;
 
-    let (crypto, key) = (fleet.crypto.clone(), trial::member_key(LIAR.index()));
-    let mut forked = None::<Height>;
+    let (crypto, mut false_total) = (fleet.crypto.clone(), None::<Beats>);
     fleet.hosts[LIAR.index()].meddler = Some(Box::new(move |node, now, input, out| {
         let peers = node.mesh().neighbours().clone();
-        if let Some(forked) = forked {
+        if let Some(total) = &false_total {
             if let Input::Received { bytes, .. } = &input
-                && let Ok(Message::Events(mut bundle)) = codec::decode(bytes)
-                && bundle.height.round == forked.round + 1
+                && let Ok(Message::Parcel(mut parcel)) = codec::decode(bytes)
+                && parcel.event.height() == total.height
             {
-                for draft in bundle.drafts.iter_mut().filter(|_| adds_a_false_hint) {
-                    draft.hint.named = vec![(LIAR, Hash::ZERO)];
+                if adds_a_false_hint {
+                    parcel.total = Some(total.clone());
                 }
-                out.extend(peers.iter().map(|peer| send(peer, &Message::Events(bundle.clone()))));
+                out.extend(peers.iter().map(|peer| send(peer, &Message::Parcel(parcel.clone()))));
             }
             return;
         }
         let before = out.len();
         node.step(now, input, out);
-        let mut logged = events_logged(&out[before..]).into_iter();
-        let own = logged.find(|it| it.sole_event_of(LIAR).is_some() && it.drafts.len() == 1);
-        let Some(Bundle { height, drafts, .. }) = own else { return };
-        forked = Some(height);
-        let branches = [1, 2].map(|time| {
-            let body = Body { time: Timestamp(time), ..drafts[0].body.with_payload(Vec::new()) };
-            let hash = body.hash(drafts[0].hint.digest.unwrap());
-            let sum = crypto.sign_sum(&key, LIAR, Purpose::Event, height, hash).into_inner();
-            let drafts = vec![Draft { hash, body, hint: Hint::default() }];
-            Message::Events(Bundle { height, sums: vec![sum.clone(), sum], drafts })
-        });
-        out.extend(peers.iter().zip(branches.iter().cycle()).map(|(peer, it)| send(peer, it)));
+        let Some(beat) = beat_signed(&out[before..]) else { return };
+        let bodies = [1, 2].map(|time| Beat { time: Timestamp(time), ..beat.clone() });
+        let parts = vec![(bodies[0].hash(), node.view().voters().clone())];
+        false_total = Beats::spelt(&Sum { parts, ..liars_sum(&crypto, &bodies[0]) }, &bodies);
+        let branch =
+            |body| Message::Beats(Beats::spelt(&liars_sum(&crypto, body), &bodies).unwrap());
+        out.extend(
+            peers.iter().zip(bodies.iter().cycle()).map(|(peer, it)| send(peer, &branch(it))),
+        );
     }));
     crews.work(&mut fleet, Duration::from_secs(10))?;
     assert_goes_on(&mut fleet, 0)?;
@@ -212,10 +217,9 @@ fn a_machine_is_replaced(replays: bool) -> Outcome {
         let is_tick = input == Input::Tick;
         node.step(now, input, out);
         // What member 0 truly signed, with its first key, in the fleet's first round.
-        for mut bundle in events_logged(&out[before..]) {
-            bundle.drafts.clear();
-            if old.is_none() && bundle.sums.iter().any(|sum| sum.signers().contains(replaced)) {
-                *old = Some(Message::Events(bundle));
+        for Events { sums, .. } in events_logged(&out[before..]) {
+            if old.is_none() && sums.iter().any(|sum| sum.signers().contains(replaced)) {
+                *old = Some(Message::Exhibits(sums.into_iter().map(Exhibit::Sum).collect()));
             }
         }
         if silent && replays && is_tick && node.mesh().neighbours().contains(replaced) {
@@ -251,21 +255,69 @@ fn control_a_new_machine_ends_a_stall_if_nothing_is_replayed_to_it() -> Outcome 
     a_machine_is_replaced(false)
 }
 
+const HALF: [usize; 3] = [0, 2, 3];
+
+fn view(fleet: &Fleet, host: usize) -> &View<Payload> {
+    fleet.hosts[host].node().unwrap().view()
+}
+
+/// Sends these to half of the fleet on every step, until its views are as wanted.
+fn press_on_half(
+    fleet: &mut Fleet,
+    messages: &[Message],
+    is_done: impl Fn(&View<Payload>) -> bool,
+) -> Outcome {
+    while !HALF.iter().all(|&host| is_done(view(fleet, host))) {
+        assert!(fleet.now() < PROMISED * 5, "the liar's line was not taken");
+        for (host, message) in
+            HALF.into_iter().flat_map(|host| messages.iter().map(move |it| (host, it)))
+        {
+            let (now, bytes) = (fleet.hosts[host].clock(fleet.now()), codec::encode(message));
+            let node = fleet.hosts[host].node_mut().unwrap();
+            node.step(now, Input::Received { peer: LIAR, bytes }, &mut Vec::new());
+        }
+        fleet.run(TICK)?;
+    }
+    Ok(())
+}
+
+/// Has half of the fleet take the liar's beat, and then a list of the liar's that names it.
+fn extend_line(fleet: &mut Fleet, beat: Beat) -> Result<Citation, Violation> {
+    let (crypto, height @ Height { round, .. }) = (fleet.crypto.clone(), beat.height);
+    let own = Beats::spelt(&liars_sum(&crypto, &beat), std::slice::from_ref(&beat)).unwrap();
+    press_on_half(fleet, &[Message::Beats(own)], |it| {
+        it.authors(round).contains(LIAR) && it.has_quorum(round)
+    })?;
+
+    let parents = view(fleet, 0).listable(round).unwrap();
+    let (members, digest) = (parents.members().unwrap(), parents.digest());
+    let list = List { height, author: LIAR, members, digest, load: Payload::default() };
+    let list = Checked::sign(list, &crypto, &trial::member_key(LIAR.index()));
+    // A list out of turn is taken only as an answer. A beat that leaves out its hash has it asked for.
+    let next =
+        Beat { height: Height { round: round + 2, ..height }, list: Some(list.citation()), ..beat };
+    let bait = Beats::pack(&liars_sum(&crypto, &next), |_| Some(&next), |_, _| true).unwrap();
+    let answer = Events { lists: vec![(list.signed().clone(), None)], ..Events::at(height) };
+    let messages = [Message::Beats(bait), Message::Events(answer)];
+    press_on_half(fleet, &messages, |it| it.list(round, list.citation()).is_some())?;
+    Ok(list.citation())
+}
+
 /// For a while no attestation reaches an honest node, so none certifies anything. The liar has them
 /// all, and gives the first certificate to half of the fleet alone. So many checkpoints later it shows
-/// that half a line of its own events, which begins with one of their floor round that has no parents.
+/// that half a line of its own beats and lists, which begins in their floor with a beat on no list.
 fn half_of_the_fleet_has_a_higher_floor(checkpoints_later: Round) -> Outcome {
-    const HALF: [usize; 3] = [0, 2, 3];
     let mut fleet = Fleet::started(Layout::new(7, Profile::GEO), 1);
     fleet.settle(PROMISED)?;
     let mut crews = Crews::new(200, 40, 1);
     fleet.hosts[LIAR.index()].is_captured = true;
     crews.work(&mut fleet, WHILE)?;
 
-    let seen = Arc::new(Mutex::new(BTreeMap::<Round, BTreeMap<MemberId, Hash>>::new()));
+    // Its node may have signed up to here.
+    let unsigned_from = view(&fleet, LIAR.index()).frontier() + 1;
     let first = Arc::new(Mutex::new(None::<Certificate>));
     let is_lossy = Arc::new(Mutex::new(true));
-    let (log, certified) = (seen.clone(), first.clone());
+    let certified = first.clone();
     // It signs no more, and tells nobody of its certificates.
     fleet.hosts[LIAR.index()].meddler = Some(Box::new(move |node, now, input, out| {
         if matches!(input, Input::Flushed(_)) {
@@ -273,20 +325,12 @@ fn half_of_the_fleet_has_a_higher_floor(checkpoints_later: Round) -> Outcome {
         }
         let before = out.len();
         node.step(now, input, out);
-        for sum in events_logged(&out[before..]).into_iter().flat_map(|it| it.sums) {
-            let mut log = log.lock().unwrap();
-            for (hash, signers) in &sum.parts {
-                let round = log.entry(sum.height.round).or_default();
-                round.extend(signers.iter().filter(|&it| it != LIAR).map(|it| (it, *hash)));
-            }
-        }
         for effect in &mut out[before..] {
             match effect {
                 Effect::Append(bytes) => {
                     if let Ok(Record::Certified(certificate)) = codec::decode(bytes) {
                         let mut first = certified.lock().unwrap();
-                        let is_new = log.lock().unwrap().first_key_value().map(|it| *it.0 + 4);
-                        if Some(certificate.checkpoint.height.round) > is_new {
+                        if floor_below(certificate.checkpoint.height.round) >= unsigned_from {
                             first.get_or_insert(*certificate);
                         }
                     }
@@ -334,34 +378,20 @@ fn half_of_the_fleet_has_a_higher_floor(checkpoints_later: Round) -> Outcome {
         crews.work(&mut fleet, Duration::from_secs(1))?;
     }
     let certified = first.lock().unwrap().as_ref().unwrap().checkpoint.height.round;
-    let frontier = || seen.lock().unwrap().iter().rfind(|it| it.1.len() >= 6).unwrap().0 + 1;
-    while frontier() < certified + 12 * checkpoints_later + 6 {
+    while view(&fleet, 0).frontier() < certified + 12 * checkpoints_later + 6 {
         crews.work(&mut fleet, Duration::from_millis(100))?;
     }
 
-    let (key, mut tip) = (trial::member_key(LIAR.index()), None);
-    let (mut round, last) = (floor_below(certified), frontier() + 2);
-    while round <= last && fleet.now() < PROMISED * 5 {
-        if round > frontier() {
-            fleet.step()?;
-            continue;
-        }
-        let mut parents = seen.lock().unwrap()[&(round - 1)].clone();
-        parents.extend(tip.map(|tip| (LIAR, tip)));
-        let (height, cites) = (Height { epoch: 0, round }, parents.keys().copied().collect());
-        let digest = tip.map_or(Hash::ZERO, |_| parents_digest(&cites, parents.into_iter()));
-        let body = Body { height, time: Timestamp(0), cites, payload: Payload::new() };
-        let hash = *tip.insert(body.hash(digest));
-        let sum = fleet.crypto.sign_sum(&key, LIAR, Purpose::Event, height, hash).into_inner();
-        let hint = Hint { digest: Some(digest), ..Hint::default() };
-        let drafts = vec![Draft { hash, body: body.with_payload(Vec::new()), hint }];
-        let event = Message::Events(Bundle { height, sums: vec![sum.clone(), sum], drafts });
-        for host in HALF {
-            let (now, bytes) = (fleet.hosts[host].clock(fleet.now()), codec::encode(&event));
-            let node = fleet.hosts[host].node_mut().unwrap();
-            node.step(now, Input::Received { peer: LIAR, bytes }, &mut Vec::new());
-        }
-        round += 1;
+    let (mut round, mut list) =
+        (floor_below(certified), Citation { author: LIAR, hash: Hash::ZERO });
+    let is_named = |fleet: &Fleet, round| {
+        view(fleet, 0).lists(round).any(|it| it.author != LIAR && it.members.contains(LIAR))
+    };
+    while !is_named(&fleet, round - 2) {
+        assert!(fleet.now() < PROMISED * 5, "no honest list has named the liar's line");
+        let (height, time) = (Height { epoch: 0, round }, Timestamp(0));
+        list = extend_line(&mut fleet, Beat { height, time, list: Some(list), cargo: [].into() })?;
+        round += 2;
     }
     fleet.run(Duration::from_secs(10))?;
     *is_lossy.lock().unwrap() = false;

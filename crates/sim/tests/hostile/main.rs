@@ -2,6 +2,7 @@
 
 mod expulsions;
 mod halts;
+mod listers;
 mod newcomers;
 mod progress;
 mod short_cuts;

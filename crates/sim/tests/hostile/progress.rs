@@ -13,9 +13,9 @@ use tidewatch_ledger::{Certificate, Ledger};
 use tidewatch_liars::Step;
 use tidewatch_node::archive::Task;
 use tidewatch_node::sync::{Answer, Want};
-use tidewatch_node::wire::{Bundle, Crowd, Draft, Message, Note, Summary, Word};
-use tidewatch_node::{Capacity, Config, Effect, Input, Lane, Node, State, Status};
-use tidewatch_order::{Body, Hint};
+use tidewatch_node::wire::{Beats, Crowd, Message, Note, Parcel, Solo, Summary, Word};
+use tidewatch_node::{Capacity, Config, Effect, Events, Input, Lane, Node, Payload, State, Status};
+use tidewatch_order::lists::{Beat, Cargo, Checked, Citation, Role, Slot};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Violation};
 
 type Outcome = Result<(), Violation>;
@@ -176,7 +176,8 @@ enum Abuse {
     None,
     /// It signs each round once, so many rounds early.
     Early { rounds: u64 },
-    /// It fills its uplink with its events, whose unsigned hints name so many parents.
+    /// It fills its uplink with its beats, which name so many bids, and with its bids, which carry
+    /// such a beat as their unsigned total.
     Padded { names: u16 },
     /// The same bytes, in a form that no relay passes on.
     Unrelayed { names: u16 },
@@ -184,20 +185,32 @@ enum Abuse {
     Wordy,
 }
 
-/// An event with a true signature. It is its author's only one for that round, so it convicts nobody.
-fn event(config: &Config, me: MemberId, height: Height, names: u16) -> Bundle {
+fn body(me: MemberId, height: Height, names: u16) -> Beat {
     let mut rng = ChaCha8Rng::seed_from_u64(height.round << 16 | u64::from(me.0));
-    let cites: MemberSet = (0..names).map(MemberId).collect();
-    let named = cites.iter().map(|parent| (parent, Hash(rng.random()))).collect();
-    let (hash, hint) = (Hash(rng.random()), Hint { named, ..Hint::default() });
-    let sum = config.crypto.sign_sum(&config.key, me, Purpose::Event, height, hash);
-    let body = Body { height, time: Timestamp(0), cites, payload: Vec::new() };
-    Bundle::single(sum.into_inner(), Draft { hash, body, hint })
+    let name = |id| (Slot { role: Role::Bid, author: MemberId(id) }, Hash(rng.random()));
+    Beat { height, time: Timestamp(0), list: None, cargo: (0..names).map(name).collect() }
+}
+
+/// It has a true signature. It is its author's only one for that round, so it convicts nobody.
+fn beat(config: &Config, me: MemberId, height: Height, names: u16) -> Beats {
+    let body = body(me, height, names);
+    let sum = config.crypto.sign_sum(&config.key, me, Purpose::Event, height, body.hash());
+    Beats::spelt(&sum, &[body]).unwrap()
+}
+
+/// Nor does this.
+fn padded_bid(config: &Config, author: MemberId, height: Height, names: u16) -> Message {
+    let (slot, list) = (Slot { role: Role::Bid, author }, Citation { author, hash: Hash::ZERO });
+    let (time, list_round) = (Timestamp(0), height.round - 1);
+    let bid = Cargo { height, slot, time, list_round, list, load: Payload::default() };
+    let event = Solo::Cargo(Checked::sign(bid, &config.crypto, &config.key).signed().clone());
+    let total = Some(beat(config, author, height, names));
+    Message::Parcel(Parcel { event, abridged: None, total }.into())
 }
 
 fn word(config: &Config, author: MemberId, serial: u32) -> Word {
     let callers: MemberSet = (0..MEMBERS_MAX as u16).step_by(2).map(MemberId).collect();
-    let crowd = Crowd { callers, tags: Hash::ZERO, rounds: 0 };
+    let crowd = Crowd { callers, tags: Hash::ZERO, rounds: [0; _] };
     let mut word = Word {
         author,
         serial,
@@ -224,12 +237,9 @@ fn relay_abuser(config: Config, from: u64, abuse: Abuse) -> Step {
             return;
         }
         step_editing(node, (now, input), out, |_, message| match message {
-            Message::Summary(summary) => Some(Message::Summary(Summary {
-                marker: None,
-                signs: false,
-                relays: false,
-                ..summary
-            })),
+            Message::Summary(summary) => {
+                Some(Message::Summary(Summary { relays: false, ..summary }))
+            }
             Message::Mesh(_) | Message::Want(_) | Message::Request(_) => Some(message),
             _ => None,
         });
@@ -253,7 +263,7 @@ fn relay_abuser(config: Config, from: u64, abuse: Abuse) -> Step {
             Abuse::Early { rounds } => {
                 while signed < frontier + rounds {
                     signed += 1;
-                    let early = Message::Events(event(&config, me, at(signed), 0));
+                    let early = Message::Beats(beat(&config, me, at(signed), 0));
                     out.extend(relays.iter().map(|&relay| send(relay, Lane::Control, &early)));
                 }
             }
@@ -261,11 +271,16 @@ fn relay_abuser(config: Config, from: u64, abuse: Abuse) -> Step {
                 if now.uptime >= spent_until && !relays.is_empty() {
                     turn += 1;
                     let round = frontier + 1 + (turn / relays.len()) as u64 % 8;
-                    let mut padded = event(&config, me, at(round), names);
-                    if abuse != (Abuse::Padded { names }) {
-                        padded.drafts[0].hint.prints.push([0; 2]);
-                    }
-                    let message = Message::Events(padded);
+                    let message = match abuse {
+                        Abuse::Unrelayed { .. } => {
+                            let beats = vec![body(me, at(round), names)];
+                            Message::Events(Events { beats, ..Events::at(at(round)) })
+                        }
+                        _ if turn / relays.len() % 3 == 0 => {
+                            Message::Beats(beat(&config, me, at(round), names))
+                        }
+                        _ => padded_bid(&config, me, at(round), names),
+                    };
                     let takes = codec::encoded_len(&message) as f64 / BYTES_S;
                     spent_until = now.uptime + Duration::from_secs_f64(takes);
                     out.push(send(relays[turn % relays.len()], Lane::Control, &message));
@@ -372,6 +387,12 @@ fn liars_under_a_third_that_pad_their_hints_do_not_stop_the_fleet() -> Outcome {
     assert_decisions_go_on((64, 3), Abuse::Padded { names: 1500 })
 }
 
+/// Their bids are then just short of the longest parcel that is passed on.
+#[test]
+fn liars_under_a_third_that_pad_their_hints_only_so_far_do_not_stop_the_fleet() -> Outcome {
+    assert_decisions_go_on((64, 3), Abuse::Padded { names: 220 })
+}
+
 #[test]
 fn control_liars_under_a_third_that_send_as_much_unrelayed_do_not_stop_the_fleet() -> Outcome {
     assert_decisions_go_on((64, 3), Abuse::Unrelayed { names: 1500 })
@@ -401,11 +422,14 @@ fn two_liars_in_a_line_can_not_make_its_relay_send_too_long_a_message() -> Outco
         let host = &mut fleet.hosts[liar];
         let (peer, config) = (host.member, host.config.clone());
         host.is_captured = true;
-        let bytes = codec::encode(&Message::Events(event(&config, peer, height, 4096)));
-        assert!(bytes.len() < tidewatch_node::MESSAGE_BYTES_MAX);
-        let clock = fleet.hosts[relay].clock(fleet.now());
-        let node = fleet.hosts[relay].node_mut().unwrap();
-        node.step(clock, Input::Received { peer, bytes }, &mut Vec::new());
+        let own = Message::Beats(beat(&config, peer, height, 4096));
+        for message in [own, padded_bid(&config, peer, height, 4096)] {
+            let bytes = codec::encode(&message);
+            assert!(bytes.len() < tidewatch_node::MESSAGE_BYTES_MAX);
+            let clock = fleet.hosts[relay].clock(fleet.now());
+            let node = fleet.hosts[relay].node_mut().unwrap();
+            node.step(clock, Input::Received { peer, bytes }, &mut Vec::new());
+        }
     }
     fleet.run(seconds(3))
 }
@@ -420,10 +444,7 @@ fn claimant(claims_progress: bool) -> Step {
             Message::Summary(summary) if claims_progress => {
                 let round = summary.frontier.round + now.uptime.as_secs();
                 let frontier = Height { round, ..summary.frontier };
-                Some(Message::Summary(Summary { frontier, marker: None, ..summary }))
-            }
-            Message::Summary(summary) => {
-                Some(Message::Summary(Summary { marker: None, ..summary }))
+                Some(Message::Summary(Summary { frontier, ..summary }))
             }
             Message::Mesh(mesh) => {
                 // Its terms as they are, and a route to everyone.
@@ -434,7 +455,7 @@ fn claimant(claims_progress: bool) -> Step {
                 let fields = (terms, Some((&everyone, &everyone)));
                 Some(Message::Mesh(codec::decode(&codec::encode(&fields)).unwrap()))
             }
-            Message::Want(_) | Message::Request(_) => Some(message),
+            Message::Summary(_) | Message::Want(_) | Message::Request(_) => Some(message),
             _ => None,
         });
     })

@@ -1,17 +1,15 @@
 //! What nobody signs steers gossip, and what is limited only by its count can be of any size. All
 //! times are simulated.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
-use tidewatch_fleet::{
-    Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Sum, Timestamp, codec, trial,
-};
-use tidewatch_liars::Character;
-use tidewatch_node::wire::{Bundle, Draft, Message, Note, Rumour};
-use tidewatch_node::{Effect, Input, Lane};
-use tidewatch_order::{Body, Hint};
+use tidewatch_fleet::{Hash, Height, MEMBERS_MAX, MemberId, MemberSet, Purpose, Sum, codec, trial};
+use tidewatch_liars::{Character, read_beats};
+use tidewatch_node::wire::{Exhibit, Inventory, Message, Note, Parcel, Rumour, Solo};
+use tidewatch_node::{Effect, Events, Input, Lane, Payload};
+use tidewatch_order::lists::{Checked, List, Parents};
 use tidewatch_sim::{Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 type Outcome = Result<(), Violation>;
@@ -34,7 +32,7 @@ fn lose(fleet: &mut Fleet, host: usize, is_lost: fn(&Message) -> bool) {
     }));
 }
 
-/// All that a host sends from now on.
+/// All that a host sends from now on. A sum that it pushes is given bare, as only its view can read that.
 fn tap(fleet: &mut Fleet, host: usize) -> Receiver<Message> {
     let (tell, sent) = mpsc::channel();
     fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
@@ -42,7 +40,11 @@ fn tap(fleet: &mut Fleet, host: usize) -> Receiver<Message> {
         node.step(now, input, out);
         for effect in &out[before..] {
             if let Effect::Send { bytes, .. } = effect {
-                let _ = tell.send(codec::decode(bytes).unwrap());
+                let _ = tell.send(match codec::decode(bytes).unwrap() {
+                    Message::Beats(beats) => read_beats(node.view(), &beats)
+                        .map_or(Message::Beats(beats), |it| pushed(it.0)),
+                    message => message,
+                });
             }
         }
     }));
@@ -62,12 +64,14 @@ fn signed(fleet: &Fleet, signer: usize, height: Height, body: Hash) -> Sum {
 }
 
 fn pushed(sum: Sum) -> Message {
-    Message::sums(sum.height, vec![sum])
+    Message::Exhibits(vec![sum.into()])
 }
 
 fn sums_in(sent: &Receiver<Message>) -> Vec<Sum> {
+    let sum = |exhibit| if let Exhibit::Sum(sum) = exhibit { Some(sum) } else { None };
     let sums = |message| match message {
-        Message::Events(bundle) => bundle.sums,
+        Message::Events(events) | Message::Round(events) => events.sums,
+        Message::Exhibits(exhibits) => exhibits.into_iter().filter_map(sum).collect(),
         _ => Vec::new(),
     };
     sent.try_iter().flat_map(sums).collect()
@@ -97,26 +101,27 @@ fn without_repair(members: usize, character: Character) -> Outcome {
     fleet.hosts[LIAR].corrupt(character);
     let longest = longest_round(&mut fleet, MINUTE)?;
     println!("{character} among {members}: a round took {longest:.1?}");
-    assert!(longest > Duration::from_secs(4), "the lie never told");
+    let signing = fleet.hosts[0].status(fleet.now()).unwrap().signing_weight;
+    assert_eq!(signing as usize, members - 1, "the liar never struck");
     assert!(longest < Duration::from_secs(20), "a round took {longest:?}");
     Ok(())
 }
 
 #[test]
-fn the_slow_path_alone_ends_the_halt_of_a_false_mention() -> Outcome {
+fn a_false_mention_halts_nothing_though_no_want_is_answered() -> Outcome {
     without_repair(7, Character::FalseMention)
 }
 
 #[test]
-fn the_slow_path_alone_ends_the_halt_of_a_fork_with_false_hints() -> Outcome {
+fn a_fork_with_false_hints_halts_nothing_though_no_want_is_answered() -> Outcome {
     without_repair(7, Character::FalseHint)
 }
 
 #[test]
-fn a_needed_member_that_gets_no_event_by_any_other_way_keeps_decisions_going() -> Outcome {
+fn a_needed_member_that_gets_no_event_unasked_keeps_decisions_going() -> Outcome {
     let mut fleet = live_fleet(4)?;
     fleet.hosts[LIAR].crash();
-    lose(&mut fleet, 0, |message| message.bundle().is_some());
+    lose(&mut fleet, 0, |message| matches!(message, Message::Beats(_) | Message::Parcel(_)));
     let id = fleet.lock_out(2, "T042").unwrap().unwrap();
     fleet.run(PROMISED)?;
     assert!(fleet.audit().entry_of(&id).is_some());
@@ -131,7 +136,13 @@ fn an_island_with_no_quorum_spends_next_to_nothing_on_ways_out() -> Outcome {
     let sent = tap(&mut fleet, 0);
     fleet.run(20 * MINUTE)?;
     let is_a_way_out = |message: &Message| {
-        matches!(message, Message::WantWhole(..) | Message::Whole(_) | Message::Note(Note::Word(_)))
+        matches!(
+            message,
+            Message::Want(_)
+                | Message::Events(_)
+                | Message::Round(_)
+                | Message::Note(Note::Word(_))
+        )
     };
     let sizes =
         Vec::from_iter(sent.try_iter().filter(is_a_way_out).map(|it| codec::encoded_len(&it)));
@@ -169,7 +180,7 @@ fn in_a_stall_a_liars_words_are_passed_on_only_within_its_share_of_bytes() -> Ou
     Ok(())
 }
 
-/// Twelve liars sign a body each, and a thirteenth says of each that all its parents are unknown branches.
+/// Twelve liars sign a list each, and a thirteenth spells each out as naming only unknown branches.
 #[test]
 fn false_hints_do_not_make_a_node_ask_for_branches_without_limit() -> Outcome {
     let (mut fleet, signers) = (live_fleet(40)?, 2..14);
@@ -182,18 +193,20 @@ fn false_hints_do_not_make_a_node_ask_for_branches_without_limit() -> Outcome {
     let height = Height { epoch: 0, round: fleet.hosts[0].status(fleet.now()).unwrap().round };
     let cites: MemberSet =
         (0..40).filter(|it| !signers.contains(it)).map(|it| MemberId(it as u16)).collect();
-    let mut bundle = Bundle { height, ..Bundle::default() };
+    let mut answer = Events::at(height);
     for signer in signers {
-        let (hash, key) = (Hash::of("test", &signer), trial::member_key(signer));
-        let sum =
-            fleet.crypto.sign_sum(&key, MemberId(signer as u16), Purpose::Event, height, hash);
-        let named = cites.iter().map(|it| (it, Hash::of("test", &(signer, it)))).collect();
-        let body = Body { height, time: Timestamp(0), cites: cites.clone(), payload: Vec::new() };
-        bundle.sums.push(sum.into_inner());
-        bundle.drafts.push(Draft { hash, body, hint: Hint { named, ..Hint::default() } });
+        let branch = |it| (Hash::of("test", &(signer, it)), MemberSet::from_iter([it]));
+        let parents = Parents(BTreeMap::from_iter(cites.iter().map(branch)).into_iter().collect());
+        let (author, members, digest) = (MemberId(signer as u16), cites.clone(), parents.digest());
+        let list = List { height, author, members, digest, load: Payload::default() };
+        let list = Checked::sign(list, &fleet.crypto, &trial::member_key(signer)).signed().clone();
+        slip_in(&mut fleet, LIAR, &Message::Parcel(Parcel::whole(Solo::List(list.clone())).into()));
+        answer.lists.push((list, Some(parents)));
     }
-    slip_in(&mut fleet, LIAR, &Message::Events(bundle));
-    fleet.run(Duration::from_secs(10))?;
+    for _ in 0..50 {
+        fleet.run(Duration::from_millis(200))?;
+        slip_in(&mut fleet, LIAR, &Message::Events(answer.clone()));
+    }
     let wants = sent.try_iter().filter(|message| matches!(message, Message::Want(_)));
     let longest = wants.map(|want| codec::encoded_len(&want)).max().unwrap();
     assert!((1000..5000).contains(&longest), "a want of {longest} bytes");
@@ -221,7 +234,7 @@ fn a_newcomers_signature_on_the_epoch_before_it_gets_into_no_sum_that_a_node_pas
     slip_in(&mut fleet, LIAR, &event);
     fleet.run(Duration::from_secs(5))?;
     let everyone = (0..=newcomer as u16).map(MemberId).collect();
-    slip_in(&mut fleet, 2, &Message::Orphans(last, Rumour::Want(everyone)));
+    slip_in(&mut fleet, 2, &Message::Orphans(Rumour::Want(last, everyone, Vec::new())));
     fleet.run(Duration::from_secs(1))?;
     let mut old = sums_in(&sent);
     old.retain(|sum| sum.height == last);
@@ -259,14 +272,16 @@ fn sums_whose_errors_cancel_are_not_pushed_on_a_new_link() -> Outcome {
 fn a_flood_of_offers_of_orphans_buys_few_replies() -> Outcome {
     let mut fleet = live_fleet(7)?;
     let sent = tap(&mut fleet, 0);
-    let height = Height { epoch: 0, round: fleet.hosts[0].status(fleet.now()).unwrap().round + 9 };
+    let height = Height { epoch: 0, round: fleet.hosts[0].status(fleet.now()).unwrap().round + 8 };
     let everyone = (0..MEMBERS_MAX as u16).map(MemberId).collect();
-    let offer = Message::Orphans(height, Rumour::Offer(vec![(Hash::ZERO, everyone)]));
+    let rounds = vec![Inventory { height, authors: everyone, bodies: [0; 2], headers: Vec::new() }];
+    let offer = Message::Orphans(Rumour::Offer { salt: 0, rounds });
     (0..100).for_each(|_| slip_in(&mut fleet, LIAR, &offer));
-    fleet.run(Duration::from_secs(1))?;
-    let replies = sent.try_iter().filter(|it| matches!(it, Message::Orphans(_, Rumour::Want(_))));
-    let voters = fleet.genesis.roster().voters();
-    assert_eq!(Vec::from_iter(replies), [Message::Orphans(height, Rumour::Want(voters))]);
+    fleet.run(Duration::from_secs(3))?;
+    let is_reply =
+        |it: &Message| matches!(it, Message::Orphans(Rumour::Want(at, ..)) if *at == height);
+    let want = Rumour::Want(height, fleet.genesis.roster().voters(), Vec::new());
+    assert_eq!(Vec::from_iter(sent.try_iter().filter(is_reply)), [Message::Orphans(want)]);
     Ok(())
 }
 
@@ -286,7 +301,6 @@ fn a_latecomers_events_are_fetched_as_quickly_whenever_it_falls_silent() -> Outc
 fn a_latecomer_is_fetched(after: Duration) -> Outcome {
     let (mut fleet, late) = (live_fleet(7)?, 3);
     fleet.run(after)?;
-    fleet.close_slow_path();
     let unheard = fleet.hosts[late].clock(fleet.now()).uptime + Duration::from_secs(10);
     for host in 1..7 {
         fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
@@ -297,7 +311,8 @@ fn a_latecomer_is_fetched(after: Duration) -> Outcome {
                 Effect::Send { peer, lane, bytes }
                     if is_unheard || (peer.index(), *lane) == (0, Lane::Express) =>
                 {
-                    !codec::decode::<Message>(bytes).is_ok_and(|it| it.bundle().is_some())
+                    use Message::{Beats, Events, Parcel, Round};
+                    !matches!(codec::decode(bytes), Ok(Beats(_) | Parcel(_) | Events(_) | Round(_)))
                 }
                 _ => true,
             });

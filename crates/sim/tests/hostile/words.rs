@@ -25,8 +25,10 @@ fn overhear(fleet: &mut Fleet, host: usize, is_deaf: bool) -> Receiver<Arc<Word>
             if let Message::Note(Note::Word(word)) = &message {
                 let _ = tell.send(word.clone());
             }
-            use Message::{Events, Response, Whole};
-            if is_deaf && matches!(message, Message::Note(_) | Events(_) | Response(_) | Whole(_)) {
+            use Message::{Beats, Events, Parcel, Round};
+            if is_deaf
+                && matches!(message, Message::Note(_) | Beats(_) | Parcel(_) | Events(_) | Round(_))
+            {
                 return;
             }
         }
@@ -51,7 +53,7 @@ fn liars_call(fleet: &Fleet, serial: u32, crowds: usize) -> Arc<Word> {
         call: Some(Call { tag: [1; 4], is_repeat: true, heard: MemberSet::new() }),
         floor: Height::default(),
         answers: Vec::new(),
-        crowds: vec![Crowd { callers, tags: Hash::ZERO, rounds: 0 }; crowds],
+        crowds: vec![Crowd { callers, tags: Hash::ZERO, rounds: [0; _] }; crowds],
         attestation: None,
         signature: Signature([0; 64]),
     };
@@ -158,7 +160,7 @@ fn old_words_that_are_replayed_do_not_keep_the_new_ones_from_being_fetched() -> 
     };
     let said = fetched_answer(&mut fleet, 0)?.expect("no replay yet");
 
-    let answer = |caller| Answer { caller: MemberId(caller), tag: [0; 4], rounds: 20 };
+    let answer = |caller| Answer { caller: MemberId(caller), tag: [0; 4], rounds: [20; _] };
     for earlier in 0..64 {
         let serial = said.serial.wrapping_sub(72_000 + earlier * 80);
         let mut word =
