@@ -22,8 +22,14 @@ fn main() {
                 content,
             )
         };
-        time(&format!("{name}: sign"), || sign(0, 1));
-        for (signers, contents) in [(1, 1), (22, 1), (480, 1), (1000, 1), (480, 20), (480, 480)] {
+        let (key, height) = (trial::member_key(0), Height::default());
+        for purpose in [Purpose::Attestation, Purpose::Event] {
+            let sign = || crypto.sign_sum(&key, MemberId(0), purpose, height, Hash::ZERO);
+            let sum = sign();
+            time(&format!("{name}: sign an {purpose:?}"), sign);
+            time(&format!("{name}: check an {purpose:?}"), || crypto.check_sums(&roster, &[&sum]));
+        }
+        for (signers, contents) in [(22, 1), (480, 1), (1000, 1), (480, 5), (480, 20), (480, 480)] {
             let terms: Vec<_> = (0..signers).map(|index| sign(index, contents)).collect();
             let terms: Vec<_> = terms.iter().collect();
             let (total, what) =
@@ -57,6 +63,9 @@ fn batches() {
             signature: crypto.sign(&key, purpose, digest),
         }
     };
+    let (key, statement) = (trial::member_key(0), sign(0));
+    time("Ed25519: sign", || crypto.sign(&key, Purpose::Stream, Hash::ZERO));
+    time("Ed25519: check alone", || Crypto::new(Hash::ZERO).verify(&statement));
     for count in [8, 31, 62, 250] {
         let statements: Vec<_> = (0..count).map(sign).collect();
         time(&format!("Ed25519: check {count} together"), || crypto.verify_each(&statements));

@@ -8,13 +8,14 @@ use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use serde::{Deserialize, Serialize};
 
 use crate::bls::Scheme;
+use crate::meter::{Meter, Work};
 use crate::{Hash, PublicKey, SecretKey, Signature};
 
 /// The curve library makes a table for each of a batch's points, of which this gives 63. More
 /// outgrow the processor's cache, and one forgery spoils more of them.
 const BATCH_MAX: usize = 31;
 /// A minute or more of the heaviest burst of proposals, in half a megabyte.
-const REMEMBERED_MAX: usize = 3500;
+pub(crate) const REMEMBERED_MAX: usize = 3500;
 
 /// New purposes go at the end: the position is part of what is signed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,6 +48,7 @@ pub struct Crypto {
     fleet: Hash,
     memory: Arc<Mutex<Memory>>,
     pub(crate) scheme: Scheme,
+    pub(crate) meter: Meter,
 }
 
 #[derive(Debug, Default)]
@@ -58,7 +60,12 @@ struct Memory {
 
 impl Crypto {
     pub fn new(fleet: Hash) -> Crypto {
-        Crypto { fleet, memory: Arc::default(), scheme: Scheme::Bls(Arc::default()) }
+        Crypto {
+            fleet,
+            memory: Arc::default(),
+            scheme: Scheme::Bls(Arc::default()),
+            meter: Meter::default(),
+        }
     }
 
     /// For a fleet simulated in one process, and never for a real one: its sums can be forged, and
@@ -68,15 +75,32 @@ impl Crypto {
         Crypto { scheme: Scheme::StandIn, ..Crypto::new(fleet) }
     }
 
+    /// The same, with a new meter that counts what it and its clones do.
+    pub fn metered(&self) -> Crypto {
+        Crypto { meter: Meter::running(), ..self.clone() }
+    }
+
+    /// What its meter has counted since the last call.
+    pub fn take_work(&self) -> Work {
+        self.meter.take()
+    }
+
     pub fn fleet(&self) -> Hash {
         self.fleet
     }
 
     pub fn sign(&self, key: &SecretKey, purpose: Purpose, digest: Hash) -> Signature {
+        self.meter.count(|work| work.ed25519_signings += 1);
         Signature(key.ed25519.sign(&self.message(purpose, digest)).into())
     }
 
     pub fn verify(&self, statement: &Statement) -> bool {
+        let holds = self.verify_or_recall(statement);
+        self.meter.verified_alone(statement, holds);
+        holds
+    }
+
+    fn verify_or_recall(&self, statement: &Statement) -> bool {
         if self.memory().verified.iter().any(|half| half.contains(statement)) {
             return true;
         }
@@ -93,14 +117,19 @@ impl Crypto {
 
     /// One verdict for each statement, for less than `verify` when all of them hold.
     pub fn verify_each(&self, statements: &[Statement]) -> Vec<bool> {
-        if self.is_simulated() || statements.len() < 2 {
+        if statements.len() < 2 {
             return statements.iter().map(|statement| self.verify(statement)).collect();
         }
         let mut verdicts = Vec::with_capacity(statements.len());
         let batches = statements.len().div_ceil(BATCH_MAX);
         for batch in statements.chunks(statements.len().div_ceil(batches)) {
-            let all_hold = self.verify_together(batch);
-            verdicts.extend(batch.iter().map(|it| all_hold || self.verify_afresh(it)));
+            if self.is_simulated() {
+                verdicts.extend(batch.iter().map(|it| self.verify_or_recall(it)));
+            } else {
+                let all_hold = self.verify_together(batch);
+                verdicts.extend(batch.iter().map(|it| all_hold || self.verify_afresh(it)));
+            }
+            self.meter.verified_together(&verdicts[verdicts.len() - batch.len()..]);
         }
         verdicts
     }

@@ -135,11 +135,9 @@ impl Crypto {
         height: Height,
         content: Hash,
     ) -> CheckedSum {
-        let signature = self.scheme.sign(
-            key,
-            self.bases(purpose, height),
-            self.sum_message(purpose, height, content),
-        );
+        let bases = self.bases(purpose, height);
+        self.meter.sum_signed(bases.is_some());
+        let signature = self.scheme.sign(key, bases, self.sum_message(purpose, height, content));
         let parts = vec![(content, MemberSet::from_iter([me]))];
         CheckedSum(Sum { purpose, height, parts, signature })
     }
@@ -156,6 +154,7 @@ impl Crypto {
         if !contents.is_within_limits() || (bases.is_some() && contents.lists_any_twice()) {
             return None;
         }
+        self.meter.sums_added(sums.len());
         let signature = self.scheme.add(sums.iter().map(|sum| &sum.signature))?;
         let mut signed = Vec::with_capacity(contents.0.len());
         for (&content, layers) in &contents.0 {
@@ -164,6 +163,7 @@ impl Crypto {
                 layers.iter().flat_map(MemberSet::iter).map(key_of).collect::<Option<_>>()?;
             signed.push((self.sum_message(purpose, height, content), keys));
         }
+        self.meter.sum_checked(bases.is_some(), &signed);
         let total = Sum { purpose, height, parts: contents.into_parts(), signature };
         let holds = codec::encoded_len(&total) <= Sum::BYTES_MAX
             && self.scheme.holds(&signature, bases, &signed);
@@ -178,6 +178,7 @@ impl Crypto {
     pub fn add_sums(&self, sums: &[&CheckedSum]) -> CheckedSum {
         let sums: Vec<&Sum> = sums.iter().map(|sum| &sum.0).collect();
         let (purpose, height) = common_subject(&sums).expect("sums of one purpose and height");
+        self.meter.sums_added(sums.len());
         // Only a damaged disk gives a term that can't be read. Then so does the total.
         let signature = self.scheme.add(sums.iter().map(|sum| &sum.signature));
         let signature = signature.unwrap_or(SumSignature([0; 48]));

@@ -36,6 +36,10 @@ impl Program {
         Ok(Self(path.canonicalize()?))
     }
 
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
     pub fn command(&self) -> Command {
         Command::new(&self.0)
     }

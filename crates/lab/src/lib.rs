@@ -12,6 +12,7 @@
 pub mod check;
 pub mod fault;
 pub mod fleet;
+pub mod gateway;
 mod lag;
 mod meter;
 pub mod net;

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
 use tidewatch::folder::Folder;
 use tidewatch_lab::fleet::{Fleet, Program};
+use tidewatch_lab::gateway::Gateway;
 use tidewatch_lab::net::namespace::{self, Network, ParentPipe};
 use tidewatch_lab::net::{Profile, emulate_alone};
 use tidewatch_lab::next_release;
@@ -127,6 +128,8 @@ struct Setup {
     /// Instead of the scenario's profile.
     #[arg(long)]
     link: Option<Profile>,
+    #[command(flatten)]
+    gateway: Gateway,
     /// Give the fleet a register, and sign every decision with a passkey.
     // Off, since the published figures are without one. Turn it on to include people's signatures:
     // at 480 real processes, in one run each, the p99 went from 3.95 to 4.14 s. See
@@ -292,7 +295,8 @@ impl Setup {
         let has_past = plan.as_ref().is_ok_and(|plan| plan.past.is_some());
         ensure!(!(scenario.register && has_past), "a past can be written only with no register");
         eprintln!("{} Seed {seed}.", scenario.about.trim());
-        plan.with_context(|| format!("in {}", self.scenario.display()))
+        let plan = plan.with_context(|| format!("in {}", self.scenario.display()))?;
+        Ok(Plan { gateway: self.gateway, ..plan })
     }
 
     fn name(&self) -> String {
@@ -309,6 +313,7 @@ impl Setup {
         Record {
             scenario: self.name(),
             link: scenario.link,
+            gateway: self.gateway,
             seed: plan.seed,
             register: scenario.register,
             names: fleet.nodes.iter().map(|node| node.name.clone()).collect(),

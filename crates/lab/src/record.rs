@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Seconds;
 use crate::fault::Fault;
+use crate::gateway::Gateway;
 use crate::lag::Lag;
 use crate::meter::Meter;
 use crate::net::{EmulatorTally, Profile};
@@ -29,6 +30,8 @@ const LEFTOVER_LAG_MAX: Seconds = 10.0;
 pub struct Record {
     pub scenario: String,
     pub link: Profile,
+    #[serde(default)]
+    pub gateway: Gateway,
     pub seed: u64,
     /// People sign every decision.
     #[serde(default)]
@@ -189,6 +192,9 @@ pub struct Status {
     #[serde(default)]
     pub observed_digest: String,
     pub peers: u32,
+    /// In its last whole round.
+    #[serde(default)]
+    pub bodies: u32,
     /// Its own proposals.
     #[serde(default)]
     pub pending: usize,

@@ -20,9 +20,9 @@ fn lab(scenario: &str, nodes: usize, out: &Path) -> Command {
 }
 
 /// Gives what the lab said, and its report. A run that breaks a promise keeps its folder.
-fn keeps_every_promise(scenario: &str, nodes: usize) -> (String, Value) {
+fn keeps_every_promise(scenario: &str, nodes: usize, options: &[&str]) -> (String, Value) {
     let out = TempDir::with_prefix_in(scenario, env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
-    let run = lab(scenario, nodes, &out).output().unwrap();
+    let run = lab(scenario, nodes, &out).args(options).output().unwrap();
     let said = String::from_utf8_lossy(&[run.stderr, run.stdout].concat()).into_owned();
     assert!(matches!(run.status.code(), Some(0 | INVALID)), "{said}");
     let report = serde_json::from_slice(&fs::read(out.join("report.json")).unwrap()).unwrap();
@@ -33,7 +33,7 @@ fn keeps_every_promise(scenario: &str, nodes: usize) -> (String, Value) {
 #[test]
 fn every_promise_holds_through_a_cut_crashes_and_bad_disks() {
     let cores = thread::available_parallelism().map_or(2, usize::from);
-    let (said, report) = keeps_every_promise("smoke", cores.clamp(7, 31));
+    let (said, report) = keeps_every_promise("smoke", cores.clamp(7, 31), &[]);
     let examined = |promise: &str| {
         let mut verdicts = report["verdicts"].as_array().unwrap().iter();
         verdicts.find(|verdict| verdict["promise"] == promise).unwrap()["examined"]
@@ -47,8 +47,15 @@ fn every_promise_holds_through_a_cut_crashes_and_bad_disks() {
 
 #[test]
 fn an_aged_fleet_comes_together_again_and_judges_its_backlog_once() {
-    let (said, _) = keeps_every_promise("smoke-aged", 10);
+    let (said, _) = keeps_every_promise("smoke-aged", 10, &[]);
     assert!(said.contains("after the heal, backlog ordered"), "{said}");
+}
+
+#[test]
+fn slow_flushes_delay_every_save_and_break_nothing() {
+    let (said, report) =
+        keeps_every_promise("steady", 4, &["--seconds=5", "--flush-ms=200", "--link=leo"]);
+    assert!(report["whole_run"]["update_save"]["p50"].as_f64().unwrap() >= 0.2, "{said}");
 }
 
 #[test]

@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use crate::Traffic;
+use serde::de::value::Error;
+use serde::de::{Deserialize, Deserializer, Error as _, Visitor};
+use tidewatch_node::wire::Message;
+
+use crate::{Spent, Traffic};
 
 type Counts = (Traffic, Traffic);
 
@@ -22,10 +26,10 @@ pub fn rates<'a>(
     seconds: f64,
 ) -> String {
     let rate = |unit: f64, counter: fn(&Counts) -> u64| {
-        let counts = hosts.clone().map(|(from, to)| counter(to) - counter(from));
-        let mean = counts.clone().sum::<u64>() as f64 / counts.clone().count() as f64;
-        let most = counts.max().unwrap_or(0) as f64;
-        format!("{:.0}/{:.0}", mean * unit / seconds, most * unit / seconds)
+        mean_and_busiest(
+            hosts.clone().map(|(from, to)| (counter(to) - counter(from)) as f64 * unit / seconds),
+            0,
+        )
     };
     format!(
         "mean/busiest: kbit/s offered up {}, down {}; packets/s up {}; overflows/s {}",
@@ -34,4 +38,62 @@ pub fn rates<'a>(
         rate(1.0, |(up, _)| up.packets),
         rate(1.0, |(up, down)| up.overflows + down.overflows)
     )
+}
+
+/// From what each host had spent at the start and the end of a span of `seconds`.
+pub fn processor_time<'a>(
+    hosts: impl Iterator<Item = (&'a Spent, &'a Spent)> + Clone,
+    seconds: f64,
+) -> String {
+    let rate = |counter: &dyn Fn(&Spent) -> f64| {
+        mean_and_busiest(hosts.clone().map(|(from, to)| (counter(to) - counter(from)) / seconds), 1)
+    };
+    let ms = |time: fn(&Spent) -> Duration| rate(&|it| time(it).as_secs_f64() * 1e3);
+    format!(
+        "mean/busiest ms of processor a second: {}; BLS {} in {} checks, Ed25519 {}, turns and packets {}, observed state {}",
+        ms(Spent::total),
+        ms(|it| it.bls),
+        rate(&|it| it.bls_checks as f64),
+        ms(|it| it.ed25519),
+        ms(|it| it.packets),
+        ms(|it| it.observed)
+    )
+}
+
+fn mean_and_busiest(rates: impl Iterator<Item = f64> + Clone, decimals: usize) -> String {
+    let mean = rates.clone().sum::<f64>() / rates.clone().count() as f64;
+    format!("{mean:.decimals$}/{:.decimals$}", rates.fold(0.0, f64::max))
+}
+
+/// The variant of [`Message`] that begins with this byte.
+pub fn kind_of_message(first_byte: u8) -> &'static str {
+    let mut variants: &[&str] = &[];
+    let _ = Message::deserialize(Variants(&mut variants));
+    variants.get(usize::from(first_byte)).unwrap_or(&"no message")
+}
+
+/// Decodes nothing, and keeps the names that an enum offers.
+struct Variants<'a>(&'a mut &'static [&'static str]);
+
+impl<'de> Deserializer<'de> for Variants<'_> {
+    type Error = Error;
+
+    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {
+        Err(Error::custom("there are no bytes"))
+    }
+
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        _: &str,
+        variants: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        *self.0 = variants;
+        self.deserialize_any(visitor)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 u8 u16 u32 u64 f32 f64 char str string bytes byte_buf option unit
+        unit_struct newtype_struct seq tuple tuple_struct map struct identifier ignored_any
+    }
 }

@@ -35,6 +35,8 @@ pub struct Layout {
     pub tuning: Tuning,
     /// On average.
     pub flush_time: Duration,
+    /// Each host's share of a server's core. With none, computing takes no time.
+    pub cores: Option<f64>,
     /// Longer than the real one, it makes nodes a little slower and days much quicker to simulate.
     pub tick: Duration,
     /// How often the audit asks each node what a client might.
@@ -56,6 +58,7 @@ impl Layout {
             profile,
             tuning: Tuning::default(),
             flush_time: Duration::from_millis(10),
+            cores: None,
             tick: TICK,
             sample_every: SAMPLE_EVERY,
             parallel: false,
@@ -149,6 +152,7 @@ impl Fleet {
             self.layout.tick,
             self.rng.random(),
         ));
+        self.hosts[index].processor.share = self.layout.cores;
         index
     }
 

@@ -21,12 +21,14 @@ mod isolations;
 mod network;
 mod people;
 mod plants;
+mod processor;
 mod readers;
 mod rules;
 mod stewards;
 mod tally;
 mod timekeeping;
 mod trial;
+mod troubles;
 
 pub use audit::{Acknowledged, Audit, Violation};
 pub use connection::PAYLOAD_BYTES_MAX;
@@ -38,12 +40,14 @@ pub use host::Host;
 pub use isolations::Isolations;
 pub use network::Profile;
 pub use plants::{Plants, Probe};
+pub use processor::{Processor, Spent};
 pub use readers::Readers;
 pub use stewards::Stewards;
 pub use tidewatch_mesh::PACKET_OVERHEAD_BYTES;
 pub use tidewatch_weather::{Traffic, Weather};
 pub use tidewatch_workload::Mix;
 pub use trial::Trial;
+pub use troubles::{Trouble, Troubles};
 
 /// Reconnected, a node reaches the final order within this long.
 pub const PROMISED: std::time::Duration = std::time::Duration::from_secs(120);

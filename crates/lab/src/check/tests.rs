@@ -46,7 +46,7 @@ fn sample<T>(node: usize, at: Seconds, answer: T) -> Sample<T> {
 fn status(state: State, position: u64) -> Status {
     let order_hash = format!("hash{position}");
     let (observed_digest, behind) = ("digest".into(), Default::default());
-    Status { state, position, order_hash, observed_digest, peers: 3, pending: 0, behind }
+    Status { state, position, order_hash, observed_digest, peers: 3, bodies: 1, pending: 0, behind }
 }
 
 fn batch(node: usize, at: Seconds, updates: &[(u32, Update)]) -> Batch {

@@ -22,6 +22,8 @@ pub struct Cost {
     pub packets_out_per_s: MeanAndBusiest,
     pub packets_in_per_s: MeanAndBusiest,
     pub connections: MeanAndBusiest,
+    /// In a round: the mean and the most of all that nodes reported.
+    pub bodies: MeanAndBusiest,
     pub cores: MeanAndBusiest,
     pub memory_mb: MeanAndBusiest,
     pub disk_mb: MeanAndBusiest,
@@ -102,6 +104,7 @@ impl Cost {
         let peers = statuses
             .values()
             .map(|all| MeanAndBusiest::of(all.iter().map(|s| s.peers.into())).mean);
+        let bodies = Vec::from_iter(statuses.values().flatten().map(|it| f64::from(it.bodies)));
         let last = statuses.values().filter_map(|all| all.last());
         let packets_in_per_s = rate(|usage| usage.traffic.packets_in as f64);
         let packets_per_s = (packets_in_per_s.mean * steps.len() as f64).max(1.0);
@@ -112,6 +115,7 @@ impl Cost {
             packets_out_per_s: rate(|usage| usage.traffic.packets_out as f64),
             packets_in_per_s,
             connections: MeanAndBusiest::of(peers),
+            bodies: MeanAndBusiest::of(bodies.into_iter()),
             cores: rate(|usage| usage.cpu),
             memory_mb: peak(|usage| usage.resident_bytes),
             disk_mb: peak(|usage| usage.stored_bytes),

@@ -15,6 +15,7 @@ use serde::Serialize;
 
 use crate::Seconds;
 use crate::check::{self, Verdict};
+use crate::gateway::Gateway;
 use crate::lag::Lag;
 use crate::net::{EmulatorTally, LATE, Profile};
 use crate::record::{Fate, Record};
@@ -34,6 +35,7 @@ pub struct Report {
     scenario: String,
     nodes: usize,
     link: Profile,
+    gateway: Gateway,
     seed: u64,
     /// Why the figures cannot be trusted, if they cannot.
     pub invalid: Vec<String>,
@@ -97,6 +99,7 @@ impl Report {
             scenario: record.scenario.clone(),
             nodes: record.names.len(),
             link: record.link,
+            gateway: record.gateway,
             seed: record.seed,
             invalid: invalid(record),
             verdicts: check::verdicts(&timeline),

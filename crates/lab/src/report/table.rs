@@ -23,11 +23,12 @@ const WAITS: [Column; 9] = [
     ("rejoin", |f| seconds(f.rejoin.worst)),
 ];
 
-const COSTS: [Column; 9] = [
+const COSTS: [Column; 10] = [
     ("kbit out", |f| among(f.cost.kbit_out, 0)),
     ("kbit in", |f| among(f.cost.kbit_in, 0)),
     ("pkt out", |f| among(f.cost.packets_out_per_s, 0)),
     ("peers", |f| among(f.cost.connections, 0)),
+    ("bodies", |f| among(f.cost.bodies, 0)),
     ("cores", |f| among(f.cost.cores, 3)),
     ("MB", |f| among(f.cost.memory_mb, 0)),
     ("disk MB", |f| among(f.cost.disk_mb, 0)),
@@ -103,10 +104,11 @@ impl Display for Report {
         }
         writeln!(
             f,
-            "{}: {} nodes, {:?}, seed {}; live in {} s, settled in {} s, p99 to save {:.0} ms",
+            "{}: {} nodes, {:?}{}, seed {}; live in {} s, settled in {} s, p99 to save {:.0} ms",
             self.scenario,
             self.nodes,
             self.link,
+            self.gateway,
             self.seed,
             seconds(self.founding_s),
             seconds(self.settling_s),

@@ -15,6 +15,7 @@ use super::stewards::Stewards;
 use crate::Seconds;
 use crate::fault::{Action, Fault};
 use crate::fleet::{Fleet, Program};
+use crate::gateway::{Gateway, Quota};
 use crate::meter::{Meter, Usage};
 use crate::net::{Direction, Emulator, Firewall};
 use crate::record::Machine;
@@ -36,6 +37,8 @@ struct Member {
     dir: PathBuf,
     log: PathBuf,
     process: Option<Child>,
+    gateway: Gateway,
+    quota: Option<Quota>,
     paused: bool,
     destroyed: bool,
     lie: Option<String>,
@@ -59,6 +62,10 @@ impl Testbed {
         let (stations, addressing) = fleet.stations(&plan.links, machine);
         ensure!(stations.iter().any(|s| s.here), "the fleet has no node at this machine's address");
         fs::create_dir_all(logs)?;
+        plan.gateway.check()?;
+        if plan.gateway.cores.is_some() {
+            Quota::sweep()?;
+        }
         let mut members = BTreeMap::new();
         for (index, node) in fleet.nodes.iter().enumerate().filter(|(n, _)| stations[*n].here) {
             let skews =
@@ -73,6 +80,8 @@ impl Testbed {
                 dir: node.dir.clone(),
                 log: logs.join(format!("{}.log", node.name)),
                 process: None,
+                gateway: plan.gateway,
+                quota: None,
                 paused: false,
                 destroyed: false,
                 lie: None,
@@ -237,16 +246,16 @@ impl Member {
         if self.process.is_some() || self.destroyed {
             return Ok(());
         }
-        let mut command = program.command();
+        let mut command = self.gateway.command(program.path());
         let awaits_cue = self.cast_as.is_some() && !self.is_upgraded;
         match self.lie.as_ref().or(self.cast_as.as_ref().filter(|_| awaits_cue)) {
             None if self.is_upgraded => {
-                command = Command::new(env::current_exe()?);
+                command = self.gateway.command(&env::current_exe()?);
                 command.args(["next-release", "run"])
             }
             None => command.arg("run"),
             Some(manner) => {
-                command = Command::new(env::current_exe()?);
+                command = self.gateway.command(&env::current_exe()?);
                 command.args(["liar", "--as", manner]).args(awaits_cue.then_some("--on-cue"))
             }
         };
@@ -262,7 +271,8 @@ impl Member {
             .stdout(log.try_clone()?)
             .stderr(log);
         // A group of its own keeps the terminal's Ctrl-C from it.
-        self.process = Some(command.process_group(0).spawn()?);
+        let process = self.process.insert(command.process_group(0).spawn()?);
+        self.quota = self.gateway.cores.map(|it| Quota::impose(it, process.id())).transpose()?;
         Ok(())
     }
 

@@ -15,6 +15,7 @@ use tidewatch_workload::Mix;
 
 use crate::Seconds;
 use crate::fault::{Action, Fault};
+use crate::gateway::Gateway;
 use crate::net::{Direction, Link, Profile, Weather};
 use crate::past::{Absence, Past};
 use crate::traffic::Kbit;
@@ -171,6 +172,7 @@ pub struct Plan {
     pub seed: u64,
     /// One for each node.
     pub links: Vec<Link>,
+    pub gateway: Gateway,
     pub followers: Vec<usize>,
     pub past: Option<Past>,
     pub phases: Vec<Phase>,
@@ -242,6 +244,7 @@ impl Scenario {
         Ok(Plan {
             seed,
             links,
+            gateway: Gateway::default(),
             followers,
             past,
             phases,

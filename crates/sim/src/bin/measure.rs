@@ -1,14 +1,18 @@
-//! Simulated time to final and traffic for one large fleet: whole, faded, cut and healed.
-//!
-//! Computing takes no virtual time, so the figures leave out the CPU.
+//! Simulated time to final, traffic and processor time for one large fleet, phase by phase: whole,
+//! and then as asked, faded, cut, rushed and under overlapping faults.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use tidewatch_node::{Capacity, State, Tuning};
-use tidewatch_sim::figures::{rates, spread};
-use tidewatch_sim::{Crews, Fade, Fleet, Layout, PROMISED, Profile, Traffic, Violation, Weather};
+use tidewatch_sim::figures::{kind_of_message, processor_time, rates, spread};
+use tidewatch_sim::{
+    Acknowledged, Crews, Fade, Fleet, Layout, PROMISED, Plants, Profile, Spent, Traffic, Trouble,
+    Troubles, Violation, Weather,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,6 +24,9 @@ struct Options {
     nodes: usize,
     #[arg(long, value_enum, default_value = "geo")]
     profile: Links,
+    /// Each node's share of a server's core. With 0, computing takes no time.
+    #[arg(long, default_value_t = 0.06)]
+    cores: f64,
     /// The length of each phase.
     #[arg(long, default_value_t = 40)]
     seconds: u64,
@@ -32,6 +39,15 @@ struct Options {
     /// Each of those cut off proposes this many lockouts, two a second, early in the cut.
     #[arg(long, default_value_t = 0)]
     backlog: u64,
+    /// A phase of so many decisions a second, and half a phase after it.
+    #[arg(long, default_value_t = 0)]
+    rush: u32,
+    /// Seconds of fades, crashes, pauses and cuts that overlap, drawn from the seed.
+    #[arg(long, default_value_t = 0)]
+    overlap: u64,
+    /// Telemetry from the whole fleet. The lab's full load is 5,000, which is far slower to simulate.
+    #[arg(long, default_value_t = 0.0)]
+    updates_per_second: f64,
     /// Scales every link. A third of the nodes on a third of the rate behave much like the whole.
     #[arg(long, default_value_t = 100)]
     rate_percent: u64,
@@ -44,17 +60,13 @@ struct Options {
     register: bool,
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    /// Prints how far the two sides have got, every second of the cut and the rejoining.
+    /// Prints how far the nodes have got, every second.
     // Off, since it buries the result. Give it to see where a run stalls. It has no gain to
     // measure. See journal/design/mending-the-torn-round.md.
     #[arg(long)]
     watch: bool,
     #[arg(long)]
     degree: Option<usize>,
-    #[arg(long)]
-    bid_lateness: Option<f32>,
-    #[arg(long)]
-    carriers: Option<usize>,
     #[command(flatten)]
     fade: Fade,
 }
@@ -68,22 +80,6 @@ enum Links {
 }
 
 impl Options {
-    fn watch(&self, fleet: &Fleet, island: &BTreeSet<usize>) {
-        let side = |is_island: bool| {
-            let hosts = fleet.hosts.iter().filter(|host| island.contains(&host.index) == is_island);
-            let mut statuses: Vec<_> = hosts.filter_map(|host| host.status(fleet.now())).collect();
-            statuses.sort_by_key(|status| status.round);
-            let rounds = [0, 10, 50, 100]
-                .map(|percent| statuses[(statuses.len() - 1) * percent / 100].round);
-            let live = statuses.iter().filter(|status| status.state == State::Live).count();
-            let peers = statuses.iter().map(|status| status.peers).sum::<usize>() / statuses.len();
-            format!("rounds {rounds:?}, {live} live, {peers} peers")
-        };
-        if self.watch {
-            println!("{:5.1?}  mainland: {}; island: {}", fleet.now(), side(false), side(true));
-        }
-    }
-
     fn layout(&self) -> Layout {
         let mut profile = match self.profile {
             Links::Lan => Profile::LAN,
@@ -97,8 +93,6 @@ impl Options {
         }
         let mut tuning = Tuning::default();
         tuning.mesh.degree = self.degree.unwrap_or(tuning.mesh.degree);
-        tuning.bid_lateness = self.bid_lateness.unwrap_or(tuning.bid_lateness);
-        tuning.carriers = self.carriers.unwrap_or(tuning.carriers);
         Layout {
             tuning,
             parallel: true,
@@ -109,140 +103,214 @@ impl Options {
     }
 }
 
-/// The counters at one boundary between phases.
-struct Mark {
-    at: Duration,
-    round: u64,
-    bodies: usize,
-    traffic: Vec<(Traffic, Traffic)>,
-    bytes_by_kind: BTreeMap<u8, u64>,
+struct Run {
+    fleet: Fleet,
+    crews: Crews,
+    plants: Option<Plants>,
+    troubles: Troubles,
+    watches: bool,
+    /// Each second since the last mark, the most bodies that any node had in its last whole round.
+    bodies: Vec<usize>,
+    marks: Vec<Mark>,
 }
 
-impl Mark {
-    fn of(fleet: &Fleet) -> Mark {
-        let statuses = fleet.hosts.iter().filter_map(|host| host.status(fleet.now()));
-        let mut bytes_by_kind = BTreeMap::new();
-        for (&kind, bytes) in fleet.hosts.iter().flat_map(|host| host.bytes_by_kind()) {
-            *bytes_by_kind.entry(kind).or_default() += bytes;
-        }
-        Mark {
-            at: fleet.now(),
-            bodies: statuses.clone().map(|status| status.bodies).max().unwrap_or(0),
-            round: statuses.map(|status| status.round).max().unwrap_or(0),
-            traffic: fleet.hosts.iter().map(|host| host.traffic()).collect(),
-            bytes_by_kind,
-        }
-    }
+/// The counters at the end of a phase.
+struct Mark {
+    phase: &'static str,
+    at: Duration,
+    round: u64,
+    bodies: Vec<usize>,
+    traffic: Vec<(Traffic, Traffic)>,
+    spent: Vec<Spent>,
+    /// Messages and their bytes.
+    sent_by_kind: BTreeMap<u8, (u64, u64)>,
 }
 
 fn main() -> Result<(), Violation> {
     let (options, began) = (Options::parse(), Instant::now());
-    let phase = Duration::from_secs(options.seconds);
-    let mut fleet = Fleet::started(options.layout(), options.seed);
-    let mut crews = Crews::new(options.decisions_per_minute, options.nodes * 2, options.seed);
+    let Options { nodes, seconds, seed, .. } = options;
+    let mut fleet = Fleet::started(options.layout(), seed);
     println!("all were live and voting {:.1?} after founding", fleet.settle(PROMISED)?);
-    crews.work(&mut fleet, Duration::from_secs(options.warm_up))?;
-
-    // Spread evenly, so that the island has its share of vessels.
-    let island: BTreeSet<usize> =
-        (0..options.cut).map(|it| it * options.nodes / options.cut).collect();
-    let mut marks = vec![Mark::of(&fleet)];
-    crews.work(&mut fleet, phase)?;
-    marks.push(Mark::of(&fleet));
-    let (mut names, mut faded) = (vec!["whole"], BTreeSet::new());
+    // Founding is not what is measured, and is over sooner with free computing.
+    let share = (options.cores > 0.0).then_some(options.cores);
+    fleet.hosts.iter_mut().for_each(|host| host.processor.share = share);
+    let mut plants = Plants::new(nodes, seed);
+    plants.updates_per_second = options.updates_per_second;
+    let mut run = Run {
+        fleet,
+        crews: Crews::new(options.decisions_per_minute, nodes * 2, seed),
+        plants: (options.updates_per_second > 0.0).then_some(plants),
+        troubles: Troubles::new(seed),
+        watches: options.watch,
+        bodies: Vec::new(),
+        marks: Vec::new(),
+    };
+    run.phase("warm-up", options.warm_up)?;
+    run.phase("whole", seconds)?;
+    let mut faded = BTreeSet::new();
     if options.fade.is_asked_for() {
-        faded = options.fade.begin(&mut fleet, options.seed);
-        crews.work(&mut fleet, Duration::from_secs(options.fade.seconds))?;
-        marks.push(Mark::of(&fleet));
-        fleet.fade(0..options.nodes, Weather::CLEAR);
-        crews.work(&mut fleet, Duration::from_secs(options.fade.seconds / 2))?;
-        marks.push(Mark::of(&fleet));
-        names.extend(["faded", "cleared"]);
+        faded = options.fade.begin(&mut run.fleet, seed);
+        run.phase("faded", options.fade.seconds)?;
+        run.fleet.fade(0..nodes, Weather::CLEAR);
+        run.phase("cleared", options.fade.seconds / 2)?;
     }
-    if !island.is_empty() {
-        names.extend(["cut", "rejoining"]);
-        fleet.cut(&island);
-        for second in 0..options.seconds {
-            for number in (second * 2..options.backlog).take(2) {
-                island
-                    .iter()
-                    .for_each(|&host| drop(fleet.lock_out(host, &format!("B{host}x{number}"))));
-            }
-            crews.work(&mut fleet, Duration::from_secs(1))?;
-            options.watch(&fleet, &island);
+    if options.cut > 0 {
+        run.cut(&options)?;
+    }
+    if options.rush > 0 {
+        let turbines = nodes * 2 + options.rush as usize * 20;
+        let usual =
+            std::mem::replace(&mut run.crews, Crews::new(options.rush * 60, turbines, !seed));
+        run.phase("rush", seconds)?;
+        run.crews = usual;
+        run.phase("after the rush", seconds / 2)?;
+    }
+    if options.overlap > 0 {
+        for second in 0..=options.overlap {
+            run.troubles.overlap(&mut run.fleet, nodes, second, options.overlap);
+            run.work(1)?;
         }
-        marks.push(Mark::of(&fleet));
-        fleet.heal();
-        rejoin(&mut fleet, &mut crews, &island, &options)?;
-        marks.push(Mark::of(&fleet));
+        run.phase("overlapping", 0)?;
+        run.phase("after the faults", seconds / 2)?;
     }
     // The last proposals become final in a fleet that is still busy.
-    crews.work(&mut fleet, Duration::from_secs(10))?;
+    run.work(10)?;
 
-    for (name, marks) in names.into_iter().zip(marks.windows(2)) {
-        // What the island proposed just before the cut must wait for the heal.
-        let counted = |host: usize| !island.contains(&host);
-        report(name, &fleet, &marks[0], &marks[1], counted);
-        if name == "faded" {
-            let counted = |host: usize| counted(host) && faded.contains(&host);
-            report("those on faded links", &fleet, &marks[0], &marks[1], counted);
+    for marks in run.marks.windows(2) {
+        run.report(marks[1].phase, &marks[0], &marks[1], |_| true);
+        report_by_kind(&marks[0], &marks[1]);
+        if marks[1].phase == "faded" {
+            run.report("those on faded links", &marks[0], &marks[1], |it| faded.contains(&it));
         }
     }
-    println!("simulated {:.0?} in {:.0?}", fleet.now(), began.elapsed());
-    Ok(())
-}
-
-fn rejoin(
-    fleet: &mut Fleet,
-    crews: &mut Crews,
-    island: &BTreeSet<usize>,
-    options: &Options,
-) -> Result<(), Violation> {
-    let (healed_at, position) = (fleet.now(), fleet.audit().position());
-    let (mut behind, mut back_after) = (island.clone(), Vec::new());
-    for _ in 0..options.seconds {
-        crews.work(fleet, Duration::from_secs(1))?;
-        options.watch(fleet, island);
-        let is_back = |&host: &usize| {
-            let status = fleet.hosts[host].status(fleet.now());
-            status.is_some_and(|status| status.state == State::Live && status.position >= position)
-        };
-        back_after.extend(behind.extract_if(.., is_back).map(|_| fleet.now() - healed_at));
+    if options.cut > 0 || options.overlap > 0 {
+        let Troubles { returns, returned_at, .. } = &run.troubles;
+        let returns = spread(returns.iter().map(|it| it.0));
+        println!("those who came back were live in {returns}; {} were not", returned_at.len());
     }
-    println!("the island was live again in {}; {} were not", spread(back_after), behind.len());
+    println!("simulated {:.0?} in {:.0?}", run.fleet.now(), began.elapsed());
     Ok(())
 }
 
-fn report(name: &str, fleet: &Fleet, from: &Mark, to: &Mark, counted: impl Fn(usize) -> bool) {
-    let seconds = (to.at - from.at).as_secs_f64();
-    let proposals = fleet.audit().proposals();
-    let proposals: Vec<_> = proposals
-        .filter(|it| counted(it.host) && (from.at..to.at).contains(&it.proposed_at))
-        .collect();
-    let pending = proposals.iter().filter(|it| it.ordered_at.is_none()).count();
-    // One that is still pending counts for as long as it has waited.
-    let waits = proposals.iter().map(|it| it.ordered_at.unwrap_or(fleet.now()) - it.proposed_at);
-    println!(
-        "{name}: final in {} ({pending} still pending); a round takes {:.2} s, and the last had {} bodies",
-        spread(waits),
-        seconds / to.round.saturating_sub(from.round) as f64,
-        to.bodies
-    );
-    let mut slowest = proposals.clone();
-    slowest
-        .sort_by_key(|it| std::cmp::Reverse(it.ordered_at.unwrap_or(fleet.now()) - it.proposed_at));
-    let slowest =
-        slowest.iter().take(5).map(|it| format!("host {} at {:.0?}", it.host, it.proposed_at));
-    println!("  slowest: {}", slowest.collect::<Vec<_>>().join(", "));
-    let hosts = from.traffic.iter().zip(&to.traffic).enumerate();
-    let hosts = hosts.filter(|&(host, _)| counted(host)).map(|(_, counts)| counts);
-    println!("  {}", rates(hosts, seconds));
-    let by_kind = to.bytes_by_kind.iter().map(|(kind, bytes)| {
-        let bytes = bytes - from.bytes_by_kind.get(kind).unwrap_or(&0);
-        format!("{kind}: {:.1}", bytes as f64 * 0.008 / seconds / fleet.hosts.len() as f64)
+impl Run {
+    fn cut(
+        &mut self,
+        &Options { nodes, cut, seconds, backlog, .. }: &Options,
+    ) -> Result<(), Violation> {
+        // Spread evenly, so that the island has its share of vessels.
+        let island: BTreeSet<usize> = (0..cut).map(|it| it * nodes / cut).collect();
+        self.troubles.begin(&mut self.fleet, Trouble::Cut, &island);
+        for second in 0..seconds {
+            for number in (second * 2..backlog).take(2) {
+                for &host in &island {
+                    self.fleet.lock_out(host, &format!("B{host}x{number}"));
+                }
+            }
+            self.work(1)?;
+        }
+        self.phase("cut", 0)?;
+        self.troubles.end(&mut self.fleet, Trouble::Cut, &island);
+        self.phase("rejoining", seconds)
+    }
+
+    /// Ends the phase after so many more seconds.
+    fn phase(&mut self, phase: &'static str, seconds: u64) -> Result<(), Violation> {
+        self.work(seconds)?;
+        let (hosts, at) = (&self.fleet.hosts, self.fleet.now());
+        let mut sent_by_kind = BTreeMap::<_, (u64, u64)>::new();
+        for host in hosts {
+            for (kind, bytes) in host.bytes_by_kind() {
+                let sent = sent_by_kind.entry(*kind).or_default();
+                *sent = (sent.0 + host.messages_by_kind()[kind], sent.1 + bytes);
+            }
+        }
+        self.bodies.sort_unstable();
+        self.marks.push(Mark {
+            phase,
+            at,
+            round: hosts.iter().filter_map(|it| Some(it.status(at)?.round)).max().unwrap_or(0),
+            bodies: std::mem::take(&mut self.bodies),
+            traffic: hosts.iter().map(|host| host.traffic()).collect(),
+            spent: hosts.iter().map(|host| host.processor.spent).collect(),
+            sent_by_kind,
+        });
+        Ok(())
+    }
+
+    fn work(&mut self, seconds: u64) -> Result<(), Violation> {
+        for _ in 0..seconds {
+            let until = self.fleet.now() + SECOND;
+            while self.fleet.now() < until {
+                self.crews.work(&mut self.fleet, Duration::from_millis(1))?;
+                self.plants.iter_mut().for_each(|plants| plants.report(&mut self.fleet));
+            }
+            self.look();
+        }
+        Ok(())
+    }
+
+    fn look(&mut self) {
+        self.troubles.look(&self.fleet);
+        let now = self.fleet.now();
+        let hosts = self.fleet.hosts.iter().filter(|it| !self.troubles.away.contains(&it.index));
+        let mut statuses: Vec<_> = hosts.filter_map(|host| host.status(now)).collect();
+        let Some(bodies) = statuses.iter().map(|status| status.bodies).max() else { return };
+        self.bodies.push(bodies);
+        if self.watches {
+            statuses.sort_by_key(|status| status.round);
+            let rounds = [0, 10, 50, 100]
+                .map(|percent| statuses[(statuses.len() - 1) * percent / 100].round);
+            let live = statuses.iter().filter(|status| status.state == State::Live).count();
+            let peers = statuses.iter().map(|status| status.peers).sum::<usize>() / statuses.len();
+            println!(
+                "{now:5.0?} rounds {rounds:?}, {bodies} bodies, position {}, {live} of {} live, {peers} peers",
+                self.fleet.audit().position(),
+                statuses.len()
+            );
+        }
+    }
+
+    fn report(&self, name: &str, from: &Mark, to: &Mark, counted: impl Fn(usize) -> bool) {
+        let (seconds, now) = ((to.at - from.at).as_secs_f64(), self.fleet.now());
+        // As in the lab, a proposal does not count if its host was away while it waited.
+        let mut proposals = Vec::from_iter(self.fleet.audit().proposals().filter(|it| {
+            counted(it.host)
+                && (from.at..to.at).contains(&it.proposed_at)
+                && !self.troubles.was_absent(it.host, it.proposed_at..it.ordered_at.unwrap_or(now))
+        }));
+        // One that is still pending counts for as long as it has waited.
+        let wait = |it: &&Acknowledged| it.ordered_at.unwrap_or(now) - it.proposed_at;
+        println!(
+            "{name}: final in {} ({} still pending); a round takes {:.2} s, and has {} bodies, at most {}",
+            spread(proposals.iter().map(wait)),
+            proposals.iter().filter(|it| it.ordered_at.is_none()).count(),
+            seconds / to.round.saturating_sub(from.round) as f64,
+            to.bodies.get(to.bodies.len() / 2).unwrap_or(&0),
+            to.bodies.last().unwrap_or(&0),
+        );
+        proposals.sort_by_key(wait);
+        let slowest = proposals.iter().rev().take(5);
+        let slowest = slowest.map(|it| format!("host {} at {:.0?}", it.host, it.proposed_at));
+        println!("  slowest: {}", Vec::from_iter(slowest).join(", "));
+        let hosts = (0..to.traffic.len()).filter(|&host| counted(host));
+        let hosts =
+            hosts.filter(|&it| to.phase != "cut" || !self.troubles.was_absent(it, from.at..to.at));
+        println!(
+            "  {}",
+            rates(hosts.clone().map(|it| (&from.traffic[it], &to.traffic[it])), seconds)
+        );
+        println!("  {}", processor_time(hosts.map(|it| (&from.spent[it], &to.spent[it])), seconds));
+    }
+}
+
+fn report_by_kind(from: &Mark, to: &Mark) {
+    let node_seconds = (to.at - from.at).as_secs_f64() * to.traffic.len() as f64;
+    let by_kind = to.sent_by_kind.iter().filter_map(|(&kind, (messages, bytes))| {
+        let before = from.sent_by_kind.get(&kind).unwrap_or(&(0, 0));
+        let [messages, bytes] =
+            [messages - before.0, bytes - before.1].map(|it| it as f64 / node_seconds);
+        (messages > 0.0)
+            .then(|| format!("{} {:.1} ({messages:.1})", kind_of_message(kind), bytes * 0.008))
     });
-    println!(
-        "  mean kbit/s by variant of wire::Message: {}",
-        by_kind.collect::<Vec<_>>().join(", ")
-    );
+    println!("  mean kbit/s (messages/s) sent: {}", Vec::from_iter(by_kind).join(", "));
 }

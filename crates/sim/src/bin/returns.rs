@@ -7,14 +7,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use rand::seq::IteratorRandom;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 use tidewatch_ledger::Act;
 use tidewatch_node::{Input, State};
 use tidewatch_sim::figures::spread;
 use tidewatch_sim::{
-    Crews, Fade, Fleet, Layout, PROMISED, Plants, Profile, Stewards, Violation, Weather,
+    Crews, Fade, Fleet, Layout, PROMISED, Plants, Profile, Stewards, Trouble, Troubles, Violation,
+    Weather,
 };
 use tidewatch_weather::{Link, Modem};
 
@@ -22,10 +20,6 @@ use tidewatch_weather::{Link, Modem};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SECOND: Duration = Duration::from_secs(1);
-/// As in the lab's `overlapping`.
-const FADED_KBIT: [u64; 2] = [400, 1_500];
-const TROUBLE_EVERY_S: u64 = 15;
-const TROUBLE_LASTS_S: std::ops::Range<u64> = 1..50;
 
 /// Measures a simulated fleet. RAYON_NUM_THREADS limits the cores used, and changes no figure.
 #[derive(Parser)]
@@ -76,21 +70,9 @@ struct Run {
     plants: Plants,
     /// With the bytes that each has received in this second, by the variant of `wire::Message`.
     traced: BTreeMap<usize, Arc<Mutex<BTreeMap<u8, usize>>>>,
-    /// Those that are down, paused or cut off.
-    away: BTreeSet<usize>,
-    /// When each came back, until it is live.
-    returned_at: BTreeMap<usize, Duration>,
-    returns: Vec<(Duration, usize)>,
+    troubles: Troubles,
     /// For each second and each host that is not away, the age of the oldest entry that it lacks.
     lags: Vec<(Duration, usize)>,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Trouble {
-    Fade(Weather),
-    Crash,
-    Pause,
-    Cut,
 }
 
 fn main() -> Result<(), Violation> {
@@ -114,9 +96,7 @@ fn main() -> Result<(), Violation> {
         crews: Crews::new(200, nodes * 2, seed),
         plants: Plants::new(nodes, seed),
         traced: BTreeMap::new(),
-        away: BTreeSet::new(),
-        returned_at: BTreeMap::new(),
-        returns: Vec::new(),
+        troubles: Troubles::new(seed),
         lags: Vec::new(),
     };
     run.plants.updates_per_second = options.updates_per_second;
@@ -147,7 +127,10 @@ fn main() -> Result<(), Violation> {
         run.report("cleared", &thin);
     }
     if options.overlap > 0 {
-        run.overlap(options.overlap, nodes - thin.len(), seed)?;
+        for second in 0..=options.overlap {
+            run.troubles.overlap(&mut run.fleet, nodes - thin.len(), second, options.overlap);
+            run.work(1)?;
+        }
         run.work(40)?;
         run.report("overlapping", &thin);
     }
@@ -173,60 +156,12 @@ impl Run {
         }));
     }
 
-    fn overlap(&mut self, seconds: u64, hosts: usize, seed: u64) -> Result<(), Violation> {
-        let (mut rng, mut ends) = (ChaCha8Rng::seed_from_u64(!seed), Vec::new());
-        for second in 0..=seconds {
-            let fade = (Trouble::Fade(Weather::draw(FADED_KBIT, &mut rng)), 3);
-            let fault = [(Trouble::Crash, 8), (Trouble::Pause, 8), (Trouble::Cut, 4)];
-            let drawn = match second % TROUBLE_EVERY_S {
-                0 => Some(fade),
-                7 => fault.into_iter().choose(&mut rng),
-                _ => None,
-            };
-            if let Some((trouble, one_in)) = drawn {
-                let count = rng.random_range(1..=hosts / one_in);
-                let mut hit = BTreeSet::from_iter((0..hosts).choose_multiple(&mut rng, count));
-                hit.retain(|it| matches!(trouble, Trouble::Fade(_)) || !self.away.contains(it));
-                self.begin(trouble, &hit);
-                ends.push((seconds.min(second + rng.random_range(TROUBLE_LASTS_S)), trouble, hit));
-            }
-            for (_, trouble, hit) in ends.extract_if(.., |(at, ..)| *at == second) {
-                self.end(trouble, &hit);
-            }
-            self.work(1)?;
-        }
-        Ok(())
-    }
-
     fn begin(&mut self, trouble: Trouble, hit: &BTreeSet<usize>) {
-        match trouble {
-            Trouble::Fade(weather) => println!("  {} links fade: {weather}", hit.len()),
-            _ => println!("  {trouble:?} of {}", hit.len()),
-        }
-        match trouble {
-            Trouble::Fade(weather) => return self.fleet.fade(hit.iter().copied(), weather),
-            Trouble::Crash => hit.iter().for_each(|&it| self.fleet.hosts[it].crash()),
-            Trouble::Pause => hit.iter().for_each(|&it| self.fleet.hosts[it].pause(true)),
-            Trouble::Cut => self.fleet.cut(hit),
-        }
-        self.away.extend(hit);
-        self.returned_at.retain(|host, _| !hit.contains(host));
+        self.troubles.begin(&mut self.fleet, trouble, hit);
     }
 
     fn end(&mut self, trouble: Trouble, hit: &BTreeSet<usize>) {
-        println!("  it is over for {}", hit.len());
-        match trouble {
-            Trouble::Fade(_) => return self.fleet.fade(hit.iter().copied(), Weather::CLEAR),
-            Trouble::Crash => hit.iter().for_each(|&it| self.fleet.start(it)),
-            Trouble::Pause => hit.iter().for_each(|&it| self.fleet.hosts[it].pause(false)),
-            Trouble::Cut => {
-                self.fleet.heal();
-                let cut = |it: &usize| self.fleet.hosts[*it].node().is_some();
-                self.fleet.cut(&self.away.difference(hit).copied().filter(cut).collect());
-            }
-        }
-        self.away.retain(|host| !hit.contains(host));
-        self.returned_at.extend(hit.iter().map(|&host| (host, self.fleet.now())));
+        self.troubles.end(&mut self.fleet, trouble, hit);
     }
 
     fn work(&mut self, seconds: u64) -> Result<(), Violation> {
@@ -242,10 +177,12 @@ impl Run {
     }
 
     fn look(&mut self) {
+        self.troubles.look(&self.fleet);
         let (now, audit) = (self.fleet.now(), self.fleet.audit());
         let (mut live, mut fetching, mut following, mut lags) = (0, 0, 0, Vec::new());
         let mut latest = (0, 0, 0);
-        for host in self.fleet.hosts.iter().filter(|host| !self.away.contains(&host.index)) {
+        for host in self.fleet.hosts.iter().filter(|host| !self.troubles.away.contains(&host.index))
+        {
             let Some(status) = host.status(now) else { continue };
             let lag = now - audit.passed_at(status.position).unwrap_or(now);
             lags.push((lag, host.index));
@@ -253,10 +190,6 @@ impl Run {
             live += usize::from(status.state == State::Live);
             fetching += usize::from(status.fetching.is_some());
             following += usize::from(status.following);
-            if status.state == State::Live {
-                let since = self.returned_at.remove(&host.index);
-                self.returns.extend(since.map(|since| (now - since, host.index)));
-            }
             if let Some(received) = self.traced.get(&host.index) {
                 let mut received = std::mem::take(&mut *received.lock().unwrap());
                 received.values_mut().for_each(|bytes| *bytes /= 125);
@@ -301,8 +234,9 @@ impl Run {
         let times = |waits: &[(Duration, usize)]| spread(waits.iter().map(|&(wait, _)| wait));
         println!("{name}: behind the order {}; the worst {:.0?}", times(&lags), lags.iter().max());
         println!("{name}: on thin links {}", times(&of_thin));
-        let unreturned = Vec::from_iter(self.returned_at.keys().filter(|it| !thin.contains(it)));
-        let returns = std::mem::take(&mut self.returns);
+        let unreturned =
+            Vec::from_iter(self.troubles.returned_at.keys().filter(|it| !thin.contains(it)));
+        let returns = std::mem::take(&mut self.troubles.returns);
         let slowest = returns.iter().max();
         println!(
             "{name}: live again in {}; the slowest {slowest:.0?}; not yet {unreturned:?}",

@@ -79,12 +79,17 @@ impl Host {
             let running = self.process.as_ref().filter(|process| !process.paused);
             let tick_at = running.map_or(until, |process| process.tick_at);
             let flush_at = self.log.flush_at.filter(|_| running.is_some()).unwrap_or(until);
-            now = now.max(tick_at.min(flush_at));
+            let transmit_at = running.and_then(|process| process.transmit_at);
+            let wake_at = tick_at.min(flush_at).max(self.processor.voting_until());
+            now = now.max(transmit_at.unwrap_or(wake_at));
             if now >= until {
                 return self.come_down(until);
             }
             self.come_down(now);
-            self.wake(now, world);
+            match transmit_at {
+                Some(_) => self.transmit(now),
+                None => self.wake(now, world),
+            }
         }
     }
 
@@ -93,6 +98,7 @@ impl Host {
         if let Some(Process { node, endpoint, .. }) = &mut self.process {
             while let Some(packet) = self.socket.pop_front_if(|(through_at, _)| *through_at <= now)
             {
+                self.processor.charge_packet(now, packet.1.bytes());
                 endpoint.receive(now, packet, |key| node.admits(key), &mut inputs);
             }
         }
@@ -139,7 +145,8 @@ impl Host {
             }
         }
         inputs.extend(archived.drain(..).chain(archive.report_gaps()).map(Input::Archive));
-        inputs.extend(report.take().map(|report| Input::Report(report.into())));
+        let report = report.take_if(|_| !self.processor.is_observing(now));
+        inputs.extend(report.map(|report| Input::Report(report.into())));
         if now >= *measure_at {
             *measure_at = now + MEASURE_EVERY;
             endpoint.measure(&mut inputs);
@@ -171,7 +178,16 @@ impl Host {
             });
         }
         self.carry_out(now, effects, world);
-        self.transmit(now);
+        self.end_turn(now);
+    }
+
+    fn end_turn(&mut self, now: Duration) {
+        let Some(Process { crypto, transmit_at, .. }) = &mut self.process else { return };
+        self.processor.charge_turn(now, &crypto.take_work());
+        match self.processor.voting_until() {
+            done_at if done_at > now => *transmit_at = Some(done_at),
+            _ => self.transmit(now),
+        }
     }
 
     fn carry_out(&mut self, now: Duration, effects: Vec<Effect>, world: &World) {
@@ -186,8 +202,9 @@ impl Host {
                 _ => {}
             }
             let clock = self.clock(now);
-            let Some(Process { endpoint, archive, archived, replica, report, .. }) =
-                &mut self.process
+            let Some(Process {
+                endpoint, archive, archived, replica, replica_crypto, report, ..
+            }) = &mut self.process
             else {
                 return;
             };
@@ -214,7 +231,9 @@ impl Host {
                 }
                 Effect::Brief(briefing) => {
                     let mut outputs = Vec::new();
+                    let mail_bytes = briefing.mail.iter().map(|(_, it)| it.bytes()).sum();
                     *report = Some(replica.turn(clock, *briefing, &mut outputs));
+                    self.processor.charge_replica(now, &replica_crypto.take_work(), mail_bytes);
                     self.serve_replica(now, outputs, world);
                 }
                 Effect::Saved(id) => self.reports.push((now, Report::Saved(id))),
@@ -263,8 +282,9 @@ impl Host {
 
     /// Looks at a message on its way out. A signature counts once it has left the machine.
     fn inspect(&mut self, now: Duration, lane: Lane, bytes: &[u8], world: &World) {
-        *self.bytes_by_kind.entry(bytes.first().copied().unwrap_or(0)).or_default() +=
-            bytes.len() as u64;
+        let kind = bytes.first().copied().unwrap_or(0);
+        *self.bytes_by_kind.entry(kind).or_default() += bytes.len() as u64;
+        *self.messages_by_kind.entry(kind).or_default() += 1;
         if lane == Lane::Bulk
             && matches!(codec::decode(bytes), Ok(Message::Answer(Want::Piece { .. }, _)))
         {
@@ -294,13 +314,19 @@ impl Host {
     }
 
     fn transmit(&mut self, now: Duration) {
-        let Some(Process { endpoint, .. }) = &mut self.process else { return };
+        let Some(Process { endpoint, transmit_at, tick_at, .. }) = &mut self.process else {
+            return;
+        };
         endpoint.flush(now, |packet| {
+            self.processor.charge_packet(now, packet.bytes());
             if let Ok(sent_at) = self.modem.send(now, packet.bytes())
                 && !self.rng.random_bool(self.loss)
             {
                 self.sent.push((sent_at + self.modem.delay() + self.delay, packet));
             }
         });
+        *transmit_at = None;
+        // As the real loop does, a node that can't keep the pace still rests between turns.
+        *tick_at = (*tick_at).max(self.processor.voting_until() + self.tick / 4);
     }
 }

@@ -15,6 +15,10 @@ use crate::{Host, Profile, Weather};
 const THIN: Capacity = Capacity { up_bits_s: 32_000, down_bits_s: 64_000 };
 /// From too thin to vote on, to ample for a small fleet.
 const FADED_KBIT: [[u64; 2]; 2] = [[32, 200], [200, 900]];
+/// Shares of a core. On the least, a small fleet's node has several times more work than time.
+const SHORT_CORES: [f64; 4] = [0.003, 0.006, 0.012, 0.025];
+/// What a real gateway has.
+pub(super) const GATEWAY_CORES: f64 = 0.06;
 /// Proposals from one host at once.
 const BURST_MAX: usize = 60;
 
@@ -38,6 +42,8 @@ pub(super) enum Fault {
     Fade,
     /// The source of time that all hosts share is wrong for a while. It is drawn only on request.
     Glitch,
+    /// It is drawn only where computing takes time.
+    ShortProcessor,
 }
 
 pub(super) const FAULTS: [Fault; 16] = {
@@ -66,6 +72,7 @@ pub(super) enum Remedy {
     WidenLink(usize),
     ClearSky(usize),
     SetClocks,
+    FreeProcessor(usize),
 }
 
 impl Trial {
@@ -90,6 +97,7 @@ impl Trial {
         let hosts = self.fleet.hosts.len();
         let victims: BTreeSet<usize> = match fault {
             Fault::CrashAll => (0..hosts).collect(),
+            Fault::ShortProcessor if self.rng.random_ratio(1, 3) => (0..hosts).collect(),
             _ if fault.loses_data() => {
                 self.frail.choose(&mut self.rng).copied().into_iter().collect()
             }
@@ -149,6 +157,10 @@ impl Trial {
             Fault::SlowDisk => {
                 host.disk_lag = Duration::from_millis(rng.random_range(50..3000));
                 Remedy::SpeedUpDisk(index)
+            }
+            Fault::ShortProcessor => {
+                host.processor.share = SHORT_CORES.choose(rng).copied();
+                Remedy::FreeProcessor(index)
             }
             Fault::FullDisk => {
                 host.disk_is_full = true;
@@ -226,6 +238,7 @@ impl Trial {
             Remedy::Heal => self.fleet.heal(),
             Remedy::MendLink(host) => (hosts[host].loss, hosts[host].delay) = Default::default(),
             Remedy::SpeedUpDisk(host) => hosts[host].disk_lag = Duration::ZERO,
+            Remedy::FreeProcessor(host) => hosts[host].processor.share = Some(GATEWAY_CORES),
             Remedy::WidenLink(host) => self.relink(host, Profile::GEO.vessel),
             Remedy::ClearSky(host) => self.fleet.fade([host], self.climate),
             Remedy::FreeDisk(host) => {

@@ -20,7 +20,7 @@ use tidewatch_liars::Character;
 
 use self::chase::Chase;
 pub(crate) use self::examination::examine;
-use self::faults::{FAULTS, Fault, Remedy};
+use self::faults::{FAULTS, Fault, GATEWAY_CORES, Remedy};
 use crate::tally::Tally;
 use crate::{
     Backup, Crews, Fleet, Host, Isolations, Layout, PROMISED, Profile, Readers, Stewards,
@@ -28,6 +28,9 @@ use crate::{
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(300);
+/// From here up, every third seed runs on gateways' processors. Lower seeds are pinned by tests and
+/// cited by the journal, and must go on drawing what they did.
+const PRICED_SEEDS_FROM: u64 = 10_000_000_000;
 
 pub struct Trial {
     pub fleet: Fleet,
@@ -67,10 +70,12 @@ impl Trial {
 
     fn draw(seed: u64, liars: &[Character], register: Option<usize>) -> Trial {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let layout = Layout { register, ..draw_layout(&mut rng) };
+        let cores = (seed >= PRICED_SEEDS_FROM && seed.is_multiple_of(3)).then_some(GATEWAY_CORES);
+        let layout = Layout { register, cores, ..draw_layout(&mut rng) };
         let mut faults: Vec<Fault> =
             FAULTS.into_iter().filter(|_| rng.random_ratio(1, 3)).collect();
         faults.extend(FAULTS.choose(&mut rng));
+        faults.extend(cores.iter().flat_map(|_| [Fault::ShortProcessor; 2]));
         let frail = draw_frail(&layout.weights, &mut rng);
         let Layout { weights, vessels, profile, tuning, .. } = &layout;
         let mut deeds = vec![(

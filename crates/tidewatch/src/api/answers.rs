@@ -83,6 +83,9 @@ pub struct Status {
     pub certified_position: u64,
     pub epoch: u64,
     pub round: u64,
+    /// How many different bodies the last whole round had. With many, rounds are slow and costly.
+    #[serde(default)]
+    pub bodies: usize,
     pub voting: bool,
     /// Its link is too thin to vote. It keeps up by certificates, and is never `live`.
     pub following: bool,

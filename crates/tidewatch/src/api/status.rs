@@ -59,6 +59,7 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
         voting: status.voting,
         following: status.following,
         pending: status.pending,
+        bodies: status.bodies,
         peers: status.peers,
         link: (&status.link).into(),
         weight: Weights {

@@ -1,0 +1,41 @@
+# A price on computing
+
+**The problem.** The simulator's nodes computed for free, and that [misled us](sums-along-a-grid.md): designs that checked more
+signatures when the fleet was late looked sound, and collapsed on real processes. A gateway has about 0.06 of a server's core,
+on which one check of a sum takes most of a tick.
+
+## The choice
+
+| Option | Why not, or why |
+|---|---|
+| Time each step on the host's own clock | It would price all logic, but no seed would replay, and the stand-in for BLS costs a thousandth of the real one. Not built. |
+| Count instructions | The same for BLS, and it differs between builds. Not built. |
+| **Count steps, and give each a price** | It replays exactly, and tells what the time went to. It is blind to logic that has grown slow. |
+
+`Crypto` has a meter, which counts what a real node would do, with its own memory of Ed25519 verdicts and its own failed batches.
+A host's packets leave when its share of a core has finished the turn that made them, and it reads nothing until then.
+With no share nothing is delayed: 20 seeds with liars have the same fingerprints as before.
+
+## The prices
+
+`cargo bench -p tidewatch-fleet`, on a server whose other cores were about half busy. Its figures differ by a third with what shares the
+core, and we took the slower, since the lab fills its machine.
+
+| Measured, µs | | The price comes to |
+|---|---|---|
+| Sign an attestation; an event | 177; 432 | 165; 445 |
+| Check an attestation; an event | 1,300; 1,900 | 1,400; 1,870 |
+| Check 480 signers of one body; of 20; of 480 | 2,400; 2,800; 17,800 | 2,300; 3,630; 35,800 |
+| Add 22 signatures; 480 | 331; 5,600 to 7,500 | 352; 7,680 |
+| Ed25519: sign; check alone; check in a batch | 18; 30; 20 | 25; 45; 25 |
+
+The parts of a check and of a signing were not timed apart, but solved from these. A body has one price though many are cheaper by the dozen, so hundreds cost twice too much.
+
+The rest is fitted, and to one profile of 480 real nodes: 18 ms a second on the voting thread beside BLS, and 11.5 for telemetry beside Ed25519. How that
+divides is a guess: 100 µs for a turn, 20 µs for a packet either way, 25 ns for each of its bytes, and 250 ns for each byte that a replica is sent.
+
+## The lab's gateways
+
+`--cores` gives each process a control group with a quota for each 20 ms. A node still runs at full speed until that is spent, so work of under a
+millisecond is quicker than on a slow core. `--flush-ms` has `strace` delay each flush. We chose that over a preloaded library, which needs unsafe code and a
+second build, and over throttling the disk, which limits a rate and not a wait, and would slow all who share its journal.
