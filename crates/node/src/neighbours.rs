@@ -98,7 +98,7 @@ impl Neighbours {
         &mut self,
         summary: Summary,
         feeds: &[MemberSet; 2],
-        (mesh, busy): (&Mesh, &MemberSet),
+        busy: &MemberSet,
         post: &mut Post,
     ) {
         let now = post.now.uptime;

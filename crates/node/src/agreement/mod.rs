@@ -12,14 +12,14 @@ mod views;
 
 use std::sync::Arc;
 
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, Roster, Round, Timestamp};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, Height, Roster, Round};
 use tidewatch_ledger::{Chain, Checkpoint, Entry, Ledger, UnverifiedProposal};
 use tidewatch_order::SERVED_ROUNDS;
 use tidewatch_order::lists::{Next, Order, Slot, View, Winner, floor_below};
 
 pub(crate) use self::checkpoints::Certified;
 use self::checkpoints::Checkpoints;
-use self::payload::{Marker, Payload};
+use self::payload::Payload;
 
 pub(crate) struct Agreement {
     pub crypto: Crypto,
@@ -55,10 +55,6 @@ impl Decided {
     /// All that it carried, whether or not that left an entry.
     pub fn proposals(&self) -> impl Iterator<Item = &UnverifiedProposal> {
         self.winner.loads().flat_map(|load| &load.proposals)
-    }
-
-    pub fn markers(&self) -> impl Iterator<Item = Marker> {
-        self.winner.loads().flat_map(|load| load.markers.iter().copied())
     }
 }
 

@@ -11,7 +11,7 @@ use crate::pool::Verified;
 use crate::pool::shares::Usage;
 use crate::rounds::Unplaced;
 use crate::voting::word_shares::Way;
-use crate::wire::{Message, Note, NoteId, Word};
+use crate::wire::{Message, Note, NoteId, Post, Word};
 use crate::{Effect, sync};
 
 impl Node {
@@ -53,7 +53,7 @@ impl Node {
             }
             Message::Note(note) => {
                 let id = note.id();
-                self.receive_note(now, peer, note);
+                self.receive_note(now, peer, note, out);
                 self.sync.heard_note(peer, id, self.is_lacking(now, id));
             }
             Message::Backlog(proposal) => {
@@ -104,7 +104,7 @@ impl Node {
         !self.rounds.progress.is_stalled(now) && self.freshness.is_current(now.uptime)
     }
 
-    fn receive_note(&mut self, now: Now, from: MemberId, note: Note) {
+    fn receive_note(&mut self, now: Now, from: MemberId, note: Note, out: &mut Vec<Effect>) {
         match &note {
             Note::Proposal(unverified) => {
                 if let Some(proposal) = self.verify_if_new(now, unverified) {
@@ -119,6 +119,11 @@ impl Node {
                     && self.pool.take_hearing(now.uptime, word, from)
                 {
                     self.receive_word(now, from, word);
+                    // An answer that objects is only outvoted. The event itself voids the caller's disk.
+                    if from == word.author && word.call.is_some() {
+                        let (budget, informed) = (&mut self.budget, self.mesh.informed());
+                        self.rounds.show_own(from, &mut Post { now, budget, informed, out });
+                    }
                 }
             }
         }

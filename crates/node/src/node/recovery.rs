@@ -108,7 +108,7 @@ impl Node {
         let (mut fences, mut was_suspect) = (Fences::default(), false);
         let (mut held, done) = (Vec::new(), &mut Vec::new());
         let epochs = records.iter().filter_map(|record| match record {
-            Record::Events(events) => Some(events.height().epoch),
+            Record::Events(events) => Some(events.height.epoch),
             &Record::Entered(epoch) => Some(epoch),
             _ => None,
         });

@@ -67,8 +67,6 @@ pub(crate) struct Scene<'a> {
     pub is_jumping: bool,
     /// This node is keeping up by certificates, and wants no events.
     pub is_following: bool,
-    /// A client of this node is waiting for a verdict. Nobody else needs its very first moment.
-    pub is_awaited: bool,
 }
 
 impl Rounds {
@@ -112,7 +110,10 @@ impl Rounds {
         let (gossip, view) = (&mut self.gossip, &agreement.view);
         match message {
             Message::Beats(beats) if !gossip.is_in_reach(beats.height, view) => {
-                return beats.read(|_| None).ok().map(|(sum, _)| Unplaced::OutOfReach(vec![sum.into()]));
+                return beats
+                    .read(|_| None)
+                    .ok()
+                    .map(|(sum, _)| Unplaced::OutOfReach(vec![sum.into()]));
             }
             Message::Parcel(parcel) if !gossip.is_in_reach(parcel.event.height(), view) => {
                 return Some(Unplaced::OutOfReach(vec![parcel.header().into()]));
@@ -167,7 +168,7 @@ impl Rounds {
         for view in agreement.views().filter(|view| view.roster().epoch >= first) {
             records.extend(self.gossip.records_of(&self.gossip.all_of(view), agreement));
         }
-        records.extend(self.held().cloned());
+        records.extend(self.unflushed().cloned());
         records
     }
 

@@ -196,7 +196,7 @@ impl Rounds {
     }
 
     /// A log that is rewritten must have these too.
-    pub(super) fn held(&self) -> impl Iterator<Item = &Events> {
+    pub(super) fn unflushed(&self) -> impl Iterator<Item = &Events> {
         self.voter.unflushed.iter().map(|held| &held.event)
     }
 
@@ -210,7 +210,10 @@ impl Rounds {
             self.voter.unflushed.pop_front_if(|it| it.ticket <= flushed)?;
         self.voter.signed_at = at;
         // The epoch may have ended, or the floor risen, during the flush.
-        let news = self.restore(event.clone(), agreement);
+        let mut news = self.restore(event.clone(), agreement);
+        // Others' events may have become fit since the last tick, and the log must have those too.
+        news.records = self.gossip.records_of(&news.admitted, agreement);
+        news.records.retain(|it| *it != event);
         Some((at, event, news))
     }
 

@@ -79,7 +79,7 @@ impl Strays {
                 continue;
             }
             let compared = self.at(exhibit.height()).map(|(_, held)| held.len() + stray.1.len());
-            let cost = PER_EXHIBIT + PER_BYTE * compared.exhibit::<usize>() as u32;
+            let cost = PER_EXHIBIT + PER_BYTE * compared.sum::<usize>() as u32;
             if !self.peers.entry(from).or_default().spend(now, cost) {
                 break;
             }

@@ -37,7 +37,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(super) use receiving::EARLY_ROUNDS;
 pub(super) use surroundings::{Standing, Surroundings};
 use tidewatch_fleet::{
     CheckedSum, Epoch, Evidence, Height, MemberId, MemberSet, Round, SignedClaim, Sum,
