@@ -32,7 +32,7 @@ use tidewatch_node::wire::Place;
 use tidewatch_node::{Config, Effect, Input, Node};
 
 use crate::hand::by_hand;
-pub use crate::signing::read_beats;
+pub use crate::signing::{first_in, read_beats};
 use crate::stage::staged;
 
 /// Stands in for [`Node::step`].

@@ -87,15 +87,17 @@ impl Stage<'_> {
 
 /// A pushed sum with its bodies. Nothing if it leaves out a hash that this view can't fill in.
 pub fn read_beats(view: &View<Payload>, beats: &Beats) -> Option<(Sum, Vec<Beat>)> {
-    let hash_of = |place: Place| -> Option<Hash> {
-        let round = place.below(beats.height)?.round;
-        match place.slot() {
-            Some(slot) => Some(view.all_cargo(round).find(|it| it.slot == slot)?.hash()),
-            None => Some(view.lists(round).find(|it| it.author == place.author())?.hash()),
-        }
-    };
-    let (sum, bodies) = beats.read(hash_of).ok()?;
+    let (sum, bodies) = beats.read(|place| first_in(view, place, beats.height)).ok()?;
     Some((sum, bodies.into_iter().map(|(_, beat)| beat).collect()))
+}
+
+/// The hash of what this view has in a place that a beat at `citing` cites.
+pub fn first_in(view: &View<Payload>, place: Place, citing: Height) -> Option<Hash> {
+    let round = place.below(citing)?.round;
+    match place.slot() {
+        Some(slot) => Some(view.all_cargo(round).find(|it| it.slot == slot)?.hash()),
+        None => Some(view.lists(round).find(|it| it.author == place.author())?.hash()),
+    }
 }
 
 pub(crate) fn parcel(event: Solo) -> Message {

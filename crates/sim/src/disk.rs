@@ -6,15 +6,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidewatch_fleet::{Timestamp, codec};
-use tidewatch_node::wire::Bundle;
 use tidewatch_node::{Effect, Events, Record, Recovered, Store, Ticket};
 
-/// What these effects append to the log: the sums that the node has checked, and the bodies that
-/// it has taken into its DAG.
-pub fn events_logged(effects: &[Effect]) -> Vec<Bundle> {
+/// What these effects append to the log: the sums that the node has checked, and the events that
+/// it has taken.
+pub fn events_logged(effects: &[Effect]) -> Vec<Events> {
     let events = |effect: &Effect| match effect {
         Effect::Append(record) => match codec::decode(record) {
-            Ok(Record::Events(Events(bundle))) => Some(bundle),
+            Ok(Record::Events(events)) => Some(events),
             _ => None,
         },
         _ => None,

@@ -200,11 +200,6 @@ impl Fleet {
         hosts.into_iter().for_each(|host| self.hosts[host].modem.fade(self.now, weather));
     }
 
-    /// For a story about repair, which must then do without what lies under it.
-    pub fn close_slow_path(&mut self) {
-        self.hosts.iter_mut().for_each(|host| host.lacks_slow_path = true);
-    }
-
     pub fn heal(&mut self) {
         self.hosts.iter_mut().for_each(|host| host.deaf_to.clear());
     }

@@ -19,6 +19,7 @@ mod fleet;
 mod host;
 mod isolations;
 mod network;
+mod own_events;
 mod people;
 mod plants;
 mod processor;

@@ -26,7 +26,6 @@ type Slots = BTreeMap<MemberId, Hash>;
 
 fn about_to_change_its_roster() -> Result<Fleet, Violation> {
     let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), 1);
-    fleet.close_slow_path();
     fleet.settle(PROMISED)?;
     let act = Act::Address { member: "p004".into(), address: None };
     assert!(Stewards::default().propose(&mut fleet, WITNESS, act));

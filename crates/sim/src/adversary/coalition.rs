@@ -8,15 +8,15 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use tidewatch_fleet::{Hash, MemberId, Timestamp};
+use tidewatch_fleet::{MemberId, MemberSet, Timestamp, codec};
 use tidewatch_liars::Step;
-use tidewatch_node::wire::{Bundle, Draft, PackedItem};
-use tidewatch_node::{Effect, Input, Item, Lane, MESSAGE_BYTES_MAX, Node};
+use tidewatch_node::wire::{Message, Parcel, Want};
+use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, Node};
 
 use super::doctoring::doctor;
-use super::events::Events;
 use super::forging::Line;
 use super::plan::Hosts;
+use super::short_cuts::{abridge, mislead};
 use super::signing::Keys;
 use super::tree::Tree;
 use super::view::View;
@@ -38,7 +38,6 @@ pub(super) struct Coalition {
     pub keys: Keys,
     /// Later hosts are twins, whose history may be another.
     founders: usize,
-    events: Events,
     rng: ChaCha8Rng,
 }
 
@@ -63,7 +62,6 @@ impl Shared {
             abstainers: Hosts::new(),
             lines: BTreeMap::new(),
             unsent: Vec::new(),
-            events: Events::default(),
             view: View::default(),
             contacts: Contacts::new(),
             keys,
@@ -85,8 +83,9 @@ impl Shared {
             let due = Duration::from_millis(now.wall.0);
             match input {
                 Input::Received { peer, bytes } => {
+                    coalition.answer_for_lines(host, peer, &bytes, &mut effects);
                     let letter = Letter { peer, is_inward: true, lane: Lane::Control, bytes, due };
-                    coalition.tamper(letter, &mut letters);
+                    coalition.tamper(node, letter, &mut letters);
                 }
                 // A node lets out no event that is not yet flushed.
                 Input::Flushed(_) if coalition.abstainers.contains(&host) => {}
@@ -102,6 +101,7 @@ impl Shared {
                 match effect {
                     Effect::Send { peer, lane, bytes } => {
                         coalition.tamper(
+                            node,
                             Letter { peer, is_inward: false, lane, bytes, due },
                             &mut letters,
                         );
@@ -131,18 +131,18 @@ impl Coalition {
         doctor(disk, &self.keys, &mut self.rng);
     }
 
-    /// Learns from what a node has logged, and adds what it is to send of the forged lines.
+    /// Adds what a node is to send of the forged lines.
     fn forge(&mut self, host: usize, node: &Node, time: Timestamp, effects: &mut Vec<Effect>) {
         if host >= self.founders {
             return;
         }
-        self.events.learn(effects, |author| author == node.me() && self.abstainers.contains(&host));
         for bytes in std::mem::take(&mut self.unsent) {
             let send = |peer| Effect::Send { peer, lane: Lane::Control, bytes: bytes.clone() };
             effects.extend(node.mesh().neighbours().iter().map(send));
         }
         for line in self.lines.values_mut().filter(|it| it.forgery.authors.last() == Some(&host)) {
-            for bytes in line.extend((&self.events, &self.keys), node, time, &mut self.rng) {
+            for message in line.extend(&self.keys, node, time, &mut self.rng) {
+                let bytes = codec::encode(&message);
                 let peers = node.mesh().neighbours().iter();
                 let peers = peers.filter(|peer| line.forgery.audience.contains(&peer.index()));
                 let lane = Lane::Express;
@@ -151,7 +151,29 @@ impl Coalition {
         }
     }
 
-    fn tamper(&mut self, letter: Letter, out: &mut Vec<Letter>) {
+    /// Its node does not hold the forged lines, so the coalition serves them.
+    fn answer_for_lines(
+        &self,
+        host: usize,
+        peer: MemberId,
+        heard: &[u8],
+        effects: &mut Vec<Effect>,
+    ) {
+        for line in self.lines.values().filter(|it| it.forgery.authors.last() == Some(&host)) {
+            if line.forgery.audience.contains(&peer.index())
+                && let Ok(Message::Want(Want { height, .. })) = codec::decode(heard)
+                && let Some(answer) = line.answer(height)
+            {
+                effects.push(Effect::Send {
+                    peer,
+                    lane: Lane::Express,
+                    bytes: codec::encode(&answer),
+                });
+            }
+        }
+    }
+
+    fn tamper(&mut self, node: &Node, letter: Letter, out: &mut Vec<Letter>) {
         let Some(kind) = self.view.remember(letter.lane, &letter.bytes, &mut self.rng) else {
             return out.push(letter);
         };
@@ -164,17 +186,17 @@ impl Coalition {
         // Each rule works on what the one before it has left.
         for at in 0..self.rules.len() {
             let (rule, Some(real)) = (&self.rules[at], &letter) else { break };
-            if rule.kind == kind
+            if (rule.kind == kind || kind.split('.').next() == Some(&rule.kind))
                 && rule.is_inward == real.is_inward
                 && rule.peers.contains(&real.peer.index())
                 && self.rng.random_ratio(1, rule.one_in)
             {
                 let Rule { trick, is_extra, .. } = rule.clone();
                 if trick == Trick::Echo {
-                    self.echo(real, out);
+                    self.echo(node, real, out);
                     continue;
                 }
-                let made = self.play(&trick, &kind, real);
+                let made = self.play(node, &trick, &kind, real);
                 if is_extra { out.extend(made) } else { letter = made }
             }
         }
@@ -182,32 +204,26 @@ impl Coalition {
     }
 
     /// The copies meet the rules for what is said.
-    fn echo(&mut self, heard: &Letter, out: &mut Vec<Letter>) {
+    fn echo(&mut self, node: &Node, heard: &Letter, out: &mut Vec<Letter>) {
         let others = (0..self.founders as u16).map(MemberId).filter(|&it| it != heard.peer);
         for peer in others.filter(|_| heard.is_inward) {
             self.tamper(
+                node,
                 Letter { peer, is_inward: false, lane: Lane::Express, ..heard.clone() },
                 out,
             );
         }
     }
 
-    fn play(&mut self, trick: &Trick, kind: &str, real: &Letter) -> Option<Letter> {
+    fn play(&mut self, node: &Node, trick: &Trick, kind: &str, real: &Letter) -> Option<Letter> {
         match trick {
             Trick::Withhold | Trick::Echo => None,
-            Trick::Mention => redraft(real, |draft| {
-                for item in &mut draft.body.payload {
-                    if let PackedItem::Whole(Item::Proposal(proposal)) = item {
-                        *item = PackedItem::Mention(proposal.claimed_origin());
-                    }
-                }
-            }),
-            &Trick::FalseHint { names } => redraft(real, |draft| {
-                let authors = self.keys.held.keys().copied().chain((0..names).map(MemberId));
-                let authors = BTreeSet::from_iter(authors.take(names.into()));
-                let name = |author| (author, Hash(self.rng.random()));
-                draft.hint.named = authors.into_iter().map(name).collect();
-            }),
+            Trick::Abridge => rewrite(real, |it| _ = abridge(it, node.view())),
+            &Trick::FalseHint { names } => {
+                let named = self.keys.held.keys().copied().chain((0..names).map(MemberId));
+                let named = MemberSet::from_iter(named.take(names.into()));
+                rewrite(real, |it| _ = mislead(it, &named, node.view(), &mut self.rng))
+            }
             Trick::Hold { ms } => {
                 Some(Letter { due: real.due + Duration::from_millis(*ms), ..real.clone() })
             }
@@ -216,17 +232,32 @@ impl Coalition {
                 Some(Letter { is_inward: false, lane, bytes, ..*real })
             }
             Trick::Alter { field, change } => {
-                let bytes =
-                    self.alter(kind, &real.bytes, field, *change).unwrap_or(real.bytes.clone());
+                let bytes = self
+                    .alter(node, kind, &real.bytes, field, *change)
+                    .unwrap_or(real.bytes.clone());
                 Some(Letter { bytes, ..*real })
             }
         }
     }
 
     /// `None` if there is nothing to make the change with.
-    fn alter(&mut self, kind: &str, bytes: &[u8], field: &str, change: Change) -> Option<Vec<u8>> {
+    fn alter(
+        &mut self,
+        node: &Node,
+        kind: &str,
+        bytes: &[u8],
+        field: &str,
+        change: Change,
+    ) -> Option<Vec<u8>> {
         let (mut tree, rng) = (Tree::of_message(bytes)?, &mut self.rng);
         tree.get(field, rng)?;
+        // Only an event that is given whole can be signed as it has become.
+        if field.starts_with("Parcel.event") {
+            tree.each("Parcel", |parcel: Parcel| {
+                let is_own = self.keys.held.contains_key(&parcel.event.place().author());
+                Parcel { abridged: parcel.abridged.filter(|_| !is_own), ..parcel }
+            });
+        }
         match change {
             Change::Graft => {
                 let (_, donor) = self.view.message(kind, rng)?;
@@ -236,19 +267,17 @@ impl Coalition {
             _ => tree.alter(field, change, self.keys.held.keys().choose(rng)?.0, rng),
         }
         self.keys.sign_again(&mut tree);
-        tree.each("Packed", |bundle| self.events.sign_again(&self.keys, bundle));
+        if !field.ends_with("seal") {
+            self.keys.seal_again(&mut tree, node.view());
+        }
         tree.message(bytes)
     }
 }
 
-/// Changes what nobody signs of each body in a letter.
-fn redraft(real: &Letter, mut change: impl FnMut(&mut Draft)) -> Option<Letter> {
-    let mut tree = Tree::of_message(&real.bytes)?;
-    tree.each("Packed", |mut bundle: Bundle| {
-        bundle.drafts.iter_mut().for_each(&mut change);
-        bundle
-    });
-    Some(Letter { bytes: tree.message(&real.bytes)?, ..*real })
+fn rewrite(real: &Letter, change: impl FnOnce(&mut Message)) -> Option<Letter> {
+    let mut message = codec::decode(&real.bytes).ok()?;
+    change(&mut message);
+    Some(Letter { bytes: codec::encode(&message), ..*real })
 }
 
 fn is_accusation(message: &[u8]) -> bool {

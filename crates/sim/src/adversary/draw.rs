@@ -6,13 +6,15 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use super::plan::Hosts;
 use super::tree::{Edit, an_edit};
 use super::view::Vocabulary;
-use super::{Deed, Disks, Forgery, Halves, Move, Plan, Rule, Trick};
+use super::{Deed, Disks, Forgery, Halves, Kind, Move, Plan, Rule, Taste, Trick};
 
 const MOVES_MAX: usize = 10;
 /// From a few rounds, which is cheap, to several checkpoints.
 const SECONDS: [u64; 4] = [12, 24, 60, 90];
 /// Most moves begin and end at one of so many even steps through a plan, and so coincide.
 const STEPS: u64 = 6;
+/// The kinds of message that carry events, those that are pushed first.
+const WITH_EVENTS: [&str; 4] = ["Beats", "Parcel", "Events", "Round"];
 
 /// A fresh plan draws from only a few of these, since moves of every sort mostly hide one another.
 #[derive(Clone, Copy)]
@@ -28,10 +30,14 @@ enum Sort {
     Tampering,
     /// A forged line, and a lie in what nobody signs of it or of what cites it.
     ShortCut,
+    /// Two forged lines, each shown to half of the fleet.
+    Fork,
+    /// Events go to only some.
+    Partiality,
 }
 
 /// Those that need no captured node come first.
-const SORTS: [Sort; 10] = [
+const SORTS: [Sort; 12] = [
     Sort::Outage,
     Sort::Network,
     Sort::Motion,
@@ -42,6 +48,8 @@ const SORTS: [Sort; 10] = [
     Sort::Doctoring,
     Sort::Tampering,
     Sort::ShortCut,
+    Sort::Fork,
+    Sort::Partiality,
 ];
 
 fn sorts(plan: &Plan) -> &'static [Sort] {
@@ -156,6 +164,17 @@ fn add_a_move(plan: &mut Plan, sort: Sort, vocabulary: &Vocabulary, rng: &mut im
         let deed = Deed::Abstain(authors[authors.len() - 1]);
         plan.moves.push(Move::throughout(deed));
     }
+    if let (Sort::Fork, Deed::Forge(first)) = (sort, &new.deed) {
+        let audience = (0..plan.founders).filter(|it| !first.audience.contains(it)).collect();
+        let deed = Deed::Forge(Forgery { audience, taste: a_taste(rng), ..first.clone() });
+        plan.moves.push(Move { deed, ..new });
+    }
+    if let (Sort::Partiality, Deed::Tamper(first)) = (sort, &new.deed) {
+        for kind in WITH_EVENTS.into_iter().filter(|&it| it != first.kind && rng.random()) {
+            let deed = Deed::Tamper(Rule { kind: kind.into(), ..first.clone() });
+            plan.moves.push(Move { deed, ..new });
+        }
+    }
     plan.moves.push(new);
     if let Sort::ShortCut = sort {
         let rules = short_cuts(plan, rng).into_iter();
@@ -166,22 +185,27 @@ fn add_a_move(plan: &mut Plan, sort: Sort, vocabulary: &Vocabulary, rng: &mut im
 /// Some hosts are misled about events, both those that the coalition makes and those that it hears.
 fn short_cuts(plan: &Plan, rng: &mut impl Rng) -> Vec<Rule> {
     let (trick, misled) = (a_short_cut(rng), some(plan, rng));
-    let rule = |kind: &str, peers: &Hosts, trick: &Trick| Rule {
+    let echo = rng
+        .random::<bool>()
+        .then(|| always(pick(&WITH_EVENTS[..2], rng), &(0..plan.founders).collect(), &Trick::Echo));
+    let kinds = if trick == Trick::Abridge { &WITH_EVENTS[..2] } else { &WITH_EVENTS[1..] };
+    kinds.iter().map(|kind| always(kind, &misled, &trick)).chain(echo).collect()
+}
+
+fn always(kind: &str, peers: &Hosts, trick: &Trick) -> Rule {
+    Rule {
         kind: kind.into(),
         is_inward: *trick == Trick::Echo,
         peers: peers.clone(),
         one_in: 1,
         trick: trick.clone(),
         is_extra: false,
-    };
-    let echo =
-        rng.random::<bool>().then(|| rule("Events", &(0..plan.founders).collect(), &Trick::Echo));
-    ["Events", "Response"].map(|kind| rule(kind, &misled, &trick)).into_iter().chain(echo).collect()
+    }
 }
 
 fn a_short_cut(rng: &mut impl Rng) -> Trick {
     if rng.random() {
-        Trick::Mention
+        Trick::Abridge
     } else {
         Trick::FalseHint { names: pick(&[0, 1, 2, 60, 1500], rng) }
     }
@@ -202,9 +226,23 @@ fn a_deed(plan: &Plan, sort: Sort, vocabulary: &Vocabulary, rng: &mut impl Rng) 
         Sort::Twins => twins(plan, rng),
         Sort::Silence => Deed::Abstain(captured?),
         Sort::Forgery | Sort::ShortCut => Deed::Forge(forgery(plan, rng)),
+        Sort::Fork => Deed::Forge(Forgery { audience: some(plan, rng), ..forgery(plan, rng) }),
+        Sort::Partiality => {
+            Deed::Tamper(always(pick(&WITH_EVENTS[..2], rng), &some(plan, rng), &Trick::Withhold))
+        }
         Sort::Framing => Deed::Frame(
             *plan.rotated.union(&plan.captured).choose(rng)?,
-            pick(&[Halves::Events, Halves::Attestations, Halves::Accusation], rng),
+            pick(
+                &[
+                    Halves::Beats,
+                    Halves::Lists,
+                    Halves::Bids,
+                    Halves::Candidacies,
+                    Halves::Attestations,
+                    Halves::Accusation,
+                ],
+                rng,
+            ),
         ),
         Sort::Doctoring => Deed::Doctor(captured?),
         Sort::Tampering => {
@@ -231,12 +269,20 @@ fn timed(plan: &Plan, deed: Deed, rng: &mut impl Rng) -> Move {
 
 fn forgery(plan: &Plan, rng: &mut impl Rng) -> Forgery {
     let captured = Vec::from_iter(plan.captured.iter().copied());
+    let kinds = [Kind::Beat, Kind::List, Kind::Cargo];
+    let count = pick(&[1, 2, 3, 3], rng);
     Forgery {
+        kinds: kinds.choose_multiple(rng, count).copied().collect(),
+        taste: a_taste(rng),
         authors: (0..rng.random_range(1..=3)).map(|_| pick(&captured, rng)).collect(),
         rounds_back: pick(&[0, 0, 1, 3, 6], rng),
         audience: if rng.random() { some(plan, rng) } else { (0..plan.founders).collect() },
         carries: rng.random(),
     }
+}
+
+fn a_taste(rng: &mut impl Rng) -> Taste {
+    pick(&[Taste::Honest, Taste::Spiteful, Taste::Random], rng)
 }
 
 fn twins(plan: &Plan, rng: &mut impl Rng) -> Deed {

@@ -1,79 +1,205 @@
 //! Lines of events that no node of the coalition would sign.
+//!
+//! A line rests on its own events wherever it can: its beats cite its lists and its cargo, and its
+//! lists name its beats. So whoever takes one event of it must take the whole branch.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
-use std::sync::Arc;
-use tidewatch_fleet::{Hash, Height, MemberId, Timestamp, codec};
-use tidewatch_ledger::Proposal;
-use tidewatch_node::{Item, Node, Payload};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Round, Timestamp, codec};
+use tidewatch_ledger::{Proposal, UnverifiedProposal};
+use tidewatch_node::wire::{Beats, Marker, Message, Parcel, Solo};
+use tidewatch_node::{Events, Node, Payload};
+use tidewatch_order::lists::{
+    BIDS_MAX, Beat, CARGO_REACH, Cargo, Citation, Claimed, List, Parents, Role, Slot, View,
+};
 
-use super::events::{Events, Forged};
-use super::plan::Forgery;
+use super::plan::{Forgery, Kind, Taste};
 use super::signing::Keys;
 use super::tree::Tree;
 
-/// Together they keep an event within its limit, or the line would end there.
+/// Together they keep a load within its limit, or the line would end there.
 const CARRIED_MAX: usize = 8;
-const ITEM_BYTES_MAX: usize = 300;
+const PROPOSAL_BYTES_MAX: usize = 300;
 
 /// How far one [`Forgery`] has got.
 pub(super) struct Line {
     pub forgery: Forgery,
-    tip: Option<(Height, MemberId, Hash)>,
-    signed: usize,
+    signed: BTreeMap<Height, Events>,
+    last: Option<Height>,
+    turns: usize,
 }
 
 impl Line {
     pub fn new(forgery: Forgery) -> Line {
-        Line { forgery, tip: None, signed: 0 }
+        Line { forgery, signed: BTreeMap::new(), last: None, turns: 0 }
     }
 
-    /// Signs one event for each round up to the frontier, and gives the messages that carry them.
+    /// Its answer to any want of this round.
+    pub fn answer(&self, height: Height) -> Option<Message> {
+        self.signed.get(&height).cloned().map(Message::Events)
+    }
+
+    /// Takes a turn for each round up to the frontier, and gives the messages that push what it signed.
     pub fn extend(
         &mut self,
-        (events, keys): (&Events, &Keys),
+        keys: &Keys,
         node: &Node,
         time: Timestamp,
         rng: &mut impl Rng,
-    ) -> Vec<Vec<u8>> {
-        let Forgery { authors, rounds_back, .. } = &self.forgery;
-        let Some(frontier) = events.frontier(node.ledger().roster()) else { return Vec::new() };
-        self.tip.take_if(|(height, ..)| height.epoch != frontier.epoch);
+    ) -> Vec<Message> {
+        let (view, rounds_back, mut shown) = (node.view(), self.forgery.rounds_back, Vec::new());
+        self.last.take_if(|last| last.epoch != view.roster().epoch);
         let first =
-            self.tip.map_or(frontier.round.saturating_sub(*rounds_back), |it| it.0.round + 1);
-        let mut shown = Vec::new();
-        for round in first..=frontier.round {
-            let author = MemberId(authors[self.signed.min(authors.len() - 1)] as u16);
-            let (height, parent) = (Height { round, ..frontier }, self.tip.map(|it| (it.1, it.2)));
+            self.last.map_or(view.frontier().saturating_sub(rounds_back), |it| it.round + 1);
+        for round in first.max(view.floor())..=view.frontier() {
+            let authors = &self.forgery.authors;
+            let author = MemberId(authors[self.turns.min(authors.len() - 1)] as u16);
             // A line that is on time takes over from its author's node, and need be no fork.
-            if *rounds_back == 0 && parent.is_none() && events.has_signed(author, height) {
+            if rounds_back == 0 && self.last.is_none() && view.authors(round).contains(author) {
                 continue;
             }
-            // Two lines that carry nothing must still differ.
-            let (time, payload) =
-                (Timestamp(time.0 ^ rng.random_range(0..64)), self.payload(node, keys, rng));
-            let event = Forged { author, height, time, parent, payload };
-            let Some((hash, message)) = events.sign(keys, event) else { continue };
-            shown.push(message);
-            (self.tip, self.signed) = (Some((height, author, hash)), self.signed + 1);
+            let cited = round.checked_sub(2).map(|below| self.a_list(view, below, rng));
+            if cited == Some(None) {
+                continue;
+            }
+            // Two lines that cite alike must still differ.
+            let time = Timestamp(time.0 ^ rng.random_range(0..64));
+            let mut turn = Turn { line: self, keys, node, author, time, rng };
+            shown.extend(round.checked_sub(1).and_then(|below| turn.list(below)));
+            shown.extend(turn.cargo(round, Role::Bid));
+            shown.extend(turn.cargo(round, Role::Candidacy));
+            shown.extend(turn.beat(round, cited.flatten()));
+            (self.last, self.turns) = (Some(view.at(round)), self.turns + 1);
         }
         shown
     }
 
-    fn payload(&self, node: &Node, keys: &Keys, rng: &mut impl Rng) -> Payload {
+    fn a_list(&self, view: &View<Payload>, round: Round, rng: &mut impl Rng) -> Option<Citation> {
+        if let Some((own, _)) = self.signed.get(&view.at(round)).and_then(|it| it.lists.first()) {
+            return Some(Citation { author: own.event.author, hash: own.event.claim().content });
+        }
+        let mut lists = Vec::from_iter(view.lists(round).map(|it| it.citation()));
+        lists.sort_by_cached_key(|list| view.listers(round).position(|it| it == list.author));
+        match self.forgery.taste {
+            Taste::Honest => lists.first().copied(),
+            Taste::Spiteful => lists.last().copied(),
+            Taste::Random => lists.choose(rng).copied(),
+        }
+    }
+}
+
+/// One author's turn at a line.
+struct Turn<'a, R> {
+    line: &'a mut Line,
+    keys: &'a Keys,
+    node: &'a Node,
+    author: MemberId,
+    time: Timestamp,
+    rng: &'a mut R,
+}
+
+impl<R: Rng> Turn<'_, R> {
+    fn beat(&mut self, round: Round, list: Option<Citation>) -> Option<Message> {
+        self.line.forgery.kinds.get(&Kind::Beat)?;
+        let (view, mut cargo) = (self.node.view(), BTreeMap::new());
+        if let Some(below) = round.checked_sub(1) {
+            cargo.extend(view.all_cargo(below).map(|it| (it.slot, it.hash())));
+            cargo.retain(|slot, _| match self.line.forgery.taste {
+                Taste::Honest => true,
+                Taste::Spiteful => self.line.forgery.authors.contains(&slot.author.index()),
+                Taste::Random => self.rng.random(),
+            });
+            let own = self.signed(below).cargo.iter();
+            cargo.extend(own.map(|it| (it.event.slot, it.event.claim().content)));
+        }
+        let bids = cargo.keys().filter(|slot| slot.role == Role::Bid).count();
+        let cargo = cargo.into_iter().skip(bids.saturating_sub(BIDS_MAX)).collect();
+        let beat = Beat { height: view.at(round), time: self.time, list, cargo };
+        let (Keys { crypto, held, .. }, author) = (self.keys, self.author);
+        let sum = crypto.sign_sum(&held[&author], author, Purpose::Event, beat.height, beat.hash());
+        let signed = self.signed(round);
+        signed.beats.push(beat);
+        signed.sums.push(sum.clone().into_inner());
+        Beats::spelt(&sum, &signed.beats).map(Message::Beats)
+    }
+
+    fn list(&mut self, round: Round) -> Option<Message> {
+        self.line.forgery.kinds.get(&Kind::List)?;
+        let (parents, height) = (self.parents(round), self.node.view().at(round));
+        let (members, digest, load) = (parents.members()?, parents.digest(), self.load());
+        let list = self.keys.signed(List { height, author: self.author, members, digest, load })?;
+        self.signed(round).lists.push((list.clone(), Some(parents)));
+        Some(Message::Parcel(Parcel::whole(Solo::List(list)).into()))
+    }
+
+    /// A spoilt list has a bare quorum, and a spiteful one leaves out those who cite the most.
+    fn parents(&mut self, round: Round) -> Parents {
+        let (view, taste) = (self.node.view(), self.line.forgery.taste);
+        let mut beats = Vec::from_iter(view.beats(round).flat_map(|(hash, beat, signers)| {
+            signers.iter().map(move |signer| (beat.cargo.len(), signer, hash))
+        }));
+        beats.shuffle(self.rng);
+        if taste == Taste::Spiteful {
+            beats.sort_by_key(|&(cited, ..)| cited);
+        }
+        let own = self.signed(round).sums.iter().flat_map(|sum| sum.parts.clone());
+        let mut parents = BTreeMap::<Hash, MemberSet>::from_iter(own);
+        let mut named = MemberSet::from_iter(parents.values().flat_map(MemberSet::iter));
+        for (_, signer, hash) in beats {
+            if !named.contains(signer) && (taste == Taste::Honest || !view.is_quorum(&named)) {
+                named.insert(signer);
+                parents.entry(hash).or_default().insert(signer);
+            }
+        }
+        Parents(parents.into_iter().collect())
+    }
+
+    fn cargo(&mut self, round: Round, role: Role) -> Option<Message> {
+        self.line.forgery.kinds.get(&Kind::Cargo)?;
+        let (view, author) = (self.node.view(), self.author);
+        if role == Role::Candidacy && !view.candidates(round).contains(&author) {
+            return None;
+        }
+        let reach = round.saturating_sub(CARGO_REACH)..round;
+        let lists = Vec::from_iter(
+            reach.filter_map(|it| Some((it, self.line.a_list(view, it, self.rng)?))),
+        );
+        let &(list_round, list) = match self.line.forgery.taste {
+            Taste::Honest => lists.last(),
+            Taste::Spiteful => lists.first(),
+            Taste::Random => lists.choose(self.rng),
+        }?;
+        let (height, slot, load) = (view.at(round), Slot { role, author }, self.load());
+        let cargo =
+            self.keys.signed(Cargo { height, slot, time: self.time, list_round, list, load })?;
+        self.signed(round).cargo.push(cargo.clone());
+        Some(Message::Parcel(Parcel::whole(Solo::Cargo(cargo)).into()))
+    }
+
+    /// Its marker tells it from any other line's.
+    fn load(&mut self) -> Payload {
+        let Turn { line, keys, node, rng, .. } = self;
         let pending =
-            node.pending().filter(|_| self.forgery.carries).choose_multiple(rng, CARRIED_MAX);
-        let (pending, bid) =
-            (Vec::from_iter(pending.into_iter().map(Tree::of)), rng.random::<bool>());
+            node.pending().filter(|_| line.forgery.carries).choose_multiple(rng, CARRIED_MAX);
+        let pending = Vec::from_iter(pending.into_iter().map(Tree::of));
         let altered = pending.iter().cycle().take(CARRIED_MAX).filter_map(|tree| {
             let mut tree = tree.clone();
             tree.scramble(pending.choose(rng)?, node.me().0, rng);
             keys.sign_again(&mut tree);
-            Some(Item::Proposal(Arc::new(tree.value::<Proposal>()?).into()))
+            Some(UnverifiedProposal::from(Arc::new(tree.value::<Proposal>()?)))
         });
-        let mut payload: Payload = altered.collect();
-        payload.retain(|item| codec::encoded_len(item) <= ITEM_BYTES_MAX);
-        payload.extend(bid.then_some(Item::Bid));
-        payload
+        Payload {
+            proposals: altered.filter(|it| codec::encoded_len(it) <= PROPOSAL_BYTES_MAX).collect(),
+            markers: vec![Marker(rng.random())],
+            closes_bidding: line.forgery.carries && rng.random_ratio(1, 8),
+        }
+    }
+
+    fn signed(&mut self, round: Round) -> &mut Events {
+        let height = self.node.view().at(round);
+        self.line.signed.entry(height).or_insert_with(|| Events::at(height))
     }
 }

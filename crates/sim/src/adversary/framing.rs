@@ -18,17 +18,21 @@ pub(super) fn frame(fleet: &Fleet, host: usize, halves: Halves, accuser: usize) 
         let height = Height { epoch: 0, round: 3 };
         contents.map(|it| crypto.sign_sum(&key, author, purpose, height, it).into_inner())
     };
+    let claims = |purpose, place| {
+        contents.map(|content| {
+            let claim = Claim { purpose, author, place, content };
+            SignedClaim { claim, signature: crypto.sign(&key, purpose, claim.digest()) }
+        })
+    };
+    let headers = |purpose| vec![Message::Exhibits(claims(purpose, (0, 3)).map(Into::into).into())];
     let messages = match halves {
-        Halves::Events => {
-            let sums = Vec::from(sums(Purpose::Event));
-            vec![Message::sums(sums[0].height, sums)]
-        }
+        Halves::Beats => vec![Message::Exhibits(sums(Purpose::Event).map(Into::into).into())],
+        Halves::Lists => headers(Purpose::List),
+        Halves::Bids => headers(Purpose::Bid),
+        Halves::Candidacies => headers(Purpose::Candidacy),
         Halves::Attestations => sums(Purpose::Attestation).map(Message::Attestations).into(),
         Halves::Accusation => {
-            let [first, second] = contents.map(|content| {
-                let claim = Claim { purpose: Purpose::Stream, author, place: (1, 1), content };
-                SignedClaim { claim, signature: crypto.sign(&key, claim.purpose, claim.digest()) }
-            });
+            let [first, second] = claims(Purpose::Stream, (1, 1));
             let evidence = Equivocation { key: key.public(), first, second }.into();
             let (accuser, now) = (&fleet.hosts[accuser], fleet.now());
             let start = StartId(now.as_millis() as u64);

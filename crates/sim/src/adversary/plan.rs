@@ -75,23 +75,48 @@ pub enum Deed {
     Tamper(Rule),
 }
 
-/// A line of events signed by hand, one in each round, each citing the one before.
+/// A line of events signed by hand in each round, which rest on one another.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Forgery {
     /// Captured hosts, in turn. The last signs all the rest, and sends them all.
     pub authors: Vec<usize>,
+    pub kinds: BTreeSet<Kind>,
+    pub taste: Taste,
     /// How late the line begins.
     pub rounds_back: u64,
     /// Nobody else is sent it. So it is a fork beside another line, or beside a node that signs.
     pub audience: Hosts,
-    /// The events carry copies of pending proposals, each altered at random.
+    /// Its lists and cargo carry copies of pending proposals, each altered at random.
     pub carries: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    Beat,
+    /// Whatever its author's rank.
+    List,
+    /// A bid, and a candidacy wherever its author may stand.
+    Cargo,
+}
+
+/// What a line cites, beside its own events.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Taste {
+    Honest,
+    /// No honest cargo, the worst-ranked or oldest list, and the bare quorum that has cited least.
+    Spiteful,
+    /// Half of the cargo, any list, and any bare quorum.
+    Random,
 }
 
 /// How a fork is shown.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Halves {
-    Events,
+    Beats,
+    /// These three by their headers.
+    Lists,
+    Bids,
+    Candidacies,
     Attestations,
     /// Two places on a stream, in a proposal to expel their signer.
     Accusation,
@@ -111,6 +136,7 @@ pub enum Disks {
 /// What the captured nodes do with one in so many messages of one kind, to or from some peers.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Rule {
+    /// Such as `Parcel.List`, or `Parcel` for all of its variants.
     pub kind: String,
     /// It applies to what they hear, not to what they say.
     pub is_inward: bool,
@@ -133,9 +159,9 @@ pub enum Trick {
     },
     /// Passes on at once, to everyone, what was heard.
     Echo,
-    /// Gives each proposal in a body as a mention, which the receiver fills in from its own pool.
-    Mention,
-    /// Gives each body a hint that names so many parents falsely, the coalition's first.
+    /// Leaves out each proposal and each cited hash, for the receiver to fill in from what it holds.
+    Abridge,
+    /// Gives each list a spelling or a total that names so many beats falsely, the coalition's first.
     FalseHint {
         names: u16,
     },
@@ -189,8 +215,11 @@ impl fmt::Display for Deed {
             Deed::Delay(hosts, ms) => write!(f, "what hosts {hosts:?} send is {ms} ms late"),
             Deed::Motion(_) => write!(f, "the stewards change the roster"),
             Deed::Abstain(host) => write!(f, "host {host} lets out no events"),
-            Deed::Forge(Forgery { authors, rounds_back, audience, carries }) => {
-                write!(f, "hosts {authors:?} show hosts {audience:?} a line of events")?;
+            Deed::Forge(Forgery { authors, kinds, taste, rounds_back, audience, carries }) => {
+                write!(
+                    f,
+                    "hosts {authors:?} show hosts {audience:?} a {taste:?} line of {kinds:?}"
+                )?;
                 let payload = if *carries { ", carrying altered proposals" } else { "" };
                 write!(f, " from {rounds_back} rounds back{payload}")
             }
@@ -218,7 +247,7 @@ impl fmt::Display for Rule {
             Trick::Hold { ms } => write!(f, "is held for {ms} ms")?,
             Trick::Replay { kind } => write!(f, "sets off a replayed {kind}")?,
             Trick::Echo => write!(f, "is passed on to everyone")?,
-            Trick::Mention => write!(f, "only mentions its proposals")?,
+            Trick::Abridge => write!(f, "leaves out its proposals and hashes")?,
             Trick::FalseHint { names } => write!(f, "has hints with {names} false names")?,
             Trick::Alter { field, change } => write!(f, "is altered: {change:?} at {field}")?,
         }

@@ -8,13 +8,14 @@ use tidewatch_fleet::{Hash, codec};
 use tidewatch_ledger::{Decision, Request};
 use tidewatch_node::archive::Task;
 use tidewatch_node::sync::Want;
-use tidewatch_node::wire::{Message, Response};
+use tidewatch_node::wire::Message;
 use tidewatch_node::{Effect, Input, Lane, MESSAGE_BYTES_MAX, ProposeError, State, Ticket};
 use tidewatch_observed::{Chore, Output, Receipt, Update};
 
 use super::{Host, Past, Process, Report, World};
 use crate::disk::Write;
 use crate::endpoint::Packet;
+use crate::own_events::own_events;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 /// What the kernel keeps for a paused process.
@@ -171,12 +172,6 @@ impl Host {
         if self.past == Past::Lost && node.has_been_live() {
             self.past = Past::Unsure;
         }
-        if self.lacks_slow_path {
-            effects.retain(|effect| {
-                !matches!(effect, Effect::Send { bytes, .. }
-                    if matches!(codec::decode(bytes), Ok(Message::WantWhole(..))))
-            });
-        }
         self.carry_out(now, effects, world);
         self.end_turn(now);
     }
@@ -301,14 +296,12 @@ impl Host {
             ));
         }
         if world.watches_signatures
-            && lane == Lane::Express
-            && let Ok(Message::Events(bundle) | Message::Response(Response { bundle, .. })) =
-                codec::decode(bytes)
+            && let Some(node) = self.node()
         {
-            for own in bundle.sums.iter().flat_map(|sum| sum.contents_of(self.member)) {
-                if self.last_signed.replace(own) != Some(own) {
-                    self.reports.push((now, Report::Signed(bundle.height, own)));
-                }
+            let own = own_events(node, bytes);
+            if !own.is_empty() && own != self.last_signed {
+                self.reports.extend(own.iter().map(|&it| (now, Report::Signed(it))));
+                self.last_signed = own;
             }
         }
     }

@@ -135,7 +135,6 @@ fn a_jump_to_a_checkpoint_just_ahead_keeps_the_rounds_that_are_held() -> Outcome
     while status(&fleet, 0).round % 12 != 1 {
         crews.work(&mut fleet, Duration::from_millis(100))?;
     }
-    fleet.close_slow_path();
     lose(&mut fleet, 0, |it| it.bundle().is_some());
     crews.work(&mut fleet, seconds(1))?;
     let before = status(&fleet, 0);
@@ -238,7 +237,6 @@ fn nor_does_one_that_is_cut_off_while_they_come() -> Outcome {
 fn a_member_whose_events_hung_on_a_hole_is_read_from_the_floor_when_its_vote_is_needed() -> Outcome
 {
     let (mut fleet, mut crews) = settled(4)?;
-    fleet.close_slow_path();
     // Catching up would bring the digest too, and this is about repair.
     lose(
         &mut fleet,

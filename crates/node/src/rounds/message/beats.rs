@@ -46,6 +46,15 @@ impl Beats {
         &self,
         hash_of: impl Fn(Place) -> Option<Hash>,
     ) -> Result<(Sum, Vec<(Hash, Beat)>), Unread> {
+        let (sum, beats) = self.unpack(hash_of)?;
+        if seal(&sum) == self.seal { Ok((sum, beats)) } else { Err(Unread::Differs) }
+    }
+
+    /// As `read`, whether or not that is what the sender meant.
+    pub fn unpack(
+        &self,
+        hash_of: impl Fn(Place) -> Option<Hash>,
+    ) -> Result<(Sum, Vec<(Hash, Beat)>), Unread> {
         let beats = self.bodies.unpack(self.height, hash_of)?;
         if beats.len() > self.parts.len() || self.parts.len() > Sum::PARTS_MAX {
             return Err(Unread::Malformed);
@@ -56,8 +65,7 @@ impl Beats {
         };
         let parts = self.parts.iter().map(part).collect::<Option<_>>().ok_or(Unread::Malformed)?;
         let Beats { height, signature, .. } = *self;
-        let sum = Sum { purpose: Purpose::Event, height, parts, signature };
-        if seal(&sum) == self.seal { Ok((sum, beats)) } else { Err(Unread::Differs) }
+        Ok((Sum { purpose: Purpose::Event, height, parts, signature }, beats))
     }
 
     pub fn signers(&self) -> MemberSet {

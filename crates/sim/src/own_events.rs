@@ -1,0 +1,54 @@
+//! Finds a node's own events in what it sends, so that the audit can see it sign twice.
+
+use tidewatch_fleet::{Claim, Hash, Height, Purpose, Sum, codec};
+use tidewatch_liars::read_beats;
+use tidewatch_node::Node;
+use tidewatch_node::wire::Message;
+use tidewatch_order::lists::Claimed;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct OwnEvent {
+    /// In the plural.
+    pub kind: &'static str,
+    pub height: Height,
+    pub hash: Hash,
+}
+
+pub(crate) fn own_events(node: &Node, message: &[u8]) -> Vec<OwnEvent> {
+    let beats = |sum: &Sum| {
+        let beat = |hash| OwnEvent { kind: "beats", height: sum.height, hash };
+        Vec::from_iter(sum.contents_of(node.me()).map(beat))
+    };
+    let solo = |Claim { purpose, author, place: (epoch, round), content }| {
+        let kind = match purpose {
+            Purpose::List => "lists",
+            Purpose::Bid => "bids",
+            _ => "candidacies",
+        };
+        (author == node.me()).then_some(OwnEvent {
+            kind,
+            height: Height { epoch, round },
+            hash: content,
+        })
+    };
+    match codec::decode(message) {
+        Ok(Message::Beats(pushed)) => {
+            // A beat that cites a forker may not be readable, but two beats have two signatures.
+            let signature = pushed.is_only_by(node.me()).then(|| OwnEvent {
+                kind: "signatures on beats",
+                height: pushed.height,
+                hash: Hash::of_bytes(&pushed.signature.0),
+            });
+            let read =
+                pushed.signers().contains(node.me()).then(|| read_beats(node.view(), &pushed));
+            read.flatten().iter().flat_map(|(sum, _)| beats(sum)).chain(signature).collect()
+        }
+        Ok(Message::Parcel(parcel)) => Vec::from_iter(solo(parcel.header().claim)),
+        Ok(Message::Events(events) | Message::Round(events)) => {
+            let lists = events.lists.iter().map(|(list, _)| list.event.claim());
+            let claims = lists.chain(events.cargo.iter().map(|cargo| cargo.event.claim()));
+            events.sums.iter().flat_map(beats).chain(claims.filter_map(solo)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
