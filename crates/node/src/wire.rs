@@ -7,7 +7,7 @@ use tidewatch_mesh::{Budget, Class, PACKET_OVERHEAD_BYTES};
 use tidewatch_observed::Envelope;
 
 pub use crate::agreement::payload::Marker;
-pub use crate::pool::{Note, NoteId};
+pub use crate::pool::{Entrusted, Hop, Note, NoteId};
 pub use crate::rounds::Mark;
 pub use crate::presence::message as presence;
 pub use crate::rounds::forks::Exhibit;
@@ -44,6 +44,7 @@ pub enum Message {
     Presence(presence::Message),
     Parcel(Box<Parcel>),
     Marker(Mark),
+    Entrusted(Entrusted),
     /// Signatures on events, which the sender has checked, without the events.
     Exhibits(Vec<Exhibit>),
 }
@@ -89,6 +90,7 @@ impl Message {
                 | Message::Beats(_)
                 | Message::Parcel(_)
                 | Message::Note(_)
+                | Message::Entrusted(_)
                 | Message::Marker(_)
                 | Message::Backlog(_)
                 | Message::Presence(presence::Message::Sign(_))
@@ -103,6 +105,7 @@ impl Message {
             Message::Beats(_)
                 | Message::Parcel(_)
                 | Message::Note(_)
+                | Message::Entrusted(_)
                 | Message::Marker(_)
                 | Message::Presence(presence::Message::Sign(_))
         )

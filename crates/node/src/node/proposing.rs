@@ -8,13 +8,15 @@ use tidewatch_ledger::{
     CLOCK_ERROR_MAX, Decision, Entry, KeyHash, Once, Origin, Proposal, Refusal, Request, Signer,
 };
 
-use super::Node;
+use super::{Node, Stage};
 use crate::archive::{Archive, Idempotency, Keyed, Task};
-use crate::pool::Verified;
+use crate::pool::{Entrusted, Verified};
 use crate::{Effect, ProposeError, Ticket};
 
 /// A node with more of its own pending than this has more than its bids can carry.
 const BIDDEN_MAX: usize = 4;
+/// More than fit the packet in which they are entrusted.
+const ENTRUSTED_MAX: usize = 16;
 /// A bid has won by then, unless something is amiss.
 const BID_WAIT_MAX: Duration = Duration::from_secs(6);
 
@@ -72,7 +74,8 @@ impl Node {
             verdict => verdict.map_err(|refusal| self.refusing(refusal))?,
         }
         if !self.proposals.has_room_for(&request.decision, ledger) {
-            return Err(ProposeError::Overloaded);
+            let is_ordering = self.do_rounds_go_on(now);
+            return Err(if is_ordering { ProposeError::Flooded } else { ProposeError::Overloaded });
         }
         Ok(self.sign_proposal(now, request, idempotency, out))
     }
@@ -253,20 +256,33 @@ impl Node {
             };
             self.pool.is_surplus(it.origin()) && !is_left_to_a_bid()
         });
-        if unsent.is_empty() {
+        if unsent.is_empty() || !self.pool.may_push(self.me) {
             return;
         }
         let withheld = self.pool.withheld();
         unsent.retain(|(_, it)| !withheld.contains(&it.origin()));
         unsent
             .sort_by_key(|(since, it)| (!matches!(it.decision(), Decision::Retraction(_)), *since));
+        let mut pushed = Vec::new();
         for (_, proposal) in unsent {
             if !self.pool.may_push(self.me) {
                 break;
             }
             self.pool.pushed(now.uptime, &proposal);
-            self.rounds.spread_note(self.me, Verified::Proposal(proposal).note(), &self.mesh);
+            pushed.push(proposal);
         }
+        let Stage { rounds, scene, .. } = self.stage(now);
+        rounds.push_own(pushed, scene);
+    }
+
+    pub(super) fn receive_entrusted(&mut self, now: Now, from: MemberId, mut came: Entrusted) {
+        came.proposals.truncate(ENTRUSTED_MAX);
+        came.proposals.retain(|unverified| {
+            let Some(new) = self.verify_if_new(now, unverified) else { return false };
+            self.take_fresh(now, None, new);
+            self.pool.holds(unverified) && !unverified.is_bulky()
+        });
+        self.rounds.spread_entrusted(from, came, &self.mesh);
     }
 
     /// The decision that was made under an idempotency key.

@@ -56,6 +56,7 @@ impl Node {
                 self.receive_note(now, peer, note, out);
                 self.sync.heard_note(peer, id, self.is_lacking(now, id));
             }
+            Message::Entrusted(came) => self.receive_entrusted(now, peer, came),
             Message::Backlog(proposal) => {
                 let id = NoteId::Proposal(proposal.claimed_origin());
                 self.receive_backlog(now, &proposal);
@@ -100,7 +101,7 @@ impl Node {
     }
 
     /// Then a marker clears whoever needs it, attestations go with events, and no word is of any use.
-    fn do_rounds_go_on(&self, now: Now) -> bool {
+    pub(super) fn do_rounds_go_on(&self, now: Now) -> bool {
         !self.rounds.progress.is_stalled(now) && self.freshness.is_current(now.uptime)
     }
 
@@ -206,17 +207,10 @@ impl Node {
         if let Verified::Word(word) = &note {
             self.hear_word(now, word);
         }
-        let is_surplus = match &note {
-            Verified::Proposal(own) if own.author() == self.me => {
-                self.is_voting() && self.rounds.will_bid_for(now, own, &self.agreement, &self.mesh)
-                    || !self.pool.may_push(self.me)
-            }
-            _ => false,
-        };
-        if let Some(from) = from.filter(|_| !is_surplus) {
+        if let Some(from) = from {
             self.rounds.spread_note(from, note.note(), &self.mesh);
         }
-        self.pool.insert(now.uptime, note.clone(), is_surplus);
+        self.pool.insert(now.uptime, note.clone(), false);
         if let Verified::Proposal(proposal) = &note {
             self.pool.heed_withdrawal(proposal, &self.agreement.ledger);
         }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, MemberId, MemberSet, StartId, Timestamp, codec};
 use tidewatch_ledger::{Decision, Ledger, Origin, Proposal, UnverifiedProposal};
 
-pub use self::note::{Note, NoteId};
+pub use self::note::{Entrusted, Hop, Note, NoteId};
 use self::shares::{Shares, Usage};
 use crate::voting::roll_call::{self, Word};
 
@@ -28,7 +28,7 @@ pub(crate) const NOTES_PER_AUTHOR_MAX: usize = 1024;
 const NOTES_MAX: usize = 16 * 1024;
 const NOTES_PER_AUTHOR_CROWDED: usize = 8;
 /// A flooder that has the rate to itself is within its share, and is stopped by this.
-const FRESH_PER_AUTHOR_MAX: usize = 128;
+const FRESH_PER_AUTHOR_MAX: usize = 384;
 /// Backlog has a rate of its own, so that it can't use up its author's share.
 const BACKLOG_RATE: Bucket = Bucket { gap: Duration::from_millis(80), burst: 64 };
 /// An honest member says 14 in a word's life at most, and may have restarted. It is a rate and not
@@ -343,6 +343,11 @@ impl Pool {
     /// Whether to do anything for an author's proposals, beyond holding those that are here.
     pub fn is_welcome(&self, author: MemberId) -> bool {
         self.shares.usage(author) < Usage::Over
+    }
+
+    /// How many proposals have come fresh since then.
+    pub fn fresh_since(&self, then: Duration) -> usize {
+        self.fresh.len() - self.fresh.partition_point(|&(until, _)| until < then + FRESH)
     }
 
     pub fn authors_of_fresh(&self) -> MemberSet {

@@ -38,3 +38,18 @@ impl NoteId {
         }
     }
 }
+
+/// Proposals that a neighbour spreads for their author, whose own uplink would take too long.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entrusted {
+    pub hop: Hop,
+    pub proposals: Vec<UnverifiedProposal>,
+}
+
+/// Whom [`Entrusted`] proposals are on their way to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hop {
+    Sponsor,
+    Relay,
+    Subscriber,
+}

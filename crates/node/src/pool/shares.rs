@@ -6,15 +6,15 @@
 //!
 //! What is *sent* is counted, whether or not it is taken. A flooder therefore stays over its share
 //! and gets nothing. If it got a trickle, each node would hold a different part of the flood, and
-//! nobody could read the events that mention it. It can still carry proposals in its own events.
+//! nobody could read the events that mention it. It can still carry proposals in its own cargo.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_fleet::MemberId;
 
-/// Some 60 everyday proposals a second, which is twice the heaviest burst that we plan for.
-const BYTES_S: f64 = 8.0 * 1024.0;
+/// Some 180 everyday proposals a second. The heaviest rush that we plan for is 100.
+const BYTES_S: f64 = 24.0 * 1024.0;
 /// How far ahead of that rate the authors may be, all together,
 const BURST_BYTES: f64 = 32.0 * 1024.0;
 /// and each of them at least.
@@ -26,6 +26,8 @@ const FORFEIT: Duration = Duration::from_secs(600);
 pub(crate) struct Shares {
     /// The bytes by which each author is ahead.
     ahead: BTreeMap<MemberId, f64>,
+    /// How many are ahead by enough to share the burst. A lone proposal must not halve another's.
+    sharing: usize,
     drained_at: Duration,
     forfeit_until: BTreeMap<MemberId, Duration>,
 }
@@ -43,7 +45,7 @@ pub(crate) enum Usage {
 
 impl Shares {
     pub fn usage(&self, author: MemberId) -> Usage {
-        let burst = (BURST_BYTES / self.ahead.len().max(1) as f64).max(BURST_BYTES_MIN);
+        let burst = (BURST_BYTES / self.sharing.max(1) as f64).max(BURST_BYTES_MIN);
         match self.ahead.get(&author).map_or(0.0, |ahead| ahead / burst) {
             _ if self.is_forfeit(author) => Usage::FarOver,
             ..0.5 => Usage::Light,
@@ -55,7 +57,10 @@ impl Shares {
 
     /// Only for what the author is known to have signed, or a liar could use up another's share.
     pub fn charge(&mut self, author: MemberId, bytes: usize) {
-        *self.ahead.entry(author).or_default() += bytes as f64;
+        let ahead = self.ahead.entry(author).or_default();
+        let was_sharing = is_sharing(*ahead);
+        *ahead += bytes as f64;
+        self.sharing += usize::from(is_sharing(*ahead) && !was_sharing);
     }
 
     /// For an author that has signed two proposals under one origin.
@@ -74,8 +79,13 @@ impl Shares {
             *ahead -= each;
             *ahead > 0.0
         });
+        self.sharing = self.ahead.values().filter(|&&ahead| is_sharing(ahead)).count();
         self.forfeit_until.retain(|_, until| now < *until);
     }
+}
+
+fn is_sharing(ahead: f64) -> bool {
+    ahead >= BURST_BYTES_MIN / 2.0
 }
 
 #[cfg(test)]

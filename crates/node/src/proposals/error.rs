@@ -48,6 +48,8 @@ pub enum ProposeError {
     LacksKeys,
     #[error("this node has too many proposals pending; try again once some are final")]
     Overloaded,
+    #[error("this node is being asked for decisions faster than the fleet orders them. Slow down")]
+    Flooded,
     #[error("this node can't save anything, so it takes no proposals: {0}")]
     Disk(String),
 }

@@ -16,6 +16,7 @@ mod gossip;
 pub mod message;
 mod news;
 mod progress;
+mod pushing;
 mod signing;
 mod voter;
 

@@ -33,6 +33,9 @@ const HEADLESS_ROUNDS: Round = 8;
 const UNFLUSHED_MAX: usize = 16;
 /// Cargo with nothing in it, in its packet.
 const BARE_CARGO_BYTES: usize = 180;
+const MENTION_BYTES: usize = 14;
+/// Relays pass on no parcel that is much longer.
+const WHOLE_BYTES_MAX: usize = 7 * 1024;
 
 enum Event {
     Cargo(Cargo<Payload>),
@@ -56,7 +59,7 @@ impl Rounds {
         let Some(key) = key.filter(|_| may_sign) else { return Vec::new() };
 
         let stands_below =
-            self.round_in_reach(&scene, self.tuning.candidacy_margin, self.whole_bytes(&scene));
+            self.round_in_reach(&scene, self.tuning.candidacy_margin, self.load_bytes(&scene));
         let due = self.events_due(clearance, stands_below, &scene);
         self.voter.considered = self.voter.considered.max(scene.agreement.at(stands_below));
         due.into_iter()
@@ -302,18 +305,19 @@ impl Rounds {
     }
 
     /// The first round that cargo would reach, with a `margin` in crossings, if it were signed now.
-    fn round_in_reach(&self, scene: &Scene, margin: f32, whole_bytes: usize) -> Round {
-        let sending = (BARE_CARGO_BYTES + whole_bytes) as f32 / link_bytes_s(scene);
+    fn round_in_reach(&self, scene: &Scene, margin: f32, load_bytes: usize) -> Round {
+        let sending = (BARE_CARGO_BYTES + load_bytes) as f32 / link_bytes_s(scene);
         let cadence = &self.voter.cadence;
         let takes = self.voter.flush_took + Duration::from_secs_f32(sending) + cadence.crossing();
         cadence.round_in_reach(scene.now.uptime + takes + cadence.crossing().mul_f32(margin))
     }
 
-    /// About how much of a candidacy would travel whole.
-    fn whole_bytes(&self, scene: &Scene) -> usize {
+    /// About how long a candidacy's load would be, as it travels.
+    fn load_bytes(&self, scene: &Scene) -> usize {
+        let last_round = scene.now.uptime.saturating_sub(self.voter.cadence.round_time());
         let backlog = scene.pool.backlog().first().and_then(|&it| scene.pool.proposal(it));
         let bytes = backlog.map_or(0, codec::encoded_len) * scene.pool.backlog().len();
-        bytes.min(self.whole_bytes_max(scene))
+        bytes.min(self.whole_bytes_max(scene)) + MENTION_BYTES * scene.pool.fresh_since(last_round)
     }
 
     /// Slow rounds have more, in proportion. Otherwise liars that slow them would keep a backlog
@@ -323,7 +327,7 @@ impl Rounds {
         if scene.budget.is_congested() {
             0
         } else {
-            (link_bytes_s(scene) * time.as_secs_f32()) as usize
+            WHOLE_BYTES_MAX.min((link_bytes_s(scene) * time.as_secs_f32()) as usize)
         }
     }
 
@@ -377,6 +381,6 @@ impl Rounds {
 }
 
 /// What the uplink can send to every neighbour at once.
-fn link_bytes_s(Scene { budget, neighbours, .. }: &Scene) -> f32 {
+pub(super) fn link_bytes_s(Scene { budget, neighbours, .. }: &Scene) -> f32 {
     (budget.capacity().up_bits_s / 8 / neighbours.members().len().max(1) as u64).max(1) as f32
 }

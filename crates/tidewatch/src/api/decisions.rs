@@ -180,6 +180,9 @@ impl From<WriteError> for Problem {
             WriteError::Refused(ProposeError::Fetching(_) | ProposeError::LacksKeys) => {
                 Problem::unavailable("history_missing", error)
             }
+            WriteError::Refused(ProposeError::Flooded) => {
+                Problem::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", error)
+            }
             WriteError::Refused(ProposeError::Overloaded) => {
                 Problem::unavailable("overloaded", error)
             }

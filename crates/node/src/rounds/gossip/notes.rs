@@ -1,12 +1,13 @@
 //! What else takes the two hops of the grid: notes, and signs of life.
 
 use tidewatch_fleet::{MemberId, MemberSet, codec};
+use tidewatch_ledger::UnverifiedProposal;
 use tidewatch_mesh::Mesh;
 
 use super::Gossip;
 use super::sending::DIRECT_MEMBERS_MAX;
 use crate::DATAGRAM_BYTES_MAX;
-use crate::wire::{Message, Note, presence};
+use crate::wire::{Entrusted, Hop, Message, Note, presence};
 
 /// The neighbours that spread a remote member's sign of life. The thinnest link has no more.
 const SPONSORS: usize = 4;
@@ -18,6 +19,22 @@ impl Gossip {
         let is_large = codec::encoded_len(&note) > DATAGRAM_BYTES_MAX;
         let paths = if is_large || matches!(note, Note::Word(_)) { 1 } else { 2 };
         self.spread((note.id().author(), from), paths, Message::Note(note), mesh);
+    }
+
+    /// Sends proposals to the neighbour that is to spread them.
+    pub fn entrust(&mut self, sponsor: MemberId, proposals: Vec<UnverifiedProposal>) {
+        let message = Message::Entrusted(Entrusted { hop: Hop::Sponsor, proposals });
+        self.outbox.push((MemberSet::from_iter([sponsor]), message));
+    }
+
+    /// They take the two hops of their sponsor's own notes.
+    pub fn spread_entrusted(&mut self, from: MemberId, came: Entrusted, mesh: &Mesh) {
+        let (sponsor, hop) = match came.hop {
+            Hop::Sponsor => (self.me, Hop::Relay),
+            Hop::Relay => (from, Hop::Subscriber),
+            Hop::Subscriber => return,
+        };
+        self.spread((sponsor, sponsor), 2, Message::Entrusted(Entrusted { hop, ..came }), mesh);
     }
 
     /// Whether a sign of life from this node would find too few of its relays.

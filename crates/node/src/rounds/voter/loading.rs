@@ -73,7 +73,7 @@ impl Loading<'_> {
         let (withheld, sure) = (self.pool.withheld(), self.forecast(round).sure);
         own.retain(|(it, _)| !withheld.contains(&it.origin()) && !sure.contains(&it.origin()));
         let room = LIGHT_BYTES_MAX - SLACK_BYTES;
-        let chosen = within(in_turns(own), room, QUICK_BYTES_MAX, |_| true);
+        let chosen = within(in_turns(own, self.pool), room, QUICK_BYTES_MAX, |_| true);
         let proposals = chosen.iter().cloned().map(Into::into).collect();
         chosen.iter().any(is_new).then(|| Payload { proposals, ..Payload::default() })
     }
@@ -91,11 +91,7 @@ impl Loading<'_> {
         let mut chosen = self.expulsions(round, is_heavy, &mut room);
 
         let Forecast { sure, likely } = self.forecast(round);
-        // Someone is standing by for the fresh, so they do not wait behind their author's backlog.
-        let (backlog, fresh) = waiting(self.pool, Some(self.me))
-            .into_iter()
-            .partition(|(it, _)| self.pool.backlog().contains(&it.origin()));
-        let mut queue = [in_turns(fresh), in_turns(backlog)].concat();
+        let mut queue = in_turns(waiting(self.pool, Some(self.me)), self.pool);
         queue.retain(|it| !sure.contains(&it.origin()));
         let is_whole = |it: &Proposal| self.is_stuck || !self.pool.has_spread(it.origin());
         let mut rest = within(queue.clone(), room, self.whole_bytes_max, is_whole);
@@ -117,7 +113,7 @@ impl Loading<'_> {
             if self.is_stuck { self.expulsions(round, false, &mut room) } else { Vec::new() };
         let mut overdue = waiting(self.pool, Some(self.me));
         overdue.retain(|&(_, since)| self.is_stuck || self.now >= since + NEGLECTED);
-        let mut queue = in_turns(overdue);
+        let mut queue = in_turns(overdue, self.pool);
         let Forecast { sure, likely } = self.forecast(self.view.frontier() + 2);
         queue.retain(|it| !sure.contains(&it.origin()) && !likely.contains(&it.origin()));
         chosen.extend(within(queue, room, QUICK_BYTES_MAX, |_| true));
@@ -161,20 +157,17 @@ fn within(
 ) -> Vec<Arc<Proposal>> {
     // A large withdrawal waits for a load that may be heavy, and holds up nothing meanwhile.
     queue.retain(|it| !it.is_outsize() || codec::encoded_len(it) <= room);
-    let (mut chosen, mut whole_bytes, mut stopped) = (Vec::new(), 0, MemberSet::new());
+    let (mut chosen, mut whole_bytes) = (Vec::new(), 0);
     for proposal in queue {
-        if stopped.contains(proposal.author()) {
-            continue;
-        }
         let bytes = codec::encoded_len(proposal);
-        let Some(left) = room.checked_sub(bytes) else { break };
         if is_whole(proposal) {
-            if whole_bytes > 0 && whole_bytes + bytes > whole_bytes_max {
-                stopped.insert(proposal.author());
+            let is_first = whole_bytes == 0;
+            whole_bytes += bytes;
+            if !(is_first || whole_bytes <= whole_bytes_max) {
                 continue;
             }
-            whole_bytes += bytes;
         }
+        let Some(left) = room.checked_sub(bytes) else { break };
         room = left;
         chosen.push(proposal.clone());
     }
@@ -182,20 +175,22 @@ fn within(
 }
 
 /// Authors take turns, so that a flood gets its share and no more. Within a turn, the author that has
-/// waited longest here goes first. A proposal's own date would let a liar keep the front.
+/// waited longest here goes first. A proposal's own date would let a liar keep the front. Someone is
+/// standing by for the fresh, so they have turns of their own beside their author's backlog.
 ///
 /// Each author's oldest go first, except that none goes before its motions. A change of roster stops
 /// the fleet for some seconds, and those that waited through a cut should do so together. Its
 /// retractions come next, since until they are ordered other nodes call their turbines safe.
-fn in_turns(mut proposals: Vec<Pending<'_>>) -> Vec<&Arc<Proposal>> {
+fn in_turns<'a>(mut proposals: Vec<Pending<'a>>, pool: &Pool) -> Vec<&'a Arc<Proposal>> {
     proposals.sort_by_key(|(it, _)| match it.decision() {
         Decision::Motion(_) => (0, it.made()),
         Decision::Retraction(_) => (1, it.made()),
         _ => (2, it.made()),
     });
-    let mut turns: BTreeMap<MemberId, usize> = BTreeMap::new();
+    let mut turns: BTreeMap<(MemberId, bool), usize> = BTreeMap::new();
     let mut queue = Vec::from_iter(proposals.into_iter().map(|(proposal, since)| {
-        let turn = turns.entry(proposal.author()).or_default();
+        let is_backlog = pool.backlog().contains(&proposal.origin());
+        let turn = turns.entry((proposal.author(), is_backlog)).or_default();
         *turn += 1;
         ((*turn, since), proposal)
     }));
@@ -230,7 +225,7 @@ mod tests {
     fn authors_take_turns_and_the_one_that_has_waited_longest_here_goes_first() {
         let came = [(0, 0, 5), (0, 1, 5), (0, 2, 5), (1, 8, 2), (2, 9, 7)];
         let held = came.map(|(author, it, at)| (lockout(author, it), Duration::from_secs(at)));
-        let queue = in_turns(held.iter().map(|(it, since)| (it, *since)).collect());
+        let queue = in_turns(held.iter().map(|(it, since)| (it, *since)).collect(), &Pool::default());
         assert_eq!(Vec::from_iter(queue.iter().map(|it| it.origin().sequence)), [8, 0, 9, 1, 2]);
     }
 }

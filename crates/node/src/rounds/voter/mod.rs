@@ -43,6 +43,8 @@ pub(super) struct Voter {
     /// When the last event to be flushed was signed, and how long that took.
     pub signed_at: Duration,
     pub flush_took: Duration,
+    /// When the uplink will have sent the proposals of its own that it has pushed.
+    pub pushing_until: Duration,
     /// The last checkpoint that it attested to, and the beat with which it did.
     pub attested: (Height, Height),
     /// Below this, it has asked whether it is to stand.

@@ -1,0 +1,58 @@
+//! How this node's own proposals set out, when no bid carries them.
+//!
+//! Each goes to all of its relays, so a burst would keep a vessel's uplink busy for many seconds. What
+//! the link can't send at once is *entrusted*: each packet of it goes to one neighbour, who spreads it.
+//! That costs a hop. If the neighbour fails, offers make up for it as for any lost note.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tidewatch_fleet::{MemberId, codec};
+use tidewatch_ledger::{Proposal, UnverifiedProposal};
+use tidewatch_mesh::Mesh;
+
+use super::signing::link_bytes_s;
+use super::{Rounds, Scene};
+use crate::pool::{Entrusted, Note};
+
+/// Beats wait behind what is pushed, and to be later than this is to miss the list.
+const QUEUED_MAX: Duration = Duration::from_millis(200);
+/// With fewer neighbours than this, to send to each is no great burden.
+const NEIGHBOURS_MIN: usize = 12;
+/// So much fits a datagram.
+const PACKET_BYTES_MAX: usize = 1000;
+
+impl Rounds {
+    pub fn push_own(&mut self, proposals: Vec<Arc<Proposal>>, scene: Scene) {
+        let (now, bytes_s) = (scene.now.uptime, link_bytes_s(&scene));
+        let relays = scene.neighbours.responsive(scene.mesh).filter(|(_, summary)| summary.relays);
+        let sponsors = Vec::from_iter(relays.map(|(peer, _)| peer));
+        let mut packets: Vec<Vec<UnverifiedProposal>> = Vec::new();
+        for proposal in proposals {
+            let bytes = codec::encoded_len(&proposal);
+            let is_prompt = self.voter.pushing_until < now + QUEUED_MAX;
+            if is_prompt || sponsors.len() < NEIGHBOURS_MIN || proposal.is_bulky() {
+                let takes = Duration::from_secs_f32(bytes as f32 / bytes_s);
+                self.voter.pushing_until = self.voter.pushing_until.clamp(now, now + QUEUED_MAX) + takes;
+                self.gossip.spread_note(self.me, Note::Proposal(proposal.into()), scene.mesh);
+                continue;
+            }
+            match packets.last_mut().filter(|it| codec::encoded_len(*it) + bytes <= PACKET_BYTES_MAX) {
+                Some(packet) => packet.push(proposal.into()),
+                None => packets.push(vec![proposal.into()]),
+            }
+        }
+        let sponsors = sponsors.into_iter().choose_multiple(scene.rng, packets.len());
+        for (packet, &sponsor) in packets.into_iter().zip(sponsors.iter().cycle()) {
+            self.gossip.entrust(sponsor, packet);
+        }
+    }
+
+    /// Only those that the pool has just taken, so that each author's share bounds what is passed on.
+    pub fn spread_entrusted(&mut self, from: MemberId, taken: Entrusted, mesh: &Mesh) {
+        if !taken.proposals.is_empty() {
+            self.gossip.spread_entrusted(from, taken, mesh);
+        }
+    }
+}
