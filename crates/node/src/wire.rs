@@ -8,8 +8,8 @@ use tidewatch_observed::Envelope;
 
 pub use crate::agreement::payload::Marker;
 pub use crate::pool::{Entrusted, Hop, Note, NoteId};
-pub use crate::rounds::Mark;
 pub use crate::presence::message as presence;
+pub use crate::rounds::Mark;
 pub use crate::rounds::forks::Exhibit;
 pub use crate::rounds::forks::message::{Branch, Comparison, Inventory, Rumour};
 pub use crate::rounds::message::{Abridged, Beats, Parcel, Place, Solo, Unread, Want, Wanted};

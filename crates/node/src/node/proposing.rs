@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, Now, Timestamp};
+use tidewatch_fleet::{Hash, MemberId, Now, Timestamp};
 use tidewatch_ledger::{
     CLOCK_ERROR_MAX, Decision, Entry, KeyHash, Once, Origin, Proposal, Refusal, Request, Signer,
 };

@@ -34,11 +34,15 @@ impl Rounds {
             let is_prompt = self.voter.pushing_until < now + QUEUED_MAX;
             if is_prompt || sponsors.len() < NEIGHBOURS_MIN || proposal.is_bulky() {
                 let takes = Duration::from_secs_f32(bytes as f32 / bytes_s);
-                self.voter.pushing_until = self.voter.pushing_until.clamp(now, now + QUEUED_MAX) + takes;
+                self.voter.pushing_until =
+                    self.voter.pushing_until.clamp(now, now + QUEUED_MAX) + takes;
                 self.gossip.spread_note(self.me, Note::Proposal(proposal.into()), scene.mesh);
                 continue;
             }
-            match packets.last_mut().filter(|it| codec::encoded_len(*it) + bytes <= PACKET_BYTES_MAX) {
+            match packets
+                .last_mut()
+                .filter(|it| codec::encoded_len(*it) + bytes <= PACKET_BYTES_MAX)
+            {
                 Some(packet) => packet.push(proposal.into()),
                 None => packets.push(vec![proposal.into()]),
             }

@@ -318,7 +318,10 @@ fn send<T>(attempt: impl Fn() -> Result<T, ClientError>) -> Result<T, Failure> {
             Err(trouble) => trouble,
         };
         let (is_lasting, is_unsigned) = match &trouble {
-            ClientError::Problem(it) => (it.status < 500 && it.code != "overloaded", NEVER_SIGNED.contains(&it.code.as_str())),
+            ClientError::Problem(it) => (
+                it.status < 500 && it.code != "overloaded",
+                NEVER_SIGNED.contains(&it.code.as_str()),
+            ),
             ClientError::NoAnswer { .. } => (false, false),
         };
         is_in_doubt |= !is_lasting && !is_unsigned;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet, Round, codec};
+use tidewatch_fleet::{MemberId, Round, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal};
 use tidewatch_order::lists::{HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View};
 
@@ -225,7 +225,8 @@ mod tests {
     fn authors_take_turns_and_the_one_that_has_waited_longest_here_goes_first() {
         let came = [(0, 0, 5), (0, 1, 5), (0, 2, 5), (1, 8, 2), (2, 9, 7)];
         let held = came.map(|(author, it, at)| (lockout(author, it), Duration::from_secs(at)));
-        let queue = in_turns(held.iter().map(|(it, since)| (it, *since)).collect(), &Pool::default());
+        let queue =
+            in_turns(held.iter().map(|(it, since)| (it, *since)).collect(), &Pool::default());
         assert_eq!(Vec::from_iter(queue.iter().map(|it| it.origin().sequence)), [8, 0, 9, 1, 2]);
     }
 }
