@@ -1,83 +1,65 @@
-//! The model checks at larger bounds than the tests use:
-//! `cargo run --release -p tidewatch-model --example check`.
+//! The checks of `docs/safety.md` at larger bounds than the tests use:
+//! `cargo run --release -p tidewatch-model --example check -- --from SEED --histories 10000`.
 
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewatch_model::{
-    Arbiter, Epochs, Flaw, Heads, Report, Restart, Slip, Slot, check, check_in_depth,
-};
+use tidewatch_model::{IN_THE_REPAIRS, IN_THE_RULE, Search, electorate_count};
 
 #[derive(Parser)]
 struct Options {
-    /// Check fleets of equal weights up to this size.
-    #[arg(long, default_value_t = 13)]
-    members: usize,
-    /// Check every fleet of up to six members with weights up to this.
-    #[arg(long, default_value_t = 3)]
-    weight: u32,
-    /// How many moves the adversary has across a change of roster. Each costs 25 times the last.
-    #[arg(long, default_value_t = 3)]
-    moves: u8,
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many seeds each search has. The hunt has one for each hundred.
+    #[arg(long, default_value_t = 1000)]
+    histories: u64,
+    /// How many trials in a row may gain nothing before a hunt ends.
+    #[arg(long, default_value_t = 3000)]
+    trials: u32,
     #[arg(long, default_value_t = 2)]
     threads: usize,
-    /// Lower the quorum by one, to see the check fail.
-    // Off, since it breaks the rule. Give it after changing the model, to show that it can still
-    // fail: a fleet of seven then does, with one forker. See journal/design/checking-the-rule.md.
+    /// Plant each mistake in turn, and look for it.
     #[arg(long)]
-    weaken_quorum: bool,
-}
-
-fn show(what: &str, report: &Report) -> bool {
-    let verdict = if report.holds() { "holds" } else { "FAILS" };
-    println!("{what}: {verdict} ({} states)", report.states);
-    for (promise, run) in &report.broken {
-        println!("  not always true that {promise}: {run}");
-    }
-    for goal in &report.unreached {
-        println!("  it never happens that {goal}");
-    }
-    report.holds()
-}
-
-/// Every sorted list of up to `len` weights from 1 to `heaviest`.
-fn weightings(len: usize, heaviest: u32) -> Vec<Vec<u32>> {
-    let mut all = vec![Vec::new()];
-    for last in (1..=heaviest).filter(|_| len > 0) {
-        all.extend(weightings(len - 1, last).into_iter().map(|rest| [rest, vec![last]].concat()));
-    }
-    all
-}
-
-/// The forker, which is last, gains weight, is expelled, and loses weight.
-fn epochs_hold(options: &Options) -> bool {
-    let slip = options.weaken_quorum.then_some(Slip::QuorumOneShort { epoch: 1 });
-    let changes = [[[1; 4], [3, 1, 1, 2]], [[1; 4], [1, 1, 1, 0]], [[3, 1, 1, 2], [1; 4]]];
-    changes.into_iter().all(|weights| {
-        let report = check_in_depth(Epochs::new(weights, options.moves, slip), options.threads);
-        show(&format!("epochs of {weights:?}, {} moves", options.moves), &report)
-    })
+    planted: bool,
+    /// Only the searches, or the mistakes, whose name has this in it.
+    #[arg(default_value = "")]
+    only: String,
 }
 
 fn main() -> ExitCode {
-    let options = Options::parse();
-    let flaw = options.weaken_quorum.then_some(Flaw::QuorumOneShort);
-    let mut fleets: Vec<_> =
-        (4..=options.members).map(|n| (vec![1; n - (n - 1) / 3], vec![1; (n - 1) / 3])).collect();
-    for forkers in weightings(2, options.weight).into_iter().skip(1) {
-        let outweighs =
-            |honest: &Vec<u32>| honest.iter().sum::<u32>() > 2 * forkers.iter().sum::<u32>();
-        let honest = weightings(6 - forkers.len(), options.weight).into_iter().filter(outweighs);
-        fleets.extend(honest.map(|honest| (honest, forkers.clone())));
+    let Options { from, histories, trials, threads, planted, only } = Options::parse();
+    let cases = |search| match search {
+        Search::Election => 0..electorate_count(),
+        Search::Hunt(_) => from..from + histories.div_ceil(100),
+        _ if Search::SCRIPTS.contains(&search) => from..from + histories.min(100),
+        _ => from..from + histories,
+    };
+    let mut is_well = true;
+    for &(mistake, search, harm) in IN_THE_RULE
+        .iter()
+        .chain(IN_THE_REPAIRS)
+        .filter(|it| planted && format!("{:?}", it.0).contains(&only))
+    {
+        let found = search.find(mistake, harm, cases(search), threads);
+        match found {
+            Some(case) => println!("{mistake:?}: {harm:?} in case {case} of {search:?}"),
+            None => println!("{mistake:?}: NOT FOUND by {search:?}"),
+        }
+        is_well &= found.is_some();
     }
-    let holds =
-        fleets.into_iter().all(|(honest, forkers)| {
-            let what = format!("one slot, honest {honest:?}, forkers {forkers:?}");
-            show(&what, &check(Slot { honest, forkers, flaw }))
-        }) && show("heads, 7 candidates", &check(Heads { candidates: 7, arbiter: Arbiter::First }))
-            && show(
-                "restart, 5 honest and 2 forkers",
-                &check(Restart { honest: 5, forkers: 2, rounds: 4, distance: 2 }),
-            );
-    if epochs_hold(&options) && holds { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let others = Search::SCRIPTS.into_iter().chain([Search::Election, Search::Hunt(trials)]);
+    for search in Search::HISTORIES
+        .into_iter()
+        .chain(others)
+        .filter(|it| !planted && format!("{it:?}").contains(&only))
+    {
+        let outcome = search.run(None, cases(search), threads);
+        match &outcome {
+            Ok(tally) => println!("{search:?}: nothing in {:?}. {tally:?}", cases(search)),
+            Err((case, violation)) => println!("{search:?}: FAILS with {violation:?} in {case}"),
+        }
+        is_well &= outcome.is_ok();
+    }
+    if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -11,21 +11,15 @@ use tidewatch_fleet::{
     CheckedSum, Hash, MemberId, MemberSet, Now, Purpose, Round, Signature, Sum, SumSignature,
     Timestamp, trial,
 };
-use tidewatch_order::lists::{
-    Beat, Cargo, Checked, Claimed, Clearance, Conduct, Due, Fences, Lane, Leave, List, Load, Next,
-    Order, Quorums, Role, Signed, Slot, View, floor_below,
+use tidewatch_order::{
+    Beat, Cargo, Checked, Claimed, Clearance, Conduct, Due, Fences, Lane, Leave, List, Next, Order,
+    Quorums, Role, Signed, Slot, View, floor_below,
 };
 
 const ROUNDS: Round = 200;
 
 #[derive(Clone, Serialize)]
 struct Nothing;
-
-impl Load for Nothing {
-    fn bulk_bytes(&self) -> usize {
-        0
-    }
-}
 
 enum Arrival {
     Beats(Vec<Beat>, CheckedSum),

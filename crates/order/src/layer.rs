@@ -1,92 +1,139 @@
-//! The events of one round. A *slot* is one author's place in it, and holds several if it forked.
+//! The events of one round. Beats are held by body, as sets of members, so that neither time nor
+//! memory is spent on each member.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 
-use tidewatch_fleet::{Hash, MemberId, MemberSet, Weight};
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Roster, Round, SignedClaim, Timestamp};
 
-use crate::{Event, Reading, parents_digest};
+use crate::ranking::{ranking, shuffle};
+use crate::votes::Ballot;
+use crate::{Beat, CANDIDATES, Cargo, Checked, Citation, Count, Lane, List, Parents, Slot};
+
+/// With a third dark, the first three who are heard are nearly always among these.
+const LISTERS_KEPT: usize = 12;
 
 #[derive(Clone)]
 pub(crate) struct Layer<P> {
-    /// In order of arrival, so an index into this is for life.
-    pub events: Vec<Event<P>>,
-    pub bodies: BTreeMap<Hash, Arc<Reading<P>>>,
+    pub bodies: BTreeMap<Hash, Body>,
     pub authors: MemberSet,
-    pub weight: Weight,
-    /// By author, the first event to arrive and its hash. The hashes lie together because every
-    /// body of the next round is read against nearly all of them.
-    first: Vec<u32>,
-    first_hashes: Vec<Hash>,
-    later: BTreeMap<MemberId, Vec<usize>>,
+    /// Those with two beats or more here.
+    pub forked: MemberSet,
+    /// Who cites each list, and any variant of each slot. With these a count need not go through the
+    /// bodies, of which liars can make hundreds.
+    pub list_citers: BTreeMap<Citation, MemberSet>,
+    pub slot_citers: BTreeMap<Slot, MemberSet>,
+    pub lists: BTreeMap<Citation, Listed<P>>,
+    pub cargo: BTreeMap<(Slot, Hash), Checked<Cargo<P>>>,
+    /// The first to come for each place, whether or not its event was taken.
+    pub headers: BTreeMap<(MemberId, Lane), SignedClaim>,
+    /// How many branches beyond the cap each member has had taken on its account.
+    pub sponsored: BTreeMap<MemberId, usize>,
+    pub candidates: Vec<MemberId>,
+    pub first_listers: Vec<MemberId>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Body {
+    pub beat: Beat,
+    pub signers: MemberSet,
+    /// The signers of whom this was the first beat to come.
+    pub firsts: MemberSet,
+}
+
+#[derive(Clone)]
+pub(crate) struct Listed<P> {
+    pub list: Checked<List<P>>,
+    pub parents: Parents,
+    /// The weighted median of their clocks.
+    pub time: Timestamp,
+    /// How the beats that cite it vote, in each count that has been asked for.
+    pub ballots: RefCell<BTreeMap<Count, Ballot>>,
+}
+
+pub(crate) fn candidates(roster: &Roster, round: Round) -> Vec<MemberId> {
+    ranking(roster, round).take(CANDIDATES).collect()
+}
+
+pub(crate) fn listers(roster: &Roster, round: Round) -> impl Iterator<Item = MemberId> + use<> {
+    shuffle("lister", roster, round)
 }
 
 impl<P> Layer<P> {
-    pub fn new(members: usize) -> Layer<P> {
+    pub fn new(roster: &Roster, round: Round) -> Layer<P> {
         Layer {
-            events: Vec::new(),
             bodies: BTreeMap::new(),
             authors: MemberSet::new(),
-            weight: 0,
-            first: vec![0; members],
-            first_hashes: vec![Hash::ZERO; members],
-            later: BTreeMap::new(),
+            forked: MemberSet::new(),
+            list_citers: BTreeMap::new(),
+            slot_citers: BTreeMap::new(),
+            lists: BTreeMap::new(),
+            cargo: BTreeMap::new(),
+            headers: BTreeMap::new(),
+            sponsored: BTreeMap::new(),
+            candidates: candidates(roster, round),
+            first_listers: listers(roster, round).take(LISTERS_KEPT).collect(),
         }
     }
 
-    pub fn push(&mut self, event: Event<P>, weight: Weight) {
-        let (author, index) = (event.author, self.events.len());
-        if self.authors.insert(author) {
-            self.first[author.index()] = index as u32;
-            self.first_hashes[author.index()] = event.hash();
-            self.weight += weight;
-        } else {
-            self.later.entry(author).or_default().push(index);
+    /// None of `signers` may have this body here yet.
+    pub fn add(&mut self, hash: Hash, beat: &Beat, signers: &MemberSet) {
+        let (signed, firsts) = (MemberSet::new(), MemberSet::new());
+        let new = || Body { beat: beat.clone(), signers: signed, firsts };
+        let body = self.bodies.entry(hash).or_insert_with(new);
+        body.signers = body.signers.union(signers);
+        body.firsts = body.firsts.union(&signers.difference(&self.authors));
+        self.forked = self.forked.union(&signers.intersection(&self.authors));
+        self.authors = self.authors.union(signers);
+        if let Some(list) = beat.list {
+            self.list_citers.entry(list).or_default().extend(signers.iter());
         }
-        self.bodies.entry(event.hash()).or_insert_with(|| event.reading.clone());
-        self.events.push(event);
-    }
-
-    pub fn slot(&self, author: MemberId) -> impl Iterator<Item = usize> + '_ {
-        let first = self.authors.contains(author).then(|| self.first[author.index()] as usize);
-        first.into_iter().chain(self.later.get(&author).into_iter().flatten().copied())
-    }
-
-    pub fn find(&self, author: MemberId, hash: Hash) -> Option<usize> {
-        self.slot(author).find(|&index| self.events[index].hash() == hash)
-    }
-
-    pub fn forked(&self) -> impl Iterator<Item = MemberId> + '_ {
-        self.later.keys().copied()
-    }
-
-    /// The event that a child with these `variants` means when it cites `author`.
-    pub fn cited(&self, author: MemberId, variants: &[(MemberId, usize)]) -> usize {
-        let variant = variants.iter().find(|(forker, _)| *forker == author);
-        variant.map_or(self.first[author.index()] as usize, |&(_, index)| index)
-    }
-
-    /// What the hash of a child with these citations and `variants` covers.
-    pub fn digest(&self, cites: &MemberSet, variants: &[(MemberId, usize)]) -> Hash {
-        let first = |author: MemberId| (author, self.first_hashes[author.index()]);
-        let variant = |&(forker, index): &(_, usize)| (forker, self.events[index].hash());
-        parents_digest(cites, cites.iter().map(first).chain(variants.iter().map(variant)))
-    }
-
-    /// Works on whole sets, since a walk of every citation would cost the square of the fleet.
-    pub fn parents_of_all<'a>(
-        &self,
-        children: impl Iterator<Item = &'a Event<P>>,
-    ) -> BTreeSet<usize>
-    where
-        P: 'a,
-    {
-        let (mut firsts, mut parents) = (MemberSet::new(), BTreeSet::new());
-        for child in children {
-            let forked: MemberSet = child.variants.iter().map(|&(author, _)| author).collect();
-            firsts = firsts.union(&child.cites.difference(&forked));
-            parents.extend(child.variants.iter().map(|&(_, index)| index));
+        for &(slot, _) in beat.cargo.iter() {
+            let citers = self.slot_citers.entry(slot).or_default();
+            *citers = citers.union(signers);
         }
-        parents.into_iter().chain(firsts.iter().map(|author| self.cited(author, &[]))).collect()
+    }
+
+    /// Those with a beat here that cites no variant of the slot.
+    pub fn not_citing(&self, slot: Slot) -> MemberSet {
+        let Some(citers) = self.slot_citers.get(&slot) else { return self.authors.clone() };
+        if citers.overlap(&self.forked) == 0 {
+            return self.authors.difference(citers);
+        }
+        let others = self.bodies.values().filter(|it| it.beat.cargo.iter().all(|it| it.0 != slot));
+        others.fold(MemberSet::new(), |all, body| all.union(&body.signers))
+    }
+
+    /// The first beat to come from each of `members`.
+    pub fn firsts_of(&self, members: &MemberSet) -> Parents {
+        let parts = self.bodies.iter().map(|(&hash, it)| (hash, it.firsts.intersection(members)));
+        Parents(parts.filter(|(_, signers)| !signers.is_empty()).collect())
+    }
+
+    /// Those of `parents` that are not here.
+    pub fn lacks(&self, parents: &Parents) -> Parents {
+        let lacking = parents.0.iter().map(|(hash, named)| match self.bodies.get(hash) {
+            Some(body) => (*hash, named.difference(&body.signers)),
+            None => (*hash, named.clone()),
+        });
+        Parents(lacking.filter(|(_, named)| !named.is_empty()).collect())
+    }
+
+    /// All of `parents` must be here.
+    pub fn beats<'a>(
+        &'a self,
+        parents: &'a Parents,
+    ) -> impl Iterator<Item = (&'a Beat, &'a MemberSet)> {
+        parents.0.iter().map(|(hash, named)| (&self.bodies[hash].beat, named))
+    }
+
+    pub fn lists_by(&self, author: MemberId) -> impl Iterator<Item = &Listed<P>> {
+        let from = self.lists.range(Citation { author, hash: Hash::ZERO }..);
+        from.take_while(move |(it, _)| it.author == author).map(|(_, listed)| listed)
+    }
+
+    pub fn cargo_in(&self, slot: Slot) -> impl Iterator<Item = &Checked<Cargo<P>>> {
+        let from = self.cargo.range((slot, Hash::ZERO)..);
+        from.take_while(move |((it, _), _)| *it == slot).map(|(_, cargo)| cargo)
     }
 }

@@ -1,8 +1,6 @@
-//! Whose event is tried first as a round's head. Every node works out the same ranking alone.
+//! Who stands for head, and who lists, first in a round. Every node works out the same ranking alone.
 
-use tidewatch_fleet::{Hash, MemberId, MemberSet, Roster, Round, Weight};
-
-use crate::Dag;
+use tidewatch_fleet::{Hash, MemberId, Roster, Round, Weight};
 
 /// A round's candidates, best first: the voters, shuffled by weight.
 ///
@@ -28,14 +26,6 @@ pub(crate) fn shuffle(
         total -= std::mem::take(&mut left[winner]);
         Some(MemberId(winner as u16))
     })
-}
-
-/// The best-ranked candidates of a round among those that are `present`.
-pub fn likely_heads<P>(dag: &Dag<P>, round: Round, present: MemberSet, count: usize) -> MemberSet {
-    ranking(dag.roster(), round)
-        .filter(|&candidate| present.contains(candidate))
-        .take(count.min(present.len()))
-        .collect()
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Who has signed what in one round, with the sums that prove it.
 //!
-//! This is kept apart from the DAG because a signature convicts its author whether or not the body
+//! This is kept apart from the view because a signature convicts its author whether or not the body
 //! can be read, and because it is small enough to keep long after the round is pruned.
 
 use std::collections::BTreeMap;

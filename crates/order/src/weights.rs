@@ -4,8 +4,6 @@ use tidewatch_fleet::{MemberSet, Roster, Timestamp, Weight};
 
 #[derive(Clone)]
 pub(crate) struct WeightTable {
-    pub quorum: Weight,
-    pub honest_minimum: Weight,
     /// For each power of two, the members whose weight has that bit.
     bits: Vec<(Weight, MemberSet)>,
 }
@@ -18,11 +16,7 @@ impl WeightTable {
         let mut bits: Vec<(Weight, MemberSet)> =
             (0..u32::BITS).map(|power| (1 << power, having(1 << power))).collect();
         bits.retain(|(_, members)| !members.is_empty());
-        WeightTable { quorum: roster.quorum(), honest_minimum: roster.honest_minimum(), bits }
-    }
-
-    pub fn is_quorum(&self, members: &MemberSet) -> bool {
-        self.weigh(members) >= self.quorum
+        WeightTable { bits }
     }
 
     pub fn weigh(&self, members: &MemberSet) -> Weight {

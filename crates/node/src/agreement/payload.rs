@@ -1,9 +1,8 @@
 //! What lists and cargo carry.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Sum, SumSignature, codec};
+use tidewatch_fleet::{Hash, Height, MemberId, MemberSet, Purpose, Sum, SumSignature};
 use tidewatch_ledger::UnverifiedProposal;
-use tidewatch_order::lists::Load;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload {
@@ -11,12 +10,6 @@ pub struct Payload {
     pub markers: Vec<Marker>,
     /// A head that says so closes bidding for a while. It touches no verdict.
     pub closes_bidding: bool,
-}
-
-impl Load for Payload {
-    fn bulk_bytes(&self) -> usize {
-        self.proposals.iter().filter(|it| it.is_bulky()).map(codec::encoded_len).sum()
-    }
 }
 
 /// One member's signature on its checkpoint. Whatever carries it says whose.

@@ -1,106 +1,240 @@
-//! DAGs drawn as text. `b2` is an event of member b in round 2, and `b2'` a fork of it.
+//! Histories of four equal members, a to d, as text. Any three are a quorum.
 //!
-//! Members are lettered by their rank in round 1, so `a1` is that round's best candidate.
-//! `<- all` cites the whole round below. `b2@70` has its clock at 70, and not at its round.
-//! `b2!` is a bid.
+//! | Line | Means |
+//! |---|---|
+//! | `a4 b4 d4' <- C2 x` | Beats of round 4 that cite the list `C2` and the cargo `x`. A prime marks a fork. |
+//! | `C2 = a2 b2 c2` | c's list of round 2. |
+//! | `x = bid d3 on C2` | Or `candidacy`, for which `1st3` means the first-ranked candidate of round 3. |
+//! | `calm 5 9` | In each of those rounds all cite a's list and no cargo, and a lists them all. |
+//! | `at 400` | Clocks now say so many seconds. |
+//!
+//! Lists and cargo carry their own names.
 
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::{MemberId, Round};
-use tidewatch_order::{Head, Winner, ranking};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use crate::history::{History, Index, Signed, View};
+use serde::Serialize;
+use tidewatch_fleet::{
+    CheckedSum, Crypto, Hash, MemberId, MemberSet, Purpose, Round, Timestamp, trial,
+};
+use tidewatch_order::{
+    Beat, Cargo, Checked, Citation, Count, Leave, List, Next, Order, Parents, Role, Slot, Unfit,
+    View, Winner,
+};
 
-pub struct Drawing {
-    pub history: History,
-    names: Vec<String>,
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct Name(pub String);
+
+#[derive(Clone)]
+enum Event {
+    Beat(MemberId, Beat),
+    List(Checked<List<Name>>, Parents),
+    Cargo(Checked<Cargo<Name>>),
 }
 
-pub fn dag(text: &str) -> Drawing {
-    let lines = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
-    let members = lines
-        .clone()
-        .find(|line| !line.is_empty())
-        .map_or(0, |line| line.split_whitespace().count());
-    let mut drawing = Drawing { history: History::new(&vec![1; members]), names: Vec::new() };
-    for (number, line) in lines.enumerate() {
-        drawing
-            .draw(line)
-            .unwrap_or_else(|| panic!("line {number} of the drawing makes no sense: {line}"));
+pub struct Drawing {
+    names: Vec<String>,
+    events: BTreeMap<String, Event>,
+    clock: Timestamp,
+}
+
+pub fn crypto() -> Crypto {
+    Crypto::simulated(Hash::ZERO)
+}
+
+pub fn empty_view(floor: Round) -> View<Name> {
+    View::new(Arc::new(trial::genesis(&[1; 4]).roster()), floor)
+}
+
+pub fn member(name: &str) -> MemberId {
+    MemberId((name.as_bytes()[0].to_ascii_lowercase() - b'a').into())
+}
+
+pub fn members(names: &str) -> MemberSet {
+    names.split_whitespace().map(member).collect()
+}
+
+pub fn letter(member: MemberId) -> char {
+    char::from(b'a' + member.0 as u8)
+}
+
+pub fn sum(author: MemberId, beat: &Beat) -> CheckedSum {
+    crypto().sign_sum(
+        &trial::member_key(author.index()),
+        author,
+        Purpose::Event,
+        beat.height,
+        beat.hash(),
+    )
+}
+
+pub fn seconds(count: u64) -> Timestamp {
+    Timestamp(count * 1000)
+}
+
+fn round_in(name: &str) -> Option<Round> {
+    name.trim_end_matches('\'').rsplit(char::is_alphabetic).next()?.parse().ok()
+}
+
+pub fn draw(text: &str) -> Drawing {
+    let mut drawing = Drawing { names: Vec::new(), events: BTreeMap::new(), clock: seconds(0) };
+    for (number, line) in text.lines().enumerate() {
+        let drawn = drawing.add(line.split('#').next().unwrap_or(line));
+        drawn.unwrap_or_else(|| panic!("line {number} of the drawing makes no sense: {line}"));
     }
     drawing
 }
 
 impl Drawing {
-    fn draw(&mut self, line: &str) -> Option<()> {
-        let (events, parents) = line.split_once("<-").unwrap_or((line, ""));
-        for event in events.split_whitespace() {
-            let (is_bid, event) = (event.ends_with('!'), event.trim_end_matches('!'));
-            let (name, time) =
-                event.split_once('@').map_or((event, None), |(name, time)| (name, Some(time)));
-            let round: Round = name[1..].trim_end_matches('\'').parse().ok()?;
-            let parents = match parents.trim() {
-                "all" => self.history.round(round.checked_sub(1)?).collect(),
-                names => {
-                    names.split_whitespace().map(|name| self.index(name)).collect::<Option<_>>()?
+    fn add(&mut self, line: &str) -> Option<()> {
+        let (view, words) = (empty_view(0), Vec::from_iter(line.split_whitespace()));
+        match words[..] {
+            ["at", time] => self.clock = seconds(time.parse().ok()?),
+            ["calm", first, last] => {
+                for k in first.parse::<Round>().ok()?..=last.parse().ok()? {
+                    let list =
+                        k.checked_sub(2).map_or(String::new(), |below| format!("<- A{below}"));
+                    self.add(&format!("a{k} b{k} c{k} d{k} {list}"))?;
+                    self.add(&format!("A{k} = a{k} b{k} c{k} d{k}"))?;
                 }
-            };
-            let time = time.map_or(Some(round), |time| time.parse().ok())?;
-            let index = self.history.sign(self.member(name)?, round, time, parents);
-            self.history.bids.extend(is_bid.then_some(index));
-            self.names.push(name.into());
+            }
+            [name, "=", role, place, "on", list] if !self.events.contains_key(role) => {
+                let role = if role == "bid" { Role::Bid } else { Role::Candidacy };
+                let (round, rank) = (round_in(place)?, place[..1].parse::<usize>());
+                let author =
+                    rank.map_or_else(|_| member(place), |it| view.candidates(round)[it - 1]);
+                let cargo = Cargo {
+                    height: view.at(round),
+                    slot: Slot { role, author },
+                    time: self.clock,
+                    list_round: round_in(list)?,
+                    list: self.list(list).citation(),
+                    load: Name(name.into()),
+                };
+                let key = trial::member_key(author.index());
+                self.name(name, Event::Cargo(Checked::sign(cargo, &crypto(), &key)));
+            }
+            [name, "=", ref beats @ ..] => {
+                let mut parts = BTreeMap::<Hash, MemberSet>::new();
+                for beat in beats {
+                    parts.entry(self.beat(beat).hash()).or_default().insert(member(beat));
+                }
+                let (parents, author) = (Parents(parts.into_iter().collect()), member(name));
+                let (height, members) = (view.at(round_in(name)?), members(&beats.join(" ")));
+                let list = List {
+                    height,
+                    author,
+                    members,
+                    digest: parents.digest(),
+                    load: Name(name.into()),
+                };
+                let list = Checked::sign(list, &crypto(), &trial::member_key(author.index()));
+                self.name(name, Event::List(list, parents));
+            }
+            _ => {
+                let (beats, cited) = line.split_once("<-").unwrap_or((line, ""));
+                let (mut list, mut cargo) = (None, Vec::new());
+                for name in cited.split_whitespace() {
+                    match self.events.get(name)? {
+                        Event::List(it, _) => list = Some(it.citation()),
+                        Event::Cargo(it) => cargo.push((it.slot, it.hash())),
+                        Event::Beat(..) => return None,
+                    }
+                }
+                cargo.sort();
+                for name in beats.split_whitespace() {
+                    let time = Timestamp(self.clock.0 + name.matches('\'').count() as u64);
+                    let beat = Beat {
+                        height: view.at(round_in(name)?),
+                        time,
+                        list,
+                        cargo: cargo.clone().into(),
+                    };
+                    self.name(name, Event::Beat(member(name), beat));
+                }
+            }
         }
         Some(())
     }
 
-    fn index(&self, name: &str) -> Option<Index> {
-        self.names.iter().position(|drawn| drawn == name)
+    fn name(&mut self, name: &str, event: Event) {
+        assert!(self.events.insert(name.into(), event).is_none(), "{name} is drawn twice");
+        self.names.push(name.into());
     }
 
-    pub fn member(&self, name: &str) -> Option<MemberId> {
-        ranking(&self.history.roster, 1).nth(name.bytes().next()?.checked_sub(b'a')?.into())
+    /// In the order of the drawing.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.names.iter().map(String::as_str)
     }
 
-    pub fn event(&self, name: &str) -> &Signed {
-        &self.history.events[self.index(name).expect("a drawn event")]
+    pub fn beat(&self, name: &str) -> &Beat {
+        let Some(Event::Beat(_, beat)) = self.events.get(name) else { panic!("no beat {name}") };
+        beat
     }
 
-    /// What nodes that hold these events and their ancestors make of them, in many arrival orders.
-    pub fn seen_from(&self, tips: &str) -> impl Iterator<Item = View> {
-        (0..20).map(move |seed| {
-            let tips = tips.split_whitespace().map(|name| self.index(name).expect("a drawn event"));
-            self.history
-                .view(0, &self.history.arrival_order(tips, &mut ChaCha8Rng::seed_from_u64(seed)))
-        })
+    pub fn list(&self, name: &str) -> &Checked<List<Name>> {
+        let Some(Event::List(list, _)) = self.events.get(name) else { panic!("no list {name}") };
+        list
     }
 
-    /// Round 1's head as seen from these events, which must not depend on the arrival order.
-    pub fn first_head(&self, tips: &str) -> Option<&str> {
-        let mut heads = self
-            .seen_from(tips)
-            .map(|view| Some(self.names[view.first_head()?.event.payload].as_str()));
-        let first = heads.next()?;
-        heads.for_each(|other| assert_eq!(other, first));
-        first
+    pub fn cargo(&self, name: &str) -> &Checked<Cargo<Name>> {
+        let Some(Event::Cargo(cargo)) = self.events.get(name) else { panic!("no cargo {name}") };
+        cargo
     }
 
-    /// The winners as seen from these events, which must not depend on the arrival order.
-    pub fn winners(&self, tips: &str) -> Vec<&str> {
-        let name = |winner: &Winner<Index>| match winner {
-            Winner::Head(Head { event, .. }) | Winner::Bid(event, _) => {
-                self.names[event.payload].as_str()
+    pub fn name_of(&self, list: Option<Citation>) -> &str {
+        let is_it = |name: &&String| matches!(&self.events[*name], Event::List(it, _) if Some(it.citation()) == list);
+        self.names.iter().find(is_it).map_or("none", String::as_str)
+    }
+
+    /// A list comes spelt out.
+    pub fn offer(&self, view: &mut View<Name>, name: &str, leave: Leave) -> Result<(), Unfit> {
+        match &self.events[name] {
+            Event::Beat(by, beat) => {
+                view.take_beats_of(&members(name), beat, &sum(*by, beat), leave).map(drop)
             }
-        };
-        let mut lists = self.seen_from(tips).map(|view| view.decided.iter().map(name).collect());
-        let first: Vec<_> = lists.next().expect("some arrival order");
-        lists.for_each(|other| assert_eq!(other, first));
-        first
+            Event::List(list, parents) => view.take_list(list, Some(parents), leave).map(drop),
+            Event::Cargo(cargo) => view.take_cargo(cargo, leave).map(drop),
+        }
     }
 
-    pub fn ordered_by(&self, winner: &Winner<Index>) -> String {
-        let mut names: Vec<_> =
-            winner.ordered().iter().map(|event| self.names[event.payload].as_str()).collect();
-        names.sort_by_key(|name| (&name[1..], *name));
-        names.join(" ")
+    /// Offers all but the `missed` events in the order of the drawing, and keeps what is fit.
+    pub fn fill(&self, mut view: View<Name>, missed: &str) -> View<Name> {
+        let offered =
+            self.names.iter().filter(|name| missed.split_whitespace().all(|it| it != *name));
+        offered.for_each(|name| _ = self.offer(&mut view, name, Leave::Unasked));
+        view
     }
+
+    pub fn without(&self, missed: &str) -> View<Name> {
+        self.fill(empty_view(0), missed)
+    }
+
+    pub fn whole(&self) -> View<Name> {
+        self.without("")
+    }
+
+    /// As "elected in row 2", "passed over in row 1" or "open".
+    pub fn outcome(&self, view: &View<Name>, name: &str) -> String {
+        let cargo = self.cargo(name);
+        match view.verdicts(Count::first(cargo.height.round), cargo.slot).next() {
+            Some((row, vote)) if vote == Some(cargo.hash()) => format!("elected in row {row}"),
+            Some((row, _)) => format!("passed over in row {row}"),
+            None => "open".into(),
+        }
+    }
+}
+
+pub fn winners(order: &mut Order, view: &View<Name>, deadlines: &[Timestamp]) -> Vec<Winner<Name>> {
+    let next = || match order.next(view, |_| deadlines.to_vec()) {
+        Next::Winner(winner) => Some(winner),
+        _ => None,
+    };
+    std::iter::from_fn(next).collect()
+}
+
+/// What each winner after the head of round `last` hands the ledger.
+pub fn ordered(view: &View<Name>, last: Round) -> Vec<String> {
+    let loads = |it: &Winner<Name>| Vec::from_iter(it.loads().map(|it| it.0.as_str())).join(" ");
+    winners(&mut Order::after(last), view, &[]).iter().map(loads).collect()
 }

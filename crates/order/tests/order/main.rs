@@ -1,6 +1,9 @@
-mod bids;
+//! The rule of `docs/safety.md`, on histories that are drawn. `drawing.rs` says how to read them.
+
+mod bombs;
+mod conduct;
 mod drawing;
-mod drawn;
-mod history;
-mod pacing;
-mod random;
+mod elections;
+mod forks;
+mod returning;
+mod validity;

@@ -1,0 +1,321 @@
+//! What an honest member signs next, and when. None of it bears on safety, and all of it on progress.
+//!
+//! Usually a member goes at the pace of the first quorum: it signs the round above that, and cites
+//! the list that gives most hard votes. Liars can exploit both, by showing some members a better list,
+//! or by making a quorum before a slow member has signed. So a member that is *stuck* goes by rank
+//! alone, jumps no round, and is patient. With W for its patience:
+//!
+//! - a lister waits W for the beats that its quorum lacks;
+//! - a member waits 2W for the first-ranked list, so it outlasts that lister;
+//! - but only W/2 once the round has a quorum without it, so the next lister outlasts it in turn.
+//!
+//! If what one honest member holds reaches the rest in W/4, then all cite an honest first-ranked list,
+//! and so vote alike. That is a verdict, or the next honest list in that chain makes it one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Round, Timestamp};
+
+use crate::flaws::{Flaw, planted};
+use crate::{
+    BIDS_MAX, Beat, CARGO_REACH, Cargo, Citation, Clearance, Lane, List, Order, Role, Slot, View,
+};
+
+/// The least that two rounds take, and far less than any satellite link allows. Without it, liars and
+/// a few members on quick links could run rounds faster than the rest can ever follow.
+pub const PACE: Duration = Duration::from_millis(100);
+/// W: a little over one satellite hop, which is how late a straggler usually is.
+pub const PATIENCE: Duration = Duration::from_millis(400);
+/// A quarter of this is the longest lateness that progress is sure to survive, whatever liars do.
+pub const PATIENCE_MAX: Duration = Duration::from_millis(12_800);
+/// Patience doubles with rounds and not with seconds, or long waits would keep themselves long.
+const DOUBLING_ROUNDS: Round = 20;
+/// An election that is open after three rows is being kept open.
+const STUCK_OPEN_ROUNDS: Round = 7;
+/// Several times as long as a proposal or a head takes when candidates are dark.
+const STUCK_WANTING_ROUNDS: Round = 20;
+/// A stuck member that is further behind than this is not slow, but returning.
+const UNJUMPED_ROUNDS: Round = 8;
+/// With a third of the fleet faded, one of three is nearly always prompt.
+const LISTERS: usize = 3;
+/// While a round has no list, twice as many are due after each of these: about one round.
+const MORE_LISTERS_AFTER: Duration = Duration::from_millis(900);
+/// A second covers for a first that has just gone dark.
+const STANDING: usize = 2;
+
+/// When this node first held a quorum of each of the last rounds, by its uptime.
+#[derive(Debug, Clone, Default)]
+pub struct Quorums(BTreeMap<Round, Duration>);
+
+impl Quorums {
+    /// To be called after the view has taken beats. Each epoch needs a new one.
+    pub fn note<P>(&mut self, view: &View<P>, uptime: Duration) {
+        let lowest = view.frontier().saturating_sub(UNJUMPED_ROUNDS + 1);
+        self.0.retain(|&round, _| round >= lowest);
+        for round in lowest..view.frontier() {
+            if !self.0.contains_key(&round) && view.has_quorum(round) {
+                self.0.insert(round, uptime);
+            }
+        }
+    }
+
+    fn of(&self, round: Round) -> Option<Duration> {
+        self.0.get(&round).copied()
+    }
+
+    fn of_any_from(&self, round: Round) -> Option<Duration> {
+        self.0.range(round..).map(|(_, &at)| at).min()
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Due<T> {
+    Now(T),
+    /// Ask again at this uptime, or when anything arrives.
+    At(Duration),
+    /// Ask again when anything arrives.
+    Idle,
+}
+
+/// All that a member's choices depend on. Routes and their quality are no part of it.
+pub struct Conduct<'a, P> {
+    pub me: MemberId,
+    pub now: Now,
+    pub view: &'a View<P>,
+    pub order: &'a Order,
+    pub clearance: &'a Clearance,
+    pub quorums: &'a Quorums,
+    /// For how many rounds one pending proposal or marker has been the oldest that this member holds,
+    /// of those that a head could take now. Its age would not do: under a backlog every proposal is
+    /// old, and longer waits would make the backlog worse.
+    pub oldest_pending_rounds: Round,
+    /// False while bidding is closed.
+    pub cites_bids: bool,
+    /// Whether a candidacy of the round below the frontier has come, but not all that it mentions.
+    pub is_cargo_coming: bool,
+}
+
+impl<P> Conduct<'_, P> {
+    /// It is when an election stays open, no head is elected, or a proposal stays pending.
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck_on_a_round() || self.is_stuck_on_a_head()
+    }
+
+    /// W, which doubles while the member stays stuck.
+    pub fn patience(&self) -> Duration {
+        let age = self.open_rounds().max(self.rounds_wanting_a_head());
+        let age = if planted(Flaw::PatienceNeverGrows) { 0 } else { age };
+        (PATIENCE * (1 << (age / DOUBLING_ROUNDS).min(16))).min(PATIENCE_MAX)
+    }
+
+    pub fn next_beat(&self) -> Due<Beat> {
+        let may_jump = !self.is_stuck() || planted(Flaw::JumpsWhenStuck);
+        let frontier = self.view.frontier();
+        let lowest = if may_jump { frontier } else { frontier.saturating_sub(UNJUMPED_ROUNDS) };
+        for round in lowest.max(self.view.floor())..=frontier {
+            if !self.may_sign(Lane::Beat, round) {
+                continue;
+            }
+            let overtaken = self.quorums.of_any_from(round).map(|at| at + self.patience() / 2);
+            let beat = self.beat(round);
+            let wanted = beat.as_ref().map(|beat| self.waits_until(beat));
+            let until = wanted.into_iter().chain(overtaken).min();
+            match (until.map(|it| it.max(self.paced_until(round))), beat) {
+                (Some(until), _) if until > self.now.uptime => return Due::At(until),
+                (_, Some(beat)) => return Due::Now(beat),
+                (_, None) => {}
+            }
+        }
+        Due::Idle
+    }
+
+    /// The round for which to publish [`Conduct::list`].
+    pub fn next_list(&self) -> Due<Round> {
+        let frontier = self.view.frontier();
+        let rounds = frontier.saturating_sub(2).max(self.view.floor())..frontier;
+        match rounds.filter_map(|round| Some((self.list_due(round)?, round))).min() {
+            Some((at, round)) if at <= self.now.uptime => Due::Now(round),
+            Some((at, _)) => Due::At(at),
+            None => Due::Idle,
+        }
+    }
+
+    /// Nothing unless the round has a quorum here.
+    pub fn list(&self, round: Round, load: P) -> Option<List<P>> {
+        let (height, parents) = (self.view.at(round), self.view.listable(round)?);
+        let (members, digest) = (parents.members()?, parents.digest());
+        Some(List { height, author: self.me, members, digest, load })
+    }
+
+    /// Whether it is due to stand for head, even with nothing to carry.
+    /// It must do so no later than it signs its beat of that round, since stuck members wait for it.
+    pub fn stands_in(&self, round: Round) -> bool {
+        let heard = self.heard(self.view.frontier().saturating_sub(1));
+        let due = self.view.candidates(round).into_iter().filter(|&it| heard.contains(it));
+        self.may_sign(Lane::Candidacy, round) && due.take(STANDING).any(|it| it == self.me)
+    }
+
+    /// A bid or a candidacy, on the newest list in reach. Nothing if there is none.
+    pub fn cargo(&self, round: Round, role: Role, load: P) -> Option<Cargo<P>> {
+        let mut reach = (round.saturating_sub(CARGO_REACH).max(self.view.floor())..round).rev();
+        let on = |round| Some((round, self.best_ranked(round, self.citable(round))?));
+        let (list_round, list) = reach.find_map(on)?;
+        let (height, slot) = (self.view.at(round), Slot { role, author: self.me });
+        Some(Cargo { height, slot, time: self.now.wall, list_round, list, load })
+    }
+
+    fn open_rounds(&self) -> Round {
+        let open = self.view.frontier().saturating_sub(self.order.open_round());
+        if self.order.is_closed() { 0 } else { open }
+    }
+
+    fn is_stuck_on_a_round(&self) -> bool {
+        self.open_rounds() >= STUCK_OPEN_ROUNDS
+    }
+
+    /// Even an idle fleet needs heads: without them nothing is certified, and no floor rises.
+    fn rounds_wanting_a_head(&self) -> Round {
+        let headless = self.order.open_round() - self.order.last_head();
+        self.oldest_pending_rounds.max(if planted(Flaw::ContentWithoutHeads) {
+            0
+        } else {
+            headless
+        })
+    }
+
+    fn is_stuck_on_a_head(&self) -> bool {
+        self.rounds_wanting_a_head() >= STUCK_WANTING_ROUNDS
+    }
+
+    /// The lowest round whose elections are worth weighing.
+    fn weighed_from(&self) -> Round {
+        let recent = self.view.frontier().saturating_sub(STUCK_OPEN_ROUNDS);
+        recent.max(self.order.open_round()).max(self.view.floor())
+    }
+
+    fn may_sign(&self, lane: Lane, round: Round) -> bool {
+        self.view.voters().contains(self.me) && self.clearance.may_sign(lane, self.view.at(round))
+    }
+
+    fn is_trusted(&self, member: MemberId) -> bool {
+        !self.view.forkers().contains(member)
+    }
+
+    /// Itself, and those with a beat in this round or the last, but for forkers.
+    fn heard(&self, round: Round) -> MemberSet {
+        let heard = self.view.authors(round).union(self.view.authors(round.saturating_sub(1)));
+        let mut heard = heard.difference(self.view.forkers());
+        heard.insert(self.me);
+        heard
+    }
+
+    /// The best that it could sign now.
+    fn beat(&self, round: Round) -> Option<Beat> {
+        if !self.view.holds_round_below(round) {
+            return None;
+        }
+        let (list, cargo) = match round.checked_sub(2) {
+            Some(below) => (Some(self.best_list(below)?), self.citable_cargo(round - 1)),
+            None => (None, Vec::new()),
+        };
+        // Whole seconds, so that most members sign one body. Rounded down, it could meet a deadline that has passed.
+        let time = Timestamp(self.now.wall.0.checked_next_multiple_of(1000).unwrap_or(u64::MAX));
+        Some(Beat { height: self.view.at(round), time, list, cargo: cargo.into() })
+    }
+
+    /// A view that holds two variants knows their author for a forker, so these are one for each slot.
+    fn citable_cargo(&self, round: Round) -> Vec<(Slot, Hash)> {
+        let cargo = |role| {
+            let held = self.view.all_cargo(round).map(|cargo| (cargo.slot, cargo.hash()));
+            held.filter(move |(slot, _)| slot.role == role && self.is_trusted(slot.author))
+        };
+        let bids = cargo(Role::Bid).take(if self.cites_bids { BIDS_MAX } else { 0 });
+        bids.chain(cargo(Role::Candidacy)).collect()
+    }
+
+    /// A forker's lists only if there are no others.
+    fn citable(&self, round: Round) -> Vec<Citation> {
+        let lists = self.view.lists(round).map(|list| list.citation());
+        let (trusted, rest): (Vec<_>, _) = lists.partition(|list| self.is_trusted(list.author));
+        if trusted.is_empty() { rest } else { trusted }
+    }
+
+    fn best_ranked(&self, round: Round, lists: Vec<Citation>) -> Option<Citation> {
+        if lists.len() < 2 {
+            return lists.first().copied();
+        }
+        self.view.listers(round).find_map(|due| lists.iter().copied().find(|it| it.author == due))
+    }
+
+    fn hardness(&self, round: Round, list: Citation) -> Option<isize> {
+        Some(self.view.hardness(self.view.listed(round, list)?, self.weighed_from()))
+    }
+
+    fn best_list(&self, round: Round) -> Option<Citation> {
+        let mut lists = self.citable(round);
+        if !self.is_stuck() && lists.len() > 1 {
+            let weighed = Vec::from_iter(lists.iter().map(|&it| (self.hardness(round, it), it)));
+            let hardest = weighed.iter().map(|it| it.0).max()?;
+            lists = weighed.into_iter().filter(|it| it.0 == hardest).map(|it| it.1).collect();
+        }
+        self.best_ranked(round, lists)
+    }
+
+    /// Every quorum has an honest member, so this paces the whole fleet.
+    fn paced_until(&self, round: Round) -> Duration {
+        let since = round.checked_sub(2).and_then(|below| self.quorums.of(below));
+        since.filter(|_| !planted(Flaw::NoPace)).map_or(Duration::ZERO, |since| since + PACE)
+    }
+
+    /// Until when it holds out for a better beat than this.
+    fn waits_until(&self, beat: &Beat) -> Duration {
+        let (Some(list), round) = (beat.list, beat.height.round) else { return Duration::ZERO };
+        let wait = if self.is_stuck() {
+            let lister = self.view.listers(round - 2).find(|&it| self.is_trusted(it));
+            let candidate =
+                self.view.candidates(round - 1).into_iter().find(|&it| self.is_trusted(it));
+            let slot = candidate.map(|author| Slot { role: Role::Candidacy, author });
+            let lacks_candidacy = slot.is_some_and(|slot| beat.cargo.iter().all(|it| it.0 != slot));
+            let lacks = lister != Some(list.author) || self.is_stuck_on_a_head() && lacks_candidacy;
+            let times = if planted(Flaw::WaitsNoLongerThanListers) { 1 } else { 2 };
+            lacks.then(|| self.patience() * times)
+        } else {
+            // Its own would be no better than one that names all who are here.
+            let named = self.view.list(round - 2, list).map(|(list, _)| &list.members);
+            let has_more = named.is_some_and(|it| !self.view.authors(round - 2).is_subset(it));
+            let own = has_more.then(|| self.view.listable(round - 2)).flatten();
+            let own = own.map(|own| self.view.hardness_of((round - 2, &own), self.weighed_from()));
+            (self.is_cargo_coming || own > self.hardness(round - 2, list)).then_some(PATIENCE)
+        };
+        self.quorums.of(round - 1).zip(wait).map_or(Duration::ZERO, |(since, wait)| since + wait)
+    }
+
+    /// When it is to list a round, or to think again whether it must.
+    fn list_due(&self, round: Round) -> Option<Duration> {
+        let since =
+            self.quorums.of(round).filter(|_| self.may_sign(Lane::of_list(round), round))?;
+        // Stuck listers are slow on purpose, and the whole fleet must not take that for failure.
+        let calls_from = since + if self.is_stuck() { self.patience() } else { Duration::ZERO };
+        let has_list = self.view.lists(round).any(|list| self.is_trusted(list.author));
+        let waited = self.now.uptime.saturating_sub(calls_from);
+        let calls = (waited.as_millis() / MORE_LISTERS_AFTER.as_millis()).min(16) as u32;
+        let (heard, window) =
+            (self.heard(round), if has_list { LISTERS } else { LISTERS << calls });
+        let due = self.view.listers(round).filter(|&it| heard.contains(it));
+        if window < heard.len() && !due.take(window).any(|it| it == self.me) {
+            return (!has_list).then(|| calls_from + MORE_LISTERS_AFTER * (calls + 1));
+        }
+        Some(since + if self.awaits_beats(round) { self.patience() } else { Duration::ZERO })
+    }
+
+    fn awaits_beats(&self, round: Round) -> bool {
+        let expected = if self.is_stuck() { self.view.voters() } else { &self.heard(round) };
+        let to_come = expected.difference(self.view.authors(round)).difference(self.view.forkers());
+        let could_harden =
+            |held| self.view.could_harden((round, &held), &to_come, self.weighed_from());
+        // What holds a round up may be a recount, or an election too old to be weighed.
+        !to_come.is_empty()
+            && (self.is_stuck_on_a_round() || self.view.listable(round).is_some_and(could_harden))
+    }
+}

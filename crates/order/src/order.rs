@@ -1,0 +1,236 @@
+//! From verdicts to one order: a round's elected bids by author, then its head, then the next round.
+//!
+//! The *head* is the best-ranked elected candidacy, once all above it are passed over. No winner is
+//! overlooked: a quorum of the next round cites it, so one beat of any quorum there does. All that a
+//! winner brings is fixed by hashes and by the round of the last head, so a node that starts from a
+//! certificate gets the same.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use tidewatch_fleet::{Hash, Round, Timestamp};
+
+use crate::flaws::{Flaw, one_if, planted};
+use crate::layer::Listed;
+use crate::{CARGO_REACH, Cargo, Checked, Citation, Count, List, Role, Slot, View};
+
+/// The lowest round that matters to the heads after this one.
+///
+/// This head's own list may be [`CARGO_REACH`] rounds down, and those that it leads to two more. The
+/// next head reaches to just above that, so liars can't choose their lists to leave a gap.
+pub fn floor_below(head: Round) -> Round {
+    head.saturating_sub(CARGO_REACH + 1)
+}
+
+#[derive(Debug, Clone)]
+pub struct Winner<P> {
+    pub cargo: Checked<Cargo<P>>,
+    /// The weighted median of the clocks that its list names, so between two honest ones. If a winner
+    /// before it in the same round had a later time, it has that.
+    pub time: Timestamp,
+    /// For a head, its list and all below that, down to the floor of the last head: by round, author
+    /// and hash. Several heads may reach one list, and the reader must skip what it has seen.
+    pub lists: Vec<Checked<List<P>>>,
+    /// The latest of its deadlines that it was elected only after.
+    pub missed: Option<Timestamp>,
+}
+
+impl<P> Winner<P> {
+    /// Only a head may change the roster.
+    pub fn is_head(&self) -> bool {
+        self.cargo.slot.role == Role::Candidacy
+    }
+
+    /// What it hands the ledger, in order.
+    pub fn loads(&self) -> impl Iterator<Item = &P> {
+        self.lists.iter().map(|list| &list.load).chain([&self.cargo.load])
+    }
+}
+
+#[derive(Debug, Clone)]
+pub enum Next<P> {
+    Winner(Winner<P>),
+    /// This is elected, and must be fetched. Those who cite it in the next round hold it.
+    Lacks(Round, Slot, Hash),
+    /// More beats must come, or the epoch is closed.
+    Open,
+    /// The view's floor is from a later head than this order has taken. Start again from that head.
+    Behind,
+}
+
+#[derive(Debug, Clone)]
+pub struct Order {
+    last_head: Round,
+    /// The lowest round that may still have winners.
+    round: Round,
+    /// Of that round, the last bid that is done with, and the time of the last winner.
+    last_bid: Option<Slot>,
+    time: Timestamp,
+    /// Those of the next winner, ascending, while it is being recounted.
+    deadlines: Option<Vec<Timestamp>>,
+    is_closed: bool,
+}
+
+impl Order {
+    /// Carries on after the head of this round. An epoch starts after 0, which can have no cargo.
+    pub fn after(last_head: Round) -> Order {
+        let (round, time) = (last_head + 1, Timestamp::default());
+        Order { last_head, round, last_bid: None, time, deadlines: None, is_closed: false }
+    }
+
+    pub fn last_head(&self) -> Round {
+        self.last_head
+    }
+
+    /// The lowest round that is not wholly ordered.
+    pub fn open_round(&self) -> Round {
+        self.round
+    }
+
+    /// The last head changed the roster, so nothing above it is ordered.
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    /// Whether it has all that was final anywhere, in any epoch, while `round` had no quorum yet.
+    /// A winner takes a quorum three rounds up, so none was then above `round` − 4.
+    pub fn has_all_before(&self, round: Round) -> bool {
+        !self.is_closed && self.round + 4 + one_if(Flaw::CurrentTooEarly) > round
+    }
+
+    /// `deadlines` must depend on nothing but the winner and those before it.
+    pub fn next<P>(
+        &mut self,
+        view: &View<P>,
+        deadlines: impl FnOnce(&Winner<P>) -> Vec<Timestamp>,
+    ) -> Next<P> {
+        if view.floor() > floor_below(self.last_head) {
+            return Next::Behind;
+        }
+        let Some((slot, hash)) = self.elected(view) else { return Next::Open };
+        let Some(cargo) = view.cargo(self.round, slot, hash) else {
+            return Next::Lacks(self.round, slot, hash);
+        };
+        let mut winner = self.describe(view, cargo);
+        let deadlines = self.deadlines.get_or_insert_with(|| {
+            let mut ascending = deadlines(&winner);
+            ascending.sort_unstable();
+            ascending
+        });
+        let Some(missed) = last_missed(view, cargo, deadlines) else { return Next::Open };
+        winner.missed = missed;
+        match slot.role {
+            Role::Bid => {
+                (self.last_bid, self.time, self.deadlines) = (Some(slot), winner.time, None)
+            }
+            Role::Candidacy => *self = Order::after(self.round),
+        }
+        Next::Winner(winner)
+    }
+
+    /// Goes on past all that is passed over.
+    fn elected<P>(&mut self, view: &View<P>) -> Option<(Slot, Hash)> {
+        while !self.is_closed && view.has_quorum(self.round + 1) {
+            let count = Count::first(self.round);
+            while let Some(slot) = self.next_bid(view) {
+                match view.verdict(count, slot) {
+                    Some(Some(hash)) => return Some((slot, hash)),
+                    None if !planted(Flaw::StepsOverOpenBid) => return None,
+                    _ => self.last_bid = Some(slot),
+                }
+            }
+            for author in view.candidates(self.round) {
+                let slot = Slot { role: Role::Candidacy, author };
+                if let Some(hash) = view.verdict(count, slot)? {
+                    return Some((slot, hash));
+                }
+            }
+            *self = Order { round: self.round + 1, ..Order::after(self.last_head) };
+        }
+        None
+    }
+
+    /// A bid that no beat here cites is passed over by those very beats, which are a quorum.
+    fn next_bid<P>(&self, view: &View<P>) -> Option<Slot> {
+        let from = self.last_bid.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut cited =
+            view.layers.get(&(self.round + 1))?.slot_citers.range((from, Bound::Unbounded));
+        cited.next().map(|(&slot, _)| slot).filter(|slot| slot.role == Role::Bid)
+    }
+
+    fn describe<P>(&self, view: &View<P>, cargo: &Checked<Cargo<P>>) -> Winner<P> {
+        let round = cargo.list_round;
+        let own = view.listed(round, cargo.list).expect("a view holds the list of its cargo");
+        let time = match () {
+            () if planted(Flaw::TimeFallsWithinRound) => own.time,
+            () if planted(Flaw::TimeFromView) => {
+                view.listable(round).and_then(|it| view.time_of(round, &it)).unwrap_or(own.time)
+            }
+            () => own.time.max(self.time),
+        };
+        let lists = match cargo.slot.role {
+            Role::Bid => Vec::new(),
+            Role::Candidacy => view.lists_down_from(own, self.last_head),
+        };
+        Winner { cargo: cargo.clone(), time, lists, missed: None }
+    }
+}
+
+impl<P> View<P> {
+    /// The lists that a head would order if it cited this one, and came next after `last_head`.
+    pub fn would_order(
+        &self,
+        round: Round,
+        list: Citation,
+        last_head: Round,
+    ) -> Vec<Checked<List<P>>> {
+        self.listed(round, list).map(|own| self.lists_down_from(own, last_head)).unwrap_or_default()
+    }
+
+    fn lists_down_from(&self, own: &Listed<P>, last_head: Round) -> Vec<Checked<List<P>>> {
+        let top = own.list.height.round;
+        let lowest = match () {
+            () if planted(Flaw::OrdersOnlyItsOwnList) => top,
+            () if planted(Flaw::OrdersTwoRoundsOfLists) => top.saturating_sub(2),
+            () => floor_below(last_head),
+        };
+        let key = |listed: &Listed<P>| (listed.list.height.round, listed.list.citation());
+        let (mut found, mut unread) = (BTreeMap::from([(key(own), own)]), vec![own]);
+        if planted(Flaw::OrdersEveryListHeld) {
+            found.extend(self.listed_in(top).map(|it| (key(it), it)));
+        }
+        while let Some(listed) = unread.pop() {
+            let beats = self.parents(listed).filter(|(beat, _)| beat.height.round >= lowest + 2);
+            for below in beats.filter_map(|(beat, _)| self.list_of(beat)) {
+                if found.insert(key(below), below).is_none() {
+                    unread.push(below);
+                }
+            }
+        }
+        found.into_values().map(|listed| listed.list.clone()).collect()
+    }
+}
+
+/// A winner that meets one deadline meets all later ones, so a liar's many cost only a few recounts.
+/// The outer `None` is until those are settled.
+fn last_missed<P>(
+    view: &View<P>,
+    winner: &Cargo<P>,
+    mut open: &[Timestamp],
+) -> Option<Option<Timestamp>> {
+    let (round, mut missed) = (winner.height.round, None);
+    // If no list here is late, a recount would only repeat the first count.
+    let latest = view.listed_in(round + 1).map(|listed| listed.time).max();
+    while let (earlier, &[middle, ref later @ ..]) = open.split_at(open.len() / 2) {
+        let recount = Count { round, deadline: Some(middle) };
+        match latest > Some(middle) && view.verdict(recount, winner.slot)?.is_none() {
+            true => (open, missed) = (later, Some(middle)),
+            false => open = earlier,
+        }
+    }
+    Some(missed)
+}

@@ -1,0 +1,437 @@
+//! The valid events of one epoch that a node holds, from its floor up.
+//!
+//! An event is valid if it has the right form, and the lists and beats that it cites are valid. That
+//! depends on no clock and on nothing else that is held. A beat is valid whether or not anyone holds
+//! the cargo that it cites, so forked cargo can't stall a round. The beats of the floor's two rounds
+//! are taken without their lists, and no vote on a slot above the floor looks at those.
+//!
+//! Memory is bounded. Nothing is valid far above the last quorum. A place holds [`BRANCHES_MAX`]
+//! variants, and beyond that each voter has an account for the branches that its events rest on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::Serialize;
+use tidewatch_fleet::{
+    CheckedSum, Equivocation, Hash, Height, MemberId, MemberSet, Purpose, Roster, Round, Timestamp,
+};
+
+use crate::events::fits;
+use crate::flaws::{Flaw, planted};
+use crate::layer::{self, Layer, Listed};
+use crate::weights::{WeightTable, median};
+use crate::{
+    BIDS_MAX, BULK_BYTES_MAX, Beat, CARGO_REACH, Cargo, Checked, Citation, HEAVY_BYTES_MAX,
+    HEAVY_RANKS, LIGHT_BYTES_MAX, List, Parents, Role, Slot, Table,
+};
+
+/// Kept under the floor for a peer that began from an older checkpoint. On a bad link that peer is
+/// some 50 rounds behind by the time it has the ledger.
+pub const SERVED_ROUNDS: Round = 72;
+/// Of one author, kind and round, unasked. Two prove the fork, and more show nothing new.
+pub const BRANCHES_MAX: usize = 2;
+/// Small, since all other accounts grow with it. But a quorum may need forkers while a member returns.
+const FORKERS_ACCOUNT: usize = 8;
+
+#[derive(Clone)]
+pub struct View<P> {
+    roster: Arc<Roster>,
+    voters: MemberSet,
+    pub(crate) weights: WeightTable,
+    pub(crate) table: Table,
+    floor: Round,
+    frontier: Round,
+    /// Those below the floor are kept only for peers that lag.
+    pub(crate) layers: BTreeMap<Round, Layer<P>>,
+    forkers_account: usize,
+    pub(crate) forkers: MemberSet,
+    pub(crate) proofs: Vec<Equivocation>,
+}
+
+/// On whose account a branch beyond [`BRANCHES_MAX`] is taken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Leave {
+    Unasked,
+    /// An event that this voter signed rests on it, or cites it as a winner.
+    Of(MemberId),
+    /// For replaying this node's own log, in which everything once had room.
+    Always,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Unfit {
+    #[error("the event is for another epoch, or needs what is below the floor")]
+    OutOfReach,
+    #[error("the event does not have a valid form")]
+    Malformed,
+    #[error("the event carries more than its author may in this round")]
+    TooLarge,
+    #[error("its author has forked, and there is no room for another branch")]
+    Crowded,
+    #[error("the list that it cites, in round {0}, is not here yet")]
+    NeedsList(Round, Citation),
+    #[error("the list names members of whom no beat is here yet")]
+    NeedsBeats(MemberSet),
+    #[error("the list has another digest than the beats here give, so it must be spelt out")]
+    NeedsSpelling,
+    #[error("the list names beats that are not here yet")]
+    NeedsBranches(Parents),
+}
+
+impl<P: Serialize> View<P> {
+    /// Takes a beat for each voter that `sum` lists under this body, and gives the new ones.
+    pub fn take_beats(&mut self, beat: &Beat, sum: &CheckedSum) -> Result<MemberSet, Unfit> {
+        self.take_beats_of(&self.voters.clone(), beat, sum, Leave::Unasked)
+    }
+
+    /// As `take_beats`, for only the members that a list has `named` under this body.
+    pub fn take_beats_of(
+        &mut self,
+        named: &MemberSet,
+        beat: &Beat,
+        sum: &CheckedSum,
+        leave: Leave,
+    ) -> Result<MemberSet, Unfit> {
+        let (round, hash) = (self.round_of(beat.height)?, beat.hash());
+        let layer = self.layers.get(&round);
+        let held = layer.and_then(|layer| layer.bodies.get(&hash));
+        let is_its_sum = (sum.purpose, sum.height) == (Purpose::Event, beat.height);
+        if !is_its_sum || held.is_none() && !self.has_form(beat) {
+            return Err(Unfit::Malformed);
+        }
+        let listed = sum.parts.iter().filter(|part| part.0 == hash);
+        let listed = listed.fold(MemberSet::new(), |all, part| all.union(&part.1));
+        let mut new = listed.intersection(named).intersection(&self.voters);
+        new = held.map_or(new.clone(), |body| new.difference(&body.signers));
+        if new.is_empty() {
+            return Ok(new);
+        }
+        let mut beyond = layer.map(|it| it.forked.intersection(&new)).unwrap_or_default();
+        if !self.has_room(round, leave, beyond.len()) {
+            new = new.difference(&std::mem::take(&mut beyond));
+        }
+        if new.is_empty() {
+            return Err(Unfit::Crowded);
+        }
+        let checked_from = self.floor + if planted(Flaw::FloorTooHigh) { 12 } else { 2 };
+        let is_excused = self.floor > 0 && round < checked_from;
+        if let Some(list) = beat.list.filter(|_| !is_excused && self.list_of(beat).is_none()) {
+            return Err(Unfit::NeedsList(round - 2, list));
+        }
+        let layer = self.charged(round, leave, beyond.len());
+        layer.add(hash, beat, &new);
+        let forked = layer.forked.clone();
+        self.forkers = self.forkers.union(&forked);
+        if round >= self.frontier && self.has_quorum(round) {
+            self.frontier = round + 1;
+        }
+        Ok(new)
+    }
+
+    /// Says whether it is new. `spelt` is unsigned help, needed only after [`Unfit::NeedsSpelling`].
+    pub fn take_list(
+        &mut self,
+        list: &Checked<List<P>>,
+        spelt: Option<&Parents>,
+        leave: Leave,
+    ) -> Result<bool, Unfit> {
+        let round = self.round_of(list.height)?;
+        if self.list(round, list.citation()).is_some() {
+            return Ok(false);
+        }
+        self.note(list.header());
+        let is_quorum = self.is_quorum(&list.members) || planted(Flaw::ListNeedsNoQuorum);
+        if !self.voters.contains(list.author) || !list.members.is_subset(&self.voters) || !is_quorum
+        {
+            return Err(Unfit::Malformed);
+        }
+        let is_excused =
+            planted(Flaw::HeavyFirstList) && self.listers(round).next() == Some(list.author);
+        if !fits(&list.load, LIGHT_BYTES_MAX) && !is_excused {
+            return Err(Unfit::TooLarge);
+        }
+        let layer = self.layers.get(&round);
+        let beyond = layer.is_some_and(|it| it.lists_by(list.author).count() >= BRANCHES_MAX);
+        if !self.has_room(round, leave, beyond.into()) {
+            return Err(Unfit::Crowded);
+        }
+        let parents = self.read(list, spelt)?;
+        let time = self.time_of(round, &parents).ok_or(Unfit::Malformed)?;
+        let listed = Listed { list: list.clone(), parents, time, ballots: Default::default() };
+        self.charged(round, leave, beyond.into()).lists.insert(list.citation(), listed);
+        Ok(true)
+    }
+
+    /// Says whether it is new.
+    pub fn take_cargo(&mut self, cargo: &Checked<Cargo<P>>, leave: Leave) -> Result<bool, Unfit> {
+        let (round, slot) = (self.round_of(cargo.height)?, cargo.slot);
+        if self.cargo(round, slot, cargo.hash()).is_some() {
+            return Ok(false);
+        }
+        self.note(cargo.header());
+        let reach = round.checked_sub(cargo.list_round);
+        if !reach.is_some_and(|it| (1..=CARGO_REACH).contains(&it))
+            || !self.are_slots(round, [slot].into_iter())
+        {
+            return Err(Unfit::Malformed);
+        }
+        if !fits(&cargo.load, self.load_bytes_max(round, slot)) {
+            return Err(Unfit::TooLarge);
+        }
+        if cargo.list_round < self.floor {
+            return Err(Unfit::OutOfReach);
+        }
+        let layer = self.layers.get(&round);
+        let beyond = layer.is_some_and(|it| it.cargo_in(slot).count() >= BRANCHES_MAX);
+        if !self.has_room(round, leave, beyond.into()) {
+            return Err(Unfit::Crowded);
+        }
+        if self.list(cargo.list_round, cargo.list).is_none() {
+            return Err(Unfit::NeedsList(cargo.list_round, cargo.list));
+        }
+        self.charged(round, leave, beyond.into()).cargo.insert((slot, cargo.hash()), cargo.clone());
+        Ok(true)
+    }
+}
+
+impl<P> View<P> {
+    /// An epoch starts with a floor of 0, and a certified head gives [`floor_below`](crate::floor_below).
+    pub fn new(roster: Arc<Roster>, floor: Round) -> View<P> {
+        let voters = roster.voters();
+        View {
+            weights: WeightTable::of(&roster),
+            table: Table::new(roster.quorum()),
+            forkers_account: FORKERS_ACCOUNT,
+            voters,
+            roster,
+            floor,
+            frontier: floor,
+            layers: BTreeMap::new(),
+            forkers: MemberSet::new(),
+            proofs: Vec::new(),
+        }
+    }
+
+    /// Raises the floor. The [`SERVED_ROUNDS`] below it can still be read, but no longer grow.
+    pub fn prune(&mut self, floor: Round) {
+        self.floor = self.floor.max(floor);
+        self.frontier = self.frontier.max(floor);
+        self.layers = self.layers.split_off(&self.floor.saturating_sub(SERVED_ROUNDS));
+    }
+
+    /// About doubles every account. It is for a node that has long been unable to go on, and is
+    /// refusing events as [`Unfit::Crowded`]: a forker with an accomplice can make an honest event
+    /// rest on more branches than one account holds.
+    pub fn widen(&mut self) {
+        self.forkers_account = self.forkers_account.saturating_mul(2);
+    }
+
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    pub fn voters(&self) -> &MemberSet {
+        &self.voters
+    }
+
+    pub fn at(&self, round: Round) -> Height {
+        Height { epoch: self.roster.epoch, round }
+    }
+
+    pub fn floor(&self) -> Round {
+        self.floor
+    }
+
+    /// The round above the highest that has a quorum of beats here.
+    pub fn frontier(&self) -> Round {
+        self.frontier
+    }
+
+    pub fn is_quorum(&self, members: &MemberSet) -> bool {
+        self.weights.weigh(members) >= self.table.quorum()
+    }
+
+    pub fn has_quorum(&self, round: Round) -> bool {
+        self.is_quorum(self.authors(round))
+    }
+
+    /// Those with a beat here.
+    pub fn authors(&self, round: Round) -> &MemberSet {
+        static NOBODY: MemberSet = MemberSet::new();
+        self.layers.get(&round).map_or(&NOBODY, |layer| &layer.authors)
+    }
+
+    /// Each body, by hash, with all who have a beat of it here.
+    pub fn beats(&self, round: Round) -> impl Iterator<Item = (Hash, &Beat, &MemberSet)> {
+        let bodies = self.layers.get(&round).into_iter().flat_map(|layer| &layer.bodies);
+        bodies.map(|(&hash, body)| (hash, &body.beat, &body.signers))
+    }
+
+    pub fn lists(&self, round: Round) -> impl Iterator<Item = &Checked<List<P>>> {
+        self.listed_in(round).map(|listed| &listed.list)
+    }
+
+    /// With its spelling.
+    pub fn list(&self, round: Round, list: Citation) -> Option<(&Checked<List<P>>, &Parents)> {
+        self.listed(round, list).map(|listed| (&listed.list, &listed.parents))
+    }
+
+    /// By slot, and then by hash.
+    pub fn all_cargo(&self, round: Round) -> impl Iterator<Item = &Checked<Cargo<P>>> {
+        self.layers.get(&round).into_iter().flat_map(|layer| layer.cargo.values())
+    }
+
+    pub fn cargo(&self, round: Round, slot: Slot, hash: Hash) -> Option<&Checked<Cargo<P>>> {
+        self.layers.get(&round)?.cargo.get(&(slot, hash))
+    }
+
+    /// Those who may stand for head, best first.
+    pub fn candidates(&self, round: Round) -> Vec<MemberId> {
+        let kept = self.layers.get(&round).map(|layer| layer.candidates.clone());
+        kept.unwrap_or_else(|| layer::candidates(&self.roster, round))
+    }
+
+    pub fn load_bytes_max(&self, round: Round, slot: Slot) -> usize {
+        let is_heavy =
+            || self.candidates(round).iter().take(HEAVY_RANKS).any(|&it| it == slot.author);
+        match slot.role {
+            Role::Bid => LIGHT_BYTES_MAX,
+            Role::Candidacy if is_heavy() => HEAVY_BYTES_MAX + BULK_BYTES_MAX,
+            Role::Candidacy => HEAVY_BYTES_MAX,
+        }
+    }
+
+    /// All voters, in the order in which they are due to publish the round's list.
+    pub fn listers(&self, round: Round) -> impl Iterator<Item = MemberId> + '_ {
+        let kept = self.layers.get(&round).map_or(&[][..], |layer| &layer.first_listers);
+        let rest = move || layer::listers(&self.roster, round).skip(kept.len());
+        kept.iter().copied().chain(std::iter::once_with(rest).flatten())
+    }
+
+    /// Whether an honest member that holds this may sign a beat in `round`. Freshness rests on it.
+    pub fn holds_round_below(&self, round: Round) -> bool {
+        round == 0 || self.has_quorum(round - 1) || planted(Flaw::SignsWithoutRoundBelow)
+    }
+
+    /// What an honest list names: everyone held, but forkers only to complete a quorum, since each
+    /// branch that is named is one that the whole fleet must fetch.
+    pub fn listable(&self, round: Round) -> Option<Parents> {
+        let layer = self.layers.get(&round).filter(|_| self.has_quorum(round))?;
+        let mut members = layer.authors.difference(&self.forkers);
+        for forker in layer.authors.intersection(&self.forkers).iter() {
+            if !self.is_quorum(&members) {
+                members.insert(forker);
+            }
+        }
+        Some(layer.firsts_of(&members))
+    }
+
+    /// The weighted median of the clocks of beats that are here.
+    pub(crate) fn time_of(&self, round: Round, parents: &Parents) -> Option<Timestamp> {
+        let beats = self.layers.get(&round)?.beats(parents);
+        median(beats.map(|(beat, named)| (beat.time, self.weights.weigh(named))).collect())
+    }
+
+    pub(crate) fn listed(&self, round: Round, list: Citation) -> Option<&Listed<P>> {
+        self.layers.get(&round)?.lists.get(&list)
+    }
+
+    pub(crate) fn listed_in(&self, round: Round) -> impl Iterator<Item = &Listed<P>> {
+        self.layers.get(&round).into_iter().flat_map(|layer| layer.lists.values())
+    }
+
+    /// It is here for every beat that is held above the floor's two rounds.
+    pub(crate) fn list_of(&self, beat: &Beat) -> Option<&Listed<P>> {
+        self.cited_from(beat.height.round, beat.list?)
+    }
+
+    pub(crate) fn cited_from(&self, round: Round, list: Citation) -> Option<&Listed<P>> {
+        if planted(Flaw::CitesListOfAnyRound) {
+            return self.layers.values().find_map(|layer| layer.lists.get(&list));
+        }
+        self.listed(round.checked_sub(2)?, list)
+    }
+
+    /// The beats that a list names.
+    pub(crate) fn parents<'a>(
+        &'a self,
+        listed: &'a Listed<P>,
+    ) -> impl Iterator<Item = (&'a Beat, &'a MemberSet)> {
+        self.layers[&listed.list.height.round].beats(&listed.parents)
+    }
+
+    pub(crate) fn layer_mut(&mut self, round: Round) -> &mut Layer<P> {
+        self.layers.entry(round).or_insert_with(|| Layer::new(&self.roster, round))
+    }
+
+    pub(crate) fn round_of(&self, height: Height) -> Result<Round, Unfit> {
+        let is_in_reach = height.epoch == self.roster.epoch && height.round >= self.floor;
+        is_in_reach.then_some(height.round).ok_or(Unfit::OutOfReach)
+    }
+
+    /// Whether these are slots of the round. Round 0 has none, since cargo needs a list below it.
+    fn are_slots(&self, round: Round, mut slots: impl Iterator<Item = Slot>) -> bool {
+        let candidates = std::cell::LazyCell::new(|| self.candidates(round));
+        slots.all(|slot| match slot.role {
+            _ if round == 0 => false,
+            Role::Bid => self.voters.contains(slot.author),
+            Role::Candidacy => candidates.contains(&slot.author),
+        })
+    }
+
+    fn has_form(&self, Beat { height, list, cargo, .. }: &Beat) -> bool {
+        list.is_some() == (height.round >= 2)
+            && (cargo.is_sorted_by(|a, b| a.0 < b.0) || planted(Flaw::CitesBothVariants))
+            && cargo.iter().filter(|(slot, _)| slot.role == Role::Bid).count() <= BIDS_MAX
+            && self.are_slots(height.round.saturating_sub(1), cargo.iter().map(|it| it.0))
+    }
+
+    /// Finds the beats that give a list its digest.
+    fn read(&self, list: &List<P>, spelt: Option<&Parents>) -> Result<Parents, Unfit> {
+        let layer = self.layers.get(&list.height.round);
+        if let Some(spelt) = spelt.filter(|spelt| spelt.digest() == list.digest) {
+            if spelt.members().as_ref() != Some(&list.members) {
+                return Err(Unfit::Malformed);
+            }
+            let lacking = layer.map_or_else(|| spelt.clone(), |layer| layer.lacks(spelt));
+            return lacking
+                .0
+                .is_empty()
+                .then(|| spelt.clone())
+                .ok_or(Unfit::NeedsBranches(lacking));
+        }
+        let unheard = list.members.difference(self.authors(list.height.round));
+        let layer = layer.filter(|_| unheard.is_empty()).ok_or(Unfit::NeedsBeats(unheard))?;
+        let guess = layer.firsts_of(&list.members);
+        (guess.digest() == list.digest).then_some(guess).ok_or(Unfit::NeedsSpelling)
+    }
+
+    fn has_room(&self, round: Round, leave: Leave, branches: usize) -> bool {
+        let spent = |sponsor| self.layers.get(&round)?.sponsored.get(&sponsor).copied();
+        match leave {
+            Leave::Of(sponsor) if branches > 0 && self.voters.contains(sponsor) => {
+                spent(sponsor).unwrap_or(0) + branches <= self.account_of(sponsor)
+            }
+            Leave::Always => true,
+            _ => branches == 0,
+        }
+    }
+
+    /// In each round. A lone forker can have each member build on two of its beats, two of its lists,
+    /// and what its own account holds. An honest event may rest on all of those.
+    fn account_of(&self, sponsor: MemberId) -> usize {
+        let of_each = self.forkers_account.saturating_add(2 * BRANCHES_MAX);
+        match self.forkers.contains(sponsor) {
+            true => self.forkers_account,
+            false => of_each.saturating_mul(self.voters.len()),
+        }
+    }
+
+    fn charged(&mut self, round: Round, leave: Leave, branches: usize) -> &mut Layer<P> {
+        let layer = self.layer_mut(round);
+        if let (Leave::Of(sponsor), 1..) = (leave, branches) {
+            *layer.sponsored.entry(sponsor).or_default() += branches;
+        }
+        layer
+    }
+}

@@ -1,9 +1,0 @@
-//! The rule of `RULE.md`, on histories that are drawn. `drawing.rs` says how to read them.
-
-mod bombs;
-mod conduct;
-mod drawing;
-mod elections;
-mod forks;
-mod returning;
-mod validity;

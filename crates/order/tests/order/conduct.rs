@@ -1,0 +1,218 @@
+use std::time::Duration;
+
+use tidewatch_fleet::{MemberId, Now, Round, trial};
+use tidewatch_order::{
+    Beat, Checked, Clearance, Conduct, Due, Fences, Lane, Leave, Order, PACE, PATIENCE,
+    PATIENCE_MAX, Quorums, Role, View,
+};
+
+use crate::drawing::{
+    Drawing, Name, crypto, draw, empty_view, letter, member, seconds, sum, winners,
+};
+
+/// A member that has held all of its view since uptime zero.
+struct Member {
+    me: MemberId,
+    view: View<Name>,
+    order: Order,
+    clearance: Clearance,
+    quorums: Quorums,
+    pending_rounds: Round,
+}
+
+impl Member {
+    fn new(me: MemberId, view: View<Name>) -> Member {
+        let (mut order, mut quorums, fences) =
+            (Order::after(0), Quorums::default(), view.roll_of(me));
+        let mut clearance = Clearance::at_start(fences, false);
+        clearance.clear_by_roll_call();
+        winners(&mut order, &view, &[]);
+        quorums.note(&view, Duration::ZERO);
+        Member { me, view, order, clearance, quorums, pending_rounds: 0 }
+    }
+
+    fn stuck(self) -> Member {
+        Member { pending_rounds: 20, ..self }
+    }
+
+    fn after(&self, uptime: Duration) -> Conduct<'_, Name> {
+        Conduct {
+            me: self.me,
+            now: Now { wall: seconds(7).after(uptime), uptime },
+            view: &self.view,
+            order: &self.order,
+            clearance: &self.clearance,
+            quorums: &self.quorums,
+            oldest_pending_rounds: self.pending_rounds,
+            cites_bids: true,
+            is_cargo_coming: false,
+        }
+    }
+
+    /// When it signs its next beat if nothing more comes, and that beat.
+    fn signs(&self) -> (Duration, Beat) {
+        let mut uptime = Duration::ZERO;
+        loop {
+            match self.after(uptime).next_beat() {
+                Due::Now(beat) => return (uptime, beat),
+                Due::At(later) => uptime = later,
+                Due::Idle => panic!("it never signs"),
+            }
+        }
+    }
+
+    fn cites<'a>(&self, drawing: &'a Drawing) -> (Duration, &'a str) {
+        (self.signs().0, drawing.name_of(self.signs().1.list))
+    }
+}
+
+/// The names of a round's lists, best-ranked first.
+fn lists(round: Round) -> Vec<String> {
+    let name = |it| format!("{}{round}", letter(it).to_ascii_uppercase());
+    empty_view(0).listers(round).map(name).collect()
+}
+
+/// The first-ranked list of round 2 leaves out a citer of x, and the second has them all.
+fn close_election() -> (Drawing, Vec<String>) {
+    let names = lists(2);
+    let text = format!(
+        "calm 0 1
+        x = bid d1 on A0
+        a2 b2 d2 <- A0 x
+        c2       <- A0
+        {} = a2 b2 c2
+        {} = a2 b2 c2 d2
+        h = candidacy 1st3 on A1
+        a3 b3 c3 <- A1",
+        names[0], names[1]
+    );
+    (draw(&text), names)
+}
+
+#[test]
+fn it_signs_above_its_highest_quorum_and_cites_all_cargo_but_a_forkers() {
+    let drawing = draw(
+        "calm 0 1
+        x = bid b1 on A0
+        y = bid d1 on A0
+        z = bid d1 on A0
+        h = candidacy c1 on A0
+        at 7
+        a2 <- A0 x h",
+    );
+    let mut member = Member::new(member("a"), drawing.without("a2"));
+    assert_eq!(
+        member.after(Duration::from_millis(999)).next_beat(),
+        Due::Now(drawing.beat("a2").clone())
+    );
+    let closed = Conduct { cites_bids: false, ..member.after(PACE) }.next_beat();
+    assert!(matches!(closed, Due::Now(beat) if beat.cargo.len() == 1));
+    member.clearance = Clearance::at_start(Fences::default(), false);
+    assert_eq!(member.after(Duration::ZERO).next_beat(), Due::Idle);
+}
+
+#[test]
+fn it_prefers_a_hard_vote_to_rank_and_waits_a_little_for_one() {
+    let (drawing, lists) = close_election();
+    let cites = |missed| Member::new(member("d"), drawing.without(missed)).cites(&drawing);
+    assert_eq!(cites(""), (PACE, &*lists[1]));
+    assert_eq!(cites(&lists[1]), (PATIENCE, &*lists[0]));
+}
+
+#[test]
+fn when_stuck_it_goes_by_rank_alone_and_waits_twice_as_long_as_a_lister() {
+    let (drawing, lists) = close_election();
+    let stuck = |missed| {
+        let mut member = Member::new(member("d"), drawing.without(missed)).stuck();
+        assert!(member.clearance.sign(Lane::Beat, member.view.at(3)));
+        member
+    };
+    let patience = stuck("").after(Duration::ZERO).patience();
+    assert_eq!(stuck("").cites(&drawing), (PACE, &*lists[0]));
+    assert_eq!(stuck(&lists[0]).cites(&drawing), (patience * 2, &*lists[1]));
+    assert_eq!(stuck("h").cites(&drawing), (patience * 2, &*lists[0]));
+}
+
+#[test]
+fn when_stuck_it_jumps_no_round_but_hurries_one_that_has_its_quorum() {
+    let drawing = draw(
+        "calm 0 1
+        a2 b2 c2 <- A0
+        a3 b3 c3 <- A1
+        A2 = a2 b2 c2",
+    );
+    let slow = Member::new(member("d"), drawing.whole());
+    assert_eq!(slow.signs().1.height.round, 4);
+    let slow = slow.stuck();
+    let (when, beat) = slow.signs();
+    assert_eq!((when, beat.height.round), (slow.after(when).patience() / 2, 2));
+}
+
+#[test]
+fn it_is_stuck_after_twenty_rounds_with_no_head_and_patience_doubles_up_to_a_cap() {
+    let after = |rounds| Member::new(member("a"), draw(&format!("calm 0 {rounds}")).whole());
+    let state = |member: Member| {
+        let conduct = member.after(Duration::ZERO);
+        (conduct.is_stuck(), conduct.patience())
+    };
+    assert_eq!(state(after(19)), (false, PATIENCE));
+    assert_eq!(state(after(20)), (true, PATIENCE * 2));
+    assert_eq!(state(Member { pending_rounds: Round::MAX, ..after(1) }), (true, PATIENCE_MAX));
+}
+
+#[test]
+fn a_lister_waits_only_for_beats_that_could_make_a_vote_hard() {
+    let (drawing, lists) = close_election();
+    let due = |missed: &str| {
+        let view = drawing.without(&format!("{missed} {} {} a3 b3 c3", lists[0], lists[1]));
+        let mut lister = Member::new(member(&lists[0]), view);
+        _ = lister.clearance.sign(Lane::of_list(1), lister.view.at(1));
+        lister.after(Duration::ZERO).next_list()
+    };
+    assert_eq!(due("d2"), Due::At(PATIENCE));
+    assert_eq!(due("c2"), Due::Now(2));
+}
+
+#[test]
+fn three_list_at_once_and_twice_as_many_every_900_ms_until_there_is_a_list() {
+    let mut view = View::new(trial::genesis(&[1; 31]).roster().into(), 0);
+    let beat = draw("a0").beat("a0").clone();
+    let dark = view.listers(0).next().unwrap();
+    for author in (0..31).map(MemberId).filter(|&it| it != dark) {
+        view.take_beats(&beat, &sum(author, &beat)).unwrap();
+    }
+    let due_after = |view: &View<Name>, millis| {
+        let lists = |&me: &MemberId| {
+            Member::new(me, view.clone()).after(Duration::from_millis(millis)).next_list()
+                == Due::Now(0)
+        };
+        view.listers(0).skip(1).take_while(lists).count()
+    };
+    assert_eq!([0, 899, 900, 1800, 3600].map(|it| due_after(&view, it)), [3, 3, 6, 12, 30]);
+
+    let list = Member::new(dark, view.clone()).after(Duration::ZERO).list(0, Name(String::new()));
+    let list = Checked::sign(list.unwrap(), &crypto(), &trial::member_key(dark.index()));
+    assert_eq!(view.take_list(&list, None, Leave::Unasked), Ok(true));
+    assert_eq!(due_after(&view, 3600), 3);
+}
+
+#[test]
+fn the_two_best_ranked_who_are_heard_stand_on_the_newest_list() {
+    let drawing = draw("calm 0 1");
+    let ranking = empty_view(0).candidates(3);
+    let conduct = |me, ask: fn(Conduct<Name>) -> bool| {
+        ask(Member::new(me, drawing.whole()).after(Duration::ZERO))
+    };
+    let stands = ranking.iter().map(|&me| conduct(me, |it| it.stands_in(3)));
+    assert_eq!(Vec::from_iter(stands), [true, true, false, false]);
+    let member = Member::new(ranking[0], drawing.whole());
+    let on =
+        |round| member.after(Duration::ZERO).cargo(round, Role::Candidacy, Name(String::new()));
+    assert_eq!([3, 5, 6].map(|round| on(round).map(|it| it.list_round)), [Some(1), Some(1), None]);
+}
+
+#[test]
+fn liars_can_not_hurry_it_through_rounds_that_take_no_time() {
+    let member = Member::new(member("a"), draw("calm 0 5").whole());
+    assert_eq!(member.signs().0, PACE);
+}

@@ -1,0 +1,188 @@
+use tidewatch_order::{Next, Order};
+
+use crate::drawing::{draw, ordered, seconds, winners};
+
+const A_BID: &str = "
+    calm 0 1
+    x = bid d1 on A0
+";
+
+#[test]
+fn a_bid_that_a_quorum_cites_is_elected_three_rounds_up() {
+    let drawing = draw(&format!(
+        "{A_BID}
+        a2 b2 c2 <- A0 x
+        A2 = a2 b2 c2
+        a4 b4 c4 <- A2"
+    ));
+    assert_eq!(drawing.outcome(&drawing.without("c4"), "x"), "open");
+    assert_eq!(drawing.outcome(&drawing.whole(), "x"), "elected in row 2");
+    assert_eq!(ordered(&drawing.whole(), 0), ["x"]);
+}
+
+#[test]
+fn a_bid_that_a_quorum_does_not_cite_is_passed_over_at_once() {
+    let drawing = draw(&format!(
+        "{A_BID}
+        a2 b2 c2 <- A0
+        d2       <- A0 x"
+    ));
+    assert_eq!(drawing.outcome(&drawing.whole(), "x"), "passed over in row 1");
+}
+
+#[test]
+fn a_close_election_goes_on_until_all_cite_lists_that_vote_alike() {
+    let split = format!(
+        "{A_BID}
+        a2 b2 d2 <- A0 x
+        c2       <- A0
+        A2 = a2 b2 c2       # for nothing
+        D2 = a2 b2 d2       # for x
+        a4 b4 d4 <- A2
+        c4       <- D2
+        A4 = a4 b4 c4       # for x, since one parent is
+        D4 = a4 b4 d4       # for nothing"
+    );
+    assert_eq!(draw(&split).outcome(&draw(&split).whole(), "x"), "open");
+    for (list, outcome) in [("A4", "elected in row 4"), ("D4", "passed over in row 3")] {
+        let drawing = draw(&format!(
+            "{split}
+            a6 b6 c6 <- {list}
+            A6 = a6 b6 c6
+            a8 b8 c8 <- A6"
+        ));
+        assert_eq!(drawing.outcome(&drawing.whole(), "x"), outcome);
+    }
+}
+
+#[test]
+fn a_forker_counts_once_on_each_side() {
+    let drawing = draw(&format!(
+        "{A_BID}
+        b2 c2  <- A0 x
+        a2 d2 d2' <- A0"
+    ));
+    assert_eq!(drawing.outcome(&drawing.whole(), "x"), "open");
+}
+
+#[test]
+fn bids_come_by_author_and_then_the_best_ranked_candidacy_that_is_elected() {
+    let drawing = draw(
+        "calm 0 1
+        y = bid c1 on A0
+        x = bid b1 on A0
+        first  = candidacy 1st1 on A0
+        second = candidacy 2nd1 on A0
+        third  = candidacy 3rd1 on A0
+        a2 b2 c2 <- A0 x y second third
+        d2       <- A0 first
+        A2 = a2 b2 c2 d2
+        a4 b4 c4 <- A2",
+    );
+    assert_eq!(ordered(&drawing.whole(), 0), ["x", "y", "A0 second"]);
+}
+
+#[test]
+fn nothing_is_ordered_past_an_open_election() {
+    let drawing = draw(&format!(
+        "{A_BID}
+        h = candidacy 1st1 on A0
+        a2 b2 <- A0 x h
+        c2 d2 <- A0 h
+        A2 = a2 b2 c2 d2
+        a4 b4 c4 <- A2"
+    ));
+    assert_eq!(drawing.outcome(&drawing.whole(), "h"), "elected in row 2");
+    assert_eq!(ordered(&drawing.whole(), 0), [""; 0]);
+}
+
+#[test]
+fn a_winner_that_is_not_here_is_asked_for() {
+    let drawing = draw(&format!(
+        "{A_BID}
+        a2 b2 c2 <- A0 x
+        A2 = a2 b2 c2
+        a4 b4 c4 <- A2"
+    ));
+    let next = Order::after(0).next(&drawing.without("x"), |_| Vec::new());
+    assert!(matches!(next, Next::Lacks(1, _, hash) if hash == drawing.cargo("x").hash()));
+}
+
+#[test]
+fn a_head_orders_every_list_below_its_own_down_to_five_rounds_under_the_last_head() {
+    let drawing = draw(
+        "calm 0 11
+        B9 = a9 b9 c9       # nobody cites it
+        D11 = a11 b11 d11
+        a12 b12 c12 <- A10
+        h = candidacy 1st12 on D11
+        a13 b13 c13 <- A11 h
+        A13 = a13 b13 c13
+        a15 b15 c15 <- A13",
+    );
+    assert_eq!(ordered(&drawing.whole(), 0), ["A1 A3 A5 A7 A9 D11 h"]);
+    assert_eq!(ordered(&drawing.whole(), 10), ["A5 A7 A9 D11 h"]);
+    assert_eq!(ordered(&drawing.whole(), 11), ["A7 A9 D11 h"]);
+}
+
+#[test]
+fn time_is_the_median_of_the_winners_list_and_never_falls_within_a_round() {
+    let drawing = draw(
+        "at 10
+        a0 b0
+        at 20
+        c0
+        at 99999
+        d0
+        A0 = a0 b0 d0
+        C0 = a0 c0 d0
+        x = bid a1 on A0
+        y = bid b1 on C0
+        z = bid c1 on A0
+        a2 b2 c2 <- A0 x y z
+        A2 = a2 b2 c2
+        a4 b4 c4 <- A2",
+    );
+    let winners = winners(&mut Order::after(0), &drawing.whole(), &[]);
+    assert_eq!(Vec::from_iter(winners.iter().map(|it| it.time)), [10, 20, 20].map(seconds));
+}
+
+#[test]
+fn a_winner_whose_voters_signed_after_a_stall_misses_the_deadlines_that_passed() {
+    let drawing = draw(&format!(
+        "{A_BID}
+        at 400
+        a2 b2 c2 <- A0 x
+        A2 = a2 b2 c2
+        a4 b4 c4 <- A2
+        A4 = a4 b4 c4
+        a6 b6 c6 <- A4"
+    ));
+    let missed = |missed, deadlines: &[u64]| {
+        let deadlines = Vec::from_iter(deadlines.iter().copied().map(seconds));
+        let winners = winners(&mut Order::after(0), &drawing.without(missed), &deadlines);
+        winners.first().map(|it| it.missed)
+    };
+    assert_eq!(missed("c6", &[400, 900]), Some(None), "in time, so there is no recount");
+    assert_eq!(missed("c6", &[60]), None, "the recount takes a third row");
+    assert_eq!(missed("", &[900, 60, 300, 400]), Some(Some(seconds(300))));
+}
+
+#[test]
+fn nothing_is_ordered_above_a_head_that_closes_the_epoch() {
+    let drawing = draw(
+        "calm 0 1
+        h = candidacy 1st1 on A0
+        a2 b2 c2 <- A0 h
+        x = bid a2 on A1
+        a3 b3 c3 <- A1 x
+        A2 = a2 b2 c2
+        A3 = a3 b3 c3
+        calm 4 5",
+    );
+    let (view, mut order) = (drawing.whole(), Order::after(0));
+    assert_eq!(ordered(&view, 0), ["A0 h", "x"]);
+    assert!(matches!(order.next(&view, |_| Vec::new()), Next::Winner(it) if it.is_head()));
+    order.close();
+    assert!(winners(&mut order, &view, &[]).is_empty() && !order.has_all_before(2));
+}
