@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet, Purpose, Timestamp, codec, trial};
+use tidewatch_fleet::{MemberId, MemberSet, Purpose, Sum, Timestamp, codec, trial};
 use tidewatch_node::archive::{Excerpt, Packed, Stretch};
 use tidewatch_node::sync::{Answer, BOOTSTRAP, Want};
-use tidewatch_node::wire::{Draft, Message, Note, Response};
-use tidewatch_node::{Effect, Input, Recovered};
+use tidewatch_node::wire::{Beats, Exhibit, Message, Note, Solo};
+use tidewatch_node::{Effect, Input, Payload, Recovered};
 use tidewatch_observed::history::Query;
 use tidewatch_observed::state::delta::Delta;
 use tidewatch_observed::state::patch::Patch;
 use tidewatch_observed::{Message as Observed, Question, Reply, Span};
+use tidewatch_order::lists::{Beat, Cargo, List, Signed};
 
 use crate::rehearsal::{BLANK, LIAR, REHEARSAL, clock, liars_proposal};
 use crate::{join, snapshots, split};
@@ -154,12 +155,26 @@ pub fn seeds() -> Vec<Vec<u8>> {
 fn as_the_liars(bytes: &[u8]) -> Vec<Vec<u8>> {
     let mut message = codec::decode(bytes).expect("honest nodes sent it");
     match &mut message {
-        Message::Events(bundle) | Message::Response(Response { bundle, .. }) => {
-            let (crypto, key) = (&REHEARSAL.crypto, trial::member_key(LIAR.index()));
-            let sign = |draft: &Draft| {
-                crypto.sign_sum(&key, LIAR, Purpose::Event, bundle.height, draft.hash).into_inner()
-            };
-            bundle.sums = bundle.drafts.iter().map(sign).collect();
+        Message::Beats(beats) => {
+            let cited = REHEARSAL.bodies.iter().filter(|it| it.height == beats.height);
+            let fork = |beat: &Beat| Beats::spelt(&liars_sum(beat), std::slice::from_ref(beat));
+            *beats = cited.filter_map(fork).next_back().unwrap_or_else(|| beats.clone());
+        }
+        Message::Parcel(parcel) => match &mut parcel.event {
+            Solo::List(list) => take_list(list),
+            Solo::Cargo(cargo) => take_cargo(cargo),
+        },
+        Message::Events(events) | Message::Round(events) => {
+            events.sums = events.beats.iter().map(liars_sum).collect();
+            events.lists.iter_mut().for_each(|(list, _)| take_list(list));
+            events.cargo.iter_mut().for_each(take_cargo);
+        }
+        Message::Exhibits(exhibits) => {
+            for exhibit in exhibits {
+                if let Exhibit::Header(header) = exhibit {
+                    (header.claim.author, header.signature) = (LIAR, BLANK);
+                }
+            }
         }
         Message::Note(Note::Word(word)) => {
             let word = Arc::make_mut(word);
@@ -203,6 +218,19 @@ fn as_the_liars(bytes: &[u8]) -> Vec<Vec<u8>> {
         _ => {}
     }
     vec![codec::encode(&message)]
+}
+
+fn liars_sum(beat: &Beat) -> Sum {
+    let key = trial::member_key(LIAR.index());
+    REHEARSAL.crypto.sign_sum(&key, LIAR, Purpose::Event, beat.height, beat.hash()).into_inner()
+}
+
+fn take_list(list: &mut Signed<List<Payload>>) {
+    (list.event.author, list.signature) = (LIAR, BLANK);
+}
+
+fn take_cargo(cargo: &mut Signed<Cargo<Payload>>) {
+    (cargo.event.slot.author, cargo.signature) = (LIAR, BLANK);
 }
 
 #[cfg(test)]

@@ -15,12 +15,13 @@ use tidewatch_fleet::{
 };
 use tidewatch_ledger::{Decision, Entry, KeyHash, Origin, Proof, Proposal, Refounding, Request};
 use tidewatch_node::archive::Archive;
-use tidewatch_node::wire::Message;
+use tidewatch_node::wire::{Beats, Message, Parcel, Solo};
 use tidewatch_node::{
     Config, Effect, Events, Input, Node, ProposeError, Record, Recovered, StartError, Tuning,
     first_record,
 };
 use tidewatch_observed::{Action, Chore, Output, Replica, Update, Value};
+use tidewatch_order::lists::Beat;
 
 pub const LIAR: MemberId = MemberId(3);
 pub const BLANK: Signature = Signature([0; 64]);
@@ -50,6 +51,8 @@ pub struct Rehearsal {
     pub hello: Vec<u8>,
     pub sequel: Vec<Vec<u8>>,
     ordered_by_copy: usize,
+    /// Of the beats in `log`, which has each only once.
+    pub bodies: Vec<Beat>,
     /// By sender and receiver.
     pub talks: BTreeMap<(usize, usize), Vec<Vec<u8>>>,
     pub order: Vec<Entry>,
@@ -110,6 +113,7 @@ impl Rehearsal {
             hello: Vec::new(),
             sequel: Vec::new(),
             ordered_by_copy: 0,
+            bodies: Vec::new(),
             talks: BTreeMap::new(),
             order: Vec::new(),
             proofs: Vec::new(),
@@ -204,11 +208,14 @@ impl Rehearsal {
             }
             Effect::Flush(ticket) => inboxes[from].push(Input::Flushed(ticket)),
             Effect::Append(record) if from == 0 => {
+                if let Ok(Record::Events(events)) = codec::decode(&record) {
+                    self.bodies.extend(events.beats);
+                }
                 if is_copied {
                     self.disk.records.push(record.clone());
                     self.ordered_by_copy = self.order.len();
                 } else if self.order.len() < self.ordered_by_copy + SEQUEL_ENTRIES {
-                    self.sequel.extend(as_messages(&record));
+                    self.sequel.extend(as_messages(&record, &self.bodies));
                 }
                 self.log.push(record);
             }
@@ -218,10 +225,16 @@ impl Rehearsal {
     }
 }
 
-/// The events of a record, with their payload whole, so that a node needs to ask for nothing more.
-fn as_messages(record: &[u8]) -> Vec<Vec<u8>> {
-    let Ok(Record::Events(Events(bundle))) = codec::decode(record) else { return Vec::new() };
-    vec![codec::encode(&Message::Events(bundle))]
+/// The events of a record as pushes with nothing left out, so that a node needs to ask for nothing more.
+fn as_messages(record: &[u8], bodies: &[Beat]) -> Vec<Vec<u8>> {
+    let Ok(Record::Events(Events { sums, lists, cargo, .. })) = codec::decode(record) else {
+        return Vec::new();
+    };
+    let beats = sums.iter().filter_map(|sum| Beats::spelt(sum, bodies)).map(Message::Beats);
+    let lists = lists.into_iter().map(|(list, _)| Solo::List(list));
+    let solos = lists.chain(cargo.into_iter().map(Solo::Cargo));
+    let parcels = solos.map(|event| Message::Parcel(Parcel::whole(event).into()));
+    beats.chain(parcels).map(|message| codec::encode(&message)).collect()
 }
 
 fn connected(peer: u16) -> Input {

@@ -121,11 +121,6 @@ impl Stage<'_> {
         Arc::new(Proposal::sign(crypto, key, origin, self.now.wall, Request::by("liar", decision)))
     }
 
-    /// Has the node propose in the honest way. A refusal is no matter.
-    pub fn ask(&mut self, decision: Decision) {
-        let _ = self.node.propose(self.now, Request::by("liar", decision), None, self.out);
-    }
-
     fn run_node(&mut self, lie: &mut impl Lie, sent: &mut Fences) {
         let (now, mut effects) = (self.now, Vec::new());
         for (_, input) in self.inputs.extract_if(.., |(at, _)| *at <= now.uptime) {

@@ -336,7 +336,7 @@ fn fork_across_a_cut(
         fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
             let before = out.len();
             node.step(now, input, out);
-            out.retain(|it| has_archive || !matches!(it, Effect::Archive(Task::CompareSums(..))));
+            out.retain(|it| has_archive || !matches!(it, Effect::Archive(Task::CompareSigned(..))));
             let events = events_logged(&out[before..]).into_iter().filter(|_| host != 2);
             for sum in events.flat_map(|events| events.sums) {
                 let forkers = sum.contents_of(MemberId(forker as u16));
