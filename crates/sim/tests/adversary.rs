@@ -1,7 +1,10 @@
 //! A short search on every test run, and proof that it can tell a breach when it makes one.
 
 use tidewatch_sim::Violation;
-use tidewatch_sim::adversary::{Breach, Deed, Disks, Halves, Move, Plan, Search, play, shrink};
+use tidewatch_sim::adversary::{
+    Breach, Change, Deed, Disks, Forgery, Halves, Kind, Move, Outcome, Plan, Rule, Search, Taste,
+    Trick, play, shrink,
+};
 
 #[test]
 fn a_short_search_breaks_no_promise() {
@@ -41,7 +44,14 @@ fn twins_of_half_the_fleet_split_its_order_and_the_story_shrinks_to_them() {
 /// The change of key ends the first epoch, and only an expulsion can end the second.
 #[test]
 fn a_replaced_key_frames_its_member_unless_the_stewards_called_it_stolen() {
-    for halves in [Halves::Events, Halves::Attestations, Halves::Accusation] {
+    for halves in [
+        Halves::Beats,
+        Halves::Lists,
+        Halves::Bids,
+        Halves::Candidacies,
+        Halves::Attestations,
+        Halves::Accusation,
+    ] {
         for is_theft_unknown in [false, true] {
             let outcome = play(&Plan {
                 founders: 7,
@@ -57,5 +67,60 @@ fn a_replaced_key_frames_its_member_unless_the_stewards_called_it_stolen() {
             let is_expelled = outcome.changes.iter().any(|(_, it)| it.contains("round 2/"));
             assert_eq!(is_expelled, is_theft_unknown, "{halves:?}");
         }
+    }
+}
+
+fn line(kinds: &[Kind], taste: Taste, audience: &[usize]) -> Deed {
+    let (kinds, audience) = (kinds.iter().copied().collect(), audience.iter().copied().collect());
+    Deed::Forge(Forgery { authors: vec![0], kinds, taste, rounds_back: 0, audience, carries: true })
+}
+
+/// What host 1 came to say of itself, of four of which host 0 is captured.
+fn changes_after(deeds: impl IntoIterator<Item = Deed>) -> String {
+    let moves = deeds.into_iter().map(Move::throughout).collect();
+    let plan = Plan { founders: 4, captured: [0].into(), moves, seconds: 45, ..Plan::default() };
+    let Outcome { verdict, mut changes, attacked_at, .. } = play(&plan);
+    assert!(verdict.is_ok(), "{plan}{verdict:?}");
+    changes.retain(|(at, change)| *at > attacked_at && change.contains("host 1 "));
+    changes.into_iter().map(|(_, change)| change).collect()
+}
+
+#[test]
+fn a_forged_line_of_any_taste_is_valid_and_can_complete_a_quorum() {
+    let absences = [Deed::Abstain(0), Deed::Crash(3)];
+    assert_ne!(changes_after(absences.clone()), "");
+    for taste in [Taste::Honest, Taste::Spiteful, Taste::Random] {
+        let line = line(&[Kind::Beat, Kind::List, Kind::Cargo], taste, &[1, 2]);
+        assert_eq!(changes_after(absences.clone().into_iter().chain([line])), "", "{taste:?}");
+    }
+}
+
+/// Only an expulsion can end the first epoch.
+#[test]
+fn two_events_of_any_kind_that_are_shown_to_two_halves_cost_the_vote() {
+    for kind in [Kind::Beat, Kind::List, Kind::Cargo] {
+        let [one, other] = [&[1][..], &[2, 3]].map(|half| line(&[kind], Taste::Honest, half));
+        assert!(!changes_after([Deed::Abstain(0), one.clone()]).contains("round 1/"), "{kind:?}");
+        assert!(changes_after([Deed::Abstain(0), one, other]).contains("round 1/"), "{kind:?}");
+    }
+}
+
+#[test]
+fn an_altered_event_of_its_own_is_signed_again_and_so_is_a_fork() {
+    for (kind, field) in [
+        ("Beats", "Beats.bodies.earliest"),
+        ("Parcel.List", "Parcel.event.List.event.load.closes_bidding"),
+        ("Parcel.Cargo", "Parcel.event.Cargo.event.time"),
+    ] {
+        let trick = Trick::Alter { field: field.into(), change: Change::More };
+        let rule = Rule {
+            kind: kind.into(),
+            is_inward: false,
+            peers: [1].into(),
+            one_in: 1,
+            trick,
+            is_extra: false,
+        };
+        assert!(changes_after([Deed::Tamper(rule)]).contains("round 1/"), "{field}");
     }
 }

@@ -1,17 +1,18 @@
 //! Single attacks on one honest node, each beside the honest version of the same bytes, which must
 //! get through. Otherwise a test could pass because its attack never arrived.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+mod showing;
+
+use std::collections::BTreeSet;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use tidewatch_fleet::{Crypto, MemberId, Purpose, SecretKey, StartId, codec, trial};
+use tidewatch_fleet::{Crypto, MemberId, SecretKey, StartId, Timestamp, codec, trial};
 use tidewatch_ledger::{Act, Decision, Origin, Proposal, Request, Succession, Vouch};
 use tidewatch_node::sync::{self, Answer, BOOTSTRAP};
-use tidewatch_node::wire::{Bundle, Draft, Marker, Message, PackedItem, Response};
-use tidewatch_node::{Effect, Events, Input, Item, Payload, Record, State};
-use tidewatch_order::ranking;
+use tidewatch_node::wire::{Marker, Message, Parcel, Place, Solo};
+use tidewatch_node::{Effect, Input, Payload, Record, State};
+use tidewatch_order::{BULK_BYTES_MAX, Beat, Cargo, Checked, List, View};
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 type Outcome = Result<(), Violation>;
@@ -28,52 +29,63 @@ fn request(decision: Decision) -> Request {
     Request::by("ada", decision)
 }
 
-/// The event of `author` that has the parents and time of a logged draft, and this payload.
-fn signed_by(crypto: &Crypto, author: MemberId, model: &Draft, payload: Payload) -> Bundle {
-    let hash = model.body.with_payload(&payload).hash(model.hint.digest.unwrap());
-    let body = model.body.with_payload(payload.into_iter().map(PackedItem::Whole).collect());
-    let key = trial::member_key(author.index());
-    let sum = crypto.sign_sum(&key, author, Purpose::Event, body.height, hash);
-    Bundle::single(sum.into_inner(), Draft { hash, body, hint: model.hint.clone() })
+/// The newest event that could be signed in this place, with so many bytes of load.
+fn loaded(crypto: &Crypto, view: &View<Payload>, place: Place, bytes: usize) -> Option<Solo> {
+    let load = Payload { markers: vec![Marker([0; 12]); bytes / 12], ..Payload::default() };
+    let (author, round) = (place.author(), view.frontier() - 1);
+    let (key, parents) = (trial::member_key(author.index()), view.listable(round)?);
+    let Some(slot) = place.slot() else {
+        let (height, members, digest) = (view.at(round), parents.members()?, parents.digest());
+        let list = List { height, author, members, digest, load };
+        return Some(Solo::List(Checked::sign(list, crypto, &key).signed().clone()));
+    };
+    let (height, list) = (view.at(round + 1), view.lists(round - 1).next()?.citation());
+    let cargo = Cargo { height, slot, time: Timestamp(0), list_round: round - 1, list, load };
+    Some(Solo::Cargo(Checked::sign(cargo, crypto, &key).signed().clone()))
 }
 
-/// The member is down, and its key signs an event for each round, with so many bytes of payload.
-/// Gives, for each that the victim took, whether its author ranked among the first twelve.
-fn events_taken(payload_bytes: usize) -> Result<BTreeSet<bool>, Violation> {
-    let (mut fleet, liar, victim) = (live_fleet(16)?, MemberId(1), 0);
+/// The member is down, and its key signs such an event for each round. Gives, for each that the
+/// victim took, whether its author was among that round's first four candidates.
+fn events_taken(place: fn(MemberId) -> Place, bytes: usize) -> Result<BTreeSet<bool>, Violation> {
+    let (mut fleet, liar, victim) = (live_fleet(7)?, MemberId(1), 0);
     fleet.hosts[liar.index()].crash();
     fleet.run(WHILE)?;
     let (crypto, (tell, taken)) = (fleet.crypto.clone(), mpsc::channel());
-    let mut signed = BTreeMap::new();
+    let mut frontiers = BTreeSet::new();
     fleet.hosts[victim].meddler = Some(Box::new(move |node, now, input, out| {
         let before = out.len();
+        if !frontiers.contains(&node.view().frontier())
+            && let Some(event) = loaded(&crypto, node.view(), place(liar), bytes)
+        {
+            frontiers.insert(node.view().frontier());
+            showing::tell(
+                node,
+                (now, MemberId(2)),
+                &Message::Parcel(Parcel::whole(event).into()),
+                out,
+            );
+        }
         node.step(now, input, out);
-        let logged = tidewatch_sim::events_logged(&out[before..]).into_iter();
-        for draft in logged.flat_map(|bundle| bundle.drafts) {
-            let height = draft.body.height;
-            if signed.get(&height) == Some(&draft.hash) {
-                tell.send(height.round).unwrap();
-            } else if let Entry::Vacant(unsigned) = signed.entry(height) {
-                let marker = Item::Marker(Marker([0; 12]));
-                let payload = vec![marker.clone(); payload_bytes / codec::encoded_len(&marker)];
-                let event = signed_by(&crypto, liar, &draft, payload);
-                unsigned.insert(event.drafts[0].hash);
-                let bytes = codec::encode(&Message::Events(event));
-                node.step(now, Input::Received { peer: MemberId(2), bytes }, out);
+        for events in tidewatch_sim::events_logged(&out[before..]) {
+            for (_, height) in events.signed_by(liar) {
+                tell.send(node.view().candidates(height.round)[..4].contains(&liar)).unwrap();
             }
         }
     }));
     Crews::new(200, 40, 1).work(&mut fleet, WHILE)?;
-    let is_high = |round| ranking(fleet.audit().roster(), round).take(12).any(|it| it == liar);
-    Ok(taken.try_iter().map(is_high).collect())
+    Ok(taken.try_iter().collect())
 }
 
 #[test]
 fn an_event_over_its_size_limit_is_not_taken() -> Outcome {
-    assert_eq!(events_taken(2500)?, BTreeSet::from([false, true]));
-    assert_eq!(events_taken(2600)?, BTreeSet::from([true]));
-    assert_eq!(events_taken(8100)?, BTreeSet::from([true]));
-    assert_eq!(events_taken(8300)?, BTreeSet::new());
+    for light in [Place::List, Place::Bid] {
+        assert_eq!(events_taken(light, 2500)?, BTreeSet::from([false, true]));
+        assert_eq!(events_taken(light, 2600)?, BTreeSet::new());
+    }
+    assert_eq!(events_taken(Place::Candidacy, 8100)?, BTreeSet::from([false, true]));
+    assert_eq!(events_taken(Place::Candidacy, 8300)?, BTreeSet::from([true]));
+    assert_eq!(events_taken(Place::Candidacy, 8100 + BULK_BYTES_MAX)?, BTreeSet::from([true]));
+    assert_eq!(events_taken(Place::Candidacy, 8300 + BULK_BYTES_MAX)?, BTreeSet::new());
     Ok(())
 }
 
@@ -214,55 +226,42 @@ fn a_node_stops_when_a_certificate_differs_from_its_ledger() -> Outcome {
 }
 
 /// The fleet has stalled, and the victim holds two branches of a slot. Its neighbour sends a third
-/// with each summary. That is of use only if the neighbour has seen the epoch end, perhaps by it.
+/// with each summary. That is of use only if a list names it.
 #[test]
-fn a_third_branch_is_taken_only_from_a_neighbour_that_has_seen_the_epoch_end() -> Outcome {
-    for (epochs_ahead, expected) in [(0, 2), (1, 3)] {
-        let (mut fleet, liar, neighbour) = (live_fleet(4)?, MemberId(3), MemberId(1));
+fn a_third_branch_is_taken_only_when_a_voters_list_names_it() -> Outcome {
+    for (is_named, expected) in [(false, 2), (true, 3)] {
+        let (mut fleet, [victim, neighbour, lister, liar]) =
+            (live_fleet(4)?, [0, 1, 2, 3].map(MemberId));
         fleet.hosts[2..].iter_mut().for_each(|host| host.crash());
         fleet.run(WHILE)?;
-        let round = fleet.hosts[0].status(fleet.now()).unwrap().round - 2;
-        let (mut disk, (tell, found)) = (fleet.hosts[0].back_up(), mpsc::channel());
-        disk.alter(|record| {
-            if let Record::Events(Events(events)) = record {
-                tell.send(events.clone()).unwrap();
-            }
+        let (node, crypto) = (fleet.hosts[0].node().unwrap(), &fleet.crypto);
+        let height = node.view().at(node.view().frontier() - 2);
+        let first = showing::beat_of(node, height, liar);
+        let [second, mut third] = [1, 2].map(|later| {
+            showing::beat_by(
+                crypto,
+                liar,
+                Beat { time: Timestamp(first.time.0 + later), ..first.clone() },
+            )
         });
-        let mut drafts = found.try_iter().flat_map(|bundle| bundle.drafts);
-        let model = drafts.find(|draft| draft.body.height.round == round).unwrap();
-        let [second, third] = [1, 2].map(|serial| {
-            signed_by(&fleet.crypto, liar, &model, vec![Item::Marker(Marker([serial; 12]))])
-        });
-        let branches = [&second, &third].map(|branch| branch.drafts[0].hash);
-        let from_neighbour =
-            |message| Input::Received { peer: neighbour, bytes: codec::encode(&message) };
-        let second = from_neighbour(Message::Events(second));
-        let third = [
-            Message::Events(third.clone()),
-            Message::Response(Response { bundle: third, elided: vec![] }),
-        ]
-        .map(from_neighbour);
-        let (tell, taken) = mpsc::channel();
+        if is_named {
+            showing::list_by(crypto, lister, (node, &[victim, neighbour]), &mut third);
+        }
         let mut next = Some(second);
-        fleet.hosts[0].meddler = Some(Box::new(move |node, now, mut input, out| {
-            let before = out.len();
-            if let Input::Received { bytes, .. } = &mut input
-                && let Ok(Message::Summary(mut summary)) = codec::decode(bytes)
+        fleet.hosts[0].meddler = Some(Box::new(move |node, now, input, out| {
+            if let Input::Received { bytes, .. } = &input
+                && let Ok(Message::Summary(_)) = codec::decode(bytes)
             {
-                summary.frontier.epoch += epochs_ahead;
-                *bytes = codec::encode(&Message::Summary(summary));
-                if let Some(branch) = next.take() {
-                    node.step(now, branch, out);
-                } else {
-                    third.iter().for_each(|third| node.step(now, third.clone(), out));
-                }
+                let branch = next.take().unwrap_or(third.clone());
+                showing::push(node, (now, neighbour), &branch, out);
+                showing::tell(node, (now, neighbour), &Message::Events(branch), out);
             }
             node.step(now, input, out);
-            let logged = tidewatch_sim::events_logged(&out[before..]).into_iter();
-            logged.flat_map(|bundle| bundle.drafts).for_each(|it| tell.send(it.hash).unwrap());
+            showing::answer(node, now, &third, out);
         }));
         fleet.run(PROMISED)?;
-        assert_eq!(1 + taken.try_iter().filter(|it| branches.contains(it)).count(), expected);
+        let beats = fleet.hosts[0].node().unwrap().view().beats(height.round);
+        assert_eq!(beats.filter(|(.., signers)| signers.contains(liar)).count(), expected);
     }
     Ok(())
 }

@@ -1,19 +1,20 @@
 //! An epoch that ends by a vote which only one member has seen.
 //!
-//! The closing head, in round r, is elected by three votes in r+2, of which one is the forker's. The
-//! victim holds another event in that slot, which votes for nothing. No event that it sees cites
+//! The closing head, in round r, is elected by three votes in r+3, of which one is the forker's. The
+//! victim holds another beat in that slot, which votes for nothing. No event that it sees cites
 //! the first, so to it nothing is missing.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+mod showing;
+
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, Height, MemberId, Purpose, Round, Timestamp, codec, trial};
+use tidewatch_fleet::{Height, MemberId, MemberSet, Round, Sum, codec};
 use tidewatch_ledger::Act;
-use tidewatch_node::wire::{Bundle, Draft, Message, Response};
-use tidewatch_node::{Effect, Input, Payload};
-use tidewatch_order::{Body, Hint, parents_digest, ranking};
-use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation, events_logged};
+use tidewatch_liars::Step;
+use tidewatch_node::wire::{Exhibit, Message};
+use tidewatch_node::{Effect, Events, Input};
+use tidewatch_order::Beat;
+use tidewatch_sim::{Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 const WITNESS: usize = 0;
 const VICTIM: usize = 1;
@@ -21,8 +22,6 @@ const VICTIM: usize = 1;
 const ABSENT: usize = 2;
 const FORKER: MemberId = MemberId(3);
 const WHILE: Duration = Duration::from_secs(10);
-
-type Slots = BTreeMap<MemberId, Hash>;
 
 fn about_to_change_its_roster() -> Result<Fleet, Violation> {
     let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), 1);
@@ -32,44 +31,51 @@ fn about_to_change_its_roster() -> Result<Fleet, Violation> {
     Ok(fleet)
 }
 
-fn bundle(bytes: &[u8]) -> Option<Bundle> {
-    match codec::decode(bytes).ok()? {
-        Message::Events(bundle) | Message::Response(Response { bundle, .. }) => Some(bundle),
-        _ => None,
+/// Whose beats a message has, and of which rounds.
+fn beats_in(bytes: &[u8]) -> Vec<(Round, MemberSet)> {
+    let of_sum = |sum: &Sum| (sum.height.round, sum.signers());
+    match codec::decode(bytes) {
+        Ok(Message::Beats(beats)) => vec![(beats.height.round, beats.signers())],
+        Ok(Message::Parcel(it)) => {
+            Vec::from_iter(it.total.map(|it| (it.height.round, it.signers())))
+        }
+        Ok(Message::Events(it) | Message::Round(it)) => it.sums.iter().map(of_sum).collect(),
+        Ok(Message::Exhibits(all) | Message::LastRounds(all)) => all
+            .iter()
+            .filter_map(|it| if let Exhibit::Sum(sum) = it { Some(of_sum(sum)) } else { None })
+            .collect(),
+        _ => Vec::new(),
     }
 }
 
 fn epochs(fleet: &Fleet) -> [u64; 2] {
-    [WITNESS, VICTIM].map(|host| fleet.hosts[host].status(fleet.now()).unwrap().epoch)
+    [WITNESS, VICTIM].map(|host| fleet.hosts[host].node().unwrap().ledger().roster().epoch)
 }
 
-/// The host's events go out only below this round, and it attests to nothing.
+/// The host's beats go out only below this round, and it attests to nothing.
 fn silence_from(fleet: &mut Fleet, host: usize, round: Round) {
     fleet.hosts[host].is_captured = true;
     fleet.hosts[host].meddler = Some(Box::new(move |node, now, input, out| {
         node.step(now, input, out);
         out.retain(|effect| match effect {
             Effect::Send { .. } if node.ledger().roster().epoch > 0 => false,
-            Effect::Send { bytes, .. } => bundle(bytes).is_none_or(|it| it.height.round < round),
+            Effect::Send { bytes, .. } => beats_in(bytes).iter().all(|it| it.0 < round),
             _ => true,
         });
     }));
 }
 
-/// Signs a second event of the forker's, and hands it to the victim.
-fn show(fleet: &mut Fleet, round: Round, parents: Slots) -> Hash {
-    let (height, cites) = (Height { epoch: 0, round }, parents.keys().copied().collect());
-    let digest = parents_digest(&cites, parents.clone().into_iter());
-    let body = Body { height, time: Timestamp(0), cites, payload: Payload::new() };
-    let (hash, key) = (body.hash(digest), trial::member_key(FORKER.index()));
-    let sum = fleet.crypto.sign_sum(&key, FORKER, Purpose::Event, height, hash);
-    let hint = Hint { named: parents.into_iter().collect(), ..Hint::default() };
-    let draft = Draft { hash, body: body.with_payload(Vec::new()), hint };
-    let bytes = codec::encode(&Message::Events(Bundle::single(sum.into_inner(), draft)));
-    let now = fleet.hosts[VICTIM].clock(fleet.now());
-    let node = fleet.hosts[VICTIM].node_mut().unwrap();
-    node.step(now, Input::Received { peer: FORKER, bytes }, &mut Vec::new());
-    hash
+/// The victim hears nothing that has the forker's beat of this round, and is served the `shown`.
+fn misled(round: Round, shown: Vec<Events>) -> Step {
+    Box::new(move |node, now, input, out| {
+        let is_hidden =
+            |(of, signers): &(Round, MemberSet)| *of == round && signers.contains(FORKER);
+        if !matches!(&input, Input::Received { bytes, .. } if beats_in(bytes).iter().any(is_hidden))
+        {
+            node.step(now, input, out);
+            shown.iter().for_each(|events| showing::answer(node, now, events, out));
+        }
+    })
 }
 
 #[test]
@@ -80,39 +86,27 @@ fn an_epoch_that_ended_by_one_branch_of_a_fork_ends_for_those_that_hold_the_othe
     rehearsal.run(WHILE * 2)?;
     let closing = rehearsal.hosts[WITNESS].archive().unwrap().succession(0).unwrap().clone();
     let round = closing.certificate.checkpoint.height.round;
-    let head = ranking(&rehearsal.genesis.roster(), round).next().unwrap();
 
     let mut fleet = about_to_change_its_roster()?;
-    silence_from(&mut fleet, ABSENT, round + 2);
-    silence_from(&mut fleet, FORKER.index(), round + 3);
-    let seen = Arc::new(Mutex::new(BTreeMap::<Round, Slots>::new()));
-    let log = seen.clone();
-    fleet.hosts[VICTIM].meddler = Some(Box::new(move |node, now, input, out| {
-        if let Input::Received { bytes, .. } = &input
-            && let Some(Bundle { height, sums, .. }) = bundle(bytes)
-            && height.round == round + 2
-            && sums.iter().any(|sum| sum.signers().contains(FORKER))
-        {
-            return;
-        }
-        node.step(now, input, out);
-        for sum in events_logged(out).into_iter().flat_map(|bundle| bundle.sums) {
-            let mut log = log.lock().unwrap();
-            for (hash, signers) in &sum.parts {
-                let slots = log.entry(sum.height.round).or_default();
-                signers.iter().for_each(|author| _ = slots.entry(author).or_insert(*hash));
-            }
-        }
-    }));
+    silence_from(&mut fleet, ABSENT, round + 3);
+    silence_from(&mut fleet, FORKER.index(), round + 4);
+    fleet.hosts[VICTIM].meddler = Some(misled(round + 3, Vec::new()));
     fleet.run(WHILE)?;
     [ABSENT, FORKER.index()].into_iter().for_each(|host| fleet.hosts[host].crash());
 
-    let [mut below, mut voters] = [round, round + 1].map(|it| seen.lock().unwrap()[&it].clone());
-    below.remove(&head);
-    voters.remove(&MemberId(ABSENT as u16));
-    voters.insert(FORKER, show(&mut fleet, round + 1, below));
-    show(&mut fleet, round + 2, voters);
+    let (crypto, now) = (fleet.crypto.clone(), fleet.hosts[VICTIM].clock(fleet.now()));
+    let (node, honest) =
+        (fleet.hosts[VICTIM].node_mut().unwrap(), [WITNESS, VICTIM].map(|it| MemberId(it as u16)));
+    let [citing, voting] = [1, 3]
+        .map(|above| showing::beat_of(node, Height { epoch: 0, round: round + above }, node.me()));
+    let mut below = showing::beat_by(&crypto, FORKER, Beat { cargo: [].into(), ..citing });
+    let list = showing::list_by(&crypto, FORKER, (node, &honest), &mut below).citation();
+    let vote = showing::beat_by(&crypto, FORKER, Beat { list: Some(list), ..voting });
+    let shown = vec![below, vote];
+    shown.iter().for_each(|events| showing::push(node, (now, honest[0]), events, &mut Vec::new()));
+    fleet.hosts[VICTIM].meddler = Some(misled(round + 3, shown));
     fleet.run(WHILE)?;
+    assert!(fleet.hosts[VICTIM].node().unwrap().view().authors(round + 3).contains(FORKER));
     assert_eq!(epochs(&fleet), [1, 0]);
 
     fleet.hosts[VICTIM].meddler = None;

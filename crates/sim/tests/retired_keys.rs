@@ -332,8 +332,7 @@ fn a_forker_does_not_keep_its_vote_by_getting_a_new_key() -> Outcome {
         assert_eq!(fleet.audit().roster().active(author).unwrap().former_keys.len(), 1);
 
         let event = crypto.sign_sum(&key, author, Purpose::Event, height, Hash::ZERO).into_inner();
-        let event =
-            wire::Message::Events(wire::Bundle { height, sums: vec![event], drafts: vec![] });
+        let event = wire::Message::Exhibits(vec![event.into()]);
         hand(&mut fleet, &if forks_an_event { event } else { proposal("T2") }, 2);
         fleet.run(WHILE)?;
         assert_eq!(fleet.audit().roster().active(author), None, "{forks_an_event}");
