@@ -8,9 +8,9 @@ import streams
 from streams import until
 
 CASES = {}
-# A node's part of a register's rate shrinks as the roster grows, whether or not the other members run.
-MEMBERS = 200
-WRITERS = [f"p{n:03}" for n in range(1, 7)]
+# Enough to use up a register's whole rate between them.
+MEMBERS = 16
+WRITERS = [f"p{n:03}" for n in range(1, MEMBERS + 1)]
 
 
 def case(story):

@@ -185,7 +185,7 @@ impl Writer {
             self.charge(client.name, &next, updates, only_frees)?;
         }
 
-        self.rates.charge(now.uptime, &displaced, roster.members.len());
+        self.rates.charge(now, &displaced, roster.members.len(), store);
         self.append(packed, next, has_facts.then_some(forgotten), store);
         if let Some((entry, (ring, ..))) = entry.zip(receipt.as_ref()) {
             self.turns.entry(*ring).and_modify(|turns| turns.rotate_left(1));

@@ -1,5 +1,6 @@
 //! Replicas among neighbours, through cuts, crashes, lost disks and lies.
 
+mod busy_keys;
 mod coincidences;
 mod entries;
 mod faults;
