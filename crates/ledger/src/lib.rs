@@ -44,6 +44,7 @@ pub use consent::{Consent, MalformedKey, PersonalKey, PersonalSignature, Signer}
 pub use decision::{Aboard, Decision, Enclosed, Override, Retracted};
 pub use entry::{Boarding, Entry, Leaf, Scope};
 pub use isolation::{Basis, Isolation, PROVED_DEAD_MAX, ProvedDead};
+pub use ledger::deadlines::{deadlines, judging_time};
 pub use ledger::rules5::Recall;
 pub use ledger::{CLOCK_ERROR_MAX, Ledger};
 pub use lockouts::{Dispatch, Lock, Lockout, Owner, REFOUNDING_STEP};

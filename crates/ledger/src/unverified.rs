@@ -9,7 +9,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Crypto, Evidence, Roster, SignedClaim, Sum, Timestamp};
 
-use crate::ledger::{CLOCK_ERROR_MAX, LEAD_MAX};
 use crate::{Decision, Origin, Proposal};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,39 +66,9 @@ impl UnverifiedProposal {
         self.0.decision().is_crew_work()
     }
 
-    /// By when a winner of this `time` must be elected for that time to judge it fairly.
-    pub fn deadline(&self, time: Timestamp) -> Option<Timestamp> {
-        // If the voters' clocks have reached its date, that is true, and `time` is from before a stall.
-        let made = Some(self.0.made()).filter(|&made| made > time.after(LEAD_MAX));
-        let second_before = made.map(|it| Timestamp(it.0 - it.0 % 1000 - 1000));
-        second_before.into_iter().chain(self.deadline_to_expire(time)).min()
-    }
-
-    fn deadline_to_expire(&self, time: Timestamp) -> Option<Timestamp> {
-        let last = self.0.expires_at().filter(|&last| time <= last)?;
-        // Nor may it be refused as dated ahead of a time that has long passed.
-        let last = self.0.earliest().filter(|&first| time < first).map_or(last, |it| it.min(last));
-        // Events are timed in whole seconds, so deadlines within one can share a count.
-        let last = Timestamp(last.0 - last.0 % 1000);
-        // Or a liar's short expiries would have every election counted twice.
-        Some(last.max(time.after(LEAD_MAX)))
-    }
-
-    /// Whether a winner should leave it for a later one to order. A winner's `time` is that of its
-    /// parents, so after a stall it is from before the stall. If the winner `missed` its deadline, that time
-    /// could pass a stale clear for fresh. If its own `clock` is well past that time, it could date a
-    /// decision before its proposal; a false clock only delays what it need not have carried at all.
-    /// A date that is well past that clock too shows nothing, and would be left by every winner of a slow round.
-    pub fn awaits_later_time(
-        &self,
-        time: Timestamp,
-        clock: Timestamp,
-        missed: Option<Timestamp>,
-    ) -> bool {
-        let made = self.0.made();
-        let is_misdated = !self.0.decision().goes_stale() && made > clock.after(CLOCK_ERROR_MAX);
-        self.deadline(time).is_some_and(|ours| Some(ours) <= missed)
-            || made.min(clock) > time.after(LEAD_MAX) && !is_misdated
+    /// A forger's do no harm: they only ask what the voters' clocks said.
+    pub(crate) fn deadlines(&self, time: Timestamp) -> impl Iterator<Item = Timestamp> + use<> {
+        self.0.deadlines(time)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The state that the order builds, one head at a time.
 
+pub(crate) mod deadlines;
 mod judging;
 pub(crate) mod rules5;
 mod screening;
@@ -23,7 +24,7 @@ use crate::{
     Stray, Vouches,
 };
 
-/// A winner's time is that of the round before it, so its proposals are a little later. Agreed
+/// A winner is judged by a time that has passed, so its proposals may be a little later. Agreed
 /// time goes up to meet those that are no later than this. Any other is from a wrong clock.
 pub(crate) const LEAD_MAX: Duration = Duration::from_secs(5);
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Timestamp};
-use tidewatch_ledger::{Decision, Enclosed, Proposal, Refusal, Request, UnverifiedProposal};
+use tidewatch_ledger::{
+    Decision, Enclosed, Proposal, Refusal, Request, UnverifiedProposal, deadlines, judging_time,
+};
 
 use crate::fleet::{DAY, Fleet, MINUTE, dispatch, lockout};
 
@@ -97,40 +99,62 @@ fn a_person_who_withdraws_a_lock_off_too_late_is_told_so() {
     assert_eq!(fleet.submit(3, withdrawal), Err(Refusal::TooLate { decision: off.id() }));
 }
 
+/// A winner of this `time`, whose voters' clocks read the fleet's. Gives each refusal.
+fn elect(fleet: &mut Fleet, time: Timestamp, proposals: &[&Proposal]) -> Vec<Option<Refusal>> {
+    let load = Vec::from_iter(proposals.iter().map(|&it| UnverifiedProposal::from(it)));
+    let missed = deadlines(time, &load).into_iter().rfind(|&it| fleet.time > it);
+    let entries = fleet.ledger.apply(&fleet.crypto, judging_time(time, missed), load);
+    entries.into_iter().map(|it| it.refusal).collect()
+}
+
 #[test]
-fn the_first_winner_after_a_stall_leaves_what_its_old_time_would_misjudge() {
-    let (mut fleet, clear) = crewed();
-    let (before, at_its_start) = (fleet.time, fleet.sign(0, clear));
-    fleet.wait(MINUTE * 30);
-    let in_its_middle = fleet.sign(0, lockout("T2"));
-    fleet.wait(MINUTE * 30);
-    let [clear, lockout] = [&at_its_start, &in_its_middle].map(UnverifiedProposal::from);
-    assert_eq!(
-        [&clear, &lockout].map(|it| it.deadline(before)),
-        [Some(before.after(MINUTE * 2)), Some(before.after(MINUTE * 30 - SECOND))]
-    );
-    assert!(lockout.awaits_later_time(before, before, lockout.deadline(before)));
-    assert!(!lockout.awaits_later_time(before, before, Some(before.after(MINUTE * 29))));
-    assert!(clear.awaits_later_time(before, before, clear.deadline(before)));
-    assert!(!clear.awaits_later_time(before, before, Some(before.after(MINUTE))));
-    assert!(lockout.awaits_later_time(before, fleet.time, None));
-    for proposal in [clear, lockout] {
-        assert!(!proposal.awaits_later_time(
-            fleet.time,
-            fleet.time.after(SECOND),
-            Some(Timestamp(u64::MAX))
-        ));
+fn the_first_winner_after_a_stall_is_judged_by_the_time_that_its_voters_had_reached() {
+    for (stall, refusal) in [(MINUTE * 60, Some(Refusal::Expired)), (MINUTE * 2, None)] {
+        let (mut fleet, clear) = crewed();
+        let (before, at_its_start) = (fleet.time, fleet.sign(0, clear));
+        fleet.wait(stall / 2);
+        let in_its_middle = fleet.sign(0, lockout("T2"));
+        fleet.wait(stall / 2);
+        assert_eq!(elect(&mut fleet, before, &[&at_its_start, &in_its_middle]), [refusal, None]);
+        assert_eq!(fleet.ledger.agreed_time(), in_its_middle.made());
+    }
+}
+
+#[test]
+fn a_clear_lasts_its_two_minutes_however_far_its_winners_time_runs_backwards() {
+    for back in [0, 4, 6, 12, 59, 61, 360, 86_400] {
+        for (waited, refusal) in [(0, None), (120, None), (121, Some(Refusal::Expired))] {
+            let (mut fleet, clear) = crewed();
+            let (old, clear) = (fleet.time.before(SECOND * back), fleet.sign(0, clear));
+            fleet.wait(SECOND * waited);
+            assert_eq!(elect(&mut fleet, old, &[&clear]), [refusal], "{back} {waited}");
+            assert!((clear.made()..=fleet.time).contains(&fleet.ledger.agreed_time()));
+        }
     }
 }
 
 #[test]
 fn the_winner_of_a_slow_round_takes_a_lockout_that_a_fast_clock_dated() {
     let (mut fleet, clear) = crewed();
-    let (time, clock) = (fleet.time, fleet.time.after(SECOND * 10));
+    let time = fleet.time;
     fleet.wait(MINUTE * 60);
     let [lockout, clear] = [lockout("T2"), clear].map(|it| fleet.sign(0, it));
-    let waits = |it| UnverifiedProposal::from(it).awaits_later_time(time, clock, None);
-    assert_eq!([&lockout, &clear].map(waits), [false, true]);
+    fleet.time = time.after(SECOND * 10);
+    assert_eq!(elect(&mut fleet, time, &[&lockout, &clear]), [None, Some(Refusal::DatedAhead)]);
+    assert_eq!(fleet.ledger.agreed_time(), time);
+}
+
+#[test]
+fn no_run_of_dates_takes_agreed_time_over_five_seconds_past_the_voters_clocks() {
+    let mut fleet = Fleet::of(4);
+    let now = fleet.time;
+    for lead in 1..30 {
+        fleet.wait(SECOND * lead);
+        let ahead = fleet.sign(0, lockout(&format!("T{lead}")));
+        fleet.time = now;
+        assert_eq!(elect(&mut fleet, now.before(SECOND * 9), &[&ahead]), [None]);
+    }
+    assert_eq!(fleet.ledger.agreed_time(), now.after(SECOND * 5));
 }
 
 #[test]

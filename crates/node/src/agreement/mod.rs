@@ -210,7 +210,7 @@ impl Agreement {
 
 fn deadlines(winner: &Winner<Payload>) -> Vec<Timestamp> {
     let proposals = winner.ordered().iter().flat_map(|event| payload::proposals(&event.payload));
-    proposals.filter_map(|proposal| proposal.deadline(winner.time())).collect()
+    tidewatch_ledger::deadlines(winner.time(), proposals)
 }
 
 fn judge(
@@ -220,12 +220,7 @@ fn judge(
     missed: Option<Timestamp>,
 ) -> Vec<Entry> {
     let proposals = winner.ordered().iter().flat_map(|event| payload::proposals(&event.payload));
-    let (time, clock) = (winner.time(), winner.event().time);
     // An epoch ends only at a head, so whatever could change the roster must wait for one.
     let proposals = proposals.filter(|it| matches!(winner, Winner::Head(_)) || it.fits_a_bid());
-    ledger.apply(
-        crypto,
-        time,
-        proposals.filter(|it| !it.awaits_later_time(time, clock, missed)).cloned(),
-    )
+    ledger.apply(crypto, tidewatch_ledger::judging_time(winner.time(), missed), proposals.cloned())
 }

@@ -1,0 +1,18 @@
+# A winner is judged by the time that its voters had reached
+
+**The problem.** Under [the rule of lists](the-rule-of-lists.md) a winner's time is that of a list two to four rounds old, which is up to 12 s in an idle fleet, and times can run backwards by a whole stall.
+A winner left to a later one whatever was dated over 5 s after its time. So an idle fleet would have left most of its lockouts at least once. This was known by reading.
+
+| Option | Verdict |
+|---|---|
+| Let agreed time rise 10 s to meet a date, not 5 | Not built. A liar could put agreed time 10 s ahead, an expiry could be overshot by 10 s, and rounds of over 3 s would bring the problem back. |
+| Count the 5 s from the agreed time | Not built. A liar could walk the time forward without end. |
+| A deadline five minutes before the agreed time | Not needed. No rule has read anything into an old time since [the steady clock](a-steady-clock.md). |
+| **Take a missed deadline as the time** | Chosen. A recount differs from the first count only if some quorum's median is past its deadline, so an honest clock is. |
+
+Each proposal sets a deadline wherever a later time would change its verdict. The one for its date is 5 s before that, so true clocks all miss it, and the recount is not close.
+No winner leaves anything now, and its own clock, which nobody could check, is no longer read. The bounds of 5 s stay as they were.
+
+**Results.** In the ledger's tests, a clear is granted after 120 s and expires after 121 s, with its winner's time put back by 0 s to a day. The simulator's stories of stalls, slow rounds and clocks hold unchanged. No latency was measured.
+
+**Costs.** A winner whose list is over 5 s older than its load is counted twice. After a stall, what has expired is refused by the first winner, at an agreed time that may lie within the stall.
