@@ -13,7 +13,6 @@ mod planted;
 mod plots;
 mod record;
 mod restarts;
-mod stall;
 mod storm;
 mod whims;
 mod wire;
@@ -38,10 +37,10 @@ use world::{Disk, World};
 pub enum Violation {
     TwoVerdicts,
     TwoOrders,
-    /// A winner's time is not between two honest clocks.
+    /// A winner's time is not between two honest clocks, or it misses a deadline that none has passed.
     DishonestTime,
-    /// The ledger would refuse sound proposals, though every honest clock is right.
-    FalseStandstill,
+    /// A winner meets a deadline by which no honest member had seen it.
+    StaleWinner,
     /// A node thinks itself current as of a moment at which more was final.
     StaleRead,
     SignsTwice,
@@ -83,7 +82,6 @@ pub enum Search {
     /// The liars have no plan, and search for the moves that keep a proposal pending longest.
     /// They give up after so many trials in a row that gain nothing.
     Hunt(u32),
-    StallInMidRound,
     HeavyLists,
     SpoiltTotal,
 }
@@ -166,8 +164,7 @@ impl Search {
     };
 
     /// These hardly differ from one seed to the next.
-    pub const SCRIPTS: [Search; 3] =
-        [Search::StallInMidRound, Search::HeavyLists, Search::SpoiltTotal];
+    pub const SCRIPTS: [Search; 2] = [Search::HeavyLists, Search::SpoiltTotal];
 
     /// The lowest of `cases` that fails, and how.
     pub fn run(
@@ -227,7 +224,6 @@ impl Search {
         let most = |most| Tally { most, ..Tally::default() };
         with_flaw(flaw, || match self {
             Search::Election => electorates()[case as usize].search().map(most),
-            Search::StallInMidRound => stall::in_mid_round(slip, case).map(most),
             Search::HeavyLists => wire::heavy_lists(case).map(most),
             Search::SpoiltTotal => wire::spoilt_total(case).map(most),
             Search::Hunt(trials) => hunt::hunt(slip, case, trials),

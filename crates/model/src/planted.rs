@@ -35,8 +35,6 @@ pub enum Slip {
     IgnoresOutsize,
     /// And bidding is closed.
     MarkersOnlyInBids,
-    /// A winner's time is believed, however far it is behind agreed time.
-    JudgesByOldLists,
 }
 
 pub type Planted = (Mistake, Search, Violation);
@@ -96,8 +94,7 @@ pub const IN_THE_REPAIRS: &[Planted] = {
         (Rule(NoSizeLimit), Search::HeavyLists, Flood),
         (Rule(HeavyFirstList), Search::HeavyLists, Flood),
         (Node(IgnoresOutsize), Search::Usurper, Censored),
-        (Node(JudgesByOldLists), Search::Stalls, FalseStandstill),
-        (Rule(TimeFallsWithinRound), Search::StallInMidRound, FalseStandstill),
+        (Rule(LateByAllParents), Search::Stalls, StaleWinner),
         (Rule(OneTotal), Search::SpoiltTotal, SpoiltTotal),
         (Rule(ContentWithoutHeads), Search::Beheader, Halt),
         (Rule(CurrentTooEarly), Search::Forks, StaleRead),

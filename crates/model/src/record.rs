@@ -1,18 +1,14 @@
 //! What must hold of every node at every step: one order, one verdict, honest time, and true freshness.
 
-use std::time::Duration;
-
 use rand::Rng;
 use tidewatch_fleet::{Hash, Height, MemberId, Round, Timestamp};
 use tidewatch_order::{
     CARGO_REACH, Clearance, Count, Fences, Lane, Leave, Next, Role, Slot, Winner,
 };
 
+use crate::storm::STALL;
 use crate::world::{Disk, Freight, Id, Item, Kind, Node, World, member};
 use crate::{Slip, Violation};
-
-/// The ledger's: it refuses what goes stale if a winner's time is this far behind agreed time.
-pub const STANDSTILL: Duration = Duration::from_secs(300);
 
 /// All that a winner hands the ledger.
 #[derive(Debug, Clone, PartialEq)]
@@ -55,10 +51,11 @@ impl World {
         loop {
             let node = &mut self.nodes[at];
             let agreed = self.entries[..node.position].last().map(|it| it.agreed_time);
-            let standstill = agreed.unwrap_or_default().before(STANDSTILL);
             let deadlines = |winner: &Winner<Freight>| {
                 let own = winner.loads().filter_map(|load| load.deadline);
-                own.chain([standstill]).filter(|&it| it > winner.time).collect()
+                own.chain(agreed.map(|it| it.before(STALL / 2)))
+                    .filter(|&it| it > winner.time)
+                    .collect()
             };
             match node.order.next(&node.view, deadlines) {
                 Next::Winner(winner) => self.enter(at, &winner, agreed.unwrap_or_default())?,
@@ -133,11 +130,22 @@ impl World {
         if !(clocks.clone().min()..=clocks.max()).contains(&Some(handed.time)) {
             return Err(Violation::DishonestTime);
         }
-        // Honest clocks are right here, so the ledger must never conclude that time stands still.
-        let standstill = agreed.before(STANDSTILL);
-        let leaves = handed.missed >= Some(standstill) && !self.has(Slip::JudgesByOldLists);
-        self.tally.old_lists += u64::from(handed.time < standstill);
-        if handed.time < standstill && !leaves { Err(Violation::FalseStandstill) } else { Ok(()) }
+        self.tally.old_lists += u64::from(handed.time < agreed.before(STALL / 2));
+        let cited = self.events.iter().filter_map(|event| match &event.kind {
+            Kind::Beat(beat, _) if self.is_honest(event.author) => {
+                beat.cargo.contains(&(handed.slot, handed.hash)).then_some(beat.time)
+            }
+            _ => None,
+        });
+        let deadlines = handed.loads.iter().filter_map(|load| load.deadline);
+        let first_met = deadlines.filter(|&it| it > handed.time && Some(it) > handed.missed).min();
+        if handed.missed.is_some() && cited.clone().max() <= handed.missed {
+            return Err(Violation::DishonestTime);
+        }
+        match first_met.is_some() && cited.min() > first_met {
+            true => Err(Violation::StaleWinner),
+            false => Ok(()),
+        }
     }
 
     /// Holds every verdict that a view has, in any row, against all that any view has had.

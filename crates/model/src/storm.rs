@@ -12,9 +12,11 @@ use rand::seq::SliceRandom;
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Round, Timestamp};
 use tidewatch_order::{Beat, CARGO_REACH, Cargo, Citation, Count, Lane, Leave, Role, Slot, View};
 
-use crate::record::STANDSTILL;
 use crate::world::{Disk, Freight, Id, Item, Kind, World, member};
 use crate::{Slip, Violation};
+
+/// Longer than anything that frees a turbine stays fresh.
+pub const STALL: Duration = Duration::from_secs(360);
 
 /// The odds of each thing, which differ from one history to the next.
 #[derive(Debug, Clone, Default)]
@@ -64,7 +66,7 @@ impl Storm {
         for step in 1..=40 * members * rounds as usize {
             world.uptime += Duration::from_millis(100) / members as u32;
             if world.chance(self.stalls) {
-                world.uptime += STANDSTILL + Duration::from_secs(60);
+                world.uptime += STALL;
             }
             let least = if world.chance(0.2) { world.honest.min(members - 1) } else { 0 };
             let at = world.rng.random_range(least..members);

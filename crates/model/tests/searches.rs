@@ -24,9 +24,8 @@ fn forkers_and_certificates_leave_one_order_and_true_freshness() {
 }
 
 #[test]
-fn a_stall_is_never_taken_for_wrong_clocks() {
+fn through_stalls_a_deadline_is_met_or_missed_only_as_an_honest_clock_has_it() {
     assert!(holds(Search::Stalls, 30).old_lists > 0);
-    assert_eq!(holds(Search::StallInMidRound, 4).most, 2, "both are elected");
 }
 
 #[test]

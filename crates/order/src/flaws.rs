@@ -19,7 +19,7 @@ pub enum Flaw {
     HeavyFirstList,
     StepsOverOpenBid,
     TimeFromView,
-    TimeFallsWithinRound,
+    LateByAllParents,
     OrdersEveryListHeld,
     OrdersOnlyItsOwnList,
     OrdersTwoRoundsOfLists,

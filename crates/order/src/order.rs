@@ -25,8 +25,8 @@ pub fn floor_below(head: Round) -> Round {
 #[derive(Debug, Clone)]
 pub struct Winner<P> {
     pub cargo: Checked<Cargo<P>>,
-    /// The weighted median of the clocks that its list names, so between two honest ones. If a winner
-    /// before it in the same round had a later time, it has that.
+    /// The weighted median of the clocks that its list names, so between two honest ones. It may be
+    /// earlier than that of the winner before.
     pub time: Timestamp,
     /// For a head, its list and all below that, down to the floor of the last head: by round, author
     /// and hash. Several heads may reach one list, and the reader must skip what it has seen.
@@ -63,9 +63,8 @@ pub struct Order {
     last_head: Round,
     /// The lowest round that may still have winners.
     round: Round,
-    /// Of that round, the last bid that is done with, and the time of the last winner.
+    /// Of that round, the last bid that is done with.
     last_bid: Option<Slot>,
-    time: Timestamp,
     /// Those of the next winner, ascending, while it is being recounted.
     deadlines: Option<Vec<Timestamp>>,
     is_closed: bool,
@@ -74,8 +73,8 @@ pub struct Order {
 impl Order {
     /// Carries on after the head of this round. An epoch starts after 0, which can have no cargo.
     pub fn after(last_head: Round) -> Order {
-        let (round, time) = (last_head + 1, Timestamp::default());
-        Order { last_head, round, last_bid: None, time, deadlines: None, is_closed: false }
+        let round = last_head + 1;
+        Order { last_head, round, last_bid: None, deadlines: None, is_closed: false }
     }
 
     pub fn last_head(&self) -> Round {
@@ -124,9 +123,7 @@ impl Order {
         let Some(missed) = last_missed(view, cargo, deadlines) else { return Next::Open };
         winner.missed = missed;
         match slot.role {
-            Role::Bid => {
-                (self.last_bid, self.time, self.deadlines) = (Some(slot), winner.time, None)
-            }
+            Role::Bid => (self.last_bid, self.deadlines) = (Some(slot), None),
             Role::Candidacy => *self = Order::after(self.round),
         }
         Next::Winner(winner)
@@ -165,13 +162,8 @@ impl Order {
     fn describe<P>(&self, view: &View<P>, cargo: &Checked<Cargo<P>>) -> Winner<P> {
         let round = cargo.list_round;
         let own = view.listed(round, cargo.list).expect("a view holds the list of its cargo");
-        let time = match () {
-            () if planted(Flaw::TimeFallsWithinRound) => own.time,
-            () if planted(Flaw::TimeFromView) => {
-                view.listable(round).and_then(|it| view.time_of(round, &it)).unwrap_or(own.time)
-            }
-            () => own.time.max(self.time),
-        };
+        let from_view = || view.time_of(round, &view.listable(round)?);
+        let time = planted(Flaw::TimeFromView).then(from_view).flatten().unwrap_or(own.time);
         let lists = match cargo.slot.role {
             Role::Bid => Vec::new(),
             Role::Candidacy => view.lists_down_from(own, self.last_head),
@@ -219,12 +211,15 @@ impl<P> View<P> {
 /// The outer `None` is until those are settled.
 fn last_missed<P>(
     view: &View<P>,
-    winner: &Cargo<P>,
+    winner: &Checked<Cargo<P>>,
     mut open: &[Timestamp],
 ) -> Option<Option<Timestamp>> {
     let (round, mut missed) = (winner.height.round, None);
     // If no list here is late, a recount would only repeat the first count.
-    let latest = view.listed_in(round + 1).map(|listed| listed.time).max();
+    let latest = view
+        .listed_in(round + 1)
+        .filter_map(|it| view.cited_at(it, (winner.slot, winner.hash())))
+        .max();
     while let (earlier, &[middle, ref later @ ..]) = open.split_at(open.len() / 2) {
         let recount = Count { round, deadline: Some(middle) };
         match latest > Some(middle) && view.verdict(recount, winner.slot)?.is_none() {

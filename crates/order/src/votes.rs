@@ -11,6 +11,7 @@ use tidewatch_fleet::{Hash, MemberSet, Round, Timestamp, Weight};
 
 use crate::flaws::{Flaw, planted};
 use crate::layer::Listed;
+use crate::weights::median;
 use crate::{Beat, Citation, Parents, Slot, Table, View};
 
 /// For a variant of a slot, or for nothing.
@@ -25,7 +26,7 @@ pub(crate) type Ballot = Arc<[(Slot, Hash)]>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Count {
     pub round: Round,
-    /// A beat of row 2 votes for nothing if its parents' time is past this.
+    /// A beat of row 2 votes for nothing if the time of the parents that cite the cargo is past this.
     pub deadline: Option<Timestamp>,
 }
 
@@ -67,8 +68,11 @@ impl Tally {
         })
     }
 
-    fn ballot(&self, table: Table, row: u64, is_late: bool) -> Ballot {
-        let vote = |(slot, sides)| Some((slot, table.vote(row, sides, is_late)?));
+    fn ballot(&self, table: Table, row: u64, is_late: impl Fn(Slot, Hash) -> bool) -> Ballot {
+        let vote = |(slot, sides)| {
+            let contender = table.vote(row, sides, false)?;
+            Some((slot, table.vote(row, sides, is_late(slot, contender))?))
+        };
         self.sides().filter_map(vote).collect()
     }
 }
@@ -117,7 +121,7 @@ impl<P> View<P> {
     pub(crate) fn hardness_of(&self, (round, parents): (Round, &Parents), open: Round) -> isize {
         let of_count = |count: Count| {
             let row = count.row(round) + 1;
-            hardness(row, &self.tally(round, parents, count).ballot(self.table, row, false))
+            hardness(row, &self.tally(round, parents, count).ballot(self.table, row, |_, _| false))
         };
         counts_in(round, open).map(of_count).sum()
     }
@@ -172,11 +176,21 @@ impl<P> View<P> {
             return ballot.clone();
         }
         let round = listed.list.height.round;
-        let is_late = count.deadline.is_some_and(|deadline| listed.time > deadline);
+        let is_late = |slot, hash| {
+            count.deadline.is_some() && self.cited_at(listed, (slot, hash)) > count.deadline
+        };
         let row = count.row(round.max(count.round)) + 1;
         let ballot = self.tally(round, &listed.parents, count).ballot(self.table, row, is_late);
         listed.ballots.borrow_mut().insert(count, ballot.clone());
         ballot
+    }
+
+    /// The weighted median of the clocks of those on a list who cite this cargo. The others may have
+    /// signed before it was made, and with the liars they could be half of the list.
+    pub(crate) fn cited_at(&self, listed: &Listed<P>, cargo: (Slot, Hash)) -> Option<Timestamp> {
+        let cites = |beat: &Beat| beat.cargo.contains(&cargo) || planted(Flaw::LateByAllParents);
+        let citers = self.parents(listed).filter(|(beat, _)| cites(beat));
+        median(citers.map(|(beat, named)| (beat.time, self.weights.weigh(named))).collect())
     }
 
     fn tally(&self, round: Round, parents: &Parents, count: Count) -> Tally {

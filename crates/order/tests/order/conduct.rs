@@ -97,7 +97,7 @@ fn it_signs_above_its_highest_quorum_and_cites_all_cargo_but_a_forkers() {
         y = bid d1 on A0
         z = bid d1 on A0
         h = candidacy c1 on A0
-        at 7
+        at 8
         a2 <- A0 x h",
     );
     let mut member = Member::new(member("a"), drawing.without("a2"));

@@ -126,7 +126,7 @@ fn a_head_orders_every_list_below_its_own_down_to_five_rounds_under_the_last_hea
 }
 
 #[test]
-fn time_is_the_median_of_the_winners_list_and_never_falls_within_a_round() {
+fn a_false_clock_can_not_move_agreed_time_past_the_honest_ones() {
     let drawing = draw(
         "at 10
         a0 b0
@@ -144,7 +144,7 @@ fn time_is_the_median_of_the_winners_list_and_never_falls_within_a_round() {
         a4 b4 c4 <- A2",
     );
     let winners = winners(&mut Order::after(0), &drawing.whole(), &[]);
-    assert_eq!(Vec::from_iter(winners.iter().map(|it| it.time)), [10, 20, 20].map(seconds));
+    assert_eq!(Vec::from_iter(winners.iter().map(|it| it.time)), [10, 20, 10].map(seconds));
 }
 
 #[test]
