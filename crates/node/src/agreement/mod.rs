@@ -225,3 +225,4 @@ fn orderable<'a>(
     let proposals = winner.loads().flat_map(|load| &load.proposals);
     let unjudged = proposals.filter(|it| !ledger.has_judged(&it.claimed_origin()));
     unjudged.filter(|it| winner.is_head() || it.fits_a_bid())
+}
