@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
 use tidewatch_node::sync::Answer;
-use tidewatch_node::wire::{Response, Want, Wanted};
+use tidewatch_node::wire::{Want, Wanted};
 use tidewatch_node::{Input, Lane};
 use tidewatch_sim::Weather;
 
@@ -74,7 +74,7 @@ fn a_node_that_gets_no_datagram_of_a_round_keeps_up_on_streams() -> Outcome {
     lose(
         &mut fleet,
         0,
-        move |message| matches!(message, Message::RoundSent(height) if tell.send(height.round).is_err()),
+        move |message| matches!(message, Message::Round(it) if tell.send(it.height.round).is_err()),
     );
     for _ in 0..40 {
         crews.work(&mut fleet, seconds(1))?;
@@ -97,7 +97,7 @@ fn rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it() -> Outc
     lose(&mut fleet, 0, move |message| match message {
         Message::Answer(_, Answer::Entries(_) | Answer::Piece(_)) => is_lost.load(Relaxed),
         Message::Answer(_, Answer::Certificate(it, _)) => {
-            note.send(tidewatch_order::floor_below(it.checkpoint.height.round)).is_err()
+            note.send(tidewatch_order::lists::floor_below(it.checkpoint.height.round)).is_err()
         }
         _ => false,
     });
@@ -105,8 +105,8 @@ fn rounds_that_come_while_a_ledger_is_fetched_are_not_fetched_after_it() -> Outc
     for host in 1..16 {
         let tell = tell.clone();
         lose(&mut fleet, host, move |message| match message {
-            Message::Want(Want { height, wanted: Wanted::Round(authors), .. }) => {
-                authors.len() > 8 && tell.send(height.round).is_err()
+            Message::Want(Want { height, wanted: Wanted::Round }) => {
+                tell.send(height.round).is_err()
             }
             _ => false,
         });
@@ -135,7 +135,12 @@ fn a_jump_to_a_checkpoint_just_ahead_keeps_the_rounds_that_are_held() -> Outcome
     while status(&fleet, 0).round % 12 != 1 {
         crews.work(&mut fleet, Duration::from_millis(100))?;
     }
-    lose(&mut fleet, 0, |it| it.bundle().is_some());
+    lose(&mut fleet, 0, |it| {
+        matches!(
+            it,
+            Message::Beats(_) | Message::Parcel(_) | Message::Events(_) | Message::Round(_)
+        )
+    });
     crews.work(&mut fleet, seconds(1))?;
     let before = status(&fleet, 0);
     while status(&fleet, 0).certified_position == before.certified_position {
@@ -231,8 +236,7 @@ fn nor_does_one_that_is_cut_off_while_they_come() -> Outcome {
     })
 }
 
-/// The others can read none of its events, since each cites the one before and one was lost. Once
-/// the floor has risen past the hole, they need only the digest of a body that they were sent before.
+/// The others are never given one of its beats, nor any sum that lists it.
 #[test]
 fn a_member_whose_events_hung_on_a_hole_is_read_from_the_floor_when_its_vote_is_needed() -> Outcome
 {
@@ -246,9 +250,9 @@ fn a_member_whose_events_hung_on_a_hole_is_read_from_the_floor_when_its_vote_is_
     let (unread, hole) = (fleet.hosts[1].member, status(&fleet, 0).round + 2);
     for host in [0, 2, 3] {
         lose(&mut fleet, host, move |message| match message {
-            Message::Events(bundle) | Message::Response(Response { bundle, .. }) => {
-                bundle.height.round == hole
-                    && bundle.sums.iter().any(|sum| sum.signers().contains(unread))
+            Message::Beats(it) => it.height.round == hole && it.signers().contains(unread),
+            Message::Events(it) | Message::Round(it) => {
+                it.height.round == hole && it.sums.iter().any(|sum| sum.signers().contains(unread))
             }
             _ => false,
         });

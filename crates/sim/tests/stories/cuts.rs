@@ -181,10 +181,10 @@ fn a_voter_back_from_a_cut_has_a_marker_carried_before_it_has_caught_up() -> Out
         node.step(now, input, out);
         for effect in &out[first..] {
             if let Effect::Send { peer, bytes, .. } = effect
-                && let Ok(Message::Summary(summary)) = codec::decode(bytes)
-                && summary.marker.is_some()
+                && let Ok(Message::Marker(mark)) = codec::decode(bytes)
+                && mark.author == node.me()
             {
-                tell.send((peer.index(), summary.frontier.round)).unwrap();
+                tell.send((peer.index(), node.status(now).round)).unwrap();
             }
         }
     }));

@@ -106,7 +106,6 @@ mod tests {
     use tidewatch_fleet::{Crypto, Purpose, trial};
 
     use super::*;
-    use crate::rounds::gossip::Patience;
 
     const RELAY: MemberId = MemberId(20);
     const TRUE: Hash = Hash([0xff; 32]);
@@ -126,7 +125,7 @@ mod tests {
         let (mut attestations, mut checked) = (Attestations::default(), Vec::new());
         sums.into_iter().for_each(|(peer, sum)| attestations.receive(Duration::ZERO, peer, sum));
         let agreement = Agreement::found(Crypto::simulated(Hash::ZERO), &trial::genesis(&[1; 30]));
-        let timing = Timing::of(Duration::from_millis(600), Patience::default());
+        let timing = Timing::of(Duration::from_millis(600));
         attestations.check(timing.answer(), timing, &agreement, &mut checked);
         let true_ones = checked.iter().filter(|(_, sum)| sum.parts[0].0 == TRUE);
         true_ones.map(|(_, sum)| sum.signers().len()).sum()

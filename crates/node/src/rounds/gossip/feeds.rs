@@ -187,12 +187,12 @@ mod tests {
 
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
-    use tidewatch_fleet::{Hash, Now, Purpose, Roster, SumSignature, trial};
+    use tidewatch_fleet::{Now, Roster, trial};
     use tidewatch_mesh::{Action, Mesh};
 
     use super::*;
     use crate::neighbours::Neighbours;
-    use crate::rounds::gossip::{Patience, Standing, Timing};
+    use crate::rounds::gossip::{Standing, Timing};
     use crate::wire::Summary;
 
     const ME: MemberId = MemberId(0);
@@ -253,10 +253,9 @@ mod tests {
         fn review(&mut self) {
             let standing = Standing {
                 shunned: MemberSet::new(),
-                head: Height::default(),
                 reach: Height::default(),
                 period: Duration::ZERO,
-                timing: Timing::of(Duration::from_millis(600), Patience::default()),
+                timing: Timing::of(Duration::from_millis(600)),
                 is_behind: false,
                 is_lean: false,
                 is_narrow: self.is_narrow,
@@ -278,10 +277,9 @@ mod tests {
         }
 
         fn credit(&mut self, relay: MemberId, line: Line) -> Option<Line> {
-            let parts = vec![(Hash::ZERO, self.mesh.grid().members(line).clone())];
-            let (height, signature) = (self.height, SumSignature([0; 48]));
-            let sum = Sum { purpose: Purpose::Event, height, parts, signature };
-            self.feeds.credit(relay, &sum, self.mesh.grid())
+            let grid = self.mesh.grid();
+            self.feeds.credit(relay, (self.height, grid.members(line)), grid);
+            self.feeds.by_line.get(&line)?.brought.contains_key(&self.height).then_some(line)
         }
 
         /// In each, all sign, and the feeds that `bring` their lines bring them whole.
@@ -302,11 +300,10 @@ mod tests {
         let mut rig = Rig::new();
         rig.rounds(20, |_| true);
         assert!(rig.feeds.relays().all(|(_, relay)| rig.neighbours.members().contains(relay)));
-        let unfed =
-            |rig: &Rig| rig.feeds.unfed(ME, rig.height, rig.everyone.clone(), rig.mesh.grid());
-        assert_eq!(unfed(&rig).len(), (SIDE - 1).pow(2));
         (1..SIDE).for_each(|row| assert_eq!(rig.credit(rig.feed(row), row), Some(row)));
-        assert!(unfed(&rig).is_empty());
+        let brought = rig.feeds.by_line.values().flat_map(|feed| feed.brought.values());
+        let own_row = rig.mesh.grid().members(0).clone();
+        assert_eq!(brought.fold(own_row, |all, it| all.union(it)), rig.everyone);
     }
 
     #[test]
