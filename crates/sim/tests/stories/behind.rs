@@ -245,7 +245,7 @@ fn a_member_whose_events_hung_on_a_hole_is_read_from_the_floor_when_its_vote_is_
     lose(
         &mut fleet,
         1,
-        |message| matches!(message, Message::Want(it) if matches!(it.wanted, tidewatch_node::wire::Wanted::Round(_))),
+        |message| matches!(message, Message::Want(it) if matches!(it.wanted, Wanted::Round)),
     );
     let (unread, hole) = (fleet.hosts[1].member, status(&fleet, 0).round + 2);
     for host in [0, 2, 3] {
