@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use tidewatch_fleet::{MemberId, RULES, StartId, codec, trial};
 use tidewatch_ledger::{Decision, Memory, Origin, Proposal, Request};
 use tidewatch_node::sync::Answer;
-use tidewatch_node::{Effect, Events, Input, Node, Recovered};
+use tidewatch_node::{Effect, Input, Node, Recovered};
 
 use tidewatch_ledger::Retracted;
 
@@ -200,8 +200,8 @@ fn an_unsent_event_whose_parents_the_log_has_lost_is_sent_once_they_are_back() -
     let mut disk = fleet.hosts[0].back_up();
     disk.is_undetectable = true;
     disk.lose(|record| {
-        matches!(record, Record::Events(Events(events))
-            if events.sole_event_of(me).is_none() && events.height.round + 1 == round)
+        matches!(record, Record::Events(events)
+            if events.signed_by(me).next().is_none() && events.height.round + 1 == round)
     });
     fleet.replace_disk(0, disk);
     fleet.heal();

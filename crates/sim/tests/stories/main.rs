@@ -85,3 +85,9 @@ fn a_run_replays_exactly_on_any_number_of_threads() -> Outcome {
     assert_ne!(first, run(8, false)?);
     Ok(())
 }
+
+fn carries_events(effect: &Effect) -> bool {
+    use Message::{Beats, Events, Parcel, Round};
+    let Effect::Send { bytes, .. } = effect else { return false };
+    matches!(codec::decode(bytes), Ok(Beats(_) | Parcel(_) | Events(_) | Round(_)))
+}

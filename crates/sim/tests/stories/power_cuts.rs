@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_fleet::codec;
 use tidewatch_ledger::Act;
-use tidewatch_node::wire::Message;
-use tidewatch_node::{Effect, Status};
+use tidewatch_node::Status;
 use tidewatch_sim::{Backup, Crews, Fleet, Layout, PROMISED, Profile, Stewards, Violation};
 
 type Outcome = Result<(), Violation>;
@@ -33,10 +31,7 @@ fn with_a_member_that_went_unheard() -> Result<Fleet, Violation> {
     let (mut fleet, mut crews) = (settled()?, Crews::new(200, 40, 1));
     fleet.hosts[3].meddler = Some(Box::new(|node, now, input, out| {
         node.step(now, input, out);
-        out.retain(|effect| {
-            !matches!(effect, Effect::Send { bytes, .. }
-                if codec::decode::<Message>(bytes).is_ok_and(|it| it.bundle().is_some()))
-        });
+        out.retain(|effect| !super::carries_events(effect));
     }));
     crews.work(&mut fleet, seconds(40))?;
     fleet.hosts[3].meddler = None;

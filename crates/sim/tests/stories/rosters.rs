@@ -1,12 +1,10 @@
 //! Members and keys that change, at the worst moments.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
 
-use tidewatch_fleet::Height;
 use tidewatch_node::Input;
-use tidewatch_node::wire::{Want, Wanted};
 
 use super::*;
 
@@ -187,35 +185,29 @@ fn return_to_a_removed_member(mut fleet: Fleet) -> Outcome {
     Ok(())
 }
 
-/// The epoch may have ended by another branch of a slot, which nothing here cites. Only one trial
-/// in 100,000 comes to that, so here a neighbour just says that it has seen the end.
+/// Its verdict may rest on a forker's branch that nobody else will take, and more rounds convince the rest.
 #[test]
-fn a_node_that_can_not_see_an_epoch_end_asks_again_for_the_slots_that_it_holds() -> Outcome {
+fn a_member_signs_on_in_a_closed_epoch_until_it_holds_the_certificate() -> Outcome {
     let (mut fleet, _) = settled(4)?;
-    fleet.run(seconds(10))?;
-    fleet.hosts[2..].iter_mut().for_each(|host| host.crash());
-    fleet.run(seconds(10))?;
-    let (tell, wants) = mpsc::channel();
-    fleet.hosts[0].meddler = Some(Box::new(move |node, now, mut input, out| {
-        if let Input::Received { bytes, .. } = &mut input
-            && let Ok(Message::Summary(mut summary)) = codec::decode(bytes)
-        {
-            summary.frontier = Height { epoch: 1, round: 0 };
-            *bytes = codec::encode(&Message::Summary(summary));
-        }
-        node.step(now, input, out);
-        for effect in out.iter() {
-            if let Effect::Send { bytes, .. } = effect
-                && let Ok(Message::Want(Want { height, wanted: Wanted::Authors(authors), .. })) =
-                    codec::decode(bytes)
-            {
-                tell.send((height.round, authors)).unwrap();
+    for host in &mut fleet.hosts {
+        host.meddler = Some(Box::new(|node, now, input, out| {
+            let attests = matches!(&input, Input::Received { bytes, .. }
+                if matches!(codec::decode(bytes), Ok(Message::Attestations(_))));
+            if !attests {
+                node.step(now, input, out);
             }
-        }
-    }));
-    fleet.run(seconds(60))?;
-    let whole = status(&fleet, 0).round - 2;
-    assert!(wants.try_iter().any(|(round, authors)| round == whole && authors.len() == 4));
+        }));
+    }
+    let act = Act::Weight { member: "p002".into(), weight: 2 };
+    assert!(Stewards::default().propose(&mut fleet, 0, act));
+    fleet.run(seconds(12))?;
+    let (closed, id) = (status(&fleet, 0), lock_out(&mut fleet, 0, "T042").unwrap());
+    fleet.run(seconds(20))?;
+    assert_eq!((closed.epoch, verdict(&fleet, 0, id)), (1, None));
+    assert!(status(&fleet, 0).round > closed.round + 20);
+    fleet.hosts.iter_mut().for_each(|host| host.meddler = None);
+    fleet.run(seconds(15))?;
+    assert_eq!(verdict(&fleet, 0, id), Some(Ok(())));
     Ok(())
 }
 
@@ -244,9 +236,4 @@ fn the_log_replays_through_a_closed_epoch_in_which_a_member_went_unheard() -> Ou
         assert_eq!(status(&fleet, host).epoch, 1);
     }
     fleet.settle(seconds(60)).map(drop)
-}
-
-fn carries_events(effect: &Effect) -> bool {
-    let Effect::Send { bytes, .. } = effect else { return false };
-    codec::decode::<Message>(bytes).is_ok_and(|it| it.bundle().is_some())
 }

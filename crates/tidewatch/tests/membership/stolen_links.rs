@@ -64,7 +64,7 @@ fn thief_answers_after(pause: Duration) -> (Vec<u16>, bool) {
                     let echo = match codec::decode(&bytes) {
                         Ok(mesh @ Message::Mesh(_)) => mesh,
                         Ok(Message::Summary(it)) => {
-                            Message::Summary(Summary { marker: None, lines: [true; 2], ..it })
+                            Message::Summary(Summary { lines: [true; 2], ..it })
                         }
                         _ => continue,
                     };
