@@ -42,6 +42,9 @@ struct Options {
     /// A phase of so many decisions a second, and half a phase after it.
     #[arg(long, default_value_t = 0)]
     rush: u32,
+    /// A phase that begins with so many lockouts at once, all from one vessel.
+    #[arg(long, default_value_t = 0)]
+    burst: u32,
     /// Seconds of fades, crashes, pauses and cuts that overlap, drawn from the seed.
     #[arg(long, default_value_t = 0)]
     overlap: u64,
@@ -165,6 +168,11 @@ fn main() -> Result<(), Violation> {
     }
     if options.cut > 0 {
         run.cut(&options)?;
+    }
+    if options.burst > 0 {
+        (0..options.burst).for_each(|it| drop(run.fleet.lock_out(nodes - 1, &format!("V{it}"))));
+        run.phase("burst", 1)?;
+        run.phase("after the burst", 15)?;
     }
     if options.rush > 0 {
         let turbines = nodes * 2 + options.rush as usize * 20;

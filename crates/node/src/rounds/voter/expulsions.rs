@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_fleet::{MemberSet, Round, codec};
-use tidewatch_ledger::{Decision, EXPULSION_BYTES_MAX, Proposal};
+use tidewatch_ledger::{Decision, Proposal};
 
 use crate::pool::Pool;
 
@@ -31,7 +31,7 @@ pub(super) fn ripe<'a>(
         .filter(move |&(it, since)| are_ripe && is_one(it) && now >= since + EXPULSION_SPREADS)
 }
 
-/// As few of the `ripe` as accuse everyone. Those that are not bulky come out of `room`.
+/// As few of the `ripe` as accuse everyone. They come out of `room`.
 pub(super) fn choose(
     mut ripe: Vec<&Arc<Proposal>>,
     round: Round,
@@ -47,11 +47,9 @@ pub(super) fn choose(
     let first = round as usize % ripe.len();
     ripe.rotate_left(first);
     ripe.sort_by_cached_key(|proposal| Reverse(accused_by(proposal).len()));
-    let (mut accused, mut bulky_room) = (MemberSet::new(), EXPULSION_BYTES_MAX);
-    let mut chosen = Vec::new();
+    let (mut accused, mut chosen) = (MemberSet::new(), Vec::new());
     for proposal in ripe {
         let more = accused.union(&accused_by(proposal));
-        let room = if proposal.is_bulky() { &mut bulky_room } else { &mut *room };
         if let Some(left) =
             room.checked_sub(codec::encoded_len(proposal)).filter(|_| more != accused)
         {

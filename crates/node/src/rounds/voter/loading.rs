@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, Round, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal};
-use tidewatch_order::lists::{HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View};
+use tidewatch_order::lists::{
+    BULK_BYTES_MAX, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View,
+};
 
 use super::bidding::RUSH;
 use super::underway::{Forecast, Underway};
@@ -85,9 +87,10 @@ impl Loading<'_> {
                 || self.pool.authors_of_fresh().len() > RUSH,
             ..Payload::default()
         };
-        let mut room = HEAVY_BYTES_MAX - SLACK_BYTES - codec::encoded_len(&load);
         let is_heavy =
             self.view.candidates(round).iter().take(HEAVY_RANKS).any(|&it| it == self.me);
+        let bytes_max = HEAVY_BYTES_MAX + if is_heavy { BULK_BYTES_MAX } else { 0 };
+        let mut room = bytes_max - SLACK_BYTES - codec::encoded_len(&load);
         let mut chosen = self.expulsions(round, is_heavy, &mut room);
 
         let Forecast { sure, likely } = self.forecast(round);

@@ -85,11 +85,11 @@ fn is_of_a_quorum(view: &View<Payload>, round: Round, is_so: impl Fn(&Beat) -> b
 }
 
 /// A round's bids that win, and the best of its candidacies that do.
-fn winners<'a>(
-    view: &'a View<Payload>,
+fn winners(
+    view: &View<Payload>,
     round: Round,
     wins: impl Fn(&Checked<Cargo<Payload>>) -> bool,
-) -> std::vec::IntoIter<&'a Checked<Cargo<Payload>>> {
+) -> std::vec::IntoIter<&Checked<Cargo<Payload>>> {
     let (mut bids, candidacies): (Vec<_>, Vec<_>) =
         view.all_cargo(round).filter(|it| wins(it)).partition(|it| it.slot.role == Role::Bid);
     let rank = |it: &&Checked<Cargo<Payload>>| {
