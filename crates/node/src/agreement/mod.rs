@@ -201,18 +201,14 @@ fn judge_next(
     (order, ledger): (&mut Order, &mut Ledger),
     lacking: &mut Option<(Round, Slot, Hash)>,
 ) -> Option<Decided> {
-    let next = order.next(view, |winner| {
-        orderable(winner, ledger).filter_map(|proposal| proposal.deadline(winner.time)).collect()
-    });
+    let next = order.next(view, |it| tidewatch_ledger::deadlines(it.time, orderable(it, ledger)));
     *lacking = match next {
         Next::Lacks(round, slot, hash) => Some((round, slot, hash)),
         _ => None,
     };
     let Next::Winner(winner) = next else { return None };
-    let (time, clock) = (winner.time, winner.cargo.time);
-    let due =
-        orderable(&winner, ledger).filter(|it| !it.awaits_later_time(time, clock, winner.missed));
-    let due = Vec::from_iter(due.cloned());
+    let time = tidewatch_ledger::judging_time(winner.time, winner.missed);
+    let due = Vec::from_iter(orderable(&winner, ledger).cloned());
     let entries = ledger.apply(crypto, time, due);
     if ledger.roster().epoch != view.roster().epoch {
         order.close();
